@@ -1,0 +1,40 @@
+cmake_minimum_required(VERSION 3.25)
+project(waybill VERSION 0.1.0 LANGUAGES CXX)
+
+set(CMAKE_CXX_STANDARD 20)
+set(CMAKE_CXX_STANDARD_REQUIRED ON)
+set(CMAKE_CXX_EXTENSIONS OFF)
+set(CMAKE_EXPORT_COMPILE_COMMANDS ON)
+set(CMAKE_RUNTIME_OUTPUT_DIRECTORY "${PROJECT_BINARY_DIR}")
+
+option(WAYBILL_FUZZERS "Build the libFuzzer programs (requires Clang)" OFF)
+set(WAYBILL_SANITIZERS "" CACHE STRING "Value of -fsanitize, for example address,undefined")
+
+# g++ 12 reports false positives for the last three warnings in optimized standard library code.
+add_compile_options(-Wall -Wextra -Werror=unused-result -Werror=return-type
+  -Wno-missing-field-initializers
+  "$<$<CXX_COMPILER_ID:GNU>:-Wno-restrict;-Wno-maybe-uninitialized;-Wno-stringop-overread>"
+  -ffunction-sections -fdata-sections)
+add_link_options(-fuse-ld=mold -Wl,--gc-sections -Wl,--as-needed)
+if(WAYBILL_SANITIZERS)
+  add_compile_options(-fsanitize=${WAYBILL_SANITIZERS} -fno-sanitize-recover=all
+    -fno-omit-frame-pointer)
+  add_link_options(-fsanitize=${WAYBILL_SANITIZERS})
+else()
+  add_link_options(-static-libstdc++ -static-libgcc)
+endif()
+if(WAYBILL_FUZZERS)
+  add_compile_options(-fsanitize=fuzzer-no-link)
+endif()
+
+enable_testing()
+include(cmake/Dependencies.cmake)
+include(cmake/WaybillLibrary.cmake)
+
+# Every directory of src/, and packaging/, has its own CMakeLists.txt.
+file(GLOB list_files CONFIGURE_DEPENDS src/*/CMakeLists.txt)
+file(GLOB packaging_list_file CONFIGURE_DEPENDS packaging/CMakeLists.txt)
+foreach(list_file IN LISTS list_files packaging_list_file)
+  cmake_path(GET list_file PARENT_PATH directory)
+  add_subdirectory("${directory}")
+endforeach()

@@ -1,0 +1,1 @@
+waybill_library(base LINKS external::fmt external::absl external::xxhash)

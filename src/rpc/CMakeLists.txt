@@ -1,0 +1,1 @@
+waybill_library(rpc DEPENDS base runtime LINKS external::protobuf)

@@ -1,0 +1,80 @@
+#pragma once
+
+#include <google/protobuf/message_lite.h>
+
+#include <map>
+#include <memory>
+#include <string>
+#include <type_traits>
+
+#include "base/result.h"
+#include "rpc/method.h"
+#include "runtime/condition.h"
+
+namespace waybill::rpc {
+
+struct ClientOptions {
+  // A connection that has left a call unanswered and received nothing for this long is replaced
+  // by the next call, so a healed partition does not wait for TCP's retransmission back-off.
+  // Only calls that ended without a reply count; a pending long poll does not.
+  Duration silence_timeout = 1s;
+};
+
+// Calls other nodes over one lazily opened, multiplexed connection per peer. Requests and replies
+// may be lost, delayed, duplicated or reordered. The Client must outlive its calls.
+class Client {
+ public:
+  Client(Runtime& runtime, Identity identity, ClientOptions options = {});
+  ~Client();
+
+  // Sends `request` once. `peer` and `request` must be valid when the task starts and are not used
+  // after its first suspension. Destroying the task abandons the call.
+  //
+  // Returns the handler's result, or:
+  //   unavailable  the connection failed; outcome_unknown unless it was never established
+  //   timeout      no reply by `deadline`; outcome_unknown
+  //   wrong_peer   the node at peer.address has another identity or format version
+  //   overloaded   too much is queued for the peer; the request was not executed
+  template <typename Request, typename Reply>
+  Task<Result<Reply>> call(Method<Request, Reply> method, const Peer& peer,
+                           const std::type_identity_t<Request>& request, MonotonicTime deadline) {
+    Reply reply;
+    PendingCall pending(runtime_, reply);
+    start_call(pending, method.id, peer, request);
+    if (!pending.is_finished) co_await pending.finished.wait(deadline);
+    if (!pending.is_finished) co_return describe_timeout(pending);
+    if (!pending.status.ok()) co_return std::move(pending.status).error();
+    co_return std::move(reply);
+  }
+
+  const Identity& get_identity() const { return identity_; }
+
+ private:
+  class Connection;
+
+  struct PendingCall : ListHook<> {
+    PendingCall(Runtime& runtime, google::protobuf::MessageLite& reply_message)
+        : reply(reply_message), finished(runtime) {}
+    ~PendingCall();
+
+    google::protobuf::MessageLite& reply;
+    Condition finished;
+    // Null once finished.
+    Connection* connection = nullptr;
+    std::uint64_t id = 0;
+    MonotonicTime start_time;
+    bool is_finished = false;
+    Status status;
+  };
+
+  void start_call(PendingCall& pending, std::uint16_t method_id, const Peer& peer,
+                  const google::protobuf::MessageLite& request);
+  static Error describe_timeout(const PendingCall& pending);
+
+  Runtime& runtime_;
+  Identity identity_;
+  ClientOptions options_;
+  std::map<Peer, std::unique_ptr<Connection>> connections_;
+};
+
+}  // namespace waybill::rpc

@@ -1,0 +1,1 @@
+waybill_library(runtime DEPENDS base LINKS external::openssl)

@@ -1,0 +1,69 @@
+#pragma once
+
+#include <cstdint>
+#include <string_view>
+
+#include "base/hybrid_clock.h"
+#include "base/logger.h"
+#include "base/metrics.h"
+#include "base/probe.h"
+#include "base/time.h"
+#include "runtime/scheduler.h"
+#include "runtime/task.h"
+
+namespace waybill {
+
+class Executor;
+class FileSystem;
+class Network;
+
+// Everything that one process of one node may observe or affect. It outlives the node's objects.
+// All methods are for the loop thread; background jobs may use only the FileSystem.
+class Runtime {
+ public:
+  Runtime() = default;
+  Runtime(const Runtime&) = delete;
+  Runtime& operator=(const Runtime&) = delete;
+  virtual ~Runtime() = default;
+
+  // Reads the clock on every call (about 25 ns), so it is valid for a lease check after a pause.
+  // In the simulator, time does not advance within a turn: bound a slice of work by a count.
+  virtual MonotonicTime get_monotonic_time() = 0;
+  virtual WallTime get_wall_time() = 0;
+  // Uniform 64 bits: cryptographically secure in the real runtime, seeded in the simulator.
+  virtual std::uint64_t generate_random() = 0;
+  virtual Network& get_network() = 0;
+  virtual FileSystem& get_file_system() = 0;
+  virtual Executor& get_executor() = 0;
+  // Stops the node as a crash would, for example after a failed log sync. The real runtime does
+  // not return. The simulator returns, discards all later output and destroys the node.
+  virtual void stop_on_fatal_error(std::string_view reason) = 0;
+
+  // Returns a value in [0, bound). Requires bound > 0.
+  std::uint64_t generate_random_below(std::uint64_t bound) { return generate_random() % bound; }
+  // Returns a value in [minimum, maximum].
+  Duration generate_random_duration(Duration minimum, Duration maximum) {
+    return minimum + Duration(generate_random_below((maximum - minimum).count() + 1));
+  }
+  MonotonicTime get_deadline_after(Duration timeout) { return get_monotonic_time() + timeout; }
+
+  Scheduler& get_scheduler() { return scheduler_; }
+  HybridClock& get_hybrid_clock() { return hybrid_clock_; }
+  MetricsRegistry& get_metrics() { return metrics_; }
+  Logger& get_logger() { return logger_; }
+
+  // `counts` has one element per probe name and outlives the runtime.
+  void set_probe_counts(ProbeCounts* counts) { probe_counts_ = counts; }
+  void record_probe(std::size_t index) {
+    if (probe_counts_ != nullptr) ++(*probe_counts_)[index];
+  }
+
+ private:
+  Scheduler scheduler_;
+  HybridClock hybrid_clock_;
+  MetricsRegistry metrics_;
+  Logger logger_;
+  ProbeCounts* probe_counts_ = nullptr;
+};
+
+}  // namespace waybill

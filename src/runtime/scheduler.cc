@@ -1,0 +1,31 @@
+#include "runtime/scheduler.h"
+
+namespace waybill {
+
+void Scheduler::wake(Waiter& waiter) {
+  waiter.unlink();
+  waiter.timer_hook.unlink();
+  ready_.push_back(waiter);
+}
+
+void Scheduler::run_turn(MonotonicTime now) {
+  while (!timers_.empty() && timers_.begin()->deadline <= now) {
+    Waiter& waiter = *timers_.begin();
+    waiter.timed_out = true;
+    wake(waiter);
+  }
+  ready_.splice(ready_.end(), next_turn_);
+  while (!ready_.empty() || !end_of_turn_.empty()) {
+    WaiterList& queue = ready_.empty() ? end_of_turn_ : ready_;
+    const std::coroutine_handle<> handle = queue.front().handle;
+    queue.pop_front();
+    handle.resume();
+  }
+}
+
+MonotonicTime Scheduler::get_next_deadline() const {
+  if (!ready_.empty() || !end_of_turn_.empty() || !next_turn_.empty()) return MonotonicTime::min();
+  return timers_.empty() ? no_deadline : timers_.begin()->deadline;
+}
+
+}  // namespace waybill
