@@ -1,0 +1,1 @@
+waybill_library(wire DEPENDS base runtime)
