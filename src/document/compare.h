@@ -1,0 +1,47 @@
+#pragma once
+
+#include <cstdint>
+
+#include "document/bson.h"
+
+namespace waybill::document {
+
+// MongoDB's order of types. Values of one rank are comparable: all numbers; strings and symbols;
+// missing and undefined. The enumerators are the first bytes of encoded keys, so they are stored.
+enum class TypeRank : std::uint8_t {
+  min_key = 0x08,
+  undefined = 0x10,
+  null = 0x18,
+  number = 0x20,
+  string = 0x28,
+  document = 0x30,
+  array = 0x38,
+  binary = 0x40,
+  object_id = 0x48,
+  boolean = 0x50,
+  date = 0x58,
+  timestamp = 0x60,
+  regex = 0x68,
+  db_pointer = 0x70,
+  code = 0x78,
+  code_with_scope = 0x80,
+  max_key = 0xF0,
+};
+
+TypeRank get_type_rank(BsonType type);
+
+// MongoDB's total order. Returns -1, 0 or 1. NaN equals NaN and is less than every other number.
+int compare_values(ValueView left, ValueView right);
+
+inline bool are_values_equal(ValueView left, ValueView right) {
+  if (left.type() == right.type() && (left.is_string() || left.is_integer())) {
+    return left.payload() == right.payload();
+  }
+  return compare_values(left, right) == 0;
+}
+
+struct ValueLess {
+  bool operator()(ValueView left, ValueView right) const { return compare_values(left, right) < 0; }
+};
+
+}  // namespace waybill::document

@@ -1,0 +1,31 @@
+#pragma once
+
+// Order-preserving encoding of BSON values:
+// - bytewise order of the encodings is the order of compare_values, so equal values of different
+//   types (5, 5.0, a decimal 5) have identical encodings;
+// - no encoding is a prefix of another, so concatenations sort field by field;
+// - no encoding starts with the byte 0x00 or 0xFF, in either direction.
+
+#include <cstdint>
+#include <string>
+#include <string_view>
+
+#include "base/result.h"
+#include "document/bson.h"
+#include "document/value.h"
+
+namespace waybill::document {
+
+enum class Direction : std::uint8_t { ascending, descending };
+
+void append_key(std::string& key, ValueView value, Direction direction = Direction::ascending);
+std::string encode_key(ValueView value);
+
+// Decodes the ascending encoding at the start of `key` and removes it from `key`. The result equals
+// the original value; a number has the narrowest of int32, int64, double and decimal that holds it.
+Result<Value> consume_key(std::string_view& key);
+
+// The hash of hashed keys. Equal values have equal hashes. Stable across releases.
+std::int64_t hash_value(ValueView value);
+
+}  // namespace waybill::document

@@ -1,0 +1,1 @@
+waybill_library(query DEPENDS base document LINKS external::absl external::pcre2)

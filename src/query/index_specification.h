@@ -1,0 +1,66 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "base/result.h"
+#include "document/key_encoding.h"
+#include "document/shard_key_pattern.h"
+#include "query/query_context.h"
+
+namespace waybill::query {
+
+inline constexpr std::size_t max_index_count = 64;
+
+struct IndexField {
+  std::string path;
+  document::Direction direction = document::Direction::ascending;
+  bool is_hashed = false;
+
+  bool operator==(const IndexField&) const = default;
+};
+
+// One element of createIndexes' `indexes`. Catalogs and messages store `document`.
+struct IndexSpecification {
+  // Refuses text, geospatial and wildcard keys, collation and unknown options by name.
+  static Result<IndexSpecification> parse(DocumentView specification,
+                                          bool ignores_unknown_options = false);
+
+  // The normalized specification, as listIndexes returns it. Parsing it gives the same object.
+  std::string document;
+  std::string name;
+  std::vector<IndexField> fields;
+  bool is_unique = false;
+  bool is_sparse = false;
+  bool is_hidden = false;
+  // Zero bytes unless the index is partial.
+  std::string partial_filter;
+  std::optional<std::int64_t> expire_after_seconds;
+
+  DocumentView get_key_pattern() const { return DocumentView(document).get("key").as_document(); }
+};
+
+// Returns the specification of the index `_id_`, which every collection lists.
+IndexSpecification make_id_index();
+// Returns the specification that shardCollection adds for `pattern`, unless it is {_id: 1}.
+IndexSpecification make_shard_key_index(const document::ShardKeyPattern& pattern);
+
+// Returns true if `index` is new and false if `existing` already holds it. Fails, with MongoDB's
+// codes, on a conflict of names or options, or if there would be more than max_index_count.
+Result<bool> check_new_index(const IndexSpecification& index,
+                             std::span<const IndexSpecification> existing);
+
+// For a sharded collection: fails if `index` is unique and the shard key is not its prefix.
+Status check_index_for_sharding(const IndexSpecification& index,
+                                const document::ShardKeyPattern& pattern);
+
+// False if the order of document keys already serves `index`, so that it needs no entries.
+bool needs_index_entries(const IndexSpecification& index, const document::ShardKeyPattern& pattern);
+
+// Returns the position in `indexes` of the one that `hint` (a name or a key pattern) selects.
+std::optional<std::size_t> find_index(ValueView hint, std::span<const IndexSpecification> indexes);
+
+}  // namespace waybill::query

@@ -1,0 +1,69 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/result.h"
+#include "query/query_context.h"
+
+namespace waybill::query {
+
+inline constexpr std::size_t default_pipeline_memory_bytes = 100 * mebibyte;
+
+class Stage;
+
+// A running aggregation pipeline: documents are pushed in, and results are appended to `output`.
+class Pipeline {
+ public:
+  // `stages` is a BSON array. A stage that holds more than `memory_limit_bytes` fails with
+  // QueryExceededMemoryLimitNoDiskUseAllowed (292).
+  static Result<Pipeline> compile(DocumentView stages, const QueryContext& context = {},
+                                  std::size_t memory_limit_bytes = default_pipeline_memory_bytes);
+  Pipeline(Pipeline&&) noexcept;
+  Pipeline& operator=(Pipeline&&) noexcept;
+  ~Pipeline();
+
+  Status push(DocumentView document, std::vector<std::string>& output);
+  // Ends the input and flushes the blocking stages ($group, $sort, $count, $sample). Call it once.
+  Status finish(std::vector<std::string>& output);
+  // True if a $limit is reached, so that further input cannot change the result.
+  bool is_saturated() const;
+  // Returns the bytes that blocking stages hold. A shard ends its batch when this grows large.
+  std::size_t get_memory_bytes() const;
+
+ private:
+  explicit Pipeline(std::vector<std::unique_ptr<Stage>> stages);
+
+  std::vector<std::unique_ptr<Stage>> stages_;
+};
+
+// An aggregation as a scan, stages for the shards and stages for the router.
+struct PipelinePlan {
+  // The scan, with the meaning of find's arguments. Zero bytes mean none. If `sort` or `limit` is
+  // set, there are no shard_stages.
+  std::string filter;
+  std::string sort;
+  std::optional<std::int64_t> limit;
+  // A BSON array, or zero bytes. A shard runs a new Pipeline of these stages over the documents of
+  // each batch, finishes it and returns its output, so it holds nothing between batches. Any
+  // division of the documents into batches is valid.
+  std::string shard_stages;
+  // A BSON array, or zero bytes. The router runs one Pipeline of these over all that shards return.
+  std::string router_stages;
+};
+
+// Validates `stages` and splits them. Stages that produce input ($collStats, $currentOp) are the
+// caller's to remove first; other unsupported stages are refused by name.
+Result<PipelinePlan> split_pipeline(DocumentView stages, const QueryContext& context = {});
+
+// Plans the count command. The router's stages yield {n: <count>}, or nothing for a count of 0.
+PipelinePlan plan_count(DocumentView filter);
+
+// Plans the distinct command. The router's stages yield {_id: <value>} per value, in value order.
+Result<PipelinePlan> plan_distinct(DocumentView filter, std::string_view path);
+
+}  // namespace waybill::query

@@ -1,0 +1,43 @@
+#pragma once
+
+#include <optional>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "base/result.h"
+#include "document/key_encoding.h"
+#include "document/shard_key_pattern.h"
+#include "query/query_context.h"
+
+namespace waybill::query {
+
+// A compiled sort specification.
+class Sort {
+ public:
+  struct SortField {
+    std::string path;
+    document::Direction direction = document::Direction::ascending;
+  };
+
+  // No order. {$natural: 1} and {$natural: -1} have no fields; they only set the scan direction.
+  Sort() = default;
+  static Result<Sort> compile(DocumentView specification);
+
+  bool empty() const { return fields_.empty(); }
+  std::span<const SortField> get_fields() const { return fields_; }
+
+  // Returns bytes whose ascending order is this sort's order. No sort key is a prefix of another,
+  // so a document key may be appended to break ties.
+  Result<std::string> get_sort_key(DocumentView document) const;
+
+  // Returns the direction in which a scan by document key yields this order, if there is one.
+  std::optional<document::Direction> get_scan_direction(
+      const document::ShardKeyPattern& pattern) const;
+
+ private:
+  std::vector<SortField> fields_;
+  document::Direction natural_direction_ = document::Direction::ascending;
+};
+
+}  // namespace waybill::query

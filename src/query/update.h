@@ -1,0 +1,50 @@
+#pragma once
+
+#include <memory>
+#include <string>
+
+#include "base/result.h"
+#include "document/shard_key_pattern.h"
+#include "query/query_context.h"
+
+namespace waybill::query {
+
+// One statement of an update or findAndModify command.
+struct UpdateStatement {
+  // Resolves the positional operator `$` and seeds an upsert. It is not otherwise evaluated.
+  DocumentView filter;
+  // Update operators, a replacement document, or (is_pipeline) an array of stages.
+  DocumentView update;
+  bool is_pipeline = false;
+  // A BSON array.
+  DocumentView array_filters;
+};
+
+struct UpdateProgram;
+
+// A compiled update. Results are ready to store: `_id` first, size and depth checked.
+class Update {
+ public:
+  static Result<Update> compile(const UpdateStatement& statement, const QueryContext& context = {});
+
+  // Returns the updated form of `document`, which must match the filter. The document counts as
+  // modified if the bytes differ. Changing `_id` or a shard key value fails with immutable_field,
+  // so the document key never changes.
+  Result<std::string> apply(DocumentView document, const document::ShardKeyPattern& pattern) const;
+
+  // Returns the document that an upsert inserts. Its `_id` is `default_id` unless the filter or the
+  // update sets one. Its shard key can differ from the filter's; take its key from the result.
+  Result<std::string> build_upsert(ValueView default_id) const;
+
+  bool is_replacement() const;
+
+ private:
+  explicit Update(std::shared_ptr<const UpdateProgram> program) : program_(std::move(program)) {}
+
+  std::shared_ptr<const UpdateProgram> program_;
+};
+
+// True if `update`, which is not a pipeline, is a replacement document and not operators.
+bool is_replacement_update(DocumentView update);
+
+}  // namespace waybill::query
