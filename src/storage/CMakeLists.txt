@@ -1,0 +1,1 @@
+waybill_library(storage DEPENDS base runtime LINKS external::rocksdb external::absl)

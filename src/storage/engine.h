@@ -1,0 +1,65 @@
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <memory>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/result.h"
+#include "storage/types.h"
+
+namespace waybill::storage {
+
+// The blocking, thread-safe key-value interface beneath Store. Damaged data gives
+// ErrorCode::corruption.
+
+enum class ReadMode : std::uint8_t {
+  blocking,
+  // Fails with ErrorCode::unavailable instead of waiting for the disk. For the loop thread.
+  memory_only,
+};
+
+// An unchanging state of an Engine, which must outlive it.
+class EngineSnapshot {
+ public:
+  virtual ~EngineSnapshot() = default;
+  virtual Result<Value> get(std::string_view key, ReadMode mode) const = 0;
+  // On failure, the keys visited so far are a prefix of the complete sequence.
+  virtual Status visit_range(const KeyRange& range, Direction direction, ReadMode mode,
+                             const Visitor& visitor) const = 0;
+};
+
+// One atomic write. The ranges are removed first.
+struct EngineBatch {
+  struct Entry {
+    std::string_view key;
+    // Null removes the key.
+    const std::string* value;
+  };
+
+  std::vector<KeyRange> removed_ranges;
+  // In ascending key order, without duplicates.
+  std::vector<Entry> entries;
+};
+
+class Engine {
+ public:
+  virtual ~Engine() = default;
+  // A crash restores the state after some earlier batch, at least the last one before flush().
+  virtual Status write(const EngineBatch& batch) = 0;
+  virtual Status flush() = 0;
+  virtual std::unique_ptr<EngineSnapshot> create_snapshot() = 0;
+  // Flushes, then creates `directory` with regular files that an EngineFactory can open.
+  virtual Status create_checkpoint(const std::string& directory) = 0;
+  // Stops changing files. Snapshots stay readable, or fail once the files are removed.
+  virtual void stop_background_work() = 0;
+};
+
+// Opens the engine in an existing `directory`; an empty directory gives an empty engine.
+// `cache_bytes` bounds the engine's own caches and write buffers.
+using EngineFactory = std::function<Result<std::unique_ptr<Engine>>(const std::string& directory,
+                                                                    std::uint64_t cache_bytes)>;
+
+}  // namespace waybill::storage

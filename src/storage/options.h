@@ -1,0 +1,20 @@
+#pragma once
+
+#include <cstdint>
+
+#include "base/bytes.h"
+
+namespace waybill::storage {
+
+struct Options {
+  // The value cache, the write-back layers and the engine's caches together. Any value works.
+  std::uint64_t cache_bytes = 256 * mebibyte;
+  // The store makes itself durable after applying this much, which bounds replay at restart.
+  std::uint64_t max_replay_bytes = 512 * mebibyte;
+  // Entries per copy-on-write page of a write-back layer. At least 2.
+  std::uint32_t layer_page_entries = 64;
+  // Range removals that cached values are checked against; older values count as misses.
+  std::uint32_t tracked_range_removals = 256;
+};
+
+}  // namespace waybill::storage

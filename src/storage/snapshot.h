@@ -1,0 +1,61 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/bytes.h"
+#include "storage/engine.h"
+#include "storage/layer.h"
+
+namespace waybill::storage {
+
+struct ScanRequest {
+  KeyRange range;
+  Direction direction = Direction::ascending;
+  // The scan ends with the entry that reaches either limit. Both must be positive.
+  std::size_t max_entries = 1024;
+  std::size_t max_bytes = mebibyte;
+};
+
+struct KeyValue {
+  std::string key;
+  std::string value;
+};
+
+struct ScanResult {
+  std::vector<KeyValue> entries;
+  // False if a limit ended the scan; remaining_range, which may hold no key, is then unread.
+  bool is_complete = true;
+  KeyRange remaining_range;
+};
+
+// An unchanging state of a Store. Taking or copying one costs a few reference counts. It pins old
+// data in memory and on disk while it lives. Create and destroy it on the loop thread, and destroy
+// it before the Store.
+//
+// The reads below block, so call them in a background job (or in the simulator's checkers). On the
+// loop thread, pass the snapshot to Store::get or Store::scan.
+class Snapshot {
+ public:
+  const AppliedPosition& get_position() const { return position_; }
+
+  Result<Value> get(std::string_view key, ReadMode mode = ReadMode::blocking) const;
+  Status visit_range(const KeyRange& range, Direction direction, const Visitor& visitor,
+                     ReadMode mode = ReadMode::blocking) const;
+  // Returns a hash of the keys and values in `range`, equal for equal content on any engine.
+  Result<std::uint64_t> compute_digest(const KeyRange& range = {}) const;
+
+ private:
+  friend class Store;
+
+  AppliedPosition position_;
+  // `active_` overrides `frozen_`, which overrides `base_`.
+  Layer active_;
+  Layer frozen_;
+  std::shared_ptr<const EngineSnapshot> base_;
+};
+
+}  // namespace waybill::storage

@@ -1,0 +1,48 @@
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <utility>
+#include <variant>
+#include <vector>
+
+#include "storage/types.h"
+
+namespace waybill::storage {
+
+enum class CachePolicy : std::uint8_t {
+  keep,    // The key is likely to be read by Store::get soon.
+  bypass,  // Index entries, migrated documents and other keys that would only evict useful ones.
+};
+
+// Mutations that take effect atomically, in the order in which they were added.
+class WriteBatch {
+ public:
+  struct KeyMutation {
+    std::string key;
+    // Null removes the key.
+    Value value;
+    CachePolicy cache_policy = CachePolicy::keep;
+  };
+  using Mutation = std::variant<KeyMutation, KeyRange>;
+
+  // A null `value` removes the key.
+  void put(std::string key, Value value, CachePolicy policy = CachePolicy::keep) {
+    mutations_.emplace_back(KeyMutation{std::move(key), std::move(value), policy});
+  }
+  void put(std::string key, std::string value, CachePolicy policy = CachePolicy::keep) {
+    put(std::move(key), make_value(std::move(value)), policy);
+  }
+  void remove(std::string key) { put(std::move(key), Value(), CachePolicy::bypass); }
+  // Costs the same for any number of keys, but slows later scans slightly until compaction, so it
+  // is not for every request. Requires a non-empty range.end.
+  void remove_range(KeyRange range) { mutations_.emplace_back(std::move(range)); }
+
+  bool is_empty() const { return mutations_.empty(); }
+  std::vector<Mutation>& get_mutations() { return mutations_; }
+
+ private:
+  std::vector<Mutation> mutations_;
+};
+
+}  // namespace waybill::storage
