@@ -1,0 +1,44 @@
+#!/usr/bin/env bash
+# Installs third-party programs for tests and benchmarks into build/peers (or $WAYBILL_PEERS).
+#
+# Usage: scripts/install_peers.sh [mongodb] [clients] [mongosh]     (default: all three)
+#   mongodb  MongoDB 7.0.34, a release build, from conda-forge (requires micromamba)
+#   clients  PyMongo and the database tools, from conda-forge (requires micromamba)
+#   mongosh  the MongoDB shell, from npm
+set -euo pipefail
+
+peers_directory=${WAYBILL_PEERS:-$(cd "$(dirname "$0")/.." && pwd)/build/peers}
+
+# install_conda_peer NAME PROGRAM PACKAGE...
+install_conda_peer() {
+  local prefix=$peers_directory/$1 program=$2
+  shift 2
+  [[ -x $prefix/bin/$program ]] && return
+  if ! command -v micromamba >/dev/null; then
+    echo "micromamba is not on PATH; it is required to install $*" >&2
+    exit 1
+  fi
+  echo "installing $* into $prefix"
+  micromamba create --quiet --yes --prefix "$prefix" --channel conda-forge "$@"
+}
+
+install_mongosh() {
+  local prefix=$peers_directory/mongosh
+  [[ -x $prefix/bin/mongosh ]] && return
+  echo "installing mongosh into $prefix"
+  # The install scripts only build optional native add-ons (Kerberos, field encryption).
+  npm install --global --prefix "$prefix" --ignore-scripts --loglevel=error mongosh@2.14.4
+}
+
+(($# > 0)) || set -- mongodb clients mongosh
+for peer in "$@"; do
+  case $peer in
+    mongodb) install_conda_peer mongodb mongos mongodb=7.0.34 ;;
+    clients) install_conda_peer clients mongodump 'pymongo>=4.10' mongo-tools ;;
+    mongosh) install_mongosh ;;
+    *)
+      echo "unknown peer '$peer'; expected mongodb, clients or mongosh" >&2
+      exit 2
+      ;;
+  esac
+done

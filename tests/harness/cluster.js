@@ -1,0 +1,209 @@
+// A Waybill cluster of real processes, managed through `waybill cluster`.
+import { mkdtemp, rm } from 'node:fs/promises';
+import os from 'node:os';
+import path from 'node:path';
+import { MongoClient } from 'mongodb';
+import { reservePorts } from './ports.js';
+import { killProcesses, runProcess, waitUntil, waybillBinary } from './process.js';
+
+/**
+ * @typedef {object} NodeStatus One element of `nodes` in `waybill cluster status --json`.
+ * @property {string} name
+ * @property {'router' | 'shard' | 'config'} role
+ * @property {string} [shard]
+ * @property {string} state
+ * @property {number} pid
+ * @property {number} port
+ * @property {number} metrics_port
+ * @property {string} data_directory
+ * @property {number} [applied_index]
+ */
+
+/**
+ * @typedef {object} ClusterOptions
+ * @property {number} [shards]
+ * @property {number} [routers]
+ * @property {Record<string, string | number | boolean>} [settings] Passed with --set.
+ * @property {string[]} [extraArguments] Passed to `waybill cluster start`.
+ * @property {string} [binary]
+ * @property {string} [cpus] A taskset CPU list for every node.
+ */
+
+/** A temporary directory, reserved ports and driver clients, all released by destroy(). */
+export class TemporaryCluster {
+  directory = '';
+  basePort = 0;
+  /** Lists every router. */
+  uri = '';
+  /** @type {MongoClient[]} */
+  #clients = [];
+  #releasePorts = () => {};
+
+  /** @param {ClusterOptions} options */
+  constructor(options) {
+    this.options = { shards: 2, routers: 2, settings: {}, extraArguments: [], ...options };
+  }
+
+  /** Allocates the directory and the ports, and starts the nodes. */
+  async create() {
+    const { shards, routers } = this.options;
+    this.directory = await mkdtemp(path.join(os.tmpdir(), 'waybill-'));
+    // Three ports per node, and spare ports for a shard that a test adds.
+    const { basePort, release } = await reservePorts(3 * (routers + 3 * shards + 6));
+    this.basePort = basePort;
+    this.#releasePorts = release;
+    try {
+      await this.start();
+    } catch (error) {
+      await this.destroy();
+      throw error;
+    }
+    return this;
+  }
+
+  async start() {}
+  async destroyNodes() {}
+
+  /** @param {number} routerIndex */
+  getRouterUri(routerIndex) {
+    return `mongodb://127.0.0.1:${this.basePort + routerIndex}/`;
+  }
+
+  /**
+   * Connects the official driver to every router, or only to the router with index `router`.
+   * @param {import('mongodb').MongoClientOptions & {router?: number}} [options]
+   */
+  async connect({ router, ...options } = {}) {
+    const uri = router === undefined ? this.uri : this.getRouterUri(router);
+    const client = new MongoClient(uri, options);
+    this.#clients.push(client);
+    return client.connect();
+  }
+
+  /** Closes the clients, stops the nodes and deletes their data. */
+  async destroy() {
+    await Promise.allSettled(this.#clients.map((client) => client.close()));
+    try {
+      await this.destroyNodes();
+    } finally {
+      this.#releasePorts();
+    }
+  }
+}
+
+export class Cluster extends TemporaryCluster {
+  /**
+   * Runs `waybill cluster <subcommand> --directory D ...` and returns its standard output.
+   * @param {string} subcommand
+   * @param {(string | number)[]} argumentList
+   */
+  runCommand(subcommand, ...argumentList) {
+    const { binary = waybillBinary, cpus } = this.options;
+    const command = ['cluster', subcommand, '--directory', this.directory, ...argumentList];
+    return runProcess(binary, command, { cpus });
+  }
+
+  /** Starts the cluster, or restarts it on its existing data. */
+  async start() {
+    const { shards, routers, settings, extraArguments } = this.options;
+    const output = await this.runCommand(
+      'start',
+      ...['--shards', shards, '--routers', routers, '--base-port', this.basePort],
+      ...Object.entries(settings).flatMap(([name, value]) => ['--set', `${name}=${value}`]),
+      ...extraArguments,
+    );
+    this.uri = output.slice(output.lastIndexOf('mongodb://')).trim();
+  }
+
+  /** With WAYBILL_KEEP_DATA set, keeps the data and the logs and prints their directory. */
+  async destroyNodes() {
+    if (process.env.WAYBILL_KEEP_DATA) {
+      await this.runCommand('stop');
+      console.error(`kept cluster directory ${this.directory}`);
+      return;
+    }
+    await this.runCommand('destroy', '--yes').catch((error) => console.error(error.message));
+    await rm(this.directory, { recursive: true, force: true });
+  }
+
+  /** @returns {Promise<NodeStatus[]>} */
+  async getNodes() {
+    return JSON.parse(await this.runCommand('status', '--json')).nodes;
+  }
+
+  async getPids() {
+    return (await this.getNodes()).map((node) => node.pid).filter((pid) => pid > 0);
+  }
+
+  /** @param {number} routerIndex */
+  async getRouter(routerIndex) {
+    return (await this.getNodes()).filter((node) => node.role === 'router')[routerIndex];
+  }
+
+  /** @param {string} replicaSet A shard's name, or "config". */
+  async getMembers(replicaSet) {
+    return (await this.getNodes()).filter((node) =>
+      replicaSet === 'config' ? node.role === 'config' : node.shard === replicaSet,
+    );
+  }
+
+  /** @param {string} replicaSet A shard's name, or "config". */
+  waitForPrimary(replicaSet) {
+    return waitUntil(`${replicaSet} has a primary`, async () =>
+      (await this.getMembers(replicaSet)).find((node) => node.state === 'primary'),
+    );
+  }
+
+  waitUntilHealthy() {
+    const healthyStates = ['primary', 'follower', 'running'];
+    return waitUntil('every node is a primary, a follower or a running router', async () =>
+      (await this.getNodes()).every((node) => healthyStates.includes(node.state)),
+    );
+  }
+
+  /** @param {NodeStatus[]} nodes */
+  killNodes(...nodes) {
+    return killProcesses(nodes.map((node) => node.pid));
+  }
+
+  /** @param {NodeStatus} node */
+  startNode(node) {
+    return this.runCommand('start-node', node.name);
+  }
+
+  /** @param {NodeStatus} node */
+  pauseNode(node) {
+    process.kill(node.pid, 'SIGSTOP');
+  }
+
+  /** @param {NodeStatus} node */
+  resumeNode(node) {
+    process.kill(node.pid, 'SIGCONT');
+  }
+
+  /**
+   * Returns the sum over `nodes` of the series that start with `series`, a name with optional labels.
+   * @param {NodeStatus[]} nodes
+   * @param {string} series
+   */
+  async sumMetric(nodes, series) {
+    let sum = 0;
+    for (const node of nodes) {
+      const response = await fetch(`http://127.0.0.1:${node.metrics_port}/metrics`);
+      for (const line of (await response.text()).split('\n')) {
+        if (line.startsWith(`${series} `) || line.startsWith(`${series}{`)) {
+          sum += Number(line.slice(line.lastIndexOf(' ')));
+        }
+      }
+    }
+    return sum;
+  }
+}
+
+/**
+ * Starts a cluster on free ports in a temporary directory. The caller must destroy() it.
+ * @param {ClusterOptions} [options]
+ */
+export function startCluster(options = {}) {
+  return new Cluster(options).create();
+}
