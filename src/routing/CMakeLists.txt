@@ -1,0 +1,1 @@
+waybill_library(routing DEPENDS base runtime document LINKS external::absl)
