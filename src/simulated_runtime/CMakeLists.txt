@@ -1,0 +1,1 @@
+waybill_library(simulated_runtime DEPENDS base runtime)

@@ -1,0 +1,53 @@
+#pragma once
+
+#include <cstdint>
+
+#include "simulated_runtime/event_queue.h"
+
+namespace waybill::simulated_runtime {
+
+// One host's monotonic and wall clocks as functions of true time.
+class HostClock {
+ public:
+  HostClock(const EventQueue& events, Duration uptime) : events_(events) { reboot(uptime); }
+
+  MonotonicTime get_monotonic_time() const {
+    const Duration elapsed = events_.get_time() - anchor_time_;
+    return anchor_reading_ + elapsed + elapsed * drift_ppm_ / million;
+  }
+  WallTime get_wall_time() const { return WallTime(wall_offset_ + events_.get_time()); }
+
+  // Returns a true time at which get_monotonic_time() is at least `deadline`.
+  SimulatedTime convert_deadline(MonotonicTime deadline) const {
+    if (deadline <= anchor_reading_) return anchor_time_;
+    if (deadline >= anchor_reading_ + max_deadline_distance) return SimulatedTime::max();
+    const Duration distance = deadline - anchor_reading_;
+    if (drift_ppm_ == 0) return anchor_time_ + distance;
+    return anchor_time_ + distance - distance * drift_ppm_ / (million + drift_ppm_) + 2ns;
+  }
+
+  // Makes the monotonic clock run fast (positive) or slow. Requires |drift_ppm| <= 100,000.
+  void set_drift_ppm(std::int64_t drift_ppm) {
+    reboot(get_monotonic_time().time_since_epoch());
+    drift_ppm_ = drift_ppm;
+  }
+  void jump_wall_time(Duration distance) { wall_offset_ += distance; }
+  // Restarts the monotonic clock at `uptime`.
+  void reboot(Duration uptime) {
+    anchor_time_ = events_.get_time();
+    anchor_reading_ = MonotonicTime(uptime);
+  }
+
+ private:
+  static constexpr std::int64_t million = 1'000'000;
+  // Later deadlines never fire. The bound keeps distance * drift_ppm within 63 bits.
+  static constexpr Duration max_deadline_distance = 24h;
+
+  const EventQueue& events_;
+  SimulatedTime anchor_time_{};
+  MonotonicTime anchor_reading_{};
+  std::int64_t drift_ppm_ = 0;
+  Duration wall_offset_ = 1'800'000'000s;
+};
+
+}  // namespace waybill::simulated_runtime

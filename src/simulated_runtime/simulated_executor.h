@@ -1,0 +1,47 @@
+#pragma once
+
+#include <array>
+#include <memory>
+
+#include "runtime/executor.h"
+#include "simulated_runtime/host.h"
+#include "simulated_runtime/mailbox.h"
+
+namespace waybill::simulated_runtime {
+
+// Runs each job atomically after the host's job latency, and resumes its coroutine a little later.
+// Lane::read runs its jobs in random order.
+class SimulatedExecutor final : public Executor {
+ public:
+  SimulatedExecutor(EventQueue& events, const Host& host, Scheduler& scheduler,
+                    std::shared_ptr<Mailbox> mailbox, Random random)
+      : events_(events),
+        host_(host),
+        scheduler_(scheduler),
+        mailbox_(std::move(mailbox)),
+        random_(random) {}
+
+  void submit_job(BackgroundJob& job) override;
+  void cancel_job(BackgroundJob& job) override { job.unlink(); }
+
+ private:
+  struct LaneState {
+    IntrusiveList<BackgroundJob> queued_jobs;
+    IntrusiveList<BackgroundJob> finished_jobs;
+    SimulatedTime idle_time{};
+  };
+
+  void run_next_job(Lane lane);
+  void resume_next_job(Lane lane);
+  void post_at(SimulatedTime time, void (SimulatedExecutor::*step)(Lane), Lane lane);
+  LaneState& get_state(Lane lane) { return lanes_[to_underlying(lane)]; }
+
+  EventQueue& events_;
+  const Host& host_;
+  Scheduler& scheduler_;
+  std::shared_ptr<Mailbox> mailbox_;
+  Random random_;
+  std::array<LaneState, lane_count> lanes_;
+};
+
+}  // namespace waybill::simulated_runtime

@@ -1,0 +1,161 @@
+#include "simulated_runtime/simulated_network.h"
+
+namespace waybill::simulated_runtime {
+
+class SimulatedNetwork::SimulatedListener final : public Listener {
+ public:
+  SimulatedListener(SimulatedNetwork& network, std::string address, std::uint16_t port)
+      : network_(network), address_(std::move(address)), port_(port) {}
+  ~SimulatedListener() override {
+    if (network_.accept_handlers_.erase(address_) > 0) network_.fabric_.unbind_address(address_);
+  }
+
+  std::uint16_t get_port() const override { return port_; }
+
+ private:
+  SimulatedNetwork& network_;
+  std::string address_;
+  std::uint16_t port_;
+};
+
+class SimulatedNetwork::SimulatedStream final : public Stream {
+ public:
+  SimulatedStream(SimulatedNetwork& network, std::shared_ptr<Connection> connection,
+                  std::size_t end_index)
+      : network_(network),
+        connection_(std::move(connection)),
+        end_index_(end_index),
+        was_connected_(end_index == 1) {
+    if (!network_.is_halted_) network_.sockets_[get_id()] = {connection_, this};
+  }
+  ~SimulatedStream() override {
+    send_output();
+    network_.close_socket(get_id(), true);
+  }
+
+  std::size_t get_unsent_bytes() const override { return get_pending_output().size(); }
+  const std::string& get_peer_address() const override {
+    return connection_->ends[1 - end_index_].address;
+  }
+  bool was_connected() const override { return was_connected_; }
+
+  void flush_output() {
+    is_flush_requested_ = false;
+    if (send_output()) deliver_drain();
+  }
+
+  void handle_segment(const Segment& segment) {
+    if (segment.kind == Segment::Kind::accept) {
+      was_connected_ = true;
+      request_flush();
+    } else if (segment.kind == Segment::Kind::data) {
+      deliver_data(segment.bytes);
+    } else {
+      network_.close_socket(get_id(), false);
+      deliver_close(make_error(ErrorCode::host_unreachable, "connection to {} was {}",
+                               get_peer_address(), was_connected_ ? "closed" : "refused"));
+    }
+  }
+
+ private:
+  SocketId get_id() const { return {connection_->id, end_index_}; }
+
+  void request_flush() override {
+    if (!std::exchange(is_flush_requested_, true)) network_.unflushed_sockets_.push_back(get_id());
+  }
+
+  void request_delivery() override {
+    network_.mailbox_.post([&network = network_, id = get_id()] {
+      if (SimulatedStream* stream = network.find_stream(id)) stream->deliver_data({});
+    });
+  }
+
+  // Returns whether there was output to send.
+  bool send_output() {
+    const bool is_open = connection_->ends[end_index_].receiver != nullptr;
+    if (!is_open || !was_connected_ || get_pending_output().empty()) return false;
+    network_.fabric_.send_data({connection_, 1 - end_index_, Segment::Kind::data,
+                                std::exchange(get_pending_output(), {})});
+    return true;
+  }
+
+  SimulatedNetwork& network_;
+  std::shared_ptr<Connection> connection_;
+  std::size_t end_index_;
+  bool was_connected_;
+  bool is_flush_requested_ = false;
+};
+
+Result<std::unique_ptr<Listener>> SimulatedNetwork::listen(const std::string& address,
+                                                           Channel /*channel*/,
+                                                           AcceptHandler handle_accept) {
+  ASSIGN_OR_RETURN(HostAndPort parsed, parse_address(address));
+  if (parsed.host == "0.0.0.0") parsed.host = host_.name;
+  if (parsed.port == 0) parsed.port = fabric_.allocate_port();
+  std::string bound_address = fmt::format("{}:{}", parsed.host, parsed.port);
+  if (is_halted_ || !fabric_.bind_address(bound_address, host_, *this)) {
+    return make_error(ErrorCode::socket_exception, "cannot listen on {}", bound_address);
+  }
+  accept_handlers_[bound_address] = std::move(handle_accept);
+  return std::make_unique<SimulatedListener>(*this, std::move(bound_address), parsed.port);
+}
+
+std::unique_ptr<Stream> SimulatedNetwork::connect(const std::string& address, Channel channel) {
+  std::shared_ptr<Connection> connection =
+      is_halted_ ? std::make_shared<Connection>()
+                 : fabric_.open_connection(host_, *this, address, channel);
+  return std::make_unique<SimulatedStream>(*this, std::move(connection), 0);
+}
+
+void SimulatedNetwork::flush_streams() {
+  for (const SocketId& id : std::exchange(unflushed_sockets_, {})) {
+    if (SimulatedStream* stream = find_stream(id)) stream->flush_output();
+  }
+}
+
+void SimulatedNetwork::halt(bool notifies_peers) {
+  is_halted_ = true;
+  for (const auto& [address, handler] : accept_handlers_) fabric_.unbind_address(address);
+  accept_handlers_.clear();
+  while (!sockets_.empty()) close_socket(sockets_.begin()->first, notifies_peers);
+}
+
+void SimulatedNetwork::receive_segment(Segment segment) {
+  if (segment.kind == Segment::Kind::connect) {
+    // The kernel completes the handshake even if the process is paused.
+    sockets_[{segment.connection->id, 1}] = {segment.connection};
+    fabric_.send_segment({segment.connection, 0, Segment::Kind::accept});
+  }
+  mailbox_.post([this, segment = std::move(segment)] { dispatch_segment(segment); });
+}
+
+void SimulatedNetwork::dispatch_segment(const Segment& segment) {
+  const SocketId id = {segment.connection->id, segment.destination_index};
+  if (segment.kind != Segment::Kind::connect) {
+    if (SimulatedStream* stream = find_stream(id)) stream->handle_segment(segment);
+    return;
+  }
+  const auto entry = accept_handlers_.find(segment.get_destination().address);
+  if (entry == accept_handlers_.end()) {
+    close_socket(id, true);
+    return;
+  }
+  // The handler may destroy its listener.
+  const AcceptHandler handle_accept = entry->second;
+  handle_accept(std::make_unique<SimulatedStream>(*this, segment.connection, 1));
+}
+
+void SimulatedNetwork::close_socket(SocketId id, bool notifies_peer) {
+  const auto entry = sockets_.extract(id);
+  if (entry.empty()) return;
+  const std::shared_ptr<Connection>& connection = entry.mapped().connection;
+  connection->ends[id.second].receiver = nullptr;
+  if (notifies_peer) fabric_.send_segment({connection, 1 - id.second, Segment::Kind::close});
+}
+
+SimulatedNetwork::SimulatedStream* SimulatedNetwork::find_stream(SocketId id) const {
+  const auto entry = sockets_.find(id);
+  return entry == sockets_.end() ? nullptr : entry->second.stream;
+}
+
+}  // namespace waybill::simulated_runtime

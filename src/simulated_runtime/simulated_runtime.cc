@@ -1,0 +1,69 @@
+#include "simulated_runtime/simulated_runtime.h"
+
+namespace waybill::simulated_runtime {
+namespace {
+
+// Input that arrives within this time after a turn is handled together in the next one.
+constexpr Duration max_turn_duration = 20us;
+
+}  // namespace
+
+SimulatedRuntime::SimulatedRuntime(World& world, const std::string& host_name)
+    : world_(world),
+      host_(world.get_host(host_name)),
+      random_(world.get_random().fork()),
+      network_(world.get_fabric(), host_, *mailbox_),
+      file_system_(host_.disk, [this] { crash(); }),
+      executor_(world.get_events(), host_, get_scheduler(), mailbox_, random_.fork()) {
+  world_.processes_.push_back(this);
+  set_probe_counts(&world_.get_probe_counts());
+  get_logger().configure(world_.get_log_level(),
+                         [this](LogLevel, std::string_view event, std::string_view message) {
+                           if (!has_crashed()) world_.print_log_record(host_.name, event, message);
+                         });
+  if (!std::exchange(host_.has_power, true)) world_.get_fabric().release_held_segments();
+}
+
+SimulatedRuntime::~SimulatedRuntime() {
+  crash();
+  std::erase(world_.processes_, this);
+}
+
+void SimulatedRuntime::lose_power() {
+  halt(false);
+  host_.has_power = false;
+  host_.disk.lose_power();
+  host_.clock.reboot(random_.draw_duration(1s, 20s));
+}
+
+void SimulatedRuntime::stop_on_fatal_error(std::string_view reason) {
+  if (has_crashed()) return;
+  WAYBILL_LOG(*this, error, "fatal_error", "{}", reason);
+  fatal_error_ = reason;
+  crash();
+}
+
+void SimulatedRuntime::halt(bool notifies_peers) {
+  mailbox_->is_open = false;
+  mailbox_->callbacks.clear();
+  network_.halt(notifies_peers);
+  file_system_.halt();
+}
+
+SimulatedTime SimulatedRuntime::get_next_turn_time() {
+  if (is_paused_ || has_crashed()) return SimulatedTime::max();
+  if (!mailbox_->callbacks.empty() || network_.has_unflushed_streams()) return busy_until_;
+  return std::max(busy_until_, host_.clock.convert_deadline(get_scheduler().get_next_deadline()));
+}
+
+void SimulatedRuntime::run_turn() {
+  for (const EventQueue::Callback& callback : std::exchange(mailbox_->callbacks, {})) {
+    callback();
+    if (has_crashed()) return;
+  }
+  get_scheduler().run_turn(get_monotonic_time());
+  network_.flush_streams();
+  busy_until_ = world_.get_time() + random_.draw_duration(1us, max_turn_duration);
+}
+
+}  // namespace waybill::simulated_runtime
