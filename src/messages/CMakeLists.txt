@@ -1,0 +1,1 @@
+waybill_library(messages DEPENDS base rpc routing)

@@ -1,0 +1,33 @@
+#pragma once
+
+#include "messages/config.pb.h"
+#include "rpc/method.h"
+
+// The methods of the config service. Their contracts are in config.proto.
+namespace waybill::messages::config_methods {
+
+// Any member answers unless the request is linearizable.
+inline constexpr rpc::Method<routing::RoutingRequest, routing::RoutingReply> get_routing{300};
+inline constexpr rpc::Method<ListCollectionsRequest, ListCollectionsReply> list_collections{301};
+inline constexpr rpc::Method<ListShardsRequest, ListShardsReply> list_shards{302};
+inline constexpr rpc::Method<ListUsersRequest, ListUsersReply> list_users{303};
+
+inline constexpr rpc::Method<CreateCollectionRequest, CollectionChangeReply> create_collection{310};
+inline constexpr rpc::Method<ShardCollectionRequest, CollectionChangeReply> shard_collection{311};
+inline constexpr rpc::Method<DropCollectionRequest, ConfigAcknowledgement> drop_collection{312};
+inline constexpr rpc::Method<DropDatabaseRequest, ConfigAcknowledgement> drop_database{313};
+inline constexpr rpc::Method<EnableShardingRequest, ConfigAcknowledgement> enable_sharding{314};
+inline constexpr rpc::Method<CreateIndexesRequest, IndexChangeReply> create_indexes{315};
+inline constexpr rpc::Method<DropIndexesRequest, IndexChangeReply> drop_indexes{316};
+
+inline constexpr rpc::Method<SplitRangesRequest, CollectionChangeReply> split_ranges{320};
+inline constexpr rpc::Method<MergeRangesRequest, CollectionChangeReply> merge_ranges{321};
+inline constexpr rpc::Method<MoveRangeRequest, CollectionChangeReply> move_range{322};
+inline constexpr rpc::Method<DecideMigrationRequest, MigrationDecision> decide_migration{323};
+
+inline constexpr rpc::Method<AddShardRequest, ShardRecord> add_shard{330};
+inline constexpr rpc::Method<RemoveShardRequest, RemoveShardReply> remove_shard{331};
+inline constexpr rpc::Method<ConfigureBalancerRequest, BalancerStatusReply> configure_balancer{332};
+inline constexpr rpc::Method<ChangeUserRequest, ConfigAcknowledgement> change_user{333};
+
+}  // namespace waybill::messages::config_methods
