@@ -1,0 +1,95 @@
+#pragma once
+
+// Secondary indexes as pure functions of documents and filters. The rest of the shard stores one
+// entry per (index key, document key), and maintains, builds, migrates and scans those entries.
+
+#include <cstdint>
+#include <memory>
+#include <optional>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "base/result.h"
+#include "document/key_encoding.h"
+#include "document/key_interval.h"
+#include "document/shard_key_pattern.h"
+#include "routing/routing.pb.h"
+
+namespace waybill::shard {
+
+// The implicit index on `_id`, which exists if document keys are not ordered by `_id`.
+inline constexpr std::uint64_t id_index_id = 1;
+// The implicit index that enforces CollectionMetadata.is_shard_key_unique.
+inline constexpr std::uint64_t shard_key_index_id = 2;
+
+struct IndexProgram;
+
+// An index that has entries. Copies share the compiled form.
+class Index {
+ public:
+  Index(std::uint64_t id, bool is_unique, std::shared_ptr<const IndexProgram> program)
+      : id_(id), is_unique_(is_unique), program_(std::move(program)) {}
+
+  std::uint64_t get_id() const { return id_; }
+  bool is_unique() const { return is_unique_; }
+
+  // Returns the index keys of `document`, sorted and distinct; none if the index omits it. No key
+  // of an index is a prefix of another. Fails on parallel arrays or an oversized key.
+  Result<std::vector<std::string>> get_keys(document::DocumentView document) const;
+  // Returns duplicate_key for `index_key`; Error::detail is BSON with keyPattern and keyValue.
+  Error describe_duplicate(std::string_view collection_name, std::string_view index_key) const;
+
+ private:
+  std::uint64_t id_;
+  bool is_unique_;
+  std::shared_ptr<const IndexProgram> program_;
+};
+
+struct PlanRequest {
+  document::DocumentView filter;
+  document::DocumentView sort;
+  // Missing if there is no hint.
+  document::ValueView hint;
+  // Indexes that are still being built.
+  std::span<const std::uint64_t> unusable_index_ids;
+  // Set when a scan continues: the plan must use this index (zero: document key order), with the
+  // bounds and direction of the first batch, or fail with query_plan_killed.
+  std::optional<std::uint64_t> required_index_id;
+  bool explain = false;
+};
+
+struct ScanPlan {
+  // Null: scan in document key order. Points into the IndexSet.
+  const Index* index = nullptr;
+  // With an index: an interval set of (index key + document key) that holds an entry of every
+  // matching document. The scan returns a document at its first entry in these intervals, and
+  // evaluates the whole filter on it.
+  std::vector<document::KeyInterval> intervals;
+  document::Direction direction = document::Direction::ascending;
+  // True if the scan yields the requested order, or if there is none.
+  bool is_sorted = true;
+  // BSON, if requested: the winning plan.
+  std::string explanation;
+};
+
+// The indexes of one collection under one shard key.
+class IndexSet {
+ public:
+  static Result<IndexSet> compile(const routing::CollectionMetadata& metadata);
+
+  // Those that have entries, implicit ones included, in order of identifiers.
+  std::span<const Index> get_indexes() const { return indexes_; }
+
+  // Depends only on the metadata and the request, so that all shards choose alike.
+  Result<ScanPlan> plan_scan(const PlanRequest& request) const;
+
+  // Returns one filter (BSON) per TTL index: the documents that have expired at `now_ms`.
+  std::vector<std::string> get_expiry_filters(std::int64_t now_ms) const;
+
+ private:
+  document::ShardKeyPattern pattern_;
+  std::vector<Index> indexes_;
+};
+
+}  // namespace waybill::shard
