@@ -14,9 +14,8 @@
 namespace waybill::rpc {
 
 struct ClientOptions {
-  // A connection that has left a call unanswered and received nothing for this long is replaced
-  // by the next call, so a healed partition does not wait for TCP's retransmission back-off.
-  // Only calls that ended without a reply count; a pending long poll does not.
+  // An abandoned or timed-out call sends a ping. If nothing arrives within this time, the next call
+  // replaces the connection, so a healed partition does not wait for TCP's retransmission back-off.
   Duration silence_timeout = 1s;
 };
 
@@ -62,7 +61,6 @@ class Client {
     // Null once finished.
     Connection* connection = nullptr;
     std::uint64_t id = 0;
-    MonotonicTime start_time;
     bool is_finished = false;
     Status status;
   };

@@ -1,0 +1,169 @@
+#include "rpc/client.h"
+
+#include <absl/container/flat_hash_map.h>
+
+#include <optional>
+
+#include "rpc/frame.h"
+#include "rpc/frame.pb.h"
+#include "runtime/network.h"
+
+namespace waybill::rpc {
+namespace {
+
+constexpr std::size_t max_unsent_bytes = 64 * mebibyte;
+
+}  // namespace
+
+// The calls to one peer, and the stream that carries them when there is one.
+class Client::Connection final : StreamHandler {
+ public:
+  Connection(Client& client, Peer peer)
+      : client_(client), runtime_(client.runtime_), peer_(std::move(peer)) {}
+  ~Connection() { close_stream(make_error(ErrorCode::cancelled, "the client was destroyed")); }
+
+  Status send_request(PendingCall& call, std::uint16_t method_id,
+                      const google::protobuf::MessageLite& request) {
+    if (ping_deadline_ && runtime_.get_monotonic_time() > *ping_deadline_) {
+      close_stream(make_error(ErrorCode::unavailable, "no answer to a ping"));
+    }
+    if (!stream_) RETURN_IF_ERROR(open_stream());
+    if (stream_->get_unsent_bytes() > max_unsent_bytes) {
+      send_ping();
+      return make_error(ErrorCode::overloaded, "more than {} bytes are queued for {}",
+                        max_unsent_bytes, peer_.address);
+    }
+    call.id = ++last_call_id_;
+    RETURN_IF_ERROR(send_frame({FrameKind::request, method_id, call.id}, &request));
+    call.connection = this;
+    calls_.push_back(call);
+    calls_by_id_.emplace(call.id, &call);
+    return {};
+  }
+
+  void abandon_call(PendingCall& call) {
+    calls_by_id_.erase(call.id);
+    send_ping();
+  }
+
+  const Peer& get_peer() const { return peer_; }
+
+ private:
+  Status open_stream() {
+    stream_ = runtime_.get_network().connect(peer_.address, Channel::internal);
+    stream_->set_handler(*this);
+    Hello hello;
+    hello.set_format_version(format_version);
+    hello.set_cluster_id(client_.identity_.cluster_id);
+    hello.set_target_name(peer_.name);
+    hello.set_sender_name(client_.identity_.member_name);
+    return send_frame({FrameKind::hello}, &hello);
+  }
+
+  Status send_frame(FrameHeader header, const google::protobuf::MessageLite* body) {
+    header.time = runtime_.get_hybrid_clock().get_time();
+    return append_frame(stream_->get_output_buffer(), header, body);
+  }
+
+  void send_ping() {
+    if (ping_deadline_ || !send_frame({FrameKind::ping}, nullptr).ok()) return;
+    ping_deadline_ = runtime_.get_deadline_after(client_.options_.silence_timeout);
+  }
+
+  void finish_call(PendingCall& call, Status status) {
+    calls_by_id_.erase(call.id);
+    call.unlink();
+    call.connection = nullptr;
+    call.status = std::move(status);
+    call.is_finished = true;
+    call.finished.notify_all();
+  }
+
+  void fail_calls(const Error& error) {
+    while (!calls_.empty()) finish_call(calls_.front(), error);
+    stream_.reset();
+    ping_deadline_.reset();
+  }
+
+  void close_stream(const Error& cause) {
+    Error error = make_error(ErrorCode::unavailable, "connection to {} at {} failed: {}",
+                             peer_.name, peer_.address, cause.message);
+    error.outcome_unknown = stream_ && stream_->was_connected();
+    fail_calls(error);
+  }
+
+  void handle_reply(const Frame& frame) {
+    const auto found = calls_by_id_.find(frame.header.call_id);
+    if (found == calls_by_id_.end()) return;
+    PendingCall& call = *found->second;
+    if (frame.header.kind == FrameKind::error) {
+      finish_call(call, parse_error_body(frame.body));
+    } else if (call.reply.ParseFromArray(frame.body.data(), static_cast<int>(frame.body.size()))) {
+      finish_call(call, {});
+    } else {
+      finish_call(call, Error{ErrorCode::protocol_error, "malformed reply", true});
+    }
+  }
+
+  std::size_t handle_data(std::string_view data) override {
+    ping_deadline_.reset();
+    std::size_t offset = 0;
+    while (true) {
+      const Result<std::optional<Frame>> parsed = parse_frame(data.substr(offset), max_body_bytes);
+      if (!parsed.ok()) {
+        close_stream(parsed.error());
+        return offset;
+      }
+      if (!parsed->has_value()) return offset;
+      const Frame& frame = **parsed;
+      if (frame.header.kind == FrameKind::refusal) {
+        fail_calls(parse_error_body(frame.body));
+        return offset;
+      }
+      if (frame.header.kind == FrameKind::reply || frame.header.kind == FrameKind::error) {
+        runtime_.get_hybrid_clock().observe_time(frame.header.time);
+        handle_reply(frame);
+      }
+      offset += frame.get_size();
+    }
+  }
+
+  void handle_close(const Error& error) override { close_stream(error); }
+
+  Client& client_;
+  Runtime& runtime_;
+  Peer peer_;
+  std::unique_ptr<Stream> stream_;
+  IntrusiveList<PendingCall> calls_;
+  absl::flat_hash_map<std::uint64_t, PendingCall*> calls_by_id_;
+  std::uint64_t last_call_id_ = 0;
+  // Set while a ping is unanswered and nothing else has arrived.
+  std::optional<MonotonicTime> ping_deadline_;
+};
+
+Client::PendingCall::~PendingCall() {
+  if (connection != nullptr) connection->abandon_call(*this);
+}
+
+Client::Client(Runtime& runtime, Identity identity, ClientOptions options)
+    : runtime_(runtime), identity_(std::move(identity)), options_(options) {}
+
+Client::~Client() = default;
+
+void Client::start_call(PendingCall& pending, std::uint16_t method_id, const Peer& peer,
+                        const google::protobuf::MessageLite& request) {
+  std::unique_ptr<Connection>& connection = connections_[peer];
+  if (!connection) connection = std::make_unique<Connection>(*this, peer);
+  pending.status = connection->send_request(pending, method_id, request);
+  pending.is_finished = !pending.status.ok();
+}
+
+Error Client::describe_timeout(const PendingCall& pending) {
+  const Peer& peer = pending.connection->get_peer();
+  Error error = make_error(ErrorCode::timeout, "no reply from {} at {} before the deadline",
+                           peer.name, peer.address);
+  error.outcome_unknown = true;
+  return error;
+}
+
+}  // namespace waybill::rpc

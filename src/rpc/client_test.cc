@@ -1,0 +1,101 @@
+#include "rpc/client.h"
+
+#include <gmock/gmock.h>
+
+#include "rpc/frame.pb.h"
+#include "rpc/server.h"
+#include "runtime/buffered_stream.h"
+#include "runtime/real/real_runtime.h"
+
+namespace waybill::rpc {
+namespace {
+
+// Echoes the request after `code` milliseconds, or fails if `code` is negative.
+constexpr Method<ErrorBody, ErrorBody> echo_method{1};
+
+class RpcTest : public testing::Test {
+ protected:
+  RpcTest() {
+    server.register_handler(echo_method, [this](ErrorBody&& request) { return echo(request); });
+    EXPECT_TRUE(server.listen("127.0.0.1:0").ok());
+    peer = {"shard0", fmt::format("127.0.0.1:{}", server.get_port())};
+  }
+
+  Task<Result<ErrorBody>> echo(ErrorBody& request) {
+    ++execution_count;
+    if (request.code() < 0) co_return Error{ErrorCode::stale_routing, "stale", false, "delta"};
+    co_await sleep_for(runtime, request.code() * 1ms);
+    co_return std::move(request);
+  }
+
+  Task<Result<ErrorBody>> call_echo(int code, std::string text, Duration timeout = 60s) {
+    ErrorBody request;
+    request.set_code(code);
+    request.set_message(std::move(text));
+    co_return co_await client.call(echo_method, peer, request, runtime.get_deadline_after(timeout));
+  }
+
+  RealRuntime runtime{{.log_level = LogLevel::off}};
+  Server server{runtime, {"cluster", "shard0-0", "shard0"}};
+  Client client{runtime, {"cluster", "router0", ""}};
+  Peer peer;
+  int execution_count = 0;
+};
+
+TEST_F(RpcTest, MatchesRepliesThatArriveOutOfOrder) {
+  const std::string large_text(20 * mebibyte, 'x');
+  std::vector<Task<Result<ErrorBody>>> calls;
+  calls.push_back(call_echo(50, "slow"));
+  calls.push_back(call_echo(0, large_text));
+  calls.push_back(call_echo(0, "fast"));
+  const auto replies = runtime.run_task(when_all(runtime, std::move(calls)));
+  EXPECT_EQ(replies[0]->message(), "slow");
+  EXPECT_TRUE(replies[1]->message() == large_text);
+  EXPECT_EQ(replies[2]->message(), "fast");
+}
+
+TEST_F(RpcTest, CarriesErrorsWithTheirDetail) {
+  const Error error = runtime.run_task(call_echo(-1, "")).error();
+  EXPECT_EQ(error.code, ErrorCode::stale_routing);
+  EXPECT_EQ(error.detail, "delta");
+  EXPECT_FALSE(error.outcome_unknown);
+}
+
+TEST_F(RpcTest, TimeoutHasUnknownOutcome) {
+  const Error error = runtime.run_task(call_echo(1'000'000, "", 5ms)).error();
+  EXPECT_EQ(error.code, ErrorCode::timeout);
+  EXPECT_TRUE(error.outcome_unknown);
+  EXPECT_EQ(runtime.run_task(call_echo(0, "next"))->message(), "next");
+}
+
+TEST_F(RpcTest, RefusedConnectionWasNotApplied) {
+  server.stop();
+  const Error error = runtime.run_task(call_echo(0, "")).error();
+  EXPECT_EQ(error.code, ErrorCode::unavailable);
+  EXPECT_FALSE(error.outcome_unknown);
+}
+
+TEST_F(RpcTest, ReusedAddressDoesNotImpersonateAnotherNode) {
+  peer.name = "shard1";
+  EXPECT_EQ(runtime.run_task(call_echo(0, "")).error().code, ErrorCode::wrong_peer);
+  EXPECT_EQ(execution_count, 0);
+}
+
+TEST_F(RpcTest, RefusesAnotherCluster) {
+  Client other_client(runtime, {"other", "router0", ""});
+  const ErrorBody request;
+  EXPECT_EQ(
+      runtime.run_task(other_client.call(echo_method, peer, request, no_deadline)).error().code,
+      ErrorCode::wrong_peer);
+  EXPECT_EQ(execution_count, 0);
+}
+
+TEST_F(RpcTest, ClosesAConnectionThatSendsNoHandshake) {
+  BufferedStream stream(runtime, runtime.get_network().connect(peer.address, Channel::plain));
+  stream.write("GET / HTTP/1.1\r\nHost: localhost\r\n\r\n");
+  EXPECT_EQ(runtime.run_task(stream.read_at_least(1)).error().code, ErrorCode::unavailable);
+  EXPECT_EQ(runtime.run_task(call_echo(0, "next"))->message(), "next");
+}
+
+}  // namespace
+}  // namespace waybill::rpc

@@ -1,0 +1,170 @@
+#include "rpc/server.h"
+
+#include "rpc/frame.h"
+#include "rpc/frame.pb.h"
+
+namespace waybill::rpc {
+namespace {
+
+constexpr std::size_t max_hello_bytes = 4 * kibibyte;
+// Past this backlog of replies, the connection's requests are not read until it drains.
+constexpr std::size_t max_unsent_bytes = 16 * mebibyte;
+
+Status check_hello(const Frame& frame, const Identity& identity) {
+  Hello hello;
+  if (!hello.ParseFromArray(frame.body.data(), static_cast<int>(frame.body.size()))) {
+    return make_error(ErrorCode::wrong_peer, "malformed handshake");
+  }
+  if (hello.format_version() != format_version) {
+    return make_error(ErrorCode::wrong_peer, "{} supports format_version={}, but {} sent {}",
+                      identity.member_name, format_version, hello.sender_name(),
+                      hello.format_version());
+  }
+  if (hello.cluster_id() != identity.cluster_id) {
+    return make_error(ErrorCode::wrong_peer, "the node does not belong to cluster_id={}",
+                      hello.cluster_id());
+  }
+  if (hello.target_name() != identity.member_name && hello.target_name() != identity.set_name) {
+    return make_error(ErrorCode::wrong_peer, "{} expected {}, but reached {}", hello.sender_name(),
+                      hello.target_name(), identity.member_name);
+  }
+  return {};
+}
+
+}  // namespace
+
+class Server::Connection final : StreamHandler {
+ public:
+  Connection(Server& server, std::uint64_t id, std::unique_ptr<Stream> stream)
+      : server_(server), id_(id), stream_(std::move(stream)) {
+    stream_->set_handler(*this);
+  }
+
+  Status send_frame(FrameKind kind, std::uint64_t call_id,
+                    const google::protobuf::MessageLite* body) {
+    return append_frame(stream_->get_output_buffer(), make_header(kind, call_id), body);
+  }
+
+  void send_error(FrameKind kind, std::uint64_t call_id, const Error& error) {
+    append_error_frame(stream_->get_output_buffer(), make_header(kind, call_id), error);
+  }
+
+ private:
+  FrameHeader make_header(FrameKind kind, std::uint64_t call_id) const {
+    return {kind, 0, call_id, server_.runtime_.get_hybrid_clock().get_time()};
+  }
+
+  void dispatch_request(const Frame& frame) {
+    server_.runtime_.get_hybrid_clock().observe_time(frame.header.time);
+    const auto found = server_.dispatchers_.find(frame.header.method_id);
+    if (found == server_.dispatchers_.end()) {
+      send_error(FrameKind::error, frame.header.call_id,
+                 make_error(ErrorCode::command_not_found, "{} does not serve method_id={}",
+                            server_.identity_.member_name, frame.header.method_id));
+      return;
+    }
+    server_.handlers_.spawn_inline(found->second(Caller{id_, frame.header.call_id}, frame.body));
+  }
+
+  Status handle_frame(const Frame& frame) {
+    const FrameKind kind = frame.header.kind;
+    if (is_accepted_ && kind == FrameKind::request) {
+      dispatch_request(frame);
+      return {};
+    }
+    if (is_accepted_ && kind == FrameKind::ping) return send_frame(FrameKind::pong, 0, nullptr);
+    if (kind != FrameKind::hello) {
+      return make_error(ErrorCode::protocol_error, "unexpected frame kind={}", to_underlying(kind));
+    }
+    if (is_accepted_) return {};
+    Status status = check_hello(frame, server_.identity_);
+    if (!status.ok()) send_error(FrameKind::refusal, 0, status.error());
+    is_accepted_ = status.ok();
+    return status;
+  }
+
+  // Returns the number of bytes consumed.
+  Result<std::size_t> handle_frames(std::string_view data) {
+    std::size_t offset = 0;
+    while (stream_->get_unsent_bytes() <= max_unsent_bytes) {
+      ASSIGN_OR_RETURN(
+          const std::optional<Frame> frame,
+          parse_frame(data.substr(offset), is_accepted_ ? max_body_bytes : max_hello_bytes));
+      if (!frame) return offset;
+      RETURN_IF_ERROR(handle_frame(*frame));
+      offset += frame->get_size();
+    }
+    stream_->pause_reading();
+    return offset;
+  }
+
+  std::size_t handle_data(std::string_view data) override {
+    const Result<std::size_t> consumed_bytes = handle_frames(data);
+    if (consumed_bytes.ok()) return *consumed_bytes;
+    WAYBILL_LOG(server_.runtime_, warning, "internal_connection_refused", "peer={} cause={}",
+                stream_->get_peer_address(), consumed_bytes.error().message);
+    handle_close(consumed_bytes.error());
+    return 0;
+  }
+
+  void handle_drain() override { stream_->resume_reading(); }
+
+  void handle_close(const Error& /*error*/) override {
+    server_.connections_.erase(std::uint64_t{id_});
+  }
+
+  Server& server_;
+  std::uint64_t id_;
+  std::unique_ptr<Stream> stream_;
+  bool is_accepted_ = false;
+};
+
+Server::Server(Runtime& runtime, Identity identity)
+    : runtime_(runtime), identity_(std::move(identity)), handlers_(runtime) {}
+
+Server::~Server() = default;
+
+Status Server::listen(const std::string& address) {
+  const auto handle_accept = [this](std::unique_ptr<Stream> stream) {
+    const std::uint64_t id = ++last_connection_id_;
+    connections_.emplace(id, std::make_unique<Connection>(*this, id, std::move(stream)));
+  };
+  ASSIGN_OR_RETURN(listener_,
+                   runtime_.get_network().listen(address, Channel::internal, handle_accept));
+  return {};
+}
+
+void Server::stop() {
+  listener_.reset();
+  handlers_.cancel_all();
+  connections_.clear();
+}
+
+void Server::add_dispatcher(std::uint16_t method_id, Dispatcher dispatcher) {
+  const bool is_new = dispatchers_.emplace(method_id, std::move(dispatcher)).second;
+  CHECK(is_new, "method_id={} is already registered", method_id);
+}
+
+bool Server::parse_request(Caller caller, std::string_view body,
+                           google::protobuf::MessageLite& request) {
+  if (request.ParseFromArray(body.data(), static_cast<int>(body.size()))) return true;
+  send_error(caller, make_error(ErrorCode::protocol_error, "malformed {}", request.GetTypeName()));
+  return false;
+}
+
+void Server::send_reply(Caller caller, const google::protobuf::MessageLite& reply) {
+  const auto found = connections_.find(caller.connection_id);
+  if (found == connections_.end()) return;
+  Status status = found->second->send_frame(FrameKind::reply, caller.call_id, &reply);
+  if (status.ok()) return;
+  status.error().outcome_unknown = true;
+  send_error(caller, status.error());
+}
+
+void Server::send_error(Caller caller, const Error& error) {
+  const auto found = connections_.find(caller.connection_id);
+  if (found == connections_.end()) return;
+  found->second->send_error(FrameKind::error, caller.call_id, error);
+}
+
+}  // namespace waybill::rpc

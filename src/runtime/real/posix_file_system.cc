@@ -1,0 +1,119 @@
+#include "runtime/real/posix_file_system.h"
+
+#include <fcntl.h>
+#include <sys/stat.h>
+
+#include <algorithm>
+#include <filesystem>
+
+#include "runtime/real/posix.h"
+
+namespace waybill {
+namespace {
+
+class PosixFile final : public File {
+ public:
+  PosixFile(FileDescriptor descriptor, std::string path)
+      : descriptor_(std::move(descriptor)), path_(std::move(path)) {}
+
+  Result<std::string> read_at(std::uint64_t offset, std::size_t size) override {
+    std::string bytes(size, '\0');
+    std::size_t total = 0;
+    while (total < size) {
+      const ssize_t count = TEMP_FAILURE_RETRY(::pread(
+          descriptor_.get(), &bytes[total], size - total, static_cast<off_t>(offset + total)));
+      if (count < 0) return make_system_error("read", path_);
+      if (count == 0) break;
+      total += count;
+    }
+    bytes.resize(total);
+    return bytes;
+  }
+
+  Status write_at(std::uint64_t offset, std::string_view bytes) override {
+    while (!bytes.empty()) {
+      const ssize_t count = TEMP_FAILURE_RETRY(
+          ::pwrite(descriptor_.get(), bytes.data(), bytes.size(), static_cast<off_t>(offset)));
+      if (count < 0) return make_system_error("write", path_);
+      bytes.remove_prefix(count);
+      offset += count;
+    }
+    return {};
+  }
+
+  Status sync() override {
+    if (::fdatasync(descriptor_.get()) != 0) return make_system_error("sync", path_);
+    return {};
+  }
+
+  Status truncate(std::uint64_t size) override {
+    if (::ftruncate(descriptor_.get(), static_cast<off_t>(size)) == 0) return {};
+    return make_system_error("truncate", path_);
+  }
+
+  Result<std::uint64_t> get_size() override {
+    struct stat attributes{};
+    if (::fstat(descriptor_.get(), &attributes) != 0) return make_system_error("stat", path_);
+    return static_cast<std::uint64_t>(attributes.st_size);
+  }
+
+ private:
+  FileDescriptor descriptor_;
+  std::string path_;
+};
+
+}  // namespace
+
+Result<std::unique_ptr<File>> PosixFileSystem::open_file(const std::string& path, OpenMode mode) {
+  int flags = mode == OpenMode::read_only ? O_RDONLY : O_RDWR | O_CREAT;
+  if (mode == OpenMode::direct_synchronous) flags |= O_DIRECT | O_DSYNC;
+  FileDescriptor descriptor(::open(path.c_str(), flags | O_CLOEXEC, S_IRUSR | S_IWUSR));
+  if (!descriptor.is_open()) return make_system_error("open", path);
+  return std::make_unique<PosixFile>(std::move(descriptor), path);
+}
+
+Status PosixFileSystem::create_directories(const std::string& path) {
+  if (path_exists(path)) return {};
+  const std::string parent = std::filesystem::absolute(path).parent_path();
+  RETURN_IF_ERROR(create_directories(parent));
+  if (::mkdir(path.c_str(), S_IRWXU) != 0 && errno != EEXIST) {
+    return make_system_error("create directory", path);
+  }
+  return sync_directory(parent);
+}
+
+Result<std::vector<std::string>> PosixFileSystem::list_directory(const std::string& path) {
+  std::vector<std::string> names;
+  std::error_code error;
+  for (std::filesystem::directory_iterator entry(path, error), end; !error && entry != end;
+       entry.increment(error)) {
+    names.push_back(entry->path().filename());
+  }
+  if (error) return make_system_error("list", path, error.value());
+  std::ranges::sort(names);
+  return names;
+}
+
+Status PosixFileSystem::rename_path(const std::string& source, const std::string& target) {
+  if (::rename(source.c_str(), target.c_str()) != 0) return make_system_error("rename", source);
+  return {};
+}
+
+Status PosixFileSystem::remove_path(const std::string& path) {
+  std::error_code error;
+  std::filesystem::remove_all(path, error);
+  if (error) return make_system_error("remove", path, error.value());
+  return {};
+}
+
+Status PosixFileSystem::sync_directory(const std::string& path) {
+  const FileDescriptor directory(::open(path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  if (directory.is_open() && ::fsync(directory.get()) == 0) return {};
+  return make_system_error("sync directory", path);
+}
+
+bool PosixFileSystem::path_exists(const std::string& path) {
+  return ::access(path.c_str(), F_OK) == 0;
+}
+
+}  // namespace waybill

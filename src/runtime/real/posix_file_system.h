@@ -1,0 +1,19 @@
+#pragma once
+
+#include "runtime/file_system.h"
+
+namespace waybill {
+
+// The host's files. New files and directories are accessible only to their owner.
+class PosixFileSystem final : public FileSystem {
+ public:
+  Result<std::unique_ptr<File>> open_file(const std::string& path, OpenMode mode) override;
+  Status create_directories(const std::string& path) override;
+  Result<std::vector<std::string>> list_directory(const std::string& path) override;
+  Status rename_path(const std::string& source, const std::string& target) override;
+  Status remove_path(const std::string& path) override;
+  Status sync_directory(const std::string& path) override;
+  bool path_exists(const std::string& path) override;
+};
+
+}  // namespace waybill

@@ -1,0 +1,119 @@
+#include "runtime/real/real_runtime.h"
+
+#include <fmt/chrono.h>
+#include <sys/signalfd.h>
+
+#include <csignal>
+#include <cstdio>
+#include <cstdlib>
+
+#include "base/bytes.h"
+#include "runtime/real/posix_file_system.h"
+#include "runtime/real/socket_network.h"
+#include "runtime/real/thread_executor.h"
+
+namespace waybill {
+namespace {
+
+class SignalWatcher final : Pollable {
+ public:
+  SignalWatcher(Runtime& runtime, EventLoop& loop) : received_(runtime) {
+    sigset_t signals;
+    sigemptyset(&signals);
+    sigaddset(&signals, SIGINT);
+    sigaddset(&signals, SIGTERM);
+    pthread_sigmask(SIG_BLOCK, &signals, nullptr);
+    descriptor_ = FileDescriptor(::signalfd(-1, &signals, SFD_NONBLOCK | SFD_CLOEXEC));
+    loop.add_descriptor(descriptor_.get(), EPOLLIN | EPOLLET, *this);
+  }
+
+  Task<> wait_for_signal() {
+    signalfd_siginfo information{};
+    while (::read(descriptor_.get(), &information, sizeof(information)) < 0) {
+      co_await received_.wait();
+    }
+  }
+
+ private:
+  void handle_events(std::uint32_t /*events*/) override { received_.notify_all(); }
+
+  FileDescriptor descriptor_;
+  Condition received_;
+};
+
+void write_log_record(std::string_view node_name, LogLevel level, std::string_view event,
+                      std::string_view message) {
+  const auto now = std::chrono::system_clock::now();
+  const std::string line =
+      fmt::format(R"({{"time":"{:%FT%T}.{:06}Z","level":"{}","node":{},"event":"{}","message":{}}})"
+                  "\n",
+                  fmt::gmtime(now), to_microseconds(now.time_since_epoch() % 1s),
+                  get_level_name(level), quote_json(node_name), event, quote_json(message));
+  // A log that cannot be written must not stop the node.
+  static_cast<void>(std::fputs(line.c_str(), stderr));
+}
+
+}  // namespace
+
+struct RealRuntime::Components {
+  Components(Runtime& runtime, const RealRuntimeOptions& options)
+      : loop(runtime.get_scheduler()),
+        executor(runtime.get_scheduler(), loop, options.read_thread_count),
+        network(runtime, loop) {
+    if (options.handles_termination_signals) signal_watcher.emplace(runtime, loop);
+  }
+
+  EventLoop loop;
+  ThreadExecutor executor;
+  SocketNetwork network;
+  PosixFileSystem file_system;
+  std::optional<SignalWatcher> signal_watcher;
+};
+
+RealRuntime::RealRuntime(const RealRuntimeOptions& options)
+    : components_(std::make_unique<Components>(*this, options)) {
+  // OpenSSL writes to sockets without MSG_NOSIGNAL.
+  static_cast<void>(std::signal(SIGPIPE, SIG_IGN));
+  get_logger().configure(options.log_level, std::bind_front(write_log_record, options.node_name));
+}
+
+RealRuntime::~RealRuntime() = default;
+
+Status RealRuntime::enable_tls(Channel channel, const TlsFiles& files) {
+  return components_->network.enable_tls(channel, files);
+}
+
+void RealRuntime::run_task(Task<> task) {
+  TaskGroup group(*this);
+  group.spawn(std::move(task));
+  while (group.get_task_count() > 0) components_->loop.run_turn();
+}
+
+Task<> RealRuntime::wait_for_termination_signal() {
+  CHECK(components_->signal_watcher, "handles_termination_signals is not set");
+  return components_->signal_watcher->wait_for_signal();
+}
+
+MonotonicTime RealRuntime::get_monotonic_time() { return read_boot_clock(); }
+
+WallTime RealRuntime::get_wall_time() { return std::chrono::system_clock::now(); }
+
+std::uint64_t RealRuntime::generate_random() {
+  if (random_value_count_ == 0) {
+    const int result = ::getentropy(random_values_.data(), sizeof(random_values_));
+    CHECK(result == 0, "{}", make_system_error("read", "random bytes").message);
+    random_value_count_ = random_values_.size();
+  }
+  return random_values_[--random_value_count_];
+}
+
+Network& RealRuntime::get_network() { return components_->network; }
+FileSystem& RealRuntime::get_file_system() { return components_->file_system; }
+Executor& RealRuntime::get_executor() { return components_->executor; }
+
+void RealRuntime::stop_on_fatal_error(std::string_view reason) {
+  get_logger().write_record(LogLevel::error, "fatal_error", reason);
+  std::_Exit(EXIT_FAILURE);
+}
+
+}  // namespace waybill

@@ -1,0 +1,200 @@
+#include "runtime/real/socket_stream.h"
+
+#include <netinet/in.h>
+#include <netinet/tcp.h>
+
+#include "base/bytes.h"
+#include "runtime/executor.h"
+
+namespace waybill {
+namespace {
+
+constexpr Duration tls_handshake_timeout = 10s;
+// A drained output buffer keeps at most this capacity.
+constexpr std::size_t max_idle_buffer_bytes = 256 * kibibyte;
+
+void set_option(int socket, int level, int name, int value) {
+  ::setsockopt(socket, level, name, &value, sizeof(value));
+}
+
+}  // namespace
+
+SocketStream::SocketStream(const SocketEnvironment& environment, FileDescriptor socket,
+                           std::string peer_address, const TlsContext* tls_context)
+    : environment_(environment),
+      peer_address_(std::move(peer_address)),
+      was_connected_(true),
+      setup_tasks_(environment.runtime) {
+  attach_socket(std::move(socket), EPOLLIN);
+  if (tls_context != nullptr) {
+    tls_ = tls_context->make_server_session(socket_.get());
+    setup_tasks_.spawn(enforce_handshake_timeout());
+  }
+}
+
+SocketStream::SocketStream(const SocketEnvironment& environment, std::string peer_address,
+                           const TlsContext* tls_context)
+    : environment_(environment),
+      peer_address_(std::move(peer_address)),
+      setup_tasks_(environment.runtime) {
+  setup_tasks_.spawn_inline(run_connect(tls_context));
+}
+
+SocketStream::~SocketStream() {
+  if (was_connected_ && socket_.is_open()) static_cast<void>(send_output());
+  detach_socket();
+}
+
+Task<> SocketStream::run_connect(const TlsContext* tls_context) {
+  Status status = co_await start_connect(tls_context);
+  if (!status.ok()) fail_stream(std::move(status).error());
+}
+
+Task<Status> SocketStream::start_connect(const TlsContext* tls_context) {
+  CO_ASSIGN_OR_RETURN(const HostAndPort target, parse_address(peer_address_));
+  Result<SocketAddress> address = resolve_address(target, true);
+  if (!address.ok()) {
+    address = co_await run_in_background(environment_.runtime, Lane::read,
+                                         [&] { return resolve_address(target, false); });
+  }
+  if (!address.ok()) co_return address.error();
+  FileDescriptor socket(
+      ::socket(address->storage.ss_family, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
+  if (!socket.is_open()) co_return make_system_error("create a socket for", peer_address_);
+  // Lets a node listen on a port that this connection drew as its ephemeral port.
+  set_option(socket.get(), SOL_SOCKET, SO_REUSEADDR, 1);
+  if (::connect(socket.get(), address->get(), address->size) != 0 && errno != EINPROGRESS) {
+    co_return make_system_error("connect to", peer_address_);
+  }
+  attach_socket(std::move(socket), EPOLLOUT);
+  if (tls_context != nullptr) tls_ = tls_context->make_client_session(socket_.get(), target.host);
+  co_return {};
+}
+
+Task<> SocketStream::enforce_handshake_timeout() {
+  co_await sleep_for(environment_.runtime, tls_handshake_timeout);
+  if (socket_.is_open() && !tls_->is_established()) {
+    fail_stream(make_error(ErrorCode::timeout, "no TLS handshake within {} ms",
+                           to_milliseconds(tls_handshake_timeout)));
+  }
+}
+
+void SocketStream::attach_socket(FileDescriptor socket, std::uint32_t events) {
+  socket_ = std::move(socket);
+  set_option(socket_.get(), IPPROTO_TCP, TCP_NODELAY, 1);
+  // Keep-alive probes release the connections of peers that lost power.
+  set_option(socket_.get(), SOL_SOCKET, SO_KEEPALIVE, 1);
+  set_option(socket_.get(), IPPROTO_TCP, TCP_KEEPIDLE, 120);
+  set_option(socket_.get(), IPPROTO_TCP, TCP_KEEPINTVL, 10);
+  interest_ = events;
+  environment_.loop.add_descriptor(socket_.get(), events, *this);
+}
+
+void SocketStream::detach_socket() {
+  if (!socket_.is_open()) return;
+  environment_.loop.remove_descriptor(socket_.get(), *this);
+  socket_ = FileDescriptor();
+}
+
+void SocketStream::update_interest() {
+  const bool is_output_blocked = tls_ ? tls_->is_waiting_for_write() : get_unsent_bytes() > 0;
+  const std::uint32_t interest =
+      (is_input_blocked_ ? 0U : EPOLLIN) | (is_output_blocked ? EPOLLOUT : 0U);
+  if (std::exchange(interest_, interest) != interest) {
+    environment_.loop.modify_descriptor(socket_.get(), interest, *this);
+  }
+}
+
+void SocketStream::fail_stream(Error error) {
+  detach_socket();
+  error.code = ErrorCode::unavailable;
+  unreported_error_ = std::move(error);
+  request_flush();
+}
+
+void SocketStream::request_delivery() {
+  is_delivery_requested_ = true;
+  request_flush();
+}
+
+Result<std::size_t> SocketStream::read_some(std::span<char> buffer) {
+  if (tls_) return tls_->read_some(buffer);
+  const ssize_t count = ::recv(socket_.get(), buffer.data(), buffer.size(), 0);
+  if (count > 0) return static_cast<std::size_t>(count);
+  if (count == 0) return make_error(ErrorCode::unavailable, "closed by {}", peer_address_);
+  if (errno == EAGAIN) return std::size_t{0};
+  return make_system_error("receive from", peer_address_);
+}
+
+Result<std::size_t> SocketStream::write_some(std::string_view bytes) {
+  if (tls_) return tls_->write_some(bytes);
+  const ssize_t count = ::send(socket_.get(), bytes.data(), bytes.size(), MSG_NOSIGNAL);
+  if (count >= 0) return static_cast<std::size_t>(count);
+  if (errno == EAGAIN) return std::size_t{0};
+  return make_system_error("send to", peer_address_);
+}
+
+void SocketStream::receive_input() {
+  const bool was_established = !tls_ || tls_->is_established();
+  bool has_more = true;
+  while (has_more) {
+    Result<std::size_t> count = read_some(environment_.read_buffer);
+    if (!count.ok()) return fail_stream(std::move(count).error());
+    // The handshake may have held back output, or may itself wait to write.
+    if (!was_established) request_flush();
+    if (*count == 0) return;
+    has_more = tls_ && tls_->has_buffered_input();
+    if (!deliver_data({environment_.read_buffer.data(), *count})) return;
+  }
+}
+
+Status SocketStream::send_output() {
+  std::string& output = get_pending_output();
+  while (sent_bytes_ < output.size()) {
+    ASSIGN_OR_RETURN(const std::size_t count,
+                     write_some(std::string_view(output).substr(sent_bytes_)));
+    if (count == 0) break;
+    sent_bytes_ += count;
+  }
+  if (2 * sent_bytes_ >= output.size()) {
+    output.erase(0, std::exchange(sent_bytes_, 0));
+    if (output.empty() && output.capacity() > max_idle_buffer_bytes) output.shrink_to_fit();
+  }
+  return {};
+}
+
+void SocketStream::handle_events(std::uint32_t events) {
+  if (!was_connected_) {
+    int error_number = 0;
+    socklen_t size = sizeof(error_number);
+    ::getsockopt(socket_.get(), SOL_SOCKET, SO_ERROR, &error_number, &size);
+    if (error_number != 0) {
+      return fail_stream(make_system_error("connect to", peer_address_, error_number));
+    }
+    was_connected_ = true;
+    return request_flush();
+  }
+  if ((events & EPOLLOUT) != 0) request_flush();
+  const bool is_broken = (events & (EPOLLHUP | EPOLLERR)) != 0;
+  if (is_paused() && !is_broken) {
+    if ((events & EPOLLIN) != 0) is_input_blocked_ = true;
+    return request_flush();
+  }
+  if (events != EPOLLOUT || (tls_ && !tls_->is_established())) receive_input();
+}
+
+void SocketStream::handle_end_of_turn() {
+  if (unreported_error_) return deliver_close(*std::exchange(unreported_error_, std::nullopt));
+  if (!socket_.is_open() || !was_connected_) return;
+  if (std::exchange(is_delivery_requested_, false)) {
+    is_input_blocked_ = false;
+    if (!deliver_data({})) return;
+  }
+  const bool had_output = get_unsent_bytes() > 0;
+  Status status = send_output();
+  if (!status.ok()) return fail_stream(std::move(status).error());
+  update_interest();
+  if (had_output && get_unsent_bytes() == 0) deliver_drain();
+}
+
+}  // namespace waybill

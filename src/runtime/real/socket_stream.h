@@ -1,0 +1,75 @@
+#pragma once
+
+#include <optional>
+#include <span>
+#include <string>
+
+#include "runtime/network.h"
+#include "runtime/real/event_loop.h"
+#include "runtime/real/socket_address.h"
+#include "runtime/real/tls.h"
+#include "runtime/task_group.h"
+
+namespace waybill {
+
+// What all sockets of one loop share.
+struct SocketEnvironment {
+  Runtime& runtime;
+  EventLoop& loop;
+  std::span<char> read_buffer;
+};
+
+// A TCP connection, with TLS if `tls_context` is not null.
+class SocketStream final : public Stream, Pollable {
+ public:
+  // Wraps an accepted socket.
+  SocketStream(const SocketEnvironment& environment, FileDescriptor socket,
+               std::string peer_address, const TlsContext* tls_context);
+  // Starts to connect.
+  SocketStream(const SocketEnvironment& environment, std::string peer_address,
+               const TlsContext* tls_context);
+  ~SocketStream() override;
+
+  std::size_t get_unsent_bytes() const override {
+    return get_pending_output().size() - sent_bytes_;
+  }
+  const std::string& get_peer_address() const override { return peer_address_; }
+  bool was_connected() const override { return was_connected_; }
+
+ private:
+  void request_flush() override { environment_.loop.request_end_of_turn(*this); }
+  void request_delivery() override;
+  void handle_events(std::uint32_t events) override;
+  void handle_end_of_turn() override;
+
+  Task<> run_connect(const TlsContext* tls_context);
+  Task<Status> start_connect(const TlsContext* tls_context);
+  Task<> enforce_handshake_timeout();
+  void attach_socket(FileDescriptor socket, std::uint32_t events);
+  void detach_socket();
+  void update_interest();
+  // Closes the socket now and reports `error` to the handler at the end of the turn.
+  void fail_stream(Error error);
+
+  // Each returns the number of bytes transferred, which is 0 if the call would block.
+  Result<std::size_t> read_some(std::span<char> buffer);
+  Result<std::size_t> write_some(std::string_view bytes);
+  void receive_input();
+  Status send_output();
+
+  const SocketEnvironment& environment_;
+  std::string peer_address_;
+  FileDescriptor socket_;
+  std::optional<TlsSession> tls_;
+  // Length of the prefix of the output buffer that the kernel has accepted.
+  std::size_t sent_bytes_ = 0;
+  std::uint32_t interest_ = 0;
+  bool was_connected_ = false;
+  // Input arrived while paused, so the socket is not polled for more.
+  bool is_input_blocked_ = false;
+  bool is_delivery_requested_ = false;
+  std::optional<Error> unreported_error_;
+  TaskGroup setup_tasks_;
+};
+
+}  // namespace waybill

@@ -1,0 +1,103 @@
+#include "runtime/real/tls.h"
+
+#include <openssl/err.h>
+#include <openssl/ssl.h>
+
+#include <array>
+
+namespace waybill {
+namespace {
+
+Error take_tls_error(ErrorCode code, std::string_view subject) {
+  const auto error = ERR_get_error();
+  std::array<char, 256> text{};
+  ERR_error_string_n(error, text.data(), text.size());
+  ERR_clear_error();
+  return make_error(code, "{}: {}", subject, error == 0 ? "closed by the peer" : text.data());
+}
+
+}  // namespace
+
+TlsSession::TlsSession(ssl_st* session) : session_(session, SSL_free) {}
+
+Result<std::size_t> TlsSession::read_some(std::span<char> buffer) {
+  std::size_t byte_count = 0;
+  const int result = SSL_read_ex(session_.get(), buffer.data(), buffer.size(), &byte_count);
+  return convert_result(result, byte_count);
+}
+
+Result<std::size_t> TlsSession::write_some(std::string_view bytes) {
+  std::size_t byte_count = 0;
+  const int result = SSL_write_ex(session_.get(), bytes.data(), bytes.size(), &byte_count);
+  return convert_result(result, byte_count);
+}
+
+Result<std::size_t> TlsSession::convert_result(int result, std::size_t byte_count) const {
+  if (result == 1) return byte_count;
+  const int error = SSL_get_error(session_.get(), result);
+  if (error == SSL_ERROR_WANT_READ || error == SSL_ERROR_WANT_WRITE) return std::size_t{0};
+  return take_tls_error(ErrorCode::unavailable, "TLS");
+}
+
+bool TlsSession::is_established() const { return SSL_is_init_finished(session_.get()) == 1; }
+bool TlsSession::is_waiting_for_write() const { return SSL_want_write(session_.get()); }
+bool TlsSession::has_buffered_input() const { return SSL_has_pending(session_.get()) == 1; }
+
+TlsContext::TlsContext(bool is_mutual)
+    : context_(SSL_CTX_new(TLS_method()), SSL_CTX_free), is_mutual_(is_mutual) {}
+
+Result<TlsContext> TlsContext::create(const TlsFiles& files, bool is_mutual) {
+  if (is_mutual && files.authority_file.empty()) {
+    return make_error(ErrorCode::bad_value, "mutual TLS requires an authority file");
+  }
+  TlsContext result(is_mutual);
+  SSL_CTX* context = result.context_.get();
+  CHECK(context != nullptr);
+  SSL_CTX_set_min_proto_version(context, is_mutual ? TLS1_3_VERSION : TLS1_2_VERSION);
+  SSL_CTX_set_mode(context, SSL_MODE_ENABLE_PARTIAL_WRITE | SSL_MODE_ACCEPT_MOVING_WRITE_BUFFER |
+                                SSL_MODE_RELEASE_BUFFERS);
+  SSL_CTX_set_options(context, SSL_OP_NO_RENEGOTIATION | SSL_OP_NO_TICKET);
+  SSL_CTX_set_session_cache_mode(context, SSL_SESS_CACHE_OFF);
+  SSL_CTX_set_num_tickets(context, 0);
+  SSL_CTX_set_read_ahead(context, 1);
+  if (is_mutual) {
+    SSL_CTX_set_verify(context, SSL_VERIFY_PEER | SSL_VERIFY_FAIL_IF_NO_PEER_CERT, nullptr);
+  }
+  if (!files.certificate_file.empty()) {
+    if (SSL_CTX_use_certificate_chain_file(context, files.certificate_file.c_str()) != 1) {
+      return take_tls_error(ErrorCode::bad_value, "certificate " + files.certificate_file);
+    }
+    if (SSL_CTX_use_PrivateKey_file(context, files.key_file.c_str(), SSL_FILETYPE_PEM) != 1) {
+      return take_tls_error(ErrorCode::bad_value, "private key " + files.key_file);
+    }
+  }
+  const int loaded = files.authority_file.empty()
+                         ? SSL_CTX_set_default_verify_paths(context)
+                         : SSL_CTX_load_verify_file(context, files.authority_file.c_str());
+  if (loaded != 1) return take_tls_error(ErrorCode::bad_value, "authority " + files.authority_file);
+  return result;
+}
+
+ssl_st* TlsContext::allocate_session(int socket) const {
+  SSL* session = SSL_new(context_.get());
+  CHECK(session != nullptr && SSL_set_fd(session, socket) == 1);
+  return session;
+}
+
+TlsSession TlsContext::make_server_session(int socket) const {
+  SSL* session = allocate_session(socket);
+  SSL_set_accept_state(session);
+  return TlsSession(session);
+}
+
+TlsSession TlsContext::make_client_session(int socket, const std::string& host) const {
+  SSL* session = allocate_session(socket);
+  SSL_set_connect_state(session);
+  if (!is_mutual_) {
+    SSL_set_verify(session, SSL_VERIFY_PEER, nullptr);
+    CHECK(SSL_set1_host(session, host.c_str()) == 1);
+  }
+  return TlsSession(session);
+}
+
+}  // namespace waybill

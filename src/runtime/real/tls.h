@@ -1,0 +1,62 @@
+#pragma once
+
+#include <cstddef>
+#include <memory>
+#include <span>
+#include <string>
+#include <string_view>
+
+#include "base/result.h"
+
+struct ssl_st;
+struct ssl_ctx_st;
+
+namespace waybill {
+
+// Paths of PEM files. A client that presents no certificate sets only authority_file; if that is
+// empty too, it trusts the system's authorities.
+struct TlsFiles {
+  std::string certificate_file;
+  std::string key_file;
+  std::string authority_file;
+};
+
+// TLS on one non-blocking socket. The handshake runs within the first reads and writes.
+class TlsSession {
+ public:
+  explicit TlsSession(ssl_st* session);
+
+  // Each returns the number of bytes transferred, which is 0 if the call would block.
+  Result<std::size_t> read_some(std::span<char> buffer);
+  Result<std::size_t> write_some(std::string_view bytes);
+
+  bool is_established() const;
+  // Whether the last call that would block waits for the socket to become writable.
+  bool is_waiting_for_write() const;
+  // Whether input has been read from the socket but not yet returned.
+  bool has_buffered_input() const;
+
+ private:
+  Result<std::size_t> convert_result(int result, std::size_t byte_count) const;
+
+  std::unique_ptr<ssl_st, void (*)(ssl_st*)> session_;
+};
+
+class TlsContext {
+ public:
+  // With `is_mutual`, each side requires a certificate signed by authority_file, whatever its host
+  // name. Otherwise only the client verifies, and it checks the host name too.
+  static Result<TlsContext> create(const TlsFiles& files, bool is_mutual);
+
+  TlsSession make_server_session(int socket) const;
+  TlsSession make_client_session(int socket, const std::string& host) const;
+
+ private:
+  explicit TlsContext(bool is_mutual);
+  ssl_st* allocate_session(int socket) const;
+
+  std::shared_ptr<ssl_ctx_st> context_;
+  bool is_mutual_;
+};
+
+}  // namespace waybill

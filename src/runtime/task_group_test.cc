@@ -1,0 +1,84 @@
+#include "runtime/task_group.h"
+
+#include <gmock/gmock.h>
+
+#include <atomic>
+#include <thread>
+
+#include "runtime/executor.h"
+#include "runtime/real/real_runtime.h"
+
+namespace waybill {
+namespace {
+
+Task<int> return_at_once(int value) { co_return value; }
+
+Task<int> return_after(Runtime& runtime, Duration delay, int value) {
+  co_await sleep_for(runtime, delay);
+  co_return value;
+}
+
+Task<std::int64_t> sum_synchronous_tasks(int count) {
+  std::int64_t sum = 0;
+  for (int index = 0; index < count; ++index) sum += co_await return_at_once(1);
+  co_return sum;
+}
+
+TEST(Task, SynchronousCompletionsDoNotGrowTheStack) {
+  EXPECT_EQ(RealRuntime().run_task(sum_synchronous_tasks(2'000'000)), 2'000'000);
+}
+
+TEST(WhenAll, ReturnsResultsInArgumentOrder) {
+  RealRuntime runtime;
+  std::vector<Task<int>> tasks;
+  tasks.push_back(return_after(runtime, 5ms, 1));
+  tasks.push_back(return_at_once(2));
+  tasks.push_back(return_after(runtime, 1ms, 3));
+  EXPECT_THAT(runtime.run_task(when_all(runtime, std::move(tasks))), testing::ElementsAre(1, 2, 3));
+}
+
+Task<int> hold_lock_forever(Runtime& runtime, Mutex& mutex) {
+  const Mutex::Lock lock = co_await mutex.lock();
+  co_return co_await return_after(runtime, 24h, 0);
+}
+
+TEST(RunWithDeadline, CancellationRunsDestructorsAndWithdrawsTimers) {
+  RealRuntime runtime;
+  Mutex mutex(runtime);
+  const std::optional<int> result = runtime.run_task(run_with_deadline(
+      runtime, hold_lock_forever(runtime, mutex), runtime.get_deadline_after(1ms)));
+  EXPECT_EQ(result, std::nullopt);
+  EXPECT_FALSE(mutex.is_locked());
+  EXPECT_EQ(runtime.get_scheduler().get_next_deadline(), no_deadline);
+}
+
+Task<> advance_stage_in_background(Runtime& runtime, std::atomic<int>& stage) {
+  co_await run_in_background(runtime, Lane::log, [&] {
+    stage = 1;
+    std::this_thread::sleep_for(50ms);
+    stage = 2;
+  });
+  stage = 3;
+}
+
+TEST(RunInBackground, CancellationWaitsForARunningJobAndDoesNotResume) {
+  RealRuntime runtime;
+  std::atomic<int> stage = 0;
+  TaskGroup group(runtime);
+  group.spawn_inline(advance_stage_in_background(runtime, stage));
+  while (stage == 0) std::this_thread::yield();
+  group.cancel_all();
+  EXPECT_EQ(stage, 2);
+  runtime.run_task(return_after(runtime, 1ms, 0));
+  EXPECT_EQ(stage, 2);
+}
+
+TEST(RunInBackground, ResumesAfterTheJob) {
+  RealRuntime runtime;
+  std::atomic<int> stage = 0;
+  runtime.run_task(advance_stage_in_background(runtime, stage));
+  EXPECT_EQ(stage, 3);
+}
+
+}  // namespace
+}  // namespace waybill
