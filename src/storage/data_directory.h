@@ -39,6 +39,7 @@ std::shared_ptr<const EngineSnapshot> create_owning_snapshot(const std::shared_p
 //
 //   engine-<generation>/   the highest generation is current, so a rename installs a checkpoint
 //   staging/               a checkpoint that is being received
+//   installing/            a received checkpoint that is being verified
 //   checkpoints/<number>/  checkpoints that are being sent
 //   damaged-<generation>   marks a generation in which a read found corruption
 //   corrupt/               the last corrupt generation, kept for the operator
@@ -50,10 +51,10 @@ class DataDirectory {
   Result<OpenedEngine> open_current_engine();
   Result<Checkpoint> create_checkpoint(Engine& engine);
   std::string get_staging_path() const { return path_ + "/staging"; }
-  // Opens the staged checkpoint and closes it again.
+  // Moves the staged checkpoint to installing/ and checks that it opens.
   Status verify_staged_checkpoint();
-  // Makes the staged checkpoint the current generation. After a failure, either may be current.
-  Result<OpenedEngine> install_staged_checkpoint();
+  // Makes the verified checkpoint the current generation. After a failure, either may be current.
+  Result<OpenedEngine> install_verified_checkpoint();
   Status remove_obsolete_generations();
   // Makes the next open_current_engine set the current generation aside.
   Status mark_damaged();

@@ -17,8 +17,8 @@ namespace waybill::storage {
 // copying takes constant time, and other threads may read a copy while the original changes.
 class Layer {
  public:
-  // Iterates over the data beneath a layer.
-  using Source = std::function<Status(const Visitor&)>;
+  // Iterates over a range of the data beneath a layer.
+  using Source = std::function<Status(const KeyRange&, const Visitor&)>;
 
   explicit Layer(std::size_t page_entries = 64) : page_entries_(page_entries) {}
 
@@ -29,8 +29,8 @@ class Layer {
 
   // Returns nullopt if older data decides, and a null Value if the layer removes the key.
   std::optional<Value> find(std::string_view key) const;
-  // Visits `range` of the result of applying this layer to `older`, which iterates over the same
-  // range in the same direction.
+  // Visits `range` of the result of applying this layer to `older`, which iterates in the same
+  // direction.
   Status visit_merged(const KeyRange& range, Direction direction, const Source& older,
                       const Visitor& visitor) const;
   // The batch refers to this layer's memory.
@@ -49,7 +49,7 @@ class Layer {
   using Page = std::vector<RecordPointer>;
   struct Root {
     std::vector<std::shared_ptr<Page>> pages;
-    // Older than every record.
+    // Sorted, disjoint, and older than every record.
     std::vector<KeyRange> removed_ranges;
   };
   // A record's location. One past the last record is {pages.size(), 0}.
@@ -61,9 +61,12 @@ class Layer {
   };
   class Cursor;
 
-  // Both require a root.
+  // These three require a root.
   Position find_lower_bound(std::string_view key) const;
   bool is_in_removed_range(std::string_view key) const;
+  // Returns the parts of `range` outside the removed ranges, in ascending order.
+  std::vector<KeyRange> subtract_removed_ranges(const KeyRange& range) const;
+  void add_removed_range(KeyRange range);
   Root& get_mutable_root();
   Page& get_mutable_page(std::size_t index);
 

@@ -65,6 +65,8 @@ class Store {
   Task<Result<Value>> get(Snapshot snapshot, std::string key);
   Task<Result<ScanResult>> scan(Snapshot snapshot, ScanRequest request);
   Task<Result<std::uint64_t>> compute_digest(Snapshot snapshot, KeyRange range);
+  // Stops the node if `error`, from a direct read of `snapshot`, shows that the data is corrupt.
+  void report_read_error(const Snapshot& snapshot, const Error& error);
 
   // Writes a state at or after the current position as immutable files (hard links in RocksDB).
   // They exist until remove_checkpoint or the next open.
@@ -76,7 +78,8 @@ class Store {
   // Atomically and durably replaces the whole state with the checkpoint in the staging directory,
   // which must hold exactly its files, each synced. The directory is gone after success. Reads see
   // the old state until the task completes. Do not call apply() meanwhile, and do not cancel the
-  // task unless the Store is destroyed next. On failure, the old state remains.
+  // task unless the Store is destroyed next. On failure, the old state remains and the copy must
+  // start again.
   Task<Status> install_checkpoint();
 
  private:
@@ -91,11 +94,13 @@ class Store {
 
   void adopt_engine(OpenedEngine opened);
   std::optional<Value> find_in_layers(std::string_view key) const;
+  PinnedKeys::value_type& add_pinned_key(Pin& pin, std::string key);
   Task<Status> load_pinned_keys(const Pin& pin);
   bool is_write_back_due() const;
   Task<> run_write_back();
-  Task<Status> write_active_layer(bool make_durable);
-  Task<Error> handle_read_error(Error error, const Snapshot& snapshot);
+  Task<> stop_on_engine_error(Error error);
+  Task<Status> write_active_layer();
+  void retire_frozen_layer(std::shared_ptr<const EngineSnapshot> base);
 
   Runtime& runtime_;
   DataDirectory directory_;
@@ -106,7 +111,12 @@ class Store {
   ValueCache cache_;
   PinnedKeys pinned_keys_;
   std::uint64_t durable_index_ = 0;
+  // Of the last batch that the engine holds.
+  AppliedPosition written_position_;
+  // Applied since the last flush began.
   std::uint64_t replay_bytes_ = 0;
+  std::uint64_t requested_flush_count_ = 0;
+  std::uint64_t completed_flush_count_ = 0;
   bool was_reset_after_corruption_ = false;
   // Held while the engine is written or replaced.
   Mutex engine_mutex_;

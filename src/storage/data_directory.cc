@@ -1,0 +1,168 @@
+#include "storage/data_directory.h"
+
+#include <absl/strings/numbers.h>
+
+#include <algorithm>
+#include <optional>
+
+#include "base/bytes.h"
+
+namespace waybill::storage {
+namespace {
+
+// Metadata layout, little-endian: u32 format version, u64 index, u64 term, u64 hybrid time.
+constexpr std::uint32_t format_version = 1;
+constexpr std::size_t metadata_bytes = 28;
+constexpr std::string_view engine_prefix = "engine-";
+
+Result<AppliedPosition> decode_metadata(std::string_view bytes, const std::string& path) {
+  if (bytes.size() >= 4 && load_little_endian<std::uint32_t>(bytes.data()) != format_version) {
+    return make_error(ErrorCode::unsupported_format,
+                      "{} has storage format version {}, but this release reads version {}", path,
+                      load_little_endian<std::uint32_t>(bytes.data()), format_version);
+  }
+  if (bytes.size() != metadata_bytes) {
+    return make_error(ErrorCode::corruption, "metadata of {} has {} bytes, expected {}", path,
+                      bytes.size(), metadata_bytes);
+  }
+  return AppliedPosition{load_little_endian<std::uint64_t>(&bytes[4]),
+                         load_little_endian<std::uint64_t>(&bytes[12]),
+                         load_little_endian<HybridTime>(&bytes[20])};
+}
+
+std::optional<std::uint64_t> parse_generation(const std::string& name) {
+  std::uint64_t generation = 0;
+  if (!name.starts_with(engine_prefix)) return std::nullopt;
+  if (!absl::SimpleAtoi(name.substr(engine_prefix.size()), &generation)) return std::nullopt;
+  return generation;
+}
+
+}  // namespace
+
+std::string encode_metadata(const AppliedPosition& position) {
+  std::string bytes;
+  append_little_endian(bytes, format_version);
+  append_little_endian(bytes, position.index);
+  append_little_endian(bytes, position.term);
+  append_little_endian(bytes, position.time);
+  return bytes;
+}
+
+std::shared_ptr<const EngineSnapshot> create_owning_snapshot(
+    const std::shared_ptr<Engine>& engine) {
+  struct Owner {
+    std::shared_ptr<Engine> engine;
+    std::unique_ptr<EngineSnapshot> snapshot;
+  };
+  const auto owner = std::make_shared<Owner>(Owner{engine, engine->create_snapshot()});
+  return {owner, owner->snapshot.get()};
+}
+
+DataDirectory::DataDirectory(FileSystem& file_system, std::string path,
+                             EngineFactory engine_factory, std::uint64_t engine_cache_bytes)
+    : file_system_(file_system),
+      path_(std::move(path)),
+      engine_factory_(std::move(engine_factory)),
+      engine_cache_bytes_(engine_cache_bytes) {}
+
+Result<OpenedEngine> DataDirectory::open_current_engine() {
+  RETURN_IF_ERROR(file_system_.create_directories(path_));
+  // The previous process may have died between a rename and its sync.
+  RETURN_IF_ERROR(file_system_.sync_directory(path_));
+  RETURN_IF_ERROR(file_system_.remove_path(path_ + "/checkpoints"));
+  RETURN_IF_ERROR(file_system_.remove_path(path_ + "/installing"));
+  ASSIGN_OR_RETURN(const auto names, file_system_.list_directory(path_));
+  for (const std::string& name : names) {
+    generation_ = std::max(generation_, parse_generation(name).value_or(0));
+  }
+  RETURN_IF_ERROR(remove_obsolete_generations());
+  RETURN_IF_ERROR(file_system_.create_directories(get_engine_path()));
+
+  if (!file_system_.path_exists(get_damage_marker_path())) {
+    Result<OpenedEngine> opened = open_engine(get_engine_path());
+    if (opened.ok() || opened.error().code != ErrorCode::corruption) return opened;
+  }
+  RETURN_IF_ERROR(replace_corrupt_generation());
+  ASSIGN_OR_RETURN(OpenedEngine opened, open_engine(get_engine_path()));
+  opened.was_reset_after_corruption = true;
+  return opened;
+}
+
+Result<Checkpoint> DataDirectory::create_checkpoint(Engine& engine) {
+  Checkpoint checkpoint;
+  checkpoint.directory = fmt::format("{}/checkpoints/{}", path_, ++checkpoint_count_);
+  RETURN_IF_ERROR(file_system_.create_directories(path_ + "/checkpoints"));
+  RETURN_IF_ERROR(engine.create_checkpoint(checkpoint.directory));
+  ASSIGN_OR_RETURN(const auto names, file_system_.list_directory(checkpoint.directory));
+  for (const std::string& name : names) {
+    ASSIGN_OR_RETURN(const auto file, file_system_.open_file(checkpoint.directory + "/" + name,
+                                                             OpenMode::read_only));
+    ASSIGN_OR_RETURN(const std::uint64_t size, file->get_size());
+    checkpoint.files.push_back({name, size});
+  }
+  return checkpoint;
+}
+
+Status DataDirectory::verify_staged_checkpoint() {
+  // Opening may rewrite files, so a resumed copy must not find them in the staging directory.
+  const std::string path = path_ + "/installing";
+  RETURN_IF_ERROR(file_system_.remove_path(path));
+  RETURN_IF_ERROR(file_system_.sync_directory(get_staging_path()));
+  RETURN_IF_ERROR(file_system_.rename_path(get_staging_path(), path));
+  RETURN_IF_ERROR(file_system_.sync_directory(path_));
+  ASSIGN_OR_RETURN(const OpenedEngine opened, open_engine(path));
+  ASSIGN_OR_RETURN(const Value metadata, opened.snapshot->get({}, ReadMode::blocking));
+  if (!metadata) return make_error(ErrorCode::corruption, "checkpoint {} has no metadata", path);
+  return {};
+}
+
+Result<OpenedEngine> DataDirectory::install_verified_checkpoint() {
+  ++generation_;
+  RETURN_IF_ERROR(file_system_.rename_path(path_ + "/installing", get_engine_path()));
+  RETURN_IF_ERROR(file_system_.sync_directory(path_));
+  return open_engine(get_engine_path());
+}
+
+Status DataDirectory::remove_obsolete_generations() {
+  ASSIGN_OR_RETURN(const auto names, file_system_.list_directory(path_));
+  for (const std::string& name : names) {
+    if (parse_generation(name).value_or(generation_) < generation_) {
+      RETURN_IF_ERROR(file_system_.remove_path(path_ + "/" + name));
+    }
+  }
+  return {};
+}
+
+Status DataDirectory::mark_damaged() {
+  return replace_file(file_system_, get_damage_marker_path(), "");
+}
+
+std::string DataDirectory::get_engine_path() const {
+  return fmt::format("{}/{}{}", path_, engine_prefix, generation_);
+}
+
+std::string DataDirectory::get_damage_marker_path() const {
+  return fmt::format("{}/damaged-{}", path_, generation_);
+}
+
+Result<OpenedEngine> DataDirectory::open_engine(const std::string& path) {
+  OpenedEngine opened;
+  ASSIGN_OR_RETURN(opened.engine, engine_factory_(path, engine_cache_bytes_));
+  opened.snapshot = create_owning_snapshot(opened.engine);
+  ASSIGN_OR_RETURN(const Value metadata, opened.snapshot->get({}, ReadMode::blocking));
+  if (metadata) {
+    ASSIGN_OR_RETURN(opened.position, decode_metadata(*metadata, path));
+  }
+  return opened;
+}
+
+Status DataDirectory::replace_corrupt_generation() {
+  RETURN_IF_ERROR(file_system_.remove_path(path_ + "/corrupt"));
+  RETURN_IF_ERROR(file_system_.rename_path(get_engine_path(), path_ + "/corrupt"));
+  RETURN_IF_ERROR(file_system_.sync_directory(path_));
+  RETURN_IF_ERROR(file_system_.remove_path(get_damage_marker_path()));
+  ++generation_;
+  return file_system_.create_directories(get_engine_path());
+}
+
+}  // namespace waybill::storage

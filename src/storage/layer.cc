@@ -1,0 +1,213 @@
+#include "storage/layer.h"
+
+#include <algorithm>
+#include <iterator>
+
+namespace waybill::storage {
+namespace {
+
+// The control blocks, string headers and page slot of one record.
+constexpr std::size_t record_overhead_bytes = 144;
+
+std::size_t get_record_bytes(const std::string& key, const Value& value) {
+  return record_overhead_bytes + key.size() + (value ? value->capacity() : 0);
+}
+
+}  // namespace
+
+// Iterates over the records in a key range.
+class Layer::Cursor {
+ public:
+  Cursor(const Layer& layer, const KeyRange& range, Direction direction)
+      : pages_(layer.root_->pages),
+        is_ascending_(direction == Direction::ascending),
+        first_(layer.find_lower_bound(range.begin)),
+        last_(range.end.empty() ? Position{pages_.size(), 0} : layer.find_lower_bound(range.end)) {}
+
+  // Returns null at the end.
+  const Record* get_record() const {
+    if (first_ >= last_) return nullptr;
+    const Position position = is_ascending_ ? first_ : get_previous(last_);
+    return (*pages_[position.page])[position.offset].get();
+  }
+
+  void advance() {
+    if (!is_ascending_) {
+      last_ = get_previous(last_);
+    } else if (++first_.offset == pages_[first_.page]->size()) {
+      first_ = {first_.page + 1, 0};
+    }
+  }
+
+  // Visits the values that come before `limit`, or all if it is nullopt. Returns false if the
+  // visitor ended the iteration.
+  bool visit_until(std::optional<std::string_view> limit, const Visitor& visitor) {
+    for (const Record* record = get_record(); record != nullptr; record = get_record()) {
+      if (limit && (is_ascending_ ? record->key >= *limit : record->key <= *limit)) break;
+      if (record->value && !visitor(record->key, *record->value)) return false;
+      advance();
+    }
+    return true;
+  }
+
+ private:
+  Position get_previous(Position position) const {
+    if (position.offset > 0) return {position.page, position.offset - 1};
+    return {position.page - 1, pages_[position.page - 1]->size() - 1};
+  }
+
+  const std::vector<std::shared_ptr<Page>>& pages_;
+  bool is_ascending_;
+  Position first_;
+  Position last_;
+};
+
+void Layer::put(std::string key, Value value) {
+  Root& root = get_mutable_root();
+  byte_count_ += get_record_bytes(key, value);
+  Position position = find_lower_bound(key);
+  auto record = std::make_shared<const Record>(Record{std::move(key), std::move(value)});
+  if (root.pages.empty()) {
+    root.pages.push_back(std::make_shared<Page>(1, std::move(record)));
+    return;
+  }
+  if (position.page == root.pages.size()) position = {position.page - 1, root.pages.back()->size()};
+
+  Page& page = get_mutable_page(position.page);
+  if (position.offset < page.size() && page[position.offset]->key == record->key) {
+    byte_count_ -= get_record_bytes(record->key, page[position.offset]->value);
+    page[position.offset] = std::move(record);
+    return;
+  }
+  page.insert(page.begin() + std::ptrdiff_t(position.offset), std::move(record));
+  if (page.size() <= page_entries_) return;
+
+  const auto middle = page.begin() + std::ptrdiff_t(page.size() / 2);
+  auto upper_half =
+      std::make_shared<Page>(std::make_move_iterator(middle), std::make_move_iterator(page.end()));
+  page.erase(middle, page.end());
+  root.pages.insert(root.pages.begin() + std::ptrdiff_t(position.page + 1), std::move(upper_half));
+}
+
+void Layer::remove_range(const KeyRange& range) {
+  CHECK(!range.end.empty(), "a removed range requires an upper bound");
+  if (range.is_empty()) return;
+  Root& root = get_mutable_root();
+  const Position first = find_lower_bound(range.begin);
+  const Position last = find_lower_bound(range.end);
+  for (std::size_t index = first.page; first < last && Position{index, 0} < last; ++index) {
+    std::erase_if(get_mutable_page(index), [&](const RecordPointer& record) {
+      if (!range.contains(record->key)) return false;
+      byte_count_ -= get_record_bytes(record->key, record->value);
+      return true;
+    });
+  }
+  std::erase_if(root.pages, [](const auto& page) { return page->empty(); });
+  byte_count_ += record_overhead_bytes + range.begin.size() + range.end.size();
+  add_removed_range(range);
+}
+
+std::optional<Value> Layer::find(std::string_view key) const {
+  if (!root_) return std::nullopt;
+  const Position position = find_lower_bound(key);
+  if (position.page < root_->pages.size()) {
+    const Record& record = *(*root_->pages[position.page])[position.offset];
+    if (record.key == key) return record.value;
+  }
+  if (is_in_removed_range(key)) return Value();
+  return std::nullopt;
+}
+
+Status Layer::visit_merged(const KeyRange& range, Direction direction, const Source& older,
+                           const Visitor& visitor) const {
+  if (!root_) return older(range, visitor);
+  Cursor cursor(*this, range, direction);
+  bool is_continuing = true;
+  const auto merge_entry = [&](std::string_view key, std::string_view value) {
+    is_continuing = cursor.visit_until(key, visitor);
+    const Record* record = cursor.get_record();
+    const bool is_overridden = record != nullptr && record->key == key;
+    if (is_continuing && !is_overridden) is_continuing = visitor(key, value);
+    return is_continuing;
+  };
+
+  std::vector<KeyRange> parts = subtract_removed_ranges(range);
+  if (direction == Direction::descending) std::ranges::reverse(parts);
+  for (const KeyRange& part : parts) {
+    RETURN_IF_ERROR(older(part, std::cref(merge_entry)));
+    if (!is_continuing) return {};
+  }
+  cursor.visit_until(std::nullopt, visitor);
+  return {};
+}
+
+EngineBatch Layer::to_engine_batch() const {
+  EngineBatch batch;
+  if (!root_) return batch;
+  batch.removed_ranges = root_->removed_ranges;
+  for (const auto& page : root_->pages) {
+    for (const RecordPointer& record : *page) {
+      batch.entries.push_back({record->key, record->value.get()});
+    }
+  }
+  return batch;
+}
+
+Layer::Position Layer::find_lower_bound(std::string_view key) const {
+  const auto& pages = root_->pages;
+  const auto page = std::ranges::partition_point(
+      pages, [key](const auto& candidate) { return candidate->back()->key < key; });
+  if (page == pages.end()) return {pages.size(), 0};
+  const auto record = std::ranges::partition_point(
+      **page, [key](const RecordPointer& candidate) { return candidate->key < key; });
+  return {std::size_t(page - pages.begin()), std::size_t(record - (*page)->begin())};
+}
+
+bool Layer::is_in_removed_range(std::string_view key) const {
+  const auto range = std::ranges::partition_point(
+      root_->removed_ranges, [key](const KeyRange& candidate) { return candidate.end <= key; });
+  return range != root_->removed_ranges.end() && range->begin <= key;
+}
+
+std::vector<KeyRange> Layer::subtract_removed_ranges(const KeyRange& range) const {
+  std::vector<KeyRange> parts;
+  KeyRange rest = range;
+  for (const KeyRange& removed : root_->removed_ranges) {
+    if (removed.end <= rest.begin) continue;
+    if (!rest.is_below_end(removed.begin)) break;
+    if (rest.begin < removed.begin) parts.push_back({rest.begin, removed.begin});
+    rest.begin = removed.end;
+  }
+  if (!rest.is_empty()) parts.push_back(std::move(rest));
+  return parts;
+}
+
+void Layer::add_removed_range(KeyRange range) {
+  auto& ranges = root_->removed_ranges;
+  const auto first = std::ranges::partition_point(
+      ranges, [&](const KeyRange& other) { return other.end < range.begin; });
+  const auto last = std::ranges::partition_point(
+      ranges, [&](const KeyRange& other) { return other.begin <= range.end; });
+  if (first != last) {
+    range.begin = std::min(range.begin, first->begin);
+    range.end = std::max(range.end, std::prev(last)->end);
+  }
+  ranges.insert(ranges.erase(first, last), std::move(range));
+}
+
+Layer::Root& Layer::get_mutable_root() {
+  if (!root_) {
+    root_ = std::make_shared<Root>();
+  } else if (root_.use_count() > 1) {
+    root_ = std::make_shared<Root>(*root_);
+  }
+  return *root_;
+}
+
+Layer::Page& Layer::get_mutable_page(std::size_t index) {
+  std::shared_ptr<Page>& page = root_->pages[index];
+  if (page.use_count() > 1) page = std::make_shared<Page>(*page);
+  return *page;
+}
+
+}  // namespace waybill::storage

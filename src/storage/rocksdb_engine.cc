@@ -1,0 +1,168 @@
+#include "storage/rocksdb_engine.h"
+
+#include <rocksdb/cache.h>
+#include <rocksdb/convenience.h>
+#include <rocksdb/db.h>
+#include <rocksdb/filter_policy.h>
+#include <rocksdb/table.h>
+#include <rocksdb/utilities/checkpoint.h>
+
+#include <algorithm>
+
+#include "base/bytes.h"
+
+namespace waybill::storage {
+namespace {
+
+// Bounds the time that a memory_only scan spends on removed keys.
+constexpr std::uint64_t max_inline_skipped_keys = 1000;
+
+Status convert_status(const rocksdb::Status& status) {
+  if (status.ok()) return {};
+  if (status.IsIncomplete()) return Error{ErrorCode::unavailable};
+  ErrorCode code = ErrorCode::io_error;
+  if (status.IsCorruption() || status.IsPathNotFound()) code = ErrorCode::corruption;
+  if (status.IsNoSpace()) code = ErrorCode::out_of_disk_space;
+  return make_error(code, "RocksDB: {}", status.ToString());
+}
+
+rocksdb::Options make_options(std::uint64_t cache_bytes) {
+  const std::uint64_t write_buffer_bytes =
+      std::clamp(cache_bytes / 4, 256 * kibibyte, 64 * mebibyte);
+  const std::uint64_t block_cache_bytes =
+      std::max(cache_bytes, 4 * write_buffer_bytes) - 2 * write_buffer_bytes;
+
+  rocksdb::BlockBasedTableOptions table;
+  table.block_cache = rocksdb::NewLRUCache(block_cache_bytes, 2);
+  table.filter_policy.reset(rocksdb::NewBloomFilterPolicy(10));
+  table.cache_index_and_filter_blocks = true;
+  table.checksum = rocksdb::kXXH3;
+
+  rocksdb::Options options;
+  options.create_if_missing = true;
+  options.table_factory.reset(rocksdb::NewBlockBasedTableFactory(table));
+  options.compression = rocksdb::kLZ4Compression;
+  options.write_buffer_size = write_buffer_bytes;
+  options.level_compaction_dynamic_level_bytes = true;
+  options.allow_concurrent_memtable_write = false;
+  options.bytes_per_sync = mebibyte;
+  // The log restores unflushed data.
+  options.avoid_flush_during_shutdown = true;
+  options.avoid_unnecessary_blocking_io = true;
+  // A small footprint for hosts with many nodes.
+  options.allow_fallocate = false;
+  options.max_file_opening_threads = 1;
+  options.stats_dump_period_sec = 0;
+  options.stats_persist_period_sec = 0;
+  options.info_log_level = rocksdb::WARN_LEVEL;
+  options.keep_log_file_num = 2;
+  options.max_manifest_file_size = 16 * mebibyte;
+  return options;
+}
+
+class RocksDbSnapshot final : public EngineSnapshot {
+ public:
+  explicit RocksDbSnapshot(rocksdb::DB& database)
+      : database_(database), snapshot_(database.GetSnapshot()) {}
+  ~RocksDbSnapshot() override { database_.ReleaseSnapshot(snapshot_); }
+
+  Result<Value> get(std::string_view key, ReadMode mode) const override {
+    rocksdb::PinnableSlice value;
+    const rocksdb::Status status =
+        database_.Get(make_read_options(mode), database_.DefaultColumnFamily(), key, &value);
+    if (status.IsNotFound()) return Value();
+    RETURN_IF_ERROR(convert_status(status));
+    return make_value(value.ToString());
+  }
+
+  Status visit_range(const KeyRange& range, Direction direction, ReadMode mode,
+                     const Visitor& visitor) const override {
+    const rocksdb::Slice lower_bound(range.begin);
+    const rocksdb::Slice upper_bound(range.end);
+    rocksdb::ReadOptions options = make_read_options(mode);
+    options.iterate_lower_bound = &lower_bound;
+    if (!range.end.empty()) options.iterate_upper_bound = &upper_bound;
+    if (mode == ReadMode::memory_only) {
+      options.max_skippable_internal_keys = max_inline_skipped_keys;
+    }
+
+    const bool is_ascending = direction == Direction::ascending;
+    const std::unique_ptr<rocksdb::Iterator> iterator(database_.NewIterator(options));
+    is_ascending ? iterator->Seek(lower_bound) : iterator->SeekToLast();
+    while (iterator->Valid() &&
+           visitor(iterator->key().ToStringView(), iterator->value().ToStringView())) {
+      is_ascending ? iterator->Next() : iterator->Prev();
+    }
+    return convert_status(iterator->status());
+  }
+
+ private:
+  rocksdb::ReadOptions make_read_options(ReadMode mode) const {
+    rocksdb::ReadOptions options;
+    options.snapshot = snapshot_;
+    if (mode == ReadMode::memory_only) options.read_tier = rocksdb::kBlockCacheTier;
+    return options;
+  }
+
+  rocksdb::DB& database_;
+  const rocksdb::Snapshot* snapshot_;
+};
+
+class RocksDbEngine final : public Engine {
+ public:
+  explicit RocksDbEngine(rocksdb::DB* database) : database_(database) {}
+
+  Status write(const EngineBatch& batch) override {
+    std::size_t byte_count = 0;
+    for (const auto& [key, value] : batch.entries) {
+      byte_count += key.size() + (value != nullptr ? value->size() : 0) + 8;
+    }
+    rocksdb::WriteBatch updates(byte_count);
+    for (const KeyRange& range : batch.removed_ranges) {
+      RETURN_IF_ERROR(convert_status(updates.DeleteRange(range.begin, range.end)));
+    }
+    for (const auto& [key, value] : batch.entries) {
+      RETURN_IF_ERROR(
+          convert_status(value != nullptr ? updates.Put(key, *value) : updates.Delete(key)));
+    }
+    rocksdb::WriteOptions options;
+    options.disableWAL = true;
+    return convert_status(database_->Write(options, &updates));
+  }
+
+  Status flush() override {
+    rocksdb::FlushOptions options;
+    options.allow_write_stall = true;
+    return convert_status(database_->Flush(options));
+  }
+
+  std::unique_ptr<EngineSnapshot> create_snapshot() override {
+    return std::make_unique<RocksDbSnapshot>(*database_);
+  }
+
+  Status create_checkpoint(const std::string& directory) override {
+    rocksdb::Checkpoint* checkpoint = nullptr;
+    RETURN_IF_ERROR(convert_status(rocksdb::Checkpoint::Create(database_.get(), &checkpoint)));
+    return convert_status(
+        std::unique_ptr<rocksdb::Checkpoint>(checkpoint)->CreateCheckpoint(directory));
+  }
+
+  void stop_background_work() override { rocksdb::CancelAllBackgroundWork(database_.get(), true); }
+
+ private:
+  std::unique_ptr<rocksdb::DB> database_;
+};
+
+}  // namespace
+
+EngineFactory make_rocksdb_engine_factory() {
+  return [](const std::string& directory,
+            std::uint64_t cache_bytes) -> Result<std::unique_ptr<Engine>> {
+    rocksdb::DB* database = nullptr;
+    RETURN_IF_ERROR(
+        convert_status(rocksdb::DB::Open(make_options(cache_bytes), directory, &database)));
+    return std::make_unique<RocksDbEngine>(database);
+  };
+}
+
+}  // namespace waybill::storage

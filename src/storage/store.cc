@@ -1,0 +1,236 @@
+#include "storage/store.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "runtime/executor.h"
+
+namespace waybill::storage {
+namespace {
+
+// Shares of cache_bytes: the layers take up to three times their limit, the engine a quarter, and
+// the value cache the rest.
+constexpr std::uint64_t layers_per_limit = 3;
+constexpr std::uint64_t max_layer_bytes = 64 * mebibyte;
+
+std::uint64_t get_layer_limit_bytes(const Options& options) {
+  return std::clamp<std::uint64_t>(options.cache_bytes / 16, 1, max_layer_bytes);
+}
+
+std::uint64_t get_engine_cache_bytes(const Options& options) { return options.cache_bytes / 4; }
+
+std::uint64_t get_value_cache_bytes(const Options& options) {
+  const std::uint64_t reserved_bytes =
+      get_engine_cache_bytes(options) + layers_per_limit * get_layer_limit_bytes(options);
+  return options.cache_bytes - std::min(options.cache_bytes, reserved_bytes);
+}
+
+Counter& get_read_counter(Runtime& runtime, std::string_view source) {
+  return runtime.get_metrics().get_counter("waybill_storage_reads_total",
+                                           "Reads by key, by where the value was found.",
+                                           fmt::format("source=\"{}\"", source));
+}
+
+Status write_layer(Engine& engine, const Layer& layer, const AppliedPosition& position) {
+  EngineBatch batch = layer.to_engine_batch();
+  const std::string metadata = encode_metadata(position);
+  batch.entries.insert(batch.entries.begin(), {{}, &metadata});
+  return engine.write(batch);
+}
+
+}  // namespace
+
+Result<std::unique_ptr<Store>> Store::open(Runtime& runtime, const std::string& directory,
+                                           EngineFactory engine_factory, Options options) {
+  DataDirectory data_directory(runtime.get_file_system(), directory, std::move(engine_factory),
+                               get_engine_cache_bytes(options));
+  ASSIGN_OR_RETURN(OpenedEngine opened, data_directory.open_current_engine());
+  std::unique_ptr<Store> store(new Store(runtime, std::move(data_directory), options));
+  if (opened.was_reset_after_corruption) {
+    WAYBILL_LOG(runtime, error, "store_corrupt",
+                "starting empty; the corrupt data is in {}/corrupt", directory);
+    store->was_reset_after_corruption_ = true;
+  }
+  store->adopt_engine(std::move(opened));
+  store->tasks_.spawn(store->run_write_back());
+  return store;
+}
+
+Store::Store(Runtime& runtime, DataDirectory directory, const Options& options)
+    : runtime_(runtime),
+      directory_(std::move(directory)),
+      options_(options),
+      layer_limit_bytes_(get_layer_limit_bytes(options)),
+      cache_(get_value_cache_bytes(options), options.tracked_range_removals),
+      engine_mutex_(runtime),
+      write_back_due_(runtime),
+      layer_written_(runtime),
+      cache_hits_(get_read_counter(runtime, "cache")),
+      cache_misses_(get_read_counter(runtime, "engine")),
+      disk_reads_(get_read_counter(runtime, "background")),
+      written_bytes_(runtime.get_metrics().get_counter("waybill_storage_written_bytes_total",
+                                                       "Bytes written back to the engine.")),
+      cached_bytes_(runtime.get_metrics().get_gauge("waybill_storage_cached_bytes",
+                                                    "Memory that the value cache uses.")),
+      tasks_(runtime) {}
+
+Store::~Store() = default;
+
+void Store::apply(WriteBatch batch, const AppliedPosition& position) {
+  CHECK(position.index >= get_applied_index(), "index={} precedes applied_index={}", position.index,
+        get_applied_index());
+  for (WriteBatch::Mutation& mutation : batch.get_mutations()) {
+    if (auto* range = std::get_if<KeyRange>(&mutation)) {
+      state_.active_.remove_range(*range);
+      cache_.invalidate_range(std::move(*range));
+      continue;
+    }
+    auto& [key, value, cache_policy] = std::get<WriteBatch::KeyMutation>(mutation);
+    CHECK(!key.empty());
+    replay_bytes_ += key.size() + (value ? value->size() : 0);
+    if (cache_policy == CachePolicy::keep) {
+      cache_.put(key, value);
+    } else {
+      cache_.invalidate_key(key);
+    }
+    state_.active_.put(std::move(key), std::move(value));
+  }
+  state_.position_ = position;
+  cached_bytes_.set_value(double(cache_.get_byte_count()));
+  if (is_write_back_due()) write_back_due_.notify_all();
+}
+
+bool Store::is_overloaded() const {
+  return state_.active_.get_byte_count() + state_.frozen_.get_byte_count() >=
+         layers_per_limit * layer_limit_bytes_;
+}
+
+Task<> Store::wait_for_capacity() {
+  while (is_overloaded()) co_await layer_written_.wait();
+}
+
+Task<Status> Store::flush() {
+  const std::uint64_t flush_number = ++requested_flush_count_;
+  write_back_due_.notify_all();
+  while (completed_flush_count_ < flush_number) co_await layer_written_.wait();
+  co_return Status();
+}
+
+Task<Result<Checkpoint>> Store::create_checkpoint() {
+  CO_RETURN_IF_ERROR(co_await flush());
+  const Mutex::Lock lock = co_await engine_mutex_.lock();
+  Result<Checkpoint> checkpoint = co_await run_in_background(
+      runtime_, Lane::storage, [&] { return directory_.create_checkpoint(*engine_); });
+  if (checkpoint.ok()) checkpoint->position = written_position_;
+  co_return checkpoint;
+}
+
+Task<Status> Store::remove_checkpoint(std::string checkpoint_directory) {
+  FileSystem& file_system = runtime_.get_file_system();
+  co_return co_await run_in_background(
+      runtime_, Lane::bulk, [&] { return file_system.remove_path(checkpoint_directory); });
+}
+
+Task<Status> Store::install_checkpoint() {
+  const Mutex::Lock lock = co_await engine_mutex_.lock();
+  CO_RETURN_IF_ERROR(co_await run_in_background(
+      runtime_, Lane::storage, [&] { return directory_.verify_staged_checkpoint(); }));
+  Result<OpenedEngine> opened =
+      co_await run_in_background(runtime_, Lane::storage, [&]() -> Result<OpenedEngine> {
+        engine_->stop_background_work();
+        ASSIGN_OR_RETURN(OpenedEngine installed, directory_.install_verified_checkpoint());
+        RETURN_IF_ERROR(directory_.remove_obsolete_generations());
+        return installed;
+      });
+  if (!opened.ok()) {
+    runtime_.stop_on_fatal_error("checkpoint install failed: " + opened.error().to_string());
+    co_return std::move(opened).error();
+  }
+  adopt_engine(*std::move(opened));
+  layer_written_.notify_all();
+  co_return Status();
+}
+
+void Store::adopt_engine(OpenedEngine opened) {
+  engine_ = std::move(opened.engine);
+  state_.base_ = std::move(opened.snapshot);
+  state_.active_ = Layer(options_.layer_page_entries);
+  state_.position_ = written_position_ = opened.position;
+  ++state_.install_count_;
+  durable_index_ = opened.position.index;
+  replay_bytes_ = 0;
+  cache_.invalidate_range({});
+  // A member that installs a checkpoint serves no new request, so few keys are pinned, if any.
+  for (auto& [key, pinned] : pinned_keys_) {
+    Result<Value> value = state_.get(key);
+    if (!value.ok()) report_read_error(state_, value.error());
+    pinned.base_value = value.ok() ? std::optional(*std::move(value)) : std::nullopt;
+  }
+}
+
+bool Store::is_write_back_due() const {
+  return state_.active_.get_byte_count() >= layer_limit_bytes_ ||
+         replay_bytes_ > options_.max_replay_bytes ||
+         requested_flush_count_ > completed_flush_count_;
+}
+
+Task<> Store::run_write_back() {
+  while (true) {
+    while (!is_write_back_due()) co_await write_back_due_.wait();
+    Status status = co_await write_active_layer();
+    if (!status.ok()) co_return co_await stop_on_engine_error(std::move(status).error());
+  }
+}
+
+Task<Status> Store::write_active_layer() {
+  const Mutex::Lock lock = co_await engine_mutex_.lock();
+  const std::uint64_t flush_number = requested_flush_count_;
+  const bool is_flush =
+      flush_number > completed_flush_count_ || replay_bytes_ > options_.max_replay_bytes;
+  if (is_flush) replay_bytes_ = 0;
+  const AppliedPosition position = state_.position_;
+  state_.frozen_ = std::exchange(state_.active_, Layer(options_.layer_page_entries));
+
+  Layer layer = state_.frozen_;
+  std::shared_ptr<const EngineSnapshot> base;
+  CO_RETURN_IF_ERROR(co_await run_in_background(runtime_, Lane::storage, [&]() -> Status {
+    RETURN_IF_ERROR(write_layer(*engine_, layer, position));
+    base = create_owning_snapshot(engine_);
+    return {};
+  }));
+  written_position_ = position;
+  written_bytes_.increment(layer.get_byte_count());
+  retire_frozen_layer(std::move(base));
+
+  CO_RETURN_IF_ERROR(co_await run_in_background(runtime_, Lane::storage, [&] {
+    // Freeing the records takes milliseconds.
+    layer = Layer();
+    return is_flush ? engine_->flush() : Status();
+  }));
+  if (is_flush) {
+    durable_index_ = position.index;
+    completed_flush_count_ = flush_number;
+    layer_written_.notify_all();
+  }
+  co_return Status();
+}
+
+void Store::retire_frozen_layer(std::shared_ptr<const EngineSnapshot> base) {
+  for (auto& [key, pinned] : pinned_keys_) {
+    if (auto value = state_.frozen_.find(key)) pinned.base_value = std::move(value);
+  }
+  state_.frozen_ = Layer();
+  state_.base_ = std::move(base);
+  layer_written_.notify_all();
+}
+
+Task<> Store::stop_on_engine_error(Error error) {
+  if (error.code == ErrorCode::corruption) {
+    // If the marker cannot be written, the next process finds the damage again.
+    (void)co_await run_in_background(runtime_, Lane::storage,
+                                     [&] { return directory_.mark_damaged(); });
+  }
+  runtime_.stop_on_fatal_error("storage failed: " + error.to_string());
+}
+
+}  // namespace waybill::storage

@@ -1,0 +1,193 @@
+// The read path of Store.
+
+#include <algorithm>
+#include <utility>
+
+#include "runtime/executor.h"
+#include "storage/store.h"
+
+namespace waybill::storage {
+namespace {
+
+// The most that one scan reads on the loop thread before it continues in the background.
+constexpr std::size_t max_inline_scan_entries = 256;
+constexpr std::size_t max_inline_scan_bytes = 256 * kibibyte;
+
+// Accumulates the result of one ScanRequest over several passes.
+class ScanCollector {
+ public:
+  explicit ScanCollector(ScanRequest request) : request_(std::move(request)) {}
+
+  // Returns whether the scan is finished; a memory_only pass may end early.
+  Result<bool> run_pass(const Snapshot& snapshot, ReadMode mode) {
+    bool was_interrupted = false;
+    const auto add_entry = [&](std::string_view key, std::string_view value) {
+      entries_.push_back({std::string(key), std::string(value)});
+      byte_count_ += key.size() + value.size();
+      was_interrupted = is_full() || (mode == ReadMode::memory_only && is_inline_limit_reached());
+      return !was_interrupted;
+    };
+    Status status =
+        snapshot.visit_range(request_.range, request_.direction, std::cref(add_entry), mode);
+    exclude_visited_keys();
+    if (status.ok()) return !was_interrupted || is_full();
+    if (mode == ReadMode::memory_only) return false;
+    return std::move(status).error();
+  }
+
+  ScanResult take_result() {
+    const bool is_complete = !is_full();
+    return {std::move(entries_), is_complete, std::move(request_.range)};
+  }
+
+ private:
+  bool is_full() const {
+    return entries_.size() >= request_.max_entries || byte_count_ >= request_.max_bytes;
+  }
+  bool is_inline_limit_reached() const {
+    return entries_.size() >= max_inline_scan_entries || byte_count_ >= max_inline_scan_bytes;
+  }
+
+  void exclude_visited_keys() {
+    if (entries_.empty()) return;
+    if (request_.direction == Direction::ascending) {
+      request_.range.begin = entries_.back().key + '\0';
+    } else {
+      request_.range.end = entries_.back().key;
+    }
+  }
+
+  ScanRequest request_;
+  std::vector<KeyValue> entries_;
+  std::size_t byte_count_ = 0;
+};
+
+Result<std::vector<Value>> read_values(const EngineSnapshot& snapshot,
+                                       const std::vector<std::string_view>& keys) {
+  std::vector<Value> values;
+  values.reserve(keys.size());
+  for (const std::string_view key : keys) {
+    ASSIGN_OR_RETURN(values.emplace_back(), snapshot.get(key, ReadMode::blocking));
+  }
+  return values;
+}
+
+}  // namespace
+
+std::optional<Value> Store::get_cached(std::string_view key) {
+  std::optional<Value> value = cache_.find(key);
+  if (value) {
+    cache_hits_.increment();
+    return value;
+  }
+  value = find_in_layers(key);
+  if (!value) {
+    Result<Value> stored = state_.base_->get(key, ReadMode::memory_only);
+    if (!stored.ok()) return std::nullopt;
+    value = *std::move(stored);
+  }
+  cache_misses_.increment();
+  // The engine's filters answer most absent keys from memory, so those are not worth an entry.
+  if (*value) cache_.put(key, *value);
+  return value;
+}
+
+std::optional<Value> Store::find_in_layers(std::string_view key) const {
+  if (auto value = state_.active_.find(key)) return value;
+  if (auto value = state_.frozen_.find(key)) return value;
+  const auto pinned = pinned_keys_.find(key);
+  return pinned == pinned_keys_.end() ? std::nullopt : pinned->second.base_value;
+}
+
+Task<Result<Value>> Store::get(std::string_view key) {
+  if (std::optional<Value> value = get_cached(key)) co_return *std::move(value);
+  Pin pin;
+  const std::string& pinned_key = add_pinned_key(pin, std::string(key)).first;
+  CO_RETURN_IF_ERROR(co_await load_pinned_keys(pin));
+  co_return get_cached(pinned_key).value();
+}
+
+Task<Result<Store::Pin>> Store::pin_keys(std::vector<std::string> keys) {
+  Pin pin;
+  for (std::string& key : keys) {
+    auto& [pinned_key, pinned] = add_pinned_key(pin, std::move(key));
+    if (!pinned.base_value) pinned.base_value = get_cached(pinned_key);
+  }
+  CO_RETURN_IF_ERROR(co_await load_pinned_keys(pin));
+  co_return pin;
+}
+
+Store::PinnedKeys::value_type& Store::add_pinned_key(Pin& pin, std::string key) {
+  const auto pinned = pinned_keys_.try_emplace(std::move(key)).first;
+  ++pinned->second.pin_count;
+  pin.owner_ = &pinned_keys_;
+  pin.keys_.push_back(pinned);
+  return *pinned;
+}
+
+Task<Status> Store::load_pinned_keys(const Pin& pin) {
+  std::vector<std::string_view> keys;
+  std::vector<PinnedKey*> targets;
+  for (const auto& pinned : pin.keys_) {
+    if (pinned->second.base_value) continue;
+    keys.push_back(pinned->first);
+    targets.push_back(&pinned->second);
+  }
+  if (keys.empty()) co_return Status();
+
+  disk_reads_.increment(keys.size());
+  // Without the layers, whose pages a snapshot would make the next apply() copy.
+  Snapshot snapshot;
+  snapshot.base_ = state_.base_;
+  snapshot.install_count_ = state_.install_count_;
+  Result<std::vector<Value>> values = co_await run_in_background(
+      runtime_, Lane::read, [&] { return read_values(*snapshot.base_, keys); });
+  if (!values.ok()) {
+    report_read_error(snapshot, values.error());
+    co_return std::move(values).error();
+  }
+  const bool is_current = snapshot.install_count_ == state_.install_count_;
+  for (std::size_t index = 0; index < targets.size(); ++index) {
+    // A write-back or an install during the read has already set a newer value.
+    if (targets[index]->base_value) continue;
+    if (!is_current) co_return make_error(ErrorCode::unavailable, "the store was replaced");
+    targets[index]->base_value = std::move((*values)[index]);
+  }
+  co_return Status();
+}
+
+Task<Result<Value>> Store::get(Snapshot snapshot, std::string key) {
+  Result<Value> value = snapshot.get(key, ReadMode::memory_only);
+  if (value.ok()) co_return value;
+  disk_reads_.increment();
+  value = co_await run_in_background(runtime_, Lane::read, [&] { return snapshot.get(key); });
+  if (!value.ok()) report_read_error(snapshot, value.error());
+  co_return value;
+}
+
+Task<Result<ScanResult>> Store::scan(Snapshot snapshot, ScanRequest request) {
+  ScanCollector collector(std::move(request));
+  if (*collector.run_pass(snapshot, ReadMode::memory_only)) co_return collector.take_result();
+  Result<bool> finished = co_await run_in_background(
+      runtime_, Lane::read, [&] { return collector.run_pass(snapshot, ReadMode::blocking); });
+  if (!finished.ok()) {
+    report_read_error(snapshot, finished.error());
+    co_return std::move(finished).error();
+  }
+  co_return collector.take_result();
+}
+
+Task<Result<std::uint64_t>> Store::compute_digest(Snapshot snapshot, KeyRange range) {
+  Result<std::uint64_t> digest = co_await run_in_background(
+      runtime_, Lane::bulk, [&] { return snapshot.compute_digest(range); });
+  if (!digest.ok()) report_read_error(snapshot, digest.error());
+  co_return digest;
+}
+
+void Store::report_read_error(const Snapshot& snapshot, const Error& error) {
+  if (error.code != ErrorCode::corruption) return;
+  if (snapshot.install_count_ != state_.install_count_) return;
+  tasks_.spawn(stop_on_engine_error(error));
+}
+
+}  // namespace waybill::storage
