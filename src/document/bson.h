@@ -244,4 +244,16 @@ class DocumentView {
 
 inline DocumentView ValueView::as_document() const { return DocumentView(payload_); }
 
+struct CodeWithScope {
+  std::string_view code;
+  DocumentView scope;
+};
+
+// Requires the type code_with_scope.
+inline CodeWithScope split_code_with_scope(ValueView value) {
+  const std::string_view parts = value.payload().substr(4);
+  const std::size_t code_size = get_payload_size(BsonType::string, parts.data());
+  return {parts.substr(4, code_size - 5), DocumentView(parts.substr(code_size))};
+}
+
 }  // namespace waybill::document

@@ -32,7 +32,7 @@ class Builder {
   Builder& append_fields(DocumentView document);
   // Copies encoded elements unchanged. Not for arrays.
   Builder& append_element_bytes(std::string_view elements) {
-    buffer_.append(elements);
+    elements.copy(extend_buffer(elements.size()), elements.size());
     return *this;
   }
 
@@ -76,8 +76,10 @@ class Builder {
   Builder& end_nested();
 
   // Returns the number of bytes in the buffer, including those that preceded the document.
-  std::size_t size() const { return buffer_.size(); }
-  void reserve(std::size_t byte_count) { buffer_.reserve(byte_count); }
+  std::size_t size() const { return size_; }
+  void reserve(std::size_t byte_count) {
+ if (byte_count > buffer_.size()) buffer_.resize(byte_count);
+ }
   // Terminates the document and returns the buffer. Requires that no nested value is open.
   std::string finish();
 
@@ -94,8 +96,18 @@ class Builder {
   }
   // Appends the type and the name, and returns `payload_size` writable bytes after them.
   char* append_header(std::string_view name, BsonType type, std::size_t payload_size);
+  // Returns `byte_count` new writable bytes at the end of the document.
+  char* extend_buffer(std::size_t byte_count) {
+    if (size_ + byte_count > buffer_.size()) [[unlikely]] grow_buffer(byte_count);
+    size_ += byte_count;
+    return buffer_.data() + size_ - byte_count;
+  }
+  void grow_buffer(std::size_t byte_count);
+  void open_container(BsonType type);
 
+  // Only the first size_ bytes are written; the string is resized in large steps.
   std::string buffer_;
+  std::size_t size_;
   absl::InlinedVector<OpenContainer, 6> open_containers_;
 };
 

@@ -28,7 +28,51 @@ enum class TypeRank : std::uint8_t {
   max_key = 0xF0,
 };
 
-TypeRank get_type_rank(BsonType type);
+constexpr TypeRank get_type_rank(BsonType type) {
+  switch (type) {
+    case BsonType::float64:
+    case BsonType::int32:
+    case BsonType::int64:
+    case BsonType::decimal128:
+      return TypeRank::number;
+    case BsonType::string:
+    case BsonType::symbol:
+      return TypeRank::string;
+    case BsonType::document:
+      return TypeRank::document;
+    case BsonType::array:
+      return TypeRank::array;
+    case BsonType::binary:
+      return TypeRank::binary;
+    case BsonType::object_id:
+      return TypeRank::object_id;
+    case BsonType::boolean:
+      return TypeRank::boolean;
+    case BsonType::date:
+      return TypeRank::date;
+    case BsonType::null:
+      return TypeRank::null;
+    case BsonType::regex:
+      return TypeRank::regex;
+    case BsonType::db_pointer:
+      return TypeRank::db_pointer;
+    case BsonType::code:
+      return TypeRank::code;
+    case BsonType::code_with_scope:
+      return TypeRank::code_with_scope;
+    case BsonType::timestamp:
+      return TypeRank::timestamp;
+    case BsonType::min_key:
+      return TypeRank::min_key;
+    case BsonType::max_key:
+      return TypeRank::max_key;
+    default:
+      return TypeRank::undefined;
+  }
+}
+
+// True for a double or a decimal that is NaN.
+bool is_nan(ValueView value);
 
 // MongoDB's total order. Returns -1, 0 or 1. NaN equals NaN and is less than every other number.
 int compare_values(ValueView left, ValueView right);

@@ -21,6 +21,9 @@ enum class Direction : std::uint8_t { ascending, descending };
 void append_key(std::string& key, ValueView value, Direction direction = Direction::ascending);
 std::string encode_key(ValueView value);
 
+// Appends the bytes that follow the TypeRank in the encoding of every string that starts with `text`.
+void append_escaped_text(std::string& key, std::string_view text);
+
 // Decodes the ascending encoding at the start of `key` and removes it from `key`. The result equals
 // the original value; a number has the narrowest of int32, int64, double and decimal that holds it.
 Result<Value> consume_key(std::string_view& key);

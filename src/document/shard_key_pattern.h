@@ -51,6 +51,8 @@ class ShardKeyPattern {
   std::string_view get_shard_key(std::string_view document_key) const;
   // Returns the unhashed value of field `field_index`, as extract_shard_key reads it.
   Result<ValueView> extract_value(DocumentView document, std::size_t field_index) const;
+  // Appends the encoding, or the encoded hash, of the value of field `field_index`.
+  void append_field_key(std::string& key, std::size_t field_index, ValueView value) const;
 
   // Encodes a range bound such as the `middle` of split or the `min` of moveRange: exactly the
   // pattern's fields, a hashed field holding the hash itself. All MinKey gives key_space_min and

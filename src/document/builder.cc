@@ -1,0 +1,99 @@
+#include "document/builder.h"
+
+#include <algorithm>
+#include <charconv>
+#include <utility>
+
+#include "base/check.h"
+
+namespace waybill::document {
+
+Builder::Builder(std::string buffer, BsonType type)
+    : buffer_(std::move(buffer)), size_(buffer_.size()) {
+  extend_buffer(4);
+  open_container(type);
+}
+
+void Builder::grow_buffer(std::size_t byte_count) {
+  // The spare bytes are zeroed, so their number is kept proportional to this document's size and
+  // not to that of the bytes before it. std::string itself grows its capacity geometrically.
+  constexpr std::size_t min_spare_bytes = 120;
+  const std::size_t document_size =
+      open_containers_.empty() ? 0 : size_ - open_containers_.front().length_offset;
+  buffer_.resize(size_ + byte_count + std::max(min_spare_bytes, document_size / 4));
+}
+
+void Builder::open_container(BsonType type) {
+  open_containers_.push_back({size_ - 4, 0, type == BsonType::array});
+}
+
+char* Builder::append_header(std::string_view name, BsonType type, std::size_t payload_size) {
+  std::array<char, 10> digits;
+  if (OpenContainer& container = open_containers_.back(); container.is_array) {
+    name = {digits.data(), std::to_chars(digits.begin(), digits.end(), container.next_index++).ptr};
+  }
+  char* element = extend_buffer(name.size() + 2 + payload_size);
+  element[0] = static_cast<char>(type);
+  name.copy(element + 1, name.size());
+  element[name.size() + 1] = '\0';
+  return element + name.size() + 2;
+}
+
+Builder& Builder::append_value(std::string_view name, ValueView value) {
+  if (value.is_missing()) return *this;
+  const std::string_view payload = value.payload();
+  payload.copy(append_header(name, value.type(), payload.size()), payload.size());
+  return *this;
+}
+
+Builder& Builder::append_fields(DocumentView document) {
+  if (!open_containers_.back().is_array) return append_element_bytes(document.get_element_bytes());
+  for (const Field& field : document) append_field(field);
+  return *this;
+}
+
+Builder& Builder::append_integer(std::string_view name, std::int64_t value) {
+  return std::in_range<std::int32_t>(value) ? append_int32(name, static_cast<std::int32_t>(value))
+                                            : append_int64(name, value);
+}
+
+Builder& Builder::append_string(std::string_view name, std::string_view text) {
+  char* payload = append_header(name, BsonType::string, text.size() + 5);
+  store_little_endian(payload, static_cast<std::uint32_t>(text.size() + 1));
+  text.copy(payload + 4, text.size());
+  payload[text.size() + 4] = '\0';
+  return *this;
+}
+
+Builder& Builder::append_binary(std::string_view name, std::string_view bytes,
+                                std::uint8_t subtype) {
+  char* payload = append_header(name, BsonType::binary, bytes.size() + 5);
+  store_little_endian(payload, static_cast<std::uint32_t>(bytes.size()));
+  payload[4] = static_cast<char>(subtype);
+  bytes.copy(payload + 5, bytes.size());
+  return *this;
+}
+
+Builder& Builder::begin_nested(std::string_view name, BsonType type) {
+  append_header(name, type, 4);
+  open_container(type);
+  return *this;
+}
+
+Builder& Builder::end_nested() {
+  *extend_buffer(1) = '\0';
+  const std::size_t length_offset = open_containers_.back().length_offset;
+  store_little_endian(buffer_.data() + length_offset,
+                      static_cast<std::uint32_t>(size_ - length_offset));
+  open_containers_.pop_back();
+  return *this;
+}
+
+std::string Builder::finish() {
+  CHECK(open_containers_.size() == 1, "open container count={}", open_containers_.size());
+  end_nested();
+  buffer_.resize(size_);
+  return std::move(buffer_);
+}
+
+}  // namespace waybill::document
