@@ -13,13 +13,13 @@ Result<std::string> parse_json(std::string_view json) {
   // The enclosing document makes libbson treat the top level like any other value.
   const std::string wrapped = fmt::format("{{\"value\": {}}}", json);
   bson_error_t error;
-  const std::unique_ptr<bson_t, decltype(&bson_destroy)> bson(
-      bson_new_from_json(reinterpret_cast<const std::uint8_t*>(wrapped.data()),
-                         static_cast<ssize_t>(wrapped.size()), &error),
-      bson_destroy);
-  if (!bson) return make_error(ErrorCode::failed_to_parse, "invalid JSON: {}", error.message);
-  const DocumentView wrapper({reinterpret_cast<const char*>(bson_get_data(bson.get())), bson->len});
-  const ValueView value = wrapper.get("value");
+  bson_t bson;
+  if (!bson_init_from_json(&bson, wrapped.data(), static_cast<ssize_t>(wrapped.size()), &error)) {
+    return make_error(ErrorCode::failed_to_parse, "invalid JSON: {}", error.message);
+  }
+  const std::string wrapper(reinterpret_cast<const char*>(bson_get_data(&bson)), bson.len);
+  bson_destroy(&bson);
+  const ValueView value = DocumentView(wrapper).get("value");
   if (value.is_container()) return std::string(value.payload());
   return make_error(ErrorCode::failed_to_parse, "JSON text is neither an object nor an array");
 }
