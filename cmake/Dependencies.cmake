@@ -30,6 +30,7 @@ waybill_external(bson ARCHIVES bson-static-1.0 DEFINITIONS BSON_STATIC
   INCLUDES ${WAYBILL_BSON_INCLUDE})
 waybill_external(decimal ARCHIVES bidgcc000)
 waybill_external(fmt DEFINITIONS FMT_HEADER_ONLY SPDLOG_FMT_EXTERNAL)
+waybill_external(idn ARCHIVES idn)
 waybill_external(jemalloc ARCHIVES jemalloc_pic)
 waybill_external(openssl ARCHIVES ssl crypto)
 waybill_external(pcre2 ARCHIVES pcre2-8 DEFINITIONS PCRE2_CODE_UNIT_WIDTH=8 PCRE2_STATIC)

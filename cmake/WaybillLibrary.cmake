@@ -7,7 +7,7 @@
 #   *_benchmark.cc   one Google Benchmark program each
 #   *_fuzzer.cc      one libFuzzer program each in the fuzz preset; only compiled in the others
 #   main.cc          left to the caller
-# scripts/check_includes.py checks the directory's includes against DEPENDS and TEST_DEPENDS.
+# scripts/check_sources.py checks the directory's includes against DEPENDS and TEST_DEPENDS.
 function(waybill_library name)
   cmake_parse_arguments(PARSE_ARGV 1 argument "" "" "DEPENDS;LINKS;TEST_DEPENDS")
   list(TRANSFORM argument_DEPENDS PREPEND waybill_)

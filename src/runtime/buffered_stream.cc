@@ -19,7 +19,8 @@ Task<Status> BufferedStream::read_at_least(std::size_t byte_count, MonotonicTime
   while (input_.size() < byte_count) {
     if (is_closed()) co_return describe_failure();
     stream_->resume_reading();
-    if (!co_await readable_.wait(deadline)) co_return describe_failure();
+    const bool notified = co_await readable_.wait(deadline);
+    if (!notified) co_return describe_failure();
   }
   co_return {};
 }
@@ -27,7 +28,8 @@ Task<Status> BufferedStream::read_at_least(std::size_t byte_count, MonotonicTime
 Task<Status> BufferedStream::wait_until_sent(MonotonicTime deadline) {
   while (stream_->get_unsent_bytes() > 0) {
     if (is_closed()) co_return describe_failure();
-    if (!co_await drained_.wait(deadline)) co_return describe_failure();
+    const bool notified = co_await drained_.wait(deadline);
+    if (!notified) co_return describe_failure();
   }
   co_return {};
 }

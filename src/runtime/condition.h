@@ -34,7 +34,8 @@ class [[nodiscard]] WaitAwaiter {
 // in the same turn, so a waiter must check its predicate again:
 //
 //   while (!is_ready()) {
-//     if (!co_await condition.wait(deadline)) co_return make_error(ErrorCode::timeout, "...");
+//     const bool notified = co_await condition.wait(deadline);
+//     if (!notified) co_return make_error(ErrorCode::timeout, "...");
 //   }
 //
 // Destroying a Condition leaves its waiters suspended until their deadline.
