@@ -23,7 +23,9 @@ class EchoServer {
  private:
   Task<> echo_input(std::unique_ptr<Stream> stream) {
     BufferedStream connection(runtime_, std::move(stream));
-    while ((co_await connection.read_at_least(1)).ok()) {
+    while (true) {
+      const Status status = co_await connection.read_at_least(1);
+      if (!status.ok()) co_return;
       connection.write(connection.get_input());
       connection.consume_input(connection.get_input().size());
     }

@@ -1,0 +1,1 @@
+waybill_library(checker DEPENDS base document)
