@@ -1,0 +1,1 @@
+waybill_library(replication DEPENDS base runtime rpc storage)

@@ -1,0 +1,52 @@
+#pragma once
+
+#include <cstdint>
+#include <string>
+
+#include "base/hybrid_clock.h"
+#include "storage/types.h"
+
+namespace waybill::replication {
+
+// The first entry has index 1.
+using LogIndex = std::uint64_t;
+
+enum class Term : std::uint64_t {};
+constexpr std::uint64_t format_as(Term term) { return to_underlying(term); }
+
+// Identifies an entry, and with it every earlier entry of the log.
+struct LogPosition {
+  LogIndex index = 0;
+  Term term{};
+  // Rises strictly along the log.
+  HybridTime time{};
+
+  bool operator==(const LogPosition&) const = default;
+};
+
+inline storage::AppliedPosition to_applied_position(const LogPosition& position) {
+  return {position.index, to_underlying(position.term), position.time};
+}
+
+inline LogPosition to_log_position(const storage::AppliedPosition& position) {
+  return {position.index, Term{position.term}, position.time};
+}
+
+enum class EntryKind : std::uint8_t {
+  // The payload belongs to the state machine. Only these entries are passed to it.
+  command = 1,
+  // No payload. Advances the hybrid time of an idle log.
+  no_op = 2,
+  // The payload is a ReplicaSet. Also the first entry of every term.
+  membership = 3,
+};
+
+struct Entry {
+  LogPosition position;
+  EntryKind kind = EntryKind::command;
+  std::string payload;
+};
+
+inline constexpr std::size_t max_payload_bytes = std::size_t{96} << 20;
+
+}  // namespace waybill::replication

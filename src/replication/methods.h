@@ -1,0 +1,20 @@
+#pragma once
+
+#include "replication/administration.pb.h"
+#include "rpc/method.h"
+
+namespace waybill::replication {
+
+// Served by every member, in every state.
+inline constexpr rpc::Method<Empty, MemberStatus> get_status_method{100};
+inline constexpr rpc::Method<FindPrimaryRequest, FindPrimaryReply> find_primary_method{101};
+// Calls Replica::trust_disk.
+inline constexpr rpc::Method<Empty, Empty> trust_disk_method{102};
+
+// Served by the primary; call them through a ReplicaSetClient.
+// Calls Replica::transfer_leadership.
+inline constexpr rpc::Method<Empty, Empty> step_down_method{103};
+// Replies with the committed membership. Fails with `timeout` while the added member catches up.
+inline constexpr rpc::Method<ChangeMembersRequest, ReplicaSet> change_members_method{104};
+
+}  // namespace waybill::replication

@@ -1,0 +1,74 @@
+#pragma once
+
+#include <cstdint>
+#include <string>
+
+#include "base/bytes.h"
+#include "base/time.h"
+#include "replication/replica_set.pb.h"
+
+namespace waybill::replication {
+
+struct Options {
+  // The members at the set's first start, including this one. Ignored once the log has a
+  // membership.
+  ReplicaSet initial_set;
+  // Holds the log, the vote and the files of a rebuild. Not the Store's directory.
+  std::string directory;
+  // A file outside the data directory, in memory-backed storage that does not survive a reboot,
+  // unique to this cluster and member. Its parent directory is created if missing.
+  std::string marker_path;
+
+  // A follower campaigns after this long without a message from an active primary. It is also how
+  // long a member withholds its vote after granting a lease or restarting.
+  Duration election_timeout = 300ms;
+  // A lease is this fraction shorter than election_timeout. Safe while the rates of two members'
+  // monotonic clocks differ by less.
+  double clock_drift_margin = 0.1;
+  // The primary of a set without requests for this long sends heartbeats only at this interval.
+  Duration idle_heartbeat_interval = 1s;
+  Duration max_follower_lag = 2s;
+
+  // Most log bytes to retain, beyond those that the Store has not made durable.
+  std::uint64_t log_window_bytes = gibibyte;
+  // Segment sizes double from the minimum up to the maximum, or an eighth of log_window_bytes.
+  std::uint64_t min_segment_bytes = 64 * kibibyte;
+  std::uint64_t max_segment_bytes = 16 * mebibyte;
+  // Zero-fills or recycles segments before use, so that a sync writes no file system metadata.
+  bool prewrite_segments = true;
+  // Writes the log with O_DIRECT and O_DSYNC in place of a write and fdatasync.
+  bool use_direct_io = true;
+  // Applied entries kept in memory for lagging followers and for migrations.
+  std::uint64_t log_cache_bytes = 4 * mebibyte;
+  // Replica::has_capacity is false while this many bytes are appended but not applied or not
+  // synced.
+  std::uint64_t max_pending_bytes = 32 * mebibyte;
+
+  // With concurrent writers, a batch waits until this long after the previous one, or until it has
+  // group_commit_entries. A lone writer never waits.
+  Duration group_commit_interval = 1500us;
+  std::uint32_t group_commit_entries = 64;
+  // Most entry bytes in one pull reply, which always fits one entry.
+  std::uint64_t max_pull_bytes = mebibyte;
+  // Pulls that a follower keeps in flight.
+  std::uint32_t pull_window = 2;
+
+  std::uint64_t rebuild_chunk_bytes = mebibyte;
+  // Zero means unthrottled.
+  std::uint64_t rebuild_bytes_per_second = 200 * mebibyte;
+  // A checkpoint that no follower reads for this long is deleted.
+  Duration checkpoint_timeout = 10s;
+
+  Duration get_heartbeat_interval() const { return election_timeout / 4; }
+};
+
+struct ClientOptions {
+  // When a call has been unanswered for this long, the client asks the members who is primary.
+  Duration discovery_delay = 100ms;
+  // A member that does not answer that question within this time counts as unreachable.
+  Duration probe_timeout = 500ms;
+  // Pause after an attempt that failed without revealing a better member.
+  Duration retry_delay = 10ms;
+};
+
+}  // namespace waybill::replication

@@ -1,0 +1,120 @@
+#pragma once
+
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "replication/administration.pb.h"
+#include "replication/options.h"
+#include "replication/state_machine.h"
+#include "rpc/server.h"
+
+namespace waybill::storage {
+class Store;
+}  // namespace waybill::storage
+
+namespace waybill::replication {
+
+class Consensus;
+
+enum class Urgency : std::uint8_t {
+  batched,
+  // Skips the group commit delay. For ownership entries and bulk copies.
+  immediate,
+};
+
+enum class Confirmation : std::uint8_t {
+  // The lease if it is valid, otherwise a quorum exchange.
+  lease,
+  // Always a quorum exchange, shared by concurrent callers. Relies on no clock.
+  quorum,
+};
+
+// One member of a replica set. It replicates opaque commands and applies the committed ones to a
+// StateMachine. The member's name is the Server's identity.
+//
+// A refusal because of the member's role is ErrorCode::not_primary, `recovering` or
+// `follower_lagging`. Handlers return these unchanged, and ReplicaSetClient acts on them.
+//
+// Write:         [has_capacity] -> check_primary -> evaluate -> append_entry -> wait_for_commit
+// Primary read:  term = check_primary -> read -> has_lease(term), or else confirm_primary(term)
+// Follower read: prepare_follower_read -> check ownership -> read -> check_follower_read
+class Replica {
+ public:
+  // Registers the replication methods on `server`. The arguments outlive the Replica, and
+  // Server::stop() precedes its destruction. `state_machine` is first used by start().
+  Replica(Runtime& runtime, Options options, rpc::Server& server, storage::Store& store,
+          StateMachine& state_machine);
+  ~Replica();
+
+  // Recovers the log, calls StateMachine::load_state and joins the set. Requires an open Store.
+  // Until it has succeeded, every operation is refused.
+  Task<Status> start();
+
+  // True from handle_step_up until a step-down or a leadership transfer begins.
+  bool is_primary() const;
+  // Returns the current term if is_primary(), and otherwise not_primary.
+  Result<Term> check_primary() const;
+
+  // Appends a command of at most max_payload_bytes. Its time exceeds every hybrid time that this
+  // node has observed. Fails only with not_primary or bad_value, having appended nothing.
+  Result<LogPosition> append_entry(std::string payload, Urgency urgency = Urgency::batched);
+  // Suspends until the entry, which this member appended, is committed and applied here. Fails
+  // with not_primary or timeout, both with outcome_unknown.
+  Task<Status> wait_for_commit(LogPosition position, MonotonicTime deadline);
+  // append_entry with Urgency::immediate, then wait_for_commit.
+  Task<Result<LogPosition>> commit_entry(std::string payload, MonotonicTime deadline);
+  // For an answer that observed uncommitted writes in `term` but appends nothing: suspends until
+  // all entries so far are applied, then confirms leadership.
+  Task<Status> wait_for_barrier(Term term, MonotonicTime deadline);
+
+  // False while too many entries are pending. Advisory: append_entry still succeeds.
+  bool has_capacity() const;
+  // Fails with `overloaded` at `deadline`, or with not_primary.
+  Task<Status> wait_for_capacity(MonotonicTime deadline);
+
+  // True if no other member can have become primary since `term` began. Call after reading.
+  bool has_lease(Term term);
+  // Succeeds once it is known that, at the time of the call, no later term had a primary.
+  Task<Status> confirm_primary(Term term, Confirmation confirmation, MonotonicTime deadline);
+
+  // Succeeds if this member is a follower that may serve reads: not recovering, not rebuilding and
+  // within max_follower_lag. A primary refuses with follower_lagging.
+  Status check_follower_read();
+  // Suspends until check_follower_read succeeds and get_applied_time() >= `after_time`, asking the
+  // primary to advance an idle log. Refuses early if the primary does not answer.
+  Task<Status> prepare_follower_read(HybridTime after_time, MonotonicTime deadline);
+  // In any role: suspends until get_applied_time() >= `time`, advancing an idle log.
+  Task<Status> wait_for_time(HybridTime time, MonotonicTime deadline);
+  // In any role: suspends until this member has applied all that was committed before the call.
+  Task<Status> wait_until_current(MonotonicTime deadline);
+  // False while the member starts, recovers or rebuilds; its applied state must not be served then.
+  bool is_serving() const;
+
+  // Inside StateMachine::apply_entry these still describe the previous entry.
+  LogIndex get_applied_index() const;
+  HybridTime get_applied_time() const;
+  // The last appended entry, committed or not.
+  LogPosition get_last_position() const;
+  // Suspends until get_applied_index() >= `index`. Fails with timeout.
+  Task<Status> wait_for_applied(LogIndex index, MonotonicTime deadline);
+  // Returns consecutive applied entries of every kind from `first_index`: about `max_bytes`, and at
+  // least one unless first_index > get_applied_index(). Fails with log_trimmed.
+  Task<Result<std::vector<Entry>>> read_applied_entries(LogIndex first_index,
+                                                        std::size_t max_bytes);
+
+  // Completes pending writes, then hands leadership to a follower. Succeeds at once on a follower.
+  // Fails with operation_failed, and stays primary, if no follower can take over.
+  Task<Status> transfer_leadership(MonotonicTime deadline);
+  // Ends the recovering state at the operator's risk: acknowledged writes may be lost.
+  Task<Status> trust_disk();
+
+  MemberStatus get_status() const;
+  // The last committed membership.
+  const ReplicaSet& get_replica_set() const;
+
+ private:
+  std::unique_ptr<Consensus> consensus_;
+};
+
+}  // namespace waybill::replication

@@ -1,0 +1,259 @@
+#include "replication/replica_set_client.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "replication/methods.h"
+
+namespace waybill::replication {
+namespace {
+
+// A member that failed a follower read is tried last for this many probe timeouts.
+constexpr int avoidance_factor = 2;
+
+bool is_transport_failure(ErrorCode code) {
+  return code == ErrorCode::unavailable || code == ErrorCode::wrong_peer;
+}
+
+bool is_role_refusal(ErrorCode code) {
+  return code == ErrorCode::not_primary || code == ErrorCode::recovering ||
+         code == ErrorCode::follower_lagging;
+}
+
+Error merge_outcome(Error error, bool outcome_unknown) {
+  error.outcome_unknown |= outcome_unknown;
+  return error;
+}
+
+}  // namespace
+
+ReplicaSetClient::ReplicaSetClient(Runtime& runtime, rpc::Client& client, ReplicaSet replica_set,
+                                   ClientOptions options)
+    : runtime_(runtime),
+      client_(client),
+      options_(options),
+      next_follower_index_(runtime.generate_random()),
+      probes_(runtime) {
+  adopt_members(std::move(replica_set));
+  // The first member usually wins the first election, and otherwise its refusal names the primary.
+  // Guessing saves a connection to every other member.
+  if (!members_.empty()) primary_ = members_.front();
+}
+
+void ReplicaSetClient::update_replica_set(const ReplicaSet& replica_set) {
+  if (replica_set.version() > replica_set_.version()) adopt_members(replica_set);
+}
+
+Task<Status> ReplicaSetClient::dispatch_call(Call& call, MonotonicTime deadline, Policy policy) {
+  if (policy == Policy::follower || policy == Policy::any_member) {
+    return call_each_member(call, deadline, policy == Policy::any_member);
+  }
+  return call_until_answered(call, deadline, policy == Policy::primary_idempotent);
+}
+
+Task<Status> ReplicaSetClient::call_until_answered(Call& call, MonotonicTime deadline,
+                                                   bool is_idempotent) {
+  bool outcome_unknown = false;
+  for (int failure_count = 0;; ++failure_count) {
+    if (!primary_) {
+      Status found = co_await discover_primary(deadline);
+      if (!found.ok()) co_return merge_outcome(std::move(found).error(), outcome_unknown);
+    }
+    const MemberPointer member = primary_;
+    const Term term = primary_term_;
+    Status status = co_await run_attempt(call, member, deadline, true);
+    if (status.ok()) co_return status;
+
+    Error error = merge_outcome(std::move(status).error(), outcome_unknown);
+    if (!is_role_refusal(error.code) && !is_transport_failure(error.code)) co_return error;
+    outcome_unknown = error.outcome_unknown;
+    if (primary_ == member && primary_term_ == term) primary_.reset();
+    observe_refusal(*member, error);
+    if (outcome_unknown && !is_idempotent) co_return error;
+    if (failure_count > 1) {
+      co_await sleep_until(runtime_,
+                           std::min(deadline, runtime_.get_deadline_after(options_.retry_delay)));
+    }
+    if (runtime_.get_monotonic_time() >= deadline) {
+      error.code = ErrorCode::timeout;
+      error.detail.clear();
+      co_return error;
+    }
+  }
+}
+
+Task<Status> ReplicaSetClient::call_each_member(Call& call, MonotonicTime deadline,
+                                                bool includes_primary) {
+  const auto is_known_primary = [this](const MemberPointer& member) {
+    return member == primary_ && primary_term_ != Term{};
+  };
+  std::vector<MemberPointer> untried = members_;
+  std::optional<Error> refusal;
+  Error failure =
+      make_error(ErrorCode::unavailable, "no member of {} answered", replica_set_.name());
+  while (!untried.empty()) {
+    // The primary goes last, and followers that failed recently go just before it.
+    const MonotonicTime now = runtime_.get_monotonic_time();
+    const auto followers_end =
+        std::partition(untried.begin(), untried.end(),
+                       [&](const auto& member) { return !is_known_primary(member); });
+    if (followers_end == untried.begin() && !includes_primary) break;
+    const auto preferred_end =
+        std::partition(untried.begin(), followers_end,
+                       [now](const auto& member) { return member->avoid_until <= now; });
+    const auto preferred_count = static_cast<std::size_t>(preferred_end - untried.begin());
+    const std::size_t index = preferred_count == 0 ? 0 : next_follower_index_++ % preferred_count;
+    const MemberPointer member = untried[index];
+    std::erase(untried, member);
+
+    Status status = co_await run_attempt(call, member, deadline, false);
+    if (status.ok()) co_return status;
+    if (is_role_refusal(status.error().code)) {
+      observe_refusal(*member, status.error());
+      refusal = std::move(status).error();
+    } else if (is_transport_failure(status.error().code)) {
+      failure.message = std::move(status.error().message);
+    } else {
+      co_return status;
+    }
+    member->avoid_until = runtime_.get_deadline_after(avoidance_factor * options_.probe_timeout);
+  }
+  if (includes_primary) co_return refusal.value_or(failure);
+  if (!refusal && untried.empty()) co_return failure;
+  // The untried primary may have become a follower, or left with the whole set.
+  if (!refusal) primary_term_ = Term{};
+  co_return make_error(ErrorCode::follower_lagging, "no follower of {} can serve the read: {}",
+                       replica_set_.name(), refusal.value_or(failure).message);
+}
+
+// Sends the request once, and abandons it when discovery shows that no answer can be expected.
+Task<Status> ReplicaSetClient::run_attempt(Call& call, MemberPointer member, MonotonicTime deadline,
+                                           bool requires_primary) {
+  const MonotonicTime start_time = runtime_.get_monotonic_time();
+  std::optional<Status> result;
+  Watcher watcher(runtime_);
+  TaskGroup request(runtime_);
+  request.spawn_inline(task_internal::store_result(call.send_request(member->peer, deadline),
+                                                   result, &watcher.changed));
+  if (!result) co_await watcher.changed.wait(start_time + options_.discovery_delay);
+  if (!result) start_watching(watcher);
+  while (!result) {
+    if (requires_primary && primary_ && primary_ != member) {
+      WAYBILL_PROBE(runtime_, "client_abandoned_former_primary");
+      co_return merge_outcome(make_error(ErrorCode::not_primary, "{} replaced {} as primary",
+                                         primary_->peer.name, member->peer.name),
+                              true);
+    }
+    if (!requires_primary && member->unreachable_time >= start_time) {
+      co_return make_error(ErrorCode::unavailable, "{} does not answer", member->peer.name);
+    }
+    Status reachable = check_any_reachable(start_time);
+    if (!reachable.ok()) co_return merge_outcome(std::move(reachable).error(), true);
+    co_await watcher.changed.wait();
+  }
+  co_return std::move(*result);
+}
+
+Task<Status> ReplicaSetClient::discover_primary(MonotonicTime deadline) {
+  const MonotonicTime start_time = runtime_.get_monotonic_time();
+  Watcher watcher(runtime_);
+  start_watching(watcher);
+  while (!primary_) {
+    CO_RETURN_IF_ERROR(check_any_reachable(start_time));
+    const bool is_notified = co_await watcher.changed.wait(deadline);
+    if (!is_notified) {
+      co_return make_error(ErrorCode::timeout, "found no primary of {} before the deadline",
+                           replica_set_.name());
+    }
+  }
+  co_return Status();
+}
+
+Task<> ReplicaSetClient::probe_member(MemberPointer member) {
+  while (!watchers_.empty() && find_member(member->peer.name) == member) {
+    FindPrimaryRequest request;
+    request.set_minimum_term(to_underlying(primary_term_) + 1);
+    request.set_accepts_self(primary_ == nullptr);
+    request.set_wait_ms(to_milliseconds(options_.discovery_delay));
+    const MonotonicTime start_time = runtime_.get_monotonic_time();
+    const Result<FindPrimaryReply> reply =
+        co_await client_.call(find_primary_method, member->peer, request,
+                              start_time + options_.discovery_delay + options_.probe_timeout);
+    if (reply.ok()) {
+      member->unreachable_time.reset();
+      observe_reply(*member, *reply);
+      co_await yield(runtime_);
+    } else {
+      member->unreachable_time = runtime_.get_monotonic_time();
+      notify_watchers();
+      co_await sleep_until(runtime_, start_time + options_.discovery_delay);
+    }
+  }
+  member->is_probing = false;
+}
+
+void ReplicaSetClient::start_watching(Watcher& watcher) {
+  watchers_.push_back(watcher);
+  start_probes();
+}
+
+void ReplicaSetClient::start_probes() {
+  for (const MemberPointer& member : members_) {
+    if (!std::exchange(member->is_probing, true)) probes_.spawn(probe_member(member));
+  }
+}
+
+void ReplicaSetClient::notify_watchers() {
+  for (Watcher& watcher : watchers_) watcher.changed.notify_all();
+}
+
+void ReplicaSetClient::adopt_members(ReplicaSet replica_set) {
+  std::vector<MemberPointer> members;
+  for (const Member& member : replica_set.members()) {
+    MemberPointer state = find_member(member.name());
+    if (!state || state->peer.address != member.address()) {
+      state = std::make_shared<MemberState>();
+      state->peer = {member.name(), member.address()};
+    }
+    members.push_back(std::move(state));
+  }
+  members_ = std::move(members);
+  replica_set_ = std::move(replica_set);
+  if (primary_ && find_member(primary_->peer.name) != primary_) primary_.reset();
+  if (!watchers_.empty()) start_probes();
+}
+
+void ReplicaSetClient::observe_reply(const MemberState& sender, const FindPrimaryReply& reply) {
+  if (reply.replica_set().name() != replica_set_.name()) return;
+  update_replica_set(reply.replica_set());
+  MemberPointer primary = find_member(reply.primary_name());
+  // Followers go on naming a primary that has failed, so only its own claim restores it.
+  const bool is_restored = !primary_ && reply.primary_name() == sender.peer.name;
+  if (!primary || (Term{reply.term()} <= primary_term_ && !is_restored)) return;
+  primary_ = std::move(primary);
+  primary_term_ = Term{reply.term()};
+  notify_watchers();
+}
+
+void ReplicaSetClient::observe_refusal(const MemberState& sender, const Error& error) {
+  FindPrimaryReply reply;
+  if (is_role_refusal(error.code) && reply.ParseFromString(error.detail)) {
+    observe_reply(sender, reply);
+  }
+}
+
+ReplicaSetClient::MemberPointer ReplicaSetClient::find_member(const std::string& name) const {
+  const auto found =
+      std::ranges::find_if(members_, [&](const auto& member) { return member->peer.name == name; });
+  return found == members_.end() ? nullptr : *found;
+}
+
+Status ReplicaSetClient::check_any_reachable(MonotonicTime since) const {
+  const auto is_unreachable = [since](const auto& member) {
+    return member->unreachable_time >= since;
+  };
+  if (!std::ranges::all_of(members_, is_unreachable)) return {};
+  return make_error(ErrorCode::unavailable, "no member of {} is reachable", replica_set_.name());
+}
+
+}  // namespace waybill::replication

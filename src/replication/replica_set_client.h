@@ -1,0 +1,151 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <optional>
+#include <string>
+#include <type_traits>
+#include <vector>
+
+#include "replication/administration.pb.h"
+#include "replication/entry.h"
+#include "replication/options.h"
+#include "rpc/client.h"
+#include "runtime/task_group.h"
+
+namespace waybill::replication {
+
+// Sends requests to the right member of one replica set. It finds the primary on demand, learns
+// membership changes from the members, and sends nothing while it has no calls.
+//
+// It must outlive its calls, and `request` must stay valid until the call's task completes. Every
+// call fails with `timeout` at its deadline, or earlier with `unavailable` if no member answers.
+// Errors other than role refusals and transport failures are the handler's and pass through.
+class ReplicaSetClient {
+ public:
+  ReplicaSetClient(Runtime& runtime, rpc::Client& client, ReplicaSet replica_set,
+                   ClientOptions options = {});
+
+  // Calls the primary, and repeats the call only while it is certain not to have been applied. If
+  // another primary is elected meanwhile, fails at once with not_primary and outcome_unknown.
+  template <typename Request, typename Reply>
+  Task<Result<Reply>> call_primary(rpc::Method<Request, Reply> method,
+                                   const std::type_identity_t<Request>& request,
+                                   MonotonicTime deadline) {
+    return run_call(method, request, deadline, Policy::primary);
+  }
+
+  // For idempotent requests: also repeats after an unknown outcome. The final error keeps
+  // outcome_unknown if any attempt had it.
+  template <typename Request, typename Reply>
+  Task<Result<Reply>> call_primary_idempotent(rpc::Method<Request, Reply> method,
+                                              const std::type_identity_t<Request>& request,
+                                              MonotonicTime deadline) {
+    return run_call(method, request, deadline, Policy::primary_idempotent);
+  }
+
+  // For reads: tries each member that is not known to be the primary once, and returns the first
+  // answer. Fails with follower_lagging if all refuse.
+  template <typename Request, typename Reply>
+  Task<Result<Reply>> call_follower(rpc::Method<Request, Reply> method,
+                                    const std::type_identity_t<Request>& request,
+                                    MonotonicTime deadline) {
+    return run_call(method, request, deadline, Policy::follower);
+  }
+
+  // As call_follower, but tries the primary last, and fails with the last member's error.
+  template <typename Request, typename Reply>
+  Task<Result<Reply>> call_any_member(rpc::Method<Request, Reply> method,
+                                      const std::type_identity_t<Request>& request,
+                                      MonotonicTime deadline) {
+    return run_call(method, request, deadline, Policy::any_member);
+  }
+
+  // The newest membership that this client has learned.
+  const ReplicaSet& get_replica_set() const { return replica_set_; }
+  // Adopts `replica_set` if its version is higher.
+  void update_replica_set(const ReplicaSet& replica_set);
+
+ private:
+  enum class Policy : std::uint8_t { primary, primary_idempotent, follower, any_member };
+
+  // A request and its reply, without their types.
+  class Call {
+   public:
+    virtual Task<Status> send_request(const rpc::Peer& peer, MonotonicTime deadline) = 0;
+
+   protected:
+    ~Call() = default;
+  };
+
+  template <typename Request, typename Reply>
+  struct TypedCall final : Call {
+    TypedCall(rpc::Client& rpc_client, rpc::Method<Request, Reply> rpc_method, const Request& body)
+        : client(rpc_client), method(rpc_method), request(body) {}
+
+    Task<Status> send_request(const rpc::Peer& peer, MonotonicTime deadline) override {
+      CO_ASSIGN_OR_RETURN(reply, co_await client.call(method, peer, request, deadline));
+      co_return Status();
+    }
+
+    rpc::Client& client;
+    rpc::Method<Request, Reply> method;
+    const Request& request;
+    Reply reply;
+  };
+
+  struct MemberState {
+    rpc::Peer peer;
+    bool is_probing = false;
+    // When a discovery request last failed, unless one has succeeded since.
+    std::optional<MonotonicTime> unreachable_time;
+    // Follower reads try other members first until then.
+    MonotonicTime avoid_until{};
+  };
+  using MemberPointer = std::shared_ptr<MemberState>;
+
+  // A call that waits for discovery. The members are probed while any exists.
+  struct Watcher : ListHook<> {
+    explicit Watcher(Runtime& runtime) : changed(runtime) {}
+    Condition changed;
+  };
+
+  template <typename Request, typename Reply>
+  Task<Result<Reply>> run_call(rpc::Method<Request, Reply> method, const Request& request,
+                               MonotonicTime deadline, Policy policy) {
+    TypedCall<Request, Reply> call(client_, method, request);
+    CO_RETURN_IF_ERROR(co_await dispatch_call(call, deadline, policy));
+    co_return std::move(call.reply);
+  }
+
+  Task<Status> dispatch_call(Call& call, MonotonicTime deadline, Policy policy);
+  Task<Status> call_until_answered(Call& call, MonotonicTime deadline, bool is_idempotent);
+  Task<Status> call_each_member(Call& call, MonotonicTime deadline, bool includes_primary);
+  Task<Status> run_attempt(Call& call, MemberPointer member, MonotonicTime deadline,
+                           bool requires_primary);
+  Task<Status> discover_primary(MonotonicTime deadline);
+  Task<> probe_member(MemberPointer member);
+
+  void start_watching(Watcher& watcher);
+  void start_probes();
+  void notify_watchers();
+  void adopt_members(ReplicaSet replica_set);
+  void observe_reply(const MemberState& sender, const FindPrimaryReply& reply);
+  void observe_refusal(const MemberState& sender, const Error& error);
+  MemberPointer find_member(const std::string& name) const;
+  Status check_any_reachable(MonotonicTime since) const;
+
+  Runtime& runtime_;
+  rpc::Client& client_;
+  ClientOptions options_;
+  ReplicaSet replica_set_;
+  std::vector<MemberPointer> members_;
+  // Null after it failed. While primary_term_ is zero it is only a guess.
+  MemberPointer primary_;
+  Term primary_term_{};
+  std::size_t next_follower_index_;
+  IntrusiveList<Watcher> watchers_;
+  TaskGroup probes_;
+};
+
+}  // namespace waybill::replication

@@ -1,0 +1,40 @@
+#pragma once
+
+#include "base/result.h"
+#include "replication/entry.h"
+#include "runtime/task.h"
+
+namespace waybill::replication {
+
+// Store keys that start with this byte belong to the Replica. A state machine must not write them.
+inline constexpr char reserved_key_prefix = '\0';
+
+// The replicated state, kept in the storage::Store that the Replica was given. No callback runs
+// inside a call to the Replica, and each may call the Replica. An error stops the node.
+class StateMachine {
+ public:
+  // Discards all in-memory state and reloads it from the Store. Called by Replica::start and after
+  // a rebuild has replaced the Store's content. Entries are not applied meanwhile.
+  virtual Task<Status> load_state() = 0;
+
+  // Applies one committed command, in log order, once per load_state. Must be deterministic. It
+  // may suspend to read from the Store, but from its first change until it returns it must not
+  // suspend. It passes to_applied_position(entry.position) to Store::apply, or changes nothing.
+  virtual Task<Status> apply_entry(const Entry& entry) = 0;
+
+  // Announces a command that apply_entry receives soon, so that the cache misses of consecutive
+  // entries can overlap. Only an optimization: not called for every entry.
+  virtual void prefetch_entry(const Entry& /*entry*/) {}
+
+  // This member is now the primary of `term` and has applied every entry of the log.
+  virtual void handle_step_up(Term term) = 0;
+
+  // Follows each handle_step_up. Unapplied entries may still be applied, or be rolled back: discard
+  // the overlay of uncommitted writes and cancel the primary's tasks.
+  virtual void handle_step_down() = 0;
+
+ protected:
+  ~StateMachine() = default;
+};
+
+}  // namespace waybill::replication
