@@ -1,0 +1,1 @@
+waybill_library(security DEPENDS base runtime LINKS external::openssl external::idn)

@@ -1,0 +1,85 @@
+#include "security/credentials.h"
+
+#include <gtest/gtest.h>
+
+#include <filesystem>
+
+#include "base/bytes.h"
+#include "runtime/buffered_stream.h"
+#include "runtime/real/real_runtime.h"
+#include "security/user.h"
+
+namespace waybill::security {
+namespace {
+
+class CredentialsTest : public testing::Test {
+ protected:
+  ~CredentialsTest() override { std::filesystem::remove_all(directory); }
+
+  Credentials make_credentials(const std::string& name) {
+    EXPECT_TRUE(generate_credentials(runtime, directory + name, {"router.example"}).ok());
+    return *load_credentials(runtime, directory + name);
+  }
+
+  Task<> echo_payload(std::unique_ptr<Stream> accepted) {
+    BufferedStream stream(runtime, std::move(accepted));
+    const Status status = co_await stream.read_at_least(payload.size());
+    if (!status.ok()) co_return;
+    stream.write(stream.get_input());
+    static_cast<void>(co_await stream.wait_until_sent());
+  }
+
+  // Connects as `client_channel` to a listener of `server_channel`; true if the payload returns.
+  bool exchange_payload(Channel server_channel, const TlsFiles& server_files,
+                        Channel client_channel, const TlsFiles& client_files) {
+    TaskGroup tasks(runtime);
+    EXPECT_TRUE(runtime.enable_tls(server_channel, server_files).ok());
+    if (client_channel != Channel::plain) {
+      EXPECT_TRUE(runtime.enable_tls(client_channel, client_files).ok());
+    }
+    const auto listener = *runtime.get_network().listen(
+        "127.0.0.1:0", server_channel, [&](std::unique_ptr<Stream> stream) {
+          tasks.spawn_inline(echo_payload(std::move(stream)));
+        });
+    const std::string address = fmt::format("localhost:{}", listener->get_port());
+    BufferedStream stream(runtime, runtime.get_network().connect(address, client_channel));
+    stream.write(payload);
+    return runtime.run_task(stream.read_at_least(payload.size())).ok() &&
+           stream.get_input() == payload;
+  }
+
+  RealRuntime runtime;
+  std::string directory = testing::TempDir() + to_hex(generate_random_bytes(runtime, 8)) + "/";
+  std::string payload = generate_random_bytes(runtime, 8 * mebibyte);
+};
+
+TEST_F(CredentialsTest, NodesAcceptOnlyTheirOwnCluster) {
+  using enum Channel;
+  const TlsFiles own = make_credentials("own").internal_tls;
+  TlsFiles foreign = make_credentials("foreign").internal_tls;
+  foreign.authority_file = own.authority_file;
+  EXPECT_TRUE(exchange_payload(internal, own, internal, own));
+  EXPECT_FALSE(exchange_payload(internal, own, client, foreign));
+  EXPECT_FALSE(exchange_payload(internal, own, client, {.authority_file = own.authority_file}));
+  EXPECT_FALSE(exchange_payload(internal, own, plain, {}));
+}
+
+TEST_F(CredentialsTest, ClientsVerifyTheServer) {
+  const TlsFiles own = make_credentials("own").client_tls;
+  TlsFiles distrusting = own;
+  distrusting.authority_file = make_credentials("foreign").client_tls.authority_file;
+  EXPECT_TRUE(exchange_payload(Channel::client, own, Channel::client, own));
+  EXPECT_FALSE(exchange_payload(Channel::client, own, Channel::client, distrusting));
+}
+
+TEST_F(CredentialsTest, RefusesToOverwriteAndRefusesBadHosts) {
+  const Credentials credentials = make_credentials("own");
+  EXPECT_TRUE(has_privilege(credentials.root_user, Privilege::user_admin, "any"));
+  EXPECT_EQ(generate_credentials(runtime, directory + "own", {}).error().code,
+            ErrorCode::already_initialized);
+  EXPECT_EQ(generate_credentials(runtime, directory + "new", {"a,DNS:b"}).error().code,
+            ErrorCode::bad_value);
+}
+
+}  // namespace
+}  // namespace waybill::security
