@@ -1,1 +1,2 @@
-waybill_library(storage DEPENDS base runtime LINKS external::rocksdb external::absl)
+waybill_library(storage DEPENDS base runtime LINKS external::rocksdb external::absl
+  TEST_DEPENDS simulated_runtime)

@@ -10,6 +10,7 @@
 #include <algorithm>
 
 #include "base/bytes.h"
+#include "storage/block_read_monitor.h"
 
 namespace waybill::storage {
 namespace {
@@ -41,6 +42,7 @@ rocksdb::Options make_options(std::uint64_t cache_bytes) {
   rocksdb::Options options;
   options.create_if_missing = true;
   options.table_factory.reset(rocksdb::NewBlockBasedTableFactory(table));
+  options.statistics = make_block_read_monitor();
   options.compression = rocksdb::kLZ4Compression;
   options.write_buffer_size = write_buffer_bytes;
   options.level_compaction_dynamic_level_bytes = true;
@@ -58,6 +60,15 @@ rocksdb::Options make_options(std::uint64_t cache_bytes) {
   options.keep_log_file_num = 2;
   options.max_manifest_file_size = 16 * mebibyte;
   return options;
+}
+
+// Without a CURRENT file, RocksDB would create an empty database and delete the table files.
+Status check_current_file(const std::string& directory) {
+  std::vector<std::string> names;
+  RETURN_IF_ERROR(convert_status(rocksdb::Env::Default()->GetChildren(directory, &names)));
+  const auto is_table = [](const std::string& name) { return name.ends_with(".sst"); };
+  if (std::ranges::count(names, "CURRENT") > 0 || std::ranges::none_of(names, is_table)) return {};
+  return make_error(ErrorCode::corruption, "{} has table files but no CURRENT file", directory);
 }
 
 class RocksDbSnapshot final : public EngineSnapshot {
@@ -88,12 +99,18 @@ class RocksDbSnapshot final : public EngineSnapshot {
 
     const bool is_ascending = direction == Direction::ascending;
     const std::unique_ptr<rocksdb::Iterator> iterator(database_.NewIterator(options));
+    std::int64_t failure_count = get_failed_block_read_count();
     is_ascending ? iterator->Seek(lower_bound) : iterator->SeekToLast();
-    while (iterator->Valid() &&
-           visitor(iterator->key().ToStringView(), iterator->value().ToStringView())) {
+    while (failure_count == get_failed_block_read_count() && iterator->Valid()) {
+      if (!visitor(iterator->key().ToStringView(), iterator->value().ToStringView())) return {};
+      // The visitor may have read too.
+      failure_count = get_failed_block_read_count();
       is_ascending ? iterator->Next() : iterator->Prev();
     }
-    return convert_status(iterator->status());
+    RETURN_IF_ERROR(convert_status(iterator->status()));
+    if (failure_count == get_failed_block_read_count()) return {};
+    if (mode == ReadMode::memory_only) return Error{ErrorCode::unavailable};
+    return make_error(ErrorCode::corruption, "RocksDB could not read a block during a scan");
   }
 
  private:
@@ -158,6 +175,7 @@ class RocksDbEngine final : public Engine {
 EngineFactory make_rocksdb_engine_factory() {
   return [](const std::string& directory,
             std::uint64_t cache_bytes) -> Result<std::unique_ptr<Engine>> {
+    RETURN_IF_ERROR(check_current_file(directory));
     rocksdb::DB* database = nullptr;
     RETURN_IF_ERROR(
         convert_status(rocksdb::DB::Open(make_options(cache_bytes), directory, &database)));

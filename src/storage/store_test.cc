@@ -1,0 +1,314 @@
+#include "storage/store.h"
+
+#include <gtest/gtest.h>
+
+#include <map>
+#include <random>
+
+#include "runtime/real/real_runtime.h"
+#include "simulated_runtime/simulated_runtime.h"
+#include "storage/memory_engine.h"
+#include "storage/rocksdb_engine.h"
+
+namespace waybill::storage {
+namespace {
+
+using simulated_runtime::SimulatedRuntime;
+using simulated_runtime::World;
+using Model = std::map<std::string, std::string>;
+using Entries = std::vector<std::pair<std::string, std::string>>;
+
+std::optional<std::string> to_optional(const Value& value) {
+  return value ? std::optional(*value) : std::nullopt;
+}
+
+std::optional<std::string> find_value(const Model& model, const std::string& key) {
+  return model.contains(key) ? std::optional(model.at(key)) : std::nullopt;
+}
+
+Model read_content(const Store& store) {
+  Model content;
+  const auto add_entry = [&](std::string_view key, std::string_view value) {
+    return content.emplace(key, value).second;
+  };
+  EXPECT_TRUE(store.get_snapshot().visit_range({}, Direction::ascending, add_entry).ok());
+  return content;
+}
+
+// Applies random batches to a store and to a reference model, and compares concurrent reads.
+class ModelChecker {
+ public:
+  explicit ModelChecker(std::uint64_t seed) : random_(seed) {}
+
+  Options draw_options() {
+    return {.cache_bytes = 1ULL << (8 + random_() % 12),
+            .max_replay_bytes = 1ULL << (10 + random_() % 10),
+            .layer_page_entries = std::uint32_t(2 + random_() % 8),
+            .tracked_range_removals = std::uint32_t(random_() % 8)};
+  }
+
+  Task<> run_workload(Runtime& runtime, Store& store, int batch_count) {
+    TaskGroup readers(runtime);
+    for (int batch = 0; batch < batch_count; ++batch) {
+      co_await store.wait_for_capacity();
+      apply_random_batch(store);
+      readers.spawn_inline(check_get(store));
+      readers.spawn_inline(check_scan(store));
+      readers.spawn_inline(check_pin(runtime, store));
+      if (random_() % 4 == 0) co_await sleep_for(runtime, 100us);
+    }
+    co_await readers.wait_until_empty();
+  }
+
+  // Checks that a reopened store holds the state at its position, and forgets later states.
+  void check_recovery(const Store& store) {
+    ASSERT_LT(store.get_applied_index(), states_.size());
+    states_.resize(store.get_applied_index() + 1);
+    EXPECT_EQ(read_content(store), states_.back());
+  }
+
+  const Model& get_model() const { return states_.back(); }
+
+ private:
+  std::string draw_key() { return "k" + std::to_string(random_() % 100); }
+  KeyRange draw_range() { return {draw_key(), draw_key()}; }
+
+  void apply_random_batch(Store& store) {
+    Model model = get_model();
+    WriteBatch batch;
+    for (std::uint64_t count = random_() % 8; count > 0; --count) {
+      const std::uint64_t choice = random_() % 40;
+      const std::string key = draw_key();
+      if (choice == 0) {
+        const KeyRange range = draw_range();
+        std::erase_if(model, [&](const auto& entry) { return range.contains(entry.first); });
+        batch.remove_range(range);
+      } else if (choice < 8) {
+        model.erase(key);
+        batch.remove(key);
+      } else {
+        model[key] = choice == 8 ? "" : std::to_string(random_());
+        batch.put(key, model[key], choice % 3 == 0 ? CachePolicy::bypass : CachePolicy::keep);
+      }
+    }
+    store.apply(std::move(batch), {states_.size(), 1, HybridTime{states_.size()}});
+    states_.push_back(std::move(model));
+  }
+
+  Task<> check_get(Store& store) {
+    const std::string key = draw_key();
+    const Result<Value> value = co_await store.get(key);
+    EXPECT_EQ(to_optional(*value), find_value(get_model(), key)) << key;
+  }
+
+  Task<> check_pin(Runtime& runtime, Store& store) {
+    const std::vector<std::string> keys = {draw_key(), draw_key(), draw_key()};
+    const Result<Store::Pin> pin = co_await store.pin_keys(keys);
+    co_await sleep_for(runtime, 1ms * (random_() % 4));
+    for (const std::string& key : keys) {
+      EXPECT_EQ(to_optional(store.get_cached(key).value()), find_value(get_model(), key)) << key;
+    }
+  }
+
+  Task<> check_scan(Store& store) {
+    const Snapshot snapshot = store.get_snapshot();
+    ScanRequest request{random_() % 8 == 0 ? KeyRange() : draw_range(), Direction(random_() % 2),
+                        1 + random_() % 30};
+    Entries expected;
+    for (const auto& entry : get_model()) {
+      if (request.range.contains(entry.first)) expected.emplace_back(entry);
+    }
+    if (request.direction == Direction::descending) std::ranges::reverse(expected);
+
+    Entries actual;
+    for (bool is_complete = false; !is_complete;) {
+      const Result<ScanResult> result = co_await store.scan(snapshot, request);
+      EXPECT_LE(result->entries.size(), request.max_entries);
+      for (const KeyValue& entry : result->entries) actual.emplace_back(entry.key, entry.value);
+      is_complete = result->is_complete;
+      request.range = result->remaining_range;
+    }
+    EXPECT_EQ(actual, expected);
+  }
+
+  std::mt19937_64 random_;
+  // By applied index.
+  std::vector<Model> states_{1};
+};
+
+void stage_checkpoint(FileSystem& file_system, const Checkpoint& checkpoint, const Store& target) {
+  ASSERT_TRUE(file_system.create_directories(target.get_staging_directory()).ok());
+  for (const Checkpoint::File& file : checkpoint.files) {
+    const std::string bytes = *read_file(file_system, checkpoint.directory + "/" + file.name);
+    EXPECT_EQ(bytes.size(), file.size);
+    ASSERT_TRUE(
+        replace_file(file_system, target.get_staging_directory() + "/" + file.name, bytes).ok());
+  }
+}
+
+void put_value(Store& store, const std::string& key, const std::string& value) {
+  WriteBatch batch;
+  batch.put(key, value);
+  store.apply(std::move(batch), {store.get_applied_index() + 1, 1});
+}
+
+std::unique_ptr<Store> open_memory_store(Runtime& runtime, const std::string& directory,
+                                         Options options = {}) {
+  return *Store::open(runtime, directory, make_memory_engine_factory(runtime.get_file_system()),
+                      options);
+}
+
+TEST(StoreTest, MatchesModelAndRecoversToAnAppliedIndexAfterPowerLoss) {
+  for (std::uint64_t seed = 1; seed <= 100 && !HasFailure(); ++seed) {
+    SCOPED_TRACE(seed);
+    World world(seed);
+    ModelChecker checker(seed);
+    std::uint64_t durable_index = 0;
+    for (int restart = 0; restart < 3; ++restart) {
+      SimulatedRuntime runtime(world, "host");
+      const auto store = open_memory_store(runtime, "/data", checker.draw_options());
+      EXPECT_GE(store->get_applied_index(), durable_index);
+      checker.check_recovery(*store);
+      runtime.run_task(checker.run_workload(runtime, *store, 150));
+      durable_index = store->get_durable_index();
+      runtime.lose_power();
+    }
+  }
+}
+
+TEST(StoreTest, PowerLossDuringInstallLeavesTheOldOrTheNewState) {
+  std::map<Model, int> outcome_counts;
+  for (int crash_point = 1; crash_point <= 20; ++crash_point) {
+    World world(crash_point);
+    {
+      SimulatedRuntime runtime(world, "host");
+      const auto source = open_memory_store(runtime, "/source");
+      const auto target = open_memory_store(runtime, "/target");
+      put_value(*source, "new", "1");
+      put_value(*target, "old", "1");
+      ASSERT_TRUE(runtime.run_task(target->flush()).ok());
+      stage_checkpoint(runtime.get_file_system(), *runtime.run_task(source->create_checkpoint()),
+                       *target);
+      runtime.get_host().disk.get_faults().operations_until_crash = crash_point;
+      std::optional<Status> status;
+      TaskGroup tasks(runtime);
+      tasks.spawn(task_internal::store_result(target->install_checkpoint(), status, nullptr));
+      world.run_for(10s);
+      runtime.lose_power();
+      runtime.get_host().disk.get_faults() = {};
+    }
+    SimulatedRuntime runtime(world, "host");
+    ++outcome_counts[read_content(*open_memory_store(runtime, "/target"))];
+  }
+  EXPECT_EQ(outcome_counts.size(), 2);
+  EXPECT_TRUE(outcome_counts.contains({{"old", "1"}}));
+  EXPECT_TRUE(outcome_counts.contains({{"new", "1"}}));
+}
+
+TEST(StoreTest, StopsTheNodeWhenAFlushFails) {
+  World world(1);
+  SimulatedRuntime runtime(world, "host");
+  const auto store = open_memory_store(runtime, "/data", {.max_replay_bytes = 1});
+  runtime.get_host().disk.get_faults().sync_failure_count = 1;
+  put_value(*store, "key", "value");
+  world.run_for(10s);
+  EXPECT_TRUE(runtime.get_fatal_error());
+  EXPECT_EQ(store->get_durable_index(), 0);
+}
+
+TEST(StoreTest, RefusesAnUnknownFormatVersion) {
+  World world(1);
+  SimulatedRuntime runtime(world, "host");
+  const EngineFactory factory = make_memory_engine_factory(runtime.get_file_system());
+  ASSERT_TRUE(runtime.get_file_system().create_directories("/data/engine-1").ok());
+  const auto engine = *factory("/data/engine-1", 0);
+  std::string metadata = encode_metadata({});
+  metadata[0] = 99;
+  ASSERT_TRUE(engine->write({.entries = {{"", &metadata}}}).ok());
+  ASSERT_TRUE(engine->flush().ok());
+  EXPECT_EQ(Store::open(runtime, "/data", factory).error().code, ErrorCode::unsupported_format);
+}
+
+class RocksDbStoreTest : public testing::Test {
+ protected:
+  void SetUp() override { ASSERT_NE(mkdtemp(directory_.data()), nullptr); }
+  void TearDown() override { EXPECT_TRUE(get_file_system().remove_path(directory_).ok()); }
+
+  FileSystem& get_file_system() { return runtime_.get_file_system(); }
+  std::unique_ptr<Store> open_store(const std::string& name, Options options = {}) {
+    return *Store::open(runtime_, directory_ + "/" + name, make_rocksdb_engine_factory(), options);
+  }
+
+  RealRuntime runtime_{{.log_level = LogLevel::off}};
+  std::string directory_ = testing::TempDir() + "waybill-store-XXXXXX";
+};
+
+TEST_F(RocksDbStoreTest, MatchesModelAcrossRestarts) {
+  ModelChecker checker(1);
+  std::uint64_t durable_index = 0;
+  for (int restart = 0; restart < 30 && !HasFailure(); ++restart) {
+    const auto store = open_store("store", checker.draw_options());
+    EXPECT_GE(store->get_applied_index(), durable_index);
+    checker.check_recovery(*store);
+    runtime_.run_task(checker.run_workload(runtime_, *store, 400));
+    durable_index = store->get_durable_index();
+  }
+  EXPECT_GT(durable_index, 0);
+}
+
+TEST_F(RocksDbStoreTest, InstallReplacesDataCacheAndPinnedKeys) {
+  ModelChecker checker(2);
+  const auto source = open_store("source");
+  runtime_.run_task(checker.run_workload(runtime_, *source, 100));
+  const Checkpoint checkpoint = *runtime_.run_task(source->create_checkpoint());
+  EXPECT_EQ(checkpoint.position, source->get_applied_position());
+  {
+    const auto target = open_store("target");
+    put_value(*target, "cached", "1");
+    put_value(*target, "pinned", "1");
+    const auto pin = runtime_.run_task(target->pin_keys({"pinned"}));
+    stage_checkpoint(get_file_system(), checkpoint, *target);
+    ASSERT_TRUE(runtime_.run_task(target->install_checkpoint()).ok());
+    EXPECT_EQ(target->get_cached("pinned"), Value());
+    EXPECT_EQ(*runtime_.run_task(target->get("cached")), Value());
+    EXPECT_EQ(*target->get_snapshot().compute_digest(), *source->get_snapshot().compute_digest());
+  }
+  const auto target = open_store("target");
+  EXPECT_EQ(target->get_applied_position(), checkpoint.position);
+  EXPECT_EQ(read_content(*target), checker.get_model());
+}
+
+TEST_F(RocksDbStoreTest, KeepsTheOldStateIfTheCheckpointIsEmpty) {
+  const auto store = open_store("store");
+  put_value(*store, "key", "value");
+  stage_checkpoint(get_file_system(), {}, *store);
+  EXPECT_EQ(runtime_.run_task(store->install_checkpoint()).error().code, ErrorCode::corruption);
+  EXPECT_EQ(read_content(*store), (Model{{"key", "value"}}));
+}
+
+TEST_F(RocksDbStoreTest, OpensEmptyIfAFileIsTruncatedOrMissing) {
+  for (const std::string_view suffix : {".sst", "CURRENT"}) {
+    for (const bool is_removed : {false, true}) {
+      const std::string name = fmt::format("{}-{}", suffix, is_removed);
+      SCOPED_TRACE(name);
+      {
+        const auto store = open_store(name);
+        put_value(*store, "key", "value");
+        ASSERT_TRUE(runtime_.run_task(store->flush()).ok());
+      }
+      const std::string engine_path = directory_ + "/" + name + "/engine-1/";
+      const std::vector<std::string> files = *get_file_system().list_directory(engine_path);
+      for (const std::string& file : files) {
+        if (!file.ends_with(suffix)) continue;
+        ASSERT_TRUE(is_removed ? get_file_system().remove_path(engine_path + file).ok()
+                               : replace_file(get_file_system(), engine_path + file, "x").ok());
+      }
+      const auto store = open_store(name);
+      EXPECT_TRUE(store->was_reset_after_corruption());
+      EXPECT_EQ(store->get_applied_index(), 0);
+    }
+  }
+}
+
+}  // namespace
+}  // namespace waybill::storage
