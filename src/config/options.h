@@ -1,0 +1,69 @@
+#pragma once
+
+#include <cstdint>
+#include <vector>
+
+#include "base/bytes.h"
+#include "base/time.h"
+#include "replication/options.h"
+
+namespace waybill::config {
+
+struct BalancerOptions {
+  // The state of a new cluster; balancerStart and balancerStop change it afterwards.
+  bool is_initially_enabled = true;
+  // Pause between rounds, and after a round that found nothing to do.
+  Duration round_interval = 250ms;
+  Duration idle_round_interval = 2s;
+  // Larger ranges are split, and one migration moves at most this much.
+  std::uint64_t max_range_bytes = 64 * mebibyte;
+  // A shard is out of balance if it differs from the mean by this fraction and this amount.
+  double size_tolerance = 0.05;
+  std::uint64_t min_size_difference_bytes = 4 * mebibyte;
+  double load_tolerance = 0.25;
+  double min_load_difference = 100;
+  // Load rates describe the past, so a shard's are not used for this long after it gains or loses
+  // a range.
+  Duration load_settling_time = 10s;
+  // Empty neighbours are merged once unchanged for this long, so that pre-split ranges survive
+  // until their data arrives.
+  Duration merge_delay = 1h;
+  std::uint32_t max_concurrent_migrations = 16;
+  // Speed limit of each migration. Zero: the shard's own limit.
+  std::uint64_t migration_bytes_per_second = 32 * mebibyte;
+};
+
+struct Options {
+  replication::Options replication;
+  replication::ClientOptions shard_client;
+  // Registered at the cluster's first start, in this order. Ignored afterwards.
+  std::vector<replication::ReplicaSet> initial_shards;
+  BalancerOptions balancer;
+
+  // A request whose operation is still in progress after this long fails with `timeout`.
+  Duration request_wait = 1s;
+  // Most requests that may wait at once; others fail with `overloaded`.
+  std::uint32_t max_waiting_requests = 4096;
+  // How long a member that is behind a router's minimum version waits to catch up.
+  Duration routing_wait = 50ms;
+  // Timeout of one call to a shard, in addition to the wait of a long poll.
+  Duration shard_call_timeout = 1s;
+  Duration shard_poll_wait = 500ms;
+  // Timeout of a call that makes a shard read a whole range.
+  Duration shard_scan_timeout = 10s;
+  // Pause before a failed step of an operation is repeated.
+  Duration retry_delay = 50ms;
+  // A migration is aborted when its recipient has not answered for this long.
+  Duration migration_silence_timeout = 3s;
+  // Most range records that a migration decision carries for the shards' refusals.
+  std::uint32_t max_carried_ranges = 256;
+  // Session marks per log entry and per message.
+  std::uint32_t mark_chunk_size = 4096;
+  // Logged time for which the marks of a dropped collection are kept.
+  Duration mark_retention = 24h;
+  Duration mark_expiry_interval = 10min;
+  // How often the primary asks each shard for its members.
+  Duration membership_poll_interval = 10s;
+};
+
+}  // namespace waybill::config
