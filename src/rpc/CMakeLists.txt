@@ -1,1 +1,1 @@
-waybill_library(rpc DEPENDS base runtime LINKS external::protobuf)
+waybill_library(rpc DEPENDS base runtime TEST_DEPENDS simulated_runtime)
