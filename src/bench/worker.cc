@@ -1,0 +1,191 @@
+#include "bench/worker.h"
+
+#include <algorithm>
+#include <cmath>
+#include <cstdio>
+
+namespace waybill::bench {
+namespace {
+
+// Connections per worker that connect, load or verify at the same time.
+constexpr std::size_t bulk_concurrency = 8;
+// Below 101, so that a look-up of small documents needs no cursor.
+constexpr std::uint64_t max_bulk_count = 100;
+constexpr std::uint64_t max_bulk_bytes = 2 * mebibyte;
+// The import ends this far past the highest shipment found. Failed inserts leave shorter gaps.
+constexpr std::uint64_t max_import_gap = 10'000;
+
+}  // namespace
+
+Worker::Worker(Workload& workload, std::size_t first_connection, std::size_t connection_count)
+    : workload_(workload), options_(workload.options), first_connection_(first_connection) {
+  for (std::size_t offset = 0; offset < connection_count; ++offset) {
+    clients_.emplace_back(runtime_, workload, first_connection + offset);
+  }
+}
+
+Task<> Worker::run_clients(Phase phase) {
+  TaskGroup tasks(runtime_);
+  if (phase == Phase::run) {
+    random_ = Random(combine_bits(
+        combine_bits(options_.seed, options_.get_shipment_number(workload_.imported_count)),
+        first_connection_));
+    next_scheduled_time_ = workload_.start_time;
+    max_stall_us_by_shard_.resize(workload_.layout.shards.size());
+    for (ShipmentClient& client : clients_) {
+      client.seed_traffic(random_());
+      tasks.spawn(send_operations(client));
+    }
+  } else {
+    connected_count_ = 0;
+    for (std::size_t index = 0; index < std::min(bulk_concurrency, clients_.size()); ++index) {
+      tasks.spawn(phase == Phase::connect ? connect_clients()
+                                          : process_batches(clients_[index], phase));
+    }
+  }
+  co_await tasks.wait_until_empty();
+}
+
+Task<> Worker::connect_clients() {
+  while (connected_count_ < clients_.size() && workload_.phase_failure_count == 0) {
+    const Status status = co_await clients_[connected_count_++].open_connection();
+    if (!status.ok()) workload_.report_phase_failure(status.error());
+  }
+}
+
+Task<> Worker::process_batches(ShipmentClient& client, Phase phase) {
+  const std::uint64_t batch_size =
+      std::clamp<std::uint64_t>(max_bulk_bytes / options_.document_bytes, 1, max_bulk_count);
+  const std::uint64_t in_flight_count = options_.thread_count * bulk_concurrency * batch_size;
+  const std::uint64_t lookahead_count =
+      phase == Phase::import ? max_import_gap + in_flight_count : 0;
+  while (workload_.phase_failure_count == 0) {
+    const std::uint64_t first = workload_.next_phase_index.fetch_add(batch_size);
+    const std::uint64_t end = workload_.history.get_index_count() + lookahead_count;
+    if (first >= end) break;
+    const std::uint64_t count =
+        phase == Phase::import ? batch_size : std::min(batch_size, end - first);
+    Status status;
+    if (phase == Phase::load) {
+      status = co_await client.insert_shipments(first, count);
+    } else if (phase == Phase::import) {
+      status = co_await client.import_shipments(first, count);
+    } else {
+      status = co_await client.verify_shipments(first, count);
+    }
+    if (status.ok()) {
+      workload_.processed_count += count;
+    } else {
+      workload_.report_phase_failure(status.error());
+    }
+  }
+}
+
+// Arrivals form a Poisson process. They wait in one queue for the next free connection.
+MonotonicTime Worker::take_scheduled_time() {
+  const double rate = options_.rate * static_cast<double>(clients_.size()) /
+                      static_cast<double>(options_.connection_count);
+  const double gap_seconds = -std::log1p(-generate_fraction(random_)) / rate;
+  return next_scheduled_time_ += Duration(std::llround(gap_seconds * 1e9));
+}
+
+Task<> Worker::send_operations(ShipmentClient& client) {
+  co_await sleep_until(runtime_, workload_.start_time);
+  while (true) {
+    MonotonicTime now = runtime_.get_monotonic_time();
+    if (now >= workload_.end_time.load()) break;
+    const MonotonicTime scheduled_time = options_.rate > 0 ? take_scheduled_time() : now;
+    if (scheduled_time >= workload_.end_time.load()) break;
+    if (scheduled_time > now) {
+      co_await sleep_until(runtime_, scheduled_time);
+      now = runtime_.get_monotonic_time();
+    }
+    Sample sample{client.choose_operation(), scheduled_time, now, workload_.move_epoch};
+    const Status status = co_await client.run_operation(sample.operation);
+    record_sample(sample, client, status);
+  }
+}
+
+void Worker::record_sample(const Sample& sample, const ShipmentClient& client,
+                           const Status& status) {
+  const MonotonicTime now = runtime_.get_monotonic_time();
+  const std::int64_t latency_us = to_microseconds(now - sample.scheduled_time);
+  ++(status.ok() ? progress_.operation_count : progress_.error_count);
+  store_maximum<std::uint64_t>(progress_.max_latency_us, latency_us);
+  if (!status.ok()) {
+    ++report_.totals["errors"];
+    if (report_.errors_by_code[get_code_name(status.error().code)]++ == 0) {
+      fmt::print(stderr, "{} failed: {}\n",
+                 operation_names[static_cast<std::size_t>(sample.operation)],
+                 status.error().to_string());
+    }
+  }
+  if (now < workload_.measurement_start_time) return;
+
+  // A failed request counts toward latencies and stalls, but not toward throughput.
+  latencies_[static_cast<std::size_t>(sample.operation)].record_latency(latency_us);
+  const auto second_index = static_cast<std::size_t>((now - workload_.measurement_start_time) / 1s);
+  if (second_index >= seconds_.size()) seconds_.resize(second_index + 1);
+  Second& second = seconds_[second_index];
+  second.max_latency_us = std::max(second.max_latency_us, latency_us);
+  if (status.ok() && now <= workload_.end_time.load()) {
+    ++second.operation_count;
+    document_count_ += static_cast<std::int64_t>(client.get_target_count());
+  }
+  if (const auto position = client.get_position(); position && workload_.has_positions()) {
+    record_stall(sample, *position, to_microseconds(now - sample.send_time));
+  }
+}
+
+// Stalls exclude the wait for a connection, which a stall on another shard can cause.
+void Worker::record_stall(const Sample& sample, std::uint64_t position, std::int64_t stall_us) {
+  std::int64_t& max_stall_us = max_stall_us_by_shard_[workload_.find_shard(position)];
+  max_stall_us = std::max(max_stall_us, stall_us);
+  if (options_.move_interval_ms == 0) return;
+  if (sample.move_epoch % 2 == 0 && sample.move_epoch == workload_.move_epoch) {
+    between_moves_latencies_.record_latency(stall_us);
+  } else if (position >= workload_.first_moving_position &&
+             position <= workload_.last_moving_position) {
+    moving_range_latencies_.record_latency(stall_us);
+  } else {
+    other_range_latencies_.record_latency(stall_us);
+  }
+}
+
+Report Worker::make_report() {
+  Report report = report_;
+  const auto add_latencies = [&](std::string_view name, const LatencyHistogram& histogram) {
+    if (histogram.get_count() > 0) report.latencies[std::string(name)].add_histogram(histogram);
+  };
+  for (std::size_t index = 0; index < operation_count; ++index) {
+    add_latencies(operation_names[index], latencies_[index]);
+    add_latencies(is_write(static_cast<Operation>(index)) ? "all_writes" : "all_reads",
+                  latencies_[index]);
+  }
+  add_latencies("keys_in_moving_range", moving_range_latencies_);
+  add_latencies("keys_outside_moving_range", other_range_latencies_);
+  add_latencies("keys_between_moves", between_moves_latencies_);
+  for (std::size_t shard = 0; shard < max_stall_us_by_shard_.size(); ++shard) {
+    if (max_stall_us_by_shard_[shard] == 0) continue;
+    report.max_stall_us[workload_.layout.shards[shard]] = max_stall_us_by_shard_[shard];
+  }
+  for (std::size_t index = 0; index < seconds_.size(); ++index) {
+    report.totals["operations"] += seconds_[index].operation_count;
+    report.operations_by_second[std::to_string(index)] = seconds_[index].operation_count;
+    report.max_latency_us_by_second[std::to_string(index)] = seconds_[index].max_latency_us;
+  }
+  report.totals["documents"] = document_count_;
+  for (ShipmentClient& client : clients_) {
+    const Session::RetryCounts counts = client.get_session().take_retry_counts();
+    report.totals["retries"] += static_cast<std::int64_t>(counts.attempt_count);
+    report.totals["repeatedly_retried_commands"] +=
+        static_cast<std::int64_t>(counts.repeated_count);
+  }
+  if (options_.rate > 0) {
+    std::int64_t& unsent_count = report.totals["unsent_operations"];
+    while (take_scheduled_time() < workload_.end_time.load()) ++unsent_count;
+  }
+  return report;
+}
+
+}  // namespace waybill::bench

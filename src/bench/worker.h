@@ -1,0 +1,79 @@
+#pragma once
+
+#include <array>
+#include <atomic>
+#include <cstdint>
+#include <deque>
+#include <vector>
+
+#include "bench/report.h"
+#include "bench/shipment_client.h"
+#include "runtime/real/real_runtime.h"
+
+namespace waybill::bench {
+
+enum class Phase : std::uint8_t { connect, load, import, run, verify };
+
+// One event loop with its share of the connections and of the open-loop rate.
+class Worker {
+ public:
+  // Counters that another thread may read, and reset, during the run phase.
+  struct Progress {
+    std::atomic<std::uint64_t> operation_count = 0;
+    std::atomic<std::uint64_t> error_count = 0;
+    std::atomic<std::uint64_t> max_latency_us = 0;
+  };
+
+  Worker(Workload& workload, std::size_t first_connection, std::size_t connection_count);
+
+  RealRuntime& get_runtime() { return runtime_; }
+  std::deque<ShipmentClient>& get_clients() { return clients_; }
+  Progress& get_progress() { return progress_; }
+
+  // Blocks the calling thread until the phase is complete.
+  void run_phase(Phase phase) { runtime_.run_task(run_clients(phase)); }
+  // Returns the measurements of the run phase.
+  Report make_report();
+
+ private:
+  struct Sample {
+    Operation operation;
+    MonotonicTime scheduled_time;
+    MonotonicTime send_time;
+    std::uint64_t move_epoch;
+  };
+  struct Second {
+    std::int64_t operation_count = 0;
+    std::int64_t max_latency_us = 0;
+  };
+
+  Task<> run_clients(Phase phase);
+  Task<> connect_clients();
+  Task<> process_batches(ShipmentClient& client, Phase phase);
+  Task<> send_operations(ShipmentClient& client);
+  MonotonicTime take_scheduled_time();
+  void record_sample(const Sample& sample, const ShipmentClient& client, const Status& status);
+  void record_stall(const Sample& sample, std::uint64_t position, std::int64_t stall_us);
+
+  Workload& workload_;
+  const Options& options_;
+  std::size_t first_connection_;
+  RealRuntime runtime_;
+  std::deque<ShipmentClient> clients_;
+  std::size_t connected_count_ = 0;
+  Random random_;
+  MonotonicTime next_scheduled_time_;
+
+  Progress progress_;
+  Report report_;
+  std::int64_t document_count_ = 0;
+  std::array<LatencyHistogram, operation_count> latencies_;
+  // Single-key requests, from the time when they were sent.
+  LatencyHistogram moving_range_latencies_;
+  LatencyHistogram other_range_latencies_;
+  LatencyHistogram between_moves_latencies_;
+  std::vector<std::int64_t> max_stall_us_by_shard_;
+  std::vector<Second> seconds_;
+};
+
+}  // namespace waybill::bench

@@ -1,0 +1,118 @@
+#include "bench/write_history.h"
+
+#include <algorithm>
+#include <span>
+
+namespace waybill::bench {
+namespace {
+
+constexpr std::size_t max_block_count = 1 << 16;
+// With more scans of unknown outcome on one shipment, only the count is checked.
+constexpr std::size_t max_subset_search_size = 20;
+
+bool has_subset(std::span<const std::int64_t> tokens, std::size_t size, std::int64_t sum) {
+  if (size == 0) return sum == 0;
+  if (tokens.size() < size) return false;
+  return has_subset(tokens.subspan(1), size - 1, sum - tokens.front()) ||
+         has_subset(tokens.subspan(1), size, sum);
+}
+
+}  // namespace
+
+WriteHistory::WriteHistory(std::uint64_t loaded_count)
+    : index_count_(loaded_count), block_pointers_(max_block_count) {}
+
+WriteHistory::Record& WriteHistory::get_record(std::uint64_t index) {
+  CHECK(index / records_per_block < max_block_count, "shipment index={} is too large", index);
+  std::atomic<Block*>& pointer = block_pointers_[index / records_per_block];
+  if (pointer.load() == nullptr) [[unlikely]] {
+    const std::scoped_lock lock(mutex_);
+    if (pointer.load() == nullptr) pointer = blocks_.emplace_back(std::make_unique<Block>()).get();
+  }
+  return (*pointer.load())[index % records_per_block];
+}
+
+void WriteHistory::import_state(std::uint64_t index, const ScanState& state) {
+  Record& record = get_record(index);
+  record.acknowledged_checksum = state.checksum;
+  record.acknowledged_count = state.count;
+  record.min_scan_count = state.count;
+  record.sent_count =
+      std::max(static_cast<std::int32_t>(state.count), std::ranges::max(state.events) + 1);
+  record.presence = Presence::present;
+  store_maximum(index_count_, index + 1);
+}
+
+void WriteHistory::record_acknowledged_scan(const Expectation& expectation, std::int64_t token) {
+  Record& record = get_record(expectation.index);
+  record.acknowledged_checksum += token;
+  const std::uint32_t acknowledged_count = ++record.acknowledged_count;
+  store_maximum(record.min_scan_count,
+                std::max(acknowledged_count, expectation.min_scan_count + 1));
+}
+
+void WriteHistory::record_unknown_scan(std::uint64_t index, std::int64_t token) {
+  const std::scoped_lock lock(mutex_);
+  unknown_tokens_by_index_[index].push_back(token);
+}
+
+Expectation WriteHistory::get_expectation(std::uint64_t index) {
+  const Record& record = get_record(index);
+  return {index, record.min_scan_count.load(), record.presence.load()};
+}
+
+Status WriteHistory::check_found(const Expectation& expectation, const ScanState& state) {
+  Record& record = get_record(expectation.index);
+  if (expectation.presence == Presence::deleted) {
+    return make_error(ErrorCode::corruption, "found after its deletion was acknowledged");
+  }
+  if (record.presence == Presence::absent) {
+    return make_error(ErrorCode::corruption, "found although it was never inserted");
+  }
+  if (state.count < expectation.min_scan_count) {
+    return make_error(ErrorCode::corruption,
+                      "stale read or lost write: scan_count={}, expected at least {}", state.count,
+                      expectation.min_scan_count);
+  }
+  const std::int32_t sent_count = record.sent_count;
+  if (std::cmp_greater(state.count, sent_count) || std::ranges::max(state.events) >= sent_count) {
+    return make_error(
+        ErrorCode::corruption,
+        "doubled or foreign write: scan_count={}, last_scan={}, but {} scans were sent",
+        state.count, state.events.back(), sent_count);
+  }
+  store_maximum(record.min_scan_count, state.count);
+  return {};
+}
+
+Status WriteHistory::check_not_found(const Expectation& expectation) {
+  if (expectation.presence == Presence::present &&
+      get_presence(expectation.index) == Presence::present) {
+    return make_error(ErrorCode::corruption, "not found after its insert was acknowledged");
+  }
+  return {};
+}
+
+Status WriteHistory::check_final_state(std::uint64_t index, const ScanState& state) {
+  const Record& record = get_record(index);
+  std::vector<std::int64_t> unknown_tokens;
+  {
+    const std::scoped_lock lock(mutex_);
+    const auto entry = unknown_tokens_by_index_.find(index);
+    if (entry != unknown_tokens_by_index_.end()) unknown_tokens = entry->second;
+  }
+  const std::uint32_t acknowledged_count = record.acknowledged_count;
+  const std::size_t extra_count = std::size_t{state.count} - acknowledged_count;
+  if (state.count >= acknowledged_count && extra_count <= unknown_tokens.size() &&
+      (unknown_tokens.size() > max_subset_search_size ||
+       has_subset(unknown_tokens, extra_count, state.checksum - record.acknowledged_checksum))) {
+    return {};
+  }
+  return make_error(ErrorCode::corruption,
+                    "lost or doubled write: scan_count={} and scan_checksum={}, expected {} and {} "
+                    "plus some of {} scans with unknown outcome",
+                    state.count, state.checksum, acknowledged_count,
+                    record.acknowledged_checksum.load(), unknown_tokens.size());
+}
+
+}  // namespace waybill::bench
