@@ -1,0 +1,280 @@
+// waybill cluster ...
+
+#include <iostream>
+#include <memory>
+
+#include "cli/commands.h"
+#include "cluster/local_cluster.h"
+#include "cluster/status_table.h"
+#include "document/json.h"
+#include "node/setting_parser.h"
+
+namespace waybill::cli {
+namespace {
+
+using cluster::Administrator;
+using cluster::LocalCluster;
+
+// The options of all cluster subcommands; only one subcommand runs.
+struct Arguments {
+  std::string directory;
+  std::vector<std::string> settings_files;
+  std::string uri;
+  cluster::StartOptions start;
+  std::string name;
+  std::string replacement;
+  bool is_json = false;
+  bool is_confirmed = false;
+  bool skips_registration = false;
+};
+
+Status confirm_action(const Arguments& arguments, std::string_view warning) {
+  fmt::print(stderr, "{}\n", warning);
+  if (arguments.is_confirmed) return {};
+  fmt::print(stderr, "Continue? [y/N] ");
+  std::string answer;
+  std::getline(std::cin, answer);
+  if (answer == "y" || answer == "Y" || answer == "yes") return {};
+  return make_error(ErrorCode::cancelled, "cancelled; --yes skips the question");
+}
+
+Result<std::unique_ptr<Administrator>> connect_by_settings(const Arguments& arguments) {
+  ASSIGN_OR_RETURN(const node::Settings settings,
+                   load_settings(node::Role::router, arguments.settings_files));
+  return Administrator::connect(settings);
+}
+
+// Runs `action` on the replica set that is named arguments.name or has a member of that name.
+Status run_on_replica_set(
+    const Arguments& arguments,
+    const std::function<Status(Administrator&, const replication::ReplicaSet&)>& action) {
+  if (arguments.directory.empty()) {
+    ASSIGN_OR_RETURN(const auto administrator, connect_by_settings(arguments));
+    ASSIGN_OR_RETURN(const auto replica_set, administrator->find_replica_set(arguments.name));
+    return action(*administrator, replica_set);
+  }
+  ASSIGN_OR_RETURN(LocalCluster cluster, LocalCluster::open(arguments.directory));
+  const auto node = cluster.get_layout().find_node(arguments.name);
+  const std::string set_name = node.ok() ? node->set_name : arguments.name;
+  const replication::ReplicaSet replica_set = cluster.get_layout().get_replica_set(set_name);
+  if (set_name.empty() || replica_set.members().empty()) {
+    return make_error(ErrorCode::node_not_found, "the cluster has no replica set or member '{}'",
+                      arguments.name);
+  }
+  return action(cluster.get_administrator(), replica_set);
+}
+
+Status start_cluster(const Arguments& arguments) {
+  ASSIGN_OR_RETURN(const LocalCluster cluster,
+                   LocalCluster::start(arguments.directory, arguments.start));
+  const cluster::Layout& layout = cluster.get_layout();
+  fmt::print("{} nodes are running; their logs are in {}/logs.\n{}\n", layout.nodes.size(),
+             layout.directory, layout.get_uri());
+  return {};
+}
+
+Status stop_cluster(const Arguments& arguments) {
+  ASSIGN_OR_RETURN(LocalCluster cluster, LocalCluster::open(arguments.directory));
+  return cluster.stop();
+}
+
+Status restart_cluster(const Arguments& arguments) {
+  ASSIGN_OR_RETURN(LocalCluster cluster, LocalCluster::open(arguments.directory));
+  return cluster.restart_nodes(arguments.start.assignments);
+}
+
+Status destroy_cluster(const Arguments& arguments) {
+  ASSIGN_OR_RETURN(LocalCluster cluster, LocalCluster::open(arguments.directory));
+  RETURN_IF_ERROR(confirm_action(arguments, fmt::format("This deletes all data of the cluster in {}.",
+                                                        cluster.get_layout().directory)));
+  return cluster.destroy();
+}
+
+Status start_node(const Arguments& arguments) {
+  ASSIGN_OR_RETURN(LocalCluster cluster, LocalCluster::open(arguments.directory));
+  return cluster.start_node(arguments.name);
+}
+
+Status stop_node(const Arguments& arguments) {
+  ASSIGN_OR_RETURN(LocalCluster cluster, LocalCluster::open(arguments.directory));
+  return cluster.stop_node(arguments.name);
+}
+
+Status add_shard(const Arguments& arguments) {
+  ASSIGN_OR_RETURN(LocalCluster cluster, LocalCluster::open(arguments.directory));
+  ASSIGN_OR_RETURN(const auto shard, cluster.add_shard(!arguments.skips_registration));
+  std::vector<std::string> addresses;
+  for (const auto& member : shard.members()) addresses.push_back(member.address());
+  fmt::print("{}/{}\n", shard.name(), fmt::join(addresses, ","));
+  return {};
+}
+
+Result<std::string> fetch_status(const Arguments& arguments) {
+  if (!arguments.directory.empty()) {
+    ASSIGN_OR_RETURN(LocalCluster cluster, LocalCluster::open(arguments.directory));
+    return cluster.describe_nodes();
+  }
+  ASSIGN_OR_RETURN(const auto administrator, connect_by_settings(arguments));
+  return administrator->get_runtime().run_task(administrator->get_observer().describe_members());
+}
+
+Status print_status(const Arguments& arguments) {
+  ASSIGN_OR_RETURN(const std::string bson, fetch_status(arguments));
+  const document::DocumentView status(bson);
+  fmt::print("{}", arguments.is_json ? document::to_json(status) + "\n"
+                                     : cluster::format_status_table(status));
+  return {};
+}
+
+Status trust_disk(const Arguments& arguments) {
+  return run_on_replica_set(arguments, [&](Administrator& administrator, const auto& replica_set) {
+    RETURN_IF_ERROR(confirm_action(
+        arguments,
+        fmt::format("{} will vote and serve with the data that its disk holds now. The risk: if "
+                    "that disk is old or empty, writes that {} acknowledged may be lost for good.",
+                    arguments.name, replica_set.name())));
+    return administrator.trust_disk(replica_set, arguments.name);
+  });
+}
+
+Status step_down(const Arguments& arguments) {
+  return run_on_replica_set(arguments, &Administrator::step_down);
+}
+
+Status replace_member(const Arguments& arguments) {
+  if (!arguments.directory.empty()) {
+    ASSIGN_OR_RETURN(LocalCluster cluster, LocalCluster::open(arguments.directory));
+    ASSIGN_OR_RETURN(const cluster::NodeLayout added, cluster.replace_member(arguments.name));
+    fmt::print("{}\n", added.name);
+    return {};
+  }
+  const auto added = node::parse_members(arguments.replacement);
+  if (!added.ok() || added->members_size() != 1) {
+    return make_error(ErrorCode::invalid_options, "--with must be name=host:port, got '{}'",
+                      arguments.replacement);
+  }
+  return run_on_replica_set(arguments, [&](Administrator& administrator, const auto& replica_set) {
+    return administrator.replace_member(replica_set, arguments.name, added->members(0));
+  });
+}
+
+class ClusterCommands {
+ public:
+  ClusterCommands(CLI::App& parent, int& exit_code) : parent_(parent), exit_code_(exit_code) {}
+
+  void register_local_commands() {
+    CLI::App& start = add_local_command(
+        "start", "Create or restart a cluster on this host, and print its URI", start_cluster);
+    using Defaults = cluster::StartOptions;
+    start.add_option("--shards", arguments_->start.shard_count, "Shards, of three members each")
+        ->check(CLI::Range(1, 10'000))
+        ->default_str(std::to_string(Defaults::default_shard_count));
+    start.add_option("--routers", arguments_->start.router_count, "Routers")
+        ->check(CLI::Range(1, 30'000))
+        ->default_str(std::to_string(Defaults::default_router_count));
+    start
+        .add_option("--base-port", arguments_->start.base_port,
+                    "First of two consecutive ports per node; routers come first")
+        ->check(CLI::Range(1, 65'535))
+        ->default_str(std::to_string(Defaults::default_base_port));
+    add_set_option(start, arguments_->start.assignments);
+
+    add_local_command("stop", "Stop every node and keep the data", stop_cluster);
+    add_set_option(add_local_command("restart", "Restart the nodes one at a time, without downtime",
+                                     restart_cluster),
+                   arguments_->start.assignments);
+    add_yes_flag(add_local_command("destroy", "Stop every node and delete the data",
+                                   destroy_cluster));
+    add_name(add_local_command("start-node", "Start one node that is not running", start_node),
+             "The node");
+    add_name(add_local_command("stop-node", "Stop one node gracefully", stop_node), "The node");
+    add_local_command("add-shard", "Start one more shard, and print its addresses", add_shard)
+        .add_flag("--no-register", arguments_->skips_registration,
+                  "Leave the addShard command to the caller");
+  }
+
+  void register_remote_commands() {
+    CLI::App& status = add_command("status", "Show the state of every node", print_status);
+    add_target_options(status);
+    status.add_flag("--json", arguments_->is_json, "Print one JSON object");
+
+    CLI::App& trust = add_command(
+        "trust-disk", "Let a recovering member vote, at the risk of losing writes", trust_disk);
+    add_target_options(trust);
+    add_name(trust, "The member");
+    add_yes_flag(trust);
+
+    CLI::App& transfer =
+        add_command("step-down", "Make a primary hand its leadership to a follower", step_down);
+    add_target_options(transfer);
+    add_name(transfer, "A shard, or 'config'");
+
+    CLI::App& replace = add_command(
+        "replace-member", "Replace a member with a new one at a new address", replace_member);
+    CLI::App& target = add_target_options(replace);
+    add_name(replace, "The member to remove");
+    replace
+        .add_option("--with", arguments_->replacement,
+                    "The running new member; with --directory, one is started instead")
+        ->type_name("NAME=HOST:PORT")
+        ->excludes(target.get_option("--directory"));
+  }
+
+ private:
+  using Action = Status (*)(const Arguments&);
+
+  CLI::App& add_command(const std::string& name, const std::string& description, Action action) {
+    CLI::App& command = *parent_.add_subcommand(name, description);
+    set_action(command, exit_code_, [arguments = arguments_, action] { return action(*arguments); });
+    return command;
+  }
+
+  CLI::App& add_local_command(const std::string& name, const std::string& description,
+                              Action action) {
+    CLI::App& command = add_command(name, description, action);
+    add_directory(command)->required();
+    return command;
+  }
+
+  CLI::Option* add_directory(CLI::App& command) {
+    return command.add_option("--directory", arguments_->directory, "A cluster on this host")
+        ->type_name("DIRECTORY")
+        ->check([](const std::string& path) { return path.empty() ? "the path is empty" : ""; });
+  }
+
+  CLI::App& add_target_options(CLI::App& command) {
+    CLI::App& group = *command.add_option_group("cluster", "Which cluster");
+    add_directory(group);
+    group
+        .add_option("--settings", arguments_->settings_files,
+                    "A cluster on any hosts: a file with its cluster_id, config_members and "
+                    "credentials_directory")
+        ->type_name("FILE")
+        ->allow_extra_args(false);
+    return *group.require_option(1);
+  }
+
+  void add_name(CLI::App& command, const std::string& description) {
+    command.add_option("name", arguments_->name, description)->required();
+  }
+
+  void add_yes_flag(CLI::App& command) {
+    command.add_flag("--yes", arguments_->is_confirmed, "Do not ask for confirmation");
+  }
+
+  CLI::App& parent_;
+  int& exit_code_;
+  std::shared_ptr<Arguments> arguments_ = std::make_shared<Arguments>();
+};
+
+}  // namespace
+
+void register_cluster_commands(CLI::App& app, int& exit_code) {
+  CLI::App& parent = *app.add_subcommand("cluster", "Start, inspect and operate a cluster");
+  parent.require_subcommand(1);
+  ClusterCommands commands(parent, exit_code);
+  commands.register_local_commands();
+  commands.register_remote_commands();
+}
+
+}  // namespace waybill::cli

@@ -1,0 +1,30 @@
+#include "bench/command.h"
+#include "checker/command.h"
+#include "cli/commands.h"
+#include "node/version.h"
+
+// Exit status: 0 on success, 1 if the command failed, 2 if the command line is invalid.
+int main(int argc, char** argv) {
+  using namespace waybill;
+  CLI::App app("Waybill: a sharded document store that speaks the MongoDB wire protocol.",
+               "waybill");
+  app.set_version_flag("--version", fmt::format("waybill {}", node::get_product_version()));
+  app.footer("Start a local cluster with: waybill cluster start --directory DIRECTORY");
+  app.require_subcommand(1);
+
+  int exit_code = 0;
+  cli::register_cluster_commands(app, exit_code);
+  cli::register_node_commands(app, exit_code);
+  bench::register_command(app, exit_code);
+  checker::register_command(app, exit_code);
+  try {
+    app.parse(argc, argv);
+  } catch (const CLI::ParseError& error) {
+    return app.exit(error) == 0 ? 0 : 2;
+  } catch (const std::exception& error) {
+    // For example, a failed write to standard output.
+    std::cerr << "waybill: " << error.what() << '\n';
+    return 1;
+  }
+  return exit_code;
+}

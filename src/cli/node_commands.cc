@@ -1,0 +1,106 @@
+// waybill router|shard|config|settings|generate-credentials
+
+#include <algorithm>
+#include <map>
+#include <memory>
+
+#include "cli/commands.h"
+#include "cluster/node_process.h"
+#include "node/setting_parser.h"
+
+namespace waybill::cli {
+namespace {
+
+using node::Role;
+
+struct NodeArguments {
+  std::vector<std::string> settings_files;
+  std::map<std::string, std::string> flag_values;
+  std::vector<std::string> assignments;
+  bool is_check_only = false;
+};
+
+bool is_flag_used(Role role, std::string_view setting_name) {
+  if (setting_name == "shard" || setting_name == "members") return role == Role::shard;
+  return setting_name != "data_directory" || role != Role::router;
+}
+
+Status run_node_command(Role role, const NodeArguments& arguments) {
+  ASSIGN_OR_RETURN(node::Settings settings, load_settings(role, arguments.settings_files));
+  for (const auto& [name, value] : arguments.flag_values) {
+    RETURN_IF_ERROR(node::apply_setting(settings, name, value));
+  }
+  for (const std::string& assignment : arguments.assignments) {
+    RETURN_IF_ERROR(node::apply_assignment(settings, assignment));
+  }
+  if (arguments.is_check_only) return node::validate_settings(settings);
+  return cluster::run_node(std::move(settings));
+}
+
+void register_role_command(CLI::App& app, int& exit_code, Role role,
+                           const std::string& description) {
+  CLI::App& command = *app.add_subcommand(std::string(node::get_role_name(role)), description);
+  const auto arguments = std::make_shared<NodeArguments>();
+  command
+      .add_option("--settings", arguments->settings_files,
+                  "TOML file of settings; later files, flags and --set override it")
+      ->type_name("FILE")
+      ->allow_extra_args(false);
+  node::Settings scratch;
+  for (const node::Setting& setting : node::list_identity_settings(scratch)) {
+    if (!is_flag_used(role, setting.name)) continue;
+    const std::string name(setting.name);
+    std::string flag = "--" + name;
+    std::ranges::replace(flag, '_', '-');
+    command.add_option_function<std::string>(
+        flag, [arguments, name](const std::string& value) { arguments->flag_values[name] = value; },
+        std::string(setting.description));
+  }
+  add_set_option(command, arguments->assignments);
+  command.add_flag("--check", arguments->is_check_only, "Validate the settings and exit");
+  set_action(command, exit_code, [role, arguments] { return run_node_command(role, *arguments); });
+}
+
+Status print_settings() {
+  ASSIGN_OR_RETURN(node::Settings defaults, load_settings(Role::shard, {}));
+  for (const auto list_settings : {node::list_identity_settings, node::list_tuning_settings}) {
+    for (const node::Setting& setting : list_settings(defaults)) {
+      const std::string value = node::format_setting(setting);
+      fmt::print("{}{}{}\n    {}\n", setting.name, value.empty() ? "" : " = ", value,
+                 setting.description);
+    }
+  }
+  return {};
+}
+
+void register_credentials_command(CLI::App& app, int& exit_code) {
+  CLI::App& command = *app.add_subcommand(
+      "generate-credentials", "Create the certificates, keys and passwords of a cluster");
+  const auto directory = std::make_shared<std::string>();
+  const auto host_names = std::make_shared<std::vector<std::string>>();
+  command.add_option("--directory", *directory, "Directory to create")->required();
+  command.add_option("--host", *host_names,
+                     "Names or addresses at which clients and monitoring reach the nodes");
+  set_action(command, exit_code, [directory, host_names]() -> Status {
+    RealRuntime runtime;
+    RETURN_IF_ERROR(security::generate_credentials(runtime, *directory, *host_names));
+    fmt::print(
+        "Created {0}. Copy it to every host, and set credentials_directory on every node.\n"
+        "Clients trust {0}/authority.pem. The password of user root is in {0}/root-password.\n",
+        *directory);
+    return {};
+  });
+}
+
+}  // namespace
+
+void register_node_commands(CLI::App& app, int& exit_code) {
+  register_role_command(app, exit_code, Role::router, "Run a router, which clients connect to");
+  register_role_command(app, exit_code, Role::shard, "Run a member of a shard");
+  register_role_command(app, exit_code, Role::config, "Run a member of the config service");
+  set_action(*app.add_subcommand("settings", "List the nodes' settings with their defaults"),
+             exit_code, print_settings);
+  register_credentials_command(app, exit_code);
+}
+
+}  // namespace waybill::cli

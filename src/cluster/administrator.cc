@@ -1,0 +1,125 @@
+#include "cluster/administrator.h"
+
+#include <algorithm>
+
+#include "cluster/node_process.h"
+#include "messages/config_methods.h"
+#include "replication/methods.h"
+
+namespace waybill::cluster {
+namespace {
+
+constexpr Duration operation_timeout = 30s;
+constexpr Duration progress_interval = 5s;
+
+const replication::Member* find_member(const replication::ReplicaSet& replica_set,
+                                       const std::string& name) {
+  const auto member = std::ranges::find(replica_set.members(), name, &replication::Member::name);
+  return member == replica_set.members().end() ? nullptr : &*member;
+}
+
+template <typename T>
+Status discard_value(Result<T> result) {
+  return result.ok() ? Status() : std::move(result).error();
+}
+
+}  // namespace
+
+Result<std::unique_ptr<Administrator>> Administrator::connect(const node::Settings& settings) {
+  if (settings.cluster_id.empty() || settings.config_members.members().empty()) {
+    return make_error(ErrorCode::invalid_options,
+                      "the settings 'cluster_id' and 'config_members' are required");
+  }
+  std::unique_ptr<Administrator> administrator(new Administrator(settings));
+  RETURN_IF_ERROR(enable_credentials(administrator->runtime_, settings));
+  return administrator;
+}
+
+Administrator::Administrator(const node::Settings& settings)
+    : runtime_({.log_level = LogLevel::off}),
+      client_(runtime_, {settings.cluster_id, "operator"}),
+      observer_(runtime_, client_, node::make_config_set(settings)) {}
+
+std::vector<node::MemberReport> Administrator::query_members(
+    std::vector<replication::ReplicaSet> replica_sets) {
+  return runtime_.run_task(node::query_members(runtime_, client_, std::move(replica_sets),
+                                               runtime_.get_deadline_after(node::status_timeout)));
+}
+
+Result<replication::ReplicaSet> Administrator::find_replica_set(const std::string& name) {
+  const auto shards = runtime_.run_task(observer_.list_shards());
+  std::vector replica_sets{observer_.get_config_client().get_replica_set()};
+  if (shards.ok()) {
+    std::ranges::transform(shards->shards(), std::back_inserter(replica_sets), node::to_replica_set);
+  }
+  node::adopt_reported_members(replica_sets, query_members(replica_sets));
+  for (replication::ReplicaSet& replica_set : replica_sets) {
+    if (replica_set.name() == name || find_member(replica_set, name) != nullptr) return replica_set;
+  }
+  RETURN_IF_ERROR(shards);
+  return make_error(ErrorCode::node_not_found, "the cluster has no replica set or member '{}'",
+                    name);
+}
+
+Status Administrator::register_shard(const replication::ReplicaSet& shard) {
+  messages::AddShardRequest request;
+  request.set_name(shard.name());
+  for (const auto& member : shard.members()) request.add_addresses(member.address());
+  return discard_value(runtime_.run_task(observer_.get_config_client().call_primary_idempotent(
+      messages::config_methods::add_shard, request,
+      runtime_.get_deadline_after(operation_timeout))));
+}
+
+Status Administrator::trust_disk(const replication::ReplicaSet& replica_set,
+                                 const std::string& member_name) {
+  const replication::Member* member = find_member(replica_set, member_name);
+  if (member == nullptr) {
+    return make_error(ErrorCode::node_not_found, "'{}' is not a member of {}", member_name,
+                      replica_set.name());
+  }
+  return discard_value(runtime_.run_task(
+      client_.call(replication::trust_disk_method, {member->name(), member->address()},
+                   replication::Empty(), runtime_.get_deadline_after(operation_timeout))));
+}
+
+Status Administrator::step_down(const replication::ReplicaSet& replica_set) {
+  replication::ReplicaSetClient members(runtime_, client_, replica_set);
+  return discard_value(
+      runtime_.run_task(members.call_primary(replication::step_down_method, replication::Empty(),
+                                             runtime_.get_deadline_after(operation_timeout))));
+}
+
+Status Administrator::replace_member(const replication::ReplicaSet& replica_set,
+                                     const std::string& removed_name,
+                                     const replication::Member& added) {
+  replication::ReplicaSet newcomer;
+  *newcomer.add_members() = added;
+  replication::ChangeMembersRequest request;
+  *request.mutable_added() = added;
+  request.set_removed_name(removed_name);
+  request.set_timeout_ms(to_milliseconds(progress_interval));
+  replication::ReplicaSetClient members(runtime_, client_, replica_set);
+  while (true) {
+    const node::MemberReport report = query_members({newcomer}).front();
+    if (!report.status.ok()) {
+      return make_error(ErrorCode::unavailable, "the new member {} must be running at {}: {}",
+                        added.name(), added.address(), report.status.error().message);
+    }
+    if (report.status->rebuild_total_bytes() > 0) {
+      fmt::print(stderr, "{} has copied {} of {} MiB\n", added.name(),
+                 report.status->rebuild_copied_bytes() / mebibyte,
+                 report.status->rebuild_total_bytes() / mebibyte);
+    }
+    const MonotonicTime deadline = runtime_.get_deadline_after(operation_timeout);
+    auto changed = runtime_.run_task(
+        members.call_primary_idempotent(replication::change_members_method, request, deadline));
+    // The primary's own timeout means that the new member is still catching up.
+    const bool is_in_progress = !changed.ok() && changed.error().code == ErrorCode::timeout &&
+                                runtime_.get_monotonic_time() < deadline;
+    if (is_in_progress) continue;
+    RETURN_IF_ERROR(changed);
+    return changed->name() == node::config_set_name ? Status() : register_shard(*changed);
+  }
+}
+
+}  // namespace waybill::cluster

@@ -1,0 +1,44 @@
+#pragma once
+
+#include <memory>
+#include <string>
+
+#include "node/cluster_observer.h"
+#include "node/settings.h"
+#include "runtime/real/real_runtime.h"
+
+namespace waybill::cluster {
+
+// An operator's connection to the config and shard members of a cluster on any hosts. Every
+// operation blocks.
+class Administrator {
+ public:
+  // Uses cluster_id, config_members and credentials_directory of any node's `settings`.
+  static Result<std::unique_ptr<Administrator>> connect(const node::Settings& settings);
+
+  RealRuntime& get_runtime() { return runtime_; }
+  rpc::Client& get_client() { return client_; }
+  node::ClusterObserver& get_observer() { return observer_; }
+
+  std::vector<node::MemberReport> query_members(std::vector<replication::ReplicaSet> replica_sets);
+  // Returns the config set or the registered shard that has this name or a member with this name.
+  Result<replication::ReplicaSet> find_replica_set(const std::string& name);
+
+  Status register_shard(const replication::ReplicaSet& shard);
+  // `member_name` is a member of `replica_set`.
+  Status trust_disk(const replication::ReplicaSet& replica_set, const std::string& member_name);
+  // Makes the set's primary hand its leadership to a follower.
+  Status step_down(const replication::ReplicaSet& replica_set);
+  // Adds the running member `added`, waits until it has caught up, and removes `removed_name`.
+  Status replace_member(const replication::ReplicaSet& replica_set,
+                        const std::string& removed_name, const replication::Member& added);
+
+ private:
+  explicit Administrator(const node::Settings& settings);
+
+  RealRuntime runtime_;
+  rpc::Client client_;
+  node::ClusterObserver observer_;
+};
+
+}  // namespace waybill::cluster

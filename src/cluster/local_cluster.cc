@@ -1,0 +1,232 @@
+#include "cluster/local_cluster.h"
+
+#include <algorithm>
+#include <csignal>
+#include <filesystem>
+#include <random>
+
+#include "cluster/health_check.h"
+#include "cluster/host_limits.h"
+#include "cluster/process.h"
+#include "cluster/supervisor.h"
+#include "runtime/real/posix_file_system.h"
+
+namespace waybill::cluster {
+namespace {
+
+using node::Role;
+
+std::string make_absolute(const std::string& directory) {
+  return (std::filesystem::absolute(directory) / "").lexically_normal().parent_path();
+}
+
+std::string make_shard_name(std::size_t index) { return fmt::format("shard{}", index); }
+
+Result<Layout> create_layout(FileSystem& file_system, const std::string& directory,
+                             const StartOptions& options) {
+  std::random_device random;
+  Layout layout{.directory = directory,
+                .cluster_id = fmt::format("{:08x}{:08x}", random(), random()),
+                .next_port = options.base_port.value_or(StartOptions::default_base_port)};
+  std::vector<NodeLayout> nodes;
+  while (nodes.size() < options.router_count.value_or(StartOptions::default_router_count)) {
+    nodes.push_back({fmt::format("router-{}", nodes.size()), Role::router});
+  }
+  std::ranges::copy(make_members(Role::config, std::string(node::config_set_name)),
+                    std::back_inserter(nodes));
+  auto& shards = layout.unregistered_shards;
+  while (shards.size() < options.shard_count.value_or(StartOptions::default_shard_count)) {
+    shards.push_back(make_shard_name(shards.size()));
+    std::ranges::copy(make_members(Role::shard, shards.back()), std::back_inserter(nodes));
+  }
+  RETURN_IF_ERROR(layout.add_nodes(std::move(nodes)));
+  // destroy() deletes these paths, so they must not hold anything else.
+  for (const std::string& path : layout.list_owned_paths()) {
+    if (!file_system.path_exists(path)) continue;
+    return make_error(ErrorCode::invalid_options, "{} holds no cluster, but {} already exists",
+                      directory, path);
+  }
+  return layout;
+}
+
+void warn_about_ignored_options(const Layout& layout, const StartOptions& options) {
+  const std::size_t shard_count = layout.get_replica_sets().size() - 1;
+  const std::size_t router_count = layout.select_nodes(Role::router).size();
+  const std::uint16_t base_port = layout.nodes.front().port;
+  if (options.shard_count.value_or(shard_count) != shard_count ||
+      options.router_count.value_or(router_count) != router_count ||
+      options.base_port.value_or(base_port) != base_port) {
+    fmt::print(stderr, "The existing cluster keeps --shards {} --routers {} --base-port {}.\n",
+               shard_count, router_count, base_port);
+  }
+}
+
+}  // namespace
+
+Result<LocalCluster> LocalCluster::open(const std::string& directory) {
+  PosixFileSystem file_system;
+  ASSIGN_OR_RETURN(Layout layout, load_layout(file_system, make_absolute(directory)));
+  return connect(std::move(layout));
+}
+
+Result<LocalCluster> LocalCluster::connect(Layout layout) {
+  raise_open_file_limit();
+  ASSIGN_OR_RETURN(const node::Settings settings, make_node_settings(layout, layout.nodes.front()));
+  ASSIGN_OR_RETURN(auto administrator, Administrator::connect(settings));
+  return LocalCluster(std::move(layout), std::move(administrator));
+}
+
+Result<LocalCluster> LocalCluster::start(const std::string& directory,
+                                         const StartOptions& options) {
+  PosixFileSystem file_system;
+  Result<Layout> layout = load_layout(file_system, make_absolute(directory));
+  if (!layout.ok() && layout.error().code == ErrorCode::not_found) {
+    layout = create_layout(file_system, make_absolute(directory), options);
+  }
+  RETURN_IF_ERROR(layout);
+  warn_about_ignored_options(*layout, options);
+  for (const std::string& assignment : options.assignments) {
+    RETURN_IF_ERROR(layout->add_setting(assignment));
+  }
+  RETURN_IF_ERROR(file_system.create_directories(layout->directory));
+  ASSIGN_OR_RETURN(LocalCluster cluster, connect(*std::move(layout)));
+  RETURN_IF_ERROR(cluster.start_and_register(cluster.layout_.nodes));
+  return cluster;
+}
+
+Status LocalCluster::start_and_register(const std::vector<NodeLayout>& nodes) {
+  RETURN_IF_ERROR(check_host(get_runtime(), layout_, nodes));
+  RETURN_IF_ERROR(save_layout(get_runtime().get_file_system(), layout_));
+  RETURN_IF_ERROR(start_nodes(get_runtime(), layout_, nodes));
+  RETURN_IF_ERROR(wait_until_serving(*administrator_, layout_, nodes));
+  if (layout_.unregistered_shards.empty()) return {};
+  for (const std::string& name : layout_.unregistered_shards) {
+    RETURN_IF_ERROR(administrator_->register_shard(layout_.get_replica_set(name)));
+  }
+  layout_.unregistered_shards.clear();
+  return save_layout(get_runtime().get_file_system(), layout_);
+}
+
+std::string LocalCluster::describe_nodes() {
+  document::Builder builder;
+  builder.append_string("uri", layout_.get_uri())
+      .append_string("cluster_id", layout_.cluster_id)
+      .begin_array("nodes");
+  const auto finish_node = [&](const NodeLayout& node) {
+    const std::optional<pid_t> pid = find_lock_owner(layout_.get_pid_path(node));
+    pid ? builder.append_int32("pid", *pid) : builder.append_null("pid");
+    builder.append_int32("metrics_port", node.metrics_port)
+        .append_string("data_directory", layout_.get_data_directory(node))
+        .append_string("log_file", layout_.get_log_path(node))
+        .end_nested();
+  };
+
+  const std::vector<NodeLayout> routers = layout_.select_nodes(Role::router);
+  const std::vector<Health> health = check_health(get_runtime(), routers);
+  for (std::size_t index = 0; index < routers.size(); ++index) {
+    builder.begin_document("")
+        .append_string("name", routers[index].name)
+        .append_string("role", "router")
+        .append_string("state", health[index] == Health::unreachable ? "unreachable" : "running")
+        .append_string("address", routers[index].get_address())
+        .append_int32("port", routers[index].port);
+    finish_node(routers[index]);
+  }
+  for (const auto& report : administrator_->query_members(layout_.get_replica_sets())) {
+    node::append_member_fields(builder.begin_document(""), report);
+    finish_node(*layout_.find_node(report.peer.name));
+  }
+  return builder.end_nested().finish();
+}
+
+Status LocalCluster::start_node(const std::string& name) {
+  ASSIGN_OR_RETURN(const NodeLayout node, layout_.find_node(name));
+  if (!wait_for_exit(layout_, node)) {
+    return make_error(ErrorCode::illegal_operation, "{} is already running", name);
+  }
+  return start_nodes(get_runtime(), layout_, {node});
+}
+
+Status LocalCluster::stop_node(const std::string& name) {
+  ASSIGN_OR_RETURN(const NodeLayout node, layout_.find_node(name));
+  return stop_nodes(layout_, {node}, SIGTERM);
+}
+
+Status LocalCluster::restart_nodes(const std::vector<std::string>& assignments) {
+  for (const std::string& assignment : assignments) {
+    if (assignment.starts_with("credentials_directory=") ||
+        assignment.starts_with("election_timeout_ms=")) {
+      return make_error(ErrorCode::invalid_options,
+                        "all nodes must change '{}' together: stop the cluster, then start it",
+                        assignment.substr(0, assignment.find('=')));
+    }
+    RETURN_IF_ERROR(layout_.add_setting(assignment));
+  }
+  RETURN_IF_ERROR(wait_until_ready(get_runtime(), layout_, layout_.nodes));
+  RETURN_IF_ERROR(save_layout(get_runtime().get_file_system(), layout_));
+  for (const NodeLayout& node : layout_.nodes) {
+    RETURN_IF_ERROR(stop_nodes(layout_, {node}, SIGTERM));
+    RETURN_IF_ERROR(start_nodes(get_runtime(), layout_, {node}));
+    RETURN_IF_ERROR(wait_until_ready(get_runtime(), layout_, {node}));
+    fmt::print(stderr, "Restarted {}.\n", node.name);
+  }
+  return {};
+}
+
+Status LocalCluster::stop() {
+  // Routers first, so that their running commands can finish.
+  RETURN_IF_ERROR(stop_nodes(layout_, layout_.select_nodes(Role::router), SIGTERM));
+  return stop_nodes(layout_, layout_.nodes, SIGTERM);
+}
+
+Status LocalCluster::destroy() {
+  RETURN_IF_ERROR(stop_nodes(layout_, layout_.nodes, SIGKILL));
+  ASSIGN_OR_RETURN(const node::Settings settings,
+                   make_node_settings(layout_, layout_.nodes.front()));
+  FileSystem& file_system = get_runtime().get_file_system();
+  RETURN_IF_ERROR(file_system.remove_path(
+      std::filesystem::path(node::get_marker_path(settings)).parent_path()));
+  for (const std::string& path : layout_.list_owned_paths()) {
+    RETURN_IF_ERROR(file_system.remove_path(path));
+  }
+  // Fails, as intended, if other files remain.
+  rmdir(layout_.directory.c_str());
+  return {};
+}
+
+Result<replication::ReplicaSet> LocalCluster::add_shard(bool should_register) {
+  const std::string name = make_shard_name(layout_.get_replica_sets().size() - 1);
+  ASSIGN_OR_RETURN(const auto members, layout_.add_nodes(make_members(Role::shard, name)));
+  if (should_register) layout_.unregistered_shards.push_back(name);
+  RETURN_IF_ERROR(start_and_register(members));
+  return layout_.get_replica_set(name);
+}
+
+Result<NodeLayout> LocalCluster::replace_member(const std::string& name) {
+  ASSIGN_OR_RETURN(const NodeLayout removed, layout_.find_node(name));
+  if (removed.role == Role::router) {
+    return make_error(ErrorCode::illegal_operation, "{} is a router, not a member", name);
+  }
+  const replication::ReplicaSet replica_set = layout_.get_replica_set(removed.set_name);
+  // The port makes the name unique for the cluster's lifetime.
+  NodeLayout added{fmt::format("{}-{}", removed.set_name, layout_.next_port), removed.role,
+                   removed.set_name};
+  added.is_replacement = true;
+  ASSIGN_OR_RETURN(const auto started, layout_.add_nodes({added}));
+  added = started.front();
+  RETURN_IF_ERROR(check_host(get_runtime(), layout_, started));
+  RETURN_IF_ERROR(save_layout(get_runtime().get_file_system(), layout_));
+  RETURN_IF_ERROR(start_nodes(get_runtime(), layout_, started));
+
+  replication::Member member;
+  member.set_name(added.name);
+  member.set_address(added.get_address());
+  RETURN_IF_ERROR(administrator_->replace_member(replica_set, name, member));
+  RETURN_IF_ERROR(stop_nodes(layout_, {removed}, SIGTERM));
+  RETURN_IF_ERROR(get_runtime().get_file_system().remove_path(layout_.get_data_directory(removed)));
+  std::erase_if(layout_.nodes, [&](const NodeLayout& node) { return node.name == name; });
+  RETURN_IF_ERROR(save_layout(get_runtime().get_file_system(), layout_));
+  return added;
+}
+
+}  // namespace waybill::cluster

@@ -1,0 +1,64 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "cluster/administrator.h"
+#include "cluster/layout.h"
+
+namespace waybill::cluster {
+
+struct StartOptions {
+  static constexpr std::uint32_t default_shard_count = 3;
+  static constexpr std::uint32_t default_router_count = 2;
+  static constexpr std::uint16_t default_base_port = 27017;
+
+  // These shape a new cluster. An existing one keeps its own shape.
+  std::optional<std::uint32_t> shard_count;
+  std::optional<std::uint32_t> router_count;
+  std::optional<std::uint16_t> base_port;
+  // "NAME=VALUE", kept for later starts.
+  std::vector<std::string> assignments;
+};
+
+// The operations of `waybill cluster` on a cluster directory. Every one blocks.
+class LocalCluster {
+ public:
+  static Result<LocalCluster> open(const std::string& directory);
+  // Creates or restarts the cluster in `directory`, and waits until it serves requests.
+  static Result<LocalCluster> start(const std::string& directory, const StartOptions& options);
+
+  const Layout& get_layout() const { return layout_; }
+  Administrator& get_administrator() { return *administrator_; }
+
+  // Returns the BSON form of `waybill cluster status --json`.
+  std::string describe_nodes();
+  Status start_node(const std::string& name);
+  Status stop_node(const std::string& name);
+  // Restarts the nodes one at a time, each once the previous one is ready.
+  Status restart_nodes(const std::vector<std::string>& assignments);
+  Status stop();
+  // Deletes the files that the cluster created, and the directory if nothing else is in it.
+  Status destroy();
+
+  // Starts a new shard, and returns it.
+  Result<replication::ReplicaSet> add_shard(bool should_register);
+  // Replaces a member with a new one on new ports, and returns that one.
+  Result<NodeLayout> replace_member(const std::string& name);
+
+ private:
+  LocalCluster(Layout layout, std::unique_ptr<Administrator> administrator)
+      : layout_(std::move(layout)), administrator_(std::move(administrator)) {}
+
+  static Result<LocalCluster> connect(Layout layout);
+  RealRuntime& get_runtime() { return administrator_->get_runtime(); }
+  Status start_and_register(const std::vector<NodeLayout>& nodes);
+
+  Layout layout_;
+  std::unique_ptr<Administrator> administrator_;
+};
+
+}  // namespace waybill::cluster

@@ -1,0 +1,111 @@
+#include "cluster/node_process.h"
+
+#include <linux/magic.h>
+#include <netinet/in.h>
+#include <sys/stat.h>
+#include <sys/statfs.h>
+
+#include "cluster/host_limits.h"
+#include "cluster/process.h"
+#include "node/node.h"
+#include "runtime/file_system.h"
+#include "runtime/real/socket_address.h"
+#include "storage/rocksdb_engine.h"
+
+namespace waybill::cluster {
+namespace {
+
+bool is_loopback(const SocketAddress& address) {
+  if (address.storage.ss_family == AF_INET6) {
+    return IN6_IS_ADDR_LOOPBACK(&reinterpret_cast<const sockaddr_in6*>(address.get())->sin6_addr);
+  }
+  const auto* ipv4 = reinterpret_cast<const sockaddr_in*>(address.get());
+  return ntohl(ipv4->sin_addr.s_addr) >> IN_CLASSA_NSHIFT == IN_LOOPBACKNET;
+}
+
+Status require_loopback(std::string_view setting_name, const std::string& address) {
+  if (address.empty()) return {};
+  ASSIGN_OR_RETURN(const HostAndPort host_and_port, parse_address(address));
+  ASSIGN_OR_RETURN(const SocketAddress resolved, resolve_address(host_and_port, false));
+  if (is_loopback(resolved)) return {};
+  return make_error(ErrorCode::invalid_options,
+                    "setting '{}': {} is not a loopback address, so credentials_directory is "
+                    "required; 'waybill generate-credentials' creates one",
+                    setting_name, address);
+}
+
+// A marker that survived a reboot, or that another user wrote, could vouch for an old disk.
+Status prepare_marker_directory(FileSystem& file_system, const std::string& path) {
+  const bool is_new = !file_system.path_exists(path);
+  RETURN_IF_ERROR(file_system.create_directories(path));
+  struct stat status {};
+  struct statfs volume {};
+  if ((is_new && chmod(path.c_str(), S_IRWXU) != 0) || stat(path.c_str(), &status) != 0 ||
+      statfs(path.c_str(), &volume) != 0) {
+    return make_system_error("prepare marker_directory", path);
+  }
+  if (volume.f_type != TMPFS_MAGIC && volume.f_type != RAMFS_MAGIC) {
+    return make_error(ErrorCode::invalid_options,
+                      "setting 'marker_directory': {} must be on tmpfs, like /dev/shm or /run",
+                      path);
+  }
+  if (status.st_uid != geteuid()) {
+    return make_error(ErrorCode::invalid_options,
+                      "setting 'marker_directory': {} belongs to user {}, expected user {}", path,
+                      status.st_uid, geteuid());
+  }
+  return {};
+}
+
+Status prepare_host(RealRuntime& runtime, node::Settings& settings) {
+  raise_open_file_limit();
+  ASSIGN_OR_RETURN(const auto credentials, enable_credentials(runtime, settings));
+  if (credentials) {
+    settings.monitoring_token = credentials->monitoring_token;
+  } else {
+    RETURN_IF_ERROR(require_loopback("listen", settings.listen_address));
+    RETURN_IF_ERROR(require_loopback("metrics_listen", settings.metrics_address));
+  }
+  if (settings.role == node::Role::router) return {};
+  return prepare_marker_directory(runtime.get_file_system(), settings.marker_directory);
+}
+
+Task<> serve_until_terminated(RealRuntime& runtime, node::Node& node) {
+  co_await runtime.wait_for_termination_signal();
+  TaskGroup alternatives(runtime);
+  alternatives.spawn(node.shut_down());
+  alternatives.spawn(runtime.wait_for_termination_signal());
+  co_await alternatives.wait_until_below(2);
+}
+
+}  // namespace
+
+Result<std::optional<security::Credentials>> enable_credentials(RealRuntime& runtime,
+                                                                const node::Settings& settings) {
+  if (settings.credentials_directory.empty()) return std::nullopt;
+  ASSIGN_OR_RETURN(security::Credentials credentials,
+                   security::load_credentials(runtime, settings.credentials_directory));
+  RETURN_IF_ERROR(runtime.enable_tls(Channel::internal, credentials.internal_tls));
+  RETURN_IF_ERROR(runtime.enable_tls(Channel::client, credentials.client_tls));
+  return credentials;
+}
+
+Status run_node(node::Settings settings) {
+  RETURN_IF_ERROR(node::validate_settings(settings));
+  FileDescriptor pid_file;
+  if (!settings.pid_file.empty()) {
+    ASSIGN_OR_RETURN(pid_file, lock_pid_file(settings.pid_file));
+  }
+  RealRuntime runtime({.node_name = settings.name,
+                       .log_level = settings.log_level,
+                       .read_thread_count = settings.read_thread_count,
+                       .handles_termination_signals = true});
+  RETURN_IF_ERROR(prepare_host(runtime, settings));
+  ASSIGN_OR_RETURN(const auto node, node::Node::create(runtime, std::move(settings),
+                                                       storage::make_rocksdb_engine_factory()));
+  runtime.run_task(serve_until_terminated(runtime, *node));
+  WAYBILL_LOG(runtime, info, "node_stopped", "exiting");
+  return {};
+}
+
+}  // namespace waybill::cluster

@@ -1,0 +1,83 @@
+#include "cluster/status_table.h"
+
+#include <algorithm>
+#include <array>
+#include <boost/algorithm/string/trim.hpp>
+#include <vector>
+
+#include "document/json.h"
+
+namespace waybill::cluster {
+namespace {
+
+using document::DocumentView;
+using document::ValueView;
+
+struct Column {
+  std::string_view title;
+  std::string_view field;
+};
+constexpr std::array columns{Column{"NAME", "name"},
+                             Column{"SHARD", "shard"},
+                             Column{"STATE", "state"},
+                             Column{"ADDRESS", "address"},
+                             Column{"PID", "pid"},
+                             Column{"HTTP", "metrics_port"},
+                             Column{"TERM", "term"},
+                             Column{"APPLIED", "applied_index"},
+                             Column{"LAG_MS", "lag_ms"}};
+
+std::string format_cell(ValueView value) {
+  if (value.is_string()) return std::string(value.as_string());
+  return value.is_integer() ? std::to_string(value.to_int64()) : "";
+}
+
+std::string format_note(DocumentView node) {
+  const ValueView total = node.get("rebuild_total_bytes");
+  const ValueView copied = node.get("rebuild_copied_bytes");
+  if (total.is_integer() && copied.is_integer()) {
+    return fmt::format("copied {} of {} MiB", copied.to_int64() / mebibyte,
+                       total.to_int64() / mebibyte);
+  }
+  if (node.get("pid").is_null()) return "not running";
+  return format_cell(node.get("waiting_for")) + format_cell(node.get("error"));
+}
+
+}  // namespace
+
+std::string format_status_table(DocumentView status) {
+  std::vector<std::vector<std::string>> rows(1);
+  for (const Column& column : columns) rows.front().emplace_back(column.title);
+  rows.front().emplace_back("NOTE");
+  const ValueView nodes = status.get("nodes");
+  for (const document::Field& node : nodes.is_array() ? nodes.as_document() : DocumentView()) {
+    if (!node.value.is_document()) continue;
+    std::vector<std::string>& row = rows.emplace_back();
+    for (const Column& column : columns) {
+      row.push_back(format_cell(node.value.as_document().get(column.field)));
+    }
+    row.push_back(format_note(node.value.as_document()));
+  }
+
+  std::vector<std::string> lines(rows.size());
+  for (std::size_t column = 0; column < rows.front().size(); ++column) {
+    std::size_t width = 0;
+    for (std::size_t row = 1; row < rows.size(); ++row) {
+      width = std::max(width, rows[row][column].size());
+    }
+    if (width == 0) continue;
+    width = std::max(width, rows.front()[column].size());
+    for (std::size_t row = 0; row < rows.size(); ++row) {
+      lines[row] += fmt::format("{:{}}  ", rows[row][column], width);
+    }
+  }
+  std::string text;
+  for (const std::string& line : lines) text += boost::trim_right_copy(line) + '\n';
+  for (const std::string_view field : {"error", "uri"}) {
+    const std::string line = format_cell(status.get(field));
+    if (!line.empty()) text += line + '\n';
+  }
+  return text;
+}
+
+}  // namespace waybill::cluster

@@ -1,0 +1,60 @@
+#include "node/cluster_observer.h"
+
+#include "messages/config_methods.h"
+
+namespace waybill::node {
+
+replication::ReplicaSet to_replica_set(const messages::ShardRecord& shard) {
+  replication::ReplicaSet replica_set;
+  replica_set.set_name(shard.name());
+  for (const messages::ShardMember& record : shard.members()) {
+    replication::Member& member = *replica_set.add_members();
+    member.set_name(record.name());
+    member.set_address(record.address());
+  }
+  return replica_set;
+}
+
+ClusterObserver::ClusterObserver(Runtime& runtime, rpc::Client& client,
+                                 replication::ReplicaSet config_set)
+    : runtime_(runtime), client_(client), config_client_(runtime, client, std::move(config_set)) {}
+
+Task<Result<messages::ListShardsReply>> ClusterObserver::list_shards() {
+  const messages::ListShardsRequest request;
+  // Long enough to get past two paused members.
+  const MonotonicTime deadline = runtime_.get_deadline_after(3 * status_timeout);
+  auto reply = co_await config_client_.call_any_member(messages::config_methods::list_shards,
+                                                       request, deadline);
+  if (reply.ok()) known_shards_ = *reply;
+  co_return reply;
+}
+
+Task<std::string> ClusterObserver::describe_members() {
+  const auto shards = co_await list_shards();
+  std::vector<replication::ReplicaSet> replica_sets;
+  replica_sets.push_back(config_client_.get_replica_set());
+  for (const auto& shard : known_shards_.shards()) replica_sets.push_back(to_replica_set(shard));
+  std::vector<MemberReport> reports = co_await query_members(
+      runtime_, client_, replica_sets, runtime_.get_deadline_after(status_timeout));
+
+  // After a member was replaced, the set's own members know it before the settings or the catalog.
+  if (adopt_reported_members(replica_sets, reports)) {
+    reports = co_await query_members(runtime_, client_, std::move(replica_sets),
+                                     runtime_.get_deadline_after(status_timeout));
+  }
+
+  document::Builder builder;
+  builder.append_string("cluster_id", client_.get_identity().cluster_id);
+  if (!shards.ok()) {
+    builder.append_string("error", "the config service did not list the shards: " +
+                                       shards.error().message);
+  }
+  builder.begin_array("nodes");
+  for (const MemberReport& report : reports) {
+    append_member_fields(builder.begin_document(""), report);
+    builder.end_nested();
+  }
+  co_return builder.end_nested().finish();
+}
+
+}  // namespace waybill::node

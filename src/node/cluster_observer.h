@@ -1,0 +1,36 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "messages/config.pb.h"
+#include "node/member_report.h"
+#include "replication/replica_set_client.h"
+
+namespace waybill::node {
+
+// How long a status request waits for a node before it reports the node as unreachable.
+inline constexpr Duration status_timeout = 500ms;
+
+replication::ReplicaSet to_replica_set(const messages::ShardRecord& shard);
+
+// Reads the state of a whole cluster, starting from the addresses of its config service.
+class ClusterObserver {
+ public:
+  ClusterObserver(Runtime& runtime, rpc::Client& client, replication::ReplicaSet config_set);
+
+  Task<Result<messages::ListShardsReply>> list_shards();
+  // Returns a BSON document whose `nodes` lists every config and shard member. If the config
+  // service does not answer, it has an `error` and lists the shards that were last known.
+  Task<std::string> describe_members();
+
+  replication::ReplicaSetClient& get_config_client() { return config_client_; }
+
+ private:
+  Runtime& runtime_;
+  rpc::Client& client_;
+  replication::ReplicaSetClient config_client_;
+  messages::ListShardsReply known_shards_;
+};
+
+}  // namespace waybill::node

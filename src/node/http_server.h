@@ -1,0 +1,47 @@
+#pragma once
+
+#include <functional>
+#include <list>
+#include <memory>
+#include <string>
+
+#include "runtime/network.h"
+#include "runtime/task_group.h"
+
+namespace waybill::node {
+
+struct HttpRequest {
+  // Without the query string.
+  std::string path;
+  std::string authorization;
+  std::string host;
+};
+
+struct HttpResponse {
+  unsigned status = 200;
+  std::string body;
+  std::string content_type = "text/plain; charset=utf-8";
+};
+
+// Serves GET and HEAD requests, one per connection. When too many connections are open, the oldest
+// is closed, so silent clients cannot block health checks.
+class HttpServer {
+ public:
+  using Handler = std::function<Task<HttpResponse>(const HttpRequest&)>;
+
+  HttpServer(Runtime& runtime, Handler handler);
+
+  Status listen(const std::string& address);
+
+ private:
+  void accept_connection(std::unique_ptr<Stream> stream);
+  Task<> serve_connection(std::unique_ptr<Stream> stream);
+
+  Runtime& runtime_;
+  Handler handler_;
+  // Oldest first.
+  std::list<TaskGroup> connections_;
+  std::unique_ptr<Listener> listener_;
+};
+
+}  // namespace waybill::node

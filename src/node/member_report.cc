@@ -1,0 +1,92 @@
+#include "node/member_report.h"
+
+#include <algorithm>
+
+#include "node/settings.h"
+#include "replication/methods.h"
+#include "runtime/network.h"
+#include "runtime/task_group.h"
+
+namespace waybill::node {
+namespace {
+
+Task<MemberReport> query_member(rpc::Client& client, std::string set_name, rpc::Peer peer,
+                                MonotonicTime deadline) {
+  const replication::Empty request;
+  auto status = co_await client.call(replication::get_status_method, peer, request, deadline);
+  co_return MemberReport{std::move(set_name), std::move(peer), std::move(status)};
+}
+
+bool adopt_newest_members(replication::ReplicaSet& replica_set,
+                            const std::vector<MemberReport>& reports) {
+  const replication::ReplicaSet* newest = &replica_set;
+  for (const MemberReport& report : reports) {
+    if (report.set_name == replica_set.name() && report.status.ok() &&
+        report.status->replica_set().version() > newest->version()) {
+      newest = &report.status->replica_set();
+    }
+  }
+  const auto get_name = &replication::Member::name;
+  if (std::ranges::equal(newest->members(), replica_set.members(), {}, get_name, get_name)) {
+    return false;
+  }
+  replica_set = *newest;
+  return true;
+}
+
+}  // namespace
+
+Task<std::vector<MemberReport>> query_members(Runtime& runtime, rpc::Client& client,
+                                              std::vector<replication::ReplicaSet> replica_sets,
+                                              MonotonicTime deadline) {
+  std::vector<Task<MemberReport>> queries;
+  for (const replication::ReplicaSet& replica_set : replica_sets) {
+    for (const replication::Member& member : replica_set.members()) {
+      queries.push_back(
+          query_member(client, replica_set.name(), {member.name(), member.address()}, deadline));
+    }
+  }
+  co_return co_await when_all(runtime, std::move(queries));
+}
+
+bool adopt_reported_members(std::vector<replication::ReplicaSet>& replica_sets,
+                            const std::vector<MemberReport>& reports) {
+  bool has_changed = false;
+  for (replication::ReplicaSet& replica_set : replica_sets) {
+    has_changed |= adopt_newest_members(replica_set, reports);
+  }
+  return has_changed;
+}
+
+void append_member_fields(document::Builder& builder, const MemberReport& report) {
+  const bool is_config = report.set_name == config_set_name;
+  builder.append_string("name", report.peer.name)
+      .append_string("role", get_role_name(is_config ? Role::config : Role::shard));
+  if (!is_config) builder.append_string("shard", report.set_name);
+  builder.append_string("state", report.status.ok() ? report.status->state() : "unreachable")
+      .append_string("address", report.peer.address);
+  if (const auto address = parse_address(report.peer.address); address.ok()) {
+    builder.append_int32("port", address->port);
+  }
+  if (!report.status.ok()) {
+    builder.append_string("error", report.status.error().message);
+    return;
+  }
+
+  const replication::MemberStatus& status = *report.status;
+  const auto append_count = [&](std::string_view name, std::uint64_t count) {
+    builder.append_integer(name, static_cast<std::int64_t>(count));
+  };
+  append_count("term", status.term());
+  append_count("applied_index", status.applied_index());
+  append_count("last_index", status.last_index());
+  append_count("log_bytes", status.log_bytes());
+  if (status.state() == "follower") append_count("lag_ms", status.lag_ms());
+  if (status.rebuild_total_bytes() > 0) {
+    append_count("rebuild_copied_bytes", status.rebuild_copied_bytes());
+    append_count("rebuild_total_bytes", status.rebuild_total_bytes());
+  }
+  if (!status.waiting_for().empty()) builder.append_string("waiting_for", status.waiting_for());
+}
+
+}  // namespace waybill::node

@@ -1,0 +1,31 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "document/builder.h"
+#include "replication/administration.pb.h"
+#include "rpc/client.h"
+
+namespace waybill::node {
+
+// One member's answer to a status request.
+struct MemberReport {
+  std::string set_name;
+  rpc::Peer peer;
+  Result<replication::MemberStatus> status;
+};
+
+// Asks all members of `replica_sets` at once. The reports are in the order of the members.
+Task<std::vector<MemberReport>> query_members(Runtime& runtime, rpc::Client& client,
+                                              std::vector<replication::ReplicaSet> replica_sets,
+                                              MonotonicTime deadline);
+
+// Updates each set to the newest membership in `reports`. Returns whether any member changed.
+bool adopt_reported_members(std::vector<replication::ReplicaSet>& replica_sets,
+                            const std::vector<MemberReport>& reports);
+
+// Appends the fields of one element of `nodes` in `waybill cluster status --json`.
+void append_member_fields(document::Builder& builder, const MemberReport& report);
+
+}  // namespace waybill::node

@@ -1,0 +1,67 @@
+#include "node/monitor.h"
+
+#include <absl/strings/escaping.h>
+
+#include "document/json.h"
+#include "node/node.h"
+#include "node/version.h"
+#include "security/scram.h"
+
+namespace waybill::node {
+namespace {
+
+// Returns the token of "Bearer <token>", or the password of "Basic <base64 of user:password>".
+std::string extract_token(const std::string& authorization) {
+  const std::string argument = authorization.substr(authorization.find(' ') + 1);
+  if (authorization.starts_with("Bearer ")) return argument;
+  std::string login;
+  if (!authorization.starts_with("Basic ") || !absl::Base64Unescape(argument, &login)) return {};
+  return login.substr(login.find(':') + 1);
+}
+
+HttpResponse make_json_response(const std::string& bson) {
+  return {200, document::to_json(document::DocumentView(bson)), "application/json"};
+}
+
+}  // namespace
+
+Monitor::Monitor(Runtime& runtime, Node& node, rpc::Client& client)
+    : runtime_(runtime),
+      node_(node),
+      observer_(runtime, client, make_config_set(node.get_settings())),
+      server_(runtime, [this](const HttpRequest& request) { return handle_request(request); }) {}
+
+Status Monitor::start() {
+  const Settings& settings = node_.get_settings();
+  if (settings.metrics_address.empty()) return {};
+  const std::string labels =
+      fmt::format(R"(node="{}",role="{}",replica_set="{}",version="{}")", settings.name,
+                  get_role_name(settings.role), make_identity(settings).set_name,
+                  get_product_version());
+  runtime_.get_metrics().get_gauge("waybill_node_info", "Always 1.", labels).set_value(1);
+  return server_.listen(settings.metrics_address);
+}
+
+Task<HttpResponse> Monitor::handle_request(const HttpRequest& request) {
+  if (request.path == "/health") co_return HttpResponse{200, "ok\n"};
+  if (request.path == "/ready") {
+    if (node_.is_ready()) co_return HttpResponse{200, "ready\n"};
+    co_return HttpResponse{503, "not ready\n"};
+  }
+  if (!is_authorized(request)) co_return HttpResponse{401, "the monitoring token is required\n"};
+  if (request.path == "/metrics") {
+    co_return HttpResponse{200, runtime_.get_metrics().render_text(), "text/plain; version=0.0.4"};
+  }
+  if (request.path == "/status.json") {
+    const std::string status = co_await observer_.describe_members();
+    co_return make_json_response(status);
+  }
+  co_return HttpResponse{404, "not found\n"};
+}
+
+bool Monitor::is_authorized(const HttpRequest& request) const {
+  const std::string& token = node_.get_settings().monitoring_token;
+  return token.empty() || security::are_secrets_equal(extract_token(request.authorization), token);
+}
+
+}  // namespace waybill::node

@@ -1,0 +1,35 @@
+#pragma once
+
+#include <string>
+
+#include "node/cluster_observer.h"
+#include "node/http_server.h"
+
+namespace waybill::node {
+
+class Node;
+
+// A node's HTTP port. Only the two health checks work without Settings::monitoring_token.
+//
+//   /health        200 while the event loop runs
+//   /ready         200 if Node::is_ready, otherwise 503
+//   /metrics       Prometheus text
+//   /status.json   every member of the cluster
+class Monitor {
+ public:
+  Monitor(Runtime& runtime, Node& node, rpc::Client& client);
+
+  // Listens on Settings::metrics_address, unless it is empty.
+  Status start();
+
+ private:
+  Task<HttpResponse> handle_request(const HttpRequest& request);
+  bool is_authorized(const HttpRequest& request) const;
+
+  Runtime& runtime_;
+  Node& node_;
+  ClusterObserver observer_;
+  HttpServer server_;
+};
+
+}  // namespace waybill::node

@@ -1,0 +1,111 @@
+#include "node/node.h"
+
+#include "config/config_server.h"
+#include "node/identity_file.h"
+#include "node/monitor.h"
+#include "node/version.h"
+#include "router/router.h"
+#include "shard/shard_server.h"
+
+namespace waybill::node {
+
+Result<std::unique_ptr<Node>> Node::create(Runtime& runtime, Settings settings,
+                                           storage::EngineFactory engine_factory) {
+  RETURN_IF_ERROR(validate_settings(settings));
+  std::unique_ptr<Node> node(new Node(runtime, std::move(settings)));
+  RETURN_IF_ERROR(node->settings_.role == Role::router
+                      ? node->start_router()
+                      : node->start_member(std::move(engine_factory)));
+  node->monitor_ = std::make_unique<Monitor>(runtime, *node, *node->client_);
+  RETURN_IF_ERROR(node->monitor_->start());
+  WAYBILL_LOG(runtime, info, "node_started", "role={} address={} version={}",
+              get_role_name(node->settings_.role), node->settings_.listen_address, get_product_version());
+  return node;
+}
+
+Node::Node(Runtime& runtime, Settings settings)
+    : runtime_(runtime),
+      settings_(std::move(settings)),
+      client_(std::make_unique<rpc::Client>(runtime, make_identity(settings_))),
+      tasks_(runtime) {}
+
+Node::~Node() {
+  if (server_) server_->stop();
+}
+
+Status Node::start_router() {
+  router::Options options = settings_.router;
+  options.product_version = get_product_version();
+  router_ = std::make_unique<router::Router>(runtime_, make_identity(settings_),
+                                             make_config_set(settings_), std::move(options));
+  return router_->start(settings_.listen_address);
+}
+
+Status Node::start_member(storage::EngineFactory engine_factory) {
+  const rpc::Identity identity = make_identity(settings_);
+  // The port is claimed first, so that a second process of this member changes no file.
+  server_ = std::make_unique<rpc::Server>(runtime_, identity);
+  RETURN_IF_ERROR(server_->listen(settings_.listen_address));
+  RETURN_IF_ERROR(
+      claim_data_directory(runtime_.get_file_system(), settings_.data_directory, identity));
+  ASSIGN_OR_RETURN(store_, storage::Store::open(runtime_, settings_.data_directory + "/store",
+                                                std::move(engine_factory), settings_.storage));
+  if (settings_.role == Role::shard) {
+    shard::Options options = settings_.shard;
+    options.replication = make_replication_options();
+    options.config_set = make_config_set(settings_);
+    shard_server_ = std::make_unique<shard::ShardServer>(runtime_, std::move(options), *server_,
+                                                         *client_, *store_);
+    replica_ = &shard_server_->get_replica();
+    tasks_.spawn(await_recovery(shard_server_->start()));
+  } else {
+    config::Options options = settings_.config;
+    options.replication = make_replication_options();
+    config_server_ = std::make_unique<config::ConfigServer>(runtime_, std::move(options), *server_,
+                                                            *client_, *store_);
+    replica_ = &config_server_->get_replica();
+    tasks_.spawn(await_recovery(config_server_->start()));
+  }
+  return {};
+}
+
+replication::Options Node::make_replication_options() const {
+  replication::Options options = settings_.replication;
+  options.initial_set = settings_.role == Role::shard ? settings_.members : settings_.config_members;
+  options.initial_set.set_name(make_identity(settings_).set_name);
+  options.directory = settings_.data_directory + "/replication";
+  options.marker_path = get_marker_path(settings_);
+  return options;
+}
+
+Task<> Node::await_recovery(Task<Status> recovery) {
+  const Status status = co_await recovery;
+  if (!status.ok()) runtime_.stop_on_fatal_error("recovery failed: " + status.error().to_string());
+}
+
+bool Node::is_ready() const {
+  if (is_stopping_) return false;
+  if (router_) return router_->is_ready();
+  return replica_->is_serving() && !replica_->get_status().primary_name().empty();
+}
+
+Task<> Node::shut_down() {
+  is_stopping_ = true;
+  WAYBILL_LOG(runtime_, info, "node_stopping", "shutting down");
+  if (router_) co_return co_await router_->shut_down();
+
+  // Flushing shortens the replay at the next start, and nothing depends on its success.
+  (void)co_await run_with_deadline(runtime_, store_->flush(),
+                                   runtime_.get_deadline_after(settings_.shutdown_timeout));
+  const bool was_primary = replica_->is_primary();
+  const Status status = co_await replica_->transfer_leadership(
+      runtime_.get_deadline_after(settings_.shutdown_timeout));
+  if (!status.ok()) {
+    WAYBILL_LOG(runtime_, warning, "handover_failed", "{}", status.error().to_string());
+  } else if (was_primary) {
+    // Keeps voting for the successor, and redirecting routers to it.
+    co_await sleep_for(runtime_, settings_.replication.get_heartbeat_interval());
+  }
+}
+
+}  // namespace waybill::node

@@ -1,0 +1,79 @@
+#pragma once
+
+#include <memory>
+
+#include "node/settings.h"
+#include "runtime/task_group.h"
+#include "storage/engine.h"
+
+namespace waybill::config {
+class ConfigServer;
+}  // namespace waybill::config
+namespace waybill::replication {
+class Replica;
+}  // namespace waybill::replication
+namespace waybill::router {
+class Router;
+}  // namespace waybill::router
+namespace waybill::rpc {
+class Client;
+class Server;
+}  // namespace waybill::rpc
+namespace waybill::shard {
+class ShardServer;
+}  // namespace waybill::shard
+namespace waybill::storage {
+class Store;
+}  // namespace waybill::storage
+
+namespace waybill::node {
+
+class Monitor;
+
+// One role wired onto a runtime. Destroying it stops the node at once, as a crash would.
+class Node {
+ public:
+  // Opens the store and listens; blocks. A member then recovers its log in the background, and
+  // calls Runtime::stop_on_fatal_error if that fails. A router does not use `engine_factory`.
+  static Result<std::unique_ptr<Node>> create(Runtime& runtime, Settings settings,
+                                              storage::EngineFactory engine_factory);
+  ~Node();
+
+  // Prepares for destruction so that clients see no error: a router finishes its commands, and a
+  // primary hands over its leadership.
+  Task<> shut_down();
+
+  const Settings& get_settings() const { return settings_; }
+  // A router that has reached the config service, or a primary or follower.
+  bool is_ready() const;
+
+  // Each is null unless the role has it.
+  router::Router* get_router() { return router_.get(); }
+  shard::ShardServer* get_shard_server() { return shard_server_.get(); }
+  config::ConfigServer* get_config_server() { return config_server_.get(); }
+  storage::Store* get_store() { return store_.get(); }
+  replication::Replica* get_replica() { return replica_; }
+
+ private:
+  Node(Runtime& runtime, Settings settings);
+
+  Status start_router();
+  Status start_member(storage::EngineFactory engine_factory);
+  replication::Options make_replication_options() const;
+  Task<> await_recovery(Task<Status> recovery);
+
+  Runtime& runtime_;
+  Settings settings_;
+  std::unique_ptr<storage::Store> store_;
+  std::unique_ptr<rpc::Client> client_;
+  std::unique_ptr<rpc::Server> server_;
+  std::unique_ptr<router::Router> router_;
+  std::unique_ptr<shard::ShardServer> shard_server_;
+  std::unique_ptr<config::ConfigServer> config_server_;
+  replication::Replica* replica_ = nullptr;
+  std::unique_ptr<Monitor> monitor_;
+  bool is_stopping_ = false;
+  TaskGroup tasks_;
+};
+
+}  // namespace waybill::node

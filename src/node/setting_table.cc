@@ -1,0 +1,127 @@
+#include "node/setting_table.h"
+
+namespace waybill::node {
+namespace {
+
+using Bytes = Setting::Bytes;
+
+std::vector<Setting> list_process_settings(Settings& settings) {
+  return {
+      {"log_level", &settings.log_level, "debug, info, warning, error or off"},
+      {"marker_directory", &settings.marker_directory,
+       "Directory on tmpfs for the markers that tell a restart from a reboot"},
+      {"shutdown_timeout_ms", &settings.shutdown_timeout,
+       "Longest wait of a stopping member for its leadership transfer, and for its flush"},
+      {"cache_bytes", Bytes{&settings.storage.cache_bytes},
+       "All of a member's data caches together", mebibyte},
+      {"max_replay_bytes", Bytes{&settings.storage.max_replay_bytes},
+       "Applied data after which storage is made durable; bounds the replay at a restart",
+       mebibyte},
+      {"read_thread_count", &settings.read_thread_count, "Threads for reads that wait for the disk",
+       1, 256},
+  };
+}
+
+std::vector<Setting> list_replication_settings(replication::Options& options) {
+  return {
+      {"election_timeout_ms", &options.election_timeout,
+       "Silence after which a follower campaigns; must be equal on all members of a set", 20},
+      {"clock_drift_margin", &options.clock_drift_margin,
+       "Largest relative difference between two members' clock rates that leases tolerate", 0.001,
+       0.9},
+      {"max_follower_lag_ms", &options.max_follower_lag, "A follower further behind refuses reads",
+       1},
+      {"log_window_bytes", Bytes{&options.log_window_bytes}, "Most log that a member retains",
+       256 * kibibyte},
+      {"prewrite_log_segments", &options.prewrite_segments,
+       "Zero-fill or recycle log segments before use"},
+      {"use_direct_io", &options.use_direct_io, "Write the log with O_DIRECT and O_DSYNC"},
+      {"group_commit_interval_ms", &options.group_commit_interval,
+       "Least time between two log syncs under concurrent writes", 0, 1000},
+      {"group_commit_entries", &options.group_commit_entries,
+       "Entries that start a log sync before group_commit_interval_ms has passed", 1},
+      {"rebuild_bytes_per_second", Bytes{&options.rebuild_bytes_per_second},
+       "Speed limit of a follower's rebuild; 0 is unlimited"},
+  };
+}
+
+std::vector<Setting> list_balancer_settings(config::BalancerOptions& options) {
+  return {
+      {"balancer_enabled", &options.is_initially_enabled,
+       "Whether the balancer of a new cluster runs; balancerStart and balancerStop change it"},
+      {"max_range_bytes", Bytes{&options.max_range_bytes}, "The balancer splits larger ranges",
+       kibibyte},
+      {"balancer_min_size_difference_bytes", Bytes{&options.min_size_difference_bytes},
+       "The balancer ignores smaller differences in data size"},
+      {"balancer_merge_delay_ms", &options.merge_delay,
+       "Age at which the balancer merges empty neighbouring ranges"},
+      {"balancer_max_migrations", &options.max_concurrent_migrations,
+       "Most migrations that the balancer runs at once", 1},
+      {"balancer_bytes_per_second", Bytes{&options.migration_bytes_per_second},
+       "Speed limit of each migration that the balancer starts; 0 is the shard's own limit"},
+  };
+}
+
+std::vector<Setting> list_router_settings(router::Options& options) {
+  return {
+      {"request_timeout_ms", &options.request_timeout,
+       "How long a router retries a request that has no maxTimeMS", 1},
+      {"max_connection_count", &options.max_connection_count, "Most client connections per router",
+       1},
+      {"max_running_command_count", &options.max_running_command_count,
+       "Most commands in progress per router; further ones are refused as overload", 1},
+      {"max_client_buffer_bytes", Bytes{&options.max_client_buffer_bytes},
+       "Most memory per router for partly received requests and unsent replies", mebibyte},
+      {"client_timeout_ms", &options.client_timeout,
+       "Longest time that a client may take to send a request or to read a reply", 1},
+      {"max_cursor_count", &options.max_cursor_count, "Most open cursors per router", 1},
+      {"cursor_timeout_ms", &options.cursor_timeout, "An idle cursor is closed after this time", 1},
+      {"query_memory_bytes", Bytes{&options.query_memory_bytes},
+       "Most memory for one sort without an index or one blocking pipeline stage", kibibyte},
+      {"slow_operation_threshold_ms", &options.slow_operation_threshold,
+       "Slower commands are logged"},
+      {"quiesce_period_ms", &options.quiesce_period,
+       "How long a stopping router serves after telling drivers to use other routers"},
+      {"use_carried_deltas", &options.routing.use_carried_deltas,
+       "Install the routing changes that shards' refusals carry"},
+      {"use_incremental_refresh", &options.routing.use_incremental_refresh,
+       "Ask the config service for routing changes instead of whole maps"},
+      {"enable_test_commands", &options.enable_test_commands,
+       "Accept configureFailPoint; never enable it in production"},
+  };
+}
+
+}  // namespace
+
+std::vector<Setting> list_identity_settings(Settings& settings) {
+  return {
+      {"name", Setting::Name{&settings.name}, "This node's name, unique in the cluster"},
+      {"cluster_id", Setting::Name{&settings.cluster_id},
+       "The cluster's name; nodes refuse peers and data with another"},
+      {"listen", Setting::Address{&settings.listen_address},
+       "host:port, or a port on loopback; other interfaces require credentials_directory"},
+      {"metrics_listen", Setting::Address{&settings.metrics_address},
+       "The same for HTTP metrics, health checks and the status page; empty disables them"},
+      {"config_members", &settings.config_members,
+       "The config service: name=host:port,name=host:port,..."},
+      {"shard", Setting::Name{&settings.set_name}, "A shard member's shard"},
+      {"members", &settings.members,
+       "The members of that shard at its first start: name=host:port,..."},
+      {"data_directory", &settings.data_directory, "A shard or config member's log and data"},
+      {"credentials_directory", &settings.credentials_directory,
+       "From 'waybill generate-credentials'; enables TLS and authentication"},
+      {"pid_file", &settings.pid_file, "A file that holds the process's PID and a lock"},
+  };
+}
+
+std::vector<Setting> list_tuning_settings(Settings& settings) {
+  std::vector<Setting> table;
+  for (const std::vector<Setting>& group :
+       {list_process_settings(settings), list_replication_settings(settings.replication),
+        list_balancer_settings(settings.config.balancer), list_router_settings(settings.router)}) {
+    table.insert(table.end(), group.begin(), group.end());
+  }
+  return table;
+}
+
+}  // namespace waybill::node

@@ -1,0 +1,45 @@
+#pragma once
+
+#include <cstdint>
+#include <limits>
+#include <string>
+#include <string_view>
+#include <variant>
+#include <vector>
+
+#include "node/settings.h"
+
+namespace waybill::node {
+
+// One named field of a Settings object.
+struct Setting {
+  // A string that validate_name accepts.
+  struct Name {
+    std::string* value;
+  };
+  // "host:port", or a port on the loopback interface.
+  struct Address {
+    std::string* value;
+  };
+  // Accepts the suffixes KiB, MiB, GiB and TiB.
+  struct Bytes {
+    std::uint64_t* value;
+  };
+  // A Duration is in milliseconds. A ReplicaSet is "name=host:port,name=host:port".
+  using Field = std::variant<std::string*, Name, Address, bool*, std::uint32_t*, std::uint64_t*,
+                             Bytes, double*, Duration*, LogLevel*, replication::ReplicaSet*>;
+
+  std::string_view name;
+  Field field;
+  std::string_view description;
+  // Inclusive bounds of a number.
+  double minimum = 0;
+  double maximum = std::numeric_limits<double>::infinity();
+};
+
+// The settings that tell a node who and where it is. Each is also a command-line flag.
+std::vector<Setting> list_identity_settings(Settings& settings);
+// All the others. A whole cluster can share them.
+std::vector<Setting> list_tuning_settings(Settings& settings);
+
+}  // namespace waybill::node
