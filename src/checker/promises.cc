@@ -85,11 +85,9 @@ std::optional<std::string> find_duplication(const Operation& operation,
 }
 
 bool is_permitted_error(std::int32_t code) {
-  constexpr std::array retryable_codes = {6,   7,    89,    91,    134,   189,   262,
-                                          462, 9001, 10107, 11600, 11602, 13435, 13436};
   // A lost cursor, an expired maxTimeMS, a dropped collection, and an expired retry record.
   constexpr std::array final_codes = {43, 50, 175, 217, 225};
-  return code == 0 || std::ranges::count(retryable_codes, code) > 0 ||
+  return code == 0 || is_retryable_code(code) ||
          std::ranges::count(final_codes, code) > 0;
 }
 
@@ -112,6 +110,12 @@ std::optional<std::string> find_guess(const Operations& operations) {
 }
 
 }  // namespace
+
+bool is_retryable_code(std::int32_t error_code) {
+  constexpr std::array codes = {6,   7,    89,    91,    134,   189,   262,
+                                462, 9001, 10107, 11600, 11602, 13435, 13436};
+  return std::ranges::count(codes, error_code) > 0;
+}
 
 Violations check_saved_means_majority(const History& history) {
   Violations violations;

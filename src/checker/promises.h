@@ -24,6 +24,9 @@ struct ReplicaDigest {
   std::uint64_t digest = 0;
 };
 
+// True for the codes on which MongoDB drivers retry.
+bool is_retryable_code(std::int32_t error_code);
+
 // Each checker returns at most one violation per document or replica set.
 
 // Each document's writes and primary reads are linearizable.

@@ -1,0 +1,128 @@
+#include "simulation/cluster.h"
+
+#include <algorithm>
+
+#include "messages/config_methods.h"
+
+namespace waybill::simulation {
+namespace {
+
+constexpr int members_per_set = 3;
+constexpr const char* cluster_id = "simulation";
+
+std::string make_address(const std::string& host_name) { return host_name + ":7000"; }
+
+replication::ReplicaSet make_initial_set(const std::string& set_name) {
+  replication::ReplicaSet replica_set;
+  replica_set.set_name(set_name);
+  for (int index = 0; index < members_per_set; ++index) {
+    replication::Member& member = *replica_set.add_members();
+    member.set_name(fmt::format("{}-{}", set_name, index));
+    member.set_address(make_address(member.name()));
+  }
+  return replica_set;
+}
+
+}  // namespace
+
+Cluster::Cluster(simulated_runtime::World& world, ClusterOptions options)
+    : world_(world),
+      options_(std::move(options)),
+      message_tap_(world),
+      client_runtime_(world, client_host_name),
+      rpc_client_(client_runtime_, {cluster_id, client_host_name, ""}) {
+  start_members(node::Role::config, config_set_name);
+  for (int index = 0; index < options_.shard_count; ++index) start_shard();
+  for (int index = 0; index < options_.router_count; ++index) {
+    start_process(node::Role::router, fmt::format("router-{}", index), "");
+  }
+}
+
+Task<Status> Cluster::register_shards(MonotonicTime deadline) {
+  for (const std::string& name : shard_names_) {
+    CO_RETURN_IF_ERROR(co_await register_shard(name, deadline));
+  }
+  co_return {};
+}
+
+std::string Cluster::start_shard() {
+  shard_names_.push_back(fmt::format("shard{}", shard_names_.size()));
+  start_members(node::Role::shard, shard_names_.back());
+  return shard_names_.back();
+}
+
+Task<Status> Cluster::register_shard(std::string name, MonotonicTime deadline) {
+  messages::AddShardRequest request;
+  request.set_name(name);
+  for (const Process* member : get_members(name)) request.add_addresses(member->get_address());
+  while (true) {
+    const auto reply = co_await get_set_client(config_set_name)
+                           .call_primary_idempotent(messages::config_methods::add_shard, request,
+                                                    client_runtime_.get_deadline_after(2s));
+    if (reply.ok()) co_return {};
+    if (client_runtime_.get_monotonic_time() >= deadline) co_return reply.error();
+    co_await sleep_for(client_runtime_, 50ms);
+  }
+}
+
+Process& Cluster::get_process(const std::string& name) {
+  const auto process = std::ranges::find(processes_, name, &Process::get_name);
+  CHECK(process != processes_.end(), "no node is named {}", name);
+  return *process;
+}
+
+std::vector<Process*> Cluster::get_members(const std::string& set_name) {
+  std::vector<Process*> members;
+  for (Process& process : processes_) {
+    if (process.get_set_name() == set_name) members.push_back(&process);
+  }
+  return members;
+}
+
+Process* Cluster::find_primary(const std::string& set_name) {
+  Process* primary = nullptr;
+  for (Process& process : processes_) {
+    if (process.get_set_name() != set_name || !process.is_primary()) continue;
+    if (!primary || primary->get_status().term() < process.get_status().term()) primary = &process;
+  }
+  return primary;
+}
+
+std::vector<std::string> Cluster::get_set_names() const {
+  std::vector<std::string> names = shard_names_;
+  names.push_back(config_set_name);
+  return names;
+}
+
+std::vector<std::string> Cluster::get_router_addresses() {
+  std::vector<std::string> addresses;
+  for (const Process* router : get_members("")) addresses.push_back(router->get_address());
+  return addresses;
+}
+
+replication::ReplicaSetClient& Cluster::get_set_client(const std::string& set_name) {
+  return set_clients_
+      .try_emplace(set_name, client_runtime_, rpc_client_, make_initial_set(set_name))
+      .first->second;
+}
+
+void Cluster::start_members(node::Role role, const std::string& set_name) {
+  const replication::ReplicaSet replica_set = make_initial_set(set_name);
+  for (const auto& member : replica_set.members()) start_process(role, member.name(), set_name);
+}
+
+void Cluster::start_process(node::Role role, const std::string& name, const std::string& set_name) {
+  node::Settings settings = options_.settings;
+  settings.role = role;
+  settings.name = name;
+  settings.cluster_id = cluster_id;
+  settings.set_name = set_name;
+  settings.listen_address = make_address(name);
+  settings.data_directory = data_directory;
+  settings.marker_directory = simulated_runtime::memory_backed_directory;
+  if (role != node::Role::router) settings.members = list_peers(set_name);
+  settings.config_members = list_peers(config_set_name);
+  processes_.emplace_back(world_, std::move(settings)).start();
+}
+
+}  // namespace waybill::simulation

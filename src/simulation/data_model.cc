@@ -1,0 +1,83 @@
+#include "simulation/data_model.h"
+
+#include <fmt/printf.h>
+
+#include <algorithm>
+
+namespace waybill::simulation {
+namespace {
+
+Selection make_selection(std::string filter, const auto& predicate) {
+  Selection selection = {std::move(filter)};
+  for (Key key = 0; key < key_count; ++key) {
+    if (predicate(key)) selection.keys.push_back(key);
+  }
+  return selection;
+}
+
+std::string format_append_operators(checker::Event event) {
+  return fmt::sprintf("'$push': {'events': %d}, '$inc': {'event_count': 1}", event);
+}
+
+std::int64_t parse_integer(document::ValueView value) { return value.to_exact_int64().value_or(-1); }
+
+}  // namespace
+
+Selection select_key(Key key) {
+  return {fmt::sprintf("{'_id': %d, 'depot': %d}", key, get_depot(key)), {key}};
+}
+
+Selection select_id(Key key) { return {fmt::sprintf("{'_id': %d.0}", key), {key}}; }
+
+Selection select_listed_ids(std::vector<Key> keys) {
+  return make_selection(fmt::format("{{'_id': {{'$in': [{}]}}}}", fmt::join(keys, ", ")),
+                        [&](Key key) { return std::ranges::count(keys, key) > 0; });
+}
+
+Selection select_id_interval(Key min, Key max) {
+  return make_selection(fmt::sprintf("{'_id': {'$gte': %d, '$lt': %d}}", min, max),
+                        [&](Key key) { return min <= key && key < max; });
+}
+
+Selection select_depot_interval(std::int64_t min, std::int64_t max) {
+  return make_selection(fmt::sprintf("{'depot': {'$gte': %d, '$lt': %d}}", min, max),
+                        [&](Key key) { return min <= get_depot(key) && get_depot(key) < max; });
+}
+
+Selection select_tag(std::int64_t tag) {
+  return make_selection(fmt::sprintf("{'tag': %d}", tag),
+                        [&](Key key) { return get_tag(key) == tag; });
+}
+
+Selection select_all() {
+  return make_selection("{}", [](Key) { return true; });
+}
+
+std::string format_new_document(Key key, checker::Event event, std::size_t padding_bytes) {
+  return fmt::sprintf(
+      "{'_id': %d, 'depot': %d, 'tag': %d, 'events': [%d], 'event_count': 1, 'padding': '%s'}", key,
+      get_depot(key), get_tag(key), event, std::string(padding_bytes, '-'));
+}
+
+std::string format_append_update(checker::Event event) {
+  return "{" + format_append_operators(event) + "}";
+}
+
+std::string format_upsert_update(Key key, checker::Event event) {
+  return fmt::sprintf("{%s, '$setOnInsert': {'tag': %d}}", format_append_operators(event),
+                      get_tag(key));
+}
+
+checker::DocumentState parse_document_state(document::DocumentView document) {
+  checker::DocumentState state = {.event_count = parse_integer(document.get("event_count"))};
+  const document::ValueView events = document.get("events");
+  if (!events.is_array()) return state;
+  for (const document::Field& element : events.as_document()) {
+    state.events.push_back(parse_integer(element.value));
+  }
+  return state;
+}
+
+Key parse_key(document::DocumentView document) { return parse_integer(document.get("_id")); }
+
+}  // namespace waybill::simulation

@@ -1,0 +1,92 @@
+#include "simulation/fault_injector.h"
+
+namespace waybill::simulation {
+
+Task<> FaultInjector::crash_in_disk_operation(Process& target) {
+  const int max_operation_count = random_.choose_value({3, 30});
+  target.get_host().disk.get_faults().operations_until_crash =
+      static_cast<int>(random_.draw_between(1, max_operation_count));
+  co_return;
+}
+
+Task<> FaultInjector::slow_down_disk(Process& target) {
+  target.get_host().job_latency = {1ms, random_.choose_value<Duration>({20ms, 100ms, 500ms})};
+  co_await wait_for_fault_duration();
+  target.get_host().job_latency = parameters_.job_latency;
+}
+
+Task<> FaultInjector::fill_disk(Process& target) {
+  nodes_with_disk_errors_.insert(target.get_name());
+  target.get_host().disk.get_faults().is_full = true;
+  co_await wait_for_fault_duration();
+  target.get_host().disk.get_faults().is_full = false;
+}
+
+Task<> FaultInjector::fail_sync(Process& target) {
+  nodes_with_disk_errors_.insert(target.get_name());
+  ++target.get_host().disk.get_faults().sync_failure_count;
+  co_return;
+}
+
+Task<> FaultInjector::wipe_disk(Process& target) {
+  if (!begin_disk_damage(target)) co_return;
+  target.wipe_disk();
+  co_await wait_for_fault_duration();
+  target.start();
+}
+
+Task<> FaultInjector::restore_old_disk(Process& target) {
+  return restore_old_directory(target, data_directory);
+}
+
+// With an old store and its current log, the member applies every entry since then again.
+Task<> FaultInjector::replay_old_entries(Process& target) {
+  return restore_old_directory(target, store_directory);
+}
+
+Task<> FaultInjector::restore_old_directory(Process& target, std::string directory) {
+  simulated_runtime::Disk& disk = target.get_host().disk;
+  const simulated_runtime::DiskImage image = disk.capture_image(directory);
+  co_await wait_for_fault_duration();
+  if (!begin_disk_damage(target)) co_return;
+  WAYBILL_LOG(runtime_, warning, "old_directory_restored", "target={} directory={}",
+              target.get_name(), directory);
+  disk.restore_image(directory, image);
+  co_await wait_for_fault_duration();
+  target.start();
+}
+
+Task<> FaultInjector::corrupt_disk(Process& target) {
+  if (!begin_disk_damage(target)) co_return;
+  nodes_with_disk_errors_.insert(target.get_name());
+  // Each file with the length of its content before any zero padding.
+  std::vector<std::pair<std::string, std::size_t>> files;
+  for (const auto& [path, content] : target.capture_disk()) {
+    const std::size_t used_bytes = content ? content->find_last_not_of('\0') + 1 : 0;
+    if (used_bytes > 0) files.emplace_back(fmt::format("{}/{}", data_directory, path), used_bytes);
+  }
+  if (!files.empty()) {
+    const auto& [path, used_bytes] = random_.choose_element(files);
+    const std::uint64_t offset = random_.draw_below(used_bytes);
+    WAYBILL_LOG(runtime_, warning, "byte_corrupted", "path={} offset={} used_bytes={}", path, offset,
+                used_bytes);
+    target.get_host().disk.corrupt_byte(path, offset);
+  }
+  co_await wait_for_fault_duration();
+  target.start();
+}
+
+bool FaultInjector::begin_disk_damage(Process& target) {
+  if (target.get_set_name().empty()) return false;
+  const auto entry = damaged_member_by_set_.try_emplace(target.get_set_name(), &target).first;
+  if (entry->second != &target) return false;
+  // Without a power loss the marker survives and has to reveal the damage.
+  if (random_.draw_boolean()) {
+    target.lose_power();
+  } else {
+    target.kill();
+  }
+  return true;
+}
+
+}  // namespace waybill::simulation

@@ -1,0 +1,95 @@
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "simulation/cluster.h"
+#include "simulation/parameter_source.h"
+#include "simulation/recorder.h"
+
+namespace waybill::simulation {
+
+// Injects overlapping faults at random times, or when a random kind of message is sent, and
+// restarts the nodes that stop by themselves.
+//
+// Any number of nodes may crash, lose power or be cut off. Only one member per replica set has a
+// damaged (empty, old or corrupt) disk at a time, because two could hold the only copies of a write.
+class FaultInjector {
+ public:
+  FaultInjector(Cluster& cluster, Recorder& recorder, ParameterSource& source);
+
+  void start();
+  // Ends every fault and starts every node. Nodes that stop later are still restarted.
+  void stop();
+
+ private:
+  // Begins the fault at `target`, and ends it after a random time.
+  using Fault = Task<> (FaultInjector::*)(Process& target);
+
+  struct Parameters {
+    Duration max_fault_gap{};
+    Duration max_fault_duration{};
+    double triggered_fault_probability = 0;
+    simulated_runtime::NetworkConditions network;
+    simulated_runtime::LatencyModel job_latency;
+  };
+
+  Task<> schedule_faults();
+  Task<> inject_fault(Process& target);
+  Task<> inject_fault_on_message();
+  Task<> supervise_processes();
+  void supervise_process(Process& process);
+
+  // process_faults.cc
+  Task<> crash_process(Process& target);
+  Task<> cut_power(Process& target);
+  Task<> crash_replica_set(Process& target);
+  Task<> crash_cluster(Process& target);
+  Task<> pause_process(Process& target);
+  Task<> step_down_primary(Process& target);
+  Task<> change_clock_rate(Process& target);
+  Task<> jump_wall_clock(Process& target);
+  Task<> crash_processes(std::vector<Process*> processes);
+
+  // network_faults.cc
+  Task<> isolate_process(Process& target);
+  Task<> isolate_from_replica_set(Process& target);
+  Task<> block_one_direction(Process& target);
+  Task<> partition_cluster(Process& target);
+  Task<> degrade_network(Process& target);
+  Task<> disturb_one_method(Process& target);
+  Task<> block_links(std::vector<std::pair<std::string, std::string>> links);
+
+  // disk_faults.cc
+  Task<> crash_in_disk_operation(Process& target);
+  Task<> slow_down_disk(Process& target);
+  Task<> fill_disk(Process& target);
+  Task<> fail_sync(Process& target);
+  Task<> wipe_disk(Process& target);
+  Task<> restore_old_disk(Process& target);
+  Task<> replay_old_entries(Process& target);
+  Task<> corrupt_disk(Process& target);
+  Task<> restore_old_directory(Process& target, std::string directory);
+  // Stops `target` and returns true, unless another disk of its set is still damaged.
+  bool begin_disk_damage(Process& target);
+
+  Process& draw_target();
+  MessagePattern draw_message_pattern();
+  Duration draw_fault_duration();
+  WaitAwaiter wait_for_fault_duration() { return sleep_for(runtime_, draw_fault_duration()); }
+
+  Cluster& cluster_;
+  Recorder& recorder_;
+  Runtime& runtime_;
+  simulated_runtime::Fabric& fabric_;
+  simulated_runtime::Random random_;
+  Parameters parameters_;
+  WeightedChoice<Fault> faults_;
+  std::map<std::string, Process*> damaged_member_by_set_;
+  // The nodes that have a reason to stop with a fatal error.
+  std::set<std::string> nodes_with_disk_errors_;
+  TaskGroup fault_tasks_;
+  TaskGroup supervisor_;
+};
+
+}  // namespace waybill::simulation

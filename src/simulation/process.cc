@@ -1,0 +1,58 @@
+#include "simulation/process.h"
+
+#include "storage/memory_engine.h"
+
+namespace waybill::simulation {
+
+void Process::start() {
+  if (is_running() || is_retired_) return;
+  kill();
+  runtime_.emplace(world_, get_name());
+  Result<std::unique_ptr<node::Node>> node = node::Node::create(
+      *runtime_, settings_, storage::make_memory_engine_factory(runtime_->get_file_system()));
+  if (node.ok()) {
+    node_ = *std::move(node);
+  } else {
+    runtime_->stop_on_fatal_error(node.error().to_string());
+  }
+}
+
+void Process::kill() {
+  if (runtime_) runtime_->crash();
+  node_.reset();
+  runtime_.reset();
+}
+
+void Process::lose_power() {
+  if (!runtime_) runtime_.emplace(world_, get_name());
+  runtime_->lose_power();
+  kill();
+}
+
+void Process::retire() {
+  kill();
+  is_retired_ = true;
+}
+
+void Process::pause() {
+  if (runtime_) runtime_->pause();
+}
+
+void Process::resume() {
+  if (runtime_) runtime_->resume();
+}
+
+void Process::restore_disk(const simulated_runtime::DiskImage& image) {
+  kill();
+  get_host().disk.restore_image(data_directory, image);
+}
+
+bool Process::is_primary() const {
+  return is_running_member() && node_->get_replica()->is_primary();
+}
+
+bool Process::is_serving() const {
+  return is_running_member() && node_->get_replica()->is_serving();
+}
+
+}  // namespace waybill::simulation

@@ -1,0 +1,68 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <string>
+
+#include "node/node.h"
+#include "simulated_runtime/simulated_runtime.h"
+
+namespace waybill::simulation {
+
+inline const std::string data_directory = "/data";
+inline const std::string store_directory = "/data/store";
+
+// One node on its own host, across restarts.
+class Process {
+ public:
+  Process(simulated_runtime::World& world, node::Settings settings)
+      : world_(world), settings_(std::move(settings)) {}
+  ~Process() { kill(); }
+
+  // Does nothing if the node is running. A failure to start is reported as a fatal error.
+  void start();
+  // As SIGKILL. Does nothing if the node is down.
+  void kill();
+  void lose_power();
+  // Kills the node and makes start() do nothing from now on.
+  void retire();
+  void pause();
+  void resume();
+  // These kill the node first.
+  void wipe_disk() { restore_disk({}); }
+  void restore_disk(const simulated_runtime::DiskImage& image);
+  simulated_runtime::DiskImage capture_disk() { return get_host().disk.capture_image(data_directory); }
+
+  // True also while paused.
+  bool is_running() const { return runtime_ && !runtime_->has_crashed(); }
+  // True if the node stopped by itself, or in a disk operation, and has not been killed since.
+  bool has_stopped() const { return runtime_ && runtime_->has_crashed(); }
+  // Requires has_stopped().
+  const std::optional<std::string>& get_fatal_error() const { return runtime_->get_fatal_error(); }
+  bool is_retired() const { return is_retired_; }
+  bool is_primary() const;
+  // True for a running member that is neither recovering nor rebuilding.
+  bool is_serving() const;
+  // Requires a running member.
+  replication::MemberStatus get_status() const { return node_->get_replica()->get_status(); }
+
+  const std::string& get_name() const { return settings_.name; }
+  // Empty for a router.
+  const std::string& get_set_name() const { return settings_.set_name; }
+  const std::string& get_address() const { return settings_.listen_address; }
+  simulated_runtime::Host& get_host() { return world_.get_host(get_name()); }
+  // These require is_running().
+  node::Node& get_node() { return *node_; }
+  simulated_runtime::SimulatedRuntime& get_runtime() { return *runtime_; }
+
+ private:
+  bool is_running_member() const { return is_running() && !get_set_name().empty(); }
+
+  simulated_runtime::World& world_;
+  node::Settings settings_;
+  std::optional<simulated_runtime::SimulatedRuntime> runtime_;
+  std::unique_ptr<node::Node> node_;
+  bool is_retired_ = false;
+};
+
+}  // namespace waybill::simulation

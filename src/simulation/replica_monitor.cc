@@ -1,0 +1,87 @@
+#include "simulation/replica_monitor.h"
+
+#include "storage/store.h"
+
+namespace waybill::simulation {
+
+ReplicaMonitor::ReplicaMonitor(Cluster& cluster, Recorder& recorder)
+    : cluster_(cluster), recorder_(recorder), tasks_(cluster.get_client_runtime()) {
+  tasks_.spawn(sample_periodically());
+}
+
+Task<bool> ReplicaMonitor::wait_for_convergence(MonotonicTime deadline) {
+  Runtime& runtime = cluster_.get_client_runtime();
+  for (const std::string& set_name : cluster_.get_set_names()) {
+    while (!has_converged(set_name)) {
+      if (runtime.get_monotonic_time() >= deadline) {
+        recorder_.add_violation("bounded_recovery",
+                                fmt::format("the members of {} did not converge{}", set_name,
+                                            describe_members(cluster_)));
+        co_return false;
+      }
+      co_await sleep_for(runtime, 7ms);
+    }
+    for (Process* member : cluster_.get_members(set_name)) sample_member(*member);
+  }
+  co_return true;
+}
+
+Task<> ReplicaMonitor::sample_periodically() {
+  while (true) {
+    co_await sleep_for(cluster_.get_client_runtime(), 200ms);
+    for (Process& process : cluster_.get_processes()) sample_member(process);
+  }
+}
+
+void ReplicaMonitor::sample_member(Process& member) {
+  if (member.get_set_name().empty() || !member.is_running()) return;
+  if (member.is_primary()) {
+    const std::uint64_t term = member.get_status().term();
+    const std::string& primary =
+        primary_by_term_.try_emplace({member.get_set_name(), term}, member.get_name()).first->second;
+    if (primary != member.get_name()) {
+      recorder_.add_violation("single_primary", fmt::format("{} and {} were both primary in term {}",
+                                                            primary, member.get_name(), term));
+    }
+  }
+  const storage::Snapshot snapshot = member.get_node().get_store()->get_snapshot();
+  const std::uint64_t index = snapshot.get_position().index;
+  if (std::exchange(sampled_index_by_member_[member.get_name()], index) == index) return;
+  const Result<std::uint64_t> digest = snapshot.compute_digest();
+  if (!digest.ok()) return;
+  recorder_.add_digest({member.get_set_name(),
+                        fmt::format("{} at {:.6f} s", member.get_name(),
+                                    to_seconds(cluster_.get_world().get_time())),
+                        index, *digest});
+}
+
+bool ReplicaMonitor::has_converged(const std::string& set_name) {
+  std::optional<std::uint64_t> common_index;
+  for (Process* member : cluster_.get_members(set_name)) {
+    if (member->is_retired()) continue;
+    if (!member->is_serving()) return false;
+    const std::uint64_t index = member->get_node().get_store()->get_applied_index();
+    if (common_index.value_or(index) != index) return false;
+    common_index = index;
+  }
+  return !common_index || cluster_.find_primary(set_name) != nullptr;
+}
+
+std::string describe_members(Cluster& cluster) {
+  std::string text;
+  for (Process& process : cluster.get_processes()) {
+    if (process.get_set_name().empty() || process.is_retired()) continue;
+    text += fmt::format("\n    {}: ", process.get_name());
+    if (!process.is_running()) {
+      text += "down " + (process.has_stopped() ? process.get_fatal_error().value_or("") : "");
+      continue;
+    }
+    const replication::MemberStatus status = process.get_status();
+    text += fmt::format("{} term={} log=[{}, {}] commit={} applied={} {}", status.state(),
+                        status.term(), status.first_index(), status.last_index(),
+                        status.commit_index(), status.applied_index(), status.waiting_for());
+  }
+  return text;
+}
+
+}  // namespace waybill::simulation

@@ -1,0 +1,35 @@
+#pragma once
+
+#include <map>
+
+#include "simulation/cluster.h"
+#include "simulation/recorder.h"
+
+namespace waybill::simulation {
+
+// Periodically records the digest of every member's applied state, and checks that no term has two
+// primaries.
+class ReplicaMonitor {
+ public:
+  ReplicaMonitor(Cluster& cluster, Recorder& recorder);
+
+  // Waits until the members of each set serve and have the same applied index, and records their
+  // digests. Records a violation and returns false at `deadline`.
+  Task<bool> wait_for_convergence(MonotonicTime deadline);
+
+ private:
+  Task<> sample_periodically();
+  void sample_member(Process& member);
+  bool has_converged(const std::string& set_name);
+
+  Cluster& cluster_;
+  Recorder& recorder_;
+  std::map<std::string, std::uint64_t> sampled_index_by_member_;
+  std::map<std::pair<std::string, std::uint64_t>, std::string> primary_by_term_;
+  TaskGroup tasks_;
+};
+
+// Returns one line per member with its role and log indexes.
+std::string describe_members(Cluster& cluster);
+
+}  // namespace waybill::simulation

@@ -1,0 +1,100 @@
+#include "simulation/simulation.h"
+
+#include "simulation/administration_workload.h"
+#include "simulation/cluster_parameters.h"
+#include "simulation/data_workload.h"
+#include "simulation/fault_injector.h"
+#include "simulation/recovery_check.h"
+
+namespace waybill::simulation {
+namespace {
+
+simulated_runtime::World& configure_log(simulated_runtime::World& world, LogLevel level) {
+  world.set_log_level(level);
+  return world;
+}
+
+std::vector<std::string> draw_collections(ParameterSource& source) {
+  std::size_t collection_count = 0;
+  source.draw_value("collection_count", collection_count, {1, 1, 2, 3});
+  std::vector<std::string> collections = {"shipments", "returns", "pallets"};
+  collections.resize(collection_count);
+  return collections;
+}
+
+class Simulation {
+ public:
+  Simulation(std::uint64_t seed, const SimulationOptions& options)
+      : world_(seed),
+        source_(world_.get_random().fork(), options.disabled_names),
+        collections_(draw_collections(source_)),
+        recorder_(world_),
+        cluster_(configure_log(world_, options.log_level), draw_cluster_options(source_)),
+        monitor_(cluster_, recorder_),
+        data_workload_(cluster_, recorder_, source_, collections_),
+        administration_workload_(cluster_, recorder_, source_, collections_),
+        fault_injector_(cluster_, recorder_, source_) {
+    source_.draw_value("fault_phase_duration", fault_phase_duration_, {4s, 8s, 12s});
+    if (options.log_level != LogLevel::off) fmt::print(stderr, "{}", source_.get_description());
+  }
+
+  SimulationReport run() {
+    simulated_runtime::SimulatedRuntime& runtime = cluster_.get_client_runtime();
+    const Status started =
+        runtime.run_task(cluster_.register_shards(runtime.get_deadline_after(recovery_timeout)));
+    SimulationReport report;
+    if (started.ok()) {
+      runtime.run_task(administration_workload_.create_collections());
+      run_fault_phase();
+      const Duration recovery_start = world_.get_time();
+      RecoveryCheck recovery_check(cluster_, recorder_, monitor_, collections_);
+      runtime.run_task(recovery_check.run());
+      report.recovery_time = world_.get_time() - recovery_start;
+    } else {
+      recorder_.add_violation("startup", started.error().to_string() + describe_members(cluster_));
+    }
+    report.violations = recorder_.find_violations(get_max_true_follower_lag(cluster_.get_settings()));
+    report.history = recorder_.get_history();
+    report.trace_hash = world_.get_fabric().get_trace_hash();
+    report.probe_counts = world_.get_probe_counts();
+    report.simulated_time = world_.get_time();
+    return report;
+  }
+
+  const ParameterSource& get_parameter_source() const { return source_; }
+
+ private:
+  void run_fault_phase() {
+    data_workload_.start();
+    administration_workload_.start();
+    fault_injector_.start();
+    world_.run_for(fault_phase_duration_);
+    WAYBILL_LOG(cluster_.get_client_runtime(), warning, "recovery_started", "all faults have ended");
+    fault_injector_.stop();
+    administration_workload_.stop();
+    data_workload_.stop();
+  }
+
+  simulated_runtime::World world_;
+  ParameterSource source_;
+  std::vector<std::string> collections_;
+  Recorder recorder_;
+  Cluster cluster_;
+  ReplicaMonitor monitor_;
+  DataWorkload data_workload_;
+  AdministrationWorkload administration_workload_;
+  FaultInjector fault_injector_;
+  Duration fault_phase_duration_{};
+};
+
+}  // namespace
+
+SimulationReport run_simulation(std::uint64_t seed, const SimulationOptions& options) {
+  return Simulation(seed, options).run();
+}
+
+std::set<std::string> list_behavior_names() {
+  return Simulation(0, {}).get_parameter_source().get_weighted_names();
+}
+
+}  // namespace waybill::simulation
