@@ -2,6 +2,8 @@
 
 #include <fmt/printf.h>
 
+#include "replication/methods.h"
+
 namespace waybill::simulation {
 
 AdministrationWorkload::AdministrationWorkload(Cluster& cluster, Recorder& recorder,
@@ -20,7 +22,8 @@ AdministrationWorkload::AdministrationWorkload(Cluster& cluster, Recorder& recor
                          {"index", 8, &AdministrationWorkload::change_index},
                          {"balancer", 3, &AdministrationWorkload::toggle_balancer},
                          {"add_shard", 1, &AdministrationWorkload::add_shard},
-                         {"remove_shard", 2, &AdministrationWorkload::remove_shard}}),
+                         {"remove_shard", 2, &AdministrationWorkload::remove_shard},
+                         {"replace_member", 3, &AdministrationWorkload::replace_member}}),
       tasks_(cluster.get_client_runtime()) {
   DRAW_PARAMETER(source, parameters_, operator_count, 1, 2, 3);
   DRAW_PARAMETER(source, parameters_, max_operator_pause, 50ms, 300ms, 1s);
@@ -141,6 +144,31 @@ Task<> AdministrationWorkload::remove_shard(Client& client, std::string /*collec
     }
     co_await sleep_for(cluster_.get_client_runtime(), 200ms);
   }
+}
+
+Task<> AdministrationWorkload::replace_member(Client& /*client*/, std::string /*collection*/) {
+  if (std::exchange(has_replaced_member_, true)) co_return;
+  const std::vector<std::string> set_names = cluster_.get_set_names();
+  const std::string& set_name = random_.choose_element(set_names);
+  const std::vector<Process*> members = cluster_.get_members(set_name);
+  Process& removed = *random_.choose_element(members);
+  if (removed.is_retired()) co_return;
+  const Process& added = cluster_.start_spare_member(set_name);
+  replication::ChangeMembersRequest request;
+  request.mutable_added()->set_name(added.get_name());
+  request.mutable_added()->set_address(added.get_address());
+  request.set_removed_name(removed.get_name());
+  request.set_timeout_ms(500);
+  Runtime& runtime = cluster_.get_client_runtime();
+  WAYBILL_LOG(runtime, info, "replacement_started", "{} by {}", removed.get_name(), added.get_name());
+  while (true) {
+    const auto reply = co_await cluster_.get_set_client(set_name).call_primary_idempotent(
+        replication::change_members_method, request, runtime.get_deadline_after(1s));
+    if (reply.ok()) break;
+    co_await sleep_for(runtime, 100ms);
+  }
+  WAYBILL_LOG(runtime, info, "replacement_ended", "{} is retired", removed.get_name());
+  removed.retire();
 }
 
 std::string AdministrationWorkload::draw_bound(const CollectionLayout& layout) {

@@ -39,6 +39,7 @@ class AdministrationWorkload {
   Task<> toggle_balancer(Client& client, std::string collection);
   Task<> add_shard(Client& client, std::string collection);
   Task<> remove_shard(Client& client, std::string collection);
+  Task<> replace_member(Client& client, std::string collection);
 
   std::string draw_bound(const CollectionLayout& layout);
 
@@ -48,8 +49,9 @@ class AdministrationWorkload {
   std::vector<std::string> collections_;
   Parameters parameters_;
   WeightedChoice<Command> commands_;
+  // Each kind of topology change happens at most once per run.
   bool has_added_shard_ = false;
-  // At most one shard is removed per run.
+  bool has_replaced_member_ = false;
   std::optional<std::string> removed_shard_;
   std::deque<Client> clients_;
   TaskGroup tasks_;

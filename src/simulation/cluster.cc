@@ -54,7 +54,10 @@ std::string Cluster::start_shard() {
 Task<Status> Cluster::register_shard(std::string name, MonotonicTime deadline) {
   messages::AddShardRequest request;
   request.set_name(name);
-  for (const Process* member : get_members(name)) request.add_addresses(member->get_address());
+  const replication::ReplicaSet replica_set = make_initial_set(name);
+  for (const replication::Member& member : replica_set.members()) {
+    request.add_addresses(member.address());
+  }
   while (true) {
     const auto reply = co_await get_set_client(config_set_name)
                            .call_primary_idempotent(messages::config_methods::add_shard, request,
@@ -63,6 +66,12 @@ Task<Status> Cluster::register_shard(std::string name, MonotonicTime deadline) {
     if (client_runtime_.get_monotonic_time() >= deadline) co_return reply.error();
     co_await sleep_for(client_runtime_, 50ms);
   }
+}
+
+Process& Cluster::start_spare_member(const std::string& set_name) {
+  start_process(set_name == config_set_name ? node::Role::config : node::Role::shard,
+                fmt::format("{}-{}", set_name, get_members(set_name).size()), set_name);
+  return processes_.back();
 }
 
 Process& Cluster::get_process(const std::string& name) {
@@ -120,8 +129,8 @@ void Cluster::start_process(node::Role role, const std::string& name, const std:
   settings.listen_address = make_address(name);
   settings.data_directory = data_directory;
   settings.marker_directory = simulated_runtime::memory_backed_directory;
-  if (role != node::Role::router) settings.members = list_peers(set_name);
-  settings.config_members = list_peers(config_set_name);
+  if (role != node::Role::router) settings.members = make_initial_set(set_name);
+  settings.config_members = make_initial_set(config_set_name);
   processes_.emplace_back(world_, std::move(settings)).start();
 }
 

@@ -11,7 +11,7 @@
 
 namespace waybill::simulation {
 
-inline const std::string config_set_name = "config";
+inline const std::string config_set_name(node::config_set_name);
 inline const std::string client_host_name = "client";
 
 struct ClusterOptions {
@@ -32,9 +32,12 @@ class Cluster {
   // Starts the members of another shard and returns its name.
   std::string start_shard();
   Task<Status> register_shard(std::string name, MonotonicTime deadline);
+  // Starts an empty node that waits to be added to the set.
+  Process& start_spare_member(const std::string& set_name);
 
   Process& get_process(const std::string& name);
   std::deque<Process>& get_processes() { return processes_; }
+  // Includes spare and retired members. The empty name selects the routers.
   std::vector<Process*> get_members(const std::string& set_name);
   // Returns the member that is primary in the highest term, or null.
   Process* find_primary(const std::string& set_name);

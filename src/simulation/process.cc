@@ -1,5 +1,6 @@
 #include "simulation/process.h"
 
+#include "replication/replica.h"
 #include "storage/memory_engine.h"
 
 namespace waybill::simulation {
@@ -46,6 +47,8 @@ void Process::restore_disk(const simulated_runtime::DiskImage& image) {
   kill();
   get_host().disk.restore_image(data_directory, image);
 }
+
+replication::MemberStatus Process::get_status() const { return node_->get_replica()->get_status(); }
 
 bool Process::is_primary() const {
   return is_running_member() && node_->get_replica()->is_primary();

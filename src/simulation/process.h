@@ -5,6 +5,7 @@
 #include <string>
 
 #include "node/node.h"
+#include "replication/administration.pb.h"
 #include "simulated_runtime/simulated_runtime.h"
 
 namespace waybill::simulation {
@@ -44,7 +45,7 @@ class Process {
   // True for a running member that is neither recovering nor rebuilding.
   bool is_serving() const;
   // Requires a running member.
-  replication::MemberStatus get_status() const { return node_->get_replica()->get_status(); }
+  replication::MemberStatus get_status() const;
 
   const std::string& get_name() const { return settings_.name; }
   // Empty for a router.

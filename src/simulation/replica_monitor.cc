@@ -56,15 +56,15 @@ void ReplicaMonitor::sample_member(Process& member) {
 }
 
 bool ReplicaMonitor::has_converged(const std::string& set_name) {
-  std::optional<std::uint64_t> common_index;
-  for (Process* member : cluster_.get_members(set_name)) {
-    if (member->is_retired()) continue;
-    if (!member->is_serving()) return false;
-    const std::uint64_t index = member->get_node().get_store()->get_applied_index();
-    if (common_index.value_or(index) != index) return false;
-    common_index = index;
+  Process* primary = cluster_.find_primary(set_name);
+  if (primary == nullptr) {
+    return std::ranges::all_of(cluster_.get_members(set_name), &Process::is_retired);
   }
-  return !common_index || cluster_.find_primary(set_name) != nullptr;
+  const replication::MemberStatus status = primary->get_status();
+  return std::ranges::all_of(status.replica_set().members(), [&](const replication::Member& entry) {
+    const Process& member = cluster_.get_process(entry.name());
+    return member.is_serving() && member.get_status().applied_index() == status.last_index();
+  });
 }
 
 std::string describe_members(Cluster& cluster) {

@@ -2,6 +2,7 @@
 
 #include "replication/methods.h"
 #include "simulation/scenarios/scenario.h"
+#include "storage/store.h"
 
 namespace waybill::simulation {
 namespace {

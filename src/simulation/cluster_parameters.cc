@@ -1,0 +1,109 @@
+#include "simulation/cluster_parameters.h"
+
+namespace waybill::simulation {
+namespace {
+
+void draw_storage_options(ParameterSource& source, node::Settings& settings) {
+  DRAW_PARAMETER(source, settings, storage.cache_bytes, 16 * kibibyte, 256 * kibibyte, gibibyte);
+  DRAW_PARAMETER(source, settings, storage.max_replay_bytes, 16 * kibibyte, gibibyte);
+  DRAW_PARAMETER(source, settings, storage.layer_page_entries, 2, 8, 64);
+  DRAW_PARAMETER(source, settings, storage.tracked_range_removals, 1, 256);
+}
+
+void draw_replication_options(ParameterSource& source, node::Settings& settings) {
+  DRAW_PARAMETER(source, settings, replication.election_timeout, 100ms, 300ms, 300ms);
+  DRAW_PARAMETER(source, settings, replication.idle_heartbeat_interval, 300ms, 1s);
+  DRAW_PARAMETER(source, settings, replication.max_follower_lag, 150ms, 500ms, 2s);
+  DRAW_PARAMETER(source, settings, replication.log_window_bytes, 4 * kibibyte, 32 * kibibyte, gibibyte);
+  DRAW_PARAMETER(source, settings, replication.prewrite_segments, false, true);
+  DRAW_PARAMETER(source, settings, replication.use_direct_io, false, true);
+  DRAW_PARAMETER(source, settings, replication.log_cache_bytes, 0, 4 * kibibyte, 4 * mebibyte);
+  DRAW_PARAMETER(source, settings, replication.max_pending_bytes, 2 * kibibyte, 32 * mebibyte);
+  DRAW_PARAMETER(source, settings, replication.group_commit_interval, 0us, 1500us, 10ms);
+  DRAW_PARAMETER(source, settings, replication.group_commit_entries, 2, 64);
+  DRAW_PARAMETER(source, settings, replication.max_pull_bytes, 1, 2 * kibibyte, mebibyte);
+  DRAW_PARAMETER(source, settings, replication.pull_window, 1, 2, 4);
+  DRAW_PARAMETER(source, settings, replication.rebuild_chunk_bytes, kibibyte, mebibyte);
+  DRAW_PARAMETER(source, settings, replication.rebuild_bytes_per_second, 0, 100 * kibibyte);
+  DRAW_PARAMETER(source, settings, replication.checkpoint_timeout, 1s, 10s);
+}
+
+void draw_shard_options(ParameterSource& source, node::Settings& settings) {
+  DRAW_PARAMETER(source, settings, shard.behind_timeout, 2ms, 200ms);
+  DRAW_PARAMETER(source, settings, shard.max_queued_requests, 1, 16384, 16384);
+  DRAW_PARAMETER(source, settings, shard.max_concurrent_requests, 4, 32768, 32768);
+  DRAW_PARAMETER(source, settings, shard.slice_documents, 1, 3, 256);
+  DRAW_PARAMETER(source, settings, shard.slice_bytes, kibibyte, 512 * kibibyte);
+  DRAW_PARAMETER(source, settings, shard.inline_scan_entries, 1, 64);
+  DRAW_PARAMETER(source, settings, shard.scan_batch_entries, 2, 7, 16384);
+  DRAW_PARAMETER(source, settings, shard.migration_chunk_items, 2, 8, 1024);
+  DRAW_PARAMETER(source, settings, shard.migration_bytes_per_second, 0, 0, 100 * kibibyte);
+  DRAW_PARAMETER(source, settings, shard.fence_threshold_bytes, 0, 32 * kibibyte);
+  DRAW_PARAMETER(source, settings, shard.max_catch_up_chunks, 1, 4, 64);
+  DRAW_PARAMETER(source, settings, shard.max_donation_bytes, 4 * kibibyte, gibibyte, gibibyte);
+  DRAW_PARAMETER(source, settings, shard.migration_call_timeout, 300ms, 2s);
+  DRAW_PARAMETER(source, settings, shard.fence_decision_delay, 20ms, 1s);
+  DRAW_PARAMETER(source, settings, shard.record_retention, 1s, 30min, 30min);
+  DRAW_PARAMETER(source, settings, shard.session_sweep_interval, 400ms, 1min);
+  DRAW_PARAMETER(source, settings, shard.mark_chunk_count, 3, 2048);
+  DRAW_PARAMETER(source, settings, shard.min_segment_bytes, 256, 32 * kibibyte);
+  DRAW_PARAMETER(source, settings, shard.statistics_interval, 200ms, 2s);
+  DRAW_PARAMETER(source, settings, shard.load_window, 500ms, 5s);
+}
+
+void draw_config_options(ParameterSource& source, node::Settings& settings) {
+  DRAW_PARAMETER(source, settings, config.request_wait, 20ms, 1s);
+  DRAW_PARAMETER(source, settings, config.shard_call_timeout, 300ms, 1s);
+  DRAW_PARAMETER(source, settings, config.shard_poll_wait, 20ms, 500ms);
+  DRAW_PARAMETER(source, settings, config.migration_silence_timeout, 1s, 3s);
+  DRAW_PARAMETER(source, settings, config.max_carried_ranges, 1, 256);
+  DRAW_PARAMETER(source, settings, config.mark_chunk_size, 3, 4096);
+  DRAW_PARAMETER(source, settings, config.mark_expiry_interval, 1s, 10min);
+  DRAW_PARAMETER(source, settings, config.membership_poll_interval, 1s, 10s);
+  DRAW_PARAMETER(source, settings, config.balancer.is_initially_enabled, false, true);
+  DRAW_PARAMETER(source, settings, config.balancer.idle_round_interval, 300ms, 2s);
+  DRAW_PARAMETER(source, settings, config.balancer.max_range_bytes, 2 * kibibyte, 64 * mebibyte);
+  DRAW_PARAMETER(source, settings, config.balancer.min_size_difference_bytes, 512, 4 * mebibyte);
+  DRAW_PARAMETER(source, settings, config.balancer.min_load_difference, 5, 100);
+  DRAW_PARAMETER(source, settings, config.balancer.load_settling_time, 500ms, 10s);
+  DRAW_PARAMETER(source, settings, config.balancer.merge_delay, 500ms, 1h);
+}
+
+void draw_router_options(ParameterSource& source, node::Settings& settings) {
+  DRAW_PARAMETER(source, settings, router.request_timeout, 500ms, 10s);
+  DRAW_PARAMETER(source, settings, router.attempt_timeout, 20ms, 300ms, 2s);
+  DRAW_PARAMETER(source, settings, router.write_round_statement_count, 2, 1024);
+  DRAW_PARAMETER(source, settings, router.scan_round_bytes, kibibyte, 4 * mebibyte);
+  DRAW_PARAMETER(source, settings, router.max_listed_range_count, 1, 64);
+  DRAW_PARAMETER(source, settings, router.routing.use_carried_deltas, false, true, true);
+  DRAW_PARAMETER(source, settings, router.replica_set_client.discovery_delay, 20ms, 100ms, 1s);
+}
+
+}  // namespace
+
+node::Settings make_base_settings() {
+  node::Settings settings;
+  settings.replication.min_segment_bytes = 8 * kibibyte;
+  settings.replication.max_segment_bytes = 64 * kibibyte;
+  return settings;
+}
+
+ClusterOptions draw_cluster_options(ParameterSource& source) {
+  ClusterOptions options = {.settings = make_base_settings()};
+  DRAW_PARAMETER(source, options, shard_count, 1, 2, 2, 2, 3, 3, 4);
+  DRAW_PARAMETER(source, options, router_count, 2, 3, 4);
+  draw_storage_options(source, options.settings);
+  draw_replication_options(source, options.settings);
+  draw_shard_options(source, options.settings);
+  draw_config_options(source, options.settings);
+  draw_router_options(source, options.settings);
+  return options;
+}
+
+Duration get_max_true_follower_lag(const node::Settings& settings) {
+  const replication::Options& options = settings.replication;
+  return std::chrono::duration_cast<Duration>(options.max_follower_lag *
+                                              (1 + options.clock_drift_margin / 2));
+}
+
+}  // namespace waybill::simulation
