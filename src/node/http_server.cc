@@ -42,16 +42,17 @@ std::string format_header(const HttpResponse& response) {
       "Content-Security-Policy: default-src 'self'; frame-ancestors 'none'\r\n"
       "X-Content-Type-Options: nosniff\r\n"
       "{}\r\n",
-      response.status, std::string_view(http::obsolete_reason(http::int_to_status(response.status))),
+      response.status,
+      std::string_view(http::obsolete_reason(http::int_to_status(response.status))),
       response.content_type, response.body.size(),
       response.status == 401 ? "WWW-Authenticate: Basic realm=\"waybill\"\r\n" : "");
 }
 
 HttpRequest convert_request(const Parser::value_type& message) {
   const std::string_view target = message.target();
-  return {std::string(target.substr(0, target.find('?'))),
-          std::string(message[http::field::authorization]),
-          std::string(message[http::field::host])};
+  const std::string_view path = target.substr(0, target.find('?'));
+  return {std::string(path), std::string(target.substr(std::min(path.size() + 1, target.size()))),
+          std::string(message[http::field::authorization])};
 }
 
 }  // namespace
@@ -60,10 +61,10 @@ HttpServer::HttpServer(Runtime& runtime, Handler handler)
     : runtime_(runtime), handler_(std::move(handler)) {}
 
 Status HttpServer::listen(const std::string& address) {
-  ASSIGN_OR_RETURN(listener_, runtime_.get_network().listen(
-                                  address, Channel::client, [this](std::unique_ptr<Stream> stream) {
-                                    accept_connection(std::move(stream));
-                                  }));
+  ASSIGN_OR_RETURN(listener_, runtime_.get_network().listen(address, Channel::client,
+                                                            [this](std::unique_ptr<Stream> stream) {
+                                                              accept_connection(std::move(stream));
+                                                            }));
   return {};
 }
 

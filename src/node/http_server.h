@@ -11,10 +11,10 @@
 namespace waybill::node {
 
 struct HttpRequest {
-  // Without the query string.
   std::string path;
+  // What follows '?' in the target.
+  std::string query;
   std::string authorization;
-  std::string host;
 };
 
 struct HttpResponse {

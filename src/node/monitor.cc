@@ -1,9 +1,11 @@
 #include "node/monitor.h"
 
 #include <absl/strings/escaping.h>
+#include <absl/strings/numbers.h>
 
 #include "document/json.h"
 #include "node/node.h"
+#include "node/status_page/files.h"
 #include "node/version.h"
 #include "security/scram.h"
 
@@ -29,15 +31,15 @@ Monitor::Monitor(Runtime& runtime, Node& node, rpc::Client& client)
     : runtime_(runtime),
       node_(node),
       observer_(runtime, client, make_config_set(node.get_settings())),
+      placement_(runtime, client, observer_),
       server_(runtime, [this](const HttpRequest& request) { return handle_request(request); }) {}
 
 Status Monitor::start() {
   const Settings& settings = node_.get_settings();
   if (settings.metrics_address.empty()) return {};
-  const std::string labels =
-      fmt::format(R"(node="{}",role="{}",replica_set="{}",version="{}")", settings.name,
-                  get_role_name(settings.role), make_identity(settings).set_name,
-                  get_product_version());
+  const std::string labels = fmt::format(R"(node="{}",role="{}",replica_set="{}",version="{}")",
+                                         settings.name, get_role_name(settings.role),
+                                         make_identity(settings).set_name, get_product_version());
   runtime_.get_metrics().get_gauge("waybill_node_info", "Always 1.", labels).set_value(1);
   return server_.listen(settings.metrics_address);
 }
@@ -56,7 +58,16 @@ Task<HttpResponse> Monitor::handle_request(const HttpRequest& request) {
     const std::string status = co_await observer_.describe_members();
     co_return make_json_response(status);
   }
-  co_return HttpResponse{404, "not found\n"};
+  if (request.path == "/placement.json") {
+    std::uint64_t incarnation = 0;
+    if (!request.query.empty() && !absl::SimpleAtoi(request.query, &incarnation)) {
+      co_return HttpResponse{400, "the query must be empty or an incarnation number\n"};
+    }
+    const auto placement = co_await placement_.describe_placement(IncarnationId{incarnation});
+    if (placement.ok()) co_return make_json_response(*placement);
+    co_return HttpResponse{503, "the config service did not answer: " + placement.error().message};
+  }
+  co_return find_page_file(request.path).value_or(HttpResponse{404, "not found\n"});
 }
 
 bool Monitor::is_authorized(const HttpRequest& request) const {

@@ -4,6 +4,7 @@
 
 #include "node/cluster_observer.h"
 #include "node/http_server.h"
+#include "node/status_page/placement_reporter.h"
 
 namespace waybill::node {
 
@@ -15,12 +16,15 @@ class Node;
 //   /ready         200 if Node::is_ready, otherwise 503
 //   /metrics       Prometheus text
 //   /status.json   every member of the cluster
+//   /placement.json?<incarnation>   collections, load and migrations
+//   /              the status page, which shows the three above
 class Monitor {
  public:
   Monitor(Runtime& runtime, Node& node, rpc::Client& client);
 
   // Listens on Settings::metrics_address, unless it is empty.
   Status start();
+  ClusterObserver& get_observer() { return observer_; }
 
  private:
   Task<HttpResponse> handle_request(const HttpRequest& request);
@@ -29,6 +33,7 @@ class Monitor {
   Runtime& runtime_;
   Node& node_;
   ClusterObserver observer_;
+  PlacementReporter placement_;
   HttpServer server_;
 };
 

@@ -1,0 +1,243 @@
+// The read-only status page. Text from the cluster reaches the document only as text nodes and
+// attribute values, never as markup.
+
+/**
+ * @typedef {object} Member
+ * @property {string} name
+ * @property {string} [shard]
+ * @property {string} state
+ * @property {string} address
+ * @property {number} [lag_ms]
+ * @property {string} [waiting_for]
+ * @property {number} [rebuild_copied_bytes]
+ * @property {number} [rebuild_total_bytes]
+ * @typedef {{id: number, name: string, is_draining: boolean, operations_per_second?: number, document_bytes?: number}} Shard
+ * @typedef {{min: string, operations_per_second: number, is_moving: boolean, range_counts: Record<string, number>}} Column
+ * @typedef {{collection: string, min: string, max: string, donor_id: number, recipient_id: number, reason: string}} Migration
+ * @typedef {object} Placement
+ * @property {{name: string, incarnation: number}[]} collections
+ * @property {Shard[]} shards
+ * @property {Migration[]} migrations
+ * @property {boolean} is_balancer_enabled
+ * @property {{incarnation: number, range_count: number, columns: Column[]}} [key_space]
+ */
+
+const refreshIntervalMs = 2000;
+const requestTimeoutMs = 10_000;
+const maxLoadHeightRem = 5;
+const maxSeparatedColumnCount = 150;
+const collectionSelect = /** @type {HTMLSelectElement} */ (getElement('collections'));
+
+/** @type {Shard[]} */
+let shards = [];
+/** @type {{time: number, counts: Map<number, number>} | undefined} */
+let previousHistogram;
+
+/** @param {string} id */
+function getElement(id) {
+  return /** @type {HTMLElement} */ (document.getElementById(id));
+}
+
+/**
+ * @param {string} tag
+ * @param {string} className
+ * @param {(Node | string)[]} children
+ */
+function createElement(tag, className, ...children) {
+  const element = document.createElement(tag);
+  element.className = className;
+  element.append(...children);
+  return element;
+}
+
+/** @param {(Node | string)[]} cells */
+function createRow(...cells) {
+  return createElement('tr', '', ...cells.map((cell) => createElement('td', '', cell)));
+}
+
+/** @param {number | undefined} value */
+function formatNumber(value) {
+  return value === undefined ? '–' : Math.round(value).toLocaleString('en');
+}
+
+/** @param {number | undefined} bytes */
+function formatBytes(bytes) {
+  return bytes === undefined ? '–' : `${formatNumber(bytes / 2 ** 20)} MiB`;
+}
+
+/** @param {number} id */
+function getShardName(id) {
+  return shards.find((shard) => shard.id === id)?.name ?? `#${id}`;
+}
+
+/**
+ * Steps by the golden angle, so that shards with neighbouring identifiers differ most.
+ * @param {number} id
+ */
+function getShardColor(id) {
+  return `oklch(${[0.62, 0.72, 0.8][id % 3]} 0.13 ${id * 137.5 + 110})`;
+}
+
+/** @param {string} path */
+async function fetchResource(path) {
+  // Unlike a relative URL, this leaves out any credentials in the page's own URL.
+  const url = new URL(path, location.origin + location.pathname);
+  const response = await fetch(url, { signal: AbortSignal.timeout(requestTimeoutMs) });
+  if (!response.ok) throw new Error(await response.text());
+  return response;
+}
+
+/**
+ * @param {Column} column
+ * @param {number} peakLoad
+ */
+function createColumn(column, peakLoad) {
+  const load = createElement('div', 'load');
+  load.style.height = `${(maxLoadHeightRem * column.operations_per_second) / peakLoad}rem`;
+  const owners = createElement('div', 'owners');
+  const lines = [`from ${column.min}`, `${formatNumber(column.operations_per_second)} operations/s`];
+  for (const [id, rangeCount] of Object.entries(column.range_counts)) {
+    const owner = createElement('div', '');
+    owner.style.flex = String(rangeCount);
+    owner.style.background = getShardColor(Number(id));
+    owners.append(owner);
+    lines.push(`${getShardName(Number(id))}: ${rangeCount} range${rangeCount > 1 ? 's' : ''}`);
+  }
+  const element = createElement('div', column.is_moving ? 'column moving' : 'column', load, owners);
+  element.title = lines.join('\n');
+  return element;
+}
+
+/** @param {Placement} placement */
+function renderKeySpace({ collections, key_space: keySpace }) {
+  // Replacing the options would close the list while the user has it open.
+  const incarnations = collections.map(({ incarnation }) => incarnation).join();
+  if (collectionSelect.dataset.incarnations !== incarnations) {
+    collectionSelect.dataset.incarnations = incarnations;
+    collectionSelect.replaceChildren(
+      ...collections.map(({ name, incarnation }) => new Option(name, String(incarnation))),
+    );
+    collectionSelect.value = String(keySpace?.incarnation);
+  }
+  const columns = keySpace?.columns ?? [];
+  const peakLoad = Math.max(1, ...columns.map((column) => column.operations_per_second));
+  getElement('range-count').textContent = `Ranges: ${formatNumber(keySpace?.range_count)}`;
+  const container = getElement('key-space');
+  container.classList.toggle('sparse', columns.length <= maxSeparatedColumnCount);
+  container.replaceChildren(...columns.map((column) => createColumn(column, peakLoad)));
+}
+
+async function refreshPlacement() {
+  const selected = collectionSelect.value;
+  /** @type {Placement} */
+  const placement = await (await fetchResource(`placement.json?${selected}`)).json();
+  if (collectionSelect.value !== selected) return;
+  shards = placement.shards;
+  renderKeySpace(placement);
+  getElement('balancer').textContent = placement.is_balancer_enabled ? 'on' : 'off';
+  getElement('cluster-rate').textContent = formatNumber(
+    shards.reduce((sum, shard) => sum + (shard.operations_per_second ?? 0), 0),
+  );
+  getElement('migrations').replaceChildren(
+    ...placement.migrations.map(({ collection, min, max, donor_id, recipient_id, reason }) =>
+      createRow(collection, min, max, getShardName(donor_id), getShardName(recipient_id), reason),
+    ),
+  );
+}
+
+/** @param {Member} member */
+function createMember(member) {
+  const facts = [member.state];
+  if (member.lag_ms !== undefined) facts.push(`lag ${formatNumber(member.lag_ms)} ms`);
+  if (member.rebuild_total_bytes) {
+    facts.push(
+      `${formatBytes(member.rebuild_copied_bytes)} of ${formatBytes(member.rebuild_total_bytes)}`,
+    );
+  }
+  if (member.waiting_for) facts.push(member.waiting_for);
+  const text = `${member.name}: ${facts.join(', ')}`;
+  const element = createElement('span', `member ${member.state}`, text);
+  element.title = member.address;
+  return element;
+}
+
+/**
+ * @param {string} name
+ * @param {Member[]} members
+ */
+function createReplicaSetRow(name, members) {
+  const shard = shards.find((candidate) => candidate.name === name);
+  const swatch = createElement('span', 'swatch');
+  if (shard) swatch.style.background = getShardColor(shard.id);
+  return createRow(
+    createElement('span', '', swatch, shard?.is_draining ? `${name} (draining)` : name),
+    formatNumber(shard?.operations_per_second),
+    formatBytes(shard?.document_bytes),
+    createElement('div', '', ...members.map(createMember)),
+  );
+}
+
+async function refreshMembers() {
+  /** @type {{cluster_id: string, error?: string, nodes: Member[]}} */
+  const { cluster_id, error, nodes } = await (await fetchResource('status.json')).json();
+  const serving = nodes.filter(({ state }) => state === 'primary' || state === 'follower');
+  getElement('cluster-id').textContent = cluster_id;
+  getElement('member-count').textContent = `${serving.length} of ${nodes.length}`;
+  const getSetName = (/** @type {Member} */ member) => member.shard ?? 'config';
+  getElement('replica-sets').replaceChildren(
+    ...[...new Set(nodes.map(getSetName))].map((name) =>
+      createReplicaSetRow(name, nodes.filter((member) => getSetName(member) === name)),
+    ),
+  );
+  if (error) throw new Error(error);
+}
+
+/**
+ * Returns the cumulative counts of data commands by upper bound in seconds.
+ * @param {string} metrics
+ */
+function parseHistogram(metrics) {
+  const commands = 'find|getMore|insert|update|delete|findAndModify|aggregate|count|distinct';
+  const pattern = `^waybill_command_duration_seconds_bucket{command="(?:${commands})",le="(.+)"} (.+)$`;
+  /** @type {Map<number, number>} */
+  const counts = new Map();
+  for (const [, label, count] of metrics.matchAll(new RegExp(pattern, 'gm'))) {
+    const bound = label === '+Inf' ? Infinity : Number(label);
+    counts.set(bound, (counts.get(bound) ?? 0) + Number(count));
+  }
+  return counts;
+}
+
+async function refreshLatency() {
+  const counts = parseHistogram(await (await fetchResource('metrics')).text());
+  const previous = previousHistogram;
+  previousHistogram = { time: performance.now(), counts };
+  if (!previous || counts.size === 0) return;
+  const getIncrease = (/** @type {number} */ bound) =>
+    Math.max(0, (counts.get(bound) ?? 0) - (previous.counts.get(bound) ?? 0));
+  const total = getIncrease(Infinity);
+  const p99 = Math.min(...[...counts.keys()].filter((bound) => getIncrease(bound) >= 0.99 * total));
+  const seconds = (previousHistogram.time - previous.time) / 1000;
+  getElement('router-rate').textContent = formatNumber(total / seconds);
+  getElement('router-p99').textContent = total > 0 ? `≤ ${(p99 * 1000).toFixed(2)} ms` : '–';
+}
+
+/** Each part keeps its last content if its request fails. */
+async function refreshPage() {
+  const errors = [];
+  for (const refresh of [refreshPlacement, refreshMembers, refreshLatency]) {
+    try {
+      await refresh();
+    } catch (error) {
+      errors.push(`Out of date: ${/** @type {Error} */ (error).message.trim()}`);
+    }
+  }
+  getElement('errors').textContent = [...new Set(errors)].join('\n');
+  getElement('errors').hidden = errors.length === 0;
+}
+
+collectionSelect.addEventListener('change', refreshPage);
+for (;;) {
+  if (!document.hidden) await refreshPage();
+  await new Promise((resolve) => setTimeout(resolve, refreshIntervalMs));
+}
