@@ -1,1 +1,1 @@
-waybill_library(messages DEPENDS base rpc routing)
+waybill_library(messages DEPENDS base rpc replication routing)

@@ -115,7 +115,8 @@ Task<Result<TablePointer>> RoutingCache::wait_for_table(std::string name, Routin
   entry->demands.push_back(demand);
   while (!entry->is_satisfied(demand)) {
     if (!std::exchange(entry->is_refreshing, true)) refreshes_.spawn(run_refreshes(entry));
-    if (!co_await entry->changed.wait(deadline)) {
+    const bool has_changed = co_await entry->changed.wait(deadline);
+    if (!has_changed) {
       co_return make_error(ErrorCode::timeout, "timed out refreshing the routing table of {}{}{}",
                            name, entry->last_failure.empty() ? "" : ": ", entry->last_failure);
     }

@@ -1,0 +1,64 @@
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/result.h"
+#include "config/catalog.pb.h"
+#include "config/range_map.h"
+#include "document/shard_key_pattern.h"
+#include "messages/config.pb.h"
+
+namespace waybill::config {
+
+inline constexpr std::uint32_t catalog_format_version = 1;
+
+struct Collection {
+  const std::string& get_name() const { return record.metadata().name(); }
+  IncarnationId get_incarnation() const { return get_table().get_incarnation(); }
+  const routing::RoutingTable& get_table() const { return ranges.get_table(); }
+  bool is_active() const { return record.state() == CollectionRecord::ACTIVE; }
+  bool is_visible() const { return record.state() != CollectionRecord::CREATING; }
+  messages::CollectionReference make_reference() const;
+  document::ShardKeyPattern parse_shard_key() const;
+  // Returns an encoded bound as JSON, for messages.
+  std::string format_bound(std::string_view bound) const;
+
+  CollectionRecord record;
+  RangeMap ranges;
+};
+
+// The committed catalog, except for the session marks, which stay on disk. Pointers into it are
+// valid until the next change, so never across a suspension.
+struct Catalog {
+  void apply_change(const CatalogChange& change);
+
+  const Collection* find_collection(std::string_view name) const;
+  // Returns null unless `incarnation` is the name's current one.
+  const Collection* find_collection(std::string_view name, IncarnationId incarnation) const;
+  // Fails with stale_routing if the reference is outdated.
+  Result<const Collection*> resolve_collection(
+      const messages::CollectionReference& reference) const;
+  // Fails with shard_not_found.
+  Result<const messages::ShardRecord*> resolve_shard(std::string_view name) const;
+  const MigrationRecord* find_migration(MigrationId id) const;
+  // Returns the migration whose decision `shard` has not logged, or null.
+  const MigrationRecord* find_unfinished_migration(ShardId shard) const;
+  // Returns the shards that are not draining.
+  std::vector<ShardId> get_available_shards() const;
+
+  ClusterRecord cluster;
+  std::map<std::string, Collection, std::less<>> collections;
+  std::map<ShardId, messages::ShardRecord> shards;
+  std::map<std::string, messages::DatabaseRecord, std::less<>> databases;
+  std::map<MigrationId, MigrationRecord> migrations;
+  std::map<std::string, messages::UserRecord, std::less<>> users;
+};
+
+// Returns the part of "<database>.<collection>" before the first dot.
+std::string_view get_database_name(std::string_view collection_name);
+
+}  // namespace waybill::config

@@ -1,0 +1,91 @@
+#include "config/catalog_log.h"
+
+#include <utility>
+
+#include "config/catalog_storage.h"
+
+namespace waybill::config {
+
+using replication::Term;
+
+CatalogLog::CatalogLog(Runtime& runtime, replication::Options options, rpc::Server& server,
+                       storage::Store& store, RoleListener role_listener)
+    : runtime_(runtime),
+      store_(store),
+      role_listener_(std::move(role_listener)),
+      confirmation_timeout_(options.election_timeout),
+      changed_(runtime),
+      replica_(runtime, std::move(options), server, store, *this) {}
+
+void CatalogLog::append_first_change(const CatalogChange& change) {
+  const auto position = append_change(change);
+  CHECK(position.ok(), "{}", position.error().to_string());
+}
+
+Task<Status> CatalogLog::prepare_linearizable_read(MonotonicTime deadline) {
+  if (catalog_.cluster.format_version() == 0) {
+    CO_RETURN_IF_ERROR(co_await wait_until_writable(deadline));
+  }
+  CO_ASSIGN_OR_RETURN(const Term term, replica_.check_primary());
+  co_return co_await replica_.confirm_primary(term, replication::Confirmation::quorum, deadline);
+}
+
+Task<Status> CatalogLog::load_state() {
+  CO_ASSIGN_OR_RETURN(catalog_, co_await load_catalog(store_));
+  changed_.notify_all();
+  co_return Status();
+}
+
+Task<Status> CatalogLog::apply_entry(const replication::Entry& entry) {
+  CatalogChange change;
+  if (!change.ParseFromString(entry.payload)) {
+    co_return make_error(ErrorCode::corruption, "cannot parse config log entry {}",
+                         entry.position.index);
+  }
+  CO_RETURN_IF_ERROR(check_format_version(change.cluster()));
+  store_.apply(make_write_batch(catalog_, change),
+               {entry.position.index, to_underlying(entry.position.term), entry.position.time});
+  catalog_.apply_change(change);
+  has_uncommitted_change_ = false;
+  changed_.notify_all();
+  co_return Status();
+}
+
+void CatalogLog::handle_step_up(Term /*term*/) {
+  has_uncommitted_change_ = false;
+  role_listener_(true);
+}
+
+void CatalogLog::handle_step_down() {
+  role_listener_(false);
+  changed_.notify_all();
+}
+
+Task<Result<Term>> CatalogLog::wait_until_writable(MonotonicTime deadline) {
+  while (replica_.is_primary() && has_uncommitted_change_) {
+    const bool has_changed = co_await wait_for_change(deadline);
+    if (!has_changed) {
+      co_return make_error(ErrorCode::timeout, "an earlier catalog change has not committed");
+    }
+  }
+  co_return replica_.check_primary();
+}
+
+Result<replication::LogPosition> CatalogLog::append_change(const CatalogChange& change) {
+  auto position =
+      replica_.append_entry(change.SerializeAsString(), replication::Urgency::immediate);
+  has_uncommitted_change_ = position.ok();
+  return position;
+}
+
+Task<Status> CatalogLog::commit_change(const CatalogChange& change, MonotonicTime deadline) {
+  CO_ASSIGN_OR_RETURN(const replication::LogPosition position, append_change(change));
+  co_return co_await replica_.wait_for_commit(position, deadline);
+}
+
+Task<Status> CatalogLog::confirm_primary(Term term) {
+  return replica_.confirm_primary(term, replication::Confirmation::lease,
+                                  runtime_.get_deadline_after(confirmation_timeout_));
+}
+
+}  // namespace waybill::config

@@ -1,0 +1,46 @@
+#pragma once
+
+// The catalog's layout in the Store. Integers in keys are big-endian.
+//
+//   'C'                              ClusterRecord
+//   'c' name                         CollectionRecord
+//   'r' incarnation 'k' lower bound  RangeRecord
+//   'r' incarnation 'v' shard id     ShardVersionRecord
+//   's' shard id                     ShardRecord
+//   'd' name                         DatabaseRecord
+//   'g' migration id                 MigrationRecord
+//   'u' name                         UserRecord
+//   'm' name 0x00 session            MarkRecord
+
+#include <string_view>
+#include <vector>
+
+#include "config/catalog.h"
+#include "storage/store.h"
+
+namespace waybill::config {
+
+// Returns the writes that store `change`, which has not been applied to `catalog` yet.
+storage::WriteBatch make_write_batch(const Catalog& catalog, const CatalogChange& change);
+
+// Fails with unsupported_format if another release wrote the catalog.
+Task<Result<Catalog>> load_catalog(storage::Store& store);
+Status check_format_version(const ClusterRecord& cluster);
+
+// Reads the stored session marks of one snapshot, in chunks.
+class MarkReader {
+ public:
+  // An empty `collection` selects the marks of all names.
+  MarkReader(storage::Store& store, std::string_view collection, std::size_t chunk_size);
+
+  bool is_complete() const { return is_complete_; }
+  Task<Result<std::vector<MarkRecord>>> read_chunk();
+
+ private:
+  storage::Store& store_;
+  storage::Snapshot snapshot_;
+  storage::ScanRequest request_;
+  bool is_complete_ = false;
+};
+
+}  // namespace waybill::config

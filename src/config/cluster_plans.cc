@@ -1,0 +1,190 @@
+#include "config/cluster_plans.h"
+
+#include <algorithm>
+#include <map>
+
+#include "messages/shard_record.h"
+
+namespace waybill::config {
+namespace {
+
+using messages::ShardRecord;
+
+void put_shard(const Catalog& catalog, ShardRecord shard, CatalogChange& change) {
+  ClusterRecord& cluster = edit_cluster(catalog, change);
+  if (shard.id() == 0) {
+    cluster.set_last_shard_id(cluster.last_shard_id() + 1);
+    shard.set_id(cluster.last_shard_id());
+  }
+  cluster.set_shards_version(cluster.shards_version() + 1);
+  *change.add_shards() = std::move(shard);
+}
+
+void put_database(std::string_view name, ShardId primary_shard, CatalogChange& change) {
+  messages::DatabaseRecord& database = *change.add_databases();
+  database.set_name(std::string(name));
+  database.set_primary_shard_id(to_underlying(primary_shard));
+}
+
+// Returns the one of `candidates` that is the primary shard of the fewest databases.
+ShardId choose_primary_shard(const Catalog& catalog, const std::vector<ShardId>& candidates) {
+  std::map<ShardId, std::size_t> database_counts;
+  for (const auto& [name, database] : catalog.databases) {
+    ++database_counts[ShardId{database.primary_shard_id()}];
+  }
+  return std::ranges::min(candidates, {}, [&](ShardId shard) { return database_counts[shard]; });
+}
+
+Plan start_draining(const Catalog& catalog, ShardRecord shard) {
+  std::vector<ShardId> remaining = catalog.get_available_shards();
+  std::erase(remaining, ShardId{shard.id()});
+  if (remaining.empty()) {
+    return make_error(ErrorCode::illegal_operation, "cannot remove '{}', which is the last shard",
+                      shard.name());
+  }
+  CatalogChange change;
+  for (const auto& [name, database] : catalog.databases) {
+    if (database.primary_shard_id() != shard.id()) continue;
+    put_database(name, remaining[change.databases_size() % remaining.size()], change);
+  }
+  shard.set_is_draining(true);
+  put_shard(catalog, std::move(shard), change);
+  return change;
+}
+
+}  // namespace
+
+CatalogChange make_initialization(const Catalog& catalog, const Options& options) {
+  CatalogChange change;
+  ClusterRecord& cluster = edit_cluster(catalog, change);
+  cluster.set_format_version(catalog_format_version);
+  cluster.set_is_balancer_enabled(options.balancer.is_initially_enabled);
+  for (const replication::ReplicaSet& replica_set : options.initial_shards) {
+    put_shard(catalog, messages::make_shard_record(replica_set), change);
+  }
+  return change;
+}
+
+Plan plan_shard_registration(const Catalog& catalog, const replication::ReplicaSet& replica_set) {
+  CatalogChange change;
+  ShardRecord shard = messages::make_shard_record(replica_set);
+  if (const auto existing = catalog.resolve_shard(shard.name()); existing.ok()) {
+    if ((*existing)->membership_version() >= shard.membership_version()) return change;
+    shard.set_id((*existing)->id());
+    shard.set_is_draining((*existing)->is_draining());
+  }
+  put_shard(catalog, std::move(shard), change);
+  return change;
+}
+
+Plan plan_shard_removal(const Catalog& catalog, std::string_view name,
+                        messages::RemoveShardReply& reply) {
+  ASSIGN_OR_RETURN(const ShardRecord* shard, catalog.resolve_shard(name));
+  const ShardId id{shard->id()};
+  std::size_t range_count = 0;
+  for (const auto& [collection_name, collection] : catalog.collections) {
+    range_count += collection.get_table().get_range_count(id);
+  }
+  reply.set_remaining_range_count(range_count);
+  if (!shard->is_draining()) {
+    reply.set_state(messages::RemoveShardReply::STARTED);
+    return start_draining(catalog, *shard);
+  }
+  CatalogChange change;
+  if (range_count > 0 || catalog.find_unfinished_migration(id) != nullptr) {
+    reply.set_state(messages::RemoveShardReply::ONGOING);
+    return change;
+  }
+  reply.set_state(messages::RemoveShardReply::COMPLETED);
+  edit_cluster(catalog, change).set_shards_version(catalog.cluster.shards_version() + 1);
+  change.add_removed_shards(shard->id());
+  return change;
+}
+
+Result<ShardId> assign_primary_shard(const Catalog& catalog, std::string_view database,
+                                     CatalogChange& change) {
+  if (const auto found = catalog.databases.find(database); found != catalog.databases.end()) {
+    return ShardId{found->second.primary_shard_id()};
+  }
+  const std::vector<ShardId> available = catalog.get_available_shards();
+  if (available.empty()) {
+    return make_error(ErrorCode::shard_not_found, "the cluster has no shard; run addShard");
+  }
+  const ShardId shard = choose_primary_shard(catalog, available);
+  put_database(database, shard, change);
+  return shard;
+}
+
+Plan plan_database_creation(const Catalog& catalog,
+                            const messages::EnableShardingRequest& request) {
+  CatalogChange change;
+  if (request.primary_shard().empty()) {
+    RETURN_IF_ERROR(assign_primary_shard(catalog, request.database(), change));
+    return change;
+  }
+  ASSIGN_OR_RETURN(const ShardRecord* shard, catalog.resolve_shard(request.primary_shard()));
+  if (shard->is_draining()) {
+    return make_error(ErrorCode::shard_not_found, "shard '{}' is being removed", shard->name());
+  }
+  const auto found = catalog.databases.find(request.database());
+  if (found == catalog.databases.end()) {
+    put_database(request.database(), ShardId{shard->id()}, change);
+  } else if (found->second.primary_shard_id() != shard->id()) {
+    return make_error(ErrorCode::namespace_exists, "database {} already has primary shard '{}'",
+                      request.database(),
+                      catalog.shards.at(ShardId{found->second.primary_shard_id()}).name());
+  }
+  return change;
+}
+
+Plan plan_user_change(const Catalog& catalog, const messages::ChangeUserRequest& request) {
+  CatalogChange change;
+  const auto found = catalog.users.find(request.name());
+  const bool exists = found != catalog.users.end();
+  if (exists == request.has_content() &&
+      (!exists || found->second.content() == request.content())) {
+    return change;
+  }
+  const std::uint64_t version = exists ? found->second.version() : 0;
+  if (version != request.expected_version()) {
+    return make_error(ErrorCode::conflicting_operation_in_progress,
+                      "user {} has version {}, but version {} was expected", request.name(),
+                      version, request.expected_version());
+  }
+  ClusterRecord& cluster = edit_cluster(catalog, change);
+  cluster.set_users_version(cluster.users_version() + 1);
+  if (!request.has_content()) {
+    change.add_removed_users(request.name());
+    return change;
+  }
+  messages::UserRecord& user = *change.add_users();
+  user.set_name(request.name());
+  user.set_content(request.content());
+  user.set_version(cluster.users_version());
+  return change;
+}
+
+Plan plan_balancer_switch(const Catalog& catalog,
+                          const messages::ConfigureBalancerRequest& request) {
+  CatalogChange change;
+  if (!request.has_is_enabled()) return change;
+  if (request.collection().empty()) {
+    if (catalog.cluster.is_balancer_enabled() != request.is_enabled()) {
+      edit_cluster(catalog, change).set_is_balancer_enabled(request.is_enabled());
+    }
+    return change;
+  }
+  const Collection* collection = catalog.find_collection(request.collection());
+  if (collection == nullptr || !collection->is_visible()) {
+    return make_error(ErrorCode::namespace_not_found, "collection {} does not exist",
+                      request.collection());
+  }
+  if (collection->record.is_balancing_disabled() == request.is_enabled()) {
+    edit_collection(*collection, change)
+        .mutable_record()
+        ->set_is_balancing_disabled(!request.is_enabled());
+  }
+  return change;
+}
+
+}  // namespace waybill::config

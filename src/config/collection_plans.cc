@@ -1,0 +1,222 @@
+#include "config/collection_plans.h"
+
+#include <algorithm>
+#include <span>
+#include <vector>
+
+#include "config/cluster_plans.h"
+#include "config/index_plans.h"
+#include "config/range_plans.h"
+#include "routing/routing_delta.h"
+
+namespace waybill::config {
+namespace {
+
+using document::ShardKeyPattern;
+using routing::CollectionMetadata;
+
+constexpr std::size_t default_hashed_ranges_per_shard = 2;
+constexpr std::size_t max_initial_range_count = 1'000'000;
+
+Status validate_name(std::string_view name) {
+  const std::size_t database_size = get_database_name(name).size();
+  if (database_size == 0 || database_size + 1 >= name.size() ||
+      name.find('\0') != std::string_view::npos) {
+    return make_error(ErrorCode::invalid_namespace, "invalid collection name '{}'", name);
+  }
+  return {};
+}
+
+// Returns a full map at the key version. The ranges between `split_keys` go to `owners` in
+// contiguous blocks.
+routing::RoutingDelta make_first_map(const CollectionMetadata& metadata,
+                                     std::vector<std::string> split_keys,
+                                     std::span<const ShardId> owners) {
+  routing::RoutingDelta full_map;
+  full_map.set_incarnation(metadata.incarnation());
+  full_map.set_to_version(metadata.key_version());
+  *full_map.mutable_metadata() = metadata;
+  split_keys.emplace_back(document::key_space_max);
+  std::string_view min = document::key_space_min;
+  for (std::size_t index = 0; index < split_keys.size(); ++index) {
+    const ShardId owner = owners[index * owners.size() / split_keys.size()];
+    append_range(full_map, routing::RangeView{min, split_keys[index], owner,
+                                              RoutingVersion{metadata.key_version()}});
+    min = split_keys[index];
+  }
+  for (const ShardId owner : owners) {
+    routing::ShardVersionRecord& record = *full_map.add_shard_versions();
+    record.set_shard_id(to_underlying(owner));
+    record.set_shard_version(metadata.key_version());
+  }
+  return full_map;
+}
+
+// Without split keys, the database's primary shard owns the collection.
+Plan start_incarnation(const Catalog& catalog, CollectionMetadata metadata,
+                       std::vector<std::string> split_keys, HybridTime now) {
+  RETURN_IF_ERROR(validate_name(metadata.name()));
+  CatalogChange change;
+  ASSIGN_OR_RETURN(const ShardId primary_shard,
+                   assign_primary_shard(catalog, get_database_name(metadata.name()), change));
+  std::vector<ShardId> owners = catalog.get_available_shards();
+  std::ranges::rotate(owners, std::ranges::find(owners, primary_shard));
+  owners.resize(std::min(owners.size(), split_keys.size() + 1));
+
+  ClusterRecord& cluster = edit_cluster(catalog, change);
+  cluster.set_last_incarnation(cluster.last_incarnation() + 1);
+  metadata.set_incarnation(cluster.last_incarnation());
+  metadata.set_key_version(1);
+  CollectionChange& created = *change.add_collections();
+  *created.mutable_delta() = make_first_map(metadata, std::move(split_keys), owners);
+  CollectionRecord& record = *created.mutable_record();
+  *record.mutable_metadata() = std::move(metadata);
+  record.set_state(CollectionRecord::CREATING);
+  record.set_creation_time(to_underlying(now));
+  for (const ShardId owner : owners) record.add_named_shard_ids(to_underlying(owner));
+  return change;
+}
+
+Status set_shard_key(const ShardKeyPattern& pattern, bool is_unique, CollectionMetadata& metadata) {
+  if (is_unique &&
+      std::ranges::any_of(pattern.get_fields(), &ShardKeyPattern::KeyField::is_hashed)) {
+    return make_error(ErrorCode::invalid_options, "a hashed shard key cannot be unique");
+  }
+  metadata.set_shard_key(std::string(pattern.get_document().bytes()));
+  metadata.set_is_sharded(true);
+  metadata.set_is_shard_key_unique(is_unique);
+  return prepare_indexes_for_sharding(pattern, metadata);
+}
+
+Plan start_sharded_incarnation(const Catalog& catalog, const ShardKeyPattern& pattern,
+                               const messages::ShardCollectionRequest& request, HybridTime now) {
+  CollectionMetadata metadata;
+  metadata.set_name(request.name());
+  RETURN_IF_ERROR(set_shard_key(pattern, request.is_unique(), metadata));
+  std::size_t range_count = request.initial_range_count();
+  if (range_count > max_initial_range_count) {
+    return make_error(ErrorCode::invalid_options, "numInitialChunks is {}, but the limit is {}",
+                      range_count, max_initial_range_count);
+  }
+  if (range_count == 0) {
+    range_count = default_hashed_ranges_per_shard * catalog.get_available_shards().size();
+  }
+  std::vector<std::string> split_keys;
+  if (pattern.has_hashed_prefix() && range_count > 1) {
+    split_keys = pattern.get_even_hash_bounds(range_count);
+  }
+  return start_incarnation(catalog, std::move(metadata), std::move(split_keys), now);
+}
+
+void start_drop(const Catalog& catalog, const Collection& collection, CatalogChange& change) {
+  abort_migrations(catalog, collection, "the collection is being dropped", change);
+  edit_collection(collection, change).mutable_record()->set_state(CollectionRecord::DROPPING);
+}
+
+}  // namespace
+
+Plan plan_creation(const Catalog& catalog, const std::string& name, HybridTime now) {
+  if (const Collection* collection = catalog.find_collection(name)) {
+    if (!collection->is_visible() || collection->record.state() == CollectionRecord::DROPPING) {
+      RETURN_IF_ERROR(require_active(*collection));
+    }
+    return CatalogChange();
+  }
+  CollectionMetadata metadata;
+  metadata.set_name(name);
+  metadata.set_shard_key(std::string(ShardKeyPattern().get_document().bytes()));
+  return start_incarnation(catalog, std::move(metadata), {}, now);
+}
+
+Plan plan_sharding(const Catalog& catalog, const messages::ShardCollectionRequest& request,
+                   HybridTime now, std::uint64_t& operation_id) {
+  ASSIGN_OR_RETURN(const ShardKeyPattern pattern,
+                   ShardKeyPattern::parse(document::DocumentView(request.shard_key())));
+  const Collection* collection = catalog.find_collection(request.name());
+  if (collection == nullptr) return start_sharded_incarnation(catalog, pattern, request, now);
+
+  const CollectionRecord& record = collection->record;
+  if (record.rekeyed_metadata().shard_key() == pattern.get_document().bytes()) {
+    operation_id = record.operation_id();
+  }
+  RETURN_IF_ERROR(require_active(*collection));
+  CatalogChange change;
+  if (record.metadata().is_sharded()) {
+    if (collection->parse_shard_key() == pattern &&
+        record.metadata().is_shard_key_unique() == request.is_unique()) {
+      return change;
+    }
+    return make_error(ErrorCode::already_initialized,
+                      "collection {} is already sharded with another key or other options",
+                      request.name());
+  }
+  RETURN_IF_ERROR(check_operation_outcome(*collection, operation_id));
+  CollectionMetadata metadata = record.metadata();
+  RETURN_IF_ERROR(set_shard_key(pattern, request.is_unique(), metadata));
+  metadata.set_key_version(to_underlying(collection->get_table().get_version()) + 1);
+  CollectionRecord& rekeying =
+      start_operation(catalog, *collection, CollectionRecord::REKEYING, change);
+  *rekeying.mutable_rekeyed_metadata() = std::move(metadata);
+  operation_id = rekeying.operation_id();
+  return change;
+}
+
+Plan plan_drop(const Catalog& catalog, const messages::DropCollectionRequest& request) {
+  CatalogChange change;
+  const Collection* collection =
+      catalog.find_collection(request.name(), IncarnationId{request.incarnation()});
+  if (collection == nullptr) return change;
+  if (collection->record.state() == CollectionRecord::DROPPING) {
+    return make_deferral("a shard has not confirmed the drop of {}", request.name());
+  }
+  start_drop(catalog, *collection, change);
+  return change;
+}
+
+Plan plan_database_drop(const Catalog& catalog, const messages::DropDatabaseRequest& request) {
+  CatalogChange change;
+  bool is_dropping = false;
+  bool has_later_collection = false;
+  for (const auto& [name, collection] : catalog.collections) {
+    if (get_database_name(name) != request.name()) continue;
+    if (collection.get_incarnation() > IncarnationId{request.last_incarnation()}) {
+      has_later_collection = true;
+    } else if (collection.record.state() == CollectionRecord::DROPPING ||
+               !collection.is_visible()) {
+      is_dropping = true;
+    } else {
+      start_drop(catalog, collection, change);
+    }
+  }
+  if (!change.collections().empty()) return change;
+  if (is_dropping) return make_deferral("a shard has not confirmed the drop of {}", request.name());
+  if (!has_later_collection && catalog.databases.contains(request.name())) {
+    change.add_removed_databases(request.name());
+  }
+  return change;
+}
+
+CatalogChange finish_rekeying(const Collection& collection,
+                              const std::optional<messages::WriteError>& error) {
+  CatalogChange change;
+  CollectionChange& changed = edit_collection(collection, change);
+  CollectionRecord& record = *changed.mutable_record();
+  record.set_state(CollectionRecord::ACTIVE);
+  record.clear_rekeyed_metadata();
+  const CollectionMetadata& rekeyed = collection.record.rekeyed_metadata();
+  if (error) {
+    *record.mutable_operation_error() = *error;
+    return change;
+  }
+  *record.mutable_metadata() = rekeyed;
+  routing::RoutingDelta& full_map = *changed.mutable_delta();
+  full_map = make_first_map(rekeyed, {}, collection.get_table().get_owners());
+  // Former owners keep their versions. A later record overrides an earlier one.
+  const routing::ShardVersionRecord owner_version = full_map.shard_versions(0);
+  full_map.clear_shard_versions();
+  collection.get_table().add_shard_versions_since(RoutingVersion{}, full_map);
+  *full_map.add_shard_versions() = owner_version;
+  return change;
+}
+
+}  // namespace waybill::config

@@ -1,0 +1,33 @@
+#pragma once
+
+// Planners (see plan.h) for creating, sharding and dropping collections. They start an operation;
+// the CollectionCoordinator does the part that involves shards.
+
+#include <cstdint>
+#include <optional>
+#include <string>
+
+#include "base/hybrid_clock.h"
+#include "config/plan.h"
+
+namespace waybill::config {
+
+// Goal: the collection exists, sharded or not.
+Plan plan_creation(const Catalog& catalog, const std::string& name, HybridTime now);
+
+// Goal: the collection is sharded by the requested key. `operation_id` starts as zero and
+// identifies the re-keying that this request waits for.
+Plan plan_sharding(const Catalog& catalog, const messages::ShardCollectionRequest& request,
+                   HybridTime now, std::uint64_t& operation_id);
+
+// Goal: the incarnation is gone.
+Plan plan_drop(const Catalog& catalog, const messages::DropCollectionRequest& request);
+
+// Goal: the named incarnations are gone, and so is the database's record if it has no collection.
+Plan plan_database_drop(const Catalog& catalog, const messages::DropDatabaseRequest& request);
+
+// Returns the change that ends a re-keying, which failed if there is an `error`.
+CatalogChange finish_rekeying(const Collection& collection,
+                              const std::optional<messages::WriteError>& error);
+
+}  // namespace waybill::config

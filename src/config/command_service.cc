@@ -1,0 +1,294 @@
+#include "config/command_service.h"
+
+#include <absl/cleanup/cleanup.h>
+
+#include <algorithm>
+#include <vector>
+
+#include "config/cluster_plans.h"
+#include "config/collection_plans.h"
+#include "config/index_plans.h"
+#include "config/range_plans.h"
+#include "messages/config_methods.h"
+#include "messages/shard_methods.h"
+
+namespace waybill::config {
+namespace {
+
+namespace methods = messages::config_methods;
+using document::KeyInterval;
+
+// The most pieces that find_median_key asks for, and the factor between the sizes that it tries.
+constexpr std::uint32_t median_piece_count = 4096;
+constexpr std::uint64_t median_piece_growth = 64;
+
+KeyInterval resolve_interval(const routing::RoutingTable& table,
+                             const messages::MoveRangeRequest& request) {
+  const routing::RangeView range = request.has_find_key() ? table.find_range(request.find_key())
+                                   : request.has_min() || request.max().empty()
+                                       ? table.find_range(request.min())
+                                       : table.find_range_below(request.max());
+  return {request.has_min() ? request.min() : std::string(range.min),
+          request.has_max() ? request.max() : std::string(range.max)};
+}
+
+std::uint32_t count_built_indexes(const Collection& collection) {
+  return collection.record.metadata().indexes_size() - collection.record.building_index_count() + 1;
+}
+
+}  // namespace
+
+CommandService::CommandService(const Context& context, rpc::Server& server,
+                               const std::uint64_t& balancer_round_count)
+    : context_(context), catalog_(context.catalog), balancer_round_count_(balancer_round_count) {
+  add_handler(server, methods::create_collection, &CommandService::create_collection);
+  add_handler(server, methods::shard_collection, &CommandService::shard_collection);
+  add_handler(server, methods::create_indexes, &CommandService::create_indexes);
+  add_handler(server, methods::drop_indexes, &CommandService::drop_indexes);
+  add_handler(server, methods::split_ranges, &CommandService::split_ranges);
+  add_handler(server, methods::merge_ranges, &CommandService::merge_ranges);
+  add_handler(server, methods::move_range, &CommandService::move_range);
+  add_handler(server, methods::add_shard, &CommandService::add_shard);
+  add_handler(server, methods::remove_shard, &CommandService::remove_shard);
+  add_handler(server, methods::configure_balancer, &CommandService::configure_balancer);
+  add_planner(server, methods::drop_collection, &plan_drop);
+  add_planner(server, methods::drop_database, &plan_database_drop);
+  add_planner(server, methods::enable_sharding, &plan_database_creation);
+  add_planner(server, methods::change_user, &plan_user_change);
+  // A fenced range waits for this answer, so it is never refused for load.
+  server.register_handler(methods::decide_migration,
+                          [this](auto&& request) { return decide_migration(request); });
+}
+
+template <typename Request, typename Reply>
+void CommandService::add_handler(rpc::Server& server, rpc::Method<Request, Reply> method,
+                                 Task<Result<Reply>> (CommandService::*handler)(const Request&)) {
+  server.register_handler(method, [this, handler](const Request& request) {
+    return admit_request((this->*handler)(request));
+  });
+}
+
+template <typename Request>
+void CommandService::add_planner(rpc::Server& server,
+                                 rpc::Method<Request, messages::ConfigAcknowledgement> method,
+                                 Plan (*planner)(const Catalog&, const Request&)) {
+  server.register_handler(method, [this, planner](const Request& request) {
+    return admit_request(run_planner(planner, request));
+  });
+}
+
+template <typename Reply>
+Task<Result<Reply>> CommandService::admit_request(Task<Result<Reply>> handler) {
+  if (waiting_request_count_ >= context_.options.max_waiting_requests) {
+    co_return make_error(ErrorCode::overloaded, "{} requests are waiting at the config service",
+                         waiting_request_count_);
+  }
+  ++waiting_request_count_;
+  const absl::Cleanup release = [this] { --waiting_request_count_; };
+  co_return co_await handler;
+}
+
+template <typename Request>
+Task<Result<messages::ConfigAcknowledgement>> CommandService::run_planner(
+    Plan (*planner)(const Catalog&, const Request&), const Request& request) {
+  CO_RETURN_IF_ERROR(co_await context_.log.reach_goal(get_request_deadline(),
+                                                      [&] { return planner(catalog_, request); }));
+  co_return messages::ConfigAcknowledgement();
+}
+
+template <typename Planner>
+CommandService::ChangeReply CommandService::change_collection(const std::string& name,
+                                                              Planner planner) {
+  messages::CollectionChangeReply reply;
+  CO_RETURN_IF_ERROR(co_await context_.log.reach_goal(get_request_deadline(), [&] {
+    Plan plan = planner();
+    if (is_goal_reached(plan)) {
+      const routing::RoutingTable& table = catalog_.collections.at(name).get_table();
+      reply.set_incarnation(to_underlying(table.get_incarnation()));
+      reply.set_routing_version(to_underlying(table.get_version()));
+    } else if (plan.ok()) {
+      reply.set_was_changed(true);
+    }
+    return plan;
+  }));
+  co_return reply;
+}
+
+template <typename Planner>
+CommandService::ChangeReply CommandService::change_referenced(
+    const messages::CollectionReference& reference, Planner planner) {
+  co_return co_await change_collection(reference.name(), [&]() -> Plan {
+    ASSIGN_OR_RETURN(const Collection* collection, catalog_.resolve_collection(reference));
+    return planner(*collection);
+  });
+}
+
+template <typename Planner>
+CommandService::IndexReply CommandService::change_indexes(
+    const messages::CollectionReference& reference, Planner planner) {
+  messages::IndexChangeReply reply;
+  CO_RETURN_IF_ERROR(co_await change_referenced(reference, [&](const Collection& collection) {
+    reply.set_index_count_after(count_built_indexes(collection));
+    if (reply.index_count_before() == 0) reply.set_index_count_before(reply.index_count_after());
+    return planner(collection);
+  }));
+  co_return reply;
+}
+
+CommandService::ChangeReply CommandService::create_collection(
+    const messages::CreateCollectionRequest& request) {
+  co_return co_await change_collection(request.name(), [&] {
+    return plan_creation(catalog_, request.name(), context_.runtime.get_hybrid_clock().get_time());
+  });
+}
+
+CommandService::ChangeReply CommandService::shard_collection(
+    const messages::ShardCollectionRequest& request) {
+  std::uint64_t operation_id = 0;
+  co_return co_await change_collection(request.name(), [&] {
+    return plan_sharding(catalog_, request, context_.runtime.get_hybrid_clock().get_time(),
+                         operation_id);
+  });
+}
+
+CommandService::IndexReply CommandService::create_indexes(
+    const messages::CreateIndexesRequest& request) {
+  std::uint64_t operation_id = 0;
+  co_return co_await change_indexes(request.collection(), [&](const Collection& collection) {
+    return plan_index_creation(catalog_, collection, request, operation_id);
+  });
+}
+
+CommandService::IndexReply CommandService::drop_indexes(
+    const messages::DropIndexesRequest& request) {
+  co_return co_await change_indexes(request.collection(), [&](const Collection& collection) {
+    return plan_index_removal(catalog_, collection, request);
+  });
+}
+
+CommandService::ChangeReply CommandService::split_ranges(
+    const messages::SplitRangesRequest& request) {
+  std::vector<std::string> keys(request.split_keys().begin(), request.split_keys().end());
+  if (request.has_find_key()) {
+    CO_ASSIGN_OR_RETURN(keys.emplace_back(), co_await find_median_key(request));
+  }
+  std::ranges::sort(keys);
+  co_return co_await change_referenced(request.collection(), [&](const Collection& collection) {
+    return plan_split(collection, keys);
+  });
+}
+
+CommandService::ChangeReply CommandService::merge_ranges(
+    const messages::MergeRangesRequest& request) {
+  const KeyInterval interval{request.min(), request.max()};
+  co_return co_await change_referenced(request.collection(), [&](const Collection& collection) {
+    return plan_merge(catalog_, collection, interval);
+  });
+}
+
+CommandService::ChangeReply CommandService::move_range(const messages::MoveRangeRequest& request) {
+  // An aborted migration is followed by another, for as long as the request waits.
+  co_return co_await change_referenced(
+      request.collection(), [&](const Collection& collection) -> Plan {
+        ASSIGN_OR_RETURN(const messages::ShardRecord* recipient,
+                         catalog_.resolve_shard(request.recipient()));
+        return plan_move(catalog_, collection,
+                         {.interval = resolve_interval(collection.get_table(), request),
+                          .recipient = ShardId{recipient->id()},
+                          .reason = "requested by a client"});
+      });
+}
+
+Task<Result<messages::MigrationDecision>> CommandService::decide_migration(
+    const messages::DecideMigrationRequest& request) {
+  const MigrationId id{request.id()};
+  messages::MigrationDecision decision;
+  CO_RETURN_IF_ERROR(co_await context_.log.reach_goal(get_request_deadline(), [&] {
+    Plan plan = plan_migration_decision(catalog_, id, request.should_commit(), request.reason());
+    if (is_goal_reached(plan)) {
+      decision = describe_decision(catalog_, *catalog_.find_migration(id),
+                                   context_.options.max_carried_ranges);
+    }
+    return plan;
+  }));
+  co_return std::move(decision);
+}
+
+Task<Result<messages::ShardRecord>> CommandService::add_shard(
+    const messages::AddShardRequest& request) {
+  CO_RETURN_IF_ERROR(context_.log.get_replica().check_primary());
+  CO_ASSIGN_OR_RETURN(const replication::ReplicaSet replica_set,
+                      co_await context_.shards.discover_replica_set(request));
+  messages::ShardRecord shard;
+  CO_RETURN_IF_ERROR(co_await context_.log.reach_goal(get_request_deadline(), [&] {
+    Plan plan = plan_shard_registration(catalog_, replica_set);
+    if (is_goal_reached(plan)) shard = **catalog_.resolve_shard(request.name());
+    return plan;
+  }));
+  co_return std::move(shard);
+}
+
+Task<Result<messages::RemoveShardReply>> CommandService::remove_shard(
+    const messages::RemoveShardRequest& request) {
+  messages::RemoveShardReply reply;
+  CO_RETURN_IF_ERROR(co_await context_.log.commit_plan(
+      get_request_deadline(), [&] { return plan_shard_removal(catalog_, request.name(), reply); }));
+  co_return reply;
+}
+
+Task<Result<messages::BalancerStatusReply>> CommandService::configure_balancer(
+    const messages::ConfigureBalancerRequest& request) {
+  CO_RETURN_IF_ERROR(co_await context_.log.reach_goal(
+      get_request_deadline(), [&] { return plan_balancer_switch(catalog_, request); }));
+  messages::BalancerStatusReply reply;
+  reply.set_is_enabled(catalog_.cluster.is_balancer_enabled());
+  reply.set_round_count(balancer_round_count_);
+  for (const auto& [id, migration] : catalog_.migrations) {
+    if (migration.state() != MigrationRecord::UNDECIDED) continue;
+    const messages::MigrationDescription& description = migration.description();
+    messages::ActiveMigration& active = *reply.add_migrations();
+    active.set_id(description.id());
+    active.set_collection(description.collection().name());
+    active.set_min(description.min());
+    active.set_max(description.max());
+    active.set_donor_id(description.donor().id());
+    active.set_recipient_id(description.recipient().id());
+    active.set_reason(migration.start_reason());
+  }
+  co_return std::move(reply);
+}
+
+// The range's size is unknown, so its owner divides it into pieces, ever larger until they cover
+// it.
+Task<Result<std::string>> CommandService::find_median_key(
+    const messages::SplitRangesRequest& request) {
+  CO_RETURN_IF_ERROR(co_await context_.log.prepare_linearizable_read(get_request_deadline()));
+  CO_ASSIGN_OR_RETURN(const Collection* collection,
+                      catalog_.resolve_collection(request.collection()));
+  const routing::RangeView range = collection->get_table().find_range(request.find_key());
+  messages::SplitKeysRequest division;
+  division.set_incarnation(request.collection().incarnation());
+  division.mutable_interval()->set_min(std::string(range.min));
+  division.mutable_interval()->set_max(std::string(range.max));
+  division.set_max_key_count(median_piece_count);
+  for (std::uint64_t piece_bytes = 1;; piece_bytes *= median_piece_growth) {
+    division.set_piece_bytes(piece_bytes);
+    CO_ASSIGN_OR_RETURN(
+        const messages::SplitKeysReply pieces,
+        co_await context_.shards.call_shard(range.shard, messages::shard_methods::find_split_keys,
+                                            division, context_.options.shard_scan_timeout));
+    if (pieces.keys().empty()) {
+      co_return make_error(ErrorCode::illegal_operation,
+                           "cannot split a range of {} that has fewer than two shard key values",
+                           request.collection().name());
+    }
+    if (pieces.piece_bytes_size() > pieces.keys_size())
+      co_return pieces.keys(pieces.keys_size() / 2);
+  }
+}
+
+MonotonicTime CommandService::get_request_deadline() const {
+  return context_.runtime.get_deadline_after(context_.options.request_wait);
+}
+
+}  // namespace waybill::config

@@ -1,0 +1,70 @@
+#pragma once
+
+#include <cstdint>
+#include <string>
+
+#include "config/context.h"
+#include "rpc/server.h"
+
+namespace waybill::config {
+
+// Answers the requests that change the catalog. Their contracts are in config.proto.
+class CommandService {
+ public:
+  // `balancer_round_count` outlives this object.
+  CommandService(const Context& context, rpc::Server& server,
+                 const std::uint64_t& balancer_round_count);
+
+ private:
+  using ChangeReply = Task<Result<messages::CollectionChangeReply>>;
+  using IndexReply = Task<Result<messages::IndexChangeReply>>;
+
+  // Registers a member coroutine, behind the limit on waiting requests.
+  template <typename Request, typename Reply>
+  void add_handler(rpc::Server& server, rpc::Method<Request, Reply> method,
+                   Task<Result<Reply>> (CommandService::*handler)(const Request&));
+  // Registers a method that consists of a planner.
+  template <typename Request>
+  void add_planner(rpc::Server& server,
+                   rpc::Method<Request, messages::ConfigAcknowledgement> method,
+                   Plan (*planner)(const Catalog&, const Request&));
+  template <typename Reply>
+  Task<Result<Reply>> admit_request(Task<Result<Reply>> handler);
+  template <typename Request>
+  Task<Result<messages::ConfigAcknowledgement>> run_planner(Plan (*planner)(const Catalog&,
+                                                                            const Request&),
+                                                            const Request& request);
+  // Reaches the goal of `planner()`, which leaves the collection `name` in existence.
+  template <typename Planner>
+  ChangeReply change_collection(const std::string& name, Planner planner);
+  // The same for `planner(const Collection&)`, while `reference` is current.
+  template <typename Planner>
+  ChangeReply change_referenced(const messages::CollectionReference& reference, Planner planner);
+  template <typename Planner>
+  IndexReply change_indexes(const messages::CollectionReference& reference, Planner planner);
+
+  ChangeReply create_collection(const messages::CreateCollectionRequest& request);
+  ChangeReply shard_collection(const messages::ShardCollectionRequest& request);
+  IndexReply create_indexes(const messages::CreateIndexesRequest& request);
+  IndexReply drop_indexes(const messages::DropIndexesRequest& request);
+  ChangeReply split_ranges(const messages::SplitRangesRequest& request);
+  ChangeReply merge_ranges(const messages::MergeRangesRequest& request);
+  ChangeReply move_range(const messages::MoveRangeRequest& request);
+  Task<Result<messages::MigrationDecision>> decide_migration(
+      const messages::DecideMigrationRequest& request);
+  Task<Result<messages::ShardRecord>> add_shard(const messages::AddShardRequest& request);
+  Task<Result<messages::RemoveShardReply>> remove_shard(
+      const messages::RemoveShardRequest& request);
+  Task<Result<messages::BalancerStatusReply>> configure_balancer(
+      const messages::ConfigureBalancerRequest& request);
+
+  Task<Result<std::string>> find_median_key(const messages::SplitRangesRequest& request);
+  MonotonicTime get_request_deadline() const;
+
+  const Context& context_;
+  const Catalog& catalog_;
+  const std::uint64_t& balancer_round_count_;
+  std::uint32_t waiting_request_count_ = 0;
+};
+
+}  // namespace waybill::config

@@ -1,0 +1,71 @@
+#include "config/config_server.h"
+
+#include <optional>
+#include <utility>
+
+#include "config/cluster_plans.h"
+#include "config/collection_coordinator.h"
+#include "config/command_service.h"
+#include "config/membership_monitor.h"
+#include "config/migration_coordinator.h"
+#include "config/read_service.h"
+
+namespace waybill::config {
+namespace {
+
+// The work of one term as primary. Destroying it cancels that work.
+struct PrimaryTasks {
+  explicit PrimaryTasks(const Context& context)
+      : collections(context), migrations(context), tasks(context.runtime) {
+    tasks.spawn(run_membership_monitor(context));
+  }
+
+  CollectionCoordinator collections;
+  MigrationCoordinator migrations;
+  TaskGroup tasks;
+};
+
+}  // namespace
+
+struct ConfigServer::Components {
+  Components(Runtime& runtime, Options server_options, rpc::Server& server, rpc::Client& client,
+             storage::Store& store)
+      : options(std::move(server_options)),
+        log(runtime, options.replication, server, store,
+            [this](bool is_primary) { handle_role_change(is_primary); }),
+        shards(runtime, options, client, log.get_catalog()),
+        context{runtime, options, log, log.get_catalog(), shards},
+        reads(context, server),
+        commands(context, server, balancer_round_count) {}
+
+  void handle_role_change(bool is_primary) {
+    primary_tasks.reset();
+    if (!is_primary) return;
+    if (context.catalog.cluster.format_version() == 0) {
+      log.append_first_change(make_initialization(context.catalog, options));
+    }
+    primary_tasks.emplace(context);
+  }
+
+  Options options;
+  CatalogLog log;
+  ShardConnections shards;
+  Context context;
+  std::uint64_t balancer_round_count = 0;
+  ReadService reads;
+  CommandService commands;
+  std::optional<PrimaryTasks> primary_tasks;
+};
+
+ConfigServer::ConfigServer(Runtime& runtime, Options options, rpc::Server& server,
+                           rpc::Client& client, storage::Store& store)
+    : components_(
+          std::make_unique<Components>(runtime, std::move(options), server, client, store)) {}
+
+ConfigServer::~ConfigServer() = default;
+
+Task<Status> ConfigServer::start() { return get_replica().start(); }
+
+replication::Replica& ConfigServer::get_replica() { return components_->log.get_replica(); }
+
+}  // namespace waybill::config

@@ -1,0 +1,46 @@
+#pragma once
+
+#include <absl/container/btree_set.h>
+
+#include <cstddef>
+#include <string>
+#include <utility>
+
+#include "routing/routing_table.h"
+
+namespace waybill::config {
+
+// The authoritative routing table of an incarnation, indexed by version. A delta is a query on the
+// current ranges, so no history is kept and no router is ever too stale for one.
+class RangeMap {
+ public:
+  // Requires a valid full map.
+  explicit RangeMap(const routing::RoutingDelta& full_map);
+
+  const routing::RoutingTable& get_table() const { return table_; }
+
+  // Requires a valid delta that continues the table.
+  void apply_delta(const routing::RoutingDelta& delta);
+
+  // Requires `version` to be at least the key version. Takes time proportional to the result.
+  routing::RoutingDelta make_delta_since(RoutingVersion version) const;
+  // Returns the longest delta to the current version that has at most `max_range_count` ranges.
+  routing::RoutingDelta make_recent_changes(std::size_t max_range_count) const;
+
+  // Returns the serialized delta since `version`, or the full map if `version` is zero. Routers
+  // that ask for the same delta share one encoding. Valid until the next call or change.
+  const std::string& encode_delta_since(RoutingVersion version) const;
+
+ private:
+  void index_ranges(const routing::RoutingDelta& delta);
+
+  routing::RoutingTable table_;
+  // (version, lower bound) of every range.
+  absl::btree_set<std::pair<RoutingVersion, std::string>> ranges_by_version_;
+  // Empty until requested.
+  mutable std::string encoded_full_map_;
+  mutable std::string encoded_delta_;
+  mutable RoutingVersion encoded_delta_version_{};
+};
+
+}  // namespace waybill::config

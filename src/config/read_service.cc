@@ -1,0 +1,144 @@
+#include "config/read_service.h"
+
+#include "config/index_plans.h"
+#include "messages/config_methods.h"
+
+namespace waybill::config {
+namespace {
+
+namespace methods = messages::config_methods;
+using routing::RoutingPosition;
+
+constexpr std::size_t large_reply_bytes = 64 * kibibyte;
+
+Counter& get_request_counter(Runtime& runtime, std::string_view labels) {
+  return runtime.get_metrics().get_counter("waybill_routing_requests_total", "Map requests served",
+                                           labels);
+}
+
+void add_summary(const Collection& collection, messages::ListCollectionsReply& reply) {
+  if (!collection.is_visible()) return;
+  messages::CollectionSummary& summary = *reply.add_collections();
+  *summary.mutable_metadata() = get_built_metadata(collection);
+  summary.set_routing_version(to_underlying(collection.get_table().get_version()));
+  summary.set_range_count(collection.get_table().get_range_count());
+  summary.set_is_balancing_disabled(collection.record.is_balancing_disabled());
+  summary.set_creation_time(collection.record.creation_time());
+}
+
+}  // namespace
+
+ReadService::ReadService(const Context& context, rpc::Server& server)
+    : context_(context),
+      delta_request_count_(get_request_counter(context.runtime, R"(kind="delta")")),
+      full_request_count_(get_request_counter(context.runtime, R"(kind="full")")),
+      reply_bytes_(context.runtime.get_metrics().get_counter("waybill_routing_reply_bytes_total",
+                                                             "Bytes of the replies with maps")),
+      large_reply_mutex_(context.runtime) {
+  server.register_handler(methods::get_routing,
+                          [this](auto&& request) { return get_routing(request); });
+  server.register_handler(methods::list_collections,
+                          [this](auto&& request) { return list_collections(request); });
+  server.register_handler(methods::list_shards,
+                          [this](auto&& request) { return list_shards(request); });
+  server.register_handler(methods::list_users,
+                          [this](auto&& request) { return list_users(request); });
+}
+
+Task<Result<routing::RoutingReply>> ReadService::get_routing(
+    const routing::RoutingRequest& request) {
+  CO_RETURN_IF_ERROR(co_await prepare_read(request.is_linearizable()));
+  co_await wait_for_minimum_position(request);
+  const RoutingPosition known{IncarnationId{request.known_incarnation()},
+                              RoutingVersion{request.known_version()}};
+  std::optional<Mutex::Lock> large_reply_lock;
+  routing::RoutingReply reply;
+  bool is_full_map = false;
+  while (const routing::RoutingTable* table = find_table(request.name())) {
+    reply.set_exists(true);
+    if (table->get_position() <= known) break;
+    is_full_map = known < RoutingPosition{table->get_incarnation(),
+                                          RoutingVersion{table->get_metadata().key_version()}};
+    const std::string& delta =
+        context_.catalog.collections.at(request.name())
+            .ranges.encode_delta_since(is_full_map ? RoutingVersion{} : known.version);
+    if (delta.size() < large_reply_bytes || large_reply_lock) {
+      reply.set_delta(delta);
+      break;
+    }
+    large_reply_lock.emplace(co_await large_reply_mutex_.lock());
+    co_await yield(context_.runtime);
+    reply.Clear();
+  }
+  (is_full_map ? full_request_count_ : delta_request_count_).increment();
+  reply_bytes_.increment(reply.ByteSizeLong());
+  co_return std::move(reply);
+}
+
+Task<Result<messages::ListCollectionsReply>> ReadService::list_collections(
+    const messages::ListCollectionsRequest& request) {
+  CO_RETURN_IF_ERROR(co_await prepare_read(true));
+  const Catalog& catalog = context_.catalog;
+  const auto is_selected = [&](std::string_view database) {
+    return request.database().empty() || request.database() == database;
+  };
+  messages::ListCollectionsReply reply;
+  reply.set_last_incarnation(catalog.cluster.last_incarnation());
+  for (const auto& [name, collection] : catalog.collections) {
+    if (is_selected(get_database_name(name)) &&
+        (request.name().empty() || request.name() == name)) {
+      add_summary(collection, reply);
+    }
+  }
+  for (const auto& [name, database] : catalog.databases) {
+    if (is_selected(name)) *reply.add_databases() = database;
+  }
+  co_return std::move(reply);
+}
+
+Task<Result<messages::ListShardsReply>> ReadService::list_shards(
+    const messages::ListShardsRequest& request) {
+  CO_RETURN_IF_ERROR(co_await prepare_read(request.is_linearizable()));
+  messages::ListShardsReply reply;
+  reply.set_version(context_.catalog.cluster.shards_version());
+  for (const auto& [id, shard] : context_.catalog.shards) *reply.add_shards() = shard;
+  co_return std::move(reply);
+}
+
+Task<Result<messages::ListUsersReply>> ReadService::list_users(
+    const messages::ListUsersRequest& request) {
+  CO_RETURN_IF_ERROR(co_await prepare_read(request.is_linearizable()));
+  messages::ListUsersReply reply;
+  reply.set_version(context_.catalog.cluster.users_version());
+  if (reply.version() > request.known_version()) {
+    for (const auto& [name, user] : context_.catalog.users) *reply.add_users() = user;
+  }
+  co_return std::move(reply);
+}
+
+Task<Status> ReadService::prepare_read(bool is_linearizable) {
+  const MonotonicTime deadline = context_.runtime.get_deadline_after(context_.options.request_wait);
+  if (is_linearizable) co_return co_await context_.log.prepare_linearizable_read(deadline);
+  if (!context_.log.get_replica().is_serving() || context_.catalog.cluster.format_version() == 0) {
+    co_return make_error(ErrorCode::recovering, "this config member has not loaded the catalog");
+  }
+  co_return Status();
+}
+
+Task<> ReadService::wait_for_minimum_position(const routing::RoutingRequest& request) {
+  const RoutingPosition minimum{IncarnationId{request.minimum_incarnation()},
+                                RoutingVersion{request.minimum_version()}};
+  const MonotonicTime deadline = context_.runtime.get_deadline_after(context_.options.routing_wait);
+  for (bool has_time_left = true; has_time_left;) {
+    const routing::RoutingTable* table = find_table(request.name());
+    if (table == nullptr || table->get_position() >= minimum) break;
+    has_time_left = co_await context_.log.wait_for_change(deadline);
+  }
+}
+
+const routing::RoutingTable* ReadService::find_table(std::string_view name) const {
+  const Collection* collection = context_.catalog.find_collection(name);
+  return collection != nullptr && collection->is_visible() ? &collection->get_table() : nullptr;
+}
+
+}  // namespace waybill::config

@@ -1,0 +1,32 @@
+#pragma once
+
+#include "config/context.h"
+#include "rpc/server.h"
+
+namespace waybill::config {
+
+// Answers the requests that only read the catalog. Their contracts are in config.proto.
+class ReadService {
+ public:
+  ReadService(const Context& context, rpc::Server& server);
+
+ private:
+  Task<Result<routing::RoutingReply>> get_routing(const routing::RoutingRequest& request);
+  Task<Result<messages::ListCollectionsReply>> list_collections(
+      const messages::ListCollectionsRequest& request);
+  Task<Result<messages::ListShardsReply>> list_shards(const messages::ListShardsRequest& request);
+  Task<Result<messages::ListUsersReply>> list_users(const messages::ListUsersRequest& request);
+
+  Task<Status> prepare_read(bool is_linearizable);
+  Task<> wait_for_minimum_position(const routing::RoutingRequest& request);
+  const routing::RoutingTable* find_table(std::string_view name) const;
+
+  const Context& context_;
+  Counter& delta_request_count_;
+  Counter& full_request_count_;
+  Counter& reply_bytes_;
+  // Lets one large reply through per turn of the loop, so that heartbeats pass between them.
+  Mutex large_reply_mutex_;
+};
+
+}  // namespace waybill::config

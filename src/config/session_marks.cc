@@ -1,0 +1,152 @@
+#include "config/session_marks.h"
+
+#include <algorithm>
+
+#include "config/catalog_storage.h"
+#include "messages/shard_methods.h"
+
+namespace waybill::config {
+
+namespace shard_methods = messages::shard_methods;
+
+SessionMarks::SessionMarks(const Context& context)
+    : context_(context),
+      start_logged_time_ms_(context.catalog.cluster.logged_time_ms()),
+      start_time_(context.runtime.get_monotonic_time()) {}
+
+Task<Status> SessionMarks::collect_marks(std::string collection, IncarnationId incarnation,
+                                         std::vector<ShardId> shards) {
+  MarksBySession marks;
+  std::vector<Task<Status>> reads;
+  reads.reserve(shards.size());
+  for (const ShardId shard : shards) reads.push_back(merge_shard_marks(shard, incarnation, marks));
+  const std::vector<Status> results = co_await when_all(context_.runtime, std::move(reads));
+  for (const Status& status : results) CO_RETURN_IF_ERROR(status);
+  CO_RETURN_IF_ERROR(co_await remove_stored_marks(collection, marks));
+
+  for (auto next = marks.begin(); next != marks.end();) {
+    CatalogChange change;
+    for (std::uint32_t count = 0; count < context_.options.mark_chunk_size && next != marks.end();
+         ++count, ++next) {
+      MarkRecord& record = *change.add_marks();
+      record.set_collection(collection);
+      record.set_session(next->first);
+      record.set_transaction_number(next->second.transaction_number);
+      record.set_write_time_ms(next->second.write_time_ms);
+    }
+    co_await context_.commit_until_done([&]() -> Plan { return stamp_change(change); });
+  }
+  co_return Status();
+}
+
+Task<Status> SessionMarks::merge_shard_marks(ShardId shard, IncarnationId incarnation,
+                                             MarksBySession& marks) {
+  messages::ReadMarksRequest request;
+  request.set_incarnation(to_underlying(incarnation));
+  do {
+    CO_ASSIGN_OR_RETURN(
+        const messages::ReadMarksReply reply,
+        co_await context_.shards.call_until_answered(shard, shard_methods::read_marks, request));
+    const std::int64_t now_ms = get_logged_time_ms();
+    for (const messages::SessionMark& received : reply.marks()) {
+      const Mark mark{received.transaction_number(),
+                      now_ms - static_cast<std::int64_t>(received.age_ms())};
+      Mark& highest = marks.try_emplace(received.session(), mark).first->second;
+      if (mark.transaction_number > highest.transaction_number) highest = mark;
+    }
+    request.set_resume_key(reply.resume_key());
+  } while (!request.resume_key().empty());
+  co_return Status();
+}
+
+// Leaves in `marks` only those above the stored ones.
+Task<Status> SessionMarks::remove_stored_marks(const std::string& collection,
+                                               MarksBySession& marks) {
+  MarkReader reader(context_.log.get_store(), collection, context_.options.mark_chunk_size);
+  while (!reader.is_complete()) {
+    CO_ASSIGN_OR_RETURN(const std::vector<MarkRecord> chunk, co_await reader.read_chunk());
+    for (const MarkRecord& stored : chunk) {
+      const auto found = marks.find(stored.session());
+      if (found != marks.end() && found->second.transaction_number <= stored.transaction_number()) {
+        marks.erase(found);
+      }
+    }
+    co_await yield(context_.runtime);
+  }
+  co_return Status();
+}
+
+Task<Status> SessionMarks::distribute_marks(std::string collection, IncarnationId incarnation,
+                                            std::vector<ShardId> owners) {
+  MarkReader reader(context_.log.get_store(), collection, context_.options.mark_chunk_size);
+  while (!reader.is_complete()) {
+    CO_ASSIGN_OR_RETURN(const std::vector<MarkRecord> chunk, co_await reader.read_chunk());
+    if (chunk.empty()) continue;
+    WAYBILL_PROBE(context_.runtime, "config_marks_inherited");
+    messages::InheritMarksRequest request;
+    request.set_incarnation(to_underlying(incarnation));
+    const std::int64_t now_ms = get_logged_time_ms();
+    for (const MarkRecord& stored : chunk) {
+      messages::SessionMark& mark = *request.add_marks();
+      mark.set_session(stored.session());
+      mark.set_transaction_number(stored.transaction_number());
+      mark.set_age_ms(std::max<std::int64_t>(now_ms - stored.write_time_ms(), 0));
+    }
+    co_await context_.shards.call_each_until_answered(owners, shard_methods::inherit_marks,
+                                                      request);
+  }
+  co_return Status();
+}
+
+Task<> SessionMarks::run_expiry() {
+  while (true) {
+    co_await sleep_for(context_.runtime, context_.options.mark_expiry_interval);
+    const Status status = co_await remove_expired_marks();
+    if (!status.ok()) {
+      WAYBILL_LOG(context_.runtime, warning, "mark_expiry_failed", "{}",
+                  status.error().to_string());
+    }
+  }
+}
+
+Task<Status> SessionMarks::remove_expired_marks() {
+  const std::int64_t oldest_time_ms =
+      get_logged_time_ms() - to_milliseconds(context_.options.mark_retention);
+  std::uint64_t expected_version = context_.catalog.cluster.marks_version();
+  MarkReader reader(context_.log.get_store(), "", context_.options.mark_chunk_size);
+  bool has_logged_time = false;
+  while (!reader.is_complete()) {
+    CO_ASSIGN_OR_RETURN(const std::vector<MarkRecord> chunk, co_await reader.read_chunk());
+    co_await yield(context_.runtime);
+    CatalogChange change;
+    for (const MarkRecord& stored : chunk) {
+      if (stored.write_time_ms() < oldest_time_ms) *change.add_removed_marks() = stored;
+    }
+    // While marks exist, each pass logs the time once, so that they also age across failovers.
+    if (change.removed_marks().empty() && (chunk.empty() || has_logged_time)) continue;
+    bool is_snapshot_current = false;
+    co_await context_.commit_until_done([&]() -> Plan {
+      // A drop may have raised one of these marks since the snapshot.
+      is_snapshot_current = context_.catalog.cluster.marks_version() == expected_version;
+      return is_snapshot_current ? stamp_change(change) : CatalogChange();
+    });
+    if (!is_snapshot_current) break;
+    has_logged_time = true;
+    ++expected_version;
+  }
+  co_return Status();
+}
+
+CatalogChange SessionMarks::stamp_change(CatalogChange change) const {
+  ClusterRecord& cluster = edit_cluster(context_.catalog, change);
+  cluster.set_logged_time_ms(get_logged_time_ms());
+  cluster.set_marks_version(cluster.marks_version() + 1);
+  return change;
+}
+
+std::int64_t SessionMarks::get_logged_time_ms() const {
+  return start_logged_time_ms_ +
+         to_milliseconds(context_.runtime.get_monotonic_time() - start_time_);
+}
+
+}  // namespace waybill::config

@@ -1,0 +1,65 @@
+#include "config/shard_connections.h"
+
+#include <bit>
+#include <utility>
+
+#include "messages/shard_record.h"
+#include "replication/methods.h"
+
+namespace waybill::config {
+
+Task<Result<replication::ReplicaSet>> ShardConnections::discover_replica_set(
+    const messages::AddShardRequest& request) {
+  if (request.name().empty() || request.name() == client_.get_identity().set_name) {
+    co_return make_error(ErrorCode::illegal_operation, "'{}' is not the name of a shard",
+                         request.name());
+  }
+  std::string failures;
+  const replication::Empty empty;
+  for (const std::string& address : request.addresses()) {
+    const rpc::Peer peer{request.name(), address};
+    const Result<replication::MemberStatus> status =
+        co_await client_.call(replication::get_status_method, peer, empty,
+                              runtime_.get_deadline_after(options_.shard_call_timeout));
+    if (status.ok() && status->replica_set().name() == request.name()) {
+      co_return status->replica_set();
+    }
+    failures += fmt::format("; {}: {}", address,
+                            status.ok() ? "not a member of that set" : status.error().message);
+  }
+  co_return make_error(ErrorCode::operation_failed, "cannot reach a member of shard '{}'{}",
+                       request.name(), failures);
+}
+
+Result<ShardConnections::Connection> ShardConnections::get_connection(ShardId shard) {
+  if (const std::uint64_t version = catalog_.cluster.shards_version();
+      std::exchange(shards_version_, version) != version) {
+    std::erase_if(connections_,
+                  [&](const auto& entry) { return !catalog_.shards.contains(entry.first); });
+    for (const auto& [id, connection] : connections_) {
+      connection->update_replica_set(messages::make_replica_set(catalog_.shards.at(id)));
+    }
+  }
+  const auto record = catalog_.shards.find(shard);
+  if (record == catalog_.shards.end()) {
+    return make_error(ErrorCode::shard_not_found, "shard {} has been removed", shard);
+  }
+  Connection& connection = connections_[shard];
+  if (!connection) {
+    connection = std::make_shared<replication::ReplicaSetClient>(
+        runtime_, client_, messages::make_replica_set(record->second), options_.shard_client);
+  }
+  return connection;
+}
+
+void ShardConnections::log_failure(ShardId shard, std::uint16_t method_id, const Error& error,
+                                   std::uint64_t failure_count) {
+  // Powers of two only, so that a long outage writes few records.
+  if (!std::has_single_bit(failure_count)) return;
+  const auto record = catalog_.shards.find(shard);
+  if (record == catalog_.shards.end()) return;
+  WAYBILL_LOG(runtime_, warning, "shard_call_failed", "shard={} method={} failures={} error={}",
+              record->second.name(), method_id, failure_count, error.to_string());
+}
+
+}  // namespace waybill::config

@@ -1,0 +1,76 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <type_traits>
+#include <vector>
+
+#include "config/catalog.h"
+#include "config/options.h"
+#include "replication/replica_set_client.h"
+
+namespace waybill::config {
+
+// Calls the primaries of the catalog's shards.
+class ShardConnections {
+ public:
+  ShardConnections(Runtime& runtime, const Options& options, rpc::Client& client,
+                   const Catalog& catalog)
+      : runtime_(runtime), options_(options), client_(client), catalog_(catalog) {}
+
+  // Sends an idempotent request, which must outlive the task. `shard_wait` is how long the shard
+  // may take beyond the ordinary timeout. Fails with shard_not_found if the shard was removed.
+  template <typename Request, typename Reply>
+  Task<Result<Reply>> call_shard(ShardId shard, rpc::Method<Request, Reply> method,
+                                 const std::type_identity_t<Request>& request,
+                                 Duration shard_wait = {}) {
+    CO_ASSIGN_OR_RETURN(const auto connection, get_connection(shard));
+    co_return co_await connection->call_primary_idempotent(
+        method, request, runtime_.get_deadline_after(options_.shard_call_timeout + shard_wait));
+  }
+
+  // Repeats call_shard until the shard answers or has been removed.
+  template <typename Request, typename Reply>
+  Task<Result<Reply>> call_until_answered(ShardId shard, rpc::Method<Request, Reply> method,
+                                          const std::type_identity_t<Request>& request,
+                                          Duration shard_wait = {}) {
+    for (std::uint64_t failure_count = 1;; ++failure_count) {
+      Result<Reply> reply = co_await call_shard(shard, method, request, shard_wait);
+      if (reply.ok() || reply.error().code == ErrorCode::shard_not_found) co_return reply;
+      log_failure(shard, method.id, reply.error(), failure_count);
+      co_await sleep_for(runtime_, options_.retry_delay);
+    }
+  }
+
+  // Runs call_until_answered for all `shards` in parallel.
+  template <typename Request, typename Reply>
+  Task<> call_each_until_answered(const std::vector<ShardId>& shards,
+                                  rpc::Method<Request, Reply> method,
+                                  const std::type_identity_t<Request>& request) {
+    std::vector<Task<Result<Reply>>> calls;
+    calls.reserve(shards.size());
+    for (const ShardId shard : shards) calls.push_back(call_until_answered(shard, method, request));
+    co_await when_all(runtime_, std::move(calls));
+  }
+
+  // Asks the nodes at the request's addresses for the members of their replica set.
+  Task<Result<replication::ReplicaSet>> discover_replica_set(
+      const messages::AddShardRequest& request);
+
+ private:
+  using Connection = std::shared_ptr<replication::ReplicaSetClient>;
+
+  Result<Connection> get_connection(ShardId shard);
+  void log_failure(ShardId shard, std::uint16_t method_id, const Error& error,
+                   std::uint64_t failure_count);
+
+  Runtime& runtime_;
+  const Options& options_;
+  rpc::Client& client_;
+  const Catalog& catalog_;
+  std::map<ShardId, Connection> connections_;
+  // The version of the catalog's shards that connections_ reflects.
+  std::uint64_t shards_version_ = 0;
+};
+
+}  // namespace waybill::config

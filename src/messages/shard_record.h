@@ -1,0 +1,33 @@
+#pragma once
+
+#include "messages/config_records.pb.h"
+#include "replication/replica_set.pb.h"
+
+namespace waybill::messages {
+
+// Returns a record without an identifier.
+inline ShardRecord make_shard_record(const replication::ReplicaSet& replica_set) {
+  ShardRecord shard;
+  shard.set_name(replica_set.name());
+  shard.set_membership_version(replica_set.version());
+  for (const replication::Member& member : replica_set.members()) {
+    ShardMember& added = *shard.add_members();
+    added.set_name(member.name());
+    added.set_address(member.address());
+  }
+  return shard;
+}
+
+inline replication::ReplicaSet make_replica_set(const ShardRecord& shard) {
+  replication::ReplicaSet replica_set;
+  replica_set.set_name(shard.name());
+  replica_set.set_version(shard.membership_version());
+  for (const ShardMember& member : shard.members()) {
+    replication::Member& added = *replica_set.add_members();
+    added.set_name(member.name());
+    added.set_address(member.address());
+  }
+  return replica_set;
+}
+
+}  // namespace waybill::messages
