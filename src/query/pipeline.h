@@ -32,6 +32,8 @@ class Pipeline {
   Status finish(std::vector<std::string>& output);
   // True if a $limit is reached, so that further input cannot change the result.
   bool is_saturated() const;
+  // False if the stages only count their input, so that any documents give the same result.
+  bool reads_fields() const;
   // Returns the bytes that blocking stages hold. A shard ends its batch when this grows large.
   std::size_t get_memory_bytes() const;
 

@@ -66,6 +66,11 @@ struct ScanPlan {
   // matching document. The scan returns a document at its first entry in these intervals, and
   // evaluates the whole filter on it.
   std::vector<document::KeyInterval> intervals;
+  // If the index has an entry in multikey_markers, the scan uses multikey_intervals instead.
+  std::vector<document::KeyInterval> multikey_markers;
+  std::vector<document::KeyInterval> multikey_intervals;
+  // True if, without such an entry, every entry in `intervals` is a distinct matching document.
+  bool is_exact = false;
   document::Direction direction = document::Direction::ascending;
   // True if the scan yields the requested order, or if there is none.
   bool is_sorted = true;

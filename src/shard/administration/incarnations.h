@@ -1,0 +1,19 @@
+#pragma once
+
+// The shard's side of create and drop. The contracts are in messages/shard_administration.proto.
+
+#include "messages/shard_administration.pb.h"
+#include "shard/shard_context.h"
+
+namespace waybill::shard {
+
+Task<Status> create_incarnation(ShardContext& context,
+                                const messages::CreateIncarnationRequest& request);
+Task<Status> inherit_marks(ShardContext& context, const messages::InheritMarksRequest& request);
+Task<Status> drop_incarnation(ShardContext& context,
+                              const messages::DropIncarnationRequest& request);
+Task<Result<messages::ReadMarksReply>> read_marks(ShardContext& context,
+                                                  const messages::ReadMarksRequest& request);
+Task<Status> purge_marks(ShardContext& context, const messages::PurgeMarksRequest& request);
+
+}  // namespace waybill::shard

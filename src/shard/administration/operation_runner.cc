@@ -1,0 +1,55 @@
+#include "shard/administration/operation_runner.h"
+
+#include "shard/conversions.h"
+
+namespace waybill::shard {
+
+using messages::OperationProgress;
+
+OperationProgress describe_outcome(const Status& outcome) {
+  OperationProgress progress;
+  progress.set_state(outcome.ok() ? OperationProgress::STATE_SUCCEEDED
+                                  : OperationProgress::STATE_FAILED);
+  if (!outcome.ok()) *progress.mutable_error() = encode_write_error(outcome.error());
+  return progress;
+}
+
+void OperationRunner::start_operation(std::uint64_t id, Task<Status> operation) {
+  stop_operation();
+  id_ = id;
+  tasks_.spawn(run_operation(std::move(operation)));
+}
+
+void OperationRunner::stop_operation() {
+  tasks_.cancel_all();
+  id_ = 0;
+  processed_bytes_ = 0;
+  outcome_.reset();
+  finished_.notify_all();
+}
+
+Task<> OperationRunner::run_operation(Task<Status> operation) {
+  Status outcome = co_await operation;
+  if (!outcome.ok() && is_internal_code(outcome.error().code)) {
+    id_ = 0;
+  } else {
+    outcome_ = std::move(outcome);
+  }
+  finished_.notify_all();
+}
+
+Task<Result<OperationProgress>> OperationRunner::poll_operation(std::uint64_t id,
+                                                                std::uint32_t wait_ms) {
+  const MonotonicTime deadline = context_.runtime.get_deadline_after(
+      std::min<Duration>(std::chrono::milliseconds(wait_ms), context_.options.request_timeout));
+  bool is_notified = true;
+  while (is_notified && id_ == id && !outcome_) is_notified = co_await finished_.wait(deadline);
+  if (id_ != id) {
+    co_return make_error(ErrorCode::cancelled, "operation {} is not running on this member", id);
+  }
+  OperationProgress progress = outcome_ ? describe_outcome(*outcome_) : OperationProgress();
+  progress.set_processed_bytes(processed_bytes_);
+  co_return progress;
+}
+
+}  // namespace waybill::shard

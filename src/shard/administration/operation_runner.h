@@ -1,0 +1,42 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+
+#include "messages/shard_administration.pb.h"
+#include "runtime/task_group.h"
+#include "shard/shard_context.h"
+
+namespace waybill::shard {
+
+// Runs one long operation at a time on the primary, and answers the config service's polls.
+class OperationRunner {
+ public:
+  explicit OperationRunner(ShardContext& context)
+      : context_(context), finished_(context.runtime), tasks_(context.runtime) {}
+
+  // Identifies the running or last operation of this term; zero if there is none.
+  std::uint64_t get_id() const { return id_; }
+  // Cancels the current operation and starts `operation`.
+  void start_operation(std::uint64_t id, Task<Status> operation);
+  void stop_operation();
+  void add_processed_bytes(std::uint64_t byte_count) { processed_bytes_ += byte_count; }
+
+  // Waits up to `wait_ms` for operation `id`. An operation that ends with an internal code, such
+  // as not_primary, has no outcome: it is forgotten, so that the next poll starts it again.
+  Task<Result<messages::OperationProgress>> poll_operation(std::uint64_t id, std::uint32_t wait_ms);
+
+ private:
+  Task<> run_operation(Task<Status> operation);
+
+  ShardContext& context_;
+  std::uint64_t id_ = 0;
+  std::uint64_t processed_bytes_ = 0;
+  std::optional<Status> outcome_;
+  Condition finished_;
+  TaskGroup tasks_;
+};
+
+messages::OperationProgress describe_outcome(const Status& outcome);
+
+}  // namespace waybill::shard

@@ -1,0 +1,146 @@
+#include "shard/administration/schema_changes.h"
+#include "shard/execution/document_writer.h"
+#include "shard/ownership/catalog_changes.h"
+#include "shard/state/range_reader.h"
+#include "shard/statistics/statistics.h"
+
+namespace waybill::shard {
+namespace {
+
+// Writes wait for as long as this object lives. The pause need not be logged: a new primary has
+// switched nothing, so it serves the old layout and starts again when the config service polls.
+//
+// Retry records stay as they are. Those of the old key_version accompany every migration.
+class Rekeying {
+ public:
+  Rekeying(ShardContext& context, const messages::RekeyCollectionRequest& request)
+      : context_(context),
+        request_(request),
+        incarnation_(IncarnationId{request.metadata().incarnation()}),
+        transaction_(context) {}
+  Rekeying(const Rekeying&) = delete;
+  Rekeying& operator=(const Rekeying&) = delete;
+  ~Rekeying() {
+    if (is_paused_) context_.catalog.set_writes_paused(incarnation_, false);
+  }
+
+  Task<Status> execute() {
+    CO_ASSIGN_OR_RETURN(new_schema_, Schema::compile(request_.metadata()));
+    const Transaction::Step begin = [this] { return stage_start(); };
+    // This entry follows every admitted write, so its commit makes the Store complete.
+    CO_RETURN_IF_ERROR(co_await transaction_.commit_step(begin));
+    if (!old_schema_) co_return Status();
+
+    Status status;
+    if (changes_layout()) status = co_await copy_documents();
+    if (!status.ok() && is_internal_code(status.error().code)) co_return status;
+    const Transaction::Step finish = [&] { return stage_outcome(status); };
+    CO_RETURN_IF_ERROR(co_await transaction_.commit_step(finish));
+    co_return status;
+  }
+
+ private:
+  bool changes_layout() const {
+    return old_schema_->document_prefix != new_schema_->document_prefix;
+  }
+
+  Result<const Collection*> find_collection() const {
+    const Collection* collection = context_.catalog.find_collection(incarnation_);
+    if (collection != nullptr) return collection;
+    return make_error(ErrorCode::namespace_not_found, "{} was dropped", request_.metadata().name());
+  }
+
+  void remove_layout(const Schema& schema) {
+    if (!changes_layout()) return;
+    transaction_.remove_range(storage::make_prefix_range(schema.document_prefix));
+    transaction_.remove_range(storage::make_prefix_range(schema.indexes_prefix));
+  }
+
+  // Leaves old_schema_ null if the switch has already happened.
+  Status stage_start() {
+    ASSIGN_OR_RETURN(const Collection* collection, find_collection());
+    const CollectionRecord& record = collection->record;
+    if (request_.operation_id() <= record.failed_rekey_id()) {
+      const messages::WriteError& error = record.rekey_error();
+      return Error{ErrorCode{error.code()}, error.message(), false, error.details()};
+    }
+    if (record.shard_version() >= request_.shard_version()) return {};
+    if (!collection->owned.contains(KeyInterval())) {
+      return make_error(ErrorCode::shard_behind, "this member does not own all of {}",
+                        request_.metadata().name());
+    }
+    old_schema_ = collection->schema;
+    is_paused_ = true;
+    context_.catalog.set_writes_paused(incarnation_, true);
+    remove_layout(*new_schema_);
+    stage_collection(transaction_, incarnation_, record);
+    return {};
+  }
+
+  Task<Status> copy_documents() {
+    RangeReader reader(context_.store, storage::make_prefix_range(old_schema_->document_prefix),
+                       context_.options.slice_documents, context_.options.slice_bytes);
+    while (!reader.is_complete()) {
+      CO_ASSIGN_OR_RETURN(const std::vector<storage::KeyValue> entries,
+                          co_await reader.read_chunk());
+      CO_RETURN_IF_ERROR(co_await transaction_.wait_for_commit());
+      const Transaction::Step step = [&]() -> Status {
+        ASSIGN_OR_RETURN(const Collection* collection, find_collection());
+        for (const storage::KeyValue& entry : entries) {
+          RETURN_IF_ERROR(transaction_.defer_missing(stage_copy(entry.value, collection->owned)));
+        }
+        return {};
+      };
+      CO_RETURN_IF_ERROR(co_await transaction_.run_step(step));
+    }
+    co_return Status();
+  }
+
+  Status stage_copy(const std::string& document, const IntervalSet& owned) {
+    const Schema& schema = *new_schema_;
+    ASSIGN_OR_RETURN(const std::string key,
+                     schema.pattern.extract_document_key(document::DocumentView(document)));
+    const DocumentChange change{key, nullptr, storage::make_value(document)};
+    RETURN_IF_ERROR(
+        stage_index_entries(transaction_, schema, schema.indexes.get_indexes(), change, &owned));
+    transaction_.put(schema.make_document_key(key), change.new_document,
+                     MutationKind::put_uncached);
+    return {};
+  }
+
+  Status stage_outcome(const Status& outcome) {
+    ASSIGN_OR_RETURN(const Collection* collection, find_collection());
+    CollectionRecord record = collection->record;
+    if (outcome.ok()) {
+      WAYBILL_PROBE(context_.runtime, "shard_collection_rekeyed");
+      *record.mutable_metadata() = request_.metadata();
+      record.set_shard_version(request_.shard_version());
+      record.clear_recent_changes();
+      transaction_.remove(make_key(segment_tag, incarnation_));
+      context_.catalog.block_requests(incarnation_);
+    } else {
+      record.set_failed_rekey_id(request_.operation_id());
+      *record.mutable_rekey_error() = encode_write_error(outcome.error());
+    }
+    remove_layout(outcome.ok() ? *old_schema_ : *new_schema_);
+    stage_collection(transaction_, incarnation_, record);
+    return {};
+  }
+
+  ShardContext& context_;
+  const messages::RekeyCollectionRequest& request_;
+  IncarnationId incarnation_;
+  Transaction transaction_;
+  std::shared_ptr<const Schema> old_schema_;
+  std::shared_ptr<const Schema> new_schema_;
+  bool is_paused_ = false;
+};
+
+}  // namespace
+
+Task<Status> rekey_documents(ShardContext& context, messages::RekeyCollectionRequest request) {
+  Rekeying rekeying(context, request);
+  co_return co_await rekeying.execute();
+}
+
+}  // namespace waybill::shard

@@ -1,0 +1,49 @@
+#include "shard/administration/schema_changes.h"
+
+#include "shard/ownership/catalog.h"
+
+namespace waybill::shard {
+
+using messages::OperationProgress;
+
+Task<Result<OperationProgress>> SchemaChanges::set_indexes(
+    const messages::SetIndexesRequest& request) {
+  const routing::CollectionMetadata& metadata = request.metadata();
+  return poll_operation(index_builds_, IncarnationId{metadata.incarnation()},
+                        metadata.index_version() + 1, request.wait_ms(),
+                        build_indexes(context_, metadata));
+}
+
+Task<Result<OperationProgress>> SchemaChanges::rekey_collection(
+    const messages::RekeyCollectionRequest& request) {
+  return poll_operation(rekeyings_, IncarnationId{request.metadata().incarnation()},
+                        request.operation_id(), request.wait_ms(),
+                        rekey_documents(context_, request));
+}
+
+Task<Result<OperationProgress>> SchemaChanges::poll_operation(Runners& runners,
+                                                              IncarnationId incarnation,
+                                                              std::uint64_t id,
+                                                              std::uint32_t wait_ms,
+                                                              Task<Status> operation) {
+  CO_RETURN_IF_ERROR(context_.replica.check_primary());
+  std::erase_if(runners, [&](const auto& entry) {
+    const bool is_dropped = context_.catalog.is_dropped(entry.first);
+    if (is_dropped) entry.second->stop_operation();
+    return is_dropped;
+  });
+  std::shared_ptr<OperationRunner>& stored = runners[incarnation];
+  if (!stored) stored = std::make_shared<OperationRunner>(context_);
+  const std::shared_ptr<OperationRunner> runner = stored;
+  if (id > runner->get_id()) runner->start_operation(id, std::move(operation));
+  co_return co_await runner->poll_operation(id, wait_ms);
+}
+
+void SchemaChanges::stop_tasks() {
+  for (Runners* runners : {&index_builds_, &rekeyings_}) {
+    for (const auto& [incarnation, runner] : *runners) runner->stop_operation();
+    runners->clear();
+  }
+}
+
+}  // namespace waybill::shard

@@ -1,0 +1,43 @@
+#pragma once
+
+#include <map>
+#include <memory>
+
+#include "shard/administration/operation_runner.h"
+
+namespace waybill::shard {
+
+// Builds the indexes that `metadata` adds, under live writes, and drops those that it omits.
+Task<Status> build_indexes(ShardContext& context, routing::CollectionMetadata metadata);
+
+// Copies the collection under its new shard key while writes wait, and switches in one entry.
+// Logs a failure before it returns it.
+Task<Status> rekey_documents(ShardContext& context, messages::RekeyCollectionRequest request);
+
+// Runs index builds and re-keyings, one of each per incarnation. The contracts are in
+// messages/shard_administration.proto.
+class SchemaChanges {
+ public:
+  explicit SchemaChanges(ShardContext& context) : context_(context) {}
+
+  Task<Result<messages::OperationProgress>> set_indexes(const messages::SetIndexesRequest& request);
+  Task<Result<messages::OperationProgress>> rekey_collection(
+      const messages::RekeyCollectionRequest& request);
+  void stop_tasks();
+
+ private:
+  // Polls share a runner, so that it can be erased while they wait.
+  using Runners = std::map<IncarnationId, std::shared_ptr<OperationRunner>>;
+
+  // Starts `operation` unless operation `id` or a later one has started, and polls it.
+  Task<Result<messages::OperationProgress>> poll_operation(Runners& runners,
+                                                           IncarnationId incarnation,
+                                                           std::uint64_t id, std::uint32_t wait_ms,
+                                                           Task<Status> operation);
+
+  ShardContext& context_;
+  Runners index_builds_;
+  Runners rekeyings_;
+};
+
+}  // namespace waybill::shard

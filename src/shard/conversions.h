@@ -1,0 +1,70 @@
+#pragma once
+
+// Conversions between message types and the shard's own.
+
+#include <span>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/identifiers.h"
+#include "base/result.h"
+#include "document/key_interval.h"
+#include "messages/shard.pb.h"
+
+namespace waybill::shard {
+
+using document::KeyInterval;
+using IntervalMessages = google::protobuf::RepeatedPtrField<messages::Interval>;
+
+inline KeyInterval decode_interval(const messages::Interval& interval) {
+  return {interval.min(), interval.max()};
+}
+
+inline messages::Interval encode_interval(const KeyInterval& interval) {
+  messages::Interval message;
+  message.set_min(interval.min);
+  message.set_max(interval.max);
+  return message;
+}
+
+// Returns an interval set.
+inline std::vector<KeyInterval> decode_intervals(const IntervalMessages& encoded) {
+  std::vector<KeyInterval> intervals;
+  intervals.reserve(encoded.size());
+  for (const messages::Interval& interval : encoded) {
+    if (interval.min() < interval.max()) intervals.push_back(decode_interval(interval));
+  }
+  document::normalize_intervals(intervals);
+  return intervals;
+}
+
+// Returns the least key above `key`.
+inline std::string get_next_key(std::string_view key) { return std::string(key).append(1, '\0'); }
+
+// Returns the least interval that contains an interval set.
+inline KeyInterval get_hull(std::span<const KeyInterval> intervals) {
+  if (intervals.empty()) return {"", ""};
+  return {intervals.front().min, intervals.back().max};
+}
+
+inline messages::WriteError encode_write_error(Error error) {
+  messages::WriteError message;
+  message.set_code(to_underlying(error.code));
+  message.set_message(std::move(error.message));
+  message.set_details(std::move(error.detail));
+  return message;
+}
+
+// Parses a stored value.
+template <typename Message>
+Result<Message> parse_record(std::string_view bytes) {
+  Message message;
+  if (!message.ParseFromArray(bytes.data(), static_cast<int>(bytes.size()))) {
+    return make_error(ErrorCode::corruption, "malformed {} of {} bytes", message.GetTypeName(),
+                      bytes.size());
+  }
+  return message;
+}
+
+}  // namespace waybill::shard

@@ -1,0 +1,181 @@
+#include "shard/execution/document_cursor.h"
+
+#include <algorithm>
+
+#include "shard/execution/document_writer.h"
+
+namespace waybill::shard {
+
+using document::DocumentView;
+
+DocumentCursor::DocumentCursor(std::shared_ptr<const Schema> schema,
+                               std::vector<KeyInterval> intervals)
+    : schema_(std::move(schema)),
+      intervals_(std::move(intervals)),
+      prefix_(schema_->document_prefix) {}
+
+Result<DocumentCursor> DocumentCursor::open(const Collection& collection,
+                                            std::vector<KeyInterval> intervals,
+                                            query::Matcher matcher, PlanRequest plan_request) {
+  const auto& building_ids = collection.record.building_index_ids();
+  plan_request.unusable_index_ids = {building_ids.data(),
+                                     building_ids.data() + building_ids.size()};
+  DocumentCursor cursor(collection.schema, std::move(intervals));
+  cursor.matcher_ = std::move(matcher);
+  ASSIGN_OR_RETURN(cursor.plan_, collection.schema->indexes.plan_scan(plan_request));
+  if (cursor.plan_.index != nullptr) {
+    cursor.prefix_ = collection.schema->make_index_prefix(cursor.plan_.index->get_id());
+  }
+  return cursor;
+}
+
+storage::KeyRange DocumentCursor::get_document_range() const {
+  return make_interval_range(schema_->document_prefix, get_hull(intervals_));
+}
+
+const std::string& DocumentCursor::get_position() const {
+  return is_ascending() ? remaining_.min : remaining_.max;
+}
+
+void DocumentCursor::set_position(std::string position) {
+  (is_ascending() ? remaining_.min : remaining_.max) = std::move(position);
+}
+
+Task<Status> DocumentCursor::read_batch(ShardContext& context, const Visitor& visitor) {
+  remaining_before_batch_ = remaining_;
+  Batch batch{.snapshot = context.store.get_snapshot(),
+              .visitor = visitor,
+              .max_bytes = context.options.scan_batch_bytes,
+              .max_entries = context.options.inline_scan_entries};
+  const auto read = [this, &batch] { return read_entries(batch); };
+  Status status = read();
+  batch.mode = storage::ReadMode::blocking;
+  if (!status.ok() && status.error().code == ErrorCode::unavailable) {
+    status = co_await run_in_background(context.runtime, Lane::read, read);
+  }
+  if (status.ok() && !is_complete_ && !batch.is_ended) {
+    // On its own lane, so that long scans never delay the cache misses of point reads.
+    batch.max_entries = context.options.scan_batch_entries;
+    status = co_await run_in_background(context.runtime, Lane::bulk, read);
+  }
+  if (!status.ok()) context.store.report_read_error(batch.snapshot, status.error());
+  co_return status;
+}
+
+Result<bool> DocumentCursor::has_multikey_marker(const Batch& batch) const {
+  bool is_found = false;
+  const storage::Visitor note_entry = [&](std::string_view /*key*/, std::string_view /*value*/) {
+    is_found = true;
+    return false;
+  };
+  for (const KeyInterval& markers : plan_.multikey_markers) {
+    RETURN_IF_ERROR(batch.snapshot.visit_range(make_interval_range(prefix_, markers),
+                                               storage::Direction::ascending, note_entry,
+                                               batch.mode));
+  }
+  return is_found;
+}
+
+Status DocumentCursor::read_entries(Batch& batch) {
+  if (!batch.is_multikey) {
+    ASSIGN_OR_RETURN(batch.is_multikey, has_multikey_marker(batch));
+  }
+  const std::vector<KeyInterval>& index_intervals =
+      *batch.is_multikey ? plan_.multikey_intervals : plan_.intervals;
+  const std::vector<KeyInterval>& intervals = plan_.index != nullptr ? index_intervals : intervals_;
+  for (std::size_t count = 0; count < intervals.size(); ++count) {
+    const KeyInterval& interval = intervals[is_ascending() ? count : intervals.size() - 1 - count];
+    if (!interval.overlaps(remaining_)) continue;
+    RETURN_IF_ERROR(read_interval(batch, document::intersect_intervals(interval, remaining_)));
+    if (batch.is_ended || batch.entry_count >= batch.max_entries) return {};
+    // An empty interval costs a seek, so it counts as an entry.
+    set_position(is_ascending() ? interval.max : interval.min);
+    ++batch.entry_count;
+  }
+  is_complete_ = true;
+  return {};
+}
+
+Status DocumentCursor::read_interval(Batch& batch, const KeyInterval& interval) {
+  Status status;
+  const storage::Visitor visit = [&](std::string_view key, std::string_view value) {
+    key.remove_prefix(prefix_.size());
+    status = plan_.index != nullptr ? visit_index_entry(batch, key, value)
+                                    : visit_document(batch, key, value);
+    if (!status.ok()) return false;
+    if (is_ascending()) {
+      remaining_.min.assign(key).push_back('\0');
+    } else {
+      remaining_.max.assign(key);
+    }
+    ++examined_key_count_;
+    batch.is_ended |= batch.byte_count >= batch.max_bytes;
+    return ++batch.entry_count < batch.max_entries && !batch.is_ended;
+  };
+  const auto direction =
+      is_ascending() ? storage::Direction::ascending : storage::Direction::descending;
+  RETURN_IF_ERROR(batch.snapshot.visit_range(make_interval_range(prefix_, interval), direction,
+                                             visit, batch.mode));
+  return status;
+}
+
+Status DocumentCursor::visit_index_entry(Batch& batch, std::string_view key,
+                                         std::string_view value) {
+  const std::string_view document_key = parse_index_entry(key, value).document_key;
+  if (!document::interval_set_contains(intervals_, document_key)) return {};
+  const bool is_exact = plan_.is_exact && !*batch.is_multikey;
+  if (is_exact && !needs_documents_) {
+    ASSIGN_OR_RETURN(const bool should_continue, batch.visitor(document_key, {}));
+    batch.is_ended = !should_continue;
+    return {};
+  }
+  ASSIGN_OR_RETURN(const storage::Value document,
+                   batch.snapshot.get(schema_->make_document_key(document_key), batch.mode));
+  if (!document) {
+    return make_error(ErrorCode::internal_error, "index {} of {} names the absent document 0x{}",
+                      plan_.index->get_id(), schema_->name, to_hex(document_key));
+  }
+  if (*batch.is_multikey || (!is_exact && plan_.multikey_markers.empty())) {
+    ASSIGN_OR_RETURN(const std::optional<std::string> first,
+                     find_first_entry(document_key, *document));
+    if (first != key) return {};
+  }
+  return visit_document(batch, document_key, *document);
+}
+
+Status DocumentCursor::visit_document(Batch& batch, std::string_view key,
+                                      std::string_view document) {
+  ++examined_document_count_;
+  batch.byte_count += document.size();
+  ASSIGN_OR_RETURN(const bool is_match, matcher_.matches(DocumentView(document)));
+  if (!is_match) return {};
+  ASSIGN_OR_RETURN(const bool should_continue, batch.visitor(key, document));
+  batch.is_ended = !should_continue;
+  return {};
+}
+
+Result<std::optional<std::string>> DocumentCursor::find_first_entry(
+    std::string_view key, std::string_view document) const {
+  const std::vector<KeyInterval>& intervals =
+      plan_.multikey_markers.empty() ? plan_.intervals : plan_.multikey_intervals;
+  ASSIGN_OR_RETURN(std::vector<std::string> entries, plan_.index->get_keys(DocumentView(document)));
+  if (!is_ascending()) std::ranges::reverse(entries);
+  for (std::string& entry : entries) {
+    if (document::interval_set_contains(intervals, entry.append(key))) return std::move(entry);
+  }
+  return std::nullopt;
+}
+
+Result<bool> DocumentCursor::is_in_last_batch(std::string_view key,
+                                              std::string_view document) const {
+  if (!document::interval_set_contains(intervals_, key)) return false;
+  std::optional<std::string> entry(key);
+  if (plan_.index != nullptr) {
+    ASSIGN_OR_RETURN(entry, find_first_entry(key, document));
+  }
+  if (!entry || !remaining_before_batch_.contains(*entry)) return false;
+  if (!is_complete_ && remaining_.contains(*entry)) return false;
+  return matcher_.matches(DocumentView(document));
+}
+
+}  // namespace waybill::shard

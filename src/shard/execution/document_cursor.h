@@ -1,0 +1,88 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "query/matcher.h"
+#include "runtime/executor.h"
+#include "shard/ownership/catalog.h"
+#include "shard/shard_context.h"
+
+namespace waybill::shard {
+
+// Finds the documents that match a filter within an interval set of document keys, in batches, by
+// document key or through a secondary index.
+class DocumentCursor {
+ public:
+  // Receives a match, possibly on a background thread. Returns false to end the batch after it.
+  using Visitor = std::function<Result<bool>(std::string_view key, std::string_view document)>;
+
+  // `plan_request.unusable_index_ids` is taken from `collection`.
+  static Result<DocumentCursor> open(const Collection& collection,
+                                     std::vector<KeyInterval> intervals, query::Matcher matcher,
+                                     PlanRequest plan_request);
+  // Visits every document in key order.
+  DocumentCursor(std::shared_ptr<const Schema> schema, std::vector<KeyInterval> intervals);
+
+  const std::shared_ptr<const Schema>& get_schema() const { return schema_; }
+  const ScanPlan& get_plan() const { return plan_; }
+  storage::KeyRange get_document_range() const;
+
+  // See messages::ScanPosition.key.
+  const std::string& get_position() const;
+  void set_position(std::string position);
+  bool is_complete() const { return is_complete_; }
+  // Lets the cursor pass zero bytes for a document if the index proves that it matches.
+  void omit_documents() { needs_documents_ = false; }
+
+  // Reads one batch from the state that is applied when the task starts. A small batch of cached
+  // data is read without suspending.
+  Task<Status> read_batch(ShardContext& context, const Visitor& visitor);
+  // True if the last batch would have visited this document, had its state held it.
+  Result<bool> is_in_last_batch(std::string_view key, std::string_view document) const;
+
+  std::uint64_t get_examined_key_count() const { return examined_key_count_; }
+  std::uint64_t get_examined_document_count() const { return examined_document_count_; }
+
+ private:
+  struct Batch {
+    storage::Snapshot snapshot;
+    const Visitor& visitor;
+    std::size_t max_bytes;
+    std::size_t max_entries = 0;
+    storage::ReadMode mode = storage::ReadMode::memory_only;
+    std::size_t entry_count = 0;
+    std::size_t byte_count = 0;
+    // Unknown until the index's markers have been read.
+    std::optional<bool> is_multikey;
+    bool is_ended = false;
+  };
+
+  bool is_ascending() const { return plan_.direction == document::Direction::ascending; }
+  Status read_entries(Batch& batch);
+  Status read_interval(Batch& batch, const KeyInterval& interval);
+  Result<bool> has_multikey_marker(const Batch& batch) const;
+  Status visit_index_entry(Batch& batch, std::string_view key, std::string_view value);
+  Status visit_document(Batch& batch, std::string_view key, std::string_view document);
+  Result<std::optional<std::string>> find_first_entry(std::string_view key,
+                                                      std::string_view document) const;
+
+  std::shared_ptr<const Schema> schema_;
+  std::vector<KeyInterval> intervals_;
+  query::Matcher matcher_;
+  ScanPlan plan_;
+  bool needs_documents_ = true;
+  // Of the storage keys that are scanned: those of documents, or of the index's entries.
+  std::string prefix_;
+  // The scanned keys, without prefix_, that are unread now and that were before the last batch.
+  KeyInterval remaining_;
+  KeyInterval remaining_before_batch_;
+  bool is_complete_ = false;
+  std::uint64_t examined_key_count_ = 0;
+  std::uint64_t examined_document_count_ = 0;
+};
+
+}  // namespace waybill::shard

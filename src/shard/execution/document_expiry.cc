@@ -1,0 +1,85 @@
+#include "shard/execution/document_expiry.h"
+
+#include "shard/execution/document_writer.h"
+#include "shard/execution/match_batch.h"
+#include "shard/execution/query_context.h"
+
+namespace waybill::shard {
+namespace {
+
+struct ExpiryPass {
+  std::shared_ptr<const Schema> schema;
+  std::string filter;
+};
+
+// Deletes the matches that are owned and not fenced; a later pass, here or on the recipient of a
+// migration, finds the others.
+Status delete_matches(Transaction& transaction, const ExpiryPass& pass, const MatchBatch& batch,
+                      std::uint64_t shard_version) {
+  const Catalog& catalog = transaction.get_context().catalog;
+  const Collection* collection = catalog.find_collection(pass.schema->incarnation);
+  if (collection == nullptr || collection->schema != pass.schema ||
+      collection->record.shard_version() != shard_version) {
+    return make_error(ErrorCode::cancelled, "the indexes or ranges of {} changed",
+                      pass.schema->name);
+  }
+  const KeyInterval* fence = catalog.find_fence(pass.schema->incarnation, true);
+  ASSIGN_OR_RETURN(const MatchBatch::Matches matches, batch.get_latest_matches());
+  for (const auto& [key, document] : matches) {
+    if (fence != nullptr && fence->contains(key)) continue;
+    RETURN_IF_ERROR(stage_document_write(transaction, *collection, {key, document, nullptr}));
+  }
+  return {};
+}
+
+Task<Status> run_pass(ShardContext& context, const ExpiryPass& pass) {
+  const Collection* collection = context.catalog.find_collection(pass.schema->incarnation);
+  if (collection == nullptr) co_return Status();
+  const std::uint64_t shard_version = collection->record.shard_version();
+  const PlanRequest plan_request{.filter = DocumentView(pass.filter)};
+  CO_ASSIGN_OR_RETURN(query::Matcher matcher, query::Matcher::compile(plan_request.filter));
+  CO_ASSIGN_OR_RETURN(DocumentCursor cursor,
+                      DocumentCursor::open(*collection, collection->owned.get_intervals(),
+                                           std::move(matcher), plan_request));
+  while (!cursor.is_complete()) {
+    MatchBatch batch;
+    CO_RETURN_IF_ERROR(co_await batch.read_batch(context, cursor, context.options.slice_documents));
+    Transaction transaction(context);
+    const Transaction::Step step = [&] {
+      return delete_matches(transaction, pass, batch, shard_version);
+    };
+    CO_RETURN_IF_ERROR(co_await transaction.commit_step(step));
+  }
+  co_return Status();
+}
+
+std::vector<ExpiryPass> plan_passes(ShardContext& context) {
+  const std::int64_t now_ms = to_milliseconds(context.runtime.get_wall_time().time_since_epoch());
+  std::vector<ExpiryPass> passes;
+  for (const auto& [incarnation, collection] : context.catalog.get_collections()) {
+    // An index whose build may still fail must not delete anything.
+    if (!collection.record.building_index_ids().empty()) continue;
+    for (std::string& filter : collection.schema->indexes.get_expiry_filters(now_ms)) {
+      passes.push_back({collection.schema, std::move(filter)});
+    }
+  }
+  return passes;
+}
+
+}  // namespace
+
+Task<> run_document_expiry(ShardContext& context) {
+  while (true) {
+    co_await sleep_for(context.runtime, context.options.document_expiry_interval);
+    const std::vector<ExpiryPass> passes = plan_passes(context);
+    for (const ExpiryPass& pass : passes) {
+      const Status status = co_await run_pass(context, pass);
+      if (!status.ok()) {
+        WAYBILL_LOG(context.runtime, debug, "document_expiry_stopped", "{}",
+                    status.error().to_string());
+      }
+    }
+  }
+}
+
+}  // namespace waybill::shard

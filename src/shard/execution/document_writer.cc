@@ -1,0 +1,148 @@
+#include "shard/execution/document_writer.h"
+
+#include <algorithm>
+
+#include "document/builder.h"
+#include "document/json.h"
+#include "shard/statistics/statistics.h"
+
+namespace waybill::shard {
+namespace {
+
+using document::DocumentView;
+using KeyLength = std::uint16_t;
+static_assert(document::max_key_bytes <= std::numeric_limits<KeyLength>::max());
+
+// Entries read under one unique key: its holder, and those of ranges in transit.
+constexpr std::size_t max_unique_entries = 16;
+
+struct EntryChanges {
+  std::vector<std::string> removed_keys;
+  std::vector<std::string> added_keys;
+};
+
+Status check_unique(Transaction& transaction, const Schema& schema, const Index& index,
+                    std::string_view index_key, std::string_view document_key,
+                    const IntervalSet& scope) {
+  const std::string prefix = schema.make_index_prefix(index.get_id());
+  const storage::KeyRange range =
+      make_interval_range(prefix, document::make_prefix_interval(index_key));
+  ASSIGN_OR_RETURN(const Transaction::RangeContent content,
+                   transaction.read_range(range, max_unique_entries));
+  for (const auto& [key, value] : content.entries) {
+    const std::string_view holder =
+        parse_index_entry(std::string_view(key).substr(prefix.size()), *value).document_key;
+    if (holder != document_key && scope.contains(holder)) {
+      return index.describe_duplicate(schema.name, index_key);
+    }
+  }
+  return {};
+}
+
+Status plan_entries(Transaction& transaction, const Schema& schema, const Index& index,
+                    const DocumentChange& change, const IntervalSet* unique_scope,
+                    EntryChanges& changes) {
+  std::vector<std::string> old_keys;
+  std::vector<std::string> new_keys;
+  if (change.old_document) {
+    // A stored document that the index cannot hold has no entries, and fails the index's build.
+    Result<std::vector<std::string>> keys = index.get_keys(DocumentView(*change.old_document));
+    if (keys.ok()) old_keys = *std::move(keys);
+  }
+  if (change.new_document) {
+    ASSIGN_OR_RETURN(new_keys, index.get_keys(DocumentView(*change.new_document)));
+  }
+  const auto make_entry_key = [&](const std::string& index_key) {
+    return schema.make_index_prefix(index.get_id()).append(index_key).append(change.key);
+  };
+  for (const std::string& key : old_keys) {
+    if (!std::ranges::binary_search(new_keys, key))
+      changes.removed_keys.push_back(make_entry_key(key));
+  }
+  for (const std::string& key : new_keys) {
+    if (std::ranges::binary_search(old_keys, key)) continue;
+    if (index.is_unique() && unique_scope != nullptr) {
+      RETURN_IF_ERROR(check_unique(transaction, schema, index, key, change.key, *unique_scope));
+    }
+    changes.added_keys.push_back(make_entry_key(key));
+  }
+  return {};
+}
+
+void stage_value(Transaction& transaction, const Schema& schema, DocumentChange change,
+                 MutationKind put_kind) {
+  std::string storage_key = schema.make_document_key(change.key);
+  if (change.new_document) {
+    transaction.put(std::move(storage_key), std::move(change.new_document), put_kind);
+  } else {
+    transaction.remove(std::move(storage_key));
+  }
+}
+
+Size get_size(const storage::Value& document) {
+  return document ? Size{static_cast<std::int64_t>(document->size()), 1} : Size();
+}
+
+}  // namespace
+
+IndexEntry parse_index_entry(std::string_view key, std::string_view value) {
+  const std::size_t index_key_size = key.size() - load_little_endian<KeyLength>(value.data());
+  return {key.substr(0, index_key_size), key.substr(index_key_size)};
+}
+
+Status stage_index_entries(Transaction& transaction, const Schema& schema,
+                           std::span<const Index> indexes, const DocumentChange& change,
+                           const IntervalSet* unique_scope) {
+  EntryChanges changes;
+  for (const Index& index : indexes) {
+    RETURN_IF_ERROR(plan_entries(transaction, schema, index, change, unique_scope, changes));
+  }
+  std::size_t entry_bytes = 0;
+  for (const std::string& key : changes.added_keys) entry_bytes += key.size();
+  if (entry_bytes > document::max_document_bytes) {
+    return make_error(ErrorCode::exceeded_memory_limit,
+                      "the document's index entries take {} bytes; the limit is {}", entry_bytes,
+                      document::max_document_bytes);
+  }
+  for (std::string& key : changes.removed_keys) transaction.remove(std::move(key));
+  for (std::string& key : changes.added_keys) {
+    std::string key_length;
+    append_little_endian(key_length, static_cast<KeyLength>(change.key.size()));
+    transaction.put(std::move(key), std::move(key_length), MutationKind::put_uncached);
+  }
+  return {};
+}
+
+Status stage_document_write(Transaction& transaction, const Collection& collection,
+                            DocumentChange change) {
+  const Schema& schema = *collection.schema;
+  RETURN_IF_ERROR(stage_index_entries(transaction, schema, schema.indexes.get_indexes(), change,
+                                      &collection.owned));
+  transaction.get_context().statistics.record_size_change(
+      schema.incarnation, change.key,
+      get_size(change.new_document) - get_size(change.old_document));
+  stage_value(transaction, schema, std::move(change), MutationKind::put);
+  return {};
+}
+
+Status stage_document_copy(Transaction& transaction, const Schema& schema, DocumentChange change) {
+  RETURN_IF_ERROR(
+      stage_index_entries(transaction, schema, schema.indexes.get_indexes(), change, nullptr));
+  stage_value(transaction, schema, std::move(change), MutationKind::put_uncached);
+  return {};
+}
+
+Error describe_duplicate_id(const Schema& schema, DocumentView document) {
+  const document::ValueView id = document.get("_id");
+  Error error = make_error(ErrorCode::duplicate_key,
+                           "E11000 duplicate key error collection: {} index: _id_ dup key: "
+                           "{{ _id: {} }}",
+                           schema.name, document::format_value(id));
+  document::Builder details;
+  details.begin_document("keyPattern").append_int32("_id", 1).end_nested();
+  details.begin_document("keyValue").append_value("_id", id).end_nested();
+  error.detail = details.finish();
+  return error;
+}
+
+}  // namespace waybill::shard

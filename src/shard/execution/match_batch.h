@@ -1,0 +1,30 @@
+#pragma once
+
+#include <optional>
+
+#include "shard/execution/document_cursor.h"
+#include "shard/state/overlay.h"
+
+namespace waybill::shard {
+
+// A cursor's batch that stays current: it also reflects the primary's pending and later writes, so
+// a step can act on it as if it had scanned the latest state without suspending.
+class MatchBatch {
+ public:
+  // Documents by document key.
+  using Matches = Overlay::Changes;
+
+  // Reads the next batch of `cursor`, which must outlive this object.
+  Task<Status> read_batch(ShardContext& context, DocumentCursor& cursor, std::size_t max_matches);
+  bool is_read() const { return cursor_ != nullptr; }
+  // Requires is_read(). Also returns the error of a filter that failed on a scanned document.
+  Result<Matches> get_latest_matches() const;
+
+ private:
+  const DocumentCursor* cursor_ = nullptr;
+  std::optional<Overlay::Watch> watch_;
+  Matches scanned_matches_;
+  Status filter_status_;
+};
+
+}  // namespace waybill::shard

@@ -1,0 +1,164 @@
+#include "shard/execution/multi_write.h"
+
+#include <algorithm>
+#include <limits>
+
+#include "shard/execution/compiled_statement.h"
+#include "shard/execution/match_batch.h"
+
+namespace waybill::shard {
+namespace {
+
+using messages::StatementResult;
+
+void add_result(StatementResult& total, const StatementResult& part) {
+  total.set_count(total.count() + part.count());
+  total.set_modified_count(total.modified_count() + part.modified_count());
+  if (part.has_error() && !total.has_error()) *total.mutable_error() = part.error();
+}
+
+class MultiWrite {
+ public:
+  MultiWrite(WriteCommand& command, const messages::Statement& statement,
+             const CompiledStatement& compiled)
+      : command_(command),
+        transaction_(command.get_transaction()),
+        context_(transaction_.get_context()),
+        statement_(statement),
+        compiled_(compiled) {}
+
+  Task<Result<StatementResult>> execute() {
+    const std::vector<KeyInterval> requested = decode_intervals(statement_.intervals());
+    const KeyAccess access{.intervals = requested,
+                           .restrict_to_owned = statement_.restrict_to_owned(),
+                           .is_write = true};
+    const auto step = [&](const Collection& collection, WriteSession& session) {
+      return run_step(collection, session, get_covered_intervals(collection, access));
+    };
+    while (true) {
+      Status status = co_await command_.run_step(access, step);
+      if (planning_error_) co_return make_failed_result(*std::move(planning_error_));
+      CO_RETURN_IF_ERROR(std::move(status));
+      if (result_) co_return *std::move(result_);
+      const std::size_t max_matches = is_in_key_order() ? context_.options.slice_documents
+                                                        : std::numeric_limits<std::size_t>::max();
+      CO_RETURN_IF_ERROR(co_await batch_.read_batch(context_, *cursor_, max_matches));
+    }
+  }
+
+ private:
+  bool is_in_key_order() const {
+    const ScanPlan& plan = cursor_->get_plan();
+    return plan.index == nullptr && plan.direction == document::Direction::ascending;
+  }
+
+  Status run_step(const Collection& collection, WriteSession& session,
+                  const std::vector<KeyInterval>& intervals) {
+    const bool is_planned = cursor_ && cursor_->get_schema() == collection.schema;
+    // Records cover document keys, so another order serves only if one batch finds every match.
+    if (!is_planned || (!cursor_->is_complete() && !is_in_key_order())) {
+      PlanRequest request = compiled_.make_plan_request();
+      if (is_planned) request = {.required_index_id = 0};
+      Result<DocumentCursor> cursor =
+          DocumentCursor::open(collection, intervals, compiled_.get_matcher(), request);
+      if (cursor.ok()) {
+        cursor_ = *std::move(cursor);
+      } else {
+        planning_error_ = std::move(cursor).error();
+      }
+      return {};
+    }
+    ASSIGN_OR_RETURN(result_, apply_batch(collection, session, intervals));
+    return {};
+  }
+
+  Result<StatementResult> apply_batch(const Collection& collection, WriteSession& session,
+                                      const std::vector<KeyInterval>& intervals) {
+    const KeyInterval hull = get_hull(intervals);
+    ASSIGN_OR_RETURN(const WriteSession::IntervalResults earlier,
+                     session.find_interval_results(statement_.index(), hull));
+    std::string end = earlier.complete_below;
+    if (!cursor_->is_complete()) end = std::min(end, cursor_->get_position());
+
+    StatementResult total;
+    std::vector<KeyInterval> skipped{{end, std::string(document::key_space_max)}};
+    for (const RetryRecord& record : earlier.records) {
+      skipped.push_back(decode_interval(record.interval()));
+      if (record.result().has_error()) *total.mutable_error() = record.result().error();
+    }
+    document::normalize_intervals(skipped);
+    if (!earlier.records.empty()) WAYBILL_PROBE(context_.runtime, "shard_multi_write_resumed");
+
+    Result<MatchBatch::Matches> matches = batch_.get_latest_matches();
+    if (!matches.ok()) add_result(total, make_failed_result(matches.error()));
+    for (KeyInterval& piece : document::subtract_interval_sets(intervals, skipped)) {
+      if (total.has_error()) break;
+      StatementResult result;
+      const std::string piece_max = piece.max;
+      const Status status = apply_piece(collection, *matches, piece, result);
+      if (!piece.empty()) session.record_interval_result(statement_.index(), piece, result);
+      RETURN_IF_ERROR(status);
+      add_result(total, result);
+      if (piece.max != piece_max && !total.has_error()) {
+        end = piece.max;
+        break;
+      }
+    }
+    for (const RetryRecord& record : earlier.records) {
+      const std::string& min = record.interval().min();
+      const bool is_covered = min < end || total.has_error();
+      if (is_covered && document::interval_set_contains(intervals, min))
+        add_result(total, record.result());
+    }
+    if (!total.has_error() && end < hull.max) total.set_resume_key(std::move(end));
+    return total;
+  }
+
+  // Writes the matches in `piece`, and shortens `piece` to the part that was done.
+  Status apply_piece(const Collection& collection, const MatchBatch::Matches& matches,
+                     KeyInterval& piece, StatementResult& result) {
+    for (auto match = matches.lower_bound(piece.min); match != matches.end(); ++match) {
+      const auto& [key, document] = *match;
+      if (!piece.contains(key)) break;
+      if (transaction_.get_staged_bytes() >= context_.options.slice_bytes) {
+        piece.max = key;
+        break;
+      }
+      CompiledStatement::Outcome outcome =
+          compiled_.apply_to_match(transaction_, collection, key, document);
+      if (outcome.ok()) {
+        add_result(result, *outcome);
+      } else if (command_.is_statement_error(outcome.error())) {
+        add_result(result, make_failed_result(std::move(outcome).error()));
+        piece.max = get_next_key(key);
+      } else {
+        piece.max = key;
+        return std::move(outcome).error();
+      }
+    }
+    return {};
+  }
+
+  WriteCommand& command_;
+  Transaction& transaction_;
+  ShardContext& context_;
+  const messages::Statement& statement_;
+  const CompiledStatement& compiled_;
+  std::optional<DocumentCursor> cursor_;
+  MatchBatch batch_;
+  std::optional<Error> planning_error_;
+  std::optional<StatementResult> result_;
+};
+
+}  // namespace
+
+Task<Result<StatementResult>> execute_multi_write(WriteCommand& command,
+                                                  const messages::Statement& statement) {
+  Result<CompiledStatement> compiled =
+      CompiledStatement::compile(statement, command.get_query_context());
+  if (!compiled.ok()) co_return make_failed_result(std::move(compiled).error());
+  MultiWrite write(command, statement, *compiled);
+  co_return co_await write.execute();
+}
+
+}  // namespace waybill::shard

@@ -1,0 +1,16 @@
+#pragma once
+
+#include "shard/execution/write_command.h"
+
+namespace waybill::shard {
+
+// Executes one batch of a multi-document statement.
+//
+// Its retry records cover intervals of keys, not single documents, and a repeat skips the covered
+// intervals. So a delayed duplicate also spares documents that began to match later. A record's
+// counts belong to the reply that covers the record's first key, so they are counted once even if
+// a migration divides the interval.
+Task<Result<messages::StatementResult>> execute_multi_write(WriteCommand& command,
+                                                            const messages::Statement& statement);
+
+}  // namespace waybill::shard

@@ -1,0 +1,51 @@
+#pragma once
+
+#include "messages/shard.pb.h"
+#include "shard/shard_context.h"
+
+namespace waybill::shard {
+
+// A member's right to answer one read from its applied state: as the primary, or as a follower.
+//
+//   acquire -> Admission::admit_request -> read -> confirm
+class ReadAuthority {
+ public:
+  ReadAuthority(replication::Replica& replica, const messages::ReadOptions& options,
+                MonotonicTime deadline)
+      : replica_(replica),
+        options_(options),
+        deadline_(deadline),
+        is_follower_(options.mode() == messages::READ_MODE_FOLLOWER ||
+                     (options.mode() == messages::READ_MODE_ANY_MEMBER && !replica.is_primary())) {}
+
+  bool is_follower() const { return is_follower_; }
+
+  // A follower waits for the session's time here, so the ownership check that follows sees every
+  // fence and tombstone that precedes that time.
+  Task<Status> acquire() {
+    if (is_follower_) {
+      co_return co_await replica_.prepare_follower_read(HybridTime{options_.after_time()},
+                                                        deadline_);
+    }
+    CO_ASSIGN_OR_RETURN(term_, replica_.check_primary());
+    co_return Status();
+  }
+
+  Task<Status> confirm() {
+    if (is_follower_) co_return replica_.check_follower_read();
+    const bool needs_quorum = options_.mode() == messages::READ_MODE_LINEARIZABLE;
+    if (!needs_quorum && replica_.has_lease(term_)) co_return Status();
+    const auto confirmation =
+        needs_quorum ? replication::Confirmation::quorum : replication::Confirmation::lease;
+    co_return co_await replica_.confirm_primary(term_, confirmation, deadline_);
+  }
+
+ private:
+  replication::Replica& replica_;
+  const messages::ReadOptions& options_;
+  MonotonicTime deadline_;
+  bool is_follower_;
+  replication::Term term_{};
+};
+
+}  // namespace waybill::shard

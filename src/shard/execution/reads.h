@@ -1,0 +1,16 @@
+#pragma once
+
+// The handlers of read requests. Their contracts are in messages/shard.proto.
+
+#include "messages/shard.pb.h"
+#include "shard/shard_context.h"
+
+namespace waybill::shard {
+
+Task<Result<messages::GetReply>> get_documents(ShardContext& context,
+                                               const messages::GetRequest& request);
+
+Task<Result<messages::ScanReply>> scan_documents(ShardContext& context,
+                                                 const messages::ScanRequest& request);
+
+}  // namespace waybill::shard

@@ -1,0 +1,91 @@
+#include "shard/execution/scan_output.h"
+
+#include <algorithm>
+#include <limits>
+
+namespace waybill::shard {
+namespace {
+
+using document::DocumentView;
+
+// Zero means no limit.
+std::size_t lower_limit(std::size_t limit, std::size_t requested) {
+  return requested == 0 ? limit : std::min(limit, requested);
+}
+
+}  // namespace
+
+Result<ScanOutput> ScanOutput::compile(const messages::ScanRequest& request,
+                                       const query::QueryContext& context, const Options& options,
+                                       bool is_sorted) {
+  ScanOutput output(request);
+  output.is_sorted_ = is_sorted;
+  output.max_bytes_ = options.scan_batch_bytes;
+  if (!request.stages().empty()) {
+    ASSIGN_OR_RETURN(output.pipeline_,
+                     query::Pipeline::compile(DocumentView(request.stages()), context));
+    return output;
+  }
+  ASSIGN_OR_RETURN(output.projection_,
+                   query::Projection::compile(DocumentView(request.projection()),
+                                              DocumentView(request.filter()), context));
+  ASSIGN_OR_RETURN(output.sort_, query::Sort::compile(DocumentView(request.sort())));
+  output.max_bytes_ = lower_limit(output.max_bytes_, request.max_bytes());
+  output.max_documents_ = lower_limit(std::numeric_limits<std::size_t>::max(), request.limit());
+  if (is_sorted)
+    output.max_documents_ = lower_limit(output.max_documents_, request.max_documents());
+  return output;
+}
+
+Result<bool> ScanOutput::add_match(std::string_view key, std::string_view document) {
+  if (pipeline_) return push_to_pipeline(document);
+  ASSIGN_OR_RETURN(std::string sort_key, sort_.get_sort_key(DocumentView(document)));
+  if (!is_sorted_) return add_unsorted_match(std::move(sort_key), key, document);
+  ASSIGN_OR_RETURN(std::string projected, projection_.apply(DocumentView(document)));
+  byte_count_ += projected.size();
+  add_row(std::move(sort_key), key, std::move(projected));
+  return byte_count_ < max_bytes_ && std::cmp_less(reply_.documents_size(), max_documents_);
+}
+
+Result<bool> ScanOutput::push_to_pipeline(std::string_view document) {
+  std::vector<std::string> results;
+  RETURN_IF_ERROR(pipeline_->push(DocumentView(document), results));
+  for (std::string& result : results) {
+    byte_count_ += result.size();
+    reply_.add_documents(std::move(result));
+  }
+  return byte_count_ + pipeline_->get_memory_bytes() < max_bytes_ && !pipeline_->is_saturated();
+}
+
+Result<bool> ScanOutput::add_unsorted_match(std::string sort_key, std::string_view key,
+                                            std::string_view document) {
+  if (unsorted_rows_.size() == max_documents_) {
+    const auto last = std::prev(unsorted_rows_.end());
+    if (sort_key >= last->first) return true;
+    byte_count_ -= last->second.document.size();
+    unsorted_rows_.erase(last);
+  }
+  ASSIGN_OR_RETURN(std::string projected, projection_.apply(DocumentView(document)));
+  byte_count_ += projected.size();
+  unsorted_rows_.emplace(std::move(sort_key), Row{std::string(key), std::move(projected)});
+  return byte_count_ < max_bytes_;
+}
+
+void ScanOutput::add_row(std::string sort_key, std::string_view key, std::string document) {
+  reply_.add_documents(std::move(document));
+  if (!sort_.empty()) reply_.add_sort_keys(std::move(sort_key));
+  if (request_->return_keys()) reply_.add_keys(key.data(), key.size());
+}
+
+Result<messages::ScanReply> ScanOutput::take_reply() {
+  for (auto& [sort_key, row] : unsorted_rows_) add_row(sort_key, row.key, std::move(row.document));
+  if (pipeline_) {
+    std::vector<std::string> results;
+    RETURN_IF_ERROR(pipeline_->finish(results));
+    for (std::string& result : results) reply_.add_documents(std::move(result));
+  }
+  reply_.set_is_sorted(is_sorted_);
+  return std::move(reply_);
+}
+
+}  // namespace waybill::shard

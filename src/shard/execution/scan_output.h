@@ -1,0 +1,58 @@
+#pragma once
+
+#include <map>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "messages/shard.pb.h"
+#include "query/pipeline.h"
+#include "query/projection.h"
+#include "query/sort.h"
+#include "shard/options.h"
+
+namespace waybill::shard {
+
+// Turns the matches of one batch into a ScanReply: projection, limit, sort or pipeline stages.
+class ScanOutput {
+ public:
+  // `request` must outlive the result. `is_sorted` tells whether matches arrive in sort order.
+  static Result<ScanOutput> compile(const messages::ScanRequest& request,
+                                    const query::QueryContext& context, const Options& options,
+                                    bool is_sorted);
+
+  // False if only the number of matches matters.
+  bool needs_documents() const { return !pipeline_ || pipeline_->reads_fields(); }
+  // Returns false once the batch is full.
+  Result<bool> add_match(std::string_view key, std::string_view document);
+  // Ends the batch.
+  Result<messages::ScanReply> take_reply();
+
+ private:
+  struct Row {
+    std::string key;
+    std::string document;
+  };
+
+  explicit ScanOutput(const messages::ScanRequest& request) : request_(&request) {}
+
+  Result<bool> push_to_pipeline(std::string_view document);
+  Result<bool> add_unsorted_match(std::string sort_key, std::string_view key,
+                                  std::string_view document);
+  void add_row(std::string sort_key, std::string_view key, std::string document);
+
+  const messages::ScanRequest* request_;
+  query::Projection projection_;
+  query::Sort sort_;
+  std::optional<query::Pipeline> pipeline_;
+  bool is_sorted_ = true;
+  std::size_t max_documents_ = 0;
+  std::size_t max_bytes_ = 0;
+
+  std::size_t byte_count_ = 0;
+  messages::ScanReply reply_;
+  // By sort key, if matches do not arrive in that order.
+  std::multimap<std::string, Row> unsorted_rows_;
+};
+
+}  // namespace waybill::shard

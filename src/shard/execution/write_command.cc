@@ -1,0 +1,46 @@
+#include "shard/execution/write_command.h"
+
+namespace waybill::shard {
+
+WriteCommand::WriteCommand(ShardContext& context, const messages::RequestHeader& header,
+                           const messages::WriteIdentity& identity, std::string_view let_variables)
+    : context_(context),
+      header_(header),
+      identity_(identity),
+      query_context_(make_query_context(context.runtime, let_variables)),
+      deadline_(context.admission.get_deadline(header)),
+      transaction_(context) {}
+
+Status WriteCommand::run_session_step(const Collection& collection, Step step) {
+  RETURN_IF_ERROR(transaction_.check_primary());
+  ASSIGN_OR_RETURN(WriteSession session,
+                   WriteSession::open(transaction_, *collection.schema, identity_));
+  Status status = step(collection, session);
+  session.stage_mark();
+  transaction_.append_staged();
+  return status;
+}
+
+Task<Status> WriteCommand::run_step(const KeyAccess& access, Step step) {
+  while (true) {
+    CO_RETURN_IF_ERROR(transaction_.check_primary());
+    if (!context_.replica.has_capacity()) {
+      CO_RETURN_IF_ERROR(co_await context_.replica.wait_for_capacity(deadline_));
+    }
+    CO_ASSIGN_OR_RETURN(const Collection* collection,
+                        co_await context_.admission.admit_request(header_, access, deadline_));
+    Status status = run_session_step(*collection, step);
+    if (!transaction_.has_missing()) {
+      transaction_.release_loaded();
+      co_return status;
+    }
+    // One disk job loads all that the step is likely to read.
+    transaction_.request_key(make_mark_key(collection->schema->incarnation, identity_.session()));
+    for (const std::string_view key : access.keys) {
+      transaction_.request_key(collection->schema->make_document_key(key));
+    }
+    CO_RETURN_IF_ERROR(co_await transaction_.load_missing());
+  }
+}
+
+}  // namespace waybill::shard

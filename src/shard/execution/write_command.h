@@ -1,0 +1,53 @@
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include "shard/execution/query_context.h"
+#include "shard/ownership/admission.h"
+#include "shard/sessions/write_session.h"
+#include "shard/state/transaction.h"
+
+namespace waybill::shard {
+
+// One request of a router's write command, on the primary.
+class WriteCommand {
+ public:
+  using Step = absl::FunctionRef<Status(const Collection&, WriteSession&)>;
+
+  // The messages must outlive this object.
+  WriteCommand(ShardContext& context, const messages::RequestHeader& header,
+               const messages::WriteIdentity& identity, std::string_view let_variables);
+
+  Transaction& get_transaction() { return transaction_; }
+  const query::QueryContext& get_query_context() const { return query_context_; }
+
+  // Checks version, ownership and the session's mark, runs `step` and appends what it staged, with
+  // no suspension between them. Repeats all of it after each Transaction::load_missing.
+  Task<Status> run_step(const KeyAccess& access, Step step);
+
+  // True if `error` is the outcome of a statement, and not a reason to repeat or refuse it.
+  bool is_statement_error(const Error& error) const {
+    return !transaction_.has_missing() && !is_internal_code(error.code);
+  }
+
+  // Suspends until all that the steps wrote or observed is committed.
+  Task<Status> wait_for_commit() { return transaction_.wait_for_commit(deadline_); }
+
+ private:
+  Status run_session_step(const Collection& collection, Step step);
+
+  ShardContext& context_;
+  const messages::RequestHeader& header_;
+  const messages::WriteIdentity& identity_;
+  query::QueryContext query_context_;
+  MonotonicTime deadline_;
+  Transaction transaction_;
+};
+
+inline messages::StatementResult make_failed_result(Error error) {
+  messages::StatementResult result;
+  *result.mutable_error() = encode_write_error(std::move(error));
+  return result;
+}
+
+}  // namespace waybill::shard

@@ -1,0 +1,189 @@
+#include "shard/execution/compiled_statement.h"
+#include "shard/execution/first_match_search.h"
+#include "shard/execution/multi_write.h"
+#include "shard/execution/writes.h"
+#include "shard/statistics/statistics.h"
+
+namespace waybill::shard {
+namespace {
+
+using messages::Statement;
+using messages::StatementResult;
+
+Status validate_request(const messages::WriteRequest& request) {
+  if (request.statements().empty()) {
+    return make_error(ErrorCode::bad_value, "the write request has no statement");
+  }
+  for (const Statement& statement : request.statements()) {
+    const bool may_search =
+        statement.attempt() == 0 && (statement.kind() == messages::STATEMENT_KIND_UPDATE ||
+                                     statement.kind() == messages::STATEMENT_KIND_DELETE);
+    const bool is_target_valid = statement.key().empty() ? may_search : !statement.is_multi();
+    if (!is_target_valid || !messages::StatementKind_IsValid(statement.kind()) ||
+        (statement.is_multi() && request.statements_size() > 1)) {
+      return make_error(ErrorCode::bad_value, "statement {} has an invalid kind or target",
+                        statement.index());
+    }
+  }
+  return {};
+}
+
+// Executes the statements of one request, in order, in as few log entries as their sizes allow.
+class StatementBatch {
+ public:
+  StatementBatch(ShardContext& context, const messages::WriteRequest& request)
+      : context_(context),
+        request_(request),
+        command_(context, request.header(), request.identity(), request.let_variables()),
+        transaction_(command_.get_transaction()) {}
+
+  Task<Result<messages::WriteReply>> execute() {
+    Status status = validate_request(request_);
+    while (status.ok() && !is_finished()) {
+      if (!reply_.results().empty()) co_await yield(context_.runtime);
+      if (get_statement().is_multi()) {
+        status = co_await execute_multi();
+      } else if (get_statement().key().empty()) {
+        status = co_await execute_search();
+      } else {
+        status = co_await execute_keyed_slice();
+      }
+    }
+    if (reply_.results().empty()) {
+      status.error().outcome_unknown |= transaction_.has_appended();
+      co_return std::move(status).error();
+    }
+    CO_RETURN_IF_ERROR(co_await command_.wait_for_commit());
+    reply_.set_operation_time(to_underlying(context_.replica.get_applied_time()));
+    co_return std::move(reply_);
+  }
+
+ private:
+  const Statement& get_statement() const { return request_.statements(reply_.results_size()); }
+
+  bool is_finished() const {
+    if (reply_.results().empty()) return false;
+    const StatementResult& last = *reply_.results().rbegin();
+    return reply_.results_size() == request_.statements_size() || last.is_attempt_void() ||
+           (request_.is_ordered() && last.has_error());
+  }
+
+  Task<Status> execute_multi() {
+    CO_ASSIGN_OR_RETURN(StatementResult result,
+                        co_await execute_multi_write(command_, get_statement()));
+    *reply_.add_results() = std::move(result);
+    co_return Status();
+  }
+
+  // Executes consecutive statements that have keys.
+  Task<Status> execute_keyed_slice() {
+    KeyAccess access{.is_write = true};
+    int end = reply_.results_size();
+    for (; end < request_.statements_size() && !request_.statements(end).key().empty() &&
+           access.keys.size() < context_.options.slice_documents;
+         ++end) {
+      access.keys.push_back(request_.statements(end).key());
+    }
+    const auto step = [&](const Collection& collection, WriteSession& session) -> Status {
+      while (reply_.results_size() < end && !is_finished() &&
+             transaction_.get_staged_bytes() < context_.options.slice_bytes) {
+        RETURN_IF_ERROR(execute_keyed(collection, session));
+      }
+      return {};
+    };
+    co_return co_await command_.run_step(access, step);
+  }
+
+  Status execute_keyed(const Collection& collection, WriteSession& session) {
+    const Statement& statement = get_statement();
+    ASSIGN_OR_RETURN(const bool is_repeat, answer_from_record(session));
+    if (is_repeat) return {};
+    if (statement.attempt() != 0 && statement.attempt() < session.get_attempt()) {
+      WAYBILL_PROBE(context_.runtime, "shard_lower_attempt_refused");
+      reply_.add_results()->set_is_attempt_void(true);
+      return {};
+    }
+    Result<CompiledStatement> compiled =
+        CompiledStatement::compile(statement, command_.get_query_context());
+    RETURN_IF_ERROR(finish_statement(session,
+                                     compiled.ok()
+                                         ? compiled->apply_by_key(transaction_, collection)
+                                         : std::move(compiled).error(),
+                                     statement.key(), {}));
+    context_.statistics.record_operation(collection.schema->incarnation, statement.key());
+    return {};
+  }
+
+  // Executes a single-document statement that has intervals.
+  Task<Status> execute_search() {
+    const Statement& statement = get_statement();
+    const int result_count = reply_.results_size();
+    const std::vector<KeyInterval> intervals = decode_intervals(statement.intervals());
+    const KeyInterval hull = get_hull(intervals);
+    const KeyAccess access{.intervals = intervals, .is_write = true};
+    const Result<CompiledStatement> compiled =
+        CompiledStatement::compile(statement, command_.get_query_context());
+    std::optional<FirstMatchSearch> search;
+    if (compiled.ok()) search.emplace(compiled->get_matcher(), compiled->make_plan_request());
+
+    const auto step = [&](const Collection& collection, WriteSession& session) -> Status {
+      ASSIGN_OR_RETURN(const bool is_repeat, answer_from_record(session));
+      if (is_repeat) return {};
+      if (!compiled.ok()) return finish_statement(session, compiled.error(), hull.min, hull.max);
+      auto outcome = search->evaluate(transaction_, collection, access);
+      if (!outcome.ok()) return finish_statement(session, outcome.error(), hull.min, hull.max);
+      if (!outcome->has_value()) return {};
+      const FirstMatchSearch::Match& match = **outcome;
+      if (match.document)
+        context_.statistics.record_operation(collection.schema->incarnation, match.key);
+      return finish_statement(
+          session,
+          match.document
+              ? compiled->apply_to_match(transaction_, collection, match.key, match.document)
+              : compiled->apply_without_match(transaction_, collection),
+          hull.min, hull.max);
+    };
+    while (true) {
+      CO_RETURN_IF_ERROR(co_await command_.run_step(access, step));
+      if (reply_.results_size() > result_count) co_return Status();
+      CO_RETURN_IF_ERROR(co_await search->read_batch(context_));
+    }
+  }
+
+  Result<bool> answer_from_record(WriteSession& session) {
+    ASSIGN_OR_RETURN(std::optional<StatementResult> recorded,
+                     session.find_result(get_statement().index()));
+    if (!recorded) return false;
+    WAYBILL_PROBE(context_.runtime, "shard_write_answered_from_record");
+    *reply_.add_results() = *std::move(recorded);
+    return true;
+  }
+
+  // Records the outcome of the current statement, whose target WriteSession::record_result defines.
+  Status finish_statement(WriteSession& session, CompiledStatement::Outcome outcome,
+                          std::string_view min, std::string_view max) {
+    if (!outcome.ok() && !command_.is_statement_error(outcome.error()))
+      return std::move(outcome).error();
+    const std::uint32_t index = get_statement().index();
+    StatementResult& result = *reply_.add_results();
+    result = outcome.ok() ? *std::move(outcome) : make_failed_result(std::move(outcome).error());
+    if (!result.is_attempt_void()) session.record_result(index, min, max, result);
+    return {};
+  }
+
+  ShardContext& context_;
+  const messages::WriteRequest& request_;
+  WriteCommand command_;
+  Transaction& transaction_;
+  messages::WriteReply reply_;
+};
+
+}  // namespace
+
+Task<Result<messages::WriteReply>> write_documents(ShardContext& context,
+                                                   const messages::WriteRequest& request) {
+  StatementBatch batch(context, request);
+  co_return co_await batch.execute();
+}
+
+}  // namespace waybill::shard

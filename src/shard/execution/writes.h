@@ -1,0 +1,16 @@
+#pragma once
+
+// The handlers of write requests. Their contracts are in messages/shard.proto.
+
+#include "messages/shard.pb.h"
+#include "shard/shard_context.h"
+
+namespace waybill::shard {
+
+Task<Result<messages::WriteReply>> write_documents(ShardContext& context,
+                                                   const messages::WriteRequest& request);
+
+Task<Result<messages::LocateReply>> locate_document(ShardContext& context,
+                                                    const messages::LocateRequest& request);
+
+}  // namespace waybill::shard

@@ -1,0 +1,96 @@
+#include "shard/migration/donation.h"
+
+namespace waybill::shard {
+namespace {
+
+// take_changes relies on this order.
+static_assert(mark_tag < record_tag);
+
+std::size_t get_change_bytes(std::string_view key, const storage::Value& value) {
+  return key.size() + (value ? value->size() : 0);
+}
+
+}  // namespace
+
+Donation::Donation(ShardContext& context, const Collection& collection, KeyInterval interval)
+    : context_(context),
+      key_version_(collection.schema->key_version),
+      interval_(std::move(interval)),
+      marks_(make_incarnation_range(mark_tag, collection.schema->incarnation)),
+      records_(make_incarnation_range(record_tag, collection.schema->incarnation)),
+      documents_(make_interval_range(collection.schema->document_prefix, interval_)) {
+  for (const storage::KeyRange& range : {documents_, records_, marks_}) {
+    readers_.emplace_back(context.store, range, context.options.migration_chunk_items,
+                          context.options.migration_chunk_bytes);
+  }
+}
+
+bool Donation::is_transferred(std::string_view key, const std::string* value) const {
+  if (documents_.contains(key)) return true;
+  // Each shard expires its own marks and records.
+  if (value == nullptr) return false;
+  if (marks_.contains(key)) return true;
+  if (!records_.contains(key)) return false;
+  const Result<RetryRecord> record = parse_record<RetryRecord>(*value);
+  if (!record.ok() || record->key_version() != key_version_) return true;
+  return interval_.overlaps(decode_interval(record->interval()));
+}
+
+void Donation::collect_changes(std::span<const Mutation> mutations) {
+  if (!is_collecting_) return;
+  for (const Mutation& mutation : mutations) {
+    if (mutation.kind == MutationKind::remove_range) continue;
+    if (!is_transferred(mutation.key, mutation.value.get())) continue;
+    const auto [change, is_new] = changes_.try_emplace(mutation.key);
+    if (!is_new) change_bytes_ -= get_change_bytes(change->first, change->second);
+    change->second = mutation.value;
+    change_bytes_ += get_change_bytes(change->first, change->second);
+  }
+  if (change_bytes_ > context_.options.max_donation_bytes) {
+    has_overflowed_ = true;
+    is_collecting_ = false;
+    changes_.clear();
+  }
+}
+
+Task<Status> Donation::copy_entries(messages::FetchChunkReply& chunk) {
+  CO_ASSIGN_OR_RETURN(std::vector<storage::KeyValue> entries,
+                      co_await readers_.back().read_chunk());
+  if (readers_.back().is_complete()) readers_.pop_back();
+  for (auto& [key, value] : entries) {
+    if (!is_transferred(key, &value)) continue;
+    messages::TransferredItem& item = *chunk.add_items();
+    item.set_key(std::move(key));
+    item.set_value(std::move(value));
+  }
+  co_return Status();
+}
+
+void Donation::take_changes(messages::FetchChunkReply& chunk) {
+  const Options& options = context_.options;
+  std::size_t chunk_bytes = 0;
+  while (!changes_.empty() && chunk_bytes < options.migration_chunk_bytes &&
+         std::cmp_less(chunk.items_size(), options.migration_chunk_items)) {
+    auto change = changes_.extract(changes_.begin());
+    chunk_bytes += get_change_bytes(change.key(), change.mapped());
+    messages::TransferredItem& item = *chunk.add_items();
+    item.set_key(std::move(change.key()));
+    item.set_is_removed(!change.mapped());
+    if (change.mapped()) item.set_value(*change.mapped());
+  }
+  change_bytes_ -= chunk_bytes;
+  chunk.set_holds_changes(true);
+  chunk.set_is_caught_up(changes_.empty());
+}
+
+Task<Result<messages::FetchChunkReply>> Donation::take_chunk() {
+  messages::FetchChunkReply chunk;
+  if (readers_.empty()) {
+    take_changes(chunk);
+  } else {
+    CO_RETURN_IF_ERROR(co_await copy_entries(chunk));
+  }
+  co_return chunk;
+}
+
+}  // namespace waybill::shard

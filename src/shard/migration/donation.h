@@ -1,0 +1,52 @@
+#pragma once
+
+#include <memory>
+#include <span>
+#include <vector>
+
+#include "messages/migration.pb.h"
+#include "shard/ownership/catalog.h"
+#include "shard/shard_context.h"
+#include "shard/state/overlay.h"
+#include "shard/state/range_reader.h"
+
+namespace waybill::shard {
+
+// The content of one migration on the donor's primary: a copy of the marks, the range's retry
+// records and its documents, followed by the committed changes since this object was created.
+//
+// Changes are whole values, so a chunk of the copy may come from any later state: replaying the
+// changes over it converges. A mark always precedes the records of its transaction.
+class Donation {
+ public:
+  Donation(ShardContext& context, const Collection& collection, KeyInterval interval);
+
+  void collect_changes(std::span<const Mutation> mutations);
+  // True if changes were discarded for lack of memory, so that the migration must fail.
+  bool has_overflowed() const { return has_overflowed_; }
+  // Call once the fence is applied. Later marks concern only other ranges.
+  void stop_collecting() { is_collecting_ = false; }
+
+  // Fills all but is_final and logged_time_ms.
+  Task<Result<messages::FetchChunkReply>> take_chunk();
+
+ private:
+  bool is_transferred(std::string_view key, const std::string* value) const;
+  Task<Status> copy_entries(messages::FetchChunkReply& chunk);
+  void take_changes(messages::FetchChunkReply& chunk);
+
+  ShardContext& context_;
+  std::uint64_t key_version_;
+  KeyInterval interval_;
+  storage::KeyRange marks_;
+  storage::KeyRange records_;
+  storage::KeyRange documents_;
+  // The parts of the copy that remain, last first.
+  std::vector<RangeReader> readers_;
+  Overlay::Changes changes_;
+  std::size_t change_bytes_ = 0;
+  bool is_collecting_ = true;
+  bool has_overflowed_ = false;
+};
+
+}  // namespace waybill::shard

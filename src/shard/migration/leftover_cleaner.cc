@@ -1,0 +1,94 @@
+#include "shard/migration/leftover_cleaner.h"
+
+#include <algorithm>
+
+#include "shard/execution/document_writer.h"
+#include "shard/ownership/catalog_changes.h"
+#include "shard/state/range_reader.h"
+
+namespace waybill::shard {
+namespace {
+
+// Returns the collection if `interval` is its first leftover interval.
+const Collection* find_leftover_holder(const Catalog& catalog, IncarnationId incarnation,
+                                       const KeyInterval& interval) {
+  const Collection* collection = catalog.find_collection(incarnation);
+  if (collection == nullptr || collection->record.leftover_intervals().empty()) return nullptr;
+  return decode_interval(collection->record.leftover_intervals(0)) == interval ? collection
+                                                                               : nullptr;
+}
+
+}  // namespace
+
+Task<> LeftoverCleaner::run_cleanup() {
+  while (true) {
+    const auto& collections = context_.catalog.get_collections();
+    const auto found = std::ranges::find_if(collections, [](const auto& entry) {
+      return !entry.second.record.leftover_intervals().empty();
+    });
+    if (found == collections.end()) {
+      co_await context_.catalog.wait_for_change();
+      continue;
+    }
+    const Status status = co_await remove_leftovers(found->first);
+    if (!status.ok()) co_await sleep_for(context_.runtime, context_.options.retry_delay);
+  }
+}
+
+Task<Status> LeftoverCleaner::remove_leftovers(IncarnationId incarnation) {
+  const Mutex::Lock lock = co_await mutex_.lock();
+  while (true) {
+    const Collection* collection = context_.catalog.find_collection(incarnation);
+    if (collection == nullptr || collection->record.leftover_intervals().empty())
+      co_return Status();
+    const KeyInterval interval = decode_interval(collection->record.leftover_intervals(0));
+    if (!collection->schema->indexes.get_indexes().empty()) {
+      CO_RETURN_IF_ERROR(co_await remove_index_entries(incarnation, interval));
+    }
+    CO_RETURN_IF_ERROR(co_await remove_documents(incarnation, interval));
+  }
+}
+
+Task<Status> LeftoverCleaner::remove_index_entries(IncarnationId incarnation,
+                                                   const KeyInterval& interval) {
+  const std::string prefix = context_.catalog.find_collection(incarnation)->schema->document_prefix;
+  RangeReader reader(context_.store, make_interval_range(prefix, interval),
+                     context_.options.slice_documents, context_.options.slice_bytes);
+  while (!reader.is_complete()) {
+    CO_ASSIGN_OR_RETURN(std::vector<storage::KeyValue> entries, co_await reader.read_chunk());
+    Transaction transaction(context_);
+    const Transaction::Step step = [&]() -> Status {
+      const Collection* collection = find_leftover_holder(context_.catalog, incarnation, interval);
+      if (collection == nullptr) return {};
+      const Schema& schema = *collection->schema;
+      for (const auto& [key, document] : entries) {
+        const DocumentChange removal{std::string_view(key).substr(prefix.size()),
+                                     storage::make_value(document), nullptr};
+        RETURN_IF_ERROR(stage_index_entries(transaction, schema, schema.indexes.get_indexes(),
+                                            removal, nullptr));
+      }
+      return {};
+    };
+    CO_RETURN_IF_ERROR(co_await transaction.commit_step(step));
+  }
+  co_return Status();
+}
+
+Task<Status> LeftoverCleaner::remove_documents(IncarnationId incarnation,
+                                               const KeyInterval& interval) {
+  Transaction transaction(context_);
+  const Transaction::Step step = [&]() -> Status {
+    const Collection* collection = find_leftover_holder(context_.catalog, incarnation, interval);
+    if (collection == nullptr) return {};
+    CHECK(!collection->owned.overlaps(interval), "a leftover interval of incarnation {} is owned",
+          incarnation);
+    CollectionRecord record = collection->record;
+    record.mutable_leftover_intervals()->DeleteSubrange(0, 1);
+    transaction.remove_range(make_interval_range(collection->schema->document_prefix, interval));
+    stage_collection(transaction, incarnation, record);
+    return {};
+  };
+  co_return co_await transaction.commit_step(step);
+}
+
+}  // namespace waybill::shard

@@ -1,0 +1,32 @@
+#pragma once
+
+#include "runtime/condition.h"
+#include "shard/conversions.h"
+#include "shard/shard_context.h"
+
+namespace waybill::shard {
+
+// Deletes the documents and index entries of ranges that moved away or failed to arrive.
+//
+// An interval is in CollectionRecord.leftover_intervals only while it is neither owned nor being
+// received. Each deletion is appended in the step that finds it there, with no catalog change
+// pending, so that still holds when any member applies the deletion.
+class LeftoverCleaner {
+ public:
+  explicit LeftoverCleaner(ShardContext& context) : context_(context), mutex_(context.runtime) {}
+
+  // The primary's task. It never returns.
+  Task<> run_cleanup();
+  // Completes when the incarnation has no leftover interval.
+  Task<Status> remove_leftovers(IncarnationId incarnation);
+
+ private:
+  Task<Status> remove_index_entries(IncarnationId incarnation, const KeyInterval& interval);
+  Task<Status> remove_documents(IncarnationId incarnation, const KeyInterval& interval);
+
+  ShardContext& context_;
+  // Held for a whole interval, which therefore cannot be received again in the meantime.
+  Mutex mutex_;
+};
+
+}  // namespace waybill::shard

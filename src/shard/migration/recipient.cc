@@ -1,0 +1,189 @@
+#include "shard/migration/recipient.h"
+
+#include "messages/shard_methods.h"
+#include "shard/migration/chunk_writer.h"
+#include "shard/ownership/catalog_changes.h"
+#include "shard/statistics/statistics.h"
+
+namespace waybill::shard {
+namespace {
+
+using messages::MigrationDescription;
+
+replication::ReplicaSet make_replica_set(const messages::ShardRecord& shard) {
+  replication::ReplicaSet replica_set;
+  replica_set.set_name(shard.name());
+  for (const messages::ShardMember& source : shard.members()) {
+    replication::Member& member = *replica_set.add_members();
+    member.set_name(source.name());
+    member.set_address(source.address());
+  }
+  return replica_set;
+}
+
+messages::Interval get_interval(const MigrationDescription& migration) {
+  return encode_interval({migration.min(), migration.max()});
+}
+
+messages::BeginDonationRequest make_begin_request(const MigrationDescription& migration) {
+  messages::BeginDonationRequest request;
+  request.set_migration_id(migration.id());
+  request.set_incarnation(migration.collection().incarnation());
+  *request.mutable_interval() = get_interval(migration);
+  request.set_key_version(migration.collection().key_version());
+  return request;
+}
+
+// Returns the time that `byte_count` takes at `bytes_per_second`, where zero means unthrottled.
+Duration get_throttled_duration(std::uint64_t byte_count, std::uint64_t bytes_per_second) {
+  if (bytes_per_second == 0) return {};
+  return std::chrono::microseconds(byte_count * 1'000'000 / bytes_per_second);
+}
+
+}  // namespace
+
+Recipient::Recipient(ShardContext& context, const rpc::Identity& identity,
+                     MigrationResolver& resolver, LeftoverCleaner& cleaner)
+    : context_(context),
+      resolver_(resolver),
+      cleaner_(cleaner),
+      bulk_client_(context.runtime, identity),
+      received_bytes_(context.runtime.get_metrics().get_counter(
+          "waybill_migration_received_bytes_total", "Bytes that migrations copied to this shard.")),
+      runner_(context) {}
+
+MonotonicTime Recipient::get_call_deadline() const {
+  return context_.runtime.get_deadline_after(context_.options.migration_call_timeout);
+}
+
+Task<Result<messages::OperationProgress>> Recipient::receive_range(
+    const messages::ReceiveRangeRequest& request) {
+  CO_RETURN_IF_ERROR(context_.replica.check_primary());
+  const std::uint64_t id = request.migration().id();
+  if (id > runner_.get_id()) runner_.start_operation(id, run_migration(request.migration()));
+  co_return co_await runner_.poll_operation(id, request.wait_ms());
+}
+
+Task<Status> Recipient::run_migration(MigrationDescription migration) {
+  Transaction transaction(context_);
+  Status status = co_await join_migration(transaction, migration);
+  if (status.ok()) status = co_await copy_range(transaction, migration);
+  if (status.ok()) {
+    resolver_.propose_commit(migration.id());
+    co_return status;
+  }
+  const std::string reason = status.error().to_string();
+  WAYBILL_LOG(context_.runtime, warning, "migration_failed", "id={} {}", migration.id(), reason);
+  resolver_.propose_abort(migration.id(), reason);
+  co_return make_error(ErrorCode::operation_failed, "migration {} failed: {}", migration.id(),
+                       reason);
+}
+
+Task<Status> Recipient::join_migration(Transaction& transaction,
+                                       const MigrationDescription& migration) {
+  co_await wait_for_previous_migration(context_, migration.id());
+  CO_RETURN_IF_ERROR(
+      co_await cleaner_.remove_leftovers(IncarnationId{migration.collection().incarnation()}));
+  const Transaction::Step step = [&] { return stage_join(transaction, migration); };
+  co_return co_await transaction.commit_step(step);
+}
+
+Status Recipient::stage_join(Transaction& transaction,
+                             const MigrationDescription& migration) const {
+  const routing::CollectionMetadata& metadata = migration.collection();
+  const IncarnationId incarnation{metadata.incarnation()};
+  const KeyInterval interval{migration.min(), migration.max()};
+  RETURN_IF_ERROR(check_joinable(context_.catalog, migration.id(), incarnation));
+  RETURN_IF_ERROR(Schema::compile(metadata));
+
+  const Collection* collection = context_.catalog.find_collection(incarnation);
+  CollectionRecord record = collection != nullptr ? collection->record : CollectionRecord();
+  if (!record.leftover_intervals().empty()) {
+    return make_error(ErrorCode::conflicting_operation_in_progress,
+                      "the recipient has not deleted an earlier range of {}", metadata.name());
+  }
+  if (collection == nullptr || collection->owned.empty()) {
+    // A shard without ranges has no documents, and hears of no index change or re-keying.
+    *record.mutable_metadata() = metadata;
+    record.clear_building_index_ids();
+    stage_collection(transaction, incarnation, record);
+  } else if (collection->owned.overlaps(interval) || !record.building_index_ids().empty() ||
+             record.metadata().key_version() != metadata.key_version() ||
+             record.metadata().index_version() != metadata.index_version()) {
+    return make_error(ErrorCode::conflicting_operation_in_progress,
+                      "the recipient's ranges or indexes of {} conflict with the migration",
+                      metadata.name());
+  }
+  MigrationRecord joined = context_.catalog.get_migration();
+  joined.set_phase(MigrationRecord::RECEIVING);
+  joined.set_id(migration.id());
+  joined.set_incarnation(metadata.incarnation());
+  *joined.mutable_interval() = get_interval(migration);
+  stage_migration(transaction, joined);
+  context_.statistics.discard_segments(incarnation, interval);
+  return {};
+}
+
+Task<Status> Recipient::copy_range(Transaction& transaction,
+                                   const MigrationDescription& migration) {
+  namespace methods = messages::shard_methods;
+  const Options& options = context_.options;
+  replication::ReplicaSetClient donor(context_.runtime, bulk_client_,
+                                      make_replica_set(migration.donor()), options.client);
+  const messages::BeginDonationRequest begin_request = make_begin_request(migration);
+  CO_ASSIGN_OR_RETURN(const messages::BeginDonationReply donation,
+                      co_await donor.call_primary_idempotent(methods::begin_donation, begin_request,
+                                                             get_call_deadline()));
+  messages::FetchChunkRequest request;
+  request.set_migration_id(migration.id());
+  request.set_donation_id(donation.donation_id());
+  const std::uint64_t bytes_per_second = migration.max_bytes_per_second() != 0
+                                             ? migration.max_bytes_per_second()
+                                             : options.migration_bytes_per_second;
+  for (std::uint32_t catch_up_count = 0;;) {
+    const MonotonicTime start_time = context_.runtime.get_monotonic_time();
+    request.set_sequence(request.sequence() + 1);
+    CO_ASSIGN_OR_RETURN(
+        messages::FetchChunkReply chunk,
+        co_await donor.call_primary_idempotent(methods::fetch_chunk, request, get_call_deadline()));
+    const std::size_t chunk_bytes = chunk.ByteSizeLong();
+    received_bytes_.increment(chunk_bytes);
+    runner_.add_processed_bytes(chunk_bytes);
+    // One entry commits while the next chunk is fetched. More would delay the clients' writes.
+    CO_RETURN_IF_ERROR(co_await transaction.wait_for_commit());
+    CO_RETURN_IF_ERROR(co_await append_chunk(transaction, migration.id(), chunk));
+    if (chunk.is_final()) co_return co_await transaction.wait_for_commit();
+
+    const bool is_close = chunk.is_caught_up() && chunk_bytes <= options.fence_threshold_bytes;
+    if (!chunk.holds_changes()) {
+      const Duration duration = get_throttled_duration(chunk_bytes, bytes_per_second);
+      if (duration > Duration()) co_await sleep_until(context_.runtime, start_time + duration);
+    } else if (is_close || ++catch_up_count >= options.max_catch_up_chunks) {
+      request.set_requires_fence(true);
+    }
+  }
+}
+
+Task<Status> Recipient::append_chunk(Transaction& transaction, std::uint64_t migration_id,
+                                     messages::FetchChunkReply& chunk) {
+  if (!context_.replica.has_capacity()) {
+    CO_RETURN_IF_ERROR(co_await context_.replica.wait_for_capacity(no_deadline));
+  }
+  const Catalog& catalog = context_.catalog;
+  const Transaction::Step step = [&]() -> Status {
+    if (!catalog.is_migration_active(migration_id)) {
+      return make_error(ErrorCode::migration_finished, "migration {} was aborted", migration_id);
+    }
+    MigrationRecord record = catalog.get_migration();
+    const Collection& collection = *catalog.find_collection(IncarnationId{record.incarnation()});
+    RETURN_IF_ERROR(stage_chunk(transaction, *collection.schema, chunk));
+    if (chunk.is_final()) {
+      record.set_phase(MigrationRecord::PREPARED);
+      stage_migration(transaction, record);
+    }
+    return {};
+  };
+  co_return co_await transaction.run_step(step);
+}
+
+}  // namespace waybill::shard

@@ -1,0 +1,72 @@
+#pragma once
+
+#include <chrono>
+#include <cstdint>
+
+#include "base/bytes.h"
+#include "base/time.h"
+#include "replication/options.h"
+
+namespace waybill::shard {
+
+struct Options {
+  replication::Options replication;
+  replication::ReplicaSet config_set;
+  replication::ClientOptions client;
+
+  // The longest that a request waits, if its header names no shorter timeout.
+  Duration request_timeout = 10s;
+  // How long a request waits for the shard to learn a newer version before shard_behind.
+  Duration behind_timeout = 200ms;
+  // Requests that may wait for a fence or a newer version; more are refused as overloaded.
+  std::uint32_t max_queued_requests = 16384;
+  // Requests from routers that may be in progress; more are refused as overloaded.
+  std::uint32_t max_concurrent_requests = 32768;
+
+  // One slice of work on the loop thread, and one log entry, end at either limit.
+  std::uint32_t slice_documents = 256;
+  std::uint64_t slice_bytes = 512 * kibibyte;
+  // A scan reads this many entries on the loop thread before it moves to a background thread.
+  std::uint32_t inline_scan_entries = 64;
+  // One batch of a scan ends after reading either amount.
+  std::uint32_t scan_batch_entries = 16384;
+  std::uint64_t scan_batch_bytes = 4 * mebibyte;
+
+  std::uint32_t migration_chunk_items = 1024;
+  std::uint64_t migration_chunk_bytes = 512 * kibibyte;
+  // For a migration that names no limit. Zero means unthrottled.
+  std::uint64_t migration_bytes_per_second = 0;
+  // The recipient requests the fence after a chunk of changes this small, or this many chunks.
+  std::uint64_t fence_threshold_bytes = 32 * kibibyte;
+  std::uint32_t max_catch_up_chunks = 64;
+  // The donor abandons a migration whose unshipped changes exceed this.
+  std::uint64_t max_donation_bytes = 256 * mebibyte;
+  // For each request to the donor or to the config service, and for a previous migration to end.
+  Duration migration_call_timeout = 2s;
+  // A donor whose fence is this old asks the config service to abort unless it has committed.
+  Duration fence_decision_delay = 1s;
+  // Pause before background work is tried again.
+  Duration retry_delay = 50ms;
+
+  // In logged time, which advances by session_sweep_interval with each sweep.
+  Duration record_retention = std::chrono::minutes(30);
+  Duration mark_retention = std::chrono::hours(24);
+  Duration session_sweep_interval = std::chrono::minutes(1);
+  std::uint32_t mark_chunk_count = 2048;
+
+  // How often documents are deleted under TTL indexes.
+  Duration document_expiry_interval = std::chrono::minutes(1);
+
+  // A segment is divided when it exceeds 1 / target_segment_count of the shard's part of the
+  // collection, within these bounds.
+  std::uint32_t target_segment_count = 64;
+  std::uint64_t min_segment_bytes = 32 * kibibyte;
+  std::uint64_t max_segment_bytes = 64 * mebibyte;
+  // Load is reported for the last complete interval of this length.
+  Duration statistics_interval = 2s;
+  // How often changed segment sizes are logged, for a successor to start from.
+  Duration statistics_checkpoint_interval = 10s;
+  std::uint32_t load_sample_count = 256;
+};
+
+}  // namespace waybill::shard

@@ -1,0 +1,129 @@
+#include "shard/ownership/admission.h"
+
+#include <algorithm>
+
+#include "routing/routing_delta.h"
+#include "shard/scoped_count.h"
+
+namespace waybill::shard {
+namespace {
+
+bool is_fenced(const KeyInterval& fence, const KeyAccess& access) {
+  return std::ranges::any_of(access.keys, [&](auto key) { return fence.contains(key); }) ||
+         std::ranges::any_of(access.intervals,
+                             [&](const KeyInterval& interval) { return fence.overlaps(interval); });
+}
+
+bool is_owned(const IntervalSet& owned, const KeyAccess& access) {
+  const auto contains = [&](const auto& keys) { return owned.contains(keys); };
+  return std::ranges::all_of(access.keys, contains) &&
+         (access.restrict_to_owned || std::ranges::all_of(access.intervals, contains));
+}
+
+}  // namespace
+
+Verdict check_request(const Catalog& catalog, const messages::RequestHeader& header,
+                      const KeyAccess& access) {
+  const IncarnationId incarnation{header.incarnation()};
+  const Collection* collection = catalog.find_collection(incarnation);
+  if (collection == nullptr) {
+    return catalog.is_dropped(incarnation) ? Verdict::dropped : Verdict::behind;
+  }
+  const std::uint64_t shard_version = collection->record.shard_version();
+  if (header.shard_version() < shard_version) return Verdict::stale;
+
+  const KeyInterval* fence = catalog.find_fence(incarnation, access.is_write);
+  if (fence != nullptr && is_fenced(*fence, access)) return Verdict::fenced;
+
+  const bool is_router_ahead = header.shard_version() > shard_version;
+  if (is_router_ahead && (access.restrict_to_owned || access.is_follower)) return Verdict::behind;
+  if (!is_owned(collection->owned, access)) {
+    return is_router_ahead ? Verdict::behind : Verdict::misrouted;
+  }
+  return Verdict::serve;
+}
+
+std::vector<KeyInterval> get_covered_intervals(const Collection& collection,
+                                               const KeyAccess& access) {
+  if (access.restrict_to_owned) return collection.owned.intersect(access.intervals);
+  return {access.intervals.begin(), access.intervals.end()};
+}
+
+Admission::Admission(Runtime& runtime, const Options& options, Catalog& catalog)
+    : runtime_(runtime),
+      options_(options),
+      catalog_(catalog),
+      stale_rejections_(runtime.get_metrics().get_counter("waybill_stale_routing_rejections_total",
+                                                          "Requests refused as stale.")),
+      queue_durations_(runtime.get_metrics().get_histogram(
+          "waybill_shard_queue_duration_seconds",
+          "Time that requests waited for a fence or for a newer shard version.")) {}
+
+MonotonicTime Admission::get_deadline(const messages::RequestHeader& header) const {
+  const Duration requested = std::chrono::milliseconds(header.timeout_ms());
+  const bool is_shorter = requested > Duration() && requested < options_.request_timeout;
+  return runtime_.get_deadline_after(is_shorter ? requested : options_.request_timeout);
+}
+
+Task<Result<const Collection*>> Admission::admit_request(const messages::RequestHeader& header,
+                                                         const KeyAccess& access,
+                                                         MonotonicTime deadline) {
+  const auto must_wait = [](Verdict verdict) {
+    return verdict == Verdict::fenced || verdict == Verdict::behind;
+  };
+  Verdict verdict = check_request(catalog_, header, access);
+  if (must_wait(verdict)) {
+    if (queued_count_ >= options_.max_queued_requests) {
+      co_return make_error(ErrorCode::overloaded, "{} requests already wait for a migration",
+                           queued_count_);
+    }
+    if (verdict == Verdict::fenced) WAYBILL_PROBE(runtime_, "shard_request_fenced");
+    if (verdict == Verdict::behind) WAYBILL_PROBE(runtime_, "shard_request_ahead_of_shard");
+    const ScopedCount queued(queued_count_);
+    const MonotonicTime start_time = runtime_.get_monotonic_time();
+    const MonotonicTime behind_deadline = std::min(deadline, start_time + options_.behind_timeout);
+    for (bool is_notified = true; is_notified && must_wait(verdict);) {
+      const MonotonicTime wait_deadline = verdict == Verdict::behind ? behind_deadline : deadline;
+      is_notified = co_await catalog_.wait_for_change(wait_deadline);
+      verdict = check_request(catalog_, header, access);
+    }
+    queue_durations_.record_duration(runtime_.get_monotonic_time() - start_time);
+  }
+  if (verdict != Verdict::serve) co_return describe_refusal(verdict, header);
+  co_return catalog_.find_collection(IncarnationId{header.incarnation()});
+}
+
+Error Admission::describe_refusal(Verdict verdict, const messages::RequestHeader& header) {
+  const std::uint64_t incarnation = header.incarnation();
+  if (verdict == Verdict::dropped) {
+    WAYBILL_PROBE(runtime_, "shard_dropped_incarnation_refused");
+    stale_rejections_.increment();
+    Error error = make_error(ErrorCode::stale_routing, "incarnation {} was dropped", incarnation);
+    error.detail = routing::encode_dropped_detail();
+    return error;
+  }
+  if (verdict == Verdict::stale) {
+    WAYBILL_PROBE(runtime_, "shard_stale_version_refused");
+    stale_rejections_.increment();
+    const CollectionRecord& record = catalog_.find_collection(IncarnationId{incarnation})->record;
+    Error error = make_error(ErrorCode::stale_routing, "shard version {} is below the current {}",
+                             header.shard_version(), record.shard_version());
+    error.detail = routing::encode_stale_routing_detail(ShardVersion{record.shard_version()},
+                                                        RoutingVersion{header.routing_version()},
+                                                        record.recent_changes());
+    return error;
+  }
+  if (verdict == Verdict::behind) {
+    return make_error(ErrorCode::shard_behind,
+                      "the shard has not reached version {} of incarnation {}",
+                      header.shard_version(), incarnation);
+  }
+  if (verdict == Verdict::fenced) {
+    return make_error(ErrorCode::unavailable, "a key of incarnation {} is fenced", incarnation);
+  }
+  return make_error(ErrorCode::internal_error,
+                    "a key is not owned at shard version {} of incarnation {}",
+                    header.shard_version(), incarnation);
+}
+
+}  // namespace waybill::shard

@@ -1,0 +1,57 @@
+#pragma once
+
+#include <absl/container/inlined_vector.h>
+
+#include <span>
+#include <string_view>
+
+#include "shard/options.h"
+#include "shard/ownership/catalog.h"
+
+namespace waybill::shard {
+
+// The keys that a request touches.
+struct KeyAccess {
+  absl::InlinedVector<std::string_view, 4> keys;
+  std::span<const KeyInterval> intervals;
+  // Touches only the owned part of `intervals`, so the router must know exactly what that is.
+  bool restrict_to_owned = false;
+  bool is_write = false;
+  // A follower may not have applied a re-keying, so it never serves a higher version.
+  bool is_follower = false;
+};
+
+enum class Verdict : std::uint8_t { serve, dropped, stale, behind, fenced, misrouted };
+
+// The version and ownership check.
+Verdict check_request(const Catalog& catalog, const messages::RequestHeader& header,
+                      const KeyAccess& access);
+
+// Runs check_request for every request from a router, and queues those that must wait.
+class Admission {
+ public:
+  Admission(Runtime& runtime, const Options& options, Catalog& catalog);
+
+  MonotonicTime get_deadline(const messages::RequestHeader& header) const;
+
+  // Completes when the request may be served, or with the refusal. The result holds until the
+  // caller's next suspension.
+  Task<Result<const Collection*>> admit_request(const messages::RequestHeader& header,
+                                                const KeyAccess& access, MonotonicTime deadline);
+
+ private:
+  Error describe_refusal(Verdict verdict, const messages::RequestHeader& header);
+
+  Runtime& runtime_;
+  const Options& options_;
+  Catalog& catalog_;
+  std::size_t queued_count_ = 0;
+  Counter& stale_rejections_;
+  Histogram& queue_durations_;
+};
+
+// Returns the keys that an admitted request for the interval set `access.intervals` covers.
+std::vector<KeyInterval> get_covered_intervals(const Collection& collection,
+                                               const KeyAccess& access);
+
+}  // namespace waybill::shard

@@ -1,0 +1,111 @@
+#include "shard/ownership/catalog.h"
+
+namespace waybill::shard {
+
+const Collection* Catalog::find_collection(IncarnationId incarnation) const {
+  const auto found = collections_.find(incarnation);
+  return found == collections_.end() ? nullptr : &found->second;
+}
+
+const KeyInterval* Catalog::find_fence(IncarnationId incarnation, bool is_write) const {
+  if (is_write && paused_incarnations_.contains(incarnation)) return &all_keys_;
+  // While a fence is applied, a pending one covers all keys.
+  if (pending_fence_ && pending_fence_->incarnation == incarnation)
+    return &pending_fence_->interval;
+  if (applied_fence_ && applied_fence_->incarnation == incarnation)
+    return &applied_fence_->interval;
+  return nullptr;
+}
+
+Status Catalog::apply_mutations(std::span<const Mutation> mutations) {
+  bool is_changed = false;
+  for (const Mutation& mutation : mutations) {
+    if (!mutation.key.starts_with(catalog_tag)) continue;
+    RETURN_IF_ERROR(apply_mutation(mutation));
+    is_changed = true;
+  }
+  if (is_changed) end_pending_change();
+  return {};
+}
+
+Status Catalog::apply_mutation(const Mutation& mutation) {
+  const std::string& key = mutation.key;
+  // Only a tombstone removes a range of the catalog: the intervals of the collection it erases.
+  if (mutation.kind == MutationKind::remove_range) return {};
+  if (key.starts_with(owned_interval_tag)) {
+    const auto [incarnation, min] = split_key(owned_interval_tag, key);
+    IntervalSet& owned = collections_.at(incarnation).owned;
+    if (mutation.value) {
+      owned.insert_stored(min, *mutation.value);
+    } else {
+      owned.remove_stored(min);
+    }
+    return {};
+  }
+  if (key.starts_with(collection_tag)) {
+    return apply_collection(split_key(collection_tag, key).incarnation, *mutation.value);
+  }
+  if (key == migration_key) return apply_migration(*mutation.value);
+  if (key == logged_time_key) {
+    logged_time_ms_ = load_little_endian<std::int64_t>(mutation.value->data());
+    return {};
+  }
+  return make_error(ErrorCode::unsupported_format, "unknown catalog key 0x{}", to_hex(key));
+}
+
+Status Catalog::apply_collection(IncarnationId incarnation, std::string_view value) {
+  ASSIGN_OR_RETURN(CollectionRecord record, parse_record<CollectionRecord>(value));
+  if (record.is_dropped()) {
+    collections_.erase(incarnation);
+    tombstones_.insert(incarnation);
+    return {};
+  }
+  Collection& collection = collections_[incarnation];
+  const routing::CollectionMetadata& previous = collection.record.metadata();
+  if (!collection.schema || previous.key_version() != record.metadata().key_version() ||
+      previous.index_version() != record.metadata().index_version()) {
+    ASSIGN_OR_RETURN(collection.schema, Schema::compile(record.metadata()));
+  }
+  collection.record = std::move(record);
+  return {};
+}
+
+Status Catalog::apply_migration(std::string_view value) {
+  ASSIGN_OR_RETURN(migration_, parse_record<MigrationRecord>(value));
+  applied_fence_.reset();
+  if (migration_.phase() == MigrationRecord::FENCED) {
+    applied_fence_ = {IncarnationId{migration_.incarnation()},
+                      decode_interval(migration_.interval())};
+  }
+  return {};
+}
+
+void Catalog::clear() {
+  collections_.clear();
+  tombstones_.clear();
+  migration_.Clear();
+  logged_time_ms_ = 0;
+  applied_fence_.reset();
+  end_pending_change();
+}
+
+void Catalog::end_pending_change() {
+  has_pending_change_ = false;
+  pending_fence_.reset();
+  changed_.notify_all();
+}
+
+void Catalog::block_requests(IncarnationId incarnation, KeyInterval interval) {
+  pending_fence_ = {incarnation, std::move(interval)};
+}
+
+void Catalog::set_writes_paused(IncarnationId incarnation, bool is_paused) {
+  if (is_paused) {
+    paused_incarnations_.insert(incarnation);
+  } else {
+    paused_incarnations_.erase(incarnation);
+  }
+  changed_.notify_all();
+}
+
+}  // namespace waybill::shard

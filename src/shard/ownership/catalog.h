@@ -1,0 +1,88 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <optional>
+#include <set>
+#include <span>
+
+#include "runtime/condition.h"
+#include "shard/ownership/interval_set.h"
+#include "shard/ownership/schema.h"
+#include "shard/records.pb.h"
+#include "shard/state/log_entry.h"
+
+namespace waybill::shard {
+
+// What the shard knows of one incarnation that has no tombstone.
+struct Collection {
+  CollectionRecord record;
+  std::shared_ptr<const Schema> schema;
+  IntervalSet owned;
+};
+
+// The applied catalog keys, parsed. Pointers into it are valid until the next suspension.
+//
+// The primary has at most one catalog change pending (see Transaction::run_step). A change that
+// restricts requests takes effect from its append, through block_requests; one that permits
+// requests takes effect when it is applied.
+class Catalog {
+ public:
+  explicit Catalog(Runtime& runtime) : changed_(runtime) {}
+
+  // Returns null for an unknown or a dropped incarnation.
+  const Collection* find_collection(IncarnationId incarnation) const;
+  const std::map<IncarnationId, Collection>& get_collections() const { return collections_; }
+  bool is_dropped(IncarnationId incarnation) const { return tombstones_.contains(incarnation); }
+  const MigrationRecord& get_migration() const { return migration_; }
+  // True if the shard has joined migration `id` and has not applied its decision.
+  bool is_migration_active(std::uint64_t id) const {
+    return migration_.phase() != MigrationRecord::NONE && migration_.id() == id;
+  }
+  // Advances only through the log, and never faster than a primary's monotonic clock.
+  std::int64_t get_logged_time_ms() const { return logged_time_ms_; }
+
+  // Returns the keys of `incarnation` whose requests must wait, or null.
+  const KeyInterval* find_fence(IncarnationId incarnation, bool is_write) const;
+
+  // Applies those of `mutations` that change catalog keys.
+  Status apply_mutations(std::span<const Mutation> mutations);
+  void clear();
+
+  bool has_pending_change() const { return has_pending_change_; }
+  void begin_pending_change() { has_pending_change_ = true; }
+  void end_pending_change();
+  // Fences `interval` until the catalog change that the caller has staged is applied.
+  void block_requests(IncarnationId incarnation, KeyInterval interval = {});
+  // Fences every write to `incarnation` on this member, for re-keying.
+  void set_writes_paused(IncarnationId incarnation, bool is_paused);
+
+  // Resumes after any change above, and when the member steps down.
+  WaitAwaiter wait_for_change(MonotonicTime deadline = no_deadline) {
+    return changed_.wait(deadline);
+  }
+
+ private:
+  struct Fence {
+    IncarnationId incarnation;
+    KeyInterval interval;
+  };
+
+  Status apply_mutation(const Mutation& mutation);
+  Status apply_collection(IncarnationId incarnation, std::string_view value);
+  Status apply_migration(std::string_view value);
+
+  std::map<IncarnationId, Collection> collections_;
+  std::set<IncarnationId> tombstones_;
+  MigrationRecord migration_;
+  std::int64_t logged_time_ms_ = 0;
+  std::optional<Fence> applied_fence_;
+
+  bool has_pending_change_ = false;
+  std::optional<Fence> pending_fence_;
+  std::set<IncarnationId> paused_incarnations_;
+  const KeyInterval all_keys_;
+  Condition changed_;
+};
+
+}  // namespace waybill::shard

@@ -1,0 +1,79 @@
+#include "shard/ownership/interval_set.h"
+
+#include <algorithm>
+
+namespace waybill::shard {
+
+IntervalSet::Map::const_iterator IntervalSet::find_first_after(std::string_view key) const {
+  const auto next = max_by_min_.upper_bound(key);
+  if (next == max_by_min_.begin()) return next;
+  const auto previous = std::prev(next);
+  return key < previous->second ? previous : next;
+}
+
+bool IntervalSet::contains(std::string_view key) const {
+  const auto found = find_first_after(key);
+  return found != max_by_min_.end() && found->first <= key;
+}
+
+bool IntervalSet::contains(const KeyInterval& interval) const {
+  const auto found = find_first_after(interval.min);
+  return found != max_by_min_.end() && found->first <= interval.min &&
+         interval.max <= found->second;
+}
+
+bool IntervalSet::overlaps(const KeyInterval& interval) const {
+  const auto found = find_first_after(interval.min);
+  return found != max_by_min_.end() && found->first < interval.max;
+}
+
+std::vector<KeyInterval> IntervalSet::intersect(std::span<const KeyInterval> intervals) const {
+  std::vector<KeyInterval> result;
+  for (const KeyInterval& interval : intervals) {
+    auto stored = find_first_after(interval.min);
+    for (; stored != max_by_min_.end() && stored->first < interval.max; ++stored) {
+      result.push_back(
+          {std::max(interval.min, stored->first), std::min(interval.max, stored->second)});
+    }
+  }
+  return result;
+}
+
+std::vector<KeyInterval> IntervalSet::get_intervals() const {
+  std::vector<KeyInterval> intervals;
+  intervals.reserve(max_by_min_.size());
+  for (const auto& [min, max] : max_by_min_) intervals.push_back({min, max});
+  return intervals;
+}
+
+IntervalSet::Edit IntervalSet::plan_addition(const KeyInterval& interval) const {
+  Edit edit;
+  KeyInterval merged = interval;
+  auto stored = find_first_after(interval.min);
+  if (stored != max_by_min_.begin() && std::prev(stored)->second == interval.min) --stored;
+  for (; stored != max_by_min_.end() && stored->first <= interval.max; ++stored) {
+    edit.removed_mins.push_back(stored->first);
+    merged = {std::min(merged.min, stored->first), std::max(merged.max, stored->second)};
+  }
+  edit.inserted.push_back(std::move(merged));
+  return edit;
+}
+
+IntervalSet::Edit IntervalSet::plan_removal(const KeyInterval& interval) const {
+  Edit edit;
+  auto stored = find_first_after(interval.min);
+  for (; stored != max_by_min_.end() && stored->first < interval.max; ++stored) {
+    edit.removed_mins.push_back(stored->first);
+    if (stored->first < interval.min) edit.inserted.push_back({stored->first, interval.min});
+    if (interval.max < stored->second) edit.inserted.push_back({interval.max, stored->second});
+  }
+  return edit;
+}
+
+void IntervalSet::remove_stored(std::string_view min) { max_by_min_.erase(std::string(min)); }
+
+void IntervalSet::insert_stored(std::string_view min, std::string_view max) {
+  max_by_min_.insert_or_assign(std::string(min), std::string(max));
+}
+
+}  // namespace waybill::shard

@@ -1,0 +1,25 @@
+#include "shard/ownership/schema.h"
+
+namespace waybill::shard {
+
+Result<std::shared_ptr<const Schema>> Schema::compile(const routing::CollectionMetadata& metadata) {
+  auto schema = std::make_shared<Schema>();
+  schema->incarnation = IncarnationId{metadata.incarnation()};
+  schema->name = metadata.name();
+  schema->key_version = metadata.key_version();
+  ASSIGN_OR_RETURN(schema->pattern,
+                   document::ShardKeyPattern::parse(document::DocumentView(metadata.shard_key())));
+  ASSIGN_OR_RETURN(schema->indexes, IndexSet::compile(metadata));
+  const std::string layout(1, schema->pattern == document::ShardKeyPattern() ? '\0' : '\1');
+  schema->document_prefix = make_key(document_tag, schema->incarnation, layout);
+  schema->indexes_prefix = make_key(index_tag, schema->incarnation, layout);
+  return schema;
+}
+
+std::string Schema::make_index_prefix(std::uint64_t index_id) const {
+  std::string prefix = indexes_prefix;
+  append_big_endian(prefix, index_id);
+  return prefix;
+}
+
+}  // namespace waybill::shard

@@ -1,0 +1,34 @@
+#pragma once
+
+#include <memory>
+#include <string>
+#include <string_view>
+
+#include "document/shard_key_pattern.h"
+#include "routing/routing.pb.h"
+#include "shard/index/index_set.h"
+#include "shard/state/storage_keys.h"
+
+namespace waybill::shard {
+
+// A collection's compiled metadata, and where its documents and index entries are stored.
+// Immutable, so scans on background threads share it.
+struct Schema {
+  static Result<std::shared_ptr<const Schema>> compile(const routing::CollectionMetadata& metadata);
+
+  std::string make_document_key(std::string_view key) const {
+    return concatenate_key(document_prefix, key);
+  }
+  std::string make_index_prefix(std::uint64_t index_id) const;
+
+  IncarnationId incarnation{};
+  std::string name;
+  std::uint64_t key_version = 0;
+  document::ShardKeyPattern pattern;
+  IndexSet indexes;
+  std::string document_prefix;
+  // Common to the entries of all indexes.
+  std::string indexes_prefix;
+};
+
+}  // namespace waybill::shard

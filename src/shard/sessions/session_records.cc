@@ -1,0 +1,67 @@
+#include "shard/sessions/session_records.h"
+
+#include <algorithm>
+
+#include "shard/conversions.h"
+
+namespace waybill::shard {
+
+std::string make_record_key(IncarnationId incarnation, std::string_view session,
+                            std::string_view record_id) {
+  std::string key = make_key(record_tag, incarnation);
+  key.push_back(static_cast<char>(session.size()));
+  return std::move(key.append(session).append(record_id));
+}
+
+std::string get_mark_key_of_record(std::string_view record_key) {
+  const auto [incarnation, suffix] = split_key(record_tag, record_key);
+  return make_mark_key(incarnation, suffix.substr(1, static_cast<std::uint8_t>(suffix.front())));
+}
+
+Result<std::optional<MarkRecord>> read_mark(Transaction& transaction, std::string_view mark_key) {
+  ASSIGN_OR_RETURN(const storage::Value value, transaction.read(mark_key));
+  if (!value) return std::nullopt;
+  ASSIGN_OR_RETURN(MarkRecord mark, parse_record<MarkRecord>(*value));
+  return mark;
+}
+
+bool is_record_current(const RetryRecord& record, const std::optional<MarkRecord>& mark) {
+  return mark && mark->state() == MarkRecord::ACTIVE &&
+         mark->transaction_number() == record.transaction_number();
+}
+
+MarkRecord seal_mark(const MarkRecord& mark, MarkRecord::State state) {
+  MarkRecord sealed;
+  sealed.set_transaction_number(mark.transaction_number());
+  sealed.set_logged_time_ms(mark.logged_time_ms());
+  sealed.set_state(state);
+  return sealed;
+}
+
+MarkRecord merge_marks(MarkRecord local, MarkRecord incoming) {
+  if (incoming.transaction_number() > local.transaction_number()) return incoming;
+  if (incoming.transaction_number() < local.transaction_number()) return local;
+  // The local time stays, so marks that travel back and forth still expire.
+  const MarkRecord::State state = std::max(local.state(), incoming.state());
+  if (state != MarkRecord::ACTIVE) return seal_mark(local, state);
+  if (incoming.has_first_result())
+    local.mutable_first_result()->Swap(incoming.mutable_first_result());
+  if (incoming.highest_record_id() > local.highest_record_id()) {
+    local.set_highest_record_id(incoming.highest_record_id());
+  }
+  local.set_attempt(std::max(local.attempt(), incoming.attempt()));
+  if (incoming.has_multi_key_version()) local.set_multi_key_version(incoming.multi_key_version());
+  return local;
+}
+
+Status stage_merged_mark(Transaction& transaction, std::string_view mark_key, MarkRecord incoming) {
+  ASSIGN_OR_RETURN(std::optional<MarkRecord> local, read_mark(transaction, mark_key));
+  const std::string previous = local ? local->SerializeAsString() : "";
+  std::string merged = local
+                           ? merge_marks(*std::move(local), std::move(incoming)).SerializeAsString()
+                           : incoming.SerializeAsString();
+  if (!local || merged != previous) transaction.put(std::string(mark_key), std::move(merged));
+  return {};
+}
+
+}  // namespace waybill::shard

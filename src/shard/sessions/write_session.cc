@@ -1,0 +1,160 @@
+#include "shard/sessions/write_session.h"
+
+#include "shard/ownership/catalog.h"
+
+namespace waybill::shard {
+namespace {
+
+constexpr std::size_t max_inline_result_bytes = 64;
+
+// The identifier of a single-document statement's record. It omits the transaction number, so a
+// session's next command overwrites its records instead of adding to them.
+std::string make_record_id(std::uint32_t statement_index) {
+  std::string record_id;
+  append_big_endian(record_id, statement_index);
+  return record_id;
+}
+
+Error mark_outcome_unknown(Error error) {
+  error.outcome_unknown = true;
+  return error;
+}
+
+}  // namespace
+
+Result<WriteSession> WriteSession::open(Transaction& transaction, const Schema& schema,
+                                        const messages::WriteIdentity& identity) {
+  if (identity.session().empty() || identity.session().size() > max_session_bytes) {
+    return make_error(ErrorCode::bad_value, "session has {} bytes, expected 1 to {}",
+                      identity.session().size(), max_session_bytes);
+  }
+  WriteSession session(transaction, schema, identity);
+  session.mark_key_ = make_mark_key(schema.incarnation, identity.session());
+  ASSIGN_OR_RETURN(std::optional<MarkRecord> mark, read_mark(transaction, session.mark_key_));
+  if (mark && mark->transaction_number() >= identity.transaction_number()) {
+    session.mark_ = *std::move(mark);
+    RETURN_IF_ERROR(session.check_mark());
+  } else {
+    session.mark_.set_transaction_number(identity.transaction_number());
+  }
+  return session;
+}
+
+Status WriteSession::check_mark() const {
+  Runtime& runtime = transaction_.get_context().runtime;
+  const std::int64_t number = identity_.transaction_number();
+  if (mark_.state() == MarkRecord::INHERITED) {
+    WAYBILL_PROBE(runtime, "shard_inherited_mark_refused");
+    return mark_outcome_unknown(make_error(
+        ErrorCode::query_plan_killed, "txnNumber {} was used before the collection {} was dropped",
+        number, schema_.name));
+  }
+  if (mark_.transaction_number() > number) {
+    WAYBILL_PROBE(runtime, "shard_superseded_number_refused");
+    return mark_outcome_unknown(make_error(ErrorCode::transaction_too_old,
+                                           "txnNumber {} is below the session's txnNumber {}",
+                                           number, mark_.transaction_number()));
+  }
+  if (mark_.state() == MarkRecord::EXPIRED) {
+    return mark_outcome_unknown(make_error(ErrorCode::incomplete_transaction_history,
+                                           "the retry records of txnNumber {} have expired",
+                                           number));
+  }
+  return {};
+}
+
+std::string WriteSession::make_key_of(std::string_view record_id) const {
+  return make_record_key(schema_.incarnation, identity_.session(), record_id);
+}
+
+// Ordered by upper bound, so the first record after a key is the first that can contain it.
+std::string WriteSession::make_interval_record_id(std::uint32_t statement_index,
+                                                  std::string_view max) const {
+  std::string record_id = make_record_id(statement_index);
+  append_big_endian(record_id, identity_.transaction_number());
+  return std::move(record_id.append(max));
+}
+
+Result<std::optional<messages::StatementResult>> WriteSession::find_result(
+    std::uint32_t statement_index) {
+  if (statement_index == 0 && mark_.has_first_result()) return mark_.first_result();
+  const std::string record_id = make_record_id(statement_index);
+  if (record_id > mark_.highest_record_id()) return std::nullopt;
+  ASSIGN_OR_RETURN(const storage::Value value, transaction_.read(make_key_of(record_id)));
+  if (!value) return std::nullopt;
+  ASSIGN_OR_RETURN(RetryRecord record, parse_record<RetryRecord>(*value));
+  if (record.transaction_number() != mark_.transaction_number()) return std::nullopt;
+  return std::move(*record.mutable_result());
+}
+
+void WriteSession::record_result(std::uint32_t statement_index, std::string_view min,
+                                 std::string_view max, const messages::StatementResult& result) {
+  if (statement_index == 0 && result.ByteSizeLong() <= max_inline_result_bytes) {
+    *mark_.mutable_first_result() = result;
+    is_changed_ = true;
+    return;
+  }
+  const KeyInterval interval{std::string(min), max.empty() ? get_next_key(min) : std::string(max)};
+  stage_record(make_record_id(statement_index), interval, result);
+}
+
+Result<WriteSession::IntervalResults> WriteSession::find_interval_results(
+    std::uint32_t statement_index, const KeyInterval& interval) {
+  IntervalResults results{.complete_below = interval.max};
+  if (!mark_.has_multi_key_version()) return results;
+  if (mark_.multi_key_version() != schema_.key_version) {
+    return mark_outcome_unknown(
+        make_error(ErrorCode::query_plan_killed,
+                   "the shard key of {} changed during a multi-document write", schema_.name));
+  }
+  const std::string first_id = make_interval_record_id(statement_index, get_next_key(interval.min));
+  if (first_id > mark_.highest_record_id()) return results;
+
+  const std::string end_id =
+      make_interval_record_id(statement_index, get_next_key(document::key_space_max));
+  const std::size_t max_count = transaction_.get_context().options.slice_documents;
+  ASSIGN_OR_RETURN(
+      const Transaction::RangeContent content,
+      transaction_.read_range({make_key_of(first_id), make_key_of(end_id)}, max_count));
+  for (const auto& [key, value] : content.entries) {
+    ASSIGN_OR_RETURN(results.records.emplace_back(), parse_record<RetryRecord>(*value));
+  }
+  if (!content.is_complete) {
+    // The records of a current transaction are never removed, so at least one was read.
+    results.complete_below = std::min(interval.max, results.records.back().interval().max());
+  }
+  return results;
+}
+
+void WriteSession::record_interval_result(std::uint32_t statement_index,
+                                          const KeyInterval& interval,
+                                          const messages::StatementResult& result) {
+  mark_.set_multi_key_version(schema_.key_version);
+  stage_record(make_interval_record_id(statement_index, interval.max), interval, result);
+}
+
+void WriteSession::stage_record(std::string record_id, const KeyInterval& interval,
+                                const messages::StatementResult& result) {
+  RetryRecord record;
+  record.set_transaction_number(mark_.transaction_number());
+  record.set_key_version(schema_.key_version);
+  *record.mutable_interval() = encode_interval(interval);
+  *record.mutable_result() = result;
+  transaction_.put(make_key_of(record_id), record.SerializeAsString(), MutationKind::put_uncached);
+  if (record_id > mark_.highest_record_id()) mark_.set_highest_record_id(std::move(record_id));
+  is_changed_ = true;
+}
+
+void WriteSession::raise_attempt(std::uint64_t attempt) {
+  if (attempt <= mark_.attempt()) return;
+  mark_.set_attempt(attempt);
+  is_changed_ = true;
+}
+
+void WriteSession::stage_mark() {
+  if (!std::exchange(is_changed_, false)) return;
+  mark_.set_logged_time_ms(transaction_.get_context().catalog.get_logged_time_ms());
+  transaction_.put(mark_key_, mark_.SerializeAsString());
+}
+
+}  // namespace waybill::shard

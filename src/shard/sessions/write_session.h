@@ -1,0 +1,65 @@
+#pragma once
+
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "shard/conversions.h"
+#include "shard/ownership/schema.h"
+#include "shard/sessions/session_records.h"
+
+namespace waybill::shard {
+
+// The exactly-once state of one write command during one step of a Transaction.
+class WriteSession {
+ public:
+  // What earlier requests did for a multi-document statement.
+  struct IntervalResults {
+    // Disjoint, in key order.
+    std::vector<RetryRecord> records;
+    // `records` holds all that overlap the requested keys below this one.
+    std::string complete_below;
+  };
+
+  // Fails if the session's mark refuses the transaction number.
+  static Result<WriteSession> open(Transaction& transaction, const Schema& schema,
+                                   const messages::WriteIdentity& identity);
+
+  // Returns the recorded result of a single-document statement, if there is one.
+  Result<std::optional<messages::StatementResult>> find_result(std::uint32_t statement_index);
+  // The statement targeted the keys in [min, max), or only the key `min` if `max` is empty.
+  void record_result(std::uint32_t statement_index, std::string_view min, std::string_view max,
+                     const messages::StatementResult& result);
+
+  Result<IntervalResults> find_interval_results(std::uint32_t statement_index,
+                                                const KeyInterval& interval);
+  void record_interval_result(std::uint32_t statement_index, const KeyInterval& interval,
+                              const messages::StatementResult& result);
+
+  std::uint64_t get_attempt() const { return mark_.attempt(); }
+  void raise_attempt(std::uint64_t attempt);
+
+  // Stages the mark if it has changed. Call it before the step's entry is appended.
+  void stage_mark();
+
+ private:
+  WriteSession(Transaction& transaction, const Schema& schema,
+               const messages::WriteIdentity& identity)
+      : transaction_(transaction), schema_(schema), identity_(identity) {}
+
+  Status check_mark() const;
+  std::string make_interval_record_id(std::uint32_t statement_index, std::string_view max) const;
+  std::string make_key_of(std::string_view record_id) const;
+  void stage_record(std::string record_id, const KeyInterval& interval,
+                    const messages::StatementResult& result);
+
+  Transaction& transaction_;
+  const Schema& schema_;
+  const messages::WriteIdentity& identity_;
+  std::string mark_key_;
+  MarkRecord mark_;
+  bool is_changed_ = false;
+};
+
+}  // namespace waybill::shard

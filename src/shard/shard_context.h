@@ -1,0 +1,27 @@
+#pragma once
+
+#include "replication/replica.h"
+#include "runtime/runtime.h"
+#include "shard/options.h"
+#include "storage/store.h"
+
+namespace waybill::shard {
+
+class Admission;
+class Catalog;
+class Overlay;
+class Statistics;
+
+// The parts of one member that its request handlers and background tasks share.
+struct ShardContext {
+  Runtime& runtime;
+  const Options& options;
+  storage::Store& store;
+  replication::Replica& replica;
+  Catalog& catalog;
+  Overlay& overlay;
+  Admission& admission;
+  Statistics& statistics;
+};
+
+}  // namespace waybill::shard

@@ -1,0 +1,176 @@
+#include "shard/shard_server.h"
+
+#include "messages/shard_methods.h"
+#include "shard/administration/incarnations.h"
+#include "shard/administration/schema_changes.h"
+#include "shard/execution/document_expiry.h"
+#include "shard/execution/reads.h"
+#include "shard/execution/writes.h"
+#include "shard/migration/donor.h"
+#include "shard/migration/recipient.h"
+#include "shard/ownership/admission.h"
+#include "shard/scoped_count.h"
+#include "shard/sessions/session_expiry.h"
+#include "shard/state/state_machine.h"
+#include "shard/statistics/interval_measurement.h"
+#include "shard/statistics/statistics.h"
+
+namespace waybill::shard {
+namespace {
+
+namespace methods = messages::shard_methods;
+
+Task<Result<messages::Acknowledgement>> acknowledge(Task<Status> operation) {
+  CO_RETURN_IF_ERROR(co_await operation);
+  co_return messages::Acknowledgement();
+}
+
+}  // namespace
+
+class ShardServer::Components final : StateMachine::Listener {
+ public:
+  Components(Runtime& runtime, Options options, rpc::Server& server, rpc::Client& client,
+             storage::Store& store)
+      : options_(std::move(options)),
+        catalog_(runtime),
+        admission_(runtime, options_, catalog_),
+        statistics_(runtime, context_),
+        state_machine_(context_, *this),
+        replica_(runtime, options_.replication, server, store, state_machine_),
+        context_{runtime, options_, store, replica_, catalog_, overlay_, admission_, statistics_},
+        resolver_(context_, client),
+        cleaner_(context_),
+        donor_(context_, resolver_),
+        recipient_(context_, server.get_identity(), resolver_, cleaner_),
+        schema_changes_(context_),
+        overload_refusals_(
+            runtime.get_metrics().get_counter("waybill_shard_overload_refusals_total",
+                                              "Requests refused at max_concurrent_requests.")),
+        primary_tasks_(runtime) {
+    register_router_methods(server);
+    register_config_methods(server);
+    server.register_handler(methods::begin_donation,
+                            [this](auto&& request) { return donor_.begin_donation(request); });
+    server.register_handler(methods::fetch_chunk,
+                            [this](auto&& request) { return donor_.fetch_chunk(request); });
+  }
+
+  replication::Replica& get_replica() { return replica_; }
+
+ private:
+  template <typename Request, typename Reply>
+  using Handler = Task<Result<Reply>> (*)(ShardContext&, const Request&);
+
+  template <typename Request, typename Reply>
+  Task<Result<Reply>> serve_router(Handler<Request, Reply> handler, const Request& request,
+                                   Counter& request_total) {
+    request_total.increment();
+    if (request_count_ >= options_.max_concurrent_requests) {
+      overload_refusals_.increment();
+      co_return make_error(ErrorCode::overloaded, "{} requests are in progress", request_count_);
+    }
+    const ScopedCount in_progress(request_count_);
+    co_return co_await handler(context_, request);
+  }
+
+  template <typename Request, typename Reply>
+  void register_router_method(rpc::Server& server, rpc::Method<Request, Reply> method,
+                              std::string_view kind, Handler<Request, Reply> handler) {
+    Counter& request_total = context_.runtime.get_metrics().get_counter(
+        "waybill_shard_requests_total", "Requests from routers.", fmt::format("kind=\"{}\"", kind));
+    server.register_handler(method, [this, handler, &request_total](Request&& request) {
+      return serve_router(handler, request, request_total);
+    });
+  }
+
+  void register_router_methods(rpc::Server& server) {
+    register_router_method(server, methods::get_documents, "get", get_documents);
+    register_router_method(server, methods::scan_documents, "scan", scan_documents);
+    register_router_method(server, methods::write_documents, "write", write_documents);
+    register_router_method(server, methods::locate_document, "locate", locate_document);
+    server.register_handler(methods::get_collection_size, [this](auto&& request) {
+      return statistics_.get_collection_size(request);
+    });
+  }
+
+  void register_config_methods(rpc::Server& server) {
+    const auto register_command = [&](auto method, auto handler) {
+      server.register_handler(method, [this, handler](auto&& request) {
+        return acknowledge(handler(context_, request));
+      });
+    };
+    register_command(methods::create_incarnation, create_incarnation);
+    register_command(methods::inherit_marks, inherit_marks);
+    register_command(methods::drop_incarnation, drop_incarnation);
+    register_command(methods::purge_marks, purge_marks);
+    server.register_handler(methods::read_marks,
+                            [this](auto&& request) { return read_marks(context_, request); });
+    server.register_handler(methods::receive_range,
+                            [this](auto&& request) { return recipient_.receive_range(request); });
+    server.register_handler(methods::finish_migration, [this](auto&& request) {
+      return acknowledge(resolver_.finish_migration(request.decision()));
+    });
+    server.register_handler(methods::rekey_collection, [this](auto&& request) {
+      return schema_changes_.rekey_collection(request);
+    });
+    server.register_handler(methods::set_indexes, [this](auto&& request) {
+      return schema_changes_.set_indexes(request);
+    });
+    server.register_handler(methods::get_statistics,
+                            [this](auto&& /*request*/) { return statistics_.get_statistics(); });
+    server.register_handler(methods::find_split_keys,
+                            [this](auto&& request) { return find_split_keys(context_, request); });
+  }
+
+  void start_primary_tasks() override {
+    resolver_.start_tasks();
+    primary_tasks_.spawn(cleaner_.run_cleanup());
+    primary_tasks_.spawn(donor_.run_release());
+    primary_tasks_.spawn(statistics_.run_maintenance());
+    primary_tasks_.spawn(run_session_expiry(context_));
+    primary_tasks_.spawn(run_document_expiry(context_));
+  }
+
+  void stop_primary_tasks() override {
+    primary_tasks_.cancel_all();
+    recipient_.stop_tasks();
+    resolver_.stop_tasks();
+    schema_changes_.stop_tasks();
+    donor_.end_donation();
+    statistics_.clear();
+  }
+
+  void observe_commit(std::span<const Mutation> mutations) override {
+    donor_.observe_commit(mutations);
+  }
+
+  Options options_;
+  Catalog catalog_;
+  Overlay overlay_;
+  Admission admission_;
+  Statistics statistics_;
+  StateMachine state_machine_;
+  replication::Replica replica_;
+  ShardContext context_;
+  MigrationResolver resolver_;
+  LeftoverCleaner cleaner_;
+  Donor donor_;
+  Recipient recipient_;
+  SchemaChanges schema_changes_;
+  std::size_t request_count_ = 0;
+  Counter& overload_refusals_;
+  TaskGroup primary_tasks_;
+};
+
+ShardServer::ShardServer(Runtime& runtime, Options options, rpc::Server& server,
+                         rpc::Client& client, storage::Store& store)
+    : components_(
+          std::make_unique<Components>(runtime, std::move(options), server, client, store)) {}
+
+ShardServer::~ShardServer() = default;
+
+Task<Status> ShardServer::start() { return get_replica().start(); }
+
+replication::Replica& ShardServer::get_replica() { return components_->get_replica(); }
+
+}  // namespace waybill::shard

@@ -1,0 +1,34 @@
+#pragma once
+
+#include <memory>
+
+#include "replication/replica.h"
+#include "rpc/client.h"
+#include "rpc/server.h"
+#include "shard/options.h"
+#include "storage/store.h"
+
+namespace waybill::shard {
+
+// One member of a shard. It checks and serves the routers' requests, and as primary it also carries
+// out the config service's operations.
+class ShardServer {
+ public:
+  // Registers the shard and replication methods on `server`. The arguments outlive this object, and
+  // Server::stop() precedes its destruction.
+  ShardServer(Runtime& runtime, Options options, rpc::Server& server, rpc::Client& client,
+              storage::Store& store);
+  ~ShardServer();
+
+  // Recovers the log and the catalog, and joins the replica set.
+  Task<Status> start();
+
+  replication::Replica& get_replica();
+
+ private:
+  class Components;
+
+  std::unique_ptr<Components> components_;
+};
+
+}  // namespace waybill::shard

@@ -1,0 +1,45 @@
+#pragma once
+
+// A shard's log entry is a list of changes to storage keys: effects, never intent. Documents, index
+// entries, retry records and ownership all change this way, so every role has one apply path.
+//
+//   payload  = format_version:u8 mutation*
+//   mutation = kind:u8 key_size:u32 value_size:u32 key value     (little-endian)
+
+#include <cstdint>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/result.h"
+#include "storage/types.h"
+
+namespace waybill::shard {
+
+enum class MutationKind : std::uint8_t {
+  put = 1,
+  // For a key that is unlikely to be read soon; see storage::CachePolicy::bypass.
+  put_uncached = 2,
+  remove = 3,
+  // Removes the keys from `key`, inclusive, to `value`, exclusive.
+  remove_range = 4,
+};
+
+struct Mutation {
+  MutationKind kind = MutationKind::put;
+  std::string key;
+  // Null exactly for MutationKind::remove.
+  storage::Value value;
+};
+
+// Returns the number of bytes that append_mutation appends.
+std::size_t get_encoded_size(const Mutation& mutation);
+
+// Returns a payload without mutations, with capacity for `mutation_bytes` of them.
+std::string begin_payload(std::size_t mutation_bytes);
+void append_mutation(std::string& payload, const Mutation& mutation);
+
+// Fails with unsupported_format or corruption.
+Result<std::vector<Mutation>> decode_payload(std::string_view payload);
+
+}  // namespace waybill::shard

@@ -1,0 +1,73 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <deque>
+#include <map>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "replication/entry.h"
+#include "runtime/scheduler.h"
+#include "shard/state/log_entry.h"
+
+namespace waybill::shard {
+
+// The primary's writes that are not applied yet. The *latest state* is the Store beneath them, and
+// writes are evaluated against it, so updates to one document need not wait for each other.
+//
+// Range removals are not visible here. They accompany catalog changes that make the removed keys
+// unreachable, and background writers wait until a catalog change is applied.
+class Overlay {
+ public:
+  // Latest values by storage key; null for a removed key.
+  using Changes = std::map<std::string, storage::Value, std::less<>>;
+
+  // Collects the pending and all future writes to a range. These changes, over a Store snapshot
+  // taken with no suspension since construction, are the range's latest state at any later time.
+  class Watch : public ListHook<> {
+   public:
+    Watch(Overlay& overlay, storage::KeyRange range);
+    const Changes& get_changes() const { return changes_; }
+
+   private:
+    friend class Overlay;
+    void collect_mutation(const Mutation& mutation);
+
+    storage::KeyRange range_;
+    Changes changes_;
+  };
+
+  // Returns the pending value of `key` (null if removed), or nullopt if there is none.
+  std::optional<storage::Value> find_value(std::string_view key) const;
+
+  // Adds a mutation to the next entry. Call seal_entry before the next suspension.
+  void stage_mutation(Mutation mutation);
+  std::size_t get_staged_bytes() const { return staged_bytes_; }
+  std::string encode_staged() const;
+  // Records that the staged mutations were appended at `index`.
+  void seal_entry(replication::LogIndex index);
+
+  // Removes and returns the mutations of the entry at `index`, if this member sealed it.
+  std::optional<std::vector<Mutation>> take_entry(replication::LogIndex index);
+  void clear();
+
+ private:
+  struct SealedEntry {
+    replication::LogIndex index;
+    std::size_t mutation_count;
+  };
+
+  // In log order; the last staged_count_ belong to no entry yet.
+  std::deque<Mutation> mutations_;
+  std::deque<SealedEntry> entries_;
+  std::size_t staged_count_ = 0;
+  std::size_t staged_bytes_ = 0;
+  // The last mutation of each key. Each map key views that mutation's key.
+  absl::flat_hash_map<std::string_view, const Mutation*> last_mutations_;
+  IntrusiveList<Watch> watches_;
+};
+
+}  // namespace waybill::shard

@@ -1,0 +1,149 @@
+#include "shard/state/transaction.h"
+
+#include <algorithm>
+
+#include "shard/ownership/catalog.h"
+#include "shard/state/storage_keys.h"
+
+namespace waybill::shard {
+namespace {
+
+Error make_missing_error() { return {ErrorCode::unavailable, "not loaded"}; }
+
+}  // namespace
+
+Status Transaction::check_primary() {
+  ASSIGN_OR_RETURN(const replication::Term term, context_.replica.check_primary());
+  if (term_ == replication::Term{}) term_ = term;
+  if (term != term_) {
+    return make_error(ErrorCode::not_primary, "the operation began in term {}; the term is now {}",
+                      term_, term);
+  }
+  return {};
+}
+
+Result<storage::Value> Transaction::read(std::string_view key) {
+  has_read_since_append_ = true;
+  std::optional<storage::Value> value = context_.overlay.find_value(key);
+  if (!value) value = context_.store.get_cached(key);
+  if (value) return std::move(*value);
+  missing_keys_.emplace_back(key);
+  return make_missing_error();
+}
+
+Result<Transaction::RangeContent> Transaction::read_range(const storage::KeyRange& range,
+                                                          std::size_t max_entries) {
+  has_read_since_append_ = true;
+  const auto loaded = std::ranges::find_if(ranges_, [&](const LoadedRange& candidate) {
+    return candidate.request.range.begin == range.begin && candidate.request.range.end == range.end;
+  });
+  if (loaded == ranges_.end()) {
+    ranges_.emplace_back(range, max_entries);
+    ++missing_range_count_;
+    return make_missing_error();
+  }
+  if (!loaded->watch) return make_missing_error();
+
+  RangeContent content{.is_complete = loaded->result.is_complete};
+  for (const auto& [key, value] : loaded->result.entries) {
+    content.entries.emplace(key, storage::make_value(value));
+  }
+  for (const auto& [key, value] : loaded->watch->get_changes()) {
+    if (!content.is_complete && loaded->result.remaining_range.contains(key)) break;
+    if (value) {
+      content.entries.insert_or_assign(key, value);
+    } else {
+      content.entries.erase(key);
+    }
+  }
+  return content;
+}
+
+Task<Status> Transaction::load_range(LoadedRange& range) {
+  range.watch.emplace(context_.overlay, range.request.range);
+  CO_ASSIGN_OR_RETURN(range.result,
+                      co_await context_.store.scan(context_.store.get_snapshot(), range.request));
+  co_return Status();
+}
+
+Task<Status> Transaction::load_missing() {
+  if (!missing_keys_.empty()) {
+    std::vector<std::string> keys = std::exchange(missing_keys_, {});
+    CO_ASSIGN_OR_RETURN(storage::Store::Pin pin, co_await context_.store.pin_keys(std::move(keys)));
+    pins_.push_back(std::move(pin));
+  }
+  auto range = std::prev(ranges_.end(), static_cast<std::ptrdiff_t>(missing_range_count_));
+  for (; missing_range_count_ > 0; --missing_range_count_, ++range) {
+    CO_RETURN_IF_ERROR(co_await load_range(*range));
+  }
+  co_return check_primary();
+}
+
+void Transaction::release_loaded() {
+  missing_keys_.clear();
+  pins_.clear();
+  ranges_.clear();
+  missing_range_count_ = 0;
+}
+
+void Transaction::stage_mutation(Mutation mutation) {
+  has_staged_catalog_change_ |= mutation.key.starts_with(catalog_tag);
+  context_.overlay.stage_mutation(std::move(mutation));
+}
+
+void Transaction::put(std::string key, storage::Value value, MutationKind kind) {
+  stage_mutation({kind, std::move(key), std::move(value)});
+}
+
+void Transaction::remove(std::string key) {
+  stage_mutation({MutationKind::remove, std::move(key), nullptr});
+}
+
+void Transaction::remove_range(storage::KeyRange range) {
+  stage_mutation({MutationKind::remove_range, std::move(range.begin),
+                  storage::make_value(std::move(range.end))});
+}
+
+void Transaction::append_staged(replication::Urgency urgency) {
+  if (get_staged_bytes() == 0) return;
+  // The step began with check_primary, and slices are far below max_payload_bytes.
+  last_position_ = context_.replica.append_entry(context_.overlay.encode_staged(), urgency).value();
+  context_.overlay.seal_entry(last_position_.index);
+  has_read_since_append_ = false;
+  if (std::exchange(has_staged_catalog_change_, false)) context_.catalog.begin_pending_change();
+}
+
+Task<Status> Transaction::run_step(const Step& step) {
+  while (true) {
+    CO_RETURN_IF_ERROR(check_primary());
+    if (context_.catalog.has_pending_change()) {
+      co_await context_.catalog.wait_for_change();
+      continue;
+    }
+    Status status = step();
+    append_staged(replication::Urgency::immediate);
+    if (!has_missing()) {
+      release_loaded();
+      co_return status;
+    }
+    CO_RETURN_IF_ERROR(co_await load_missing());
+  }
+}
+
+Task<Status> Transaction::commit_step(const Step& step) {
+  CO_RETURN_IF_ERROR(co_await run_step(step));
+  co_return co_await wait_for_commit();
+}
+
+Task<Status> Transaction::wait_for_commit(MonotonicTime deadline) {
+  Status status;
+  if (has_read_since_append_) {
+    status = co_await context_.replica.wait_for_barrier(term_, deadline);
+  } else if (has_appended()) {
+    status = co_await context_.replica.wait_for_commit(last_position_, deadline);
+  }
+  if (!status.ok()) status.error().outcome_unknown |= has_appended();
+  co_return status;
+}
+
+}  // namespace waybill::shard

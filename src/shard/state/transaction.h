@@ -1,0 +1,102 @@
+#pragma once
+
+#include <functional>
+#include <list>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "shard/shard_context.h"
+#include "shard/state/overlay.h"
+
+namespace waybill::shard {
+
+// One operation's access to the primary's latest state, within one term.
+//
+// Work is done in *steps* that never suspend: check_primary, read, stage, append_staged. A read
+// that needs the disk fails and is remembered; the caller then awaits load_missing and repeats the
+// step. Staged writes are visible at once and cannot be withdrawn, so a step finishes the reads
+// for a change before it stages any part of that change.
+class Transaction {
+ public:
+  using Step = std::function<Status()>;
+
+  struct RangeContent {
+    Overlay::Changes entries;
+    // False if keys after the last of `entries` were not read.
+    bool is_complete = true;
+  };
+
+  explicit Transaction(ShardContext& context) : context_(context) {}
+  Transaction(const Transaction&) = delete;
+  Transaction& operator=(const Transaction&) = delete;
+
+  ShardContext& get_context() const { return context_; }
+
+  // Fails with not_primary unless this member is the primary of the term of the first call.
+  Status check_primary();
+
+  // Returns null for an absent key.
+  Result<storage::Value> read(std::string_view key);
+  // Returns the first entries of `range`: all of them, or about `max_entries`.
+  Result<RangeContent> read_range(const storage::KeyRange& range, std::size_t max_entries);
+  // True if a read has failed for lack of loaded data.
+  bool has_missing() const { return !missing_keys_.empty() || missing_range_count_ > 0; }
+  // Returns success if the step is going to be repeated, so that it can go on and find every other
+  // missing key first. Otherwise returns `status`.
+  Status defer_missing(Status status) const { return has_missing() ? Status() : std::move(status); }
+  // Adds `key` to the next load_missing, cached or not.
+  void request_key(std::string key) { missing_keys_.push_back(std::move(key)); }
+  // After it, the reads that failed succeed until release_loaded.
+  Task<Status> load_missing();
+  void release_loaded();
+
+  void put(std::string key, storage::Value value, MutationKind kind = MutationKind::put);
+  void put(std::string key, std::string value, MutationKind kind = MutationKind::put) {
+    put(std::move(key), storage::make_value(std::move(value)), kind);
+  }
+  void remove(std::string key);
+  // See Overlay for the precondition.
+  void remove_range(storage::KeyRange range);
+  std::size_t get_staged_bytes() const { return context_.overlay.get_staged_bytes(); }
+  // Appends the staged writes, if any, as one log entry.
+  void append_staged(replication::Urgency urgency = replication::Urgency::batched);
+
+  bool has_appended() const { return last_position_.index != 0; }
+
+  // For background work and catalog changes: runs `step` and appends what it staged, again after
+  // each load_missing, so `step` must be idempotent. No catalog change is pending while it runs.
+  Task<Status> run_step(const Step& step);
+  // run_step, then wait_for_commit.
+  Task<Status> commit_step(const Step& step);
+
+  // Suspends until everything that this transaction wrote or read is committed.
+  Task<Status> wait_for_commit(MonotonicTime deadline = no_deadline);
+
+ private:
+  struct LoadedRange {
+    LoadedRange(const storage::KeyRange& range, std::size_t entry_limit)
+        : request{.range = range, .max_entries = entry_limit} {}
+
+    storage::ScanRequest request;
+    // Both are set by load_missing.
+    std::optional<Overlay::Watch> watch;
+    storage::ScanResult result;
+  };
+
+  void stage_mutation(Mutation mutation);
+  Task<Status> load_range(LoadedRange& range);
+
+  ShardContext& context_;
+  replication::Term term_{};
+  replication::LogPosition last_position_;
+  bool has_read_since_append_ = false;
+  bool has_staged_catalog_change_ = false;
+  std::vector<std::string> missing_keys_;
+  std::vector<storage::Store::Pin> pins_;
+  // The last missing_range_count_ are not loaded.
+  std::list<LoadedRange> ranges_;
+  std::size_t missing_range_count_ = 0;
+};
+
+}  // namespace waybill::shard

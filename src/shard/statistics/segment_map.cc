@@ -1,0 +1,97 @@
+#include "shard/statistics/segment_map.h"
+
+#include <algorithm>
+
+namespace waybill::shard {
+
+void SegmentMap::add_size(std::string_view key, Size change) {
+  const auto next = segments_.upper_bound(key);
+  if (next == segments_.begin()) return;
+  Segment& segment = std::prev(next)->second;
+  if (key < segment.max) segment.size = segment.size + change;
+}
+
+void SegmentMap::insert_segment(const MeasuredInterval& measured) {
+  remove_segments(measured.interval);
+  segments_[measured.interval.min] = {measured.interval.max, measured.size, measured.size.bytes};
+}
+
+void SegmentMap::remove_segments(const KeyInterval& interval) {
+  auto first = segments_.upper_bound(interval.min);
+  if (first != segments_.begin() && interval.min < std::prev(first)->second.max) --first;
+  segments_.erase(first, segments_.lower_bound(interval.max));
+}
+
+void SegmentMap::remove_unowned_segments(const IntervalSet& owned) {
+  std::erase_if(segments_, [&](const auto& entry) {
+    return !owned.contains(KeyInterval{entry.first, entry.second.max});
+  });
+}
+
+void SegmentMap::merge_segments(std::int64_t max_bytes) {
+  for (auto left = segments_.begin(); left != segments_.end();) {
+    const auto right = std::next(left);
+    Segment& segment = left->second;
+    if (right == segments_.end() || right->first != segment.max ||
+        segment.size.bytes + right->second.size.bytes > max_bytes) {
+      left = right;
+      continue;
+    }
+    segment = {std::move(right->second.max), segment.size + right->second.size, 0,
+               segment.is_inherited || right->second.is_inherited};
+    segments_.erase(right);
+  }
+}
+
+std::optional<KeyInterval> SegmentMap::find_unmeasured(const IntervalSet& owned) const {
+  for (KeyInterval& gap : owned.get_intervals()) {
+    auto segment = segments_.lower_bound(gap.min);
+    for (; segment != segments_.end() && segment->first == gap.min && !gap.empty(); ++segment) {
+      gap.min = segment->second.max;
+    }
+    if (segment != segments_.end()) gap.max = std::min(gap.max, segment->first);
+    if (!gap.empty()) return std::move(gap);
+  }
+  return std::nullopt;
+}
+
+std::optional<KeyInterval> SegmentMap::find_oversized(std::int64_t max_bytes) const {
+  for (const auto& [min, segment] : segments_) {
+    if (segment.size.bytes > std::max(max_bytes, segment.measured_bytes * 3 / 2)) {
+      return KeyInterval{min, segment.max};
+    }
+  }
+  return std::nullopt;
+}
+
+std::optional<KeyInterval> SegmentMap::find_inherited() const {
+  for (const auto& [min, segment] : segments_) {
+    if (segment.is_inherited) return KeyInterval{min, segment.max};
+  }
+  return std::nullopt;
+}
+
+Size SegmentMap::get_total() const {
+  Size total;
+  for (const auto& [min, segment] : segments_) total = total + segment.size;
+  return {std::max<std::int64_t>(total.bytes, 0), std::max<std::int64_t>(total.count, 0)};
+}
+
+void SegmentMap::export_segments(messages::CollectionStatistics& statistics) const {
+  for (const auto& [min, segment] : segments_) {
+    messages::SegmentStatistics& exported = *statistics.add_segments();
+    *exported.mutable_interval() = encode_interval({min, segment.max});
+    exported.set_document_bytes(std::max<std::int64_t>(segment.size.bytes, 0));
+    exported.set_document_count(std::max<std::int64_t>(segment.size.count, 0));
+  }
+}
+
+void SegmentMap::import_segments(const messages::CollectionStatistics& statistics) {
+  for (const messages::SegmentStatistics& imported : statistics.segments()) {
+    const Size size{static_cast<std::int64_t>(imported.document_bytes()),
+                    static_cast<std::int64_t>(imported.document_count())};
+    segments_[imported.interval().min()] = {imported.interval().max(), size, 0, true};
+  }
+}
+
+}  // namespace waybill::shard

@@ -1,0 +1,63 @@
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "messages/shard_administration.pb.h"
+#include "shard/ownership/interval_set.h"
+
+namespace waybill::shard {
+
+// An amount of documents, or a change of one.
+struct Size {
+  std::int64_t bytes = 0;
+  std::int64_t count = 0;
+
+  Size operator+(Size other) const { return {bytes + other.bytes, count + other.count}; }
+  Size operator-(Size other) const { return {bytes - other.bytes, count - other.count}; }
+  bool operator==(const Size&) const = default;
+};
+
+struct MeasuredInterval {
+  KeyInterval interval;
+  Size size;
+};
+
+// The sizes of disjoint intervals of a collection's owned keys. A scan measures a segment once, and
+// writes keep it exact. Owned keys that no segment covers are unmeasured.
+class SegmentMap {
+ public:
+  // Adds `change` to the segment of `key`, if there is one.
+  void add_size(std::string_view key, Size change);
+  // Replaces the segments that overlap `measured`.
+  void insert_segment(const MeasuredInterval& measured);
+  void remove_segments(const KeyInterval& interval);
+  void remove_unowned_segments(const IntervalSet& owned);
+  // Joins adjacent segments that together hold at most `max_bytes`.
+  void merge_segments(std::int64_t max_bytes);
+
+  std::optional<KeyInterval> find_unmeasured(const IntervalSet& owned) const;
+  // Finds a segment above `max_bytes` that has grown enough since its scan to be divisible.
+  std::optional<KeyInterval> find_oversized(std::int64_t max_bytes) const;
+  // Finds a segment from a checkpoint, whose size may lack the last writes before a failover.
+  std::optional<KeyInterval> find_inherited() const;
+
+  Size get_total() const;
+  void export_segments(messages::CollectionStatistics& statistics) const;
+  void import_segments(const messages::CollectionStatistics& statistics);
+
+ private:
+  struct Segment {
+    std::string max;
+    Size size;
+    std::int64_t measured_bytes = 0;
+    bool is_inherited = false;
+  };
+
+  std::map<std::string, Segment, std::less<>> segments_;
+};
+
+}  // namespace waybill::shard

@@ -1,0 +1,191 @@
+#include "shard/statistics/statistics.h"
+
+#include <algorithm>
+
+#include "shard/state/transaction.h"
+#include "shard/statistics/interval_measurement.h"
+
+namespace waybill::shard {
+namespace {
+
+// The segment limit grows with the measured total, so each scan is kept short.
+constexpr std::size_t max_pieces_per_scan = 16;
+
+}  // namespace
+
+void Statistics::record_operation(IncarnationId incarnation, std::string_view key) {
+  const auto account = accounts_.find(incarnation);
+  if (account == accounts_.end()) return;
+  account->second.current_load.add_operation(key, context_.options.load_sample_count);
+}
+
+void Statistics::record_size_change(IncarnationId incarnation, std::string_view key, Size change) {
+  const auto account = accounts_.find(incarnation);
+  if (account == accounts_.end() || change == Size()) return;
+  account->second.segments.add_size(key, change);
+  account->second.is_changed = true;
+  if (measurement_ && measurement_->incarnation == incarnation &&
+      measurement_->interval.contains(key)) {
+    const replication::LogIndex next_index = context_.replica.get_last_position().index + 1;
+    measurement_->changes.push_back({next_index, std::string(key), change});
+  }
+}
+
+void Statistics::discard_segments(IncarnationId incarnation, const KeyInterval& interval) {
+  const auto account = accounts_.find(incarnation);
+  if (account == accounts_.end()) return;
+  account->second.segments.remove_segments(interval);
+  if (measurement_ && measurement_->interval.overlaps(interval)) measurement_->is_void = true;
+}
+
+void Statistics::clear() {
+  accounts_.clear();
+  measurement_.reset();
+  refreshed_.notify_all();
+}
+
+Task<> Statistics::run_maintenance() {
+  TaskGroup tasks(context_.runtime);
+  tasks.spawn(run_measurements());
+  while (true) {
+    co_await sleep_for(context_.runtime, context_.options.statistics_interval);
+    for (auto& [incarnation, account] : accounts_) {
+      account.last_load = std::exchange(account.current_load, {});
+    }
+    refresh_requested_.notify_all();
+  }
+}
+
+Task<> Statistics::run_measurements() {
+  Runtime& runtime = context_.runtime;
+  const Duration checkpoint_interval = context_.options.statistics_checkpoint_interval;
+  MonotonicTime checkpoint_time = runtime.get_deadline_after(checkpoint_interval);
+  while (true) {
+    const bool is_checkpoint_due = runtime.get_monotonic_time() >= checkpoint_time;
+    if (is_checkpoint_due) checkpoint_time = runtime.get_deadline_after(checkpoint_interval);
+    std::erase_if(accounts_,
+                  [&](const auto& entry) { return context_.catalog.is_dropped(entry.first); });
+    std::vector<IncarnationId> incarnations;
+    for (const auto& entry : context_.catalog.get_collections())
+      incarnations.push_back(entry.first);
+    for (const IncarnationId incarnation : incarnations) {
+      Status status = co_await maintain_account(incarnation);
+      if (status.ok() && is_checkpoint_due) status = co_await log_checkpoint(incarnation);
+      if (!status.ok())
+        WAYBILL_LOG(runtime, debug, "measurement_stopped", "{}", status.error().to_string());
+    }
+    refreshed_.notify_all();
+    co_await refresh_requested_.wait();
+  }
+}
+
+Task<Status> Statistics::open_account(IncarnationId incarnation, std::uint64_t key_version) {
+  const std::string key = make_key(segment_tag, incarnation);
+  CO_ASSIGN_OR_RETURN(const storage::Value checkpoint, co_await context_.store.get(key));
+  Account& account = accounts_[incarnation] = Account();
+  account.key_version = key_version;
+  if (!checkpoint) co_return Status();
+  CO_ASSIGN_OR_RETURN(const auto statistics,
+                      parse_record<messages::CollectionStatistics>(*checkpoint));
+  account.segments.import_segments(statistics);
+  co_return Status();
+}
+
+std::int64_t Statistics::get_segment_limit(const Account& account) const {
+  const Options& options = context_.options;
+  const std::uint64_t share = account.segments.get_total().bytes / options.target_segment_count;
+  return static_cast<std::int64_t>(
+      std::max(options.min_segment_bytes, std::min(share, options.max_segment_bytes)));
+}
+
+Task<Status> Statistics::maintain_account(IncarnationId incarnation) {
+  // Correcting inherited sizes is not urgent, so each round scans only this much for it.
+  std::int64_t inherited_budget = static_cast<std::int64_t>(context_.options.max_segment_bytes);
+  while (const Collection* collection = context_.catalog.find_collection(incarnation)) {
+    if (find_account(*collection) == nullptr) {
+      CO_RETURN_IF_ERROR(co_await open_account(incarnation, collection->schema->key_version));
+      continue;
+    }
+    Account& account = accounts_.at(incarnation);
+    std::optional<KeyInterval> interval;
+    if (!is_complete(*collection)) {
+      account.is_changed = true;
+      account.segments.remove_unowned_segments(collection->owned);
+      interval = account.segments.find_unmeasured(collection->owned);
+      if (!interval) account.complete_version = collection->record.shard_version();
+      refreshed_.notify_all();
+    }
+    if (!account.is_changed) break;
+    account.needs_checkpoint = true;
+    const std::int64_t limit = get_segment_limit(account);
+    if (!interval) interval = account.segments.find_oversized(limit);
+    if (!interval) {
+      interval = account.segments.find_inherited();
+      account.is_changed = interval.has_value();
+      inherited_budget -= limit;
+      if (!interval || inherited_budget + limit <= 0) {
+        account.segments.merge_segments(limit / 2);
+        break;
+      }
+    }
+    CO_RETURN_IF_ERROR(co_await measure_segments(*collection, *interval));
+  }
+  co_return Status();
+}
+
+Task<Status> Statistics::measure_segments(const Collection& collection, KeyInterval interval) {
+  const std::shared_ptr<const Schema> schema = collection.schema;
+  const std::uint64_t shard_version = collection.record.shard_version();
+  Account& account = accounts_.at(schema->incarnation);
+  measurement_ = Measurement{schema->incarnation, interval};
+  // Changes staged before now are not in measurement_, so the snapshot must hold them.
+  Status status = co_await context_.replica.wait_for_applied(
+      context_.replica.get_last_position().index, no_deadline);
+  const replication::LogIndex snapshot_index = context_.replica.get_applied_index();
+  const Collection* current = context_.catalog.find_collection(schema->incarnation);
+  measurement_->is_void |= current == nullptr || current->record.shard_version() != shard_version;
+  const Result<std::vector<MeasuredInterval>> pieces = co_await measure_interval(
+      context_, schema, interval, get_segment_limit(account) / 2, max_pieces_per_scan);
+  const Measurement measurement = *std::exchange(measurement_, std::nullopt);
+  CO_RETURN_IF_ERROR(status);
+  CO_RETURN_IF_ERROR(pieces);
+  if (measurement.is_void) co_return Status();
+
+  for (const MeasuredInterval& piece : *pieces) account.segments.insert_segment(piece);
+  for (const auto& [index, key, change] : measurement.changes) {
+    if (index > snapshot_index && key < pieces->back().interval.max)
+      account.segments.add_size(key, change);
+  }
+  if (pieces->back().interval.max != interval.max) account.complete_version.reset();
+  co_return Status();
+}
+
+Task<Status> Statistics::log_checkpoint(IncarnationId incarnation) {
+  Transaction transaction(context_);
+  const Transaction::Step step = [&]() -> Status {
+    const Collection* collection = context_.catalog.find_collection(incarnation);
+    if (collection == nullptr || !is_complete(*collection)) return {};
+    Account& account = accounts_.at(incarnation);
+    if (!std::exchange(account.needs_checkpoint, false)) return {};
+    messages::CollectionStatistics checkpoint;
+    account.segments.export_segments(checkpoint);
+    transaction.put(make_key(segment_tag, incarnation), checkpoint.SerializeAsString(),
+                    MutationKind::put_uncached);
+    return {};
+  };
+  co_return co_await transaction.run_step(step);
+}
+
+const Statistics::Account* Statistics::find_account(const Collection& collection) const {
+  const auto found = accounts_.find(collection.schema->incarnation);
+  if (found == accounts_.end() || found->second.key_version != collection.schema->key_version)
+    return nullptr;
+  return &found->second;
+}
+
+bool Statistics::is_complete(const Collection& collection) const {
+  const Account* account = find_account(collection);
+  return account != nullptr && account->complete_version == collection.record.shard_version();
+}
+
+}  // namespace waybill::shard

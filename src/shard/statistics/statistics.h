@@ -1,0 +1,84 @@
+#pragma once
+
+#include <map>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "shard/ownership/catalog.h"
+#include "shard/shard_context.h"
+#include "shard/statistics/load_sample.h"
+#include "shard/statistics/segment_map.h"
+
+namespace waybill::shard {
+
+// The primary's account of the size and load of its collections. Nothing that a client reads or
+// writes depends on it, so it lives in memory, and the log holds only periodic checkpoints.
+class Statistics {
+ public:
+  // `context` is first used by run_maintenance.
+  Statistics(Runtime& runtime, ShardContext& context)
+      : context_(context), refresh_requested_(runtime), refreshed_(runtime) {}
+
+  void record_operation(IncarnationId incarnation, std::string_view key);
+  // For a change that the caller is staging.
+  void record_size_change(IncarnationId incarnation, std::string_view key, Size change);
+  // For keys whose documents change without record_size_change.
+  void discard_segments(IncarnationId incarnation, const KeyInterval& interval);
+
+  // The primary's task that measures, divides and logs segments. It never returns.
+  Task<> run_maintenance();
+  // Call after cancelling run_maintenance.
+  void clear();
+
+  Task<Result<messages::StatisticsReply>> get_statistics();
+  Task<Result<messages::CollectionSizeReply>> get_collection_size(
+      const messages::CollectionSizeRequest& request);
+
+ private:
+  struct Account {
+    std::uint64_t key_version = 0;
+    SegmentMap segments;
+    // The shard version under which every owned key was last found measured.
+    std::optional<std::uint64_t> complete_version;
+    bool is_changed = true;
+    bool needs_checkpoint = false;
+    LoadSample current_load;
+    LoadSample last_load;
+  };
+
+  struct SizeChange {
+    replication::LogIndex index;
+    std::string key;
+    Size change;
+  };
+
+  // A scan in progress, and the changes that its snapshot may lack.
+  struct Measurement {
+    IncarnationId incarnation;
+    KeyInterval interval;
+    std::vector<SizeChange> changes;
+    bool is_void = false;
+  };
+
+  Task<> run_measurements();
+  Task<Status> maintain_account(IncarnationId incarnation);
+  Task<Status> open_account(IncarnationId incarnation, std::uint64_t key_version);
+  Task<Status> measure_segments(const Collection& collection, KeyInterval interval);
+  Task<Status> log_checkpoint(IncarnationId incarnation);
+  std::int64_t get_segment_limit(const Account& account) const;
+  const Account* find_account(const Collection& collection) const;
+  bool is_complete(const Collection& collection) const;
+  // Waits briefly until every owned key is measured.
+  Task<> wait_until_complete();
+  messages::CollectionStatistics describe_collection(const Collection& collection);
+
+  ShardContext& context_;
+  // Only run_measurements adds and erases accounts.
+  std::map<IncarnationId, Account> accounts_;
+  std::optional<Measurement> measurement_;
+  Condition refresh_requested_;
+  Condition refreshed_;
+};
+
+}  // namespace waybill::shard

@@ -1,0 +1,81 @@
+// The members of Statistics that answer requests.
+
+#include <algorithm>
+
+#include "shard/execution/read_authority.h"
+#include "shard/ownership/admission.h"
+#include "shard/statistics/statistics.h"
+
+namespace waybill::shard {
+
+Task<> Statistics::wait_until_complete() {
+  const MonotonicTime deadline =
+      context_.runtime.get_deadline_after(context_.options.statistics_interval / 4);
+  const auto is_measured = [this](const auto& entry) { return is_complete(entry.second); };
+  bool is_notified = true;
+  while (is_notified && !std::ranges::all_of(context_.catalog.get_collections(), is_measured)) {
+    refresh_requested_.notify_all();
+    is_notified = co_await refreshed_.wait(deadline);
+  }
+}
+
+messages::CollectionStatistics Statistics::describe_collection(const Collection& collection) {
+  messages::CollectionStatistics statistics;
+  statistics.set_incarnation(to_underlying(collection.schema->incarnation));
+  statistics.set_shard_version(collection.record.shard_version());
+  statistics.set_is_size_complete(is_complete(collection));
+  if (find_account(collection) == nullptr) return statistics;
+
+  Account& account = accounts_.at(collection.schema->incarnation);
+  if (!statistics.is_size_complete()) account.segments.remove_unowned_segments(collection.owned);
+  const Size total = account.segments.get_total();
+  statistics.set_document_bytes(total.bytes);
+  statistics.set_document_count(total.count);
+  account.segments.export_segments(statistics);
+
+  // The load of a range that has since moved away is left out.
+  const LoadSample& load = account.last_load;
+  for (const std::string& key : load.get_keys()) {
+    if (!collection.owned.contains(key)) continue;
+    statistics.add_sampled_keys(std::string(collection.schema->pattern.get_shard_key(key)));
+  }
+  std::sort(statistics.mutable_sampled_keys()->begin(), statistics.mutable_sampled_keys()->end());
+  if (!load.get_keys().empty()) {
+    const double owned_fraction =
+        statistics.sampled_keys_size() / static_cast<double>(load.get_keys().size());
+    statistics.set_operations_per_second(static_cast<double>(load.get_operation_count()) *
+                                         owned_fraction /
+                                         to_seconds(context_.options.statistics_interval));
+  }
+  return statistics;
+}
+
+Task<Result<messages::StatisticsReply>> Statistics::get_statistics() {
+  CO_RETURN_IF_ERROR(context_.replica.check_primary());
+  co_await wait_until_complete();
+  CO_RETURN_IF_ERROR(context_.replica.check_primary());
+  messages::StatisticsReply reply;
+  for (const auto& [incarnation, collection] : context_.catalog.get_collections()) {
+    *reply.add_collections() = describe_collection(collection);
+  }
+  co_return reply;
+}
+
+Task<Result<messages::CollectionSizeReply>> Statistics::get_collection_size(
+    const messages::CollectionSizeRequest& request) {
+  const MonotonicTime deadline = context_.admission.get_deadline(request.header());
+  ReadAuthority authority(context_.replica, messages::ReadOptions::default_instance(), deadline);
+  CO_RETURN_IF_ERROR(co_await authority.acquire());
+  co_await wait_until_complete();
+  const KeyAccess access{.restrict_to_owned = true};
+  CO_ASSIGN_OR_RETURN(const Collection* collection, co_await context_.admission.admit_request(
+                                                        request.header(), access, deadline));
+  const messages::CollectionStatistics statistics = describe_collection(*collection);
+  CO_RETURN_IF_ERROR(co_await authority.confirm());
+  messages::CollectionSizeReply reply;
+  reply.set_document_count(statistics.document_count());
+  reply.set_document_bytes(statistics.document_bytes());
+  co_return reply;
+}
+
+}  // namespace waybill::shard
