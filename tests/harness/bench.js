@@ -3,13 +3,13 @@ import { startProcess, waitUntil, waybillBinary } from './process.js';
 
 /**
  * Starts `waybill bench`. `flags` maps flag names without "--" to values; true is a bare flag.
- * @param {Record<string, string | number | boolean>} flags
+ * @param {Record<string, string | string[] | number | boolean>} flags
  * @param {import('./process.js').ProcessOptions} [options]
  */
 export function startBench(flags, options) {
   const argumentList = Object.entries(flags).flatMap(([name, value]) => {
     if (typeof value === 'boolean') return value ? [`--${name}`] : [];
-    return [`--${name}`, value];
+    return [`--${name}`, value].flat();
   });
   const { child, output, result } = startProcess(
     waybillBinary,

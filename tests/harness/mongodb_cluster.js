@@ -129,5 +129,5 @@ export class MongodbCluster extends TemporaryCluster {
  */
 export function startCompatibleCluster(options = {}) {
   if (process.env.WAYBILL_TEST_SERVER !== 'mongodb') return startCluster(options);
-  return new MongodbCluster({ ...options, testCommands: true }).create();
+  return new MongodbCluster({ ...options, members: 3, testCommands: true }).create();
 }

@@ -1,0 +1,37 @@
+// The workloads of compare.js, as flags of `waybill bench`.
+
+/** @typedef {Record<string, string | number | boolean>} Flags */
+
+/**
+ * The variants of the main job. `documents` counts shipments of the default size.
+ * @param {number} documents
+ * @returns {Record<string, Flags>}
+ */
+export function getVariants(documents) {
+  return {
+    projected_reads: { mix: 'projected_read=1' },
+    unknown_keys: { mix: 'unknown_read=1' },
+    in_lookups: { mix: 'multi_read=1' },
+    other_shard_key: { 'shard-key': 'tracking_number' },
+    hashed_keys: { hashed: true, increasing: true },
+    increasing_keys: { increasing: true },
+    batched_inserts: { mix: 'insert_batch=1', connections: 32 },
+    batched_updates: { mix: 'update_batch=1', connections: 32 },
+    // Deletes alone would empty the collection within the run.
+    batched_deletes: { mix: 'delete_batch=1,insert_batch=1', connections: 32 },
+    find_and_modify: { mix: 'find_and_modify=1' },
+    follower_reads: { mix: 'follower_read=80,update=16,insert=4' },
+    hot_document: { 'hot-key-share': 1, mix: 'read=80,update=20' },
+    small_documents: { 'document-bytes': 200 },
+    large_documents: { 'document-bytes': 50_000, documents: Math.ceil(documents / 25) },
+    range_scans: { mix: 'range_scan=1', connections: 32 },
+    many_connections: { connections: 10_000, 'timeout-ms': 120_000 },
+    depot_mix: { mix: 'depot' },
+  };
+}
+
+/** Variants whose connections all go to one router. */
+export const singleRouterVariants = ['many_connections'];
+
+/** The open-loop rates of the latency suite, as shares of the closed-loop throughput. */
+export const loadShares = [0.1, 0.3, 0.5, 0.7, 0.9];

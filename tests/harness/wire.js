@@ -1,0 +1,89 @@
+// Raw wire protocol messages, for input that a driver refuses to send.
+import { once } from 'node:events';
+import net from 'node:net';
+import { BSON } from 'mongodb';
+
+export const opMsg = 2013;
+
+/** @param {number} value */
+export function encodeInt32(value) {
+  const bytes = Buffer.alloc(4);
+  bytes.writeInt32LE(value);
+  return bytes;
+}
+
+/**
+ * @param {number} opCode
+ * @param {Uint8Array[]} parts
+ */
+export function encodeFrame(opCode, ...parts) {
+  const payload = Buffer.concat(parts);
+  return Buffer.concat([...[16 + payload.length, 1, 0, opCode].map(encodeInt32), payload]);
+}
+
+/**
+ * Returns an OP_MSG with the BSON `body`, followed by the encoded `sections`.
+ * @param {Uint8Array} body
+ * @param {Uint8Array[]} sections
+ */
+export function encodeMessage(body, ...sections) {
+  return encodeFrame(opMsg, encodeInt32(0), Buffer.of(0), body, ...sections);
+}
+
+/**
+ * @param {string} identifier
+ * @param {Uint8Array[]} documents
+ */
+export function encodeSequence(identifier, ...documents) {
+  const payload = Buffer.concat([Buffer.from(`${identifier}\0`), ...documents]);
+  return Buffer.concat([Buffer.of(1), encodeInt32(4 + payload.length), payload]);
+}
+
+/**
+ * Returns a BSON document made of one element whose payload is not checked.
+ * @param {number} type
+ * @param {string} name
+ * @param {Uint8Array} payload
+ */
+export function encodeRawDocument(type, name, payload) {
+  const element = Buffer.concat([Buffer.of(type), Buffer.from(`${name}\0`), payload]);
+  return Buffer.concat([encodeInt32(element.length + 5), element, Buffer.of(0)]);
+}
+
+/**
+ * Sends `bytes` on a new loopback connection. Returns the BSON body of the OP_MSG reply, or null if
+ * the server closed the connection. With `halfClose`, the client then shuts down its own side.
+ * @param {number} port
+ * @param {Uint8Array} bytes
+ * @returns {Promise<Buffer | null>}
+ */
+export async function sendRawMessage(port, bytes, { halfClose = false } = {}) {
+  const socket = net.connect(port, '127.0.0.1');
+  await once(socket, 'connect');
+  return new Promise((resolve, reject) => {
+    let input = Buffer.alloc(0);
+    socket.setTimeout(30_000, () => {
+      reject(new Error('no reply and no close within 30000 ms'));
+      socket.destroy();
+    });
+    socket.on('data', (chunk) => {
+      input = Buffer.concat([input, chunk]);
+      if (input.length < 4 || input.length < input.readInt32LE(0)) return;
+      resolve(input.subarray(21, input.readInt32LE(0)));
+      socket.destroy();
+    });
+    socket.on('error', () => resolve(null)).on('close', () => resolve(null));
+    if (halfClose) socket.end(bytes);
+    else socket.write(bytes);
+  });
+}
+
+/**
+ * Returns whether a result of sendRawMessage is a closed connection or an error reply.
+ * @param {Buffer | null} reply
+ */
+export function isRefusal(reply) {
+  if (reply === null) return true;
+  const { ok, writeErrors } = BSON.deserialize(reply, { validation: { utf8: false } });
+  return ok === 0 || writeErrors !== undefined;
+}

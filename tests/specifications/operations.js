@@ -1,0 +1,74 @@
+// The operations of the unified test format, on the official Node driver.
+import { buffer } from 'node:stream/consumers';
+
+/** @typedef {(target: any, options: any) => any} Operation */
+
+/**
+ * Returns an operation that calls `method` with the named arguments, then the rest as options.
+ * A cursor is read to its end.
+ * @param {string} method
+ * @param {string[]} argumentNames
+ * @returns {Operation}
+ */
+function makeCall(method, ...argumentNames) {
+  return (target, options) => {
+    const remainder = Object.entries(options).filter(([name]) => !argumentNames.includes(name));
+    const result = target[method](
+      ...argumentNames.map((name) => options[name]),
+      Object.fromEntries(remainder),
+    );
+    return result.toArray ? result.toArray() : result;
+  };
+}
+
+/**
+ * @param {Operation} operation
+ * @returns {Operation}
+ */
+function selectNames(operation) {
+  return async (target, options) =>
+    (await operation(target, options)).map((/** @type {any} */ entry) => entry.name);
+}
+
+/** @type {(client: any, options: any) => Promise<any>} */
+const listDatabases = async (client, options) =>
+  (await client.db().admin().listDatabases(options)).databases;
+
+/** @type {Record<string, Operation>} */
+export const operations = {
+  aggregate: makeCall('aggregate', 'pipeline'),
+  bulkWrite: makeCall('bulkWrite', 'requests'),
+  count: makeCall('count', 'filter'),
+  countDocuments: makeCall('countDocuments', 'filter'),
+  createCollection: makeCall('createCollection', 'collection'),
+  createIndex: makeCall('createIndex', 'keys'),
+  deleteMany: makeCall('deleteMany', 'filter'),
+  deleteOne: makeCall('deleteOne', 'filter'),
+  distinct: makeCall('distinct', 'fieldName', 'filter'),
+  download: (bucket, { id }) => buffer(bucket.openDownloadStream(id)),
+  downloadByName: (bucket, { filename }) => buffer(bucket.openDownloadStreamByName(filename)),
+  dropCollection: makeCall('dropCollection', 'collection'),
+  dropDatabase: (client, { database, ...options }) => client.db(database).dropDatabase(options),
+  dropIndexes: makeCall('dropIndexes'),
+  endSession: makeCall('endSession'),
+  estimatedDocumentCount: makeCall('estimatedDocumentCount'),
+  find: makeCall('find', 'filter'),
+  findOne: makeCall('findOne', 'filter'),
+  findOneAndDelete: makeCall('findOneAndDelete', 'filter'),
+  findOneAndReplace: makeCall('findOneAndReplace', 'filter', 'replacement'),
+  findOneAndUpdate: makeCall('findOneAndUpdate', 'filter', 'update'),
+  insertMany: makeCall('insertMany', 'documents'),
+  insertOne: makeCall('insertOne', 'document'),
+  listCollectionNames: selectNames(makeCall('listCollections', 'filter')),
+  listCollectionObjects: makeCall('collections'),
+  listCollections: makeCall('listCollections', 'filter'),
+  listDatabaseNames: selectNames(listDatabases),
+  listDatabaseObjects: listDatabases,
+  listDatabases,
+  listIndexNames: selectNames(makeCall('listIndexes')),
+  listIndexes: makeCall('listIndexes'),
+  replaceOne: makeCall('replaceOne', 'filter', 'replacement'),
+  runCommand: makeCall('command', 'command'),
+  updateMany: makeCall('updateMany', 'filter', 'update'),
+  updateOne: makeCall('updateOne', 'filter', 'update'),
+};
