@@ -31,10 +31,9 @@ enable_testing()
 include(cmake/Dependencies.cmake)
 include(cmake/WaybillLibrary.cmake)
 
-# Every directory of src/, and packaging/, has its own CMakeLists.txt.
 file(GLOB list_files CONFIGURE_DEPENDS src/*/CMakeLists.txt)
-file(GLOB packaging_list_file CONFIGURE_DEPENDS packaging/CMakeLists.txt)
-foreach(list_file IN LISTS list_files packaging_list_file)
+file(GLOB other_list_files CONFIGURE_DEPENDS benchmarks/*/CMakeLists.txt packaging/CMakeLists.txt)
+foreach(list_file IN LISTS list_files other_list_files)
   cmake_path(GET list_file PARENT_PATH directory)
   add_subdirectory("${directory}")
 endforeach()
