@@ -17,6 +17,10 @@ CatalogLog::CatalogLog(Runtime& runtime, replication::Options options, rpc::Serv
       changed_(runtime),
       replica_(runtime, std::move(options), server, store, *this) {}
 
+std::int64_t CatalogLog::get_logged_time_ms() const {
+  return to_milliseconds(runtime_.get_monotonic_time() - logged_time_origin_);
+}
+
 void CatalogLog::append_first_change(const CatalogChange& change) {
   const auto position = append_change(change);
   CHECK(position.ok(), "{}", position.error().to_string());
@@ -53,6 +57,7 @@ Task<Status> CatalogLog::apply_entry(const replication::Entry& entry) {
 
 void CatalogLog::handle_step_up(Term /*term*/) {
   has_uncommitted_change_ = false;
+  logged_time_origin_ = runtime_.get_monotonic_time() - catalog_.cluster.logged_time_ms() * 1ms;
   role_listener_(true);
 }
 

@@ -23,6 +23,9 @@ class CatalogLog final : private replication::StateMachine {
   replication::Replica& get_replica() { return replica_; }
   storage::Store& get_store() { return store_; }
 
+  // On the primary. Never ahead of real time: a failover loses the time that was not logged.
+  std::int64_t get_logged_time_ms() const;
+
   // Resumes with true after the next change of the catalog or of the role.
   WaitAwaiter wait_for_change(MonotonicTime deadline = no_deadline) {
     return changed_.wait(deadline);
@@ -84,6 +87,8 @@ class CatalogLog final : private replication::StateMachine {
   Duration confirmation_timeout_;
   Catalog catalog_;
   bool has_uncommitted_change_ = false;
+  // The monotonic time that corresponds to logged time zero in this term.
+  MonotonicTime logged_time_origin_;
   Condition changed_;
   replication::Replica replica_;
 };

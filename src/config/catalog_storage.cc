@@ -34,10 +34,6 @@ std::string make_range_key(std::uint64_t incarnation, std::string_view min) {
   return make_key(routing_tag, incarnation) + make_key(range_tag, min);
 }
 
-std::string make_mark_key(std::string_view collection, std::string_view session) {
-  return make_key(mark_tag, collection) + make_key('\0', session);
-}
-
 void put_record(storage::WriteBatch& batch, std::string key,
                 const google::protobuf::MessageLite& record) {
   batch.put(std::move(key), record.SerializeAsString(), storage::CachePolicy::bypass);
@@ -204,6 +200,10 @@ Task<Result<Catalog>> load_catalog(storage::Store& store) {
   Catalog catalog;
   catalog.apply_change(parser.take_change());
   co_return std::move(catalog);
+}
+
+std::string make_mark_key(std::string_view collection, std::string_view session) {
+  return make_key(mark_tag, collection) + make_key('\0', session);
 }
 
 MarkReader::MarkReader(storage::Store& store, std::string_view collection, std::size_t chunk_size)

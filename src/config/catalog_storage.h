@@ -27,6 +27,8 @@ storage::WriteBatch make_write_batch(const Catalog& catalog, const CatalogChange
 Task<Result<Catalog>> load_catalog(storage::Store& store);
 Status check_format_version(const ClusterRecord& cluster);
 
+std::string make_mark_key(std::string_view collection, std::string_view session);
+
 // Reads the stored session marks of one snapshot, in chunks.
 class MarkReader {
  public:

@@ -9,6 +9,7 @@
 #include "config/collection_plans.h"
 #include "config/index_plans.h"
 #include "config/range_plans.h"
+#include "config/session_marks.h"
 #include "messages/config_methods.h"
 #include "messages/shard_methods.h"
 
@@ -48,6 +49,7 @@ CommandService::CommandService(const Context& context, rpc::Server& server,
   add_handler(server, methods::split_ranges, &CommandService::split_ranges);
   add_handler(server, methods::merge_ranges, &CommandService::merge_ranges);
   add_handler(server, methods::move_range, &CommandService::move_range);
+  add_handler(server, methods::record_absent_write, &CommandService::record_absent_write);
   add_handler(server, methods::add_shard, &CommandService::add_shard);
   add_handler(server, methods::remove_shard, &CommandService::remove_shard);
   add_handler(server, methods::configure_balancer, &CommandService::configure_balancer);
@@ -212,6 +214,12 @@ Task<Result<messages::MigrationDecision>> CommandService::decide_migration(
     return plan;
   }));
   co_return std::move(decision);
+}
+
+Task<Result<messages::AbsentWriteReply>> CommandService::record_absent_write(
+    const messages::AbsentWriteRequest& request) {
+  SessionMarks marks(context_);
+  co_return co_await marks.record_absent_write(request, get_request_deadline());
 }
 
 Task<Result<messages::ShardRecord>> CommandService::add_shard(

@@ -52,6 +52,8 @@ class CommandService {
   ChangeReply move_range(const messages::MoveRangeRequest& request);
   Task<Result<messages::MigrationDecision>> decide_migration(
       const messages::DecideMigrationRequest& request);
+  Task<Result<messages::AbsentWriteReply>> record_absent_write(
+      const messages::AbsentWriteRequest& request);
   Task<Result<messages::ShardRecord>> add_shard(const messages::AddShardRequest& request);
   Task<Result<messages::RemoveShardReply>> remove_shard(
       const messages::RemoveShardRequest& request);

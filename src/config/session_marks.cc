@@ -9,11 +9,6 @@ namespace waybill::config {
 
 namespace shard_methods = messages::shard_methods;
 
-SessionMarks::SessionMarks(const Context& context)
-    : context_(context),
-      start_logged_time_ms_(context.catalog.cluster.logged_time_ms()),
-      start_time_(context.runtime.get_monotonic_time()) {}
-
 Task<Status> SessionMarks::collect_marks(std::string collection, IncarnationId incarnation,
                                          std::vector<ShardId> shards) {
   MarksBySession marks;
@@ -47,7 +42,7 @@ Task<Status> SessionMarks::merge_shard_marks(ShardId shard, IncarnationId incarn
     CO_ASSIGN_OR_RETURN(
         const messages::ReadMarksReply reply,
         co_await context_.shards.call_until_answered(shard, shard_methods::read_marks, request));
-    const std::int64_t now_ms = get_logged_time_ms();
+    const std::int64_t now_ms = context_.log.get_logged_time_ms();
     for (const messages::SessionMark& received : reply.marks()) {
       const Mark mark{received.transaction_number(),
                       now_ms - static_cast<std::int64_t>(received.age_ms())};
@@ -85,7 +80,7 @@ Task<Status> SessionMarks::distribute_marks(std::string collection, IncarnationI
     WAYBILL_PROBE(context_.runtime, "config_marks_inherited");
     messages::InheritMarksRequest request;
     request.set_incarnation(to_underlying(incarnation));
-    const std::int64_t now_ms = get_logged_time_ms();
+    const std::int64_t now_ms = context_.log.get_logged_time_ms();
     for (const MarkRecord& stored : chunk) {
       messages::SessionMark& mark = *request.add_marks();
       mark.set_session(stored.session());
@@ -96,6 +91,44 @@ Task<Status> SessionMarks::distribute_marks(std::string collection, IncarnationI
                                                       request);
   }
   co_return Status();
+}
+
+Task<Result<messages::AbsentWriteReply>> SessionMarks::record_absent_write(
+    const messages::AbsentWriteRequest& request, MonotonicTime deadline) {
+  std::vector<std::string> keys(1, make_mark_key(request.name(), request.session()));
+  CO_ASSIGN_OR_RETURN(const storage::Store::Pin pin,
+                      co_await context_.log.get_store().pin_keys(std::move(keys)));
+  messages::AbsentWriteReply reply;
+  CO_RETURN_IF_ERROR(co_await context_.log.commit_plan(
+      deadline, [&] { return plan_absent_write(request, reply); }));
+  co_return reply;
+}
+
+Plan SessionMarks::plan_absent_write(const messages::AbsentWriteRequest& request,
+                                     messages::AbsentWriteReply& reply) const {
+  CatalogChange change;
+  if (const Collection* collection = context_.catalog.find_collection(request.name())) {
+    if (!collection->is_visible()) RETURN_IF_ERROR(require_active(*collection));
+    reply.set_outcome(messages::AbsentWriteReply::COLLECTION_EXISTS);
+    return change;
+  }
+  MarkRecord mark;
+  const storage::Value stored =
+      context_.log.get_store().get_cached(make_mark_key(request.name(), request.session())).value();
+  if (stored && mark.ParseFromString(*stored) &&
+      mark.transaction_number() >= request.transaction_number()) {
+    if (mark.transaction_number() > request.transaction_number() || !mark.is_absent_write()) {
+      reply.set_outcome(messages::AbsentWriteReply::ALREADY_USED);
+    }
+    return change;
+  }
+  mark.set_collection(request.name());
+  mark.set_session(request.session());
+  mark.set_transaction_number(request.transaction_number());
+  mark.set_write_time_ms(context_.log.get_logged_time_ms());
+  mark.set_is_absent_write(true);
+  *change.add_marks() = std::move(mark);
+  return stamp_change(std::move(change));
 }
 
 Task<> SessionMarks::run_expiry() {
@@ -111,7 +144,7 @@ Task<> SessionMarks::run_expiry() {
 
 Task<Status> SessionMarks::remove_expired_marks() {
   const std::int64_t oldest_time_ms =
-      get_logged_time_ms() - to_milliseconds(context_.options.mark_retention);
+      context_.log.get_logged_time_ms() - to_milliseconds(context_.options.mark_retention);
   std::uint64_t expected_version = context_.catalog.cluster.marks_version();
   MarkReader reader(context_.log.get_store(), "", context_.options.mark_chunk_size);
   bool has_logged_time = false;
@@ -139,14 +172,9 @@ Task<Status> SessionMarks::remove_expired_marks() {
 
 CatalogChange SessionMarks::stamp_change(CatalogChange change) const {
   ClusterRecord& cluster = edit_cluster(context_.catalog, change);
-  cluster.set_logged_time_ms(get_logged_time_ms());
+  cluster.set_logged_time_ms(context_.log.get_logged_time_ms());
   cluster.set_marks_version(cluster.marks_version() + 1);
   return change;
-}
-
-std::int64_t SessionMarks::get_logged_time_ms() const {
-  return start_logged_time_ms_ +
-         to_milliseconds(context_.runtime.get_monotonic_time() - start_time_);
 }
 
 }  // namespace waybill::config

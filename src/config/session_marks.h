@@ -9,10 +9,10 @@
 namespace waybill::config {
 
 // Carries session marks from a dropped incarnation to the later ones of its name, so that a write
-// retried across a drop is refused instead of applied twice. Exists only on the primary.
+// retried across a drop is refused instead of applied twice. Only for the primary.
 class SessionMarks {
  public:
-  explicit SessionMarks(const Context& context);
+  explicit SessionMarks(const Context& context) : context_(context) {}
 
   // Stores the marks that `shards` hold for `incarnation`. Requires their tombstones.
   Task<Status> collect_marks(std::string collection, IncarnationId incarnation,
@@ -21,6 +21,9 @@ class SessionMarks {
   // Installs the stored marks of `collection` on the first owners of `incarnation`.
   Task<Status> distribute_marks(std::string collection, IncarnationId incarnation,
                                 std::vector<ShardId> owners);
+
+  Task<Result<messages::AbsentWriteReply>> record_absent_write(
+      const messages::AbsentWriteRequest& request, MonotonicTime deadline);
 
   // Removes old marks periodically. Never returns.
   Task<> run_expiry();
@@ -35,14 +38,13 @@ class SessionMarks {
   Task<Status> merge_shard_marks(ShardId shard, IncarnationId incarnation, MarksBySession& marks);
   Task<Status> remove_stored_marks(const std::string& collection, MarksBySession& marks);
   Task<Status> remove_expired_marks();
+  // Requires that the key of the session's mark is pinned.
+  Plan plan_absent_write(const messages::AbsentWriteRequest& request,
+                         messages::AbsentWriteReply& reply) const;
   // Adds the cluster record, with the logged time and the next marks_version, to `change`.
   CatalogChange stamp_change(CatalogChange change) const;
-  // Never ahead of real time: a failover loses the time that was not logged.
-  std::int64_t get_logged_time_ms() const;
 
   const Context& context_;
-  std::int64_t start_logged_time_ms_;
-  MonotonicTime start_time_;
 };
 
 }  // namespace waybill::config

@@ -19,6 +19,7 @@ inline constexpr rpc::Method<DropDatabaseRequest, ConfigAcknowledgement> drop_da
 inline constexpr rpc::Method<EnableShardingRequest, ConfigAcknowledgement> enable_sharding{314};
 inline constexpr rpc::Method<CreateIndexesRequest, IndexChangeReply> create_indexes{315};
 inline constexpr rpc::Method<DropIndexesRequest, IndexChangeReply> drop_indexes{316};
+inline constexpr rpc::Method<AbsentWriteRequest, AbsentWriteReply> record_absent_write{317};
 
 inline constexpr rpc::Method<SplitRangesRequest, CollectionChangeReply> split_ranges{320};
 inline constexpr rpc::Method<MergeRangesRequest, CollectionChangeReply> merge_ranges{321};
