@@ -105,6 +105,7 @@ Task<Status> Benchmark::run_phase(Phase phase, std::string_view name) {
   if (!name.empty()) workload_.processed_count = 0;
   std::atomic<std::size_t> running_count = workers_.size();
   std::vector<std::jthread> threads;
+  threads.reserve(workers_.size());
   for (Worker& worker : workers_) {
     threads.emplace_back([&worker, &running_count, phase] {
       worker.run_phase(phase);

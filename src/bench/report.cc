@@ -92,6 +92,7 @@ bool Report::is_correct() const {
 
 std::string Report::to_json(bool includes_details) const {
   std::vector<std::string> histograms;
+  histograms.reserve(latencies.size());
   for (const auto& [name, histogram] : latencies) {
     histograms.push_back(
         fmt::format("{}:{}", quote_json(name), histogram.to_json(includes_details)));

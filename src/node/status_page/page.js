@@ -95,7 +95,10 @@ function createColumn(column, peakLoad) {
   const load = createElement('div', 'load');
   load.style.height = `${(maxLoadHeightRem * column.operations_per_second) / peakLoad}rem`;
   const owners = createElement('div', 'owners');
-  const lines = [`from ${column.min}`, `${formatNumber(column.operations_per_second)} operations/s`];
+  const lines = [
+    `from ${column.min}`,
+    `${formatNumber(column.operations_per_second)} operations/s`,
+  ];
   for (const [id, rangeCount] of Object.entries(column.range_counts)) {
     const owner = createElement('div', '');
     owner.style.flex = String(rangeCount);
@@ -186,7 +189,10 @@ async function refreshMembers() {
   const getSetName = (/** @type {Member} */ member) => member.shard ?? 'config';
   getElement('replica-sets').replaceChildren(
     ...[...new Set(nodes.map(getSetName))].map((name) =>
-      createReplicaSetRow(name, nodes.filter((member) => getSetName(member) === name)),
+      createReplicaSetRow(
+        name,
+        nodes.filter((member) => getSetName(member) === name),
+      ),
     ),
   );
   if (error) throw new Error(error);
