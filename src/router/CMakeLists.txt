@@ -1,0 +1,1 @@
+waybill_library(router DEPENDS base runtime rpc document query replication routing messages wire security)

@@ -1,0 +1,129 @@
+#include "router/auth/auth.h"
+
+namespace waybill::router::auth {
+namespace {
+
+// After this, a login uses the cached users, so it works while the config service is down.
+constexpr Duration login_refresh_timeout = 1s;
+constexpr std::size_t nonce_bytes = 24;
+
+void append_step(Context& context, std::string_view payload, bool is_done) {
+  context.reply.append_int32("conversationId", 1)
+      .append_boolean("done", is_done)
+      .append_binary("payload", payload);
+}
+
+// Logs the cause. The client is not told whether the user exists.
+Error refuse_login(Context& context, std::string_view user_key, std::string_view cause) {
+  WAYBILL_LOG(context.services.runtime, warning, "authentication_failed",
+              "peer={} user={} cause={}", context.connection.peer_address, user_key, cause);
+  return make_error(ErrorCode::authentication_failed, "Authentication failed.");
+}
+
+Result<std::string_view> read_payload(Arguments& arguments) {
+  arguments.require_fields({"payload"});
+  const ValueView payload = arguments.get_typed_value("payload", BsonType::binary);
+  RETURN_IF_ERROR(arguments.finish());
+  return payload.as_binary();
+}
+
+}  // namespace
+
+Status authorize(const Context& context, security::Privilege privilege, std::string_view database) {
+  if (!context.services.options.root_user || privilege == security::Privilege::none) return {};
+  const security::User* user = context.connection.login.get_user();
+  if (user == nullptr) {
+    return make_error(ErrorCode::unauthorized, "Command {} requires authentication",
+                      context.request.name);
+  }
+  if (security::has_privilege(*user, privilege, database)) return {};
+  return make_error(ErrorCode::unauthorized,
+                    "user {} is not authorized on {} to execute command {}",
+                    context.connection.user_name, database, context.request.name);
+}
+
+Task<Status> run_sasl_start(Context& context) {
+  Services& services = context.services;
+  Arguments& arguments = context.request.arguments;
+  const std::string_view mechanism = arguments.get_string("mechanism");
+  const bool skips_empty_exchange =
+      arguments.get_document("options").get("skipEmptyExchange").is_truthy();
+  arguments.ignore_fields({"autoAuthorize"});
+  CO_ASSIGN_OR_RETURN(const std::string_view payload, read_payload(arguments));
+  if (mechanism != security::scram_mechanism) {
+    co_return make_error(ErrorCode::mechanism_unavailable,
+                         "authentication mechanism \"{}\" is not supported; use {}", mechanism,
+                         security::scram_mechanism);
+  }
+  CO_ASSIGN_OR_RETURN(security::ScramServer server, security::ScramServer::start(payload));
+
+  std::string user_key = make_user_key(context.request.database, server.get_user_name());
+  std::shared_ptr<const CachedUser> user = services.users.find_user(user_key);
+  if (!user || user->version != 0) {
+    const Status refreshed =
+        co_await services.users.refresh(services.runtime.get_deadline_after(login_refresh_timeout));
+    user = services.users.find_user(user_key);
+    if (!user && !refreshed.ok()) co_return refreshed.error();
+  }
+  const security::ScramCredential credential =
+      user ? user->user.credential()
+           : security::make_decoy_credential(
+                 services.options.root_user.value_or(security::User()).id(), user_key);
+  const std::string random_bytes = security::generate_random_bytes(services.runtime, nonce_bytes);
+  append_step(context, server.make_challenge(credential, random_bytes), false);
+  context.connection.login.conversation = std::make_unique<Conversation>(
+      Conversation{std::move(server), std::move(user_key), std::move(user), skips_empty_exchange});
+  co_return {};
+}
+
+Task<Status> run_sasl_continue(Context& context) {
+  ConnectionState& connection = context.connection;
+  // A failed step ends the conversation.
+  std::unique_ptr<Conversation> conversation = std::move(connection.login.conversation);
+  context.request.arguments.ignore_fields({"conversationId"});
+  CO_ASSIGN_OR_RETURN(const std::string_view payload, read_payload(context.request.arguments));
+  if (!conversation) {
+    co_return make_error(ErrorCode::protocol_error, "saslContinue without a preceding saslStart");
+  }
+  std::string answer;
+  if (!conversation->is_verified) {
+    Result<std::string> signature = conversation->server.verify_proof(payload);
+    if (!signature.ok()) {
+      co_return refuse_login(context, conversation->user_key, signature.error().message);
+    }
+    conversation->is_verified = true;
+    answer = *std::move(signature);
+    if (!conversation->skips_empty_exchange) {
+      append_step(context, answer, false);
+      connection.login.conversation = std::move(conversation);
+      co_return {};
+    }
+  }
+  if (!conversation->user || conversation->user->is_dropped) {
+    co_return refuse_login(context, conversation->user_key, "the user was dropped");
+  }
+  connection.login.user = std::move(conversation->user);
+  connection.user_name = std::move(conversation->user_key);
+  connection.is_trusted = true;
+  append_step(context, answer, true);
+  co_return {};
+}
+
+Task<Status> run_connection_status(Context& context) {
+  context.request.arguments.ignore_fields({"showPrivileges"});
+  CO_RETURN_IF_ERROR(context.request.arguments.finish());
+  const security::User* user = context.connection.login.get_user();
+  document::Builder& reply = context.reply;
+  reply.begin_document("authInfo").begin_array("authenticatedUsers");
+  if (user != nullptr) {
+    reply.begin_document("").append_string("user", user->name());
+    reply.append_string("db", user->database()).end_nested();
+  }
+  reply.end_nested();
+  append_roles(reply, "authenticatedUserRoles",
+               user != nullptr ? *user : security::User::default_instance());
+  reply.end_nested();
+  co_return {};
+}
+
+}  // namespace waybill::router::auth

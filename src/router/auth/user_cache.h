@@ -1,0 +1,59 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "messages/config_methods.h"
+#include "replication/replica_set_client.h"
+#include "runtime/task_group.h"
+#include "security/user.h"
+
+namespace waybill::router::auth {
+
+// A user as the router last saw it. Connections share it, so a change reaches them in place.
+struct CachedUser {
+  security::User user;
+  // The version of the record in the config service. Zero for the built-in user.
+  std::uint64_t version = 0;
+  bool is_dropped = false;
+};
+
+// Returns "<database>.<name>", which is unambiguous because a database name has no dot.
+std::string make_user_key(std::string_view database, std::string_view name);
+
+// The built-in user and the users stored in the config service. From the first refresh on, it
+// polls for changes; while the config service is unreachable, it keeps what it has.
+class UserCache {
+ public:
+  using Users = std::map<std::string, std::shared_ptr<CachedUser>, std::less<>>;
+
+  UserCache(Runtime& runtime, replication::ReplicaSetClient& config_client,
+            const std::optional<security::User>& root_user);
+
+  // Returns null if the user is unknown.
+  std::shared_ptr<const CachedUser> find_user(std::string_view key) const;
+  const Users& get_users() const { return users_; }
+
+  // Suspends until the cache holds every change completed before the call. Concurrent calls share
+  // one request. Fails with timeout.
+  Task<Status> refresh(MonotonicTime deadline);
+
+ private:
+  Task<> poll_users();
+  void install_users(const messages::ListUsersReply& reply);
+
+  Runtime& runtime_;
+  replication::ReplicaSetClient& config_client_;
+  Users users_;
+  std::uint64_t version_ = 0;
+  std::uint64_t requested_refresh_count_ = 0;
+  std::uint64_t completed_refresh_count_ = 0;
+  Condition refresh_requested_;
+  Condition refresh_completed_;
+  TaskGroup tasks_;
+};
+
+}  // namespace waybill::router::auth

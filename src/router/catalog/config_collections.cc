@@ -1,0 +1,147 @@
+#include "router/catalog/config_collections.h"
+
+#include "document/value.h"
+#include "router/catalog/catalog_documents.h"
+#include "router/dispatch/config_calls.h"
+#include "routing/routing_delta.h"
+
+namespace waybill::router {
+namespace {
+
+using Documents = std::vector<std::string>;
+
+constexpr std::size_t ranges_per_slice = 512;
+
+Task<Result<Documents>> read_shards(Context& context) {
+  CO_ASSIGN_OR_RETURN(const messages::ListShardsReply reply, co_await list_shards(context));
+  Documents documents;
+  for (const messages::ShardRecord& shard : reply.shards())
+    documents.push_back(describe_shard(shard));
+  co_return documents;
+}
+
+Task<Result<Documents>> read_databases(Context& context) {
+  CO_ASSIGN_OR_RETURN(const auto catalog, co_await list_collections(context, ""));
+  CO_RETURN_IF_ERROR(co_await list_shards(context));
+  Documents documents;
+  for (const messages::DatabaseRecord& database : catalog.databases()) {
+    const ShardId primary_shard{database.primary_shard_id()};
+    documents.push_back(
+        document::Builder()
+            .append_string("_id", database.name())
+            .append_string("primary", context.services.shards.get_shard_name(primary_shard))
+            .append_boolean("partitioned", false)
+            .finish());
+  }
+  co_return documents;
+}
+
+Task<Result<Documents>> read_collections(Context& context) {
+  CO_ASSIGN_OR_RETURN(const auto catalog, co_await list_collections(context, ""));
+  Documents documents;
+  for (const messages::CollectionSummary& collection : catalog.collections()) {
+    const routing::CollectionMetadata& metadata = collection.metadata();
+    if (!metadata.is_sharded()) continue;
+    const std::chrono::seconds creation_time(get_seconds(HybridTime{collection.creation_time()}));
+    documents.push_back(
+        document::Builder()
+            .append_string("_id", metadata.name())
+            .append_object_id("lastmodEpoch", make_collection_epoch(metadata.incarnation()))
+            .append_date("lastmod", to_milliseconds(creation_time))
+            .append_timestamp("timestamp", collection.creation_time())
+            .append_binary("uuid", make_collection_uuid(context.services, metadata.incarnation()),
+                           document::uuid_binary_subtype)
+            .append_document("key", DocumentView(metadata.shard_key()))
+            .append_boolean("unique", metadata.is_shard_key_unique())
+            .append_boolean("noBalance", collection.is_balancing_disabled())
+            .finish());
+  }
+  co_return documents;
+}
+
+Result<std::string> describe_range(const Services& services, const CollectionView& view,
+                                   const routing::RangeView& range) {
+  const std::uint64_t incarnation = to_underlying(view.table->get_incarnation());
+  ASSIGN_OR_RETURN(const std::string min, view.pattern->decode_bound(range.min));
+  ASSIGN_OR_RETURN(const std::string max, view.pattern->decode_bound(to_key_bound(range.max)));
+  return document::Builder()
+      .append_object_id("_id", document::make_object_id(incarnation, compute_checksum(range.min)))
+      .append_binary("uuid", make_collection_uuid(services, incarnation),
+                     document::uuid_binary_subtype)
+      .append_document("min", DocumentView(min))
+      .append_document("max", DocumentView(max))
+      .append_string("shard", services.shards.get_shard_name(range.shard))
+      .append_timestamp("lastmod", make_version_timestamp(range.version))
+      .finish();
+}
+
+Task<Status> append_ranges(Context& context, std::string name, Documents& documents) {
+  CO_ASSIGN_OR_RETURN(const CollectionView view,
+                      co_await revalidate_collection(context, std::move(name)));
+  if (!view.exists() || !view.table->get_metadata().is_sharded()) co_return {};
+  // A copy, because the table may change while this coroutine is suspended.
+  const routing::RoutingDelta map = view.table->make_full_map();
+  CO_RETURN_IF_ERROR(co_await list_shards(context));
+  for (const routing::RangeRun& run : map.runs()) {
+    for (int index = 0; index < run.shard_ids_size(); ++index) {
+      CO_ASSIGN_OR_RETURN(documents.emplace_back(),
+                          describe_range(context.services, view, routing::get_range(run, index)));
+      if (documents.size() % ranges_per_slice == 0) co_await yield(context.services.runtime);
+    }
+  }
+  co_return {};
+}
+
+Task<Result<Documents>> read_chunks(Context& context, DocumentView filter) {
+  CO_ASSIGN_OR_RETURN(const auto catalog, co_await list_collections(context, ""));
+  const ValueView uuid = filter.get("uuid");
+  Documents documents;
+  for (const messages::CollectionSummary& collection : catalog.collections()) {
+    const routing::CollectionMetadata& metadata = collection.metadata();
+    const bool is_excluded =
+        uuid.type() == BsonType::binary &&
+        uuid.as_binary() != make_collection_uuid(context.services, metadata.incarnation());
+    if (!metadata.is_sharded() || is_excluded) continue;
+    CO_RETURN_IF_ERROR(co_await append_ranges(context, metadata.name(), documents));
+  }
+  co_return documents;
+}
+
+Task<Result<Documents>> read_settings(Context& context) {
+  const messages::ConfigureBalancerRequest request;
+  CO_ASSIGN_OR_RETURN(
+      const auto status,
+      co_await call_config(context, messages::config_methods::configure_balancer, request));
+  Documents documents;
+  documents.push_back(document::Builder()
+                          .append_string("_id", "balancer")
+                          .append_string("mode", status.is_enabled() ? "full" : "off")
+                          .append_boolean("stopped", !status.is_enabled())
+                          .finish());
+  co_return documents;
+}
+
+std::string describe_version(const Services& services) {
+  const std::uint64_t cluster_hash =
+      compute_checksum(services.rpc_client.get_identity().cluster_id);
+  return document::Builder()
+      .append_int32("_id", 1)
+      .append_object_id("clusterId", document::make_object_id(0, cluster_hash))
+      .finish();
+}
+
+}  // namespace
+
+Task<Result<Documents>> read_config_collection(Context& context, std::string_view name,
+                                               DocumentView filter) {
+  if (name == "config.shards") co_return co_await read_shards(context);
+  if (name == "config.databases") co_return co_await read_databases(context);
+  if (name == "config.collections") co_return co_await read_collections(context);
+  if (name == "config.chunks") co_return co_await read_chunks(context, filter);
+  if (name == "config.settings") co_return co_await read_settings(context);
+  Documents documents;
+  if (name == "config.version") documents.push_back(describe_version(context.services));
+  co_return documents;
+}
+
+}  // namespace waybill::router

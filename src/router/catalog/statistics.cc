@@ -1,0 +1,142 @@
+#include "router/catalog/statistics.h"
+
+#include "router/auth/auth.h"
+#include "router/catalog/catalog_documents.h"
+#include "router/dispatch/config_calls.h"
+#include "router/dispatch/dispatcher.h"
+
+namespace waybill::router {
+namespace {
+
+using Documents = std::vector<std::string>;
+
+// Returns nullopt, with the failure recorded in `dispatcher`, unless every owner answers.
+Task<std::optional<ShardSizes>> request_sizes(Context& context, Dispatcher& dispatcher,
+                                              const routing::RoutingTable& table) {
+  const std::vector<ShardId> owners = table.get_owners();
+  std::vector<messages::CollectionSizeRequest> requests(owners.size());
+  std::vector<Task<Result<messages::CollectionSizeReply>>> calls;
+  for (std::size_t index = 0; index < owners.size(); ++index) {
+    dispatcher.fill_header(table, owners[index], *requests[index].mutable_header());
+    calls.push_back(dispatcher.call_primary(messages::shard_methods::get_collection_size,
+                                            owners[index], requests[index]));
+  }
+  auto replies = co_await await_calls(context.services.runtime, std::move(calls));
+  ShardSizes sizes;
+  for (std::size_t index = 0; index < owners.size(); ++index) {
+    if (!replies[index].ok()) {
+      dispatcher.record_failure(std::move(replies[index]).error());
+      continue;
+    }
+    sizes[owners[index]] = {static_cast<std::int64_t>(replies[index]->document_count()),
+                            static_cast<std::int64_t>(replies[index]->document_bytes())};
+  }
+  if (sizes.size() < owners.size()) co_return std::nullopt;
+  co_return sizes;
+}
+
+Task<Result<Documents>> run_collection_statistics_stage(Context& context, DocumentView options) {
+  const std::string& name = context.request.collection_name;
+  Arguments arguments("$collStats", options);
+  const ValueView storage_options = arguments.get_typed_value("storageStats", BsonType::document);
+  const bool includes_count = !arguments.get_value("count").is_missing();
+  Arguments storage_arguments("$collStats.storageStats", storage_options.as_document());
+  const std::int64_t scale = read_scale(storage_arguments);
+  CO_RETURN_IF_ERROR(storage_arguments.finish());
+  CO_RETURN_IF_ERROR(arguments.finish());
+  CO_ASSIGN_OR_RETURN(const auto catalog, co_await list_collections(context, "", name));
+  if (catalog.collections().empty()) co_return make_namespace_not_found_error(name);
+  CO_ASSIGN_OR_RETURN(const ShardSizes sizes, co_await measure_collection(context, name));
+  Documents documents;
+  for (const auto& [shard, size] : sizes) {
+    document::Builder builder;
+    builder.append_string("ns", name)
+        .append_string("shard", context.services.shards.get_shard_name(shard))
+        .append_date("localTime", context.services.get_unix_ms());
+    if (!storage_options.is_missing()) {
+      append_storage_statistics(builder.begin_document("storageStats"), size,
+                                count_indexes(catalog.collections(0).metadata()), scale);
+      builder.end_nested();
+    }
+    if (includes_count) builder.append_integer("count", size.count);
+    documents.push_back(builder.finish());
+  }
+  co_return documents;
+}
+
+Task<Result<Documents>> run_data_distribution_stage(Context& context) {
+  CO_RETURN_IF_ERROR(auth::authorize(context, security::Privilege::cluster_admin, "admin"));
+  CO_ASSIGN_OR_RETURN(const auto catalog, co_await list_collections(context, ""));
+  Documents documents;
+  for (const messages::CollectionSummary& collection : catalog.collections()) {
+    if (!collection.metadata().is_sharded()) continue;
+    CO_ASSIGN_OR_RETURN(const ShardSizes sizes,
+                        co_await measure_collection(context, collection.metadata().name()));
+    document::Builder builder;
+    builder.append_string("ns", collection.metadata().name()).begin_array("shards");
+    for (const auto& [shard, size] : sizes) {
+      builder.begin_document("")
+          .append_string("shardName", context.services.shards.get_shard_name(shard))
+          .append_int32("numOrphanedDocs", 0)
+          .append_integer("numOwnedDocuments", size.count)
+          .append_integer("ownedSizeBytes", size.bytes)
+          .append_int32("orphanedSizeBytes", 0)
+          .end_nested();
+    }
+    documents.push_back(builder.end_nested().finish());
+  }
+  co_return documents;
+}
+
+}  // namespace
+
+Task<Result<ShardSizes>> measure_collection(Context& context, std::string_view name) {
+  Dispatcher dispatcher(context, name);
+  while (true) {
+    CO_ASSIGN_OR_RETURN(const CollectionView view, co_await dispatcher.begin_attempt());
+    if (!view.exists()) co_return ShardSizes();
+    std::optional<ShardSizes> sizes = co_await request_sizes(context, dispatcher, *view.table);
+    if (sizes) co_return std::move(*sizes);
+  }
+}
+
+DataSize sum_sizes(const ShardSizes& sizes) {
+  DataSize total;
+  for (const auto& [shard, size] : sizes) total += size;
+  return total;
+}
+
+std::int64_t read_scale(Arguments& arguments) {
+  const std::int64_t scale = arguments.get_count("scale").value_or(1);
+  if (scale == 0)
+    arguments.record_error(make_error(ErrorCode::bad_value, "scale must be at least 1"));
+  return std::max<std::int64_t>(scale, 1);
+}
+
+void append_storage_statistics(document::Builder& builder, DataSize size, std::int64_t index_count,
+                               std::int64_t scale) {
+  builder.append_integer("count", size.count)
+      .append_integer("size", size.bytes / scale)
+      .append_integer("avgObjSize", size.get_average_bytes())
+      .append_integer("storageSize", size.bytes / scale)
+      .append_integer("totalSize", size.bytes / scale)
+      .append_integer("nindexes", index_count)
+      .append_int32("numOrphanDocs", 0)
+      .append_boolean("capped", false)
+      .append_integer("scaleFactor", scale);
+}
+
+Task<Result<std::optional<Documents>>> run_source_stage(Context& context, DocumentView stage,
+                                                        bool has_collection) {
+  const document::Field field = stage.get_first_field();
+  std::optional<Documents> documents;
+  if (has_collection && field.name == "$collStats" && field.value.is_document()) {
+    CO_ASSIGN_OR_RETURN(
+        documents, co_await run_collection_statistics_stage(context, field.value.as_document()));
+  } else if (!has_collection && field.name == "$shardedDataDistribution") {
+    CO_ASSIGN_OR_RETURN(documents, co_await run_data_distribution_stage(context));
+  }
+  co_return documents;
+}
+
+}  // namespace waybill::router

@@ -1,0 +1,207 @@
+#include <map>
+
+#include "query/index_specification.h"
+#include "router/auth/auth.h"
+#include "router/catalog/catalog_documents.h"
+#include "router/catalog/statistics.h"
+#include "router/commands/handlers.h"
+#include "router/dispatch/config_calls.h"
+#include "router/protocol/namespace_name.h"
+#include "router/read/cursor_reply.h"
+#include "router/read/local_scan.h"
+
+namespace waybill::router {
+namespace {
+
+namespace methods = messages::config_methods;
+
+Result<std::vector<std::string>> filter_documents(Context& context, DocumentView filter,
+                                                  std::vector<std::string> documents) {
+  messages::ScanRequest scan;
+  scan.mutable_filter()->assign(filter.bytes());
+  return evaluate_scan(scan, context.make_query_context(), std::move(documents));
+}
+
+std::string describe_collection(const Services& services,
+                                const routing::CollectionMetadata& metadata, bool is_name_only) {
+  document::Builder builder;
+  builder.append_string("name", get_collection_part(metadata.name()))
+      .append_string("type", "collection");
+  if (is_name_only) return builder.finish();
+  return builder.append_document("options", {})
+      .begin_document("info")
+      .append_boolean("readOnly", false)
+      .append_binary("uuid", make_collection_uuid(services, metadata.incarnation()),
+                     document::uuid_binary_subtype)
+      .end_nested()
+      .append_document("idIndex", DocumentView(query::make_id_index().document))
+      .finish();
+}
+
+// Returns the summed sizes of each database's collections.
+Task<Result<std::map<std::string, ShardSizes>>> measure_databases(
+    Context& context, const messages::ListCollectionsReply& catalog, bool is_name_only) {
+  std::map<std::string, ShardSizes> databases;
+  for (const messages::CollectionSummary& collection : catalog.collections()) {
+    const std::string& name = collection.metadata().name();
+    if (!auth::authorize(context, security::Privilege::list, get_database_part(name)).ok())
+      continue;
+    ShardSizes& database = databases[std::string(get_database_part(name))];
+    if (is_name_only) continue;
+    CO_ASSIGN_OR_RETURN(const ShardSizes sizes, co_await measure_collection(context, name));
+    for (const auto& [shard, size] : sizes) database[shard] += size;
+  }
+  co_return databases;
+}
+
+std::string describe_database(const Services& services, std::string_view name,
+                              const ShardSizes& sizes, bool is_name_only) {
+  document::Builder builder;
+  builder.append_string("name", name);
+  if (is_name_only) return builder.finish();
+  builder.append_int64("sizeOnDisk", sum_sizes(sizes).bytes)
+      .append_boolean("empty", sum_sizes(sizes).count == 0)
+      .begin_document("shards");
+  for (const auto& [shard, size] : sizes)
+    builder.append_int64(services.shards.get_shard_name(shard), size.bytes);
+  return builder.end_nested().finish();
+}
+
+}  // namespace
+
+Task<Status> run_create(Context& context) {
+  Arguments& arguments = context.request.arguments;
+  CO_RETURN_IF_ERROR(check_collection_is_writable(context.request.collection_name));
+  arguments.refuse_fields({"capped", "size", "max", "validator", "viewOn", "pipeline", "timeseries",
+                           "clusteredIndex", "expireAfterSeconds", "changeStreamPreAndPostImages",
+                           "encryptedFields", "storageEngine", "indexOptionDefaults"});
+  arguments.refuse_collation();
+  arguments.ignore_fields({"idIndex", "validationLevel", "validationAction", "flags"});
+  CO_RETURN_IF_ERROR(arguments.finish());
+  CO_RETURN_IF_ERROR(co_await create_collection(context, context.request.collection_name));
+  co_return {};
+}
+
+Task<Status> run_drop(Context& context) {
+  const std::string& name = context.request.collection_name;
+  CO_RETURN_IF_ERROR(context.request.arguments.finish());
+  if (is_config_collection(name)) co_return check_collection_is_writable(name);
+  CO_ASSIGN_OR_RETURN(const CollectionView view, co_await revalidate_collection(context, name));
+  if (!view.exists()) co_return {};
+  messages::DropCollectionRequest request;
+  request.set_name(name);
+  request.set_incarnation(to_underlying(view.table->get_incarnation()));
+  CO_RETURN_IF_ERROR(co_await call_config(context, methods::drop_collection, request));
+  co_return {};
+}
+
+Task<Status> run_drop_database(Context& context) {
+  const std::string_view database = context.request.database;
+  CO_RETURN_IF_ERROR(context.request.arguments.finish());
+  if (database == "admin" || database == "config") {
+    co_return make_error(ErrorCode::illegal_operation, "Cannot drop the {} database", database);
+  }
+  CO_ASSIGN_OR_RETURN(const auto catalog, co_await list_collections(context, database));
+  messages::DropDatabaseRequest request;
+  request.set_name(std::string(database));
+  request.set_last_incarnation(catalog.last_incarnation());
+  CO_RETURN_IF_ERROR(co_await call_config(context, methods::drop_database, request));
+  co_return {};
+}
+
+Task<Status> run_list_collections(Context& context) {
+  Request& request = context.request;
+  const DocumentView filter = request.arguments.get_document("filter");
+  const bool is_name_only = request.arguments.get_boolean("nameOnly");
+  request.arguments.ignore_fields({"authorizedCollections"});
+  CO_ASSIGN_OR_RETURN(const CursorOptions options, read_cursor_options(request.arguments));
+  CO_RETURN_IF_ERROR(request.arguments.finish());
+  CO_ASSIGN_OR_RETURN(const auto catalog, co_await list_collections(context, request.database));
+  std::vector<std::string> documents;
+  for (const messages::CollectionSummary& collection : catalog.collections()) {
+    documents.push_back(describe_collection(context.services, collection.metadata(), is_name_only));
+  }
+  CO_ASSIGN_OR_RETURN(documents, filter_documents(context, filter, std::move(documents)));
+  request.collection_name = fmt::format("{}.$cmd.listCollections", request.database);
+  auto cursor = std::make_unique<Cursor>(std::move(documents));
+  co_return co_await reply_with_cursor(context, std::move(cursor), options);
+}
+
+Task<Status> run_list_databases(Context& context) {
+  Arguments& arguments = context.request.arguments;
+  const DocumentView filter = arguments.get_document("filter");
+  const bool is_name_only = arguments.get_boolean("nameOnly");
+  arguments.ignore_fields({"authorizedDatabases"});
+  CO_RETURN_IF_ERROR(arguments.finish());
+  CO_ASSIGN_OR_RETURN(const auto catalog, co_await list_collections(context, ""));
+  CO_ASSIGN_OR_RETURN(const auto databases,
+                      co_await measure_databases(context, catalog, is_name_only));
+  std::vector<std::string> documents;
+  for (const auto& [name, sizes] : databases) {
+    documents.push_back(describe_database(context.services, name, sizes, is_name_only));
+  }
+  CO_ASSIGN_OR_RETURN(documents, filter_documents(context, filter, std::move(documents)));
+  std::int64_t total_bytes = 0;
+  context.reply.begin_array("databases");
+  for (const std::string& document : documents) {
+    context.reply.append_document("", DocumentView(document));
+    total_bytes += DocumentView(document).get("sizeOnDisk").to_exact_int64().value_or(0);
+  }
+  context.reply.end_nested();
+  if (!is_name_only) {
+    context.reply.append_int64("totalSize", total_bytes)
+        .append_int64("totalSizeMb", total_bytes / static_cast<std::int64_t>(mebibyte));
+  }
+  co_return {};
+}
+
+Task<Status> run_collection_statistics(Context& context) {
+  const std::string& name = context.request.collection_name;
+  const std::int64_t scale = read_scale(context.request.arguments);
+  CO_RETURN_IF_ERROR(context.request.arguments.finish());
+  CO_ASSIGN_OR_RETURN(const auto catalog, co_await list_collections(context, "", name));
+  CO_ASSIGN_OR_RETURN(const ShardSizes sizes, co_await measure_collection(context, name));
+  const bool exists = !catalog.collections().empty();
+  const std::int64_t index_count = exists ? count_indexes(catalog.collections(0).metadata()) : 0;
+  document::Builder& reply = context.reply;
+  reply.append_string("ns", name)
+      .append_boolean("sharded", exists && catalog.collections(0).metadata().is_sharded());
+  append_storage_statistics(reply, sum_sizes(sizes), index_count, scale);
+  reply
+      .append_integer("nchunks",
+                      exists ? static_cast<std::int64_t>(catalog.collections(0).range_count()) : 0)
+      .begin_document("shards");
+  for (const auto& [shard, size] : sizes) {
+    reply.begin_document(context.services.shards.get_shard_name(shard)).append_string("ns", name);
+    append_storage_statistics(reply, size, index_count, scale);
+    reply.end_nested();
+  }
+  reply.end_nested();
+  co_return {};
+}
+
+Task<Status> run_database_statistics(Context& context) {
+  const std::string_view database = context.request.database;
+  const std::int64_t scale = read_scale(context.request.arguments);
+  context.request.arguments.refuse_fields({"freeStorage"});
+  CO_RETURN_IF_ERROR(context.request.arguments.finish());
+  CO_ASSIGN_OR_RETURN(const auto catalog, co_await list_collections(context, database));
+  CO_ASSIGN_OR_RETURN(auto databases, co_await measure_databases(context, catalog, false));
+  const DataSize size = sum_sizes(databases[std::string(database)]);
+  std::int64_t index_count = 0;
+  for (const auto& collection : catalog.collections())
+    index_count += count_indexes(collection.metadata());
+  context.reply.append_string("db", database)
+      .append_integer("collections", catalog.collections_size())
+      .append_integer("views", 0)
+      .append_integer("objects", size.count)
+      .append_integer("avgObjSize", size.get_average_bytes())
+      .append_integer("dataSize", size.bytes / scale)
+      .append_integer("storageSize", size.bytes / scale)
+      .append_integer("indexes", index_count)
+      .append_integer("totalSize", size.bytes / scale)
+      .append_integer("scaleFactor", scale);
+  co_return {};
+}
+
+}  // namespace waybill::router

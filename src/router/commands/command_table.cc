@@ -1,0 +1,155 @@
+#include "router/commands/command_table.h"
+
+#include <algorithm>
+#include <array>
+#include <utility>
+
+#include "router/auth/auth.h"
+#include "router/commands/handlers.h"
+
+namespace waybill::router {
+namespace {
+
+using security::Privilege;
+
+constexpr CommandTrait collection = CommandTrait::names_collection;
+constexpr CommandTrait document_write = collection | CommandTrait::writes_documents;
+constexpr CommandTrait admin = CommandTrait::admin_only;
+constexpr CommandTrait admin_namespace = admin | CommandTrait::names_namespace;
+
+// Searched in order, so the most frequent commands come first.
+constexpr std::array commands = std::to_array<Command>({
+    {"find", run_find, Privilege::read, collection},
+    {"update", run_update, Privilege::write, document_write},
+    {"insert", run_insert, Privilege::write, document_write},
+    {"delete", run_delete, Privilege::write, document_write},
+    {"findAndModify", run_find_and_modify, Privilege::write, document_write},
+    // A cursor belongs to the user who was allowed to open it.
+    {"getMore", run_get_more, Privilege::authenticated},
+    {"killCursors", run_kill_cursors, Privilege::authenticated},
+    {"aggregate", run_aggregate, Privilege::read},
+    {"count", run_count, Privilege::read, collection},
+    {"distinct", run_distinct, Privilege::read, collection},
+    {"explain", run_explain, Privilege::read},
+
+    {"hello", run_hello, Privilege::none, CommandTrait::handshake},
+    {"isMaster", run_hello, Privilege::none, CommandTrait::handshake},
+    {"ping", run_ping, Privilege::none},
+    {"buildInfo", run_build_info, Privilege::none},
+    {"startSession", run_start_session, Privilege::authenticated},
+    {"refreshSessions", run_ping, Privilege::authenticated},
+    {"endSessions", run_end_sessions, Privilege::authenticated},
+    {"killSessions", run_end_sessions, Privilege::authenticated},
+    {"killAllSessions", run_kill_all_sessions, Privilege::cluster_admin},
+    {"listCommands", run_list_commands, Privilege::authenticated},
+    {"getParameter", run_get_parameter, Privilege::cluster_admin, admin},
+    {"getLog", run_get_log, Privilege::cluster_admin, admin},
+    {"serverStatus", run_server_status, Privilege::cluster_admin},
+    {"clusterStatus", run_cluster_status, Privilege::cluster_admin, admin},
+    {"configureFailPoint", run_configure_fail_point, Privilege::cluster_admin,
+     admin | CommandTrait::test_only},
+
+    {"create", run_create, Privilege::define, collection},
+    {"drop", run_drop, Privilege::define, collection},
+    {"dropDatabase", run_drop_database, Privilege::db_admin},
+    {"listCollections", run_list_collections, Privilege::list},
+    // Lists only the databases that the user may list.
+    {"listDatabases", run_list_databases, Privilege::authenticated, admin},
+    {"createIndexes", run_create_indexes, Privilege::define, collection},
+    {"dropIndexes", run_drop_indexes, Privilege::define, collection},
+    {"listIndexes", run_list_indexes, Privilege::list, collection},
+    {"collStats", run_collection_statistics, Privilege::list, collection},
+    {"dbStats", run_database_statistics, Privilege::list},
+
+    {"enableSharding", run_enable_sharding, Privilege::cluster_admin, admin},
+    {"shardCollection", run_shard_collection, Privilege::cluster_admin, admin_namespace},
+    {"split", run_split, Privilege::cluster_admin, admin_namespace},
+    {"mergeChunks", run_merge_chunks, Privilege::cluster_admin, admin_namespace},
+    {"moveRange", run_move_range, Privilege::cluster_admin, admin_namespace},
+    {"moveChunk", run_move_chunk, Privilege::cluster_admin, admin_namespace},
+    {"getShardVersion", run_get_shard_version, Privilege::cluster_admin, admin_namespace},
+    {"listShards", run_list_shards, Privilege::cluster_admin, admin},
+    {"addShard", run_add_shard, Privilege::cluster_admin, admin},
+    {"removeShard", run_remove_shard, Privilege::cluster_admin, admin},
+    {"balancerStart", run_balancer_start, Privilege::cluster_admin, admin},
+    {"balancerStop", run_balancer_stop, Privilege::cluster_admin, admin},
+    {"balancerStatus", run_balancer_status, Privilege::cluster_admin, admin},
+    // A router's tables need no flush, because shards refuse stale ones.
+    {"flushRouterConfig", run_ping, Privilege::cluster_admin, admin},
+
+    {"saslStart", auth::run_sasl_start, Privilege::none},
+    {"saslContinue", auth::run_sasl_continue, Privilege::none},
+    {"connectionStatus", auth::run_connection_status, Privilege::none},
+    {"createUser", auth::run_create_user, Privilege::user_admin},
+    {"updateUser", auth::run_update_user, Privilege::user_admin},
+    {"grantRolesToUser", auth::run_grant_roles_to_user, Privilege::user_admin},
+    {"revokeRolesFromUser", auth::run_revoke_roles_from_user, Privilege::user_admin},
+    {"dropUser", auth::run_drop_user, Privilege::user_admin},
+    {"usersInfo", auth::run_users_info, Privilege::user_admin},
+});
+
+constexpr std::array aliases = std::to_array<std::pair<std::string_view, std::string_view>>({
+    {"ismaster", "isMaster"},
+    {"buildinfo", "buildInfo"},
+    {"findandmodify", "findAndModify"},
+    {"collstats", "collStats"},
+    {"dbstats", "dbStats"},
+    {"deleteIndexes", "dropIndexes"},
+    {"enablesharding", "enableSharding"},
+    {"shardcollection", "shardCollection"},
+    {"movechunk", "moveChunk"},
+    {"listshards", "listShards"},
+    {"addshard", "addShard"},
+    {"removeshard", "removeShard"},
+});
+
+constexpr std::array unsupported_commands = std::to_array<std::string_view>({
+    "abortTransaction",
+    "commitTransaction",
+    "mapReduce",
+    "renameCollection",
+    "collMod",
+    "reshardCollection",
+    "refineCollectionShardKey",
+    "movePrimary",
+    "addShardToZone",
+    "removeShardFromZone",
+    "updateZoneKeyRange",
+    "convertToCapped",
+    "compact",
+    "validate",
+    "createSearchIndexes",
+    "updateSearchIndex",
+    "dropSearchIndex",
+    "currentOp",
+    "killOp",
+    "profile",
+    "createRole",
+    "updateRole",
+    "dropRole",
+    "setParameter",
+    "fsync",
+    "shutdown",
+});
+
+}  // namespace
+
+std::span<const Command> get_commands() { return commands; }
+
+const Command* find_command(std::string_view name) {
+  const auto* command = std::ranges::find(commands, name, &Command::name);
+  if (command != commands.end()) return command;
+  for (const auto& [alias, canonical_name] : aliases) {
+    if (alias == name) return std::ranges::find(commands, canonical_name, &Command::name);
+  }
+  return nullptr;
+}
+
+Error make_unknown_command_error(std::string_view name) {
+  if (std::ranges::count(unsupported_commands, name) > 0) {
+    return make_unsupported_error(fmt::format("command '{}'", name));
+  }
+  return make_error(ErrorCode::command_not_found, "no such command: '{}'", name);
+}
+
+}  // namespace waybill::router

@@ -1,0 +1,120 @@
+#include <array>
+
+#include "router/commands/command_table.h"
+#include "router/commands/handlers.h"
+
+namespace waybill::router {
+
+Task<Status> run_list_commands(Context& context) {
+  context.reply.begin_document("commands");
+  for (const Command& command : get_commands()) {
+    if (command.has_trait(CommandTrait::test_only) &&
+        !context.services.options.enable_test_commands)
+      continue;
+    context.reply.begin_document(command.name)
+        .append_boolean("requiresAuth", command.privilege != security::Privilege::none)
+        .append_boolean("adminOnly", command.has_trait(CommandTrait::admin_only))
+        .end_nested();
+  }
+  context.reply.end_nested();
+  co_return {};
+}
+
+Task<Status> run_get_parameter(Context& context) {
+  const std::string parameters =
+      document::Builder()
+          .begin_document("featureCompatibilityVersion")
+          .append_string("version", "7.0")
+          .end_nested()
+          .begin_array("authenticationMechanisms")
+          .append_string("", "SCRAM-SHA-256")
+          .end_nested()
+          .append_boolean("enableTestCommands", context.services.options.enable_test_commands)
+          .append_integer("cursorTimeoutMillis",
+                          to_milliseconds(context.services.options.cursor_timeout))
+          .finish();
+  const ValueView target = context.request.target;
+  const bool lists_all = target.is_string() && target.as_string() == "*";
+  const std::size_t initial_bytes = context.reply.size();
+  for (const document::Field& parameter : DocumentView(parameters)) {
+    if (lists_all || !context.request.body.get(parameter.name).is_missing())
+      context.reply.append_field(parameter);
+  }
+  if (context.reply.size() > initial_bytes) co_return {};
+  co_return make_error(ErrorCode::invalid_options, "no option found to get");
+}
+
+Task<Status> run_get_log(Context& context) {
+  const ValueView target = context.request.target;
+  if (!target.is_string() || target.as_string() != "startupWarnings") {
+    co_return make_unsupported_error("getLog of any log but 'startupWarnings'");
+  }
+  context.reply.append_int32("totalLinesWritten", 0).append_array("log", {});
+  co_return {};
+}
+
+Task<Status> run_server_status(Context& context) {
+  Services& services = context.services;
+  const Duration uptime = services.runtime.get_monotonic_time() - services.start_time;
+  const auto connection_count = static_cast<std::int64_t>(services.connection_count);
+  document::Builder& reply = context.reply;
+  reply.append_string("host", services.rpc_client.get_identity().member_name)
+      .append_string("version", mongodb_version)
+      .append_string("process", "mongos")
+      .append_double("uptime", to_seconds(uptime))
+      .append_int64("uptimeMillis", to_milliseconds(uptime))
+      .append_date("localTime", services.get_unix_ms())
+      .begin_document("connections")
+      .append_integer("current", connection_count)
+      .append_integer(
+          "available",
+          static_cast<std::int64_t>(services.options.max_connection_count) - connection_count)
+      .append_integer("totalCreated", services.accepted_connection_count)
+      .end_nested()
+      .begin_document("opcounters");
+  constexpr std::array<std::pair<std::string_view, std::string_view>, 5> counters{
+      {{"insert", "insert"},
+       {"query", "find"},
+       {"update", "update"},
+       {"delete", "delete"},
+       {"getmore", "getMore"}}};
+  std::int64_t other_count = 0;
+  for (const Command& command : get_commands())
+    other_count += services.monitor.get_command_count(command);
+  for (const auto& [counter, name] : counters) {
+    const std::int64_t count = services.monitor.get_command_count(*find_command(name));
+    reply.append_int64(counter, count);
+    other_count -= count;
+  }
+  reply.append_int64("command", other_count)
+      .end_nested()
+      .begin_document("metrics")
+      .begin_document("cursor")
+      .begin_document("open")
+      .append_int64("total", static_cast<std::int64_t>(services.cursors.get_cursor_count()))
+      .end_nested()
+      .end_nested()
+      .end_nested();
+  co_return {};
+}
+
+Task<Status> run_cluster_status(Context& context) {
+  const auto& describe_cluster = context.services.options.describe_cluster;
+  if (!describe_cluster) co_return make_unknown_command_error(context.request.name);
+  const std::string description = co_await describe_cluster();
+  context.reply.append_fields(DocumentView(description));
+  co_return {};
+}
+
+Task<Status> run_configure_fail_point(Context& context) {
+  Request& request = context.request;
+  const ValueView mode = request.arguments.get_value("mode");
+  const DocumentView data = request.arguments.get_document("data");
+  CO_RETURN_IF_ERROR(request.arguments.finish());
+  if (!request.target.is_string() || request.target.as_string() != "failCommand") {
+    co_return make_unsupported_error("any fail point but 'failCommand'");
+  }
+  co_return context.services.fail_point.configure(mode, data);
+}
+
+}  // namespace waybill::router

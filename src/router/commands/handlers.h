@@ -1,0 +1,81 @@
+#pragma once
+
+#include "router/context.h"
+
+// The handlers of the command table, by source file.
+namespace waybill::router {
+
+// query_commands.cc
+Task<Status> run_find(Context& context);
+Task<Status> run_get_more(Context& context);
+Task<Status> run_kill_cursors(Context& context);
+Task<Status> run_aggregate(Context& context);
+Task<Status> run_count(Context& context);
+Task<Status> run_distinct(Context& context);
+
+// explain_command.cc
+Task<Status> run_explain(Context& context);
+// Explains the command that context.request holds.
+Task<Status> explain_request(Context& context, bool includes_execution);
+
+// write_commands.cc
+Task<Status> run_insert(Context& context);
+Task<Status> run_update(Context& context);
+Task<Status> run_delete(Context& context);
+Task<Status> run_find_and_modify(Context& context);
+
+// handshake_commands.cc
+Task<Status> run_hello(Context& context);
+Task<Status> run_ping(Context& context);
+Task<Status> run_build_info(Context& context);
+Task<Status> run_start_session(Context& context);
+Task<Status> run_end_sessions(Context& context);
+Task<Status> run_kill_all_sessions(Context& context);
+// Stores client.application.name of a hello request in the connection's state.
+void record_application_name(Context& context);
+
+// diagnostic_commands.cc
+Task<Status> run_list_commands(Context& context);
+Task<Status> run_get_parameter(Context& context);
+Task<Status> run_get_log(Context& context);
+Task<Status> run_server_status(Context& context);
+Task<Status> run_cluster_status(Context& context);
+Task<Status> run_configure_fail_point(Context& context);
+
+// collection_commands.cc
+Task<Status> run_create(Context& context);
+Task<Status> run_drop(Context& context);
+Task<Status> run_drop_database(Context& context);
+Task<Status> run_list_collections(Context& context);
+Task<Status> run_list_databases(Context& context);
+Task<Status> run_collection_statistics(Context& context);
+Task<Status> run_database_statistics(Context& context);
+
+// index_commands.cc
+Task<Status> run_create_indexes(Context& context);
+Task<Status> run_drop_indexes(Context& context);
+Task<Status> run_list_indexes(Context& context);
+
+// range_commands.cc
+Task<Status> run_enable_sharding(Context& context);
+Task<Status> run_shard_collection(Context& context);
+Task<Status> run_split(Context& context);
+Task<Status> run_merge_chunks(Context& context);
+Task<Status> run_move_range(Context& context);
+Task<Status> run_move_chunk(Context& context);
+Task<Status> run_get_shard_version(Context& context);
+
+// topology_commands.cc
+Task<Status> run_list_shards(Context& context);
+Task<Status> run_add_shard(Context& context);
+Task<Status> run_remove_shard(Context& context);
+Task<Status> run_balancer_start(Context& context);
+Task<Status> run_balancer_stop(Context& context);
+Task<Status> run_balancer_status(Context& context);
+// The update of config.collections with which the shell sets noBalance.
+Task<Status> update_collection_balancing(Context& context);
+
+// The MongoDB release whose behaviour the router presents.
+inline constexpr std::string_view mongodb_version = "7.0.0";
+
+}  // namespace waybill::router

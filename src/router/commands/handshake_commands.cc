@@ -1,0 +1,134 @@
+#include <algorithm>
+#include <set>
+
+#include "document/value.h"
+#include "router/commands/handlers.h"
+#include "router/write/write_command.h"
+
+namespace waybill::router {
+namespace {
+
+constexpr std::int32_t max_wire_version = 21;
+constexpr std::size_t max_application_name_bytes = 128;
+constexpr std::int64_t max_await_time_ms = 3'600'000;
+
+// The topology changes only once, when the router begins to shut down.
+void append_topology_version(document::Builder& reply, const Services& services) {
+  reply.begin_document("topologyVersion")
+      .append_object_id("processId", services.process_id)
+      .append_int64("counter", services.lifecycle == Lifecycle::serving ? 0 : 1)
+      .end_nested();
+}
+
+// An awaitable hello of a driver's monitor is answered when the topology changes.
+Task<> wait_for_topology_change(Context& context) {
+  Services& services = context.services;
+  Arguments& arguments = context.request.arguments;
+  const std::optional<std::int64_t> wait_ms = arguments.get_count("maxAwaitTimeMS");
+  const ValueView process_id = arguments.get_document("topologyVersion").get("processId");
+  if (!wait_ms || !process_id.is_identical(document::Value::make_object_id(services.process_id)))
+    co_return;
+  // Without a wait, a stream of replies would occupy the loop.
+  context.should_repeat = *wait_ms > 0;
+  if (services.lifecycle != Lifecycle::serving) co_return;
+  const Duration timeout = std::min(*wait_ms, max_await_time_ms) * 1ms;
+  const MonotonicTime deadline = services.runtime.get_deadline_after(timeout);
+  while (services.lifecycle == Lifecycle::serving && !context.connection.is_closed &&
+         services.runtime.get_monotonic_time() < deadline) {
+    co_await context.connection.changed.wait(deadline);
+  }
+}
+
+}  // namespace
+
+void record_application_name(Context& context) {
+  const ValueView name = context.request.body.get_path("client.application.name");
+  if (name.is_string()) {
+    context.connection.application_name = name.as_string().substr(0, max_application_name_bytes);
+  }
+}
+
+Task<Status> run_hello(Context& context) {
+  Services& services = context.services;
+  Arguments& arguments = context.request.arguments;
+  if (!arguments.get_value("maxAwaitTimeMS").is_missing())
+    co_await wait_for_topology_change(context);
+  if (services.lifecycle != Lifecycle::serving) {
+    document::Builder details;
+    append_topology_version(details, services);
+    context.error_details = details.finish();
+    co_return make_error(ErrorCode::shutdown_in_progress, "the router is shutting down");
+  }
+  document::Builder& reply = context.reply;
+  if (arguments.get_boolean("helloOk")) reply.append_boolean("helloOk", true);
+  reply.append_boolean(context.request.name == "hello" ? "isWritablePrimary" : "ismaster", true)
+      .append_string("msg", "isdbgrid");
+  append_topology_version(reply, services);
+  reply.append_integer("maxBsonObjectSize", document::max_document_bytes)
+      .append_integer("maxMessageSizeBytes", wire::max_message_bytes)
+      .append_integer("maxWriteBatchSize", max_statement_count)
+      .append_date("localTime", services.get_unix_ms())
+      .append_integer("logicalSessionTimeoutMinutes", logical_session_timeout.count())
+      .append_integer("connectionId", context.connection.id)
+      .append_int32("minWireVersion", 0)
+      .append_int32("maxWireVersion", max_wire_version);
+  if (!arguments.get_value("saslSupportedMechs").is_missing()) {
+    reply.begin_array("saslSupportedMechs").append_string("", "SCRAM-SHA-256").end_nested();
+  }
+  co_return {};
+}
+
+Task<Status> run_ping(Context& /*context*/) { co_return {}; }
+
+Task<Status> run_build_info(Context& context) {
+  context.reply.append_string("version", mongodb_version).begin_array("versionArray");
+  for (const std::int32_t component : {7, 0, 0, 0}) context.reply.append_int32("", component);
+  context.reply.end_nested()
+      .append_string("waybillVersion", context.services.options.product_version)
+      .append_array("modules", {})
+      .append_int32("bits", 64)
+      .append_boolean("debug", false)
+      .append_integer("maxBsonObjectSize", document::max_document_bytes);
+  co_return {};
+}
+
+// A session has no state in a router but its cursors.
+Task<Status> run_start_session(Context& context) {
+  constexpr std::size_t uuid_bytes = 16;
+  context.reply.begin_document("id")
+      .append_binary("id", security::generate_random_bytes(context.services.runtime, uuid_bytes),
+                     document::uuid_binary_subtype)
+      .end_nested()
+      .append_integer("timeoutMinutes", logical_session_timeout.count());
+  co_return {};
+}
+
+Task<Status> run_end_sessions(Context& context) {
+  const Request& request = context.request;
+  if (!request.target.is_array()) {
+    co_return make_error(ErrorCode::type_mismatch, "{} requires an array of sessions",
+                         request.name);
+  }
+  std::set<std::string_view> ids;
+  for (const auto& [index, session] : request.target.as_document()) {
+    const ValueView id = session.is_document() ? session.as_document().get("id") : ValueView();
+    if (id.type() == BsonType::binary) ids.insert(id.as_binary());
+  }
+  const bool kills_all = request.name == "killSessions" && request.target.as_document().empty();
+  context.services.cursors.kill_cursors([&](const CursorOwner& owner) {
+    return owner.user_name == context.connection.user_name &&
+           (kills_all || ids.contains(owner.session_id));
+  });
+  co_return {};
+}
+
+Task<Status> run_kill_all_sessions(Context& context) {
+  const ValueView users = context.request.target;
+  if (!users.is_array() || !users.as_document().empty()) {
+    co_return make_unsupported_error("killAllSessions with any value but []");
+  }
+  context.services.cursors.kill_cursors([](const CursorOwner&) { return true; });
+  co_return {};
+}
+
+}  // namespace waybill::router

@@ -1,0 +1,176 @@
+#include <algorithm>
+
+#include "document/json.h"
+#include "router/catalog/catalog_documents.h"
+#include "router/commands/handlers.h"
+#include "router/dispatch/config_calls.h"
+#include "router/protocol/namespace_name.h"
+#include "router/read/cursor_reply.h"
+
+namespace waybill::router {
+namespace {
+
+namespace methods = messages::config_methods;
+using Specifications = std::vector<query::IndexSpecification>;
+
+// Fails with namespace_not_found.
+Task<Result<routing::CollectionMetadata>> read_metadata(Context& context) {
+  const std::string& name = context.request.collection_name;
+  CO_ASSIGN_OR_RETURN(auto catalog, co_await list_collections(context, "", name));
+  if (catalog.collections().empty()) co_return make_namespace_not_found_error(name);
+  co_return std::move(*catalog.mutable_collections(0)->mutable_metadata());
+}
+
+Result<Specifications> parse_new_indexes(Arguments& arguments) {
+  arguments.require_fields({"indexes"});
+  const DocumentView documents = arguments.get_array("indexes");
+  const bool ignores_unknown_options = arguments.get_boolean("ignoreUnknownIndexOptions");
+  arguments.ignore_fields({"commitQuorum"});
+  Specifications indexes;
+  for (const auto& [position, document] : documents) {
+    if (!document.is_document()) {
+      arguments.record_type_error("indexes", document, "object");
+      break;
+    }
+    ASSIGN_OR_RETURN(auto index, query::IndexSpecification::parse(document.as_document(),
+                                                                  ignores_unknown_options));
+    indexes.push_back(std::move(index));
+  }
+  RETURN_IF_ERROR(arguments.finish());
+  if (indexes.empty())
+    return make_error(ErrorCode::bad_value, "Must specify at least one index to create");
+  return indexes;
+}
+
+// Adds those of `indexes` that the collection lacks to `request`.
+Status select_new_indexes(const routing::CollectionMetadata& metadata,
+                          const Specifications& indexes, messages::CreateIndexesRequest& request) {
+  ASSIGN_OR_RETURN(Specifications existing, list_index_specifications(metadata));
+  ASSIGN_OR_RETURN(const auto pattern,
+                   document::ShardKeyPattern::parse(DocumentView(metadata.shard_key())));
+  for (const query::IndexSpecification& index : indexes) {
+    ASSIGN_OR_RETURN(const bool is_new, query::check_new_index(index, existing));
+    if (!is_new) continue;
+    if (metadata.is_sharded()) RETURN_IF_ERROR(query::check_index_for_sharding(index, pattern));
+    existing.push_back(index);
+    routing::IndexDefinition& definition = *request.add_indexes();
+    definition.set_name(index.name);
+    definition.set_specification(index.document);
+  }
+  return {};
+}
+
+bool is_shard_key_index(const routing::CollectionMetadata& metadata,
+                        const query::IndexSpecification& index) {
+  const auto pattern = document::ShardKeyPattern::parse(DocumentView(metadata.shard_key()));
+  return metadata.is_sharded() && pattern.ok() && index.partial_filter.empty() &&
+         !index.is_sparse && index.fields == query::make_shard_key_index(*pattern).fields;
+}
+
+// Adds the index that `selector`, a name or a key pattern, selects to `request`.
+Status select_dropped_index(const routing::CollectionMetadata& metadata,
+                            const Specifications& indexes, ValueView selector,
+                            messages::DropIndexesRequest& request) {
+  if (!selector.is_string() && !selector.is_document()) {
+    return make_error(ErrorCode::type_mismatch,
+                      "dropIndexes.index must be a name, a key pattern or an array of names");
+  }
+  const std::optional<std::size_t> position = query::find_index(selector, indexes);
+  if (!position)
+    return make_error(ErrorCode::index_not_found, "index not found: {}",
+                      document::format_value(selector));
+  const query::IndexSpecification& index = indexes[*position];
+  if (*position == 0) return make_error(ErrorCode::invalid_options, "cannot drop _id index");
+  const auto definition =
+      std::ranges::find(metadata.indexes(), index.name, &routing::IndexDefinition::name);
+  if (definition == metadata.indexes().end() || is_shard_key_index(metadata, index)) {
+    return make_error(ErrorCode{366}, "Cannot drop the index '{}' of the shard key", index.name);
+  }
+  request.add_index_ids(definition->id());
+  return {};
+}
+
+Status select_dropped_indexes(const routing::CollectionMetadata& metadata, ValueView selector,
+                              messages::DropIndexesRequest& request) {
+  ASSIGN_OR_RETURN(const Specifications indexes, list_index_specifications(metadata));
+  if (selector.is_string() && selector.as_string() == "*") {
+    for (const query::IndexSpecification& index : indexes) {
+      const auto definition =
+          std::ranges::find(metadata.indexes(), index.name, &routing::IndexDefinition::name);
+      if (definition != metadata.indexes().end() && !is_shard_key_index(metadata, index)) {
+        request.add_index_ids(definition->id());
+      }
+    }
+    return {};
+  }
+  if (!selector.is_array()) return select_dropped_index(metadata, indexes, selector, request);
+  for (const auto& [position, name] : selector.as_document()) {
+    RETURN_IF_ERROR(select_dropped_index(metadata, indexes, name, request));
+  }
+  return {};
+}
+
+}  // namespace
+
+Task<Status> run_create_indexes(Context& context) {
+  CO_RETURN_IF_ERROR(check_collection_is_writable(context.request.collection_name));
+  CO_ASSIGN_OR_RETURN(const Specifications indexes, parse_new_indexes(context.request.arguments));
+  bool was_created = false;
+  while (true) {
+    Result<routing::CollectionMetadata> metadata = co_await read_metadata(context);
+    if (!metadata.ok() && metadata.error().code == ErrorCode::namespace_not_found) {
+      CO_RETURN_IF_ERROR(co_await create_collection(context, context.request.collection_name));
+      was_created = true;
+      continue;
+    }
+    if (!metadata.ok()) co_return std::move(metadata).error();
+    messages::CreateIndexesRequest request;
+    *request.mutable_collection() = make_reference(*metadata);
+    CO_RETURN_IF_ERROR(select_new_indexes(*metadata, indexes, request));
+    if (!request.indexes().empty()) {
+      Result<messages::IndexChangeReply> reply =
+          co_await call_config(context, methods::create_indexes, request);
+      if (!reply.ok() && reply.error().code == ErrorCode::stale_routing) continue;
+      CO_RETURN_IF_ERROR(std::move(reply));
+    }
+    const std::int64_t count_before = count_indexes(*metadata);
+    context.reply.append_integer("numIndexesBefore", count_before)
+        .append_integer("numIndexesAfter", count_before + request.indexes_size())
+        .append_boolean("createdCollectionAutomatically", was_created);
+    if (request.indexes().empty()) context.reply.append_string("note", "all indexes already exist");
+    co_return {};
+  }
+}
+
+Task<Status> run_drop_indexes(Context& context) {
+  Arguments& arguments = context.request.arguments;
+  arguments.require_fields({"index"});
+  const ValueView selector = arguments.get_value("index");
+  CO_RETURN_IF_ERROR(arguments.finish());
+  while (true) {
+    CO_ASSIGN_OR_RETURN(const routing::CollectionMetadata metadata,
+                        co_await read_metadata(context));
+    messages::DropIndexesRequest request;
+    *request.mutable_collection() = make_reference(metadata);
+    CO_RETURN_IF_ERROR(select_dropped_indexes(metadata, selector, request));
+    Result<messages::IndexChangeReply> reply =
+        co_await call_config(context, methods::drop_indexes, request);
+    if (!reply.ok() && reply.error().code == ErrorCode::stale_routing) continue;
+    CO_RETURN_IF_ERROR(std::move(reply));
+    context.reply.append_integer("nIndexesWas", count_indexes(metadata));
+    co_return {};
+  }
+}
+
+Task<Status> run_list_indexes(Context& context) {
+  CO_ASSIGN_OR_RETURN(const CursorOptions options, read_cursor_options(context.request.arguments));
+  CO_RETURN_IF_ERROR(context.request.arguments.finish());
+  CO_ASSIGN_OR_RETURN(const routing::CollectionMetadata metadata, co_await read_metadata(context));
+  CO_ASSIGN_OR_RETURN(Specifications indexes, list_index_specifications(metadata));
+  std::vector<std::string> documents;
+  for (query::IndexSpecification& index : indexes) documents.push_back(std::move(index.document));
+  auto cursor = std::make_unique<Cursor>(std::move(documents));
+  co_return co_await reply_with_cursor(context, std::move(cursor), options);
+}
+
+}  // namespace waybill::router

@@ -1,0 +1,177 @@
+#include <algorithm>
+
+#include "router/catalog/statistics.h"
+#include "router/commands/handlers.h"
+#include "router/protocol/namespace_name.h"
+#include "router/read/cursor_reply.h"
+#include "router/read/point_read.h"
+#include "router/read/query_plan.h"
+
+namespace waybill::router {
+namespace {
+
+constexpr ErrorCode distinct_too_large_code{17217};
+
+Task<Status> reply_with_plan(Context& context, const QueryPlan& plan, CursorOptions options,
+                             std::optional<std::vector<std::string>> input) {
+  CO_ASSIGN_OR_RETURN(std::unique_ptr<DocumentSource> source,
+                      co_await open_source(context, plan, std::move(input)));
+  auto cursor = std::make_unique<Cursor>(std::move(source), plan.skip, plan.limit);
+  co_return co_await reply_with_cursor(context, std::move(cursor), options);
+}
+
+Task<Status> run_scan(Context& context) {
+  Arguments& arguments = context.request.arguments;
+  const CursorOptions options{arguments.get_count("batchSize"),
+                              arguments.get_boolean("singleBatch"),
+                              !arguments.get_boolean("noCursorTimeout")};
+  CO_ASSIGN_OR_RETURN(const QueryPlan plan, plan_find(context));
+  co_return co_await reply_with_plan(context, plan, options, std::nullopt);
+}
+
+// Returns all documents of a plan whose result is small.
+Task<Result<std::vector<std::string>>> collect_documents(Context& context, const QueryPlan& plan) {
+  CO_ASSIGN_OR_RETURN(const std::unique_ptr<DocumentSource> source,
+                      co_await open_source(context, plan, std::nullopt));
+  std::vector<std::string> documents;
+  while (!source->is_exhausted()) {
+    CO_RETURN_IF_ERROR(co_await source->fetch_documents(context, 0, documents));
+  }
+  co_return documents;
+}
+
+// Cursors also exist on pseudo-collections such as "$cmd.listCollections".
+Status set_cursor_namespace(Request& request, ValueView collection) {
+  if (!collection.is_string() || collection.as_string().empty()) {
+    return make_error(ErrorCode::invalid_namespace, "{} requires a collection name", request.name);
+  }
+  request.collection_name = fmt::format("{}.{}", request.database, collection.as_string());
+  return {};
+}
+
+std::string remove_first_stage(DocumentView stages) {
+  document::Builder rest = document::Builder::make_array();
+  auto stage = stages.begin();
+  for (++stage; stage != stages.end(); ++stage) rest.append_value("", stage->value);
+  return rest.finish();
+}
+
+}  // namespace
+
+Task<Status> run_find(Context& context) {
+  CO_ASSIGN_OR_RETURN(const bool is_answered, co_await try_point_read(context));
+  if (is_answered) co_return {};
+  co_return co_await run_scan(context);
+}
+
+Task<Status> run_get_more(Context& context) {
+  Request& request = context.request;
+  if (request.target.type() != BsonType::int64) {
+    request.arguments.record_type_error("getMore", request.target, "long");
+  }
+  const ValueView collection = request.arguments.get_value("collection");
+  std::optional<std::uint64_t> batch_size = request.arguments.get_count("batchSize");
+  if (batch_size == 0) batch_size.reset();
+  CO_RETURN_IF_ERROR(request.arguments.finish());
+  CO_RETURN_IF_ERROR(set_cursor_namespace(request, collection));
+  co_return co_await reply_with_next_batch(context, request.target.as_int64(), batch_size);
+}
+
+Task<Status> run_kill_cursors(Context& context) {
+  Request& request = context.request;
+  request.arguments.require_fields({"cursors"});
+  const DocumentView ids = request.arguments.get_array("cursors");
+  for (const auto& [index, id] : ids) {
+    if (!id.is_integer()) request.arguments.record_type_error("cursors", id, "long");
+  }
+  CO_RETURN_IF_ERROR(request.arguments.finish());
+  CO_RETURN_IF_ERROR(set_cursor_namespace(request, request.target));
+  document::Builder missing_ids = document::Builder::make_array();
+  context.reply.begin_array("cursorsKilled");
+  for (const auto& [index, id] : ids) {
+    const bool is_killed = context.services.cursors.kill_cursor(
+        id.to_int64(), context.connection.user_name, request.collection_name);
+    (is_killed ? context.reply : missing_ids).append_int64("", id.to_int64());
+  }
+  context.reply.end_nested()
+      .append_array("cursorsNotFound", DocumentView(missing_ids.finish()))
+      .append_array("cursorsAlive", {})
+      .append_array("cursorsUnknown", {});
+  co_return {};
+}
+
+Task<Status> run_aggregate(Context& context) {
+  Request& request = context.request;
+  Arguments& arguments = request.arguments;
+  arguments.require_fields({"pipeline"});
+  if (arguments.get_boolean("explain")) co_return co_await explain_request(context, false);
+  if (arguments.get_value("cursor").is_missing()) {
+    co_return make_error(
+        ErrorCode::failed_to_parse,
+        "The 'cursor' option is required, except for aggregate with the explain argument");
+  }
+  CO_ASSIGN_OR_RETURN(const CursorOptions options, read_cursor_options(arguments));
+  const bool has_collection = !request.target.is_number();
+  if (has_collection) {
+    CO_ASSIGN_OR_RETURN(request.collection_name,
+                        make_collection_name(request.database, request.target));
+  } else {
+    request.collection_name = fmt::format("{}.$cmd.aggregate", request.database);
+  }
+
+  DocumentView stages = arguments.get_array("pipeline");
+  const ValueView first_stage = stages.get_first_field().value;
+  std::optional<std::vector<std::string>> input;
+  std::string remaining_stages;
+  if (first_stage.is_document()) {
+    CO_ASSIGN_OR_RETURN(
+        input, co_await run_source_stage(context, first_stage.as_document(), has_collection));
+  }
+  if (input) {
+    remaining_stages = remove_first_stage(stages);
+    stages = DocumentView(remaining_stages);
+  }
+  CO_ASSIGN_OR_RETURN(const QueryPlan plan, plan_aggregate(context, stages));
+  if (!has_collection && !input) {
+    co_return make_error(ErrorCode::invalid_namespace,
+                         "{{aggregate: 1}} requires a stage that produces documents");
+  }
+  co_return co_await reply_with_plan(context, plan, options, std::move(input));
+}
+
+Task<Status> run_count(Context& context) {
+  Arguments& arguments = context.request.arguments;
+  const std::int64_t skip = arguments.get_count("skip").value_or(0);
+  // A negative limit means its absolute value.
+  const ValueView limit_value = arguments.get_value("limit");
+  if (!limit_value.is_number() && !limit_value.is_nullish()) {
+    arguments.record_type_error("limit", limit_value, "long");
+  }
+  CO_ASSIGN_OR_RETURN(const QueryPlan plan, plan_count(context));
+  CO_ASSIGN_OR_RETURN(const std::vector<std::string> documents,
+                      co_await collect_documents(context, plan));
+  std::int64_t count = documents.empty() ? 0 : DocumentView(documents.front()).get("n").to_int64();
+  count = std::max<std::int64_t>(count - skip, 0);
+  if (const std::int64_t limit = limit_value.is_number() ? limit_value.to_int64() : 0; limit != 0) {
+    count = limit > 0 ? std::min(count, limit) : -std::max(-count, limit);
+  }
+  context.reply.append_integer("n", count);
+  co_return {};
+}
+
+Task<Status> run_distinct(Context& context) {
+  CO_ASSIGN_OR_RETURN(const QueryPlan plan, plan_distinct(context));
+  CO_ASSIGN_OR_RETURN(const std::vector<std::string> documents,
+                      co_await collect_documents(context, plan));
+  context.reply.begin_array("values");
+  for (const std::string& document : documents) {
+    context.reply.append_value("", DocumentView(document).get("_id"));
+    if (context.reply.size() > document::max_document_bytes) {
+      co_return make_error(distinct_too_large_code, "distinct too big, 16mb cap");
+    }
+  }
+  context.reply.end_nested();
+  co_return {};
+}
+
+}  // namespace waybill::router

@@ -1,0 +1,234 @@
+#include <algorithm>
+
+#include "document/json.h"
+#include "router/catalog/catalog_documents.h"
+#include "router/commands/handlers.h"
+#include "router/dispatch/config_calls.h"
+#include "router/protocol/namespace_name.h"
+
+namespace waybill::router {
+namespace {
+
+namespace methods = messages::config_methods;
+using document::ShardKeyPattern;
+
+constexpr std::int64_t max_initial_range_count = 1'000'000;
+
+// Fills a request from the command's arguments, with keys encoded under `pattern`.
+template <typename Request>
+using RequestEncoder = Status (*)(Arguments& arguments, const ShardKeyPattern& pattern,
+                                  Request& request);
+
+// Sends a request that changes ranges, and encodes it again if the collection was replaced.
+template <typename Request>
+Task<Status> change_ranges(Context& context,
+                           rpc::Method<Request, messages::CollectionChangeReply> method,
+                           RequestEncoder<Request> encode_request) {
+  const std::string& name = context.request.collection_name;
+  Arguments& arguments = context.request.arguments;
+  while (true) {
+    CO_ASSIGN_OR_RETURN(const CollectionView view, co_await revalidate_collection(context, name));
+    if (!view.exists()) co_return make_namespace_not_found_error(name);
+    Request request;
+    *request.mutable_collection() = make_reference(view.table->get_metadata());
+    CO_RETURN_IF_ERROR(encode_request(arguments, *view.pattern, request));
+    Result<messages::CollectionChangeReply> reply = co_await call_config(context, method, request);
+    if (!reply.ok() && reply.error().code == ErrorCode::stale_routing) continue;
+    if (!reply.ok()) co_return std::move(reply).error();
+    co_await observe_collection_change(context, name, *reply);
+    co_return {};
+  }
+}
+
+Result<std::string> encode_bound(const ShardKeyPattern& pattern, ValueView bound) {
+  if (bound.is_document()) return pattern.encode_bound(bound.as_document());
+  return make_error(ErrorCode::type_mismatch, "range bound {} is not an object",
+                    document::format_value(bound));
+}
+
+Result<document::KeyInterval> encode_bounds(const ShardKeyPattern& pattern, DocumentView bounds) {
+  if (bounds.count_fields() != 2)
+    return make_error(ErrorCode::bad_value, "bounds must be [min, max]");
+  document::KeyInterval interval;
+  auto bound = bounds.begin();
+  ASSIGN_OR_RETURN(interval.min, encode_bound(pattern, bound->value));
+  ++bound;
+  ASSIGN_OR_RETURN(interval.max, encode_bound(pattern, bound->value));
+  if (interval.empty()) return make_error(ErrorCode::bad_value, "bounds: min must be below max");
+  return interval;
+}
+
+Result<std::string> encode_find_key(const ShardKeyPattern& pattern, DocumentView filter) {
+  const std::optional<query::PointKey> point = query::select_point_key(filter, pattern);
+  if (!point) {
+    return make_error(ErrorCode::shard_key_not_found, "no shard key found in find={}",
+                      document::to_json(filter));
+  }
+  return std::string(point->is_document_key ? pattern.get_shard_key(point->key) : point->key);
+}
+
+Status add_split_key(const ShardKeyPattern& pattern, ValueView middle,
+                     messages::SplitRangesRequest& request) {
+  ASSIGN_OR_RETURN(std::string key, encode_bound(pattern, middle));
+  // The ends of the key space are bounds already.
+  if (key != document::key_space_min && key != document::key_space_max)
+    request.add_split_keys(std::move(key));
+  return {};
+}
+
+Status encode_split(Arguments& arguments, const ShardKeyPattern& pattern,
+                    messages::SplitRangesRequest& request) {
+  const DocumentView middle = arguments.get_document("middle");
+  const DocumentView middles = arguments.get_array("middles");
+  const DocumentView filter = arguments.get_document("find");
+  const DocumentView bounds = arguments.get_array("bounds");
+  RETURN_IF_ERROR(arguments.finish());
+  if (std::ranges::count(
+          std::array{middle.empty(), middles.empty(), filter.empty(), bounds.empty()}, false) !=
+      1) {
+    return make_error(ErrorCode::invalid_options,
+                      "split requires exactly one of middle, middles, find and bounds");
+  }
+  if (!middle.empty()) return add_split_key(pattern, middle.as_value(), request);
+  for (const auto& [index, element] : middles)
+    RETURN_IF_ERROR(add_split_key(pattern, element, request));
+  if (!filter.empty()) {
+    ASSIGN_OR_RETURN(*request.mutable_find_key(), encode_find_key(pattern, filter));
+  } else if (!bounds.empty()) {
+    ASSIGN_OR_RETURN(const document::KeyInterval interval, encode_bounds(pattern, bounds));
+    request.set_find_key(interval.min);
+  }
+  return {};
+}
+
+Status encode_merge(Arguments& arguments, const ShardKeyPattern& pattern,
+                    messages::MergeRangesRequest& request) {
+  arguments.require_fields({"bounds"});
+  const DocumentView bounds = arguments.get_array("bounds");
+  RETURN_IF_ERROR(arguments.finish());
+  ASSIGN_OR_RETURN(const document::KeyInterval interval, encode_bounds(pattern, bounds));
+  request.set_min(interval.min);
+  request.mutable_max()->assign(to_routing_bound(interval.max));
+  return {};
+}
+
+Status read_recipient(Arguments& arguments, std::string_view field,
+                      messages::MoveRangeRequest& request) {
+  arguments.require_fields({field});
+  request.mutable_recipient()->assign(arguments.get_string(field));
+  // A range of any size can move, and the donor's copy is deleted as the move is logged.
+  arguments.ignore_fields(
+      {"forceJumbo", "waitForDelete", "_waitForDelete", "secondaryThrottle", "_secondaryThrottle"});
+  return arguments.finish();
+}
+
+Status encode_move_range(Arguments& arguments, const ShardKeyPattern& pattern,
+                         messages::MoveRangeRequest& request) {
+  const DocumentView min = arguments.get_document("min");
+  const DocumentView max = arguments.get_document("max");
+  RETURN_IF_ERROR(read_recipient(arguments, "toShard", request));
+  if (min.empty() && max.empty())
+    return make_error(ErrorCode::invalid_options, "moveRange requires min or max");
+  if (!min.empty()) {
+    ASSIGN_OR_RETURN(*request.mutable_min(), pattern.encode_bound(min));
+  }
+  if (!max.empty()) {
+    ASSIGN_OR_RETURN(const std::string key, pattern.encode_bound(max));
+    if (key <= request.min())
+      return make_error(ErrorCode::bad_value, "moveRange: min must be below max");
+    request.mutable_max()->assign(to_routing_bound(key));
+  }
+  return {};
+}
+
+Status encode_move_chunk(Arguments& arguments, const ShardKeyPattern& pattern,
+                         messages::MoveRangeRequest& request) {
+  const DocumentView filter = arguments.get_document("find");
+  const DocumentView bounds = arguments.get_array("bounds");
+  RETURN_IF_ERROR(read_recipient(arguments, "to", request));
+  if (filter.empty() == bounds.empty()) {
+    return make_error(ErrorCode::invalid_options,
+                      "moveChunk requires exactly one of find and bounds");
+  }
+  if (!filter.empty()) {
+    ASSIGN_OR_RETURN(*request.mutable_find_key(), encode_find_key(pattern, filter));
+    return {};
+  }
+  ASSIGN_OR_RETURN(const document::KeyInterval interval, encode_bounds(pattern, bounds));
+  request.set_min(interval.min);
+  request.mutable_max()->assign(to_routing_bound(interval.max));
+  return {};
+}
+
+}  // namespace
+
+Task<Status> run_enable_sharding(Context& context) {
+  const ValueView target = context.request.target;
+  const std::string_view database = target.is_string() ? target.as_string() : "";
+  messages::EnableShardingRequest request;
+  request.mutable_database()->assign(database);
+  request.mutable_primary_shard()->assign(context.request.arguments.get_string("primaryShard"));
+  CO_RETURN_IF_ERROR(context.request.arguments.finish());
+  CO_RETURN_IF_ERROR(validate_database_name(database));
+  CO_RETURN_IF_ERROR(co_await call_config(context, methods::enable_sharding, request));
+  co_return {};
+}
+
+Task<Status> run_shard_collection(Context& context) {
+  const std::string& name = context.request.collection_name;
+  Arguments& arguments = context.request.arguments;
+  CO_RETURN_IF_ERROR(check_collection_is_writable(name));
+  arguments.require_fields({"key"});
+  const DocumentView key = arguments.get_document("key");
+  messages::ShardCollectionRequest request;
+  request.set_name(name);
+  request.set_is_unique(arguments.get_boolean("unique"));
+  const std::int64_t range_count = arguments.get_count("numInitialChunks").value_or(0);
+  arguments.refuse_fields({"presplitHashedZones", "timeseries"});
+  arguments.refuse_collation();
+  CO_RETURN_IF_ERROR(arguments.finish());
+  if (range_count > max_initial_range_count) {
+    co_return make_error(ErrorCode::invalid_options, "numInitialChunks={} exceeds {}", range_count,
+                         max_initial_range_count);
+  }
+  request.set_initial_range_count(range_count);
+  CO_ASSIGN_OR_RETURN(const ShardKeyPattern pattern, ShardKeyPattern::parse(key));
+  request.mutable_shard_key()->assign(pattern.get_document().bytes());
+  CO_ASSIGN_OR_RETURN(const auto change,
+                      co_await call_config(context, methods::shard_collection, request));
+  co_await observe_collection_change(context, name, change);
+  context.reply.append_string("collectionsharded", name);
+  co_return {};
+}
+
+Task<Status> run_split(Context& context) {
+  return change_ranges(context, methods::split_ranges, encode_split);
+}
+
+Task<Status> run_merge_chunks(Context& context) {
+  return change_ranges(context, methods::merge_ranges, encode_merge);
+}
+
+Task<Status> run_move_range(Context& context) {
+  return change_ranges(context, methods::move_range, encode_move_range);
+}
+
+Task<Status> run_move_chunk(Context& context) {
+  return change_ranges(context, methods::move_range, encode_move_chunk);
+}
+
+Task<Status> run_get_shard_version(Context& context) {
+  const std::string& name = context.request.collection_name;
+  context.request.arguments.refuse_fields({"fullMetadata"});
+  CO_RETURN_IF_ERROR(context.request.arguments.finish());
+  CO_ASSIGN_OR_RETURN(const CollectionView view, co_await revalidate_collection(context, name));
+  if (!view.exists() || !view.table->get_metadata().is_sharded()) {
+    co_return make_error(ErrorCode::namespace_not_sharded, "Collection {} is not sharded.", name);
+  }
+  context.reply.append_timestamp("version", make_version_timestamp(view.table->get_version()))
+      .append_object_id("versionEpoch",
+                        make_collection_epoch(to_underlying(view.table->get_incarnation())));
+  co_return {};
+}
+
+}  // namespace waybill::router

@@ -1,0 +1,100 @@
+#include "router/commands/handlers.h"
+#include "router/protocol/client_error.h"
+#include "router/protocol/namespace_name.h"
+#include "router/write/write_executor.h"
+
+namespace waybill::router {
+namespace {
+
+// Later entries of writeErrors have no message or details, so the reply stays within its limit.
+constexpr std::size_t max_detailed_error_bytes = mebibyte;
+
+void append_write_errors(document::Builder& reply, const WriteCommand& command) {
+  bool has_error = false;
+  const std::size_t initial_bytes = reply.size();
+  for (std::size_t index = 0; index < command.statements.size(); ++index) {
+    const std::optional<messages::StatementResult>& result = command.statements[index].result;
+    if (!result || !result->has_error()) continue;
+    if (!std::exchange(has_error, true)) reply.begin_array("writeErrors");
+    const bool is_detailed = reply.size() - initial_bytes < max_detailed_error_bytes;
+    reply.begin_document("")
+        .append_int32("index", static_cast<std::int32_t>(index))
+        .append_int32("code", result->error().code());
+    append_error_message(reply, is_detailed ? result->error().message() : std::string_view());
+    if (is_detailed) reply.append_fields(DocumentView(result->error().details()));
+    reply.end_nested();
+  }
+  if (has_error) reply.end_nested();
+}
+
+void append_upserted_ids(document::Builder& reply, const WriteCommand& command) {
+  bool has_upsert = false;
+  for (std::size_t index = 0; index < command.statements.size(); ++index) {
+    const std::optional<messages::StatementResult>& result = command.statements[index].result;
+    if (!result || result->upserted_id().empty()) continue;
+    if (!std::exchange(has_upsert, true)) reply.begin_array("upserted");
+    reply.begin_document("")
+        .append_int32("index", static_cast<std::int32_t>(index))
+        .append_fields(DocumentView(result->upserted_id()))
+        .end_nested();
+  }
+  if (has_upsert) reply.end_nested();
+}
+
+Task<Status> run_batch(Context& context, Result<WriteCommand> (*parse_command)(Request&)) {
+  CO_RETURN_IF_ERROR(check_collection_is_writable(context.request.collection_name));
+  Result<WriteCommand> command = parse_command(context.request);
+  if (!command.ok()) co_return std::move(command).error();
+  CO_RETURN_IF_ERROR(co_await execute_write(context, *command));
+  std::uint64_t count = 0;
+  std::uint64_t modified_count = 0;
+  for (const WriteStatement& statement : command->statements) {
+    if (!statement.result) continue;
+    count += statement.result->count();
+    modified_count += statement.result->modified_count();
+  }
+  context.reply.append_integer("n", static_cast<std::int64_t>(count));
+  if (command->statements.front().kind == messages::STATEMENT_KIND_UPDATE) {
+    context.reply.append_integer("nModified", static_cast<std::int64_t>(modified_count));
+    append_upserted_ids(context.reply, *command);
+  }
+  append_write_errors(context.reply, *command);
+  co_return {};
+}
+
+}  // namespace
+
+Task<Status> run_insert(Context& context) { return run_batch(context, parse_insert); }
+
+Task<Status> run_update(Context& context) {
+  if (context.request.collection_name == "config.collections")
+    return update_collection_balancing(context);
+  return run_batch(context, parse_update);
+}
+
+Task<Status> run_delete(Context& context) { return run_batch(context, parse_delete); }
+
+Task<Status> run_find_and_modify(Context& context) {
+  CO_RETURN_IF_ERROR(check_collection_is_writable(context.request.collection_name));
+  CO_ASSIGN_OR_RETURN(WriteCommand command, parse_find_and_modify(context.request));
+  CO_RETURN_IF_ERROR(co_await execute_write(context, command));
+  const WriteStatement& statement = command.statements.front();
+  const messages::StatementResult& result = statement.result.value();
+  if (result.has_error()) {
+    context.error_details = result.error().details();
+    co_return Error{static_cast<ErrorCode>(result.error().code()), result.error().message()};
+  }
+  document::Builder& reply = context.reply;
+  reply.begin_document("lastErrorObject")
+      .append_integer("n", static_cast<std::int64_t>(result.count()));
+  if (statement.kind == messages::STATEMENT_KIND_UPDATE) {
+    reply.append_boolean("updatedExisting", result.count() > 0 && result.upserted_id().empty())
+        .append_value("upserted", DocumentView(result.upserted_id()).get("_id"));
+  }
+  reply.end_nested().append_value("value", result.document().empty()
+                                               ? document::null_value
+                                               : DocumentView(result.document()).as_value());
+  co_return {};
+}
+
+}  // namespace waybill::router

@@ -1,0 +1,76 @@
+#pragma once
+
+#include <algorithm>
+#include <cstdint>
+#include <string>
+
+#include "document/builder.h"
+#include "query/query_context.h"
+#include "router/auth/login.h"
+#include "router/protocol/request.h"
+#include "router/services.h"
+
+namespace waybill::router {
+
+// What a connection keeps between commands.
+struct ConnectionState {
+  explicit ConnectionState(Runtime& runtime) : changed(runtime) {}
+
+  // Notified when a request arrives, the connection closes or the router's lifecycle advances.
+  Condition changed;
+  std::int64_t id = 0;
+  std::string peer_address;
+  std::string application_name;
+  // "<database>.<name>" of the authenticated user, who owns the connection's sessions and cursors.
+  // Empty without authentication.
+  std::string user_name;
+  auth::Login login;
+  // False while credentials are required but missing: requests must be small and must not pause
+  // for longer than client_timeout.
+  bool is_trusted = true;
+  // Accepted above max_connection_count: its first command is refused, then it is closed.
+  bool is_over_limit = false;
+  // The client has gone, so reads may be abandoned.
+  bool is_closed = false;
+};
+
+// One command in execution.
+struct Context {
+  Context(Services& router_services, ConnectionState& connection_state)
+      : services(router_services),
+        connection(connection_state),
+        start_time(services.runtime.get_monotonic_time()) {}
+
+  // Returns the deadline of work that starts at `now`: maxTimeMS bounds the whole command, and
+  // request_timeout each step of a command without it.
+  MonotonicTime get_deadline(MonotonicTime now) const {
+    return request.max_time ? start_time + *request.max_time
+                            : now + services.options.request_timeout;
+  }
+  MonotonicTime get_deadline() const { return get_deadline(services.runtime.get_monotonic_time()); }
+
+  void observe_operation_time(std::uint64_t time) {
+    operation_time = std::max(operation_time, HybridTime{time});
+  }
+
+  query::QueryContext make_query_context(DocumentView let_variables = {}) const {
+    return {let_variables, services.get_unix_ms(),
+            to_underlying(services.runtime.get_hybrid_clock().get_time()),
+            services.runtime.generate_random()};
+  }
+
+  Services& services;
+  ConnectionState& connection;
+  const MonotonicTime start_time;
+  Request request;
+  // The handler appends its fields. They are discarded if it fails.
+  document::Builder reply;
+  // BSON: further fields of the error reply, such as keyPattern.
+  std::string error_details;
+  // The latest state that the command observed. Zero: the router's clock is reported.
+  HybridTime operation_time{};
+  // Set by an awaitable hello: the connection runs the command again after the reply.
+  bool should_repeat = false;
+};
+
+}  // namespace waybill::router

@@ -1,0 +1,63 @@
+#include "router/dispatch/config_calls.h"
+
+namespace waybill::router {
+
+namespace methods = messages::config_methods;
+
+Task<Result<CollectionView>> revalidate_collection(Context& context, std::string name) {
+  Result<routing::TablePointer> table = co_await context.services.routing_cache.revalidate_table(
+      std::move(name), context.get_deadline());
+  co_return context.services.patterns.make_view(std::move(table));
+}
+
+Task<Result<messages::CollectionChangeReply>> create_collection(Context& context,
+                                                                std::string name) {
+  messages::CreateCollectionRequest request;
+  request.set_name(name);
+  Result<messages::CollectionChangeReply> reply =
+      co_await call_config(context, methods::create_collection, request);
+  if (reply.ok()) co_await observe_collection_change(context, std::move(name), *reply);
+  co_return reply;
+}
+
+Task<> observe_collection_change(Context& context, std::string name,
+                                 const messages::CollectionChangeReply& change) {
+  const routing::RoutingPosition position{IncarnationId{change.incarnation()},
+                                          RoutingVersion{change.routing_version()}};
+  // A failure leaves a stale table, which a shard's refusal corrects later.
+  [[maybe_unused]] const Result<routing::TablePointer> table =
+      co_await context.services.routing_cache.refresh_table(std::move(name), position,
+                                                            context.get_deadline());
+}
+
+Task<Result<messages::ListCollectionsReply>> list_collections(Context& context,
+                                                              std::string_view database,
+                                                              std::string_view name) {
+  messages::ListCollectionsRequest request;
+  request.set_database(std::string(database));
+  request.set_name(std::string(name));
+  co_return co_await call_config(context, methods::list_collections, request);
+}
+
+Task<Result<messages::ListShardsReply>> list_shards(Context& context) {
+  messages::ListShardsRequest request;
+  request.set_is_linearizable(true);
+  Result<messages::ListShardsReply> reply =
+      co_await call_config(context, methods::list_shards, request);
+  if (reply.ok()) context.services.shards.install_shards(*reply);
+  co_return reply;
+}
+
+messages::CollectionReference make_reference(const routing::CollectionMetadata& metadata) {
+  messages::CollectionReference reference;
+  reference.set_name(metadata.name());
+  reference.set_incarnation(metadata.incarnation());
+  reference.set_key_version(metadata.key_version());
+  return reference;
+}
+
+Error make_namespace_not_found_error(std::string_view name) {
+  return make_error(ErrorCode::namespace_not_found, "ns does not exist: {}", name);
+}
+
+}  // namespace waybill::router

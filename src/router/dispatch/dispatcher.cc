@@ -1,0 +1,140 @@
+#include "router/dispatch/dispatcher.h"
+
+namespace waybill::router {
+namespace {
+
+int get_significance(const Error& error) {
+  if (!is_internal_code(error.code)) return 2;
+  return error.code == ErrorCode::stale_routing ? 1 : 0;
+}
+
+}  // namespace
+
+Dispatcher::Dispatcher(Context& context, std::string_view collection_name)
+    : context_(context),
+      collection_name_(collection_name),
+      attempt_timeout_(context.services.options.attempt_timeout) {
+  record_progress();
+}
+
+void Dispatcher::record_progress() {
+  progress_time_ = context_.services.runtime.get_monotonic_time();
+  attempt_start_time_ = progress_time_;
+  deadline_ = context_.get_deadline(progress_time_);
+  backoff_ = context_.services.options.minimum_backoff;
+  failure_count_ = 0;
+}
+
+void Dispatcher::record_failure(Error error) {
+  if (!failure_ || get_significance(error) > get_significance(*failure_)) {
+    failure_ = std::move(error);
+  }
+}
+
+Task<Result<CollectionView>> Dispatcher::begin_attempt() {
+  Services& services = context_.services;
+  if (failure_) {
+    Error failure = *std::exchange(failure_, std::nullopt);
+    CO_RETURN_IF_ERROR(co_await recover_from_failure(std::move(failure)));
+    attempt_start_time_ = services.runtime.get_monotonic_time();
+  }
+  if (attempt_start_time_ >= deadline_) {
+    co_return describe_expiry(make_error(ErrorCode::timeout, "the deadline has passed"));
+  }
+  Result<routing::TablePointer> table = services.routing_cache.find_table(collection_name_);
+  if (*table == nullptr) {
+    std::string name(collection_name_);
+    table = co_await services.routing_cache.get_table(std::move(name), deadline_);
+    attempt_start_time_ = services.runtime.get_monotonic_time();
+    if (!table.ok() && is_internal_code(table.error().code)) {
+      co_return describe_expiry(std::move(table).error());
+    }
+  }
+  attempt_deadline_ = std::min(deadline_, attempt_start_time_ + attempt_timeout_);
+  if (table.ok()) {
+    attempt_position_ = (*table)->get_position();
+  } else {
+    // The answer came from the config service, whose time the router's clock has observed.
+    context_.observe_operation_time(to_underlying(services.runtime.get_hybrid_clock().get_time()));
+  }
+  co_return services.patterns.make_view(std::move(table));
+}
+
+void Dispatcher::fill_header(const routing::RoutingTable& table, ShardId shard,
+                             messages::RequestHeader& header) const {
+  header.set_incarnation(to_underlying(table.get_incarnation()));
+  header.set_routing_version(to_underlying(table.get_version()));
+  header.set_shard_version(to_underlying(table.get_shard_version(shard)));
+  // The shard gives up first, so a queued request ends as "not applied" and not as a timeout.
+  const Duration queue_timeout = (attempt_deadline_ - attempt_start_time_) * 3 / 4;
+  header.set_timeout_ms(std::max<std::int64_t>(1, to_milliseconds(queue_timeout)));
+}
+
+messages::ReadMode Dispatcher::select_read_mode(const ReadSettings& settings) const {
+  switch (settings.preference) {
+    case ReadPreference::secondary:
+      return messages::READ_MODE_FOLLOWER;
+    case ReadPreference::any_member:
+      return messages::READ_MODE_ANY_MEMBER;
+    case ReadPreference::primary_preferred:
+      return failure_count_ % 2 == 0 ? messages::READ_MODE_PRIMARY : messages::READ_MODE_ANY_MEMBER;
+    case ReadPreference::primary:
+      break;
+  }
+  return settings.is_linearizable ? messages::READ_MODE_LINEARIZABLE : messages::READ_MODE_PRIMARY;
+}
+
+MonotonicTime Dispatcher::get_primary_read_deadline(const ReadSettings& settings) const {
+  if (settings.preference == ReadPreference::primary) return attempt_deadline_;
+  return std::min(attempt_deadline_,
+                  attempt_start_time_ + context_.services.options.preferred_primary_timeout);
+}
+
+Task<Status> Dispatcher::recover_from_failure(Error error) {
+  Services& services = context_.services;
+  if (!is_internal_code(error.code)) co_return error;
+  services.monitor.record_retry();
+  if (error.code == ErrorCode::stale_routing) {
+    WAYBILL_PROBE(services.runtime, "router_retried_after_stale_routing");
+    std::string name(collection_name_);
+    Result<routing::TablePointer> table = co_await services.routing_cache.handle_stale_routing(
+        std::move(name), attempt_position_, std::move(error.detail), deadline_);
+    if (table.ok() || table.error().code == ErrorCode::namespace_not_found) co_return {};
+    co_return describe_expiry(std::move(table).error());
+  }
+
+  ++failure_count_;
+  if (error.code == ErrorCode::timeout)
+    attempt_timeout_ = std::min<Duration>(attempt_timeout_ * 2, 1min);
+  // One failed connection is an ordinary failover, which must not load the config service.
+  const bool is_unreachable = error.code == ErrorCode::unavailable ||
+                              error.code == ErrorCode::wrong_peer ||
+                              error.code == ErrorCode::follower_lagging;
+  if (error.code == ErrorCode::timeout || (is_unreachable && failure_count_ > 2)) {
+    services.shards.report_unreachable_shard(collection_name_);
+  }
+  const MonotonicTime retry_time = services.runtime.get_deadline_after(
+      services.runtime.generate_random_duration(backoff_ / 2, backoff_));
+  backoff_ = std::min(backoff_ * 2, services.options.maximum_backoff);
+  co_await sleep_until(services.runtime, std::min(retry_time, deadline_));
+  if (services.runtime.get_monotonic_time() >= deadline_)
+    co_return describe_expiry(std::move(error));
+  if (context_.connection.is_closed) co_return error;
+  co_return {};
+}
+
+Error Dispatcher::describe_expiry(Error last_failure) const {
+  const Services& services = context_.services;
+  const bool is_stalled =
+      last_failure.code != ErrorCode::timeout ||
+      services.runtime.get_monotonic_time() - progress_time_ >= services.options.stall_threshold;
+  if (context_.request.max_time && !is_stalled) {
+    return make_error(ErrorCode::max_time_ms_expired, "operation exceeded time limit");
+  }
+  WAYBILL_PROBE(services.runtime, "router_request_deadline_expired");
+  last_failure.message = fmt::format("no shard served {} by the deadline; last failure: {}",
+                                     collection_name_, last_failure.message);
+  return last_failure;
+}
+
+}  // namespace waybill::router

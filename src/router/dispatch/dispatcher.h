@@ -1,0 +1,108 @@
+#pragma once
+
+#include <optional>
+#include <string_view>
+
+#include "messages/shard_methods.h"
+#include "router/context.h"
+
+namespace waybill::router {
+
+// Sends one operation's requests to the shards of a collection, and decides whether and when a
+// failed attempt is repeated. Every request that it sends must be safe to repeat:
+//
+//   while (true) {
+//     view = co_await dispatcher.begin_attempt();
+//     ... build requests from view.table without suspending, with fill_header ...
+//     reply = co_await dispatcher.call_primary(...);
+//     if (reply.ok()) break;
+//     dispatcher.record_failure(reply.error());
+//   }
+class Dispatcher {
+ public:
+  // `collection_name` must outlive the dispatcher.
+  Dispatcher(Context& context, std::string_view collection_name);
+
+  // Returns the table for the next attempt. After a recorded failure it first refreshes the table
+  // or backs off, and returns the failure if it is final or the deadline has passed. The view is
+  // empty only if a linearizable read found no such collection.
+  Task<Result<CollectionView>> begin_attempt();
+
+  void fill_header(const routing::RoutingTable& table, ShardId shard,
+                   messages::RequestHeader& header) const;
+
+  // Keeps the most significant failure of the attempt.
+  void record_failure(Error error);
+  // Part of the operation is done: restarts request_timeout and the back-off.
+  void record_progress();
+
+  // `request` must stay valid until the task completes.
+  template <typename Request, typename Reply>
+  Task<Result<Reply>> call_primary(rpc::Method<Request, Reply> method, ShardId shard,
+                                   const Request& request) {
+    replication::ReplicaSetClient* client = context_.services.shards.find_client(shard);
+    if (client == nullptr) return load_unknown_shard<Reply>(shard);
+    return client->call_primary(method, request, attempt_deadline_);
+  }
+
+  // Sets request.options from `settings`, and calls a member that the read preference allows.
+  template <typename Request, typename Reply>
+  Task<Result<Reply>> call_for_read(rpc::Method<Request, Reply> method, ShardId shard,
+                                    Request& request, const ReadSettings& settings) {
+    replication::ReplicaSetClient* client = context_.services.shards.find_client(shard);
+    if (client == nullptr) return load_unknown_shard<Reply>(shard);
+    const messages::ReadMode mode = select_read_mode(settings);
+    if (mode == messages::READ_MODE_PRIMARY) {
+      return client->call_primary(method, request, get_primary_read_deadline(settings));
+    }
+    messages::ReadOptions& options = *request.mutable_options();
+    options.set_mode(mode);
+    options.set_after_time(to_underlying(settings.after_time));
+    options.set_max_lag_ms(settings.max_lag_ms);
+    if (mode == messages::READ_MODE_FOLLOWER) {
+      return client->call_follower(method, request, attempt_deadline_);
+    }
+    if (mode == messages::READ_MODE_ANY_MEMBER) {
+      return client->call_any_member(method, request, attempt_deadline_);
+    }
+    return client->call_primary(method, request, attempt_deadline_);
+  }
+
+ private:
+  // Reloads the shards, then fails so that the attempt is repeated.
+  template <typename Reply>
+  Task<Result<Reply>> load_unknown_shard(ShardId shard) {
+    CO_RETURN_IF_ERROR(co_await context_.services.shards.reload_shards(attempt_deadline_));
+    co_return make_error(ErrorCode::unavailable, "the address of shard {} is unknown", shard);
+  }
+
+  messages::ReadMode select_read_mode(const ReadSettings& settings) const;
+  MonotonicTime get_primary_read_deadline(const ReadSettings& settings) const;
+  Task<Status> recover_from_failure(Error error);
+  Error describe_expiry(Error last_failure) const;
+
+  Context& context_;
+  std::string_view collection_name_;
+  MonotonicTime progress_time_;
+  MonotonicTime deadline_;
+  MonotonicTime attempt_start_time_;
+  MonotonicTime attempt_deadline_;
+  Duration attempt_timeout_;
+  Duration backoff_;
+  routing::RoutingPosition attempt_position_;
+  std::optional<Error> failure_;
+  // Failures since the last progress, other than stale routing.
+  int failure_count_ = 0;
+};
+
+// Awaits `tasks` concurrently; without further coroutines if there is only one.
+template <typename T>
+Task<std::vector<T>> await_calls(Runtime& runtime, std::vector<Task<T>> tasks) {
+  if (tasks.size() != 1) co_return co_await when_all(runtime, std::move(tasks));
+  std::vector<T> results;
+  T result = co_await tasks.front();
+  results.push_back(std::move(result));
+  co_return results;
+}
+
+}  // namespace waybill::router

@@ -1,0 +1,87 @@
+#pragma once
+
+#include <cstddef>
+#include <functional>
+#include <optional>
+#include <string>
+
+#include "base/bytes.h"
+#include "base/time.h"
+#include "replication/options.h"
+#include "routing/options.h"
+#include "rpc/client.h"
+#include "runtime/task.h"
+#include "security/user.pb.h"
+
+namespace waybill::router {
+
+// The lifetime of an idle session, as the handshake states it.
+inline constexpr std::chrono::minutes logical_session_timeout = 30min;
+
+struct Options {
+  // How long a request without maxTimeMS is retried while it makes no progress.
+  Duration request_timeout = 10s;
+  // Timeout of the first attempt on a shard. It doubles after each attempt that times out.
+  Duration attempt_timeout = 2s;
+  // Timeout of one attempt on the config service. Must exceed the time after which that service
+  // reports an operation as still in progress.
+  Duration config_attempt_timeout = 3s;
+  // How long read preference primaryPreferred waits for the primary before it tries followers.
+  Duration preferred_primary_timeout = 500ms;
+  // The delay before a retry doubles from the minimum to the maximum.
+  Duration minimum_backoff = 1ms;
+  Duration maximum_backoff = 50ms;
+  // A request that made no progress for this long gets a retryable error at its maxTimeMS, not
+  // MaxTimeMSExpired.
+  Duration stall_threshold = 100ms;
+  // Least time between two refreshes that unreachable shards cause.
+  Duration unreachable_refresh_interval = 1s;
+
+  // Bounds on the statements of a write command that are in flight together.
+  std::size_t write_round_statement_count = 1024;
+  std::size_t write_round_bytes = 4 * mebibyte;
+  // Bytes that one scan requests from all its shards together.
+  std::size_t scan_round_bytes = 4 * mebibyte;
+  // A request that spans more ranges names "all your ranges" instead of listing intervals.
+  std::size_t max_listed_range_count = 64;
+  // A cursor batch without batchSize ends at this size, which bounds the time spent copying it.
+  std::size_t default_batch_bytes = 4 * mebibyte;
+  // Memory for one sort without an index, or for one blocking pipeline stage.
+  std::size_t query_memory_bytes = 100 * mebibyte;
+
+  std::size_t max_connection_count = 20'000;
+  // Commands that wait for shards. Further ones are refused as overload.
+  std::size_t max_running_command_count = 12'000;
+  // Large requests and unsent replies of all connections. Above it, the connections that have held
+  // their buffers longest are closed.
+  std::size_t max_client_buffer_bytes = 512 * mebibyte;
+  // A connection is closed if it takes longer to send its first request, to finish sending a
+  // request, or to read a reply.
+  Duration client_timeout = 60s;
+  std::size_t max_cursor_count = 10'000;
+  // Documents that all idle cursors hold.
+  std::size_t max_cursor_bytes = gibibyte;
+  Duration cursor_timeout = 10min;
+  // How far a client's $clusterTime or afterClusterTime may be ahead of this router's wall clock.
+  Duration max_cluster_time_drift = 60s;
+
+  Duration slow_operation_threshold = 100ms;
+  // On shutdown: how long commands are still served after drivers were told to use other routers,
+  // and how long running commands may then take.
+  Duration quiesce_period = 500ms;
+  Duration drain_timeout = 10s;
+  // Enables configureFailPoint, with which any client can make commands fail. Only for tests.
+  bool enable_test_commands = false;
+  // Reported by buildInfo as waybillVersion.
+  std::string product_version;
+  // The built-in user. If it is set, clients must authenticate.
+  std::optional<security::User> root_user;
+  // Returns the BSON fields of the reply to clusterStatus.
+  std::function<Task<std::string>()> describe_cluster;
+
+  routing::Options routing;
+  replication::ClientOptions replica_set_client;
+  rpc::ClientOptions rpc;
+};
+
+}  // namespace waybill::router

@@ -1,0 +1,56 @@
+#include "router/protocol/client_error.h"
+
+#include <algorithm>
+#include <array>
+#include <boost/locale/encoding_utf.hpp>
+
+#include "base/identifiers.h"
+
+namespace waybill::router {
+namespace {
+
+constexpr std::size_t max_message_bytes = 2048;
+constexpr std::array retryable_codes{6,    7,     89,    91,    134,   189,  262,
+                                     9001, 10107, 11600, 11602, 13435, 13436};
+
+}  // namespace
+
+bool is_retryable_code(ErrorCode code) {
+  return std::ranges::binary_search(retryable_codes, to_underlying(code));
+}
+
+Error translate_error(Error error) {
+  if (!is_internal_code(error.code)) return error;
+  error.message = error.to_string();
+  // Drivers repeat any command after an overload refusal, so it must not follow a possible write.
+  error.code = error.code == ErrorCode::overloaded && !error.outcome_unknown
+                   ? ErrorCode::ingress_request_rate_limit_exceeded
+                   : ErrorCode::exceeded_time_limit;
+  return error;
+}
+
+std::vector<std::string_view> select_error_labels(const Error& error, bool is_write,
+                                                  bool has_transaction_number) {
+  std::vector<std::string_view> labels;
+  const bool is_overload = error.code == ErrorCode::ingress_request_rate_limit_exceeded;
+  if (is_overload) labels = {"SystemOverloadedError", "RetryableError"};
+  if (!is_write) return labels;
+  if (has_transaction_number && (is_overload || is_retryable_code(error.code))) {
+    labels.push_back(retryable_write_label);
+  }
+  if (!error.outcome_unknown) labels.emplace_back("NoWritesPerformed");
+  return labels;
+}
+
+void append_error_message(document::Builder& reply, std::string_view message) {
+  message = message.substr(0, max_message_bytes);
+  reply.append_string("errmsg", boost::locale::conv::utf_to_utf<char>(
+                                    message.data(), message.data() + message.size()));
+}
+
+void append_error_fields(document::Builder& reply, ErrorCode code, std::string_view message) {
+  append_error_message(reply, message);
+  reply.append_int32("code", to_underlying(code)).append_string("codeName", get_code_name(code));
+}
+
+}  // namespace waybill::router

@@ -1,0 +1,18 @@
+#pragma once
+
+#include "router/context.h"
+
+namespace waybill::router {
+
+// Advances the router's clock to the request's $clusterTime and afterClusterTime, unless they are
+// implausibly far ahead. Returns false if the read would wait on a follower for such a time.
+bool observe_client_times(Context& context);
+
+// For a request that observe_client_times rejected: learns the config service's time, which covers
+// a node whose wall clock ran ahead, and checks again. Fails with cluster_time_fails_rate_limiter.
+Task<Status> verify_client_times(Context& context);
+
+// Appends $clusterTime and operationTime.
+void append_cluster_times(Context& context);
+
+}  // namespace waybill::router

@@ -1,0 +1,84 @@
+#include "router/protocol/command_monitor.h"
+
+#include <numeric>
+
+#include "router/commands/command_table.h"
+#include "router/context.h"
+
+namespace waybill::router {
+namespace {
+
+constexpr int max_log_records_per_second = 10;
+
+std::size_t get_command_index(const Command& command) { return &command - get_commands().data(); }
+
+}  // namespace
+
+CommandMonitor::CommandMonitor(Runtime& runtime, Duration slow_operation_threshold)
+    : runtime_(runtime),
+      slow_operation_threshold_(slow_operation_threshold),
+      durations_(get_commands().size()),
+      error_count_(runtime.get_metrics().get_counter("waybill_command_errors_total",
+                                                     "Client commands answered with ok: 0")),
+      retry_count_(runtime.get_metrics().get_counter(
+          "waybill_router_retries_total", "Attempts repeated after a refusal or a failure")),
+      overload_refusal_count_(runtime.get_metrics().get_counter(
+          "waybill_overload_refusals_total", "Client commands refused because of overload")),
+      slow_operation_count_(runtime.get_metrics().get_counter(
+          "waybill_slow_operations_total", "Client commands slower than the threshold")),
+      closed_connection_count_(runtime.get_metrics().get_counter(
+          "waybill_client_connections_closed_total",
+          "Client connections closed for a protocol error, a timeout or a limit")),
+      connection_count_(runtime.get_metrics().get_gauge("waybill_client_connections",
+                                                        "Open client connections")) {}
+
+void CommandMonitor::record_command(const Command* command, const Context& context,
+                                    const Status& status) {
+  if (!status.ok()) error_count_.increment();
+  // The duration of an awaitable hello is the client's choice.
+  if (command == nullptr || command->has_trait(CommandTrait::handshake)) return;
+  Histogram*& histogram = durations_[get_command_index(*command)];
+  if (histogram == nullptr) {
+    histogram = &runtime_.get_metrics().get_histogram("waybill_command_duration_seconds",
+                                                      "Duration of client commands",
+                                                      fmt::format("command=\"{}\"", command->name));
+  }
+  const Duration duration = runtime_.get_monotonic_time() - context.start_time;
+  histogram->record_duration(duration);
+  if (duration < slow_operation_threshold_) return;
+  slow_operation_count_.increment();
+  if (!admit_log_record()) return;
+  const Request& request = context.request;
+  WAYBILL_LOG(runtime_, info, "slow_operation",
+              "command={} namespace={} duration_ms={} result={} client={} application={} user={}",
+              command->name,
+              request.collection_name.empty() ? request.database : request.collection_name,
+              to_milliseconds(duration), status.ok() ? "ok" : get_code_name(status.error().code),
+              context.connection.peer_address, context.connection.application_name,
+              context.connection.user_name);
+}
+
+void CommandMonitor::record_closed_connection(std::string_view peer_address,
+                                              std::string_view reason) {
+  closed_connection_count_.increment();
+  if (!admit_log_record()) return;
+  WAYBILL_LOG(runtime_, warning, "client_connection_closed", "client={}: {}", peer_address, reason);
+}
+
+std::int64_t CommandMonitor::get_command_count(const Command& command) const {
+  const Histogram* histogram = durations_[get_command_index(command)];
+  if (histogram == nullptr) return 0;
+  return static_cast<std::int64_t>(
+      std::reduce(histogram->get_buckets().begin(), histogram->get_buckets().end()));
+}
+
+bool CommandMonitor::admit_log_record() {
+  const MonotonicTime now = runtime_.get_monotonic_time();
+  if (now >= log_window_end_) {
+    log_window_end_ = now + 1s;
+    log_window_record_count_ = 0;
+  }
+  return ++log_window_record_count_ <= max_log_records_per_second;
+}
+
+}  // namespace waybill::router

@@ -1,0 +1,200 @@
+#include "router/protocol/command_runner.h"
+
+#include "document/json.h"
+#include "router/auth/auth.h"
+#include "router/commands/command_table.h"
+#include "router/commands/handlers.h"
+#include "router/protocol/client_error.h"
+#include "router/protocol/cluster_time.h"
+#include "router/protocol/namespace_name.h"
+
+namespace waybill::router {
+namespace {
+
+constexpr std::size_t initial_reply_bytes = 256;
+
+Status resolve_target(const Command& command, Request& request) {
+  if (command.has_trait(CommandTrait::admin_only) && request.database != "admin") {
+    return make_error(ErrorCode::unauthorized, "{} may only be run against the admin database.",
+                      command.name);
+  }
+  if (command.has_trait(CommandTrait::names_collection)) {
+    ASSIGN_OR_RETURN(request.collection_name,
+                     make_collection_name(request.database, request.target));
+  } else if (command.has_trait(CommandTrait::names_namespace)) {
+    ASSIGN_OR_RETURN(request.collection_name, parse_collection_name(request.target));
+  } else if (request.database != "$external") {
+    RETURN_IF_ERROR(validate_database_name(request.database));
+  }
+  if (!request.sequences.empty() && !command.has_trait(CommandTrait::writes_documents)) {
+    return make_error(ErrorCode::failed_to_parse, "{} does not accept a document sequence",
+                      command.name);
+  }
+  return {};
+}
+
+Status check_capacity(const Command& command, Context& context) {
+  const Options& options = context.services.options;
+  if (context.connection.is_over_limit) {
+    context.services.monitor.record_overload_refusal();
+    return make_error(ErrorCode::overloaded, "the router has max_connection_count={} connections",
+                      options.max_connection_count);
+  }
+  if (context.services.running_command_count >= options.max_running_command_count &&
+      command.privilege != security::Privilege::none) {
+    context.services.monitor.record_overload_refusal();
+    return make_error(ErrorCode::overloaded,
+                      "the router is running max_running_command_count={} commands",
+                      options.max_running_command_count);
+  }
+  return {};
+}
+
+// Sets `command` if the request names one, even if the request is then refused.
+Status admit_command(const wire::Message& message, Context& context, const Command*& command) {
+  Request& request = context.request;
+  Status parse_status = parse_request(message, request);
+  command = find_command(request.name);
+  RETURN_IF_ERROR(std::move(parse_status));
+  if (command == nullptr || (command->has_trait(CommandTrait::test_only) &&
+                             !context.services.options.enable_test_commands)) {
+    return make_unknown_command_error(request.name);
+  }
+  if (command->has_trait(CommandTrait::handshake)) record_application_name(context);
+  RETURN_IF_ERROR(auth::authorize(context, command->privilege, request.database));
+  RETURN_IF_ERROR(resolve_target(*command, request));
+  return check_capacity(*command, context);
+}
+
+// Counts a command as running for the lifetime of this object.
+class RunningCommand {
+ public:
+  RunningCommand(Services& services, const Command& command)
+      : count_(services.running_command_count),
+        weight_(command.has_trait(CommandTrait::handshake) ? 0 : 1) {
+    count_ += weight_;
+  }
+  RunningCommand(const RunningCommand&) = delete;
+  ~RunningCommand() { count_ -= weight_; }
+
+ private:
+  std::size_t& count_;
+  std::size_t weight_;
+};
+
+void begin_reply(Context& context, const wire::Message& message, std::int32_t reply_id) {
+  std::string frame;
+  frame.reserve(initial_reply_bytes);
+  if (message.op_code == wire::OpCode::query) {
+    wire::begin_legacy_reply(frame, reply_id, message.request_id);
+  } else {
+    wire::begin_message(frame, reply_id, message.request_id);
+  }
+  context.reply = document::Builder(std::move(frame));
+}
+
+void append_labels(document::Builder& reply, const std::vector<std::string_view>& labels) {
+  if (labels.empty()) return;
+  reply.begin_array("errorLabels");
+  for (const std::string_view label : labels) reply.append_string("", label);
+  reply.end_nested();
+}
+
+// Appends the labels of a fault that the fail point injected, as an error or a writeConcernError.
+void append_injected_labels(Context& context, const InjectedFault& fault, ErrorCode code) {
+  if (fault.error_labels) {
+    const DocumentView labels(*fault.error_labels);
+    if (!labels.empty()) context.reply.append_array("errorLabels", labels);
+  } else if (context.request.transaction_number && is_retryable_code(code)) {
+    append_labels(context.reply, {retryable_write_label});
+  }
+}
+
+void append_failure(Context& context, const Command* command, const Error& error,
+                    const std::optional<InjectedFault>& fault) {
+  context.reply.append_double("ok", 0);
+  append_error_fields(context.reply, error.code, error.message);
+  context.reply.append_fields(DocumentView(context.error_details));
+  if (fault && fault->error_code) {
+    append_injected_labels(context, *fault, error.code);
+    return;
+  }
+  const bool is_write = command != nullptr && command->has_trait(CommandTrait::writes_documents);
+  append_labels(context.reply, select_error_labels(error, is_write,
+                                                   context.request.transaction_number.has_value()));
+}
+
+void append_success(Context& context, const std::optional<InjectedFault>& fault) {
+  const ValueView members = context.request.unsatisfiable_write_concern;
+  if (fault && !fault->write_concern_error.empty()) {
+    const DocumentView error(fault->write_concern_error);
+    const auto code = static_cast<ErrorCode>(error.get("code").to_exact_int64().value_or(0));
+    context.reply.append_document("writeConcernError", error);
+    append_injected_labels(context, *fault, code);
+  } else if (!members.is_missing()) {
+    context.reply.begin_document("writeConcernError");
+    append_error_fields(context.reply,
+                        members.is_number() ? ErrorCode::unsatisfiable_write_concern
+                                            : ErrorCode::unknown_repl_write_concern,
+                        fmt::format("the write reached a majority; writeConcern.w={} is not "
+                                    "supported by Waybill",
+                                    document::format_value(members)));
+    context.reply.end_nested();
+  }
+  context.reply.append_double("ok", 1);
+}
+
+CommandOutcome finish_reply(Context& context, const wire::Message& message, bool is_success) {
+  if ((message.flags & wire::more_to_come_flag) != 0) return {};
+  append_cluster_times(context);
+  CommandOutcome outcome{context.reply.finish()};
+  wire::finish_frame(outcome.frame, 0);
+  outcome.should_repeat =
+      is_success && context.should_repeat && (message.flags & wire::exhaust_allowed_flag) != 0;
+  if (outcome.should_repeat) {
+    store_little_endian(outcome.frame.data() + wire::header_bytes, wire::more_to_come_flag);
+  }
+  return outcome;
+}
+
+// Runs the part of `fault` that precedes the command.
+Task<Status> inject_fault(Runtime& runtime, const InjectedFault& fault) {
+  if (fault.delay > 0ms) co_await sleep_for(runtime, fault.delay);
+  if (!fault.error_code && !fault.closes_connection) co_return {};
+  co_return make_error(fault.error_code.value_or(ErrorCode::interrupted),
+                       "Failing command via 'failCommand' failpoint");
+}
+
+}  // namespace
+
+Task<CommandOutcome> run_command(Services& services, ConnectionState& connection,
+                                 const wire::Message& message, std::int32_t reply_id) {
+  Context context(services, connection);
+  begin_reply(context, message, reply_id);
+  const Command* command = nullptr;
+  Status status = admit_command(message, context, command);
+  if (status.ok() && connection.is_trusted && !observe_client_times(context))
+    status = co_await verify_client_times(context);
+
+  std::optional<InjectedFault> fault;
+  if (status.ok() && services.fail_point.is_enabled()) {
+    fault = services.fail_point.select_fault(context, command->name);
+    if (fault) status = co_await inject_fault(services.runtime, *fault);
+    if (fault && fault->closes_connection) co_return CommandOutcome{.should_close = true};
+  }
+  if (status.ok()) {
+    const RunningCommand running_command(services, *command);
+    status = co_await command->handler(context);
+  }
+
+  services.monitor.record_command(command, context, status);
+  if (status.ok()) {
+    append_success(context, fault);
+  } else {
+    begin_reply(context, message, reply_id);
+    append_failure(context, command, translate_error(status.error()), fault);
+  }
+  co_return finish_reply(context, message, status.ok());
+}
+
+}  // namespace waybill::router

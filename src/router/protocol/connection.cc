@@ -1,0 +1,159 @@
+#include "router/protocol/connection.h"
+
+#include <limits>
+
+#include "router/protocol/command_runner.h"
+#include "wire/message.h"
+
+namespace waybill::router {
+namespace {
+
+// Smaller buffers are not charged to the budget. Also the request limit without credentials.
+constexpr std::size_t small_buffer_bytes = 16 * kibibyte;
+// How long a connection above the limit may take to send the request that is refused.
+constexpr Duration over_limit_timeout = 1s;
+
+}  // namespace
+
+Connection::Connection(Services& services, std::unique_ptr<Stream> stream)
+    : services_(services), stream_(std::move(stream)), state_(services.runtime) {
+  stream_->set_handler(*this);
+  state_.id = ++services_.accepted_connection_count;
+  state_.peer_address = stream_->get_peer_address();
+  state_.is_trusted = !services_.options.root_user;
+  state_.is_over_limit = services_.connection_count >= services_.options.max_connection_count;
+  // The first request is due as if it had begun to arrive.
+  partial_request_time_ = services_.runtime.get_monotonic_time();
+  services_.connections.push_back(*this);
+  services_.monitor.set_connection_count(++services_.connection_count);
+}
+
+Connection::~Connection() {
+  services_.buffer_budget.set_charge(*this, 0);
+  services_.monitor.set_connection_count(--services_.connection_count);
+  services_.connection_closed.notify_all();
+}
+
+Task<> Connection::serve() {
+  while (!frame_.empty() || !is_finished()) {
+    if (frame_.empty()) {
+      const bool is_notified = co_await state_.changed.wait(get_request_deadline());
+      if (!is_notified && frame_.empty()) close_connection("timeout while waiting for a request");
+      continue;
+    }
+    Result<wire::Message> message = wire::parse_message(frame_);
+    if (!message.ok()) {
+      close_connection(message.error().message);
+      break;
+    }
+    CommandOutcome outcome;
+    do {
+      const std::int32_t reply_id = allocate_reply_id();
+      outcome = co_await run_command(services_, state_, *message, reply_id);
+      if (outcome.should_close) close_connection("closed by the failCommand fail point");
+      send_reply(std::move(outcome.frame));
+      if (!state_.is_closed && stream_->get_unsent_bytes() > small_buffer_bytes) {
+        co_await wait_until_sent();
+      }
+      // Each reply of a stream responds to the previous one.
+      message->request_id = reply_id;
+    } while (outcome.should_repeat && !state_.is_closed);
+    finish_request();
+    if (state_.is_over_limit) break;
+  }
+}
+
+bool Connection::is_finished() const {
+  return state_.is_closed || services_.lifecycle == Lifecycle::draining;
+}
+
+MonotonicTime Connection::get_request_deadline() const {
+  const Duration timeout =
+      state_.is_over_limit ? over_limit_timeout : services_.options.client_timeout;
+  if (partial_request_time_) return *partial_request_time_ + timeout;
+  return state_.is_trusted ? no_deadline : services_.runtime.get_deadline_after(timeout);
+}
+
+std::int32_t Connection::allocate_reply_id() {
+  last_reply_id_ = last_reply_id_ % std::numeric_limits<std::int32_t>::max() + 1;
+  return last_reply_id_;
+}
+
+void Connection::send_reply(std::string frame) {
+  if (state_.is_closed || frame.empty()) return;
+  std::string& output = stream_->get_output_buffer();
+  if (output.empty()) {
+    output.swap(frame);
+  } else {
+    output.append(frame);
+  }
+}
+
+Task<> Connection::wait_until_sent() {
+  const MonotonicTime deadline =
+      services_.runtime.get_deadline_after(services_.options.client_timeout);
+  services_.buffer_budget.set_charge(*this, frame_.size() + stream_->get_unsent_bytes());
+  is_awaiting_drain_ = true;
+  while (!state_.is_closed && stream_->get_unsent_bytes() > 0) {
+    const bool is_notified = co_await state_.changed.wait(deadline);
+    if (!is_notified) close_connection("timeout while the client was reading a reply");
+  }
+  is_awaiting_drain_ = false;
+}
+
+void Connection::finish_request() {
+  services_.buffer_budget.set_charge(*this, 0);
+  frame_.clear();
+  if (frame_.capacity() > small_buffer_bytes) frame_.shrink_to_fit();
+  if (std::exchange(has_paused_stream_, false) && !state_.is_closed) stream_->resume_reading();
+}
+
+std::size_t Connection::handle_data(std::string_view data) {
+  if (data.empty()) return 0;
+  std::size_t consumed_bytes = 0;
+  if (frame_.empty()) {
+    const Result<std::size_t> frame_size = wire::get_frame_size(
+        data, state_.is_trusted ? wire::max_message_bytes : small_buffer_bytes);
+    if (!frame_size.ok()) {
+      close_connection(frame_size.error().message);
+      return 0;
+    }
+    if (*frame_size <= data.size()) {
+      consumed_bytes = *frame_size;
+      frame_.assign(data.data(), consumed_bytes);
+      partial_request_time_.reset();
+      state_.changed.notify_one();
+    } else if (!partial_request_time_) {
+      partial_request_time_ = services_.runtime.get_monotonic_time();
+      state_.changed.notify_one();
+    }
+    if (data.size() > small_buffer_bytes) services_.buffer_budget.set_charge(*this, data.size());
+  }
+  if (!frame_.empty() && consumed_bytes < data.size() && !state_.is_closed) {
+    has_paused_stream_ = true;
+    stream_->pause_reading();
+  }
+  return consumed_bytes;
+}
+
+void Connection::handle_close(const Error& /*error*/) {
+  state_.is_closed = true;
+  stream_.reset();
+  state_.changed.notify_one();
+}
+
+void Connection::handle_drain() {
+  if (is_awaiting_drain_) state_.changed.notify_one();
+}
+
+void Connection::handle_eviction() {
+  close_connection("the buffers of all clients exceed max_client_buffer_bytes");
+}
+
+void Connection::close_connection(std::string_view reason) {
+  if (state_.is_closed) return;
+  services_.monitor.record_closed_connection(state_.peer_address, reason);
+  handle_close({});
+}
+
+}  // namespace waybill::router

@@ -1,0 +1,52 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <string>
+#include <string_view>
+
+#include "router/context.h"
+#include "runtime/condition.h"
+#include "runtime/network.h"
+
+namespace waybill::router {
+
+// One client connection. It runs one command at a time and reads no further while it does, so a
+// client can hold at most one request and one reply in memory.
+class Connection final : public ListHook<>, StreamHandler, BufferBudget::Holder {
+ public:
+  Connection(Services& services, std::unique_ptr<Stream> stream);
+  ~Connection();
+
+  // Returns when the connection must be closed.
+  Task<> serve();
+  // Makes serve() check the router's lifecycle.
+  void wake() { state_.changed.notify_one(); }
+
+ private:
+  std::size_t handle_data(std::string_view data) override;
+  void handle_close(const Error& error) override;
+  void handle_drain() override;
+  void handle_eviction() override;
+
+  void close_connection(std::string_view reason);
+  bool is_finished() const;
+  MonotonicTime get_request_deadline() const;
+  std::int32_t allocate_reply_id();
+  void send_reply(std::string frame);
+  void finish_request();
+  Task<> wait_until_sent();
+
+  Services& services_;
+  std::unique_ptr<Stream> stream_;
+  ConnectionState state_;
+  // The request in execution; empty between requests.
+  std::string frame_;
+  // When the first bytes of an incomplete request arrived.
+  std::optional<MonotonicTime> partial_request_time_;
+  std::int32_t last_reply_id_ = 0;
+  bool has_paused_stream_ = false;
+  bool is_awaiting_drain_ = false;
+};
+
+}  // namespace waybill::router

@@ -1,0 +1,34 @@
+#pragma once
+
+#include <string>
+#include <string_view>
+
+#include "base/result.h"
+#include "document/bson.h"
+
+namespace waybill::router {
+
+// A collection's name is "<database>.<collection>".
+inline constexpr std::size_t max_database_name_bytes = 63;
+inline constexpr std::size_t max_collection_name_bytes = 255;
+
+inline std::string_view get_database_part(std::string_view name) {
+  return name.substr(0, name.find('.'));
+}
+
+inline std::string_view get_collection_part(std::string_view name) {
+  return name.substr(name.find('.') + 1);
+}
+
+// The collections of the config database are views of the catalog, computed by the router.
+inline bool is_config_collection(std::string_view name) { return name.starts_with("config."); }
+
+// These fail with invalid_namespace.
+Status validate_database_name(std::string_view database);
+Result<std::string> make_collection_name(std::string_view database, document::ValueView collection);
+Result<std::string> parse_collection_name(document::ValueView name);
+
+// Fails if clients may not create or change the collection `name`.
+Status check_collection_is_writable(std::string_view name);
+
+}  // namespace waybill::router

@@ -1,0 +1,213 @@
+#include "router/protocol/request.h"
+
+#include <algorithm>
+#include <limits>
+
+#include "document/json.h"
+#include "document/validation.h"
+
+namespace waybill::router {
+namespace {
+
+constexpr ErrorCode missing_database_code{40571};
+constexpr ErrorCode api_version_error_code{322};
+constexpr std::size_t session_id_bytes = 16;
+// Two members are a majority of a three-member shard.
+constexpr std::int64_t max_satisfiable_member_count = 2;
+constexpr std::int64_t max_time_limit_ms = std::numeric_limits<std::int32_t>::max();
+
+Status check_type(const document::Field& field, BsonType type) {
+  if (field.value.type() == type) return {};
+  return make_error(ErrorCode::type_mismatch,
+                    "BSON field '{}' is the wrong type '{}', expected type '{}'", field.name,
+                    document::get_type_name(field.value.type()), document::get_type_name(type));
+}
+
+Status parse_session(const document::Field& field, Request& request) {
+  RETURN_IF_ERROR(check_type(field, BsonType::document));
+  const ValueView id = field.value.as_document().get("id");
+  if (id.type() != BsonType::binary || id.as_binary().size() != session_id_bytes) {
+    return make_error(ErrorCode::type_mismatch, "BSON field 'lsid.id' must be a UUID");
+  }
+  request.session_id = id.as_binary();
+  return {};
+}
+
+Status parse_transaction_number(const document::Field& field, Request& request) {
+  if (!field.value.is_integer()) return check_type(field, BsonType::int64);
+  if (field.value.to_int64() < 0) {
+    return make_error(ErrorCode::bad_value, "txnNumber={} is negative", field.value.to_int64());
+  }
+  request.transaction_number = field.value.to_int64();
+  return {};
+}
+
+Status parse_cluster_time(const document::Field& field, Request& request) {
+  RETURN_IF_ERROR(check_type(field, BsonType::document));
+  const document::Field time{"$clusterTime.clusterTime",
+                             field.value.as_document().get("clusterTime")};
+  RETURN_IF_ERROR(check_type(time, BsonType::timestamp));
+  request.cluster_time = HybridTime{time.value.as_timestamp()};
+  return {};
+}
+
+Status parse_max_time(const document::Field& field, Request& request) {
+  const std::int64_t milliseconds = field.value.to_exact_int64().value_or(-1);
+  if (milliseconds < 0 || milliseconds > max_time_limit_ms) {
+    return make_error(ErrorCode::bad_value, "maxTimeMS={} is not an integer in [0, {}]",
+                      document::format_value(field.value), max_time_limit_ms);
+  }
+  if (milliseconds > 0) request.max_time = milliseconds * 1ms;
+  return {};
+}
+
+Result<ReadPreference> parse_read_mode(std::string_view mode) {
+  if (mode == "primary") return ReadPreference::primary;
+  if (mode == "primaryPreferred") return ReadPreference::primary_preferred;
+  if (mode == "secondary") return ReadPreference::secondary;
+  if (mode == "secondaryPreferred" || mode == "nearest") return ReadPreference::any_member;
+  return make_error(ErrorCode::failed_to_parse, "$readPreference.mode='{}' is not valid", mode);
+}
+
+Status parse_read_preference(const document::Field& field, ReadSettings& read) {
+  RETURN_IF_ERROR(check_type(field, BsonType::document));
+  Arguments arguments(field.name, field.value.as_document());
+  ASSIGN_OR_RETURN(read.preference, parse_read_mode(arguments.get_string("mode")));
+  // Members have no tags, so only a list that is empty or has the empty tag set can match.
+  const DocumentView tag_sets = arguments.get_array("tags");
+  bool can_match = tag_sets.empty();
+  for (const auto& [index, tags] : tag_sets) {
+    can_match |= tags.is_document() && tags.as_document().empty();
+  }
+  if (!can_match) return make_unsupported_error("option '$readPreference.tags'");
+  const ValueView staleness = arguments.get_value("maxStalenessSeconds");
+  if (staleness.is_number() && staleness.to_double() > 0) {
+    read.max_lag_ms = static_cast<std::uint32_t>(
+        std::clamp(staleness.to_double() * 1000, 1.0, double{max_time_limit_ms}));
+  }
+  arguments.ignore_fields({"hedge"});
+  return arguments.finish();
+}
+
+Status parse_read_concern(const document::Field& field, ReadSettings& read) {
+  RETURN_IF_ERROR(check_type(field, BsonType::document));
+  Arguments arguments(field.name, field.value.as_document());
+  const std::string_view level = arguments.get_string("level");
+  read.is_linearizable = level == "linearizable";
+  if (level == "snapshot") return make_unsupported_error("readConcern level 'snapshot'");
+  if (!level.empty() && level != "majority" && level != "local" && level != "available" &&
+      !read.is_linearizable) {
+    return make_error(ErrorCode::failed_to_parse, "readConcern.level='{}' is not valid", level);
+  }
+  const ValueView after_time = arguments.get_typed_value("afterClusterTime", BsonType::timestamp);
+  if (!after_time.is_missing()) read.after_time = HybridTime{after_time.as_timestamp()};
+  arguments.refuse_fields({"atClusterTime", "afterOpTime"});
+  arguments.ignore_fields({"provenance"});
+  return arguments.finish();
+}
+
+// Every write waits for a durable majority, which satisfies j, fsync and any lower w.
+Status parse_write_concern(const document::Field& field, Request& request) {
+  RETURN_IF_ERROR(check_type(field, BsonType::document));
+  Arguments arguments(field.name, field.value.as_document());
+  const ValueView members = arguments.get_value("w");
+  if (members.is_number() && members.to_int64() < 0) {
+    return make_error(ErrorCode::failed_to_parse, "writeConcern.w={} is negative",
+                      members.to_int64());
+  }
+  const bool is_satisfiable =
+      members.is_missing() || (members.is_string() && members.as_string() == "majority") ||
+      (members.is_number() && members.to_int64() <= max_satisfiable_member_count);
+  if (!is_satisfiable) request.unsatisfiable_write_concern = members;
+  arguments.ignore_fields({"j", "fsync", "wtimeout", "provenance"});
+  return arguments.finish();
+}
+
+Status parse_api_version(const document::Field& field) {
+  RETURN_IF_ERROR(check_type(field, BsonType::string));
+  if (field.value.as_string() == "1") return {};
+  return make_error(api_version_error_code, "apiVersion='{}' is not '1'", field.value.as_string());
+}
+
+Status parse_field(const document::Field& field, Request& request) {
+  const std::string_view name = field.name;
+  if (name == "$db") {
+    RETURN_IF_ERROR(check_type(field, BsonType::string));
+    request.database = field.value.as_string();
+    return {};
+  }
+  if (name == "lsid") return parse_session(field, request);
+  if (name == "txnNumber") return parse_transaction_number(field, request);
+  if (name == "$clusterTime") return parse_cluster_time(field, request);
+  if (name == "$readPreference") return parse_read_preference(field, request.read);
+  if (name == "readConcern") return parse_read_concern(field, request.read);
+  if (name == "writeConcern") return parse_write_concern(field, request);
+  if (name == "maxTimeMS") return parse_max_time(field, request);
+  if (name == "apiVersion") return parse_api_version(field);
+  if (name == "startTransaction" || name == "autocommit") {
+    return make_unsupported_error("a multi-document transaction");
+  }
+  if (name != "comment" && name != "apiStrict" && name != "apiDeprecationErrors") {
+    request.arguments.add_field(field);
+  }
+  return {};
+}
+
+// An OP_QUERY names its database in its namespace, and may wrap the command in $query.
+Result<DocumentView> unwrap_legacy_command(const wire::Message& message, Request& request) {
+  constexpr std::string_view suffix = ".$cmd";
+  DocumentView body(message.body);
+  const document::Field first = body.get_first_field();
+  if (first.name == "$query" && first.value.is_document()) body = first.value.as_document();
+  const std::string_view name = body.get_first_field().name;
+  if (!message.query_namespace.ends_with(suffix) ||
+      (name != "hello" && name != "isMaster" && name != "ismaster")) {
+    return make_error(ErrorCode::unsupported_op_query_command,
+                      "OP_QUERY is supported only for hello, not for '{}'; upgrade the driver",
+                      name);
+  }
+  request.database = message.query_namespace;
+  request.database.remove_suffix(suffix.size());
+  return body;
+}
+
+}  // namespace
+
+Status parse_request(const wire::Message& message, Request& request) {
+  RETURN_IF_ERROR(document::validate_document(message.body));
+  for (wire::DocumentSequence sequence : message.sequences) {
+    while (!sequence.documents.empty()) {
+      RETURN_IF_ERROR(document::validate_document(wire::take_document(sequence.documents)));
+    }
+  }
+  request.sequences = message.sequences;
+  DocumentView body(message.body);
+  if (message.op_code == wire::OpCode::query) {
+    ASSIGN_OR_RETURN(body, unwrap_legacy_command(message, request));
+  }
+  return parse_command_body(body, request);
+}
+
+Status parse_command_body(DocumentView body, Request& request) {
+  if (body.empty()) return make_error(ErrorCode::failed_to_parse, "the command document is empty");
+  auto field = body.begin();
+  request.body = body;
+  request.name = field->name;
+  request.target = field->value;
+  request.arguments = Arguments(request.name);
+  for (++field; field != body.end(); ++field) RETURN_IF_ERROR(parse_field(*field, request));
+
+  if (request.database.empty()) {
+    return make_error(missing_database_code, "OP_MSG requests require a $db argument");
+  }
+  if (request.transaction_number && request.session_id.empty()) {
+    return make_error(ErrorCode::invalid_options, "txnNumber requires lsid");
+  }
+  if (request.read.is_linearizable && request.read.preference != ReadPreference::primary) {
+    return make_error(ErrorCode::invalid_options,
+                      "readConcern level 'linearizable' requires read preference 'primary'");
+  }
+  return {};
+}
+
+}  // namespace waybill::router

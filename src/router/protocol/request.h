@@ -1,0 +1,62 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <span>
+#include <string>
+#include <string_view>
+
+#include "base/hybrid_clock.h"
+#include "router/protocol/arguments.h"
+#include "wire/message.h"
+
+namespace waybill::router {
+
+enum class ReadPreference : std::uint8_t {
+  primary,
+  primary_preferred,
+  secondary,
+  // secondaryPreferred and nearest.
+  any_member,
+};
+
+// What $readPreference and readConcern ask of a read.
+struct ReadSettings {
+  ReadPreference preference = ReadPreference::primary;
+  bool is_linearizable = false;
+  // maxStalenessSeconds. Zero: the follower's own bound.
+  std::uint32_t max_lag_ms = 0;
+  HybridTime after_time{};
+};
+
+// A command with the fields that all commands share parsed. The views point into the frame.
+struct Request {
+  DocumentView body;
+  std::span<const wire::DocumentSequence> sequences;
+  // The first field: the command's name, and usually a collection's name.
+  std::string_view name;
+  ValueView target;
+  std::string_view database;
+  // "<database>.<collection>", for commands that name a collection.
+  std::string collection_name;
+  // The command's own fields.
+  Arguments arguments;
+
+  // The 16 bytes of lsid.id, or none.
+  std::string_view session_id;
+  std::optional<std::int64_t> transaction_number;
+  std::optional<Duration> max_time;
+  HybridTime cluster_time{};
+  ReadSettings read;
+  // writeConcern.w, if it asks for more than a majority.
+  ValueView unsatisfiable_write_concern;
+};
+
+// Validates the BSON of `message` and fills `request`, as far as it can if it fails.
+Status parse_request(const wire::Message& message, Request& request);
+
+// Fills `request` from the valid command document `body`. Keeps the shared fields that `body`
+// omits.
+Status parse_command_body(DocumentView body, Request& request);
+
+}  // namespace waybill::router

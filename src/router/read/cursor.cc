@@ -1,0 +1,62 @@
+#include "router/read/cursor.h"
+
+#include <algorithm>
+#include <limits>
+
+#include "router/context.h"
+
+namespace waybill::router {
+namespace {
+
+constexpr std::uint64_t unlimited_count = std::numeric_limits<std::uint64_t>::max();
+// The type, the index and its terminator of an array element.
+constexpr std::size_t element_overhead_bytes = 10;
+// A computed document may exceed the stored limit by this much, as in MongoDB.
+constexpr std::size_t max_result_bytes = document::max_document_bytes + 16 * kibibyte;
+
+}  // namespace
+
+Task<Status> Cursor::append_batch(Context& context, document::Builder& reply,
+                                  std::optional<std::uint64_t> max_count, std::size_t max_bytes) {
+  const std::uint64_t batch_count =
+      std::min(max_count.value_or(unlimited_count), remaining_count_.value_or(unlimited_count));
+  std::size_t batch_bytes = 0;
+  for (std::uint64_t count = 0; count < batch_count && !is_exhausted();) {
+    if (next_index_ == documents_.size()) {
+      const std::size_t requested_count =
+          batch_count == unlimited_count ? 0 : batch_count - count + skip_count_;
+      std::vector<std::string> documents;
+      CO_RETURN_IF_ERROR(co_await source_->fetch_documents(context, requested_count, documents));
+      adopt_documents(std::move(documents));
+      reply.reserve(reply.size() + std::min(document_bytes_, max_bytes) + kibibyte);
+      continue;
+    }
+    const std::string& document = documents_[next_index_];
+    if (document.size() > max_result_bytes) {
+      co_return make_error(ErrorCode::bson_object_too_large,
+                           "a result of {} bytes exceeds the limit of {}", document.size(),
+                           document::max_document_bytes);
+    }
+    batch_bytes += document.size() + element_overhead_bytes;
+    if (count > 0 && batch_bytes > max_bytes) break;
+    reply.append_document("", DocumentView(document));
+    discard_next_document();
+    ++count;
+    if (remaining_count_) --*remaining_count_;
+  }
+  co_return {};
+}
+
+void Cursor::adopt_documents(std::vector<std::string> documents) {
+  documents_ = std::move(documents);
+  next_index_ = 0;
+  for (const std::string& document : documents_) document_bytes_ += document.size();
+  for (; skip_count_ > 0 && next_index_ < documents_.size(); --skip_count_) discard_next_document();
+}
+
+void Cursor::discard_next_document() {
+  const std::string document = std::move(documents_[next_index_++]);
+  document_bytes_ -= document.size();
+}
+
+}  // namespace waybill::router

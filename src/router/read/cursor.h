@@ -1,0 +1,49 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "document/builder.h"
+#include "router/read/document_source.h"
+
+namespace waybill::router {
+
+// Applies skip and limit to a source and divides the result into batches.
+class Cursor {
+ public:
+  explicit Cursor(std::unique_ptr<DocumentSource> source, std::uint64_t skip = 0,
+                  std::optional<std::uint64_t> limit = {})
+      : source_(std::move(source)), skip_count_(skip), remaining_count_(limit) {}
+  // A cursor over `documents`.
+  explicit Cursor(std::vector<std::string> documents) { adopt_documents(std::move(documents)); }
+
+  // Appends at most `max_count` documents to the array that `reply` has open. Stops before a
+  // document that would exceed `max_bytes`, unless it is the first.
+  Task<Status> append_batch(Context& context, document::Builder& reply,
+                            std::optional<std::uint64_t> max_count, std::size_t max_bytes);
+
+  bool is_exhausted() const {
+    return remaining_count_ == 0 ||
+           (next_index_ == documents_.size() && (source_ == nullptr || source_->is_exhausted()));
+  }
+  std::size_t get_buffered_bytes() const {
+    return document_bytes_ + (source_ == nullptr ? 0 : source_->get_buffered_bytes());
+  }
+
+ private:
+  void adopt_documents(std::vector<std::string> documents);
+  void discard_next_document();
+
+  std::unique_ptr<DocumentSource> source_;
+  std::uint64_t skip_count_ = 0;
+  std::optional<std::uint64_t> remaining_count_;
+  // Fetched from the source. Those before next_index_ are done.
+  std::vector<std::string> documents_;
+  std::size_t next_index_ = 0;
+  std::size_t document_bytes_ = 0;
+};
+
+}  // namespace waybill::router

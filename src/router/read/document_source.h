@@ -1,0 +1,28 @@
+#pragma once
+
+#include <cstddef>
+#include <string>
+#include <vector>
+
+#include "base/result.h"
+#include "runtime/task.h"
+
+namespace waybill::router {
+
+struct Context;
+
+// Produces the documents of a query. It outlives commands, so it keeps no reference to a Context.
+class DocumentSource {
+ public:
+  virtual ~DocumentSource() = default;
+
+  // Does a bounded amount of work and appends its results, possibly none, to `output`.
+  // `requested_count` is a hint; zero asks for as many as one step can produce.
+  // Requires !is_exhausted(). After a failure the source must not be used.
+  virtual Task<Status> fetch_documents(Context& context, std::size_t requested_count,
+                                       std::vector<std::string>& output) = 0;
+  virtual bool is_exhausted() const = 0;
+  virtual std::size_t get_buffered_bytes() const = 0;
+};
+
+}  // namespace waybill::router

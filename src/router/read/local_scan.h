@@ -1,0 +1,32 @@
+#pragma once
+
+#include "messages/shard.pb.h"
+#include "query/query_context.h"
+#include "router/read/document_source.h"
+
+namespace waybill::router {
+
+// Evaluates the constant fields of `scan` over `documents`, as a shard would over a collection.
+// Also reports the syntax errors of a query on no documents.
+Result<std::vector<std::string>> evaluate_scan(const messages::ScanRequest& scan,
+                                               const query::QueryContext& query_context,
+                                               std::vector<std::string> documents);
+
+// A scan of documents that the router computed, such as those of config.chunks.
+class LocalScan final : public DocumentSource {
+ public:
+  LocalScan(messages::ScanRequest scan, std::vector<std::string> documents)
+      : scan_(std::move(scan)), documents_(std::move(documents)) {}
+
+  Task<Status> fetch_documents(Context& context, std::size_t requested_count,
+                               std::vector<std::string>& output) override;
+  bool is_exhausted() const override { return is_exhausted_; }
+  std::size_t get_buffered_bytes() const override;
+
+ private:
+  messages::ScanRequest scan_;
+  std::vector<std::string> documents_;
+  bool is_exhausted_ = false;
+};
+
+}  // namespace waybill::router

@@ -1,0 +1,124 @@
+#include "router/read/query_plan.h"
+
+#include "router/catalog/config_collections.h"
+#include "router/context.h"
+#include "router/protocol/namespace_name.h"
+#include "router/read/local_scan.h"
+#include "router/read/pipeline_source.h"
+#include "router/read/shard_scan.h"
+
+namespace waybill::router {
+namespace {
+
+// Reads the arguments that all queries share.
+QueryPlan begin_plan(Request& request) {
+  QueryPlan plan{request.collection_name, request.read};
+  std::string hint = read_hint(request.arguments);
+  if (!hint.empty()) plan.scan.set_hint(std::move(hint));
+  request.arguments.refuse_collation();
+  return plan;
+}
+
+void read_let_variables(Arguments& arguments, QueryPlan& plan) {
+  const DocumentView variables = arguments.get_document("let");
+  if (!variables.empty()) plan.scan.set_let_variables(std::string(variables.bytes()));
+}
+
+void adopt_pipeline(query::PipelinePlan pipeline, QueryPlan& plan) {
+  plan.scan.set_filter(std::move(pipeline.filter));
+  plan.scan.set_sort(std::move(pipeline.sort));
+  plan.scan.set_limit(pipeline.limit.value_or(0));
+  plan.scan.set_stages(std::move(pipeline.shard_stages));
+  plan.router_stages = std::move(pipeline.router_stages);
+}
+
+}  // namespace
+
+std::string read_hint(Arguments& arguments) {
+  const ValueView hint = arguments.get_value("hint");
+  if (hint.is_missing() || (hint.is_document() && hint.as_document().empty())) return {};
+  if (!hint.is_string() && !hint.is_document()) {
+    arguments.record_error(
+        make_error(ErrorCode::failed_to_parse, "hint must be a string or an object"));
+    return {};
+  }
+  return document::Builder().append_value("hint", hint).finish();
+}
+
+Result<QueryPlan> plan_find(Context& context) {
+  Arguments& arguments = context.request.arguments;
+  QueryPlan plan = begin_plan(context.request);
+  read_let_variables(arguments, plan);
+  plan.scan.set_filter(std::string(get_optional_bytes(arguments.get_document("filter"))));
+  plan.scan.set_projection(std::string(get_optional_bytes(arguments.get_document("projection"))));
+  plan.scan.set_sort(std::string(get_optional_bytes(arguments.get_document("sort"))));
+  plan.skip = arguments.get_count("skip").value_or(0);
+  if (const std::int64_t limit = arguments.get_count("limit").value_or(0); limit > 0) {
+    plan.limit = limit;
+    plan.scan.set_limit(plan.skip + limit);
+  }
+  arguments.refuse_fields({"tailable", "awaitData", "min", "max", "returnKey", "showRecordId"});
+  // A result is never partial: an unavailable shard fails the query.
+  arguments.ignore_fields({"allowDiskUse", "allowPartialResults", "oplogReplay", "batchSize",
+                           "singleBatch", "noCursorTimeout"});
+  RETURN_IF_ERROR(arguments.finish());
+  return plan;
+}
+
+Result<QueryPlan> plan_count(Context& context) {
+  Arguments& arguments = context.request.arguments;
+  QueryPlan plan = begin_plan(context.request);
+  adopt_pipeline(query::plan_count(arguments.get_document("query")), plan);
+  arguments.ignore_fields({"skip", "limit", "fields"});
+  RETURN_IF_ERROR(arguments.finish());
+  return plan;
+}
+
+Result<QueryPlan> plan_distinct(Context& context) {
+  Arguments& arguments = context.request.arguments;
+  QueryPlan plan = begin_plan(context.request);
+  arguments.require_fields({"key"});
+  const std::string_view path = arguments.get_string("key");
+  const DocumentView filter = arguments.get_document("query");
+  RETURN_IF_ERROR(arguments.finish());
+  ASSIGN_OR_RETURN(query::PipelinePlan pipeline, query::plan_distinct(filter, path));
+  adopt_pipeline(std::move(pipeline), plan);
+  return plan;
+}
+
+Result<QueryPlan> plan_aggregate(Context& context, DocumentView stages) {
+  Arguments& arguments = context.request.arguments;
+  QueryPlan plan = begin_plan(context.request);
+  read_let_variables(arguments, plan);
+  arguments.ignore_fields(
+      {"pipeline", "cursor", "explain", "allowDiskUse", "bypassDocumentValidation"});
+  RETURN_IF_ERROR(arguments.finish());
+  const query::QueryContext query_context =
+      context.make_query_context(DocumentView(plan.scan.let_variables()));
+  ASSIGN_OR_RETURN(query::PipelinePlan pipeline, query::split_pipeline(stages, query_context));
+  adopt_pipeline(std::move(pipeline), plan);
+  return plan;
+}
+
+Task<Result<std::unique_ptr<DocumentSource>>> open_source(
+    Context& context, const QueryPlan& plan, std::optional<std::vector<std::string>> input) {
+  if (!input && is_config_collection(plan.collection_name)) {
+    CO_ASSIGN_OR_RETURN(input, co_await read_config_collection(context, plan.collection_name,
+                                                               DocumentView(plan.scan.filter())));
+  }
+  std::unique_ptr<DocumentSource> source;
+  if (input) {
+    source = std::make_unique<LocalScan>(plan.scan, std::move(*input));
+  } else {
+    source = std::make_unique<ShardScan>(plan.collection_name, plan.read, plan.scan);
+  }
+  if (plan.router_stages.empty()) co_return source;
+  const query::QueryContext query_context =
+      context.make_query_context(DocumentView(plan.scan.let_variables()));
+  CO_ASSIGN_OR_RETURN(query::Pipeline pipeline,
+                      query::Pipeline::compile(DocumentView(plan.router_stages), query_context,
+                                               context.services.options.query_memory_bytes));
+  co_return std::make_unique<PipelineSource>(std::move(source), std::move(pipeline));
+}
+
+}  // namespace waybill::router

@@ -1,0 +1,44 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <optional>
+#include <string>
+
+#include "messages/shard.pb.h"
+#include "query/pipeline.h"
+#include "router/protocol/request.h"
+#include "router/read/document_source.h"
+
+namespace waybill::router {
+
+// A find, count, distinct or aggregate command as a scan followed by steps on the router.
+struct QueryPlan {
+  std::string collection_name;
+  ReadSettings read;
+  // Only the fields that are constant for the whole scan: filter, projection, sort, hint,
+  // let_variables, stages, limit and explain.
+  messages::ScanRequest scan;
+  // A BSON array, or no bytes.
+  std::string router_stages;
+  // Applied last.
+  std::uint64_t skip = 0;
+  std::optional<std::uint64_t> limit;
+};
+
+// Each planner reads its command's arguments and checks that no other remains.
+Result<QueryPlan> plan_find(Context& context);
+Result<QueryPlan> plan_count(Context& context);
+Result<QueryPlan> plan_distinct(Context& context);
+// `stages` is the pipeline without a leading stage that produces documents.
+Result<QueryPlan> plan_aggregate(Context& context, DocumentView stages);
+
+// Reads the argument `hint` and returns {hint: <value>}, or no bytes.
+std::string read_hint(Arguments& arguments);
+
+// Returns the source of the plan's documents, before skip and limit. `input` replaces the
+// collection's documents if it is set.
+Task<Result<std::unique_ptr<DocumentSource>>> open_source(
+    Context& context, const QueryPlan& plan, std::optional<std::vector<std::string>> input = {});
+
+}  // namespace waybill::router

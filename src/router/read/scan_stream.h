@@ -1,0 +1,61 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/hybrid_clock.h"
+#include "messages/shard.pb.h"
+#include "router/dispatch/shard_partitioner.h"
+
+namespace waybill::router {
+
+// Documents that one stream has received and not yet returned.
+class ScanBuffer {
+ public:
+  struct Entry {
+    std::string sort_key;
+    std::string document;
+  };
+
+  bool empty() const { return first_index_ == entries_.size(); }
+  std::size_t size() const { return entries_.size() - first_index_; }
+  std::size_t get_bytes() const { return bytes_; }
+  const std::string& get_first_sort_key() const { return entries_[first_index_].sort_key; }
+
+  void append_entry(Entry entry);
+  std::string take_first_document();
+  // Sorts the entries stably and keeps the first `limit`, or all if it is zero.
+  void sort_entries(std::uint64_t limit);
+
+ private:
+  static std::size_t get_entry_bytes(const Entry& entry) {
+    return sizeof(Entry) + entry.sort_key.size() + entry.document.size();
+  }
+
+  std::vector<Entry> entries_;
+  std::size_t first_index_ = 0;
+  std::size_t bytes_ = 0;
+};
+
+// The progress of a scan through the keys of one shard. If they move, the stream ends and new
+// streams continue from its position.
+struct ScanStream {
+  ShardPart part;
+  // Absent before the first batch.
+  std::optional<messages::ScanPosition> position;
+  // A later batch must not come from a follower that is behind this time.
+  HybridTime operation_time{};
+  // The shard has no more to send.
+  bool is_complete = false;
+  // The shard's order is not the requested one, so the buffer is sorted once it is complete.
+  bool needs_sort = false;
+  ScanBuffer buffer;
+
+  // True if the stream's next document cannot be known without another batch.
+  bool needs_batch() const { return !is_complete && (buffer.empty() || needs_sort); }
+  bool can_return_document() const { return !buffer.empty() && !needs_sort; }
+};
+
+}  // namespace waybill::router

@@ -1,0 +1,274 @@
+#include "router/read/shard_scan.h"
+
+#include <algorithm>
+#include <limits>
+
+#include "query/sort.h"
+#include "router/read/local_scan.h"
+#include "runtime/executor.h"
+
+namespace waybill::router {
+namespace {
+
+constexpr ErrorCode sort_memory_limit_code{292};
+constexpr std::size_t max_keys_per_request = 256;
+// A larger buffer is sorted on a background thread.
+constexpr std::size_t max_inline_sort_count = 4096;
+
+}  // namespace
+
+ShardScan::ShardScan(std::string collection_name, ReadSettings read, messages::ScanRequest scan)
+    : collection_name_(std::move(collection_name)), read_(read), scan_(std::move(scan)) {}
+
+bool ShardScan::is_exhausted() const {
+  return is_planned_ &&
+         (streams_.empty() || (scan_.limit() > 0 && returned_count_ >= scan_.limit()));
+}
+
+std::size_t ShardScan::get_buffered_bytes() const {
+  std::size_t bytes = 0;
+  for (const ScanStream& stream : streams_) bytes += stream.buffer.get_bytes();
+  return bytes;
+}
+
+Task<Status> ShardScan::fetch_documents(Context& context, std::size_t requested_count,
+                                        std::vector<std::string>& output) {
+  Dispatcher dispatcher(context, collection_name_);
+  while (needs_round()) {
+    CO_ASSIGN_OR_RETURN(CollectionView view, co_await dispatcher.begin_attempt());
+    CO_RETURN_IF_ERROR(follow_collection(context, std::move(view)));
+    CO_RETURN_IF_ERROR(co_await run_round(context, dispatcher, requested_count));
+    if (is_ordered_) CO_RETURN_IF_ERROR(co_await sort_buffers(context));
+    if (context.connection.is_closed) {
+      co_return make_error(ErrorCode::interrupted, "the client closed its connection");
+    }
+  }
+  move_documents(context.services.options.scan_round_bytes, output);
+  co_return {};
+}
+
+Task<Status> ShardScan::fetch_plans(Context& context) {
+  Dispatcher dispatcher(context, collection_name_);
+  const auto lacks_plan = [this](const ScanStream& stream) {
+    return stream.needs_batch() && !statistics_.contains(stream.part.shard);
+  };
+  while (!is_planned_ || std::ranges::any_of(streams_, lacks_plan)) {
+    CO_ASSIGN_OR_RETURN(CollectionView view, co_await dispatcher.begin_attempt());
+    CO_RETURN_IF_ERROR(follow_collection(context, std::move(view)));
+    CO_RETURN_IF_ERROR(co_await run_round(context, dispatcher, 1));
+  }
+  co_return {};
+}
+
+bool ShardScan::needs_round() const {
+  if (!is_planned_) return true;
+  // A merge needs the next document of every stream; without an order, any document will do.
+  return std::ranges::any_of(streams_, &ScanStream::needs_batch) &&
+         (is_ordered_ || std::ranges::none_of(streams_, &ScanStream::can_return_document));
+}
+
+Status ShardScan::follow_collection(Context& context, CollectionView view) {
+  const bool has_same_keys = view.has_same_keys(view_);
+  view_ = std::move(view);
+  if (has_same_keys) {
+    repartition_streams(context.services.partitioner);
+    return {};
+  }
+  if (returned_count_ == 0) return plan_streams(context);
+  WAYBILL_PROBE(context.services.runtime, "router_cursor_failed_after_collection_change");
+  return make_collection_changed_error(collection_name_);
+}
+
+Status ShardScan::plan_streams(Context& context) {
+  is_planned_ = true;
+  streams_.clear();
+  statistics_.clear();
+  if (!view_.exists()) {
+    RETURN_IF_ERROR(
+        evaluate_scan(scan_, context.make_query_context(DocumentView(scan_.let_variables())), {}));
+    return {};
+  }
+  ASSIGN_OR_RETURN(const query::Sort sort, query::Sort::compile(DocumentView(scan_.sort())));
+  const query::KeySelection selection =
+      select_routed_keys(DocumentView(scan_.filter()), *view_.pattern);
+  const bool has_free_plan = scan_.hint().empty() && !scan_.explain();
+  is_ordered_ = !sort.empty();
+  // A positional projection reads the filter.
+  can_omit_filter_ = selection.is_exact && has_free_plan && scan_.projection().empty();
+  reads_by_key_ = selection.are_document_keys && has_free_plan && scan_.sort().empty() &&
+                  scan_.stages().empty();
+  for (ShardPart& part :
+       context.services.partitioner.partition_intervals(*view_.table, selection.intervals)) {
+    streams_.push_back({std::move(part)});
+  }
+  return {};
+}
+
+void ShardScan::repartition_streams(ShardPartitioner& partitioner) {
+  // Appending invalidates references, and the new streams are current.
+  for (std::size_t index = streams_.size(); index-- > 0;) {
+    if (streams_[index].is_complete || streams_[index].part.is_current(*view_.table)) continue;
+    streams_[index].is_complete = true;
+    const IntervalSet intervals = streams_[index].part.get_exact_intervals();
+    for (ShardPart& part : partitioner.partition_intervals(*view_.table, intervals)) {
+      ScanStream successor{std::move(part), streams_[index].position,
+                           streams_[index].operation_time};
+      streams_.push_back(std::move(successor));
+    }
+  }
+}
+
+Task<Status> ShardScan::run_round(Context& context, Dispatcher& dispatcher,
+                                  std::size_t requested_count) {
+  const auto stream_count =
+      static_cast<std::size_t>(std::ranges::count(streams_, false, &ScanStream::is_complete));
+  if (stream_count == 0) co_return {};
+  const BatchLimits limits{
+      static_cast<std::uint32_t>(
+          std::min<std::size_t>(requested_count, std::numeric_limits<std::uint32_t>::max())),
+      static_cast<std::uint32_t>(context.services.options.scan_round_bytes / stream_count + 1)};
+  std::vector<Task<Status>> calls;
+  for (ScanStream& stream : streams_) {
+    if (!stream.needs_batch()) continue;
+    calls.push_back(reads_by_key_ ? get_batch(dispatcher, stream)
+                                  : scan_batch(dispatcher, stream, limits));
+  }
+  std::vector<Status> results = co_await await_calls(context.services.runtime, std::move(calls));
+  bool has_failure = false;
+  for (Status& result : results) {
+    if (result.ok()) continue;
+    if (!is_internal_code(result.error().code)) co_return result;
+    has_failure = true;
+    dispatcher.record_failure(std::move(result).error());
+  }
+  if (!has_failure) dispatcher.record_progress();
+  for (const ScanStream& stream : streams_) {
+    context.observe_operation_time(to_underlying(stream.operation_time));
+  }
+  co_return {};
+}
+
+ReadSettings ShardScan::get_read_settings(const ScanStream& stream) const {
+  ReadSettings settings = read_;
+  settings.after_time = std::max(read_.after_time, stream.operation_time);
+  return settings;
+}
+
+Task<Status> ShardScan::scan_batch(Dispatcher& dispatcher, ScanStream& stream, BatchLimits limits) {
+  messages::ScanRequest request = scan_;
+  dispatcher.fill_header(*view_.table, stream.part.shard, *request.mutable_header());
+  if (can_omit_filter_) request.clear_filter();
+  copy_intervals(stream.part.intervals, *request.mutable_intervals());
+  request.set_restrict_to_owned(stream.part.owned_intervals != nullptr);
+  if (stream.position) *request.mutable_position() = *stream.position;
+  request.set_max_documents(limits.max_documents);
+  request.set_max_bytes(limits.max_bytes);
+  const ReadSettings settings = get_read_settings(stream);
+  CO_ASSIGN_OR_RETURN(messages::ScanReply reply,
+                      co_await dispatcher.call_for_read(messages::shard_methods::scan_documents,
+                                                        stream.part.shard, request, settings));
+  if (is_ordered_ && reply.sort_keys_size() != reply.documents_size()) {
+    co_return make_error(ErrorCode::protocol_error, "a shard sent {} sort keys for {} documents",
+                         reply.sort_keys_size(), reply.documents_size());
+  }
+  accept_batch(stream, reply);
+  co_return {};
+}
+
+void ShardScan::accept_batch(ScanStream& stream, messages::ScanReply& reply) {
+  stream.operation_time = std::max(stream.operation_time, HybridTime{reply.operation_time()});
+  stream.needs_sort |= is_ordered_ && !reply.is_sorted();
+  stream.is_complete = !reply.has_next_position();
+  stream.position = std::move(*reply.mutable_next_position());
+  for (int index = 0; index < reply.documents_size(); ++index) {
+    stream.buffer.append_entry(
+        {is_ordered_ ? std::move(*reply.mutable_sort_keys(index)) : std::string(),
+         std::move(*reply.mutable_documents(index))});
+  }
+  if (!scan_.explain()) return;
+  ShardStatistics& statistics = statistics_[stream.part.shard];
+  statistics.plan = reply.plan();
+  statistics.returned_count += reply.documents_size();
+  statistics.examined_keys += reply.examined_keys();
+  statistics.examined_documents += reply.examined_documents();
+}
+
+Task<Status> ShardScan::get_batch(Dispatcher& dispatcher, ScanStream& stream) {
+  IntervalSet& intervals = stream.part.intervals;
+  messages::GetRequest request;
+  dispatcher.fill_header(*view_.table, stream.part.shard, *request.mutable_header());
+  const std::size_t key_count = std::min(intervals.size(), max_keys_per_request);
+  for (std::size_t index = 0; index < key_count; ++index) request.add_keys(intervals[index].min);
+  if (!can_omit_filter_) request.set_filter(scan_.filter());
+  if (!scan_.projection().empty()) request.set_projection(scan_.projection());
+  if (!scan_.let_variables().empty()) request.set_let_variables(scan_.let_variables());
+  const ReadSettings settings = get_read_settings(stream);
+  CO_ASSIGN_OR_RETURN(messages::GetReply reply,
+                      co_await dispatcher.call_for_read(messages::shard_methods::get_documents,
+                                                        stream.part.shard, request, settings));
+  if (reply.documents().empty() || reply.documents_size() > request.keys_size()) {
+    co_return make_error(ErrorCode::protocol_error, "a shard answered {} of {} keys",
+                         reply.documents_size(), request.keys_size());
+  }
+  for (std::string& document : *reply.mutable_documents()) {
+    if (!document.empty()) stream.buffer.append_entry({{}, std::move(document)});
+  }
+  intervals.erase(intervals.begin(), intervals.begin() + reply.documents_size());
+  stream.is_complete = intervals.empty();
+  stream.operation_time = std::max(stream.operation_time, HybridTime{reply.operation_time()});
+  co_return {};
+}
+
+Task<Status> ShardScan::sort_buffers(Context& context) {
+  const std::uint64_t limit = scan_.limit();
+  for (ScanStream& stream : streams_) {
+    const bool has_surplus = limit > 0 && stream.buffer.size() / 2 >= limit;
+    if (!stream.needs_sort || (!stream.is_complete && !has_surplus)) continue;
+    const auto sort = [&] { stream.buffer.sort_entries(limit); };
+    if (stream.buffer.size() <= max_inline_sort_count) {
+      sort();
+    } else {
+      co_await run_in_background(context.services.runtime, Lane::bulk, sort);
+    }
+    stream.needs_sort = !stream.is_complete;
+  }
+  if (get_buffered_bytes() > context.services.options.query_memory_bytes) {
+    co_return make_error(sort_memory_limit_code,
+                         "Sort exceeded memory limit of {} bytes; add an index or a limit",
+                         context.services.options.query_memory_bytes);
+  }
+  co_return {};
+}
+
+void ShardScan::move_documents(std::size_t max_bytes, std::vector<std::string>& output) {
+  const auto is_after = [](const ScanStream* left, const ScanStream* right) {
+    const int order = left->buffer.get_first_sort_key().compare(right->buffer.get_first_sort_key());
+    return order != 0 ? order > 0 : left > right;
+  };
+  std::vector<ScanStream*> heap;
+  for (ScanStream& stream : streams_) {
+    if (stream.can_return_document()) heap.push_back(&stream);
+  }
+  std::ranges::make_heap(heap, is_after);
+  for (std::size_t bytes = 0; !heap.empty() && bytes < max_bytes && !is_exhausted();) {
+    std::ranges::pop_heap(heap, is_after);
+    ScanStream& stream = *heap.back();
+    do {
+      output.push_back(stream.buffer.take_first_document());
+      bytes += output.back().size();
+      ++returned_count_;
+    } while (!is_ordered_ && !stream.buffer.empty() && !is_exhausted());
+    if (!stream.buffer.empty()) {
+      std::ranges::push_heap(heap, is_after);
+    } else if (is_ordered_ && !stream.is_complete) {
+      break;
+    } else {
+      heap.pop_back();
+    }
+  }
+  std::erase_if(streams_, [](const ScanStream& stream) {
+    return stream.is_complete && stream.buffer.empty();
+  });
+}
+
+}  // namespace waybill::router

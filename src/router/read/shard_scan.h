@@ -1,0 +1,73 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "router/dispatch/dispatcher.h"
+#include "router/read/document_source.h"
+#include "router/read/scan_stream.h"
+
+namespace waybill::router {
+
+// Reads the matching documents of a collection from its shards, merged in sort order. All progress
+// is kept here, so the scan survives migrations and failovers. It fails with query_plan_killed if
+// the collection is dropped or re-keyed after it has returned a document.
+class ShardScan final : public DocumentSource {
+ public:
+  // What one shard did, for explain.
+  struct ShardStatistics {
+    // BSON.
+    std::string plan;
+    std::uint64_t returned_count = 0;
+    std::uint64_t examined_keys = 0;
+    std::uint64_t examined_documents = 0;
+  };
+
+  // `scan` has only the fields that QueryPlan::scan has.
+  ShardScan(std::string collection_name, ReadSettings read, messages::ScanRequest scan);
+
+  Task<Status> fetch_documents(Context& context, std::size_t requested_count,
+                               std::vector<std::string>& output) override;
+  bool is_exhausted() const override;
+  std::size_t get_buffered_bytes() const override;
+
+  // Reads just enough for each shard to report its plan.
+  Task<Status> fetch_plans(Context& context);
+  // Empty unless scan.explain is set.
+  const std::map<ShardId, ShardStatistics>& get_statistics() const { return statistics_; }
+
+ private:
+  struct BatchLimits {
+    std::uint32_t max_documents = 0;
+    std::uint32_t max_bytes = 0;
+  };
+
+  bool needs_round() const;
+  Status follow_collection(Context& context, CollectionView view);
+  Status plan_streams(Context& context);
+  void repartition_streams(ShardPartitioner& partitioner);
+  Task<Status> run_round(Context& context, Dispatcher& dispatcher, std::size_t requested_count);
+  Task<Status> scan_batch(Dispatcher& dispatcher, ScanStream& stream, BatchLimits limits);
+  Task<Status> get_batch(Dispatcher& dispatcher, ScanStream& stream);
+  void accept_batch(ScanStream& stream, messages::ScanReply& reply);
+  ReadSettings get_read_settings(const ScanStream& stream) const;
+  Task<Status> sort_buffers(Context& context);
+  void move_documents(std::size_t max_bytes, std::vector<std::string>& output);
+
+  std::string collection_name_;
+  ReadSettings read_;
+  messages::ScanRequest scan_;
+
+  CollectionView view_;
+  bool is_planned_ = false;
+  bool is_ordered_ = false;
+  // Every document in the streams' intervals matches, so the filter is not sent.
+  bool can_omit_filter_ = false;
+  // Each interval is one document key, which a GetRequest reads from the shard's cache.
+  bool reads_by_key_ = false;
+  std::vector<ScanStream> streams_;
+  std::uint64_t returned_count_ = 0;
+  std::map<ShardId, ShardStatistics> statistics_;
+};
+
+}  // namespace waybill::router

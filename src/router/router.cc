@@ -1,0 +1,71 @@
+#include "router/router.h"
+
+#include "router/protocol/connection.h"
+#include "router/services.h"
+
+namespace waybill::router {
+namespace {
+
+// Connections above max_connection_count that are kept just long enough to send them an error.
+constexpr std::size_t max_refused_connection_count = 64;
+
+Task<> serve_connection(std::unique_ptr<Connection> connection) { co_await connection->serve(); }
+
+void enter_phase(Services& services, Lifecycle lifecycle) {
+  services.lifecycle = lifecycle;
+  for (Connection& connection : services.connections) connection.wake();
+}
+
+}  // namespace
+
+Router::Router(Runtime& runtime, rpc::Identity identity, replication::ReplicaSet config_set,
+               Options options)
+    : services_(std::make_unique<Services>(runtime, std::move(identity), std::move(config_set),
+                                           std::move(options))),
+      connection_tasks_(runtime) {}
+
+Router::~Router() = default;
+
+Status Router::start(const std::string& address) {
+  ASSIGN_OR_RETURN(listener_, services_->runtime.get_network().listen(
+                                  address, Channel::client, [this](std::unique_ptr<Stream> stream) {
+                                    accept_connection(std::move(stream));
+                                  }));
+  port_ = listener_->get_port();
+  services_->shards.start_loading();
+  return {};
+}
+
+bool Router::is_ready() const {
+  return services_->lifecycle == Lifecycle::serving && services_->shards.is_loaded();
+}
+
+void Router::accept_connection(std::unique_ptr<Stream> stream) {
+  if (services_->connection_count >=
+      services_->options.max_connection_count + max_refused_connection_count) {
+    return;
+  }
+  connection_tasks_.spawn(
+      serve_connection(std::make_unique<Connection>(*services_, std::move(stream))));
+}
+
+Task<> Router::shut_down() {
+  Services& services = *services_;
+  enter_phase(services, Lifecycle::quiescing);
+  co_await wait_for_connections(services.options.quiesce_period);
+
+  listener_.reset();
+  enter_phase(services, Lifecycle::draining);
+  co_await wait_for_connections(services.options.drain_timeout);
+  connection_tasks_.cancel_all();
+}
+
+Task<> Router::wait_for_connections(Duration timeout) {
+  Runtime& runtime = services_->runtime;
+  const MonotonicTime deadline = runtime.get_deadline_after(timeout);
+  while (services_->connection_count > 0 && runtime.get_monotonic_time() < deadline) {
+    co_await services_->connection_closed.wait(deadline);
+  }
+}
+
+}  // namespace waybill::router

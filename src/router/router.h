@@ -1,0 +1,49 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <string>
+
+#include "base/result.h"
+#include "replication/replica_set.pb.h"
+#include "router/options.h"
+#include "rpc/method.h"
+#include "runtime/network.h"
+#include "runtime/task_group.h"
+
+namespace waybill::router {
+
+struct Services;
+
+// The router role: serves the MongoDB wire protocol. It keeps no durable state.
+class Router {
+ public:
+  Router(Runtime& runtime, rpc::Identity identity, replication::ReplicaSet config_set,
+         Options options = {});
+  ~Router();
+
+  // Listens for clients on `address` ("host:port"). Does not wait for the config service.
+  Status start(const std::string& address);
+  // Requires a successful start().
+  std::uint16_t get_port() const { return port_; }
+  // True once the config service has answered, and until shut_down() begins.
+  bool is_ready() const;
+
+  // Tells drivers to use other routers, lets running commands finish and closes all connections.
+  // Takes at most quiesce_period plus drain_timeout.
+  Task<> shut_down();
+
+  Services& get_services() { return *services_; }
+
+ private:
+  void accept_connection(std::unique_ptr<Stream> stream);
+  // Suspends until no connection is open, for at most `timeout`.
+  Task<> wait_for_connections(Duration timeout);
+
+  std::unique_ptr<Services> services_;
+  std::uint16_t port_ = 0;
+  std::unique_ptr<Listener> listener_;
+  TaskGroup connection_tasks_;
+};
+
+}  // namespace waybill::router

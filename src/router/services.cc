@@ -1,0 +1,45 @@
+#include "router/services.h"
+
+#include "document/value.h"
+#include "messages/config_methods.h"
+#include "router/protocol/connection.h"
+
+namespace waybill::router {
+namespace {
+
+routing::RoutingCache::Fetcher make_fetcher(replication::ReplicaSetClient& config_client) {
+  return [&config_client](const routing::RoutingRequest& request, MonotonicTime deadline) {
+    constexpr auto method = messages::config_methods::get_routing;
+    return request.is_linearizable()
+               ? config_client.call_primary_idempotent(method, request, deadline)
+               : config_client.call_any_member(method, request, deadline);
+  };
+}
+
+}  // namespace
+
+Services::Services(Runtime& node_runtime, rpc::Identity identity,
+                   replication::ReplicaSet config_set, Options router_options)
+    : runtime(node_runtime),
+      options(std::move(router_options)),
+      start_time(runtime.get_monotonic_time()),
+      object_id_counter(runtime.generate_random() / 2),
+      process_id(generate_object_id()),
+      rpc_client(runtime, std::move(identity), options.rpc),
+      config_client(runtime, rpc_client, std::move(config_set), options.replica_set_client),
+      routing_cache(runtime, make_fetcher(config_client), options.routing),
+      shards(runtime, options, rpc_client, config_client, routing_cache),
+      partitioner(options.max_listed_range_count),
+      sessions(runtime),
+      cursors(runtime, options),
+      users(runtime, config_client, options.root_user),
+      monitor(runtime, options.slow_operation_threshold),
+      buffer_budget(options.max_client_buffer_bytes),
+      connection_closed(runtime) {}
+
+document::ObjectId Services::generate_object_id() {
+  return document::make_object_id(get_seconds(make_hybrid_time(runtime.get_wall_time())),
+                                  ++object_id_counter);
+}
+
+}  // namespace waybill::router

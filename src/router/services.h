@@ -1,0 +1,69 @@
+#pragma once
+
+#include <cstdint>
+
+#include "document/bson.h"
+#include "replication/replica_set_client.h"
+#include "router/auth/user_cache.h"
+#include "router/dispatch/collection_view.h"
+#include "router/dispatch/shard_directory.h"
+#include "router/dispatch/shard_partitioner.h"
+#include "router/options.h"
+#include "router/protocol/buffer_budget.h"
+#include "router/protocol/command_monitor.h"
+#include "router/protocol/fail_point.h"
+#include "router/read/cursor_registry.h"
+#include "router/write/session_pool.h"
+#include "routing/routing_cache.h"
+#include "rpc/client.h"
+
+namespace waybill::router {
+
+class Connection;
+
+enum class Lifecycle : std::uint8_t {
+  serving,
+  // Commands are served, but hello fails so that drivers select other routers.
+  quiescing,
+  // Each connection closes after its current command.
+  draining,
+};
+
+// The state that all connections of one router share.
+struct Services {
+  Services(Runtime& node_runtime, rpc::Identity identity, replication::ReplicaSet config_set,
+           Options router_options);
+
+  // Returns an ObjectId greater than those that this router generated in the same second.
+  document::ObjectId generate_object_id();
+  std::int64_t get_unix_ms() { return to_milliseconds(runtime.get_wall_time().time_since_epoch()); }
+
+  Runtime& runtime;
+  const Options options;
+  const MonotonicTime start_time;
+  std::uint64_t object_id_counter;
+  // Distinguishes this process from its predecessors in topologyVersion.
+  const document::ObjectId process_id;
+
+  rpc::Client rpc_client;
+  replication::ReplicaSetClient config_client;
+  routing::RoutingCache routing_cache;
+  ShardDirectory shards;
+  ShardPartitioner partitioner;
+  PatternCache patterns;
+  SessionPool sessions;
+  CursorRegistry cursors;
+  auth::UserCache users;
+  FailPoint fail_point;
+  CommandMonitor monitor;
+  BufferBudget buffer_budget;
+
+  Lifecycle lifecycle = Lifecycle::serving;
+  IntrusiveList<Connection> connections;
+  Condition connection_closed;
+  std::size_t connection_count = 0;
+  std::int64_t accepted_connection_count = 0;
+  std::size_t running_command_count = 0;
+};
+
+}  // namespace waybill::router

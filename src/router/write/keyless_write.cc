@@ -1,0 +1,186 @@
+#include "router/write/keyless_write.h"
+
+#include <algorithm>
+
+#include "document/value.h"
+#include "router/write/statement_encoding.h"
+
+namespace waybill::router {
+namespace {
+
+// An attempt number is a round above this many random bits.
+constexpr int attempt_random_bits = 48;
+constexpr std::uint64_t max_round = 0xFFFF;
+
+class KeylessAttempt {
+ public:
+  KeylessAttempt(Context& context, Dispatcher& dispatcher, const CollectionView& view,
+                 WriteCommand& command, std::size_t index)
+      : context_(context),
+        dispatcher_(dispatcher),
+        view_(view),
+        command_(command),
+        index_(index),
+        statement_(command.statements[index]),
+        position_(view.table->get_position()) {}
+
+  Task<Status> run_attempt();
+
+ private:
+  messages::LocateRequest make_locate_request(const IntervalSet& intervals) const;
+  // Returns true if every shard answered and none knows an outcome or a higher attempt.
+  Task<bool> locate_candidate(const IntervalSet& intervals);
+  bool accept_location(Result<messages::LocateReply> reply);
+  Status set_target(const IntervalSet& intervals, messages::Statement& message);
+  void record_conflict(std::string_view reason);
+
+  Context& context_;
+  Dispatcher& dispatcher_;
+  const CollectionView& view_;
+  WriteCommand& command_;
+  std::size_t index_;
+  WriteStatement& statement_;
+  routing::RoutingPosition position_;
+  std::uint64_t attempt_ = 0;
+  // The match with the lowest sort key so far.
+  std::optional<messages::LocateReply> candidate_;
+};
+
+Task<Status> KeylessAttempt::run_attempt() {
+  if (++statement_.locate_round > max_round) {
+    co_return make_error(ErrorCode::unavailable, "a write without the shard key failed {} attempts",
+                         max_round);
+  }
+  attempt_ = statement_.locate_round << attempt_random_bits |
+             context_.services.runtime.generate_random() >> (64 - attempt_random_bits);
+  const IntervalSet intervals = select_routed_keys(statement_.filter, *view_.pattern).intervals;
+  const bool can_write = co_await locate_candidate(intervals);
+  if (!can_write) co_return {};
+  // The table changes in place, and a shard that gained its first range meanwhile was not asked.
+  if (view_.table->get_position() != position_) co_return {};
+
+  messages::WriteRequest request;
+  messages::Statement& message = *request.add_statements();
+  encode_statement(command_, index_, message);
+  message.set_attempt(attempt_);
+  if (const Status target = set_target(intervals, message); !target.ok()) {
+    statement_.result = make_failed_result(target.error());
+    co_return {};
+  }
+  const ShardId shard = view_.table->find_owner(message.key());
+  fill_write_request(dispatcher_, *view_.table, shard, command_, request);
+  Result<messages::WriteReply> reply =
+      co_await dispatcher_.call_primary(messages::shard_methods::write_documents, shard, request);
+  reply = check_write_reply(std::move(reply), request);
+  if (!reply.ok()) {
+    statement_.is_in_doubt |= reply.error().outcome_unknown;
+    dispatcher_.record_failure(std::move(reply).error());
+  } else if (reply->results(0).is_attempt_void()) {
+    record_conflict("the document changed between its look-up and its write");
+  } else {
+    context_.observe_operation_time(reply->operation_time());
+    statement_.result = std::move(*reply->mutable_results(0));
+    statement_.is_in_doubt = false;
+    dispatcher_.record_progress();
+  }
+  co_return {};
+}
+
+messages::LocateRequest KeylessAttempt::make_locate_request(const IntervalSet& intervals) const {
+  messages::LocateRequest request;
+  fill_identity(command_.identity, *request.mutable_identity());
+  request.set_statement_index(index_);
+  request.set_attempt(attempt_);
+  copy_intervals(intervals, *request.mutable_intervals());
+  request.mutable_filter()->assign(get_optional_bytes(statement_.filter));
+  request.mutable_sort()->assign(get_optional_bytes(statement_.sort));
+  request.set_hint(statement_.hint);
+  request.mutable_let_variables()->assign(get_optional_bytes(command_.let_variables));
+  return request;
+}
+
+Task<bool> KeylessAttempt::locate_candidate(const IntervalSet& intervals) {
+  const std::vector<ShardId> owners = view_.table->get_owners();
+  std::vector<messages::LocateRequest> requests(owners.size(), make_locate_request(intervals));
+  std::vector<Task<Result<messages::LocateReply>>> calls;
+  for (std::size_t position = 0; position < owners.size(); ++position) {
+    dispatcher_.fill_header(*view_.table, owners[position], *requests[position].mutable_header());
+    calls.push_back(dispatcher_.call_primary(messages::shard_methods::locate_document,
+                                             owners[position], requests[position]));
+  }
+  std::vector<Result<messages::LocateReply>> replies =
+      co_await await_calls(context_.services.runtime, std::move(calls));
+  // A recorded outcome stands, whatever the other shards answered.
+  for (Result<messages::LocateReply>& reply : replies) {
+    if (!reply.ok() || !reply->has_recorded_result()) continue;
+    WAYBILL_PROBE(context_.services.runtime, "router_keyless_write_found_record");
+    context_.observe_operation_time(reply->operation_time());
+    statement_.result = std::move(*reply->mutable_recorded_result());
+    statement_.is_in_doubt = false;
+    co_return false;
+  }
+  bool can_write = true;
+  for (Result<messages::LocateReply>& reply : replies)
+    can_write &= accept_location(std::move(reply));
+  co_return can_write;
+}
+
+bool KeylessAttempt::accept_location(Result<messages::LocateReply> reply) {
+  if (!reply.ok()) {
+    const Error& error = reply.error();
+    if (is_internal_code(error.code) || error.outcome_unknown || statement_.is_in_doubt) {
+      dispatcher_.record_failure(std::move(reply).error());
+    } else {
+      // Such as a hint that names no index.
+      statement_.result = make_failed_result(error);
+    }
+    return false;
+  }
+  context_.observe_operation_time(reply->operation_time());
+  if (reply->higher_attempt() != 0) {
+    statement_.locate_round =
+        std::max(statement_.locate_round, reply->higher_attempt() >> attempt_random_bits);
+    record_conflict("another router is running the same statement");
+    return false;
+  }
+  if (!reply->key().empty() &&
+      (!candidate_ || std::tie(reply->sort_key(), reply->key()) <
+                          std::tie(candidate_->sort_key(), candidate_->key()))) {
+    candidate_ = std::move(*reply);
+  }
+  return true;
+}
+
+Status KeylessAttempt::set_target(const IntervalSet& intervals, messages::Statement& message) {
+  if (candidate_) {
+    message.set_key(candidate_->key());
+    message.set_is_upsert(false);
+  } else if (statement_.is_upsert) {
+    ASSIGN_OR_RETURN(const query::Update update, compile_update(context_, command_, statement_));
+    ASSIGN_OR_RETURN(
+        const std::string document,
+        update.build_upsert(document::Value::make_object_id(statement_.default_id.value())));
+    ASSIGN_OR_RETURN(*message.mutable_key(),
+                     view_.pattern->extract_document_key(DocumentView(document)));
+  } else {
+    message.set_kind(messages::STATEMENT_KIND_NO_MATCH);
+    message.set_key(intervals.front().min);
+  }
+  return {};
+}
+
+void KeylessAttempt::record_conflict(std::string_view reason) {
+  WAYBILL_PROBE(context_.services.runtime, "router_keyless_write_restarted");
+  dispatcher_.record_failure(make_error(ErrorCode::cancelled, "{}", reason));
+}
+
+}  // namespace
+
+Task<Status> attempt_keyless_write(Context& context, Dispatcher& dispatcher,
+                                   const CollectionView& view, WriteCommand& command,
+                                   std::size_t index) {
+  KeylessAttempt attempt(context, dispatcher, view, command, index);
+  co_return co_await attempt.run_attempt();
+}
+
+}  // namespace waybill::router

@@ -1,0 +1,16 @@
+#pragma once
+
+#include "router/dispatch/dispatcher.h"
+#include "router/write/write_command.h"
+
+namespace waybill::router {
+
+// Makes one attempt at the single-document statement `index`, whose candidates span shards: looks
+// the document up on every shard, then writes it by key (see LocateRequest in shard.proto). Sets
+// the statement's result, or else leaves it to another attempt and records any failure in
+// `dispatcher`.
+Task<Status> attempt_keyless_write(Context& context, Dispatcher& dispatcher,
+                                   const CollectionView& view, WriteCommand& command,
+                                   std::size_t index);
+
+}  // namespace waybill::router

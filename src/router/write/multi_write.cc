@@ -1,0 +1,131 @@
+#include "router/write/multi_write.h"
+
+#include <algorithm>
+
+#include "router/write/statement_encoding.h"
+
+namespace waybill::router {
+namespace {
+
+// Keys that the statement has yet to cover.
+struct PendingPart {
+  ShardPart part;
+  // A batch over these keys may have been applied without an answer.
+  bool is_in_doubt = false;
+};
+
+class MultiWrite {
+ public:
+  MultiWrite(Context& context, Dispatcher& dispatcher, WriteCommand& command, std::size_t index)
+      : context_(context), dispatcher_(dispatcher), command_(command), index_(index) {}
+
+  Task<Status> run_batches(CollectionView view);
+
+ private:
+  void add_parts(const routing::RoutingTable& table, const IntervalSet& intervals,
+                 bool is_in_doubt);
+  void repartition_parts(const routing::RoutingTable& table);
+  // Returns false if the batch failed. Clears the part's intervals once they are covered.
+  Task<bool> run_batch(const routing::RoutingTable& table, PendingPart& pending);
+  bool has_doubt() const { return std::ranges::any_of(parts_, &PendingPart::is_in_doubt); }
+
+  Context& context_;
+  Dispatcher& dispatcher_;
+  WriteCommand& command_;
+  std::size_t index_;
+  bool is_filter_exact_ = false;
+  std::vector<PendingPart> parts_;
+  messages::StatementResult total_;
+};
+
+Task<Status> MultiWrite::run_batches(CollectionView view) {
+  WriteStatement& statement = command_.statements[index_];
+  const query::KeySelection selection = select_routed_keys(statement.filter, *view.pattern);
+  is_filter_exact_ = selection.is_exact;
+  add_parts(*view.table, selection.intervals, false);
+  while (true) {
+    std::vector<Task<bool>> batches;
+    for (PendingPart& pending : parts_) batches.push_back(run_batch(*view.table, pending));
+    const std::vector<bool> successes =
+        co_await await_calls(context_.services.runtime, std::move(batches));
+    if (std::ranges::count(successes, false) == 0) dispatcher_.record_progress();
+    // After an error, only batches in doubt are repeated, so that the counts are exact.
+    std::erase_if(parts_, [&](const PendingPart& pending) {
+      return pending.part.intervals.empty() || (total_.has_error() && !pending.is_in_doubt);
+    });
+    if (parts_.empty()) break;
+
+    statement.is_in_doubt = total_.count() > 0 || has_doubt();
+    CO_ASSIGN_OR_RETURN(CollectionView next_view, co_await dispatcher_.begin_attempt());
+    if (!next_view.has_same_keys(view)) {
+      if (!statement.is_in_doubt) co_return {};
+      co_return make_collection_changed_error(context_.request.collection_name);
+    }
+    view = std::move(next_view);
+    repartition_parts(*view.table);
+  }
+  statement.is_in_doubt = false;
+  statement.result = std::move(total_);
+  co_return {};
+}
+
+void MultiWrite::add_parts(const routing::RoutingTable& table, const IntervalSet& intervals,
+                           bool is_in_doubt) {
+  for (ShardPart& part : context_.services.partitioner.partition_intervals(table, intervals)) {
+    parts_.push_back({std::move(part), is_in_doubt});
+  }
+}
+
+void MultiWrite::repartition_parts(const routing::RoutingTable& table) {
+  for (PendingPart& pending : std::exchange(parts_, {})) {
+    if (pending.part.is_current(table)) {
+      parts_.push_back(std::move(pending));
+    } else {
+      WAYBILL_PROBE(context_.services.runtime, "router_multi_write_retargeted");
+      add_parts(table, pending.part.get_exact_intervals(), pending.is_in_doubt);
+    }
+  }
+}
+
+Task<bool> MultiWrite::run_batch(const routing::RoutingTable& table, PendingPart& pending) {
+  ShardPart& part = pending.part;
+  messages::WriteRequest request;
+  fill_write_request(dispatcher_, table, part.shard, command_, request);
+  messages::Statement& message = *request.add_statements();
+  encode_statement(command_, index_, message);
+  message.set_is_multi(true);
+  message.set_is_upsert(false);
+  message.set_is_filter_exact(is_filter_exact_);
+  message.set_restrict_to_owned(part.owned_intervals != nullptr);
+  copy_intervals(part.intervals, *message.mutable_intervals());
+  Result<messages::WriteReply> reply = co_await dispatcher_.call_primary(
+      messages::shard_methods::write_documents, part.shard, request);
+  reply = check_write_reply(std::move(reply), request);
+  if (!reply.ok()) {
+    pending.is_in_doubt |= reply.error().outcome_unknown;
+    dispatcher_.record_failure(std::move(reply).error());
+    co_return false;
+  }
+
+  const messages::StatementResult& result = reply->results(0);
+  context_.observe_operation_time(reply->operation_time());
+  total_.set_count(total_.count() + result.count());
+  total_.set_modified_count(total_.modified_count() + result.modified_count());
+  if (result.has_error() && !total_.has_error()) *total_.mutable_error() = result.error();
+  // The unanswered batch may have covered more keys than this one, so a doubt stays to the end.
+  IntervalSet remaining_keys;
+  if (!result.resume_key().empty() && !result.has_error())
+    remaining_keys.push_back({result.resume_key()});
+  part.intervals = document::intersect_interval_sets(part.intervals, remaining_keys);
+  co_return true;
+}
+
+}  // namespace
+
+Task<Status> execute_multi_write(Context& context, Dispatcher& dispatcher, CollectionView view,
+                                 WriteCommand& command, std::size_t index) {
+  MultiWrite write(context, dispatcher, command, index);
+  co_return co_await write.run_batches(std::move(view));
+}
+
+}  // namespace waybill::router

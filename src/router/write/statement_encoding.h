@@ -1,0 +1,33 @@
+#pragma once
+
+#include "query/update.h"
+#include "router/dispatch/dispatcher.h"
+#include "router/write/write_command.h"
+
+namespace waybill::router {
+
+// Sets everything but the statements.
+void fill_write_request(const Dispatcher& dispatcher, const routing::RoutingTable& table,
+                        ShardId shard, const WriteCommand& command,
+                        messages::WriteRequest& request);
+void fill_identity(const WriteIdentity& identity, messages::WriteIdentity& message);
+
+// Turns a reply whose results do not fit `request` into an error.
+Result<messages::WriteReply> check_write_reply(Result<messages::WriteReply> reply,
+                                               const messages::WriteRequest& request);
+
+// Sets the fields of update or delete statement `index` that do not depend on its target.
+void encode_statement(const WriteCommand& command, std::size_t index, messages::Statement& message);
+
+// Sets the fields of insert statement `index`, including its key. Fails if the document is invalid.
+Status encode_insert(Context& context, const WriteCommand& command, std::size_t index,
+                     const document::ShardKeyPattern& pattern, messages::Statement& message);
+
+// Sets default_id for each statement that may insert a document without _id.
+void assign_default_ids(Context& context, WriteCommand& command);
+
+// Compiles an update statement, as the shard does.
+Result<query::Update> compile_update(Context& context, const WriteCommand& command,
+                                     const WriteStatement& statement);
+
+}  // namespace waybill::router

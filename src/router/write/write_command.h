@@ -1,0 +1,59 @@
+#pragma once
+
+#include <absl/container/inlined_vector.h>
+
+#include <cstdint>
+#include <optional>
+#include <string>
+
+#include "messages/shard.pb.h"
+#include "router/context.h"
+
+namespace waybill::router {
+
+// One statement of insert, update, delete or findAndModify. The views point into the request.
+struct WriteStatement {
+  messages::StatementKind kind = messages::STATEMENT_KIND_INSERT;
+  // The document to insert, or the update.
+  DocumentView document;
+  DocumentView filter;
+  DocumentView array_filters;
+  DocumentView sort;
+  DocumentView projection;
+  std::string hint;
+  messages::ReturnedDocument returned_document = messages::RETURNED_DOCUMENT_NONE;
+  bool is_pipeline = false;
+  bool is_upsert = false;
+  bool is_multi = false;
+
+  // The _id of an inserted document that has none. Constant across attempts.
+  std::optional<document::ObjectId> default_id;
+  // The high bits of the last attempt number of a statement without a shard key.
+  std::uint64_t locate_round = 0;
+  // An attempt may have been applied, and no later one has been answered.
+  bool is_in_doubt = false;
+  // Set once the outcome is known.
+  std::optional<messages::StatementResult> result;
+};
+
+struct WriteCommand {
+  absl::InlinedVector<WriteStatement, 1> statements;
+  bool is_ordered = true;
+  // False (bypassEmptyTsReplacement) keeps a top-level Timestamp(0, 0) of an inserted document.
+  bool replaces_empty_timestamps = true;
+  DocumentView let_variables;
+  WriteIdentity identity;
+};
+
+// Each parses the current command and checks that no argument remains.
+Result<WriteCommand> parse_insert(Request& request);
+Result<WriteCommand> parse_update(Request& request);
+Result<WriteCommand> parse_delete(Request& request);
+Result<WriteCommand> parse_find_and_modify(Request& request);
+
+// Returns the result of a statement that failed without being applied.
+messages::StatementResult make_failed_result(const Error& error);
+
+inline constexpr std::size_t max_statement_count = 100'000;
+
+}  // namespace waybill::router

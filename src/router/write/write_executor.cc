@@ -1,0 +1,313 @@
+#include "router/write/write_executor.h"
+
+#include <algorithm>
+
+#include "query/matcher.h"
+#include "query/projection.h"
+#include "query/sort.h"
+#include "router/dispatch/config_calls.h"
+#include "router/write/keyless_write.h"
+#include "router/write/multi_write.h"
+#include "router/write/statement_encoding.h"
+
+namespace waybill::router {
+namespace {
+
+// The statements of one round that go to one shard.
+struct ShardBatch {
+  ShardId shard{};
+  messages::WriteRequest request;
+};
+using ShardBatches = absl::InlinedVector<ShardBatch, 1>;
+
+// Runs a command in rounds. A round sends the next statements that each have one owner, grouped by
+// shard. A statement that involves several shards runs alone, between rounds.
+class WriteExecutor {
+ public:
+  WriteExecutor(Context& context, WriteCommand& command)
+      : context_(context),
+        command_(command),
+        dispatcher_(context, context.request.collection_name) {}
+
+  Task<Status> run_rounds();
+
+ private:
+  // Moves first_pending_index_ past finished statements. Returns false if none remains to run.
+  bool advance_to_pending();
+  Result<ShardBatches> plan_round(const CollectionView& view);
+  // Returns the statement's owner, or nullopt if it needs a protocol across shards.
+  Result<std::optional<ShardId>> target_statement(const CollectionView& view, std::size_t index,
+                                                  messages::Statement& message);
+  Task<> send_batches(ShardBatches& batches);
+  // Returns false if the batch failed.
+  bool accept_reply(const ShardBatch& batch, Result<messages::WriteReply> reply);
+  Task<Status> run_alone(const CollectionView& view);
+  Task<Status> handle_absent_collection();
+  // Has the config service log that a driver's write matched nothing, unless another router's
+  // attempt preceded the drop. Returns false if the collection exists again.
+  Task<Result<bool>> record_absent_write();
+  Status check_syntax(const WriteStatement& statement);
+  Error make_doubt_error() const;
+
+  Context& context_;
+  WriteCommand& command_;
+  Dispatcher dispatcher_;
+  std::size_t first_pending_index_ = 0;
+};
+
+Task<Status> WriteExecutor::run_rounds() {
+  while (advance_to_pending()) {
+    CO_ASSIGN_OR_RETURN(const CollectionView view, co_await dispatcher_.begin_attempt());
+    if (!view.exists()) {
+      CO_RETURN_IF_ERROR(co_await handle_absent_collection());
+      continue;
+    }
+    CO_ASSIGN_OR_RETURN(ShardBatches batches, plan_round(view));
+    if (batches.size() == 1) {
+      const ShardBatch& batch = batches.front();
+      Result<messages::WriteReply> reply = co_await dispatcher_.call_primary(
+          messages::shard_methods::write_documents, batch.shard, batch.request);
+      if (accept_reply(batch, std::move(reply))) dispatcher_.record_progress();
+    } else if (!batches.empty()) {
+      co_await send_batches(batches);
+    } else if (!command_.statements[first_pending_index_].result) {
+      CO_RETURN_IF_ERROR(co_await run_alone(view));
+    }
+  }
+  co_return {};
+}
+
+bool WriteExecutor::advance_to_pending() {
+  for (; first_pending_index_ < command_.statements.size(); ++first_pending_index_) {
+    const WriteStatement& statement = command_.statements[first_pending_index_];
+    if (!statement.result) return true;
+    if (command_.is_ordered && statement.result->has_error()) return false;
+  }
+  return false;
+}
+
+Result<ShardBatches> WriteExecutor::plan_round(const CollectionView& view) {
+  const Options& options = context_.services.options;
+  Result<ShardBatches> round = ShardBatches();
+  ShardBatches& batches = *round;
+  std::size_t statement_count = 0;
+  std::size_t bytes = 0;
+  for (std::size_t index = first_pending_index_; index < command_.statements.size(); ++index) {
+    WriteStatement& statement = command_.statements[index];
+    if (statement.result) continue;
+    auto message = std::make_unique<messages::Statement>();
+    const Result<std::optional<ShardId>> target = target_statement(view, index, *message);
+    if (!target.ok()) {
+      // The statement had a target earlier, so the shard key has changed.
+      if (statement.is_in_doubt) return make_doubt_error();
+      if (command_.is_ordered && !batches.empty()) break;
+      statement.result = make_failed_result(target.error());
+      if (command_.is_ordered) break;
+      continue;
+    }
+    if (!target->has_value()) break;
+    const ShardId shard = **target;
+    auto* batch = std::ranges::find(batches, shard, &ShardBatch::shard);
+    if (batch == batches.end()) {
+      if (command_.is_ordered && !batches.empty()) break;
+      batch = &batches.emplace_back();
+      batch->shard = shard;
+      fill_write_request(dispatcher_, *view.table, shard, command_, batch->request);
+    }
+    batch->request.mutable_statements()->AddAllocated(message.release());
+    bytes += statement.document.bytes().size() + statement.filter.bytes().size();
+    if (++statement_count >= options.write_round_statement_count ||
+        bytes >= options.write_round_bytes)
+      break;
+  }
+  return round;
+}
+
+Result<std::optional<ShardId>> WriteExecutor::target_statement(const CollectionView& view,
+                                                               std::size_t index,
+                                                               messages::Statement& message) {
+  const WriteStatement& statement = command_.statements[index];
+  if (statement.kind == messages::STATEMENT_KIND_INSERT) {
+    RETURN_IF_ERROR(encode_insert(context_, command_, index, *view.pattern, message));
+    return view.table->find_owner(message.key());
+  }
+  if (statement.is_multi) return std::nullopt;
+  encode_statement(command_, index, message);
+  std::optional<query::PointKey> point = query::select_point_key(statement.filter, *view.pattern);
+  if (point && point->is_document_key) {
+    message.set_key(std::move(point->key));
+    message.set_is_filter_exact(point->is_exact);
+    return view.table->find_owner(message.key());
+  }
+
+  query::KeySelection selection;
+  if (point) {
+    selection = {{document::make_prefix_interval(point->key)}, false, point->is_exact};
+  } else if (statement.is_upsert) {
+    // The inserted document can have any key.
+    selection.intervals.emplace_back();
+  } else {
+    selection = select_routed_keys(statement.filter, *view.pattern);
+  }
+  const std::vector<ShardPart> parts =
+      context_.services.partitioner.partition_intervals(*view.table, selection.intervals);
+  if (parts.size() != 1) return std::nullopt;
+  copy_intervals(selection.intervals, *message.mutable_intervals());
+  message.set_is_filter_exact(selection.is_exact);
+  return parts.front().shard;
+}
+
+Task<> WriteExecutor::send_batches(ShardBatches& batches) {
+  std::vector<Task<Result<messages::WriteReply>>> calls;
+  for (const ShardBatch& batch : batches) {
+    calls.push_back(dispatcher_.call_primary(messages::shard_methods::write_documents, batch.shard,
+                                             batch.request));
+  }
+  std::vector<Result<messages::WriteReply>> replies =
+      co_await when_all(context_.services.runtime, std::move(calls));
+  bool is_complete = true;
+  for (std::size_t index = 0; index < batches.size(); ++index) {
+    is_complete &= accept_reply(batches[index], std::move(replies[index]));
+  }
+  if (is_complete) dispatcher_.record_progress();
+}
+
+bool WriteExecutor::accept_reply(const ShardBatch& batch, Result<messages::WriteReply> reply) {
+  const auto& messages = batch.request.statements();
+  reply = check_write_reply(std::move(reply), batch.request);
+  if (!reply.ok()) {
+    for (const messages::Statement& message : messages) {
+      command_.statements[message.index()].is_in_doubt |= reply.error().outcome_unknown;
+    }
+    dispatcher_.record_failure(std::move(reply).error());
+    return false;
+  }
+  context_.observe_operation_time(reply->operation_time());
+  for (int position = 0; position < reply->results_size(); ++position) {
+    WriteStatement& statement = command_.statements[messages[position].index()];
+    statement.result = std::move(*reply->mutable_results(position));
+    statement.is_in_doubt = false;
+  }
+  return true;
+}
+
+Task<Status> WriteExecutor::run_alone(const CollectionView& view) {
+  WriteStatement& statement = command_.statements[first_pending_index_];
+  Status syntax = check_syntax(statement);
+  if (syntax.ok() && statement.is_multi && context_.request.transaction_number) {
+    syntax = make_error(ErrorCode::invalid_options,
+                        "Cannot use retryable writes with multi=true or limit=0");
+  }
+  if (!syntax.ok()) {
+    statement.result = make_failed_result(syntax.error());
+    co_return {};
+  }
+  if (!statement.is_multi) {
+    co_return co_await attempt_keyless_write(context_, dispatcher_, view, command_,
+                                             first_pending_index_);
+  }
+  CO_RETURN_IF_ERROR(
+      co_await execute_multi_write(context_, dispatcher_, view, command_, first_pending_index_));
+  if (statement.result && statement.is_upsert && statement.result->count() == 0 &&
+      !statement.result->has_error()) {
+    statement.is_multi = false;
+    statement.result.reset();
+  }
+  co_return {};
+}
+
+Task<Status> WriteExecutor::handle_absent_collection() {
+  // Only a shard could tell whether the earlier attempt was applied before the drop.
+  if (std::ranges::any_of(command_.statements, &WriteStatement::is_in_doubt)) {
+    WAYBILL_PROBE(context_.services.runtime, "router_write_in_doubt_at_drop");
+    co_return make_doubt_error();
+  }
+  const bool can_insert =
+      std::ranges::any_of(command_.statements, [](const WriteStatement& statement) {
+        return !statement.result &&
+               (statement.kind == messages::STATEMENT_KIND_INSERT || statement.is_upsert);
+      });
+  if (can_insert) {
+    CO_RETURN_IF_ERROR(co_await create_collection(context_, context_.request.collection_name));
+    co_return {};
+  }
+  if (context_.request.transaction_number) {
+    CO_ASSIGN_OR_RETURN(const bool is_absent, co_await record_absent_write());
+    if (!is_absent) co_return {};
+  }
+  while (advance_to_pending()) {
+    WriteStatement& statement = command_.statements[first_pending_index_];
+    const Status syntax = check_syntax(statement);
+    statement.result =
+        syntax.ok() ? messages::StatementResult() : make_failed_result(syntax.error());
+  }
+  co_return {};
+}
+
+Task<Result<bool>> WriteExecutor::record_absent_write() {
+  messages::AbsentWriteRequest request;
+  request.set_name(context_.request.collection_name);
+  request.set_session(command_.identity.session);
+  request.set_transaction_number(command_.identity.transaction_number);
+  CO_ASSIGN_OR_RETURN(
+      const messages::AbsentWriteReply reply,
+      co_await call_config(context_, messages::config_methods::record_absent_write, request));
+  if (reply.outcome() == messages::AbsentWriteReply::ALREADY_USED) co_return make_doubt_error();
+  co_return reply.outcome() == messages::AbsentWriteReply::NO_MATCH;
+}
+
+Status WriteExecutor::check_syntax(const WriteStatement& statement) {
+  if (statement.kind == messages::STATEMENT_KIND_INSERT) return {};
+  const query::QueryContext query_context = context_.make_query_context(command_.let_variables);
+  RETURN_IF_ERROR(query::Matcher::compile(statement.filter, query_context));
+  RETURN_IF_ERROR(query::Sort::compile(statement.sort));
+  RETURN_IF_ERROR(
+      query::Projection::compile(statement.projection, statement.filter, query_context));
+  if (statement.kind != messages::STATEMENT_KIND_UPDATE) return {};
+  ASSIGN_OR_RETURN(const query::Update update, compile_update(context_, command_, statement));
+  if (statement.is_multi && update.is_replacement()) {
+    return make_error(ErrorCode::failed_to_parse,
+                      "multi update is not supported for replacement-style update");
+  }
+  return {};
+}
+
+Error WriteExecutor::make_doubt_error() const {
+  Error error = make_collection_changed_error(context_.request.collection_name);
+  error.outcome_unknown = true;
+  return error;
+}
+
+// The user's name is part of a driver's session, so one user cannot use another's retry records.
+WriteIdentity make_driver_identity(const Context& context) {
+  WriteIdentity identity{std::string(context.request.session_id),
+                         *context.request.transaction_number};
+  if (!context.connection.user_name.empty()) {
+    append_little_endian(identity.session, compute_checksum(context.connection.user_name));
+  }
+  return identity;
+}
+
+bool may_have_been_applied(const WriteStatement& statement) {
+  return statement.is_in_doubt || (statement.result && statement.result->count() > 0);
+}
+
+}  // namespace
+
+Task<Status> execute_write(Context& context, WriteCommand& command) {
+  const bool uses_pool = !context.request.transaction_number;
+  command.identity =
+      uses_pool ? context.services.sessions.acquire_identity() : make_driver_identity(context);
+  assign_default_ids(context, command);
+  WriteExecutor executor(context, command);
+  Status status = co_await executor.run_rounds();
+  if (uses_pool) context.services.sessions.release_identity(std::move(command.identity));
+  if (status.ok()) co_return status;
+  // The unknown outcome of a look-up or of a config request is not that of the write.
+  status.error().outcome_unknown =
+      (status.error().outcome_unknown && !is_internal_code(status.error().code)) ||
+      std::ranges::any_of(command.statements, may_have_been_applied);
+  co_return status;
+}
+
+}  // namespace waybill::router
