@@ -4,6 +4,7 @@
 #include <memory>
 
 #include "cli/commands.h"
+#include "cli/router_status.h"
 #include "cluster/local_cluster.h"
 #include "cluster/status_table.h"
 #include "document/json.h"
@@ -110,6 +111,7 @@ Status add_shard(const Arguments& arguments) {
 }
 
 Result<std::string> fetch_status(const Arguments& arguments) {
+  if (!arguments.uri.empty()) return fetch_router_status(arguments.uri);
   if (!arguments.directory.empty()) {
     ASSIGN_OR_RETURN(LocalCluster cluster, LocalCluster::open(arguments.directory));
     return cluster.describe_nodes();
@@ -195,7 +197,7 @@ class ClusterCommands {
 
   void register_remote_commands() {
     CLI::App& status = add_command("status", "Show the state of every node", print_status);
-    add_target_options(status);
+    add_target_options(status).add_option("--uri", arguments_->uri, "A cluster on any hosts: its mongodb:// URI");
     status.add_flag("--json", arguments_->is_json, "Print one JSON object");
 
     CLI::App& trust = add_command(

@@ -2,6 +2,7 @@
 #include "checker/command.h"
 #include "cli/commands.h"
 #include "node/version.h"
+#include "simulation/command.h"
 
 // Exit status: 0 on success, 1 if the command failed, 2 if the command line is invalid.
 int main(int argc, char** argv) {
@@ -16,6 +17,7 @@ int main(int argc, char** argv) {
   cli::register_cluster_commands(app, exit_code);
   cli::register_node_commands(app, exit_code);
   bench::register_command(app, exit_code);
+  simulation::register_command(app, exit_code);
   checker::register_command(app, exit_code);
   try {
     app.parse(argc, argv);

@@ -45,6 +45,15 @@ std::vector<Setting> list_replication_settings(replication::Options& options) {
   };
 }
 
+std::vector<Setting> list_shard_settings(shard::Options& options) {
+  return {
+      {"migration_bytes_per_second", Bytes{&options.migration_bytes_per_second},
+       "Speed limit of a migration that has no limit of its own; 0 is unlimited"},
+      {"ttl_interval_ms", &options.document_expiry_interval,
+       "How often documents that have expired under a TTL index are deleted", 1},
+  };
+}
+
 std::vector<Setting> list_balancer_settings(config::BalancerOptions& options) {
   return {
       {"balancer_enabled", &options.is_initially_enabled,
@@ -118,7 +127,7 @@ std::vector<Setting> list_tuning_settings(Settings& settings) {
   std::vector<Setting> table;
   for (const std::vector<Setting>& group :
        {list_process_settings(settings), list_replication_settings(settings.replication),
-        list_balancer_settings(settings.config.balancer), list_router_settings(settings.router)}) {
+        list_shard_settings(settings.shard), list_balancer_settings(settings.config.balancer), list_router_settings(settings.router)}) {
     table.insert(table.end(), group.begin(), group.end());
   }
   return table;

@@ -1,0 +1,143 @@
+// The `waybill cluster` life cycle and the checks of settings and host limits.
+import assert from 'node:assert/strict';
+import { existsSync } from 'node:fs';
+import { cp, mkdtemp, readFile, rm, writeFile } from 'node:fs/promises';
+import os from 'node:os';
+import path from 'node:path';
+import { after, before, describe, test } from 'node:test';
+import { startCluster } from '../harness/cluster.js';
+import { isProcessRunning, runProcess, startProcess, waybillBinary } from '../harness/process.js';
+import { listShardNames } from '../harness/sharding.js';
+
+const runWaybill = (...argumentList) => runProcess(waybillBinary, argumentList);
+
+describe('without a cluster', () => {
+  let directory;
+  before(async () => (directory = await mkdtemp(path.join(os.tmpdir(), 'waybill-'))));
+  after(() => rm(directory, { recursive: true }));
+
+  test('a wrong setting is reported with its name, file and line', async () => {
+    const file = path.join(directory, 'node.toml');
+    await writeFile(file, 'name = "a"\n\ncache_bytes = "large"\n');
+    await assert.rejects(runWaybill('shard', '--settings', file), /node.toml:3: .*'cache_bytes'/);
+    await assert.rejects(
+      runWaybill('cluster', 'start', '--directory', directory, '--set', 'cache=1'),
+      /unknown setting 'cache'/,
+    );
+    assert.ok(!existsSync(path.join(directory, 'cluster.toml')));
+  });
+
+  test('listening beyond loopback requires credentials', async () => {
+    const flags = ['--name', 'r', '--cluster-id', 'c', '--config-members', 'c=127.0.0.1:0'];
+    await assert.rejects(
+      runWaybill('router', ...flags, '--listen', '0.0.0.0:0'),
+      /'listen'.*credentials_directory is required/,
+    );
+    await assert.rejects(
+      runWaybill('router', ...flags, '--listen', '0', '--metrics-listen', '0.0.0.0:0'),
+      /'metrics_listen'.*credentials_directory is required/,
+    );
+  });
+
+  test('a cluster beyond a limit of the host is refused before any node starts', async () => {
+    const start = ['cluster', 'start', '--directory', directory];
+    await assert.rejects(
+      runProcess('prlimit', ['--nofile=100:100', waybillBinary, ...start, '--shards', 20]),
+      /too large for this host[^]*ulimit -Hn\) allows 100/,
+    );
+    await assert.rejects(runWaybill(...start, '--base-port', 65_530), /highest port is 65535/);
+    assert.ok(!existsSync(path.join(directory, 'logs')));
+  });
+
+  test('the manual lists every setting', async () => {
+    const manual = await readFile(new URL('../../docs/settings.md', import.meta.url), 'utf8');
+    const names = (await runWaybill('settings')).match(/^\w+/gm);
+    assert.deepEqual(manual.match(/(?<=^\| `)\w+(?=` \|)/gm), names);
+  });
+});
+
+describe('with a cluster', () => {
+  let cluster;
+  let parcels;
+  before(async () => {
+    cluster = await startCluster({ shards: 1, routers: 2 });
+    parcels = (await cluster.connect()).db('test').collection('parcels');
+    await parcels.insertOne({ _id: 1 });
+  });
+  after(() => cluster?.destroy());
+
+  test('status agrees from the directory, a settings file and the URI', async () => {
+    const getMembers = async (...target) =>
+      JSON.parse(await runWaybill('cluster', 'status', '--json', ...target))
+        .nodes.filter((node) => node.role !== 'router')
+        .map(({ name, role, shard, port }) => ({ name, role, shard, port }));
+    const expected = await getMembers('--directory', cluster.directory);
+    assert.equal(expected.length, 6);
+    assert.deepEqual(await getMembers('--uri', cluster.uri), expected);
+    const settings = path.join(cluster.directory, 'run/router-0.toml');
+    assert.deepEqual(await getMembers('--settings', settings), expected);
+    assert.match(await cluster.runCommand('status'), /^shard0-\d +shard0 +primary /m);
+  });
+
+  test('stop ends paused nodes, and start brings the data back', async () => {
+    const nodes = await cluster.getNodes();
+    const paused = [nodes[0], nodes.at(-1)];
+    paused.forEach(cluster.pauseNode);
+    const unreachable = (await cluster.getNodes()).filter(({ state }) => state === 'unreachable');
+    assert.deepEqual(
+      unreachable.map(({ pid }) => pid),
+      paused.map(({ pid }) => pid),
+    );
+    await cluster.runCommand('stop');
+    assert.deepEqual(await cluster.getPids(), []);
+    await cluster.start();
+    assert.deepEqual(await parcels.findOne(), { _id: 1 });
+  });
+
+  test("start-node refuses another member's data, and accepts a missing directory", async () => {
+    const [first, second] = await cluster.getMembers('shard0');
+    await assert.rejects(cluster.startNode(first), /already running/);
+    await cluster.runCommand('stop-node', first.name);
+    await cp(`${second.data_directory}/identity`, `${first.data_directory}/identity`);
+    await assert.rejects(cluster.startNode(first), /belongs to member shard0-1/);
+    await rm(first.data_directory, { recursive: true });
+    await cluster.startNode(first);
+    await cluster.waitUntilHealthy();
+  });
+
+  test('step-down, replace-member and add-shard keep the cluster serving', async () => {
+    const primary = await cluster.waitForPrimary('shard0');
+    await cluster.runCommand('step-down', 'shard0');
+    assert.notEqual((await cluster.waitForPrimary('shard0')).name, primary.name);
+
+    for (const name of [primary.name, 'config-0']) {
+      await cluster.killNodes((await cluster.getNodes()).find((node) => node.name === name));
+      await cluster.runCommand('replace-member', name);
+      await cluster.waitUntilHealthy();
+    }
+    await cluster.runCommand('add-shard');
+    assert.deepEqual(await listShardNames(await cluster.connect()), ['shard0', 'shard1']);
+    assert.deepEqual(await parcels.findOne(), { _id: 1 });
+  });
+
+  test('destroy asks first, and deletes only the files of the cluster', async () => {
+    const { cluster_id: clusterId } = JSON.parse(await cluster.runCommand('status', '--json'));
+    const markers = `/dev/shm/waybill-${process.geteuid()}/${clusterId}`;
+    const pids = await cluster.getPids();
+    const notes = path.join(cluster.directory, 'notes.txt');
+    await writeFile(notes, '');
+    const destroy = (input) =>
+      startProcess(waybillBinary, ['cluster', 'destroy', '--directory', cluster.directory], {
+        input,
+      }).result;
+
+    assert.equal((await destroy('n\n')).exitCode, 1);
+    assert.ok(pids.every(isProcessRunning) && existsSync(markers));
+    assert.equal((await destroy('y\n')).exitCode, 0);
+    assert.deepEqual([notes, markers, `${cluster.directory}/shard1-0`].map(existsSync), [
+      true,
+      false,
+      false,
+    ]);
+  });
+});
