@@ -86,8 +86,9 @@ Status restart_cluster(const Arguments& arguments) {
 
 Status destroy_cluster(const Arguments& arguments) {
   ASSIGN_OR_RETURN(LocalCluster cluster, LocalCluster::open(arguments.directory));
-  RETURN_IF_ERROR(confirm_action(arguments, fmt::format("This deletes all data of the cluster in {}.",
-                                                        cluster.get_layout().directory)));
+  RETURN_IF_ERROR(confirm_action(
+      arguments,
+      fmt::format("This deletes all data of the cluster in {}.", cluster.get_layout().directory)));
   return cluster.destroy();
 }
 
@@ -111,10 +112,15 @@ Status add_shard(const Arguments& arguments) {
 }
 
 Result<std::string> fetch_status(const Arguments& arguments) {
-  if (!arguments.uri.empty()) return fetch_router_status(arguments.uri);
   if (!arguments.directory.empty()) {
     ASSIGN_OR_RETURN(LocalCluster cluster, LocalCluster::open(arguments.directory));
     return cluster.describe_nodes();
+  }
+  if (!arguments.uri.empty()) return fetch_router_status(arguments.uri);
+  if (arguments.settings_files.empty()) {
+    const char* uri = std::getenv("WAYBILL_URI");  // NOLINT(concurrency-mt-unsafe)
+    if (uri != nullptr) return fetch_router_status(uri);
+    return make_error(ErrorCode::invalid_options, "--directory, --settings or --uri is required");
   }
   ASSIGN_OR_RETURN(const auto administrator, connect_by_settings(arguments));
   return administrator->get_runtime().run_task(administrator->get_observer().describe_members());
@@ -185,8 +191,8 @@ class ClusterCommands {
     add_set_option(add_local_command("restart", "Restart the nodes one at a time, without downtime",
                                      restart_cluster),
                    arguments_->start.assignments);
-    add_yes_flag(add_local_command("destroy", "Stop every node and delete the data",
-                                   destroy_cluster));
+    add_yes_flag(
+        add_local_command("destroy", "Stop every node and delete the data", destroy_cluster));
     add_name(add_local_command("start-node", "Start one node that is not running", start_node),
              "The node");
     add_name(add_local_command("stop-node", "Stop one node gracefully", stop_node), "The node");
@@ -197,7 +203,10 @@ class ClusterCommands {
 
   void register_remote_commands() {
     CLI::App& status = add_command("status", "Show the state of every node", print_status);
-    add_target_options(status).add_option("--uri", arguments_->uri, "A cluster on any hosts: its mongodb:// URI");
+    add_target_options(status).add_option(
+        "--uri", arguments_->uri,
+        "A cluster on any hosts: its mongodb:// URI; the default is $WAYBILL_URI");
+    status.get_option_group("cluster")->require_option(0, 1);
     status.add_flag("--json", arguments_->is_json, "Print one JSON object");
 
     CLI::App& trust = add_command(
@@ -227,7 +236,8 @@ class ClusterCommands {
 
   CLI::App& add_command(const std::string& name, const std::string& description, Action action) {
     CLI::App& command = *parent_.add_subcommand(name, description);
-    set_action(command, exit_code_, [arguments = arguments_, action] { return action(*arguments); });
+    set_action(command, exit_code_,
+               [arguments = arguments_, action] { return action(*arguments); });
     return command;
   }
 

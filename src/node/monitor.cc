@@ -7,6 +7,7 @@
 #include "node/node.h"
 #include "node/status_page/files.h"
 #include "node/version.h"
+#include "replication/replica.h"
 #include "security/scram.h"
 
 namespace waybill::node {
@@ -19,6 +20,26 @@ std::string extract_token(const std::string& authorization) {
   std::string login;
   if (!authorization.starts_with("Basic ") || !absl::Base64Unescape(argument, &login)) return {};
   return login.substr(login.find(':') + 1);
+}
+
+void update_gauges(MetricsRegistry& metrics, Node& node) {
+  metrics.get_gauge("waybill_node_ready", "1 if /ready succeeds.")
+      .set_value(double(node.is_ready()));
+  if (node.get_replica() == nullptr) return;
+  const replication::MemberStatus status = node.get_replica()->get_status();
+  const std::string set_name = make_identity(node.get_settings()).set_name;
+  for (const char* state : {"primary", "follower", "recovering", "rebuilding", "candidate"}) {
+    metrics
+        .get_gauge("waybill_member_state", "1 for the member's current state.",
+                   fmt::format(R"(replica_set="{}",state="{}")", set_name, state))
+        .set_value(double(status.state() == state));
+  }
+  metrics.get_gauge("waybill_member_lag_seconds", "Time since a follower was known to be current.")
+      .set_value(double(status.lag_ms()) / 1000);
+  metrics.get_gauge("waybill_member_applied_index", "The last log entry applied.")
+      .set_value(double(status.applied_index()));
+  metrics.get_gauge("waybill_member_log_bytes", "Size of the retained log.")
+      .set_value(double(status.log_bytes()));
 }
 
 HttpResponse make_json_response(const std::string& bson) {
@@ -52,6 +73,7 @@ Task<HttpResponse> Monitor::handle_request(const HttpRequest& request) {
   }
   if (!is_authorized(request)) co_return HttpResponse{401, "the monitoring token is required\n"};
   if (request.path == "/metrics") {
+    update_gauges(runtime_.get_metrics(), node_);
     co_return HttpResponse{200, runtime_.get_metrics().render_text(), "text/plain; version=0.0.4"};
   }
   if (request.path == "/status.json") {

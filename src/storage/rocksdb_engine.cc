@@ -11,6 +11,7 @@
 
 #include "base/bytes.h"
 #include "storage/block_read_monitor.h"
+#include "storage/nonblocking_file_system.h"
 
 namespace waybill::storage {
 namespace {
@@ -39,7 +40,10 @@ rocksdb::Options make_options(std::uint64_t cache_bytes) {
   table.cache_index_and_filter_blocks = true;
   table.checksum = rocksdb::kXXH3;
 
+  static rocksdb::Env* const environment =
+      rocksdb::NewCompositeEnv(make_nonblocking_file_system()).release();
   rocksdb::Options options;
+  options.env = environment;
   options.create_if_missing = true;
   options.table_factory.reset(rocksdb::NewBlockBasedTableFactory(table));
   options.statistics = make_block_read_monitor();
@@ -78,9 +82,10 @@ class RocksDbSnapshot final : public EngineSnapshot {
   ~RocksDbSnapshot() override { database_.ReleaseSnapshot(snapshot_); }
 
   Result<Value> get(std::string_view key, ReadMode mode) const override {
+    const NonblockingReadScope scope(mode == ReadMode::memory_only);
     rocksdb::PinnableSlice value;
     const rocksdb::Status status =
-        database_.Get(make_read_options(mode), database_.DefaultColumnFamily(), key, &value);
+        database_.Get(make_read_options(), database_.DefaultColumnFamily(), key, &value);
     if (status.IsNotFound()) return Value();
     RETURN_IF_ERROR(convert_status(status));
     return make_value(value.ToString());
@@ -88,9 +93,10 @@ class RocksDbSnapshot final : public EngineSnapshot {
 
   Status visit_range(const KeyRange& range, Direction direction, ReadMode mode,
                      const Visitor& visitor) const override {
+    const NonblockingReadScope scope(mode == ReadMode::memory_only);
     const rocksdb::Slice lower_bound(range.begin);
     const rocksdb::Slice upper_bound(range.end);
-    rocksdb::ReadOptions options = make_read_options(mode);
+    rocksdb::ReadOptions options = make_read_options();
     options.iterate_lower_bound = &lower_bound;
     if (!range.end.empty()) options.iterate_upper_bound = &upper_bound;
     if (mode == ReadMode::memory_only) {
@@ -114,10 +120,9 @@ class RocksDbSnapshot final : public EngineSnapshot {
   }
 
  private:
-  rocksdb::ReadOptions make_read_options(ReadMode mode) const {
+  rocksdb::ReadOptions make_read_options() const {
     rocksdb::ReadOptions options;
     options.snapshot = snapshot_;
-    if (mode == ReadMode::memory_only) options.read_tier = rocksdb::kBlockCacheTier;
     return options;
   }
 
@@ -172,13 +177,16 @@ class RocksDbEngine final : public Engine {
 
 }  // namespace
 
-EngineFactory make_rocksdb_engine_factory() {
-  return [](const std::string& directory,
-            std::uint64_t cache_bytes) -> Result<std::unique_ptr<Engine>> {
+EngineFactory make_rocksdb_engine_factory(std::string option_overrides) {
+  return [overrides = std::move(option_overrides)](
+             const std::string& directory,
+             std::uint64_t cache_bytes) -> Result<std::unique_ptr<Engine>> {
+    rocksdb::Options options;
+    RETURN_IF_ERROR(convert_status(
+        rocksdb::GetOptionsFromString(make_options(cache_bytes), overrides, &options)));
     RETURN_IF_ERROR(check_current_file(directory));
     rocksdb::DB* database = nullptr;
-    RETURN_IF_ERROR(
-        convert_status(rocksdb::DB::Open(make_options(cache_bytes), directory, &database)));
+    RETURN_IF_ERROR(convert_status(rocksdb::DB::Open(options, directory, &database)));
     return std::make_unique<RocksDbEngine>(database);
   };
 }

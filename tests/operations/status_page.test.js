@@ -79,13 +79,18 @@ test('the status page shows members, ranges, load and migrations', async (contex
   assert.match(await page.locator('.column').last().getAttribute('title'), /<img src=x/);
 
   const padding = 'x'.repeat(100_000);
-  await hostile.insertMany(Array.from({ length: 30 }, (_, index) => ({ _id: `p${index}`, padding })));
+  await hostile.insertMany(
+    Array.from({ length: 30 }, (_, index) => ({ _id: `p${index}`, padding })),
+  );
   const config = client.db('config');
   const { uuid } = await config.collection('collections').findOne({ _id: hostile.namespace });
   const { shard: owner } = await config.collection('chunks').findOne({ uuid });
   const toShard = owner === 'shard0' ? 'shard1' : 'shard0';
   const move = { moveRange: hostile.namespace, min: { _id: markup }, toShard };
-  await Promise.all([client.db('admin').command(move), waitForText('#migrations', hostile.namespace)]);
+  await Promise.all([
+    client.db('admin').command(move),
+    waitForText('#migrations', hostile.namespace),
+  ]);
 
   await cluster.killNodes((await cluster.getMembers('shard1'))[0]);
   await waitForText('.member.unreachable', 'shard1-0');

@@ -1,0 +1,177 @@
+// CPU per operation of one member's storage under the tracking workload, background work included.
+// The environment variables DOCUMENTS, OPERATIONS, CACHE_MIB and ROCKSDB_OPTIONS set the scenario.
+
+#include <benchmark/benchmark.h>
+
+#include <cmath>
+#include <cstdlib>
+#include <filesystem>
+#include <fstream>
+#include <random>
+#include <thread>
+
+#include "runtime/real/real_runtime.h"
+#include "storage/rocksdb_engine.h"
+#include "storage/store.h"
+
+namespace waybill::storage {
+namespace {
+
+constexpr std::size_t document_bytes = 2000;
+constexpr std::size_t concurrency = 32;
+
+std::string get_variable(const char* name, const char* default_value) {
+  const char* value = std::getenv(name);  // NOLINT(concurrency-mt-unsafe)
+  return value != nullptr ? value : default_value;
+}
+
+std::uint64_t read_process_counter(const std::string& file_name, std::string_view label) {
+  std::ifstream file("/proc/self/" + file_name);
+  for (std::string word; word != label && file >> word;) {
+  }
+  std::uint64_t value = 0;
+  file >> value;
+  return value;
+}
+
+// Of 100 operations, 80 read, 16 update and 4 insert; a follower sees only the writes. The rank of
+// a key by age follows Zipf's law.
+class Workload {
+ public:
+  struct Operation {
+    std::string key;
+    bool is_write = true;
+  };
+
+  explicit Workload(bool is_follower) : is_follower_(is_follower) {}
+
+  Operation draw_insert() { return {make_key(++document_count_)}; }
+
+  Operation draw_operation() {
+    const std::uint64_t choice = random_() % (is_follower_ ? 20 : 100);
+    if (choice < 4) return draw_insert();
+    const auto rank =
+        std::uint64_t(std::pow(double(document_count_), std::uniform_real_distribution()(random_)));
+    return {make_key(document_count_ + 1 - rank), choice < 20};
+  }
+
+  // LZ4 halves a new document. An update changes a few bytes.
+  std::string make_document(const Value& previous) {
+    std::string document = previous ? *previous : std::string(document_bytes, 'x');
+    for (std::size_t offset = 0; offset < (previous ? 32 : document_bytes - 32); offset += 32) {
+      store_little_endian(&document[offset], random_());
+      store_little_endian(&document[offset + 8], std::uint32_t(random_()));
+    }
+    return document;
+  }
+
+ private:
+  static std::string make_key(std::uint64_t number) {
+    return fmt::format("document/{:016x}", number * 0x9E3779B97F4A7C15);
+  }
+
+  bool is_follower_;
+  std::mt19937_64 random_{std::random_device()()};
+  std::uint64_t document_count_ = 0;
+};
+
+// Reads and writes through a Store.
+class StoreDriver {
+ public:
+  StoreDriver(const std::string& directory, const EngineFactory& factory, std::uint64_t cache_bytes)
+      : store_(*Store::open(runtime_, directory, factory, {.cache_bytes = cache_bytes})) {}
+
+  void run_operations(Workload& workload, std::uint64_t count, bool is_load) {
+    TaskGroup clients(runtime_);
+    for (std::size_t client = 0; client < concurrency; ++client) {
+      clients.spawn(run_client(workload, count / concurrency, is_load));
+    }
+    runtime_.run_task(clients.wait_until_empty());
+    CHECK(runtime_.run_task(store_->flush()).ok());
+  }
+
+ private:
+  Task<> run_client(Workload& workload, std::uint64_t count, bool is_load) {
+    for (; count > 0; --count) {
+      auto [key, is_write] = is_load ? workload.draw_insert() : workload.draw_operation();
+      co_await store_->wait_for_capacity();
+      const Result<Value> value = co_await store_->get(key);
+      if (count % 4 == 0) co_await yield(runtime_);
+      if (!is_write) continue;
+      WriteBatch batch;
+      batch.put(std::move(key), workload.make_document(*value));
+      store_->apply(std::move(batch), {store_->get_applied_index() + 1});
+    }
+  }
+
+  RealRuntime runtime_;
+  std::unique_ptr<Store> store_;
+};
+
+// Reads and writes RocksDB directly, on one thread that may block, with all of cache_bytes.
+class EngineDriver {
+ public:
+  EngineDriver(const std::string& directory, const EngineFactory& factory,
+               std::uint64_t cache_bytes)
+      : engine_(*factory(directory, cache_bytes)), snapshot_(engine_->create_snapshot()) {}
+
+  void run_operations(Workload& workload, std::uint64_t count, bool is_load) {
+    for (; count > 0; --count) {
+      const auto [key, is_write] = is_load ? workload.draw_insert() : workload.draw_operation();
+      const Value value = *snapshot_->get(key, ReadMode::blocking);
+      if (!is_write) continue;
+      const std::string document = workload.make_document(value);
+      CHECK(engine_->write({.entries = {{key, &document}}}).ok());
+      snapshot_ = engine_->create_snapshot();
+    }
+    CHECK(engine_->flush().ok());
+  }
+
+ private:
+  std::unique_ptr<Engine> engine_;
+  std::unique_ptr<EngineSnapshot> snapshot_;
+};
+
+void wait_for_compactions() {
+  for (std::clock_t previous = 0; std::clock() - previous > CLOCKS_PER_SEC / 100;) {
+    previous = std::clock();
+    std::this_thread::sleep_for(500ms);
+  }
+}
+
+template <typename Driver>
+void measure_operations(benchmark::State& state) {
+  std::string directory = std::filesystem::temp_directory_path() / "waybill-benchmark-XXXXXX";
+  CHECK(mkdtemp(directory.data()) != nullptr);
+  {
+    const std::uint64_t count = std::stoull(get_variable("OPERATIONS", "2000000"));
+    Workload workload(state.range(0) != 0);
+    Driver driver(directory, make_rocksdb_engine_factory(get_variable("ROCKSDB_OPTIONS", "")),
+                  std::stoull(get_variable("CACHE_MIB", "1024")) * mebibyte);
+    driver.run_operations(workload, std::stoull(get_variable("DOCUMENTS", "170000")), true);
+    driver.run_operations(workload, count / 2, false);
+    wait_for_compactions();
+
+    const std::clock_t start_time = std::clock();
+    const std::uint64_t start_bytes = read_process_counter("io", "wchar:");
+    while (state.KeepRunning()) {
+      driver.run_operations(workload, count, false);
+      wait_for_compactions();
+    }
+    state.counters["cpu_us"] = double(std::clock() - start_time) / double(count);
+    state.counters["written_bytes"] =
+        double(read_process_counter("io", "wchar:") - start_bytes) / double(count);
+    state.counters["peak_mib"] = double(read_process_counter("status", "VmHWM:")) / kibibyte;
+    for (const auto& entry : std::filesystem::recursive_directory_iterator(directory)) {
+      if (entry.is_regular_file())
+        state.counters["disk_mib"] += double(entry.file_size()) / mebibyte;
+    }
+  }
+  std::filesystem::remove_all(directory);
+}
+
+BENCHMARK(measure_operations<StoreDriver>)->ArgName("follower")->DenseRange(0, 1)->Iterations(1);
+BENCHMARK(measure_operations<EngineDriver>)->ArgName("follower")->DenseRange(0, 1)->Iterations(1);
+
+}  // namespace
+}  // namespace waybill::storage
