@@ -164,7 +164,9 @@ Status KeylessAttempt::set_target(const IntervalSet& intervals, messages::Statem
                      view_.pattern->extract_document_key(DocumentView(document)));
   } else {
     message.set_kind(messages::STATEMENT_KIND_NO_MATCH);
-    message.set_key(intervals.front().min);
+    // The record must move with the filter's first key, and an empty key would mean "no key".
+    const std::string& first_key = intervals.front().min;
+    message.set_key(first_key.empty() ? std::string(1, '\0') : first_key);
   }
   return {};
 }
