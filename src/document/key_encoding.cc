@@ -216,8 +216,4 @@ Result<Value> consume_key(std::string_view& key) {
   return value;
 }
 
-std::int64_t hash_value(ValueView value) {
-  return static_cast<std::int64_t>(compute_checksum(encode_key(value)));
-}
-
 }  // namespace waybill::document

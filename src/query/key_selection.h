@@ -1,7 +1,7 @@
 #pragma once
 
-// Derives from a filter the keys that matching documents can have. These functions read the BSON
-// directly and accept any filter; only Matcher::compile reports a malformed one.
+// Derives from a filter the keys that matching documents can have. These functions accept any
+// filter; only Matcher::compile reports a malformed one.
 
 #include <cstdint>
 #include <optional>

@@ -20,7 +20,7 @@ class Stage;
 class Pipeline {
  public:
   // `stages` is a BSON array. A stage that holds more than `memory_limit_bytes` fails with
-  // QueryExceededMemoryLimitNoDiskUseAllowed (292).
+  // exceeded_memory_limit.
   static Result<Pipeline> compile(DocumentView stages, const QueryContext& context = {},
                                   std::size_t memory_limit_bytes = default_pipeline_memory_bytes);
   Pipeline(Pipeline&&) noexcept;

@@ -2,13 +2,16 @@
 
 #include <cstdint>
 
+#include "base/result.h"
 #include "document/bson.h"
+#include "document/value.h"
 
 namespace waybill::query {
 
 using document::BsonType;
 using document::DocumentView;
 using document::Field;
+using document::Value;
 using document::ValueView;
 
 // What a command supplies to its filters, updates, projections and pipelines. Compiled objects
@@ -24,5 +27,12 @@ struct QueryContext {
   // Seeds $sample and $rand.
   std::uint64_t random_seed = 0;
 };
+
+// Fails if a computed document is too large to return.
+inline Status check_result_size(std::string_view result) {
+  if (result.size() <= document::max_document_bytes) return {};
+  return make_error(ErrorCode::bson_object_too_large, "a result of {} bytes exceeds the limit of {}",
+                    result.size(), document::max_document_bytes);
+}
 
 }  // namespace waybill::query

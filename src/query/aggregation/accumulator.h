@@ -1,0 +1,30 @@
+#pragma once
+
+#include <memory>
+#include <string_view>
+
+#include "base/result.h"
+#include "query/query_context.h"
+
+namespace waybill::query {
+
+// The state of one $group accumulator for one group.
+class Accumulator {
+ public:
+  virtual ~Accumulator() = default;
+
+  virtual Status add_value(ValueView value) = 0;
+  virtual Value get_result() const = 0;
+  // The state that a shard sends, and how the router combines such states. By default the state is
+  // the result, and it is added like a value.
+  virtual Value get_state() const { return get_result(); }
+  virtual Status merge_state(ValueView state) { return add_value(state); }
+  virtual std::size_t get_memory_bytes() const = 0;
+};
+
+using AccumulatorFactory = std::unique_ptr<Accumulator> (*)();
+
+// Returns null if there is no accumulator called `name`.
+AccumulatorFactory find_accumulator(std::string_view name);
+
+}  // namespace waybill::query

@@ -1,0 +1,160 @@
+#include <absl/container/flat_hash_map.h>
+
+#include <algorithm>
+
+#include "document/builder.h"
+#include "document/key_encoding.h"
+#include "query/aggregation/accumulator.h"
+#include "query/aggregation/stage.h"
+#include "query/expression/expression.h"
+
+namespace waybill::query {
+namespace {
+
+struct GroupField {
+  std::string name;
+  AccumulatorFactory make_accumulator = nullptr;
+  Expression input;
+};
+
+struct GroupSpecification {
+  Expression key;
+  std::vector<GroupField> fields;
+  // Whether the output, or the input, holds accumulator states in place of values.
+  bool emits_states = false;
+  bool merges_states = false;
+};
+
+// Emits groups in the order in which their keys first appeared.
+class GroupStage final : public Stage {
+ public:
+  GroupStage(GroupSpecification specification, std::size_t memory_limit_bytes)
+      : specification_(std::move(specification)), memory_limit_bytes_(memory_limit_bytes) {}
+
+  Status push(DocumentView document) override {
+    Value storage;
+    ASSIGN_OR_RETURN(const ValueView key, evaluate_expression(specification_.key, document, storage));
+    Group& group = find_group(key.is_missing() ? document::null_value : key);
+    for (std::size_t index = 0; index < group.accumulators.size(); ++index) {
+      const GroupField& field = specification_.fields[index];
+      Accumulator& accumulator = *group.accumulators[index];
+      ASSIGN_OR_RETURN(const ValueView value, evaluate_expression(field.input, document, storage));
+      memory_bytes_ -= accumulator.get_memory_bytes();
+      RETURN_IF_ERROR(specification_.merges_states ? accumulator.merge_state(value)
+                                                   : accumulator.add_value(value));
+      memory_bytes_ += accumulator.get_memory_bytes();
+    }
+    return memory_bytes_ <= memory_limit_bytes_ ? Status() : make_memory_error("$group", memory_limit_bytes_);
+  }
+
+  Status flush() override {
+    for (Group& group : groups_) {
+      document::Builder result;
+      result.append_value("_id", group.key);
+      for (std::size_t index = 0; index < group.accumulators.size(); ++index) {
+        const std::unique_ptr<Accumulator> accumulator = std::move(group.accumulators[index]);
+        result.append_value(specification_.fields[index].name, specification_.emits_states
+                                                                   ? accumulator->get_state()
+                                                                   : accumulator->get_result());
+      }
+      RETURN_IF_ERROR(emit(DocumentView(result.finish())));
+    }
+    return {};
+  }
+
+  bool is_saturated() const override { return false; }
+  bool reads_fields() const override {
+    return specification_.key.kind != Expression::Kind::constant ||
+           std::ranges::any_of(specification_.fields, [](const GroupField& field) {
+             return field.input.kind != Expression::Kind::constant;
+           });
+  }
+  std::size_t get_memory_bytes() const override { return memory_bytes_; }
+
+ private:
+  struct Group {
+    Value key;
+    std::vector<std::unique_ptr<Accumulator>> accumulators;
+  };
+
+  Group& find_group(ValueView key) {
+    if (!groups_.empty() && groups_.back().key.view().is_identical(key)) return groups_.back();
+    encoded_key_.clear();
+    document::append_key(encoded_key_, key);
+    const auto [entry, is_new] = group_indexes_.try_emplace(encoded_key_, groups_.size());
+    if (!is_new) return groups_[entry->second];
+    Group& group = groups_.emplace_back(Group{Value(key)});
+    memory_bytes_ += sizeof(Group) + sizeof(*entry) + encoded_key_.size() + key.payload().size();
+    for (const GroupField& field : specification_.fields) {
+      memory_bytes_ += group.accumulators.emplace_back(field.make_accumulator())->get_memory_bytes();
+    }
+    return group;
+  }
+
+  GroupSpecification specification_;
+  std::size_t memory_limit_bytes_;
+  std::vector<Group> groups_;
+  absl::flat_hash_map<std::string, std::size_t> group_indexes_;
+  std::string encoded_key_;
+  std::size_t memory_bytes_ = 0;
+};
+
+Result<GroupField> parse_group_field(const Field& field, const QueryContext& context) {
+  const auto& [name, value] = field;
+  if (!value.is_document() || !value.as_document().get_first_field().name.starts_with('$')) {
+    return make_error(ErrorCode{40234}, "The field '{}' must be an accumulator object", name);
+  }
+  if (name.find('.') != std::string_view::npos || name.starts_with('$') || name.empty()) {
+    return make_error(ErrorCode{name.starts_with('$') ? 40236 : 40235},
+                      "The field name '{}' cannot be empty, contain '.' or start with '$'", name);
+  }
+  if (value.as_document().count_fields() != 1) {
+    return make_error(ErrorCode{40238}, "The field '{}' must specify one accumulator", name);
+  }
+  const auto [accumulator_name, operand] = value.as_document().get_first_field();
+  if (operand.is_array()) {
+    return make_error(ErrorCode{40237}, "The {} accumulator is a unary operator", accumulator_name);
+  }
+  GroupField result{std::string(name), find_accumulator(accumulator_name)};
+  if (result.make_accumulator == nullptr) {
+    return make_error(ErrorCode{15952}, "unknown or unsupported group operator '{}'", accumulator_name);
+  }
+  if (accumulator_name != "$count") {
+    ASSIGN_OR_RETURN(result.input, parse_expression(operand, context));
+  } else if (operand.is_identical(DocumentView().as_value())) {
+    result.input.constant = Value::make_int32(1);
+  } else {
+    return make_error(ErrorCode::type_mismatch, "$count takes no arguments, i.e. $count:{{}}");
+  }
+  return result;
+}
+
+}  // namespace
+
+Result<StagePointer> parse_group_stage(const Field& stage, const QueryContext& context,
+                                       std::size_t memory_limit_bytes) {
+  if (!stage.value.is_document()) {
+    return make_error(ErrorCode{15947}, "a group's fields must be specified in an object");
+  }
+  GroupSpecification specification{.emits_states = stage.name == partial_group_stage,
+                                   .merges_states = stage.name == merge_groups_stage};
+  for (const Field& field : stage.value.as_document()) {
+    if (field.name == "_id") {
+      ASSIGN_OR_RETURN(specification.key, parse_expression(field.value, context));
+    } else {
+      ASSIGN_OR_RETURN(specification.fields.emplace_back(), parse_group_field(field, context));
+    }
+  }
+  if (stage.value.as_document().get("_id").is_missing()) {
+    return make_error(ErrorCode{15955}, "a group specification must include an _id");
+  }
+  if (specification.merges_states) {
+    specification.key = {.kind = Expression::Kind::field_path, .path = "_id"};
+    for (GroupField& field : specification.fields) {
+      field.input = {.kind = Expression::Kind::field_path, .path = field.name};
+    }
+  }
+  return std::make_unique<GroupStage>(std::move(specification), memory_limit_bytes);
+}
+
+}  // namespace waybill::query

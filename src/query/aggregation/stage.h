@@ -1,0 +1,70 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/result.h"
+#include "query/query_context.h"
+
+namespace waybill::query {
+
+// Stages that split_pipeline generates. The two halves of $group exchange the accumulators' states.
+inline constexpr std::string_view partial_group_stage = "$_partialGroup";
+inline constexpr std::string_view merge_groups_stage = "$_mergeGroups";
+// $sample's halves exchange {rank: <random number>, document: <document>}.
+inline constexpr std::string_view partial_sample_stage = "$_partialSample";
+inline constexpr std::string_view merge_samples_stage = "$_mergeSamples";
+// Emits {value: <value>} for each value that the distinct command finds at a path.
+inline constexpr std::string_view distinct_values_stage = "$_distinctValues";
+
+// One step of a pipeline. It passes its results to the next stage.
+class Stage {
+ public:
+  virtual ~Stage() = default;
+
+  void set_next(Stage* next) { next_ = next; }
+
+  virtual Status push(DocumentView document) = 0;
+  // Ends the input: emits what the stage has held back.
+  virtual Status flush() { return {}; }
+  // True if further input cannot change the pipeline's result.
+  virtual bool is_saturated() const { return next_ != nullptr && next_->is_saturated(); }
+  virtual bool reads_fields() const { return true; }
+  virtual std::size_t get_memory_bytes() const { return 0; }
+
+ protected:
+  Status emit(DocumentView document) { return next_->is_saturated() ? Status() : next_->push(document); }
+  Stage& get_next() const { return *next_; }
+
+ private:
+  Stage* next_ = nullptr;
+};
+
+using StagePointer = std::unique_ptr<Stage>;
+
+// Returns the one field of each element of a pipeline.
+Result<std::vector<Field>> get_stage_fields(DocumentView stages);
+
+// Returns the error of a stage that holds more than `limit_bytes`.
+Error make_memory_error(std::string_view stage_name, std::size_t limit_bytes);
+
+// The argument of $limit or $skip.
+Result<std::int64_t> parse_count_operand(const Field& stage);
+
+// Stages that hold nothing: $match, $unwind, $skip, $limit, transformations, $_distinctValues.
+// Returns null for any other name.
+Result<StagePointer> parse_streaming_stage(const Field& stage, const QueryContext& context);
+
+// $group and its halves.
+Result<StagePointer> parse_group_stage(const Field& stage, const QueryContext& context,
+                                       std::size_t memory_limit_bytes);
+
+// $sort, $sample and its halves. A $sort keeps only its first `needed_count` documents, if given.
+Result<StagePointer> parse_ordering_stage(const Field& stage, const QueryContext& context,
+                                          std::optional<std::int64_t> needed_count,
+                                          std::size_t memory_limit_bytes);
+
+}  // namespace waybill::query

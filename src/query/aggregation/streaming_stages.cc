@@ -1,0 +1,233 @@
+#include "document/builder.h"
+#include "document/path.h"
+#include "query/aggregation/stage.h"
+#include "query/aggregation/transformation.h"
+#include "query/expression/expression.h"
+#include "query/matcher.h"
+
+namespace waybill::query {
+namespace {
+
+class MatchStage final : public Stage {
+ public:
+  explicit MatchStage(Matcher matcher) : matcher_(std::move(matcher)) {}
+
+  Status push(DocumentView document) override {
+    ASSIGN_OR_RETURN(const bool is_match, matcher_.matches(document));
+    return is_match ? emit(document) : Status();
+  }
+
+ private:
+  Matcher matcher_;
+};
+
+class TransformationStage final : public Stage {
+ public:
+  explicit TransformationStage(Transformation transform) : transform_(std::move(transform)) {}
+
+  Status push(DocumentView document) override {
+    ASSIGN_OR_RETURN(const std::string result, transform_(document));
+    return emit(DocumentView(result));
+  }
+
+ private:
+  Transformation transform_;
+};
+
+// $skip or $limit.
+class CountingStage final : public Stage {
+ public:
+  CountingStage(bool is_limit, std::int64_t count) : is_limit_(is_limit), remaining_count_(count) {}
+
+  Status push(DocumentView document) override {
+    const bool is_counted = remaining_count_ > 0;
+    if (is_counted) --remaining_count_;
+    return is_counted == is_limit_ ? emit(document) : Status();
+  }
+  bool is_saturated() const override {
+    return (is_limit_ && remaining_count_ == 0) || Stage::is_saturated();
+  }
+  bool reads_fields() const override { return get_next().reads_fields(); }
+
+ private:
+  bool is_limit_;
+  std::int64_t remaining_count_;
+};
+
+// Copies `fields` with `value` at `path`, which leads only through documents. A missing value
+// removes the field.
+void write_with_value(DocumentView fields, std::string_view path, ValueView value,
+                      document::Builder& output) {
+  const auto [name, tail] = document::split_path(path);
+  std::string_view following = fields.get_element_bytes();
+  auto field = fields.begin();
+  while (field != fields.end() && field->name != name) ++field;
+  const bool exists = field != fields.end();
+  const std::size_t preceding_size =
+      exists ? static_cast<std::size_t>(field->get_bytes().data() - following.data()) : following.size();
+  output.append_element_bytes(following.substr(0, preceding_size));
+  following.remove_prefix(preceding_size + (exists ? field->get_bytes().size() : 0));
+  if (tail) {
+    const DocumentView nested = field->value.is_document() ? field->value.as_document() : DocumentView();
+    write_with_value(nested, *tail, value, output.begin_document(name));
+    output.end_nested();
+  } else {
+    output.append_value(name, value);
+  }
+  output.append_element_bytes(following);
+}
+
+std::string replace_value(DocumentView document, std::string_view path, ValueView value) {
+  document::Builder output;
+  write_with_value(document, path, value, output);
+  return output.finish();
+}
+
+struct UnwindOptions {
+  std::string path;
+  std::string index_path;
+  bool preserves_empty = false;
+};
+
+class UnwindStage final : public Stage {
+ public:
+  explicit UnwindStage(UnwindOptions options) : options_(std::move(options)) {}
+
+  Status push(DocumentView document) override {
+    ValueView value = document.as_value();
+    for (std::optional<std::string_view> path = options_.path; path;) {
+      const auto [name, tail] = document::split_path(*path);
+      value = value.is_document() ? value.as_document().get(name) : ValueView();
+      path = tail;
+    }
+    if (!value.is_array()) {
+      if (value.is_nullish() && !options_.preserves_empty) return {};
+      return emit_with_index(document, document::null_value);
+    }
+    if (value.as_document().empty() && options_.preserves_empty) {
+      return emit_with_index(DocumentView(replace_value(document, options_.path, {})),
+                             document::null_value);
+    }
+    std::int64_t index = 0;
+    for (const Field& element : value.as_document()) {
+      const std::string unwound = replace_value(document, options_.path, element.value);
+      RETURN_IF_ERROR(emit_with_index(DocumentView(unwound), Value::make_int64(index++)));
+    }
+    return {};
+  }
+
+ private:
+  Status emit_with_index(DocumentView document, ValueView index) {
+    if (options_.index_path.empty()) return emit(document);
+    return emit(DocumentView(replace_value(document, options_.index_path, index)));
+  }
+
+  UnwindOptions options_;
+};
+
+class DistinctValuesStage final : public Stage {
+ public:
+  explicit DistinctValuesStage(std::string_view path) : path_(path) {}
+
+  Status push(DocumentView document) override { return emit_values(document.as_value(), path_); }
+
+ private:
+  Status emit_values(ValueView value, std::optional<std::string_view> path) {
+    if (!path) {
+      if (!value.is_array()) return emit_value(value);
+      for (const Field& element : value.as_document()) RETURN_IF_ERROR(emit_value(element.value));
+      return {};
+    }
+    if (!value.is_container()) return {};
+    const auto [name, tail] = document::split_path(*path);
+    if (value.is_document() || document::parse_array_index(name)) {
+      return emit_values(value.as_document().get(name), tail);
+    }
+    for (const auto& [index, element] : value.as_document()) {
+      if (element.is_document()) RETURN_IF_ERROR(emit_values(element, path));
+    }
+    return {};
+  }
+
+  Status emit_value(ValueView value) {
+    if (value.is_missing()) return {};
+    return emit(DocumentView(document::Builder().append_value("value", value).finish()));
+  }
+
+  std::string path_;
+};
+
+Status parse_unwind_option(const Field& option, UnwindOptions& options) {
+  const auto& [name, value] = option;
+  if (name == "path") {
+    if (!value.is_string()) return make_error(ErrorCode{28808}, "the path of $unwind must be a string");
+    options.path = value.as_string();
+  } else if (name == "preserveNullAndEmptyArrays") {
+    if (!value.is_boolean()) return make_error(ErrorCode{28809}, "{} must be a boolean", name);
+    options.preserves_empty = value.as_boolean();
+  } else if (name == "includeArrayIndex") {
+    if (!value.is_string() || value.as_string().empty()) {
+      return make_error(ErrorCode{28810}, "{} must be a non-empty string", name);
+    }
+    options.index_path = value.as_string();
+    if (options.index_path.starts_with('$')) {
+      return make_error(ErrorCode{28822}, "{} must not be prefixed with a '$'", name);
+    }
+    return validate_field_path(options.index_path);
+  } else {
+    return make_error(ErrorCode{28811}, "unrecognized option to $unwind stage: {}", name);
+  }
+  return {};
+}
+
+Result<StagePointer> parse_unwind(ValueView operand) {
+  UnwindOptions options;
+  if (operand.is_string()) {
+    options.path = operand.as_string();
+  } else if (operand.is_document()) {
+    for (const Field& option : operand.as_document()) RETURN_IF_ERROR(parse_unwind_option(option, options));
+  } else {
+    return make_error(ErrorCode{15981}, "$unwind requires a string or an object");
+  }
+  if (!options.path.starts_with('$')) {
+    return make_error(ErrorCode{options.path.empty() ? 28812 : 28818},
+                      "$unwind requires a path that is prefixed with a '$'");
+  }
+  RETURN_IF_ERROR(validate_field_path(options.path.erase(0, 1)));
+  return std::make_unique<UnwindStage>(std::move(options));
+}
+
+}  // namespace
+
+Result<std::int64_t> parse_count_operand(const Field& stage) {
+  const bool is_limit = stage.name == "$limit";
+  const std::int64_t count = stage.value.to_exact_int64().value_or(-1);
+  if (count < 0) {
+    return make_error(ErrorCode{is_limit ? 5107201 : 5107200},
+                      "invalid argument to {} stage: expected a non-negative integer", stage.name);
+  }
+  if (count == 0 && is_limit) return make_error(ErrorCode{15958}, "the limit must be positive");
+  return count;
+}
+
+Result<StagePointer> parse_streaming_stage(const Field& stage, const QueryContext& context) {
+  const auto& [name, operand] = stage;
+  if (name == "$match") {
+    if (!operand.is_document()) return make_error(ErrorCode{15959}, "the match filter must be an object");
+    ASSIGN_OR_RETURN(Matcher matcher, Matcher::compile(operand.as_document(), context));
+    return std::make_unique<MatchStage>(std::move(matcher));
+  }
+  if (name == "$limit" || name == "$skip") {
+    ASSIGN_OR_RETURN(const std::int64_t count, parse_count_operand(stage));
+    return std::make_unique<CountingStage>(name == "$limit", count);
+  }
+  if (name == "$unwind") return parse_unwind(operand);
+  if (name == distinct_values_stage && operand.is_string()) {
+    return std::make_unique<DistinctValuesStage>(operand.as_string());
+  }
+  if (!is_transformation_stage(name)) return StagePointer();
+  ASSIGN_OR_RETURN(Transformation transform, parse_transformation(stage, context));
+  return std::make_unique<TransformationStage>(std::move(transform));
+}
+
+}  // namespace waybill::query

@@ -1,0 +1,300 @@
+#include <algorithm>
+#include <set>
+
+#include "document/path.h"
+#include "query/expression/operator.h"
+
+namespace waybill::query {
+namespace {
+
+using Kind = Expression::Kind;
+
+const Operator* find_operator(std::string_view name) {
+  for (const std::span<const Operator> operators :
+       {get_control_operators(), get_arithmetic_operators(), get_array_operators(),
+        get_string_operators(), get_date_operators(), get_conversion_operators(),
+        get_object_operators()}) {
+    const auto definition = std::ranges::find(operators, name, &Operator::name);
+    if (definition != operators.end()) return &*definition;
+  }
+  return nullptr;
+}
+
+Expression make_constant(ValueView value) { return {.constant = Value(value)}; }
+
+bool is_constant(const Expression& expression) {
+  return expression.kind == Kind::constant || expression.kind == Kind::omitted;
+}
+
+// Replaces an expression of constants by its value.
+Result<Expression> fold_constants(Expression expression) {
+  if (!std::ranges::all_of(expression.children, is_constant)) return expression;
+  Scope scope;
+  ASSIGN_OR_RETURN(Value value, evaluate_value(expression, scope));
+  return Expression{.constant = std::move(value)};
+}
+
+Status validate_variable_name(std::string_view name) {
+  const auto is_name_byte = [](unsigned char byte) {
+    return std::isalnum(byte) != 0 || byte == '_' || byte >= 0x80;
+  };
+  const auto first = static_cast<unsigned char>(name.empty() ? 0 : name.front());
+  if ((std::islower(first) != 0 || first >= 0x80) && std::ranges::all_of(name, is_name_byte)) return {};
+  return make_error(ErrorCode::failed_to_parse, "'{}' is not a valid user variable name", name);
+}
+
+// Returns the named arguments of a call, in the order of the operator's parameters.
+Result<std::vector<ValueView>> match_parameters(const Operator& definition, ValueView operand) {
+  if (!operand.is_document()) {
+    return make_error(ErrorCode{definition.not_document_code},
+                      "{} requires a document of named arguments", definition.name);
+  }
+  const auto& parameters = definition.parameters;
+  const auto end = std::ranges::find(parameters, "", &Parameter::name);
+  std::vector<ValueView> values(static_cast<std::size_t>(end - parameters.begin()));
+  for (const auto& [name, value] : operand.as_document()) {
+    const auto parameter = std::ranges::find(parameters.begin(), end, name, &Parameter::name);
+    if (parameter == end) {
+      return make_error(ErrorCode{definition.unknown_parameter_code},
+                        "Unrecognized parameter to {}: {}", definition.name, name);
+    }
+    values[static_cast<std::size_t>(parameter - parameters.begin())] = value;
+  }
+  for (std::size_t index = 0; index < values.size(); ++index) {
+    if (!values[index].is_missing() || parameters[index].missing_code == 0) continue;
+    return make_error(ErrorCode{parameters[index].missing_code}, "Missing '{}' parameter to {}",
+                      parameters[index].name, definition.name);
+  }
+  return values;
+}
+
+Result<std::vector<ValueView>> get_argument_values(const Operator& definition, ValueView operand) {
+  const bool is_named = !definition.parameters.front().name.empty() && operand.is_document() &&
+                        !operand.as_document().get_first_field().name.starts_with('$');
+  if (definition.max_count == 0 || is_named) return match_parameters(definition, operand);
+  std::vector<ValueView> values;
+  if (!operand.is_array()) values.push_back(operand);
+  for (const Field& element : operand.is_array() ? operand.as_document() : DocumentView()) {
+    values.push_back(element.value);
+  }
+  if (values.size() >= definition.min_count && values.size() <= definition.max_count) return values;
+  int code = definition.min_count == definition.max_count ? 16020 : 28667;
+  if (definition.name == "$ifNull") code = 1257300;
+  if (definition.name == "$setEquals") code = 17045;
+  return make_error(ErrorCode{code}, "Expression {} does not take {} arguments", definition.name,
+                    values.size());
+}
+
+class ExpressionParser {
+ public:
+  explicit ExpressionParser(const QueryContext& context) : context_(context) {}
+
+  // Each `let` variable can use those before it.
+  Status evaluate_command_variables() {
+    for (const auto& [name, specification] : context_.let_variables) {
+      RETURN_IF_ERROR(validate_variable_name(name));
+      ASSIGN_OR_RETURN(const Expression expression, parse(specification));
+      if (reads_document_) {
+        return make_error(ErrorCode{4890500}, "the let variable '{}' cannot access a field", name);
+      }
+      Scope scope;
+      ASSIGN_OR_RETURN(Value value, evaluate_value(expression, scope));
+      command_variables_.emplace_back(name, std::move(value));
+    }
+    return {};
+  }
+
+  Result<Expression> parse(ValueView specification) {
+    if (specification.is_missing()) return Expression{.kind = Kind::omitted};
+    if (specification.is_string() && specification.as_string().starts_with('$')) {
+      return parse_path(specification.as_string().substr(1));
+    }
+    if (!specification.is_container()) return make_constant(specification);
+    const DocumentView document = specification.as_document();
+    if (specification.is_array() || !document.get_first_field().name.starts_with('$')) {
+      return parse_container(specification);
+    }
+    if (document.count_fields() != 1) {
+      return make_error(ErrorCode{15983},
+                        "An object representing an expression must have exactly one field");
+    }
+    return parse_call(document.get_first_field().name, document.get_first_field().value);
+  }
+
+ private:
+  Result<Expression> parse_path(std::string_view text) {
+    if (text.empty()) return make_error(ErrorCode{16872}, "'$' by itself is not a valid FieldPath");
+    const auto [variable, path] = text.starts_with('$') ? document::split_path(text.substr(1))
+                                                        : document::PathSplit{"CURRENT", text};
+    if (path) RETURN_IF_ERROR(validate_field_path(*path));
+    Expression expression{.kind = Kind::variable_path, .path = std::string(path.value_or(""))};
+    if (variable == "CURRENT" || variable == "ROOT") {
+      reads_document_ = true;
+      expression.kind = Kind::field_path;
+      return expression;
+    }
+    const auto bound = std::find(bound_names_.rbegin(), bound_names_.rend(), variable);
+    if (bound != bound_names_.rend()) {
+      expression.slot = static_cast<std::size_t>(bound_names_.rend() - bound - 1);
+      return expression;
+    }
+    ASSIGN_OR_RETURN(const Value value, get_command_variable(variable));
+    Scope scope{.variables = {value.view()}};
+    ASSIGN_OR_RETURN(const Value field, evaluate_value(expression, scope));
+    return make_constant(field);
+  }
+
+  Result<Value> get_command_variable(std::string_view name) const {
+    if (name == "REMOVE") return Value();
+    if (name == "NOW") return Value::make_date(context_.now_ms);
+    if (name == "CLUSTER_TIME") return Value::make_timestamp(context_.cluster_time);
+    for (const auto& [candidate, value] : command_variables_) {
+      if (candidate == name) return value;
+    }
+    return make_error(ErrorCode{17276}, "Use of undefined variable: {}", name);
+  }
+
+  Result<Expression> parse_container(ValueView specification) {
+    Expression container{.kind = specification.is_array() ? Kind::array : Kind::document};
+    std::set<std::string_view> names;
+    for (const auto& [name, value] : specification.as_document()) {
+      if (specification.is_document()) {
+        if (name.find('.') != std::string_view::npos) {
+          return make_error(ErrorCode{16412}, "FieldPath field names may not contain '.': {}", name);
+        }
+        if (name.empty()) return make_error(ErrorCode{15998}, "field names may not be empty");
+        RETURN_IF_ERROR(validate_field_path(name));
+        if (!names.insert(name).second) {
+          return make_error(ErrorCode{16406}, "duplicate field name in object literal: {}", name);
+        }
+      }
+      ASSIGN_OR_RETURN(container.children.emplace_back(), parse(value));
+      container.children.back().field_name = name;
+    }
+    return fold_constants(std::move(container));
+  }
+
+  Result<Expression> parse_call(std::string_view name, ValueView operand) {
+    if (name == "$literal" || name == "$const") return make_constant(operand);
+    if (name == "$rand") {
+      if (!operand.is_container() || !operand.as_document().empty()) {
+        return make_error(ErrorCode{3040501}, "$rand does not accept arguments");
+      }
+      return Expression{.kind = Kind::random, .random_state = context_.random_seed + ++random_count_};
+    }
+    Expression call{.kind = Kind::call, .definition = find_operator(name)};
+    if (call.definition == nullptr) {
+      return make_error(ErrorCode::invalid_pipeline_operator,
+                        "Unrecognized or unsupported expression '{}'", name);
+    }
+    ASSIGN_OR_RETURN(std::vector<ValueView> values, get_argument_values(*call.definition, operand));
+    if (name == "$let" || name == "$map" || name == "$filter" || name == "$reduce") {
+      RETURN_IF_ERROR(parse_binding_arguments(call, values));
+    } else {
+      const Value current = Value::make_string("$$CURRENT");
+      if (name == "$getField" && (values.size() == 1 || values[1].is_missing())) {
+        values = {values[0], current};
+      }
+      if (name == "$switch") {
+        ASSIGN_OR_RETURN(values, flatten_branches(values[0], values[1]));
+      }
+      RETURN_IF_ERROR(parse_children(call, values));
+    }
+    return fold_constants(std::move(call));
+  }
+
+  Status parse_children(Expression& call, std::span<const ValueView> values) {
+    for (const ValueView value : values) {
+      ASSIGN_OR_RETURN(call.children.emplace_back(), parse(value));
+    }
+    return {};
+  }
+
+  // Returns each branch's `case` and `then`, followed by `fallback`.
+  static Result<std::vector<ValueView>> flatten_branches(ValueView branches, ValueView fallback) {
+    static constexpr Operator branch = define_named_operator(
+        "a $switch branch", nullptr, {{{"case", 40064}, {"then", 40065}}}, 40062, 40063);
+    if (!branches.is_array()) {
+      return make_error(ErrorCode{40061}, "$switch expected an array for 'branches'");
+    }
+    std::vector<ValueView> values;
+    for (const Field& element : branches.as_document()) {
+      ASSIGN_OR_RETURN(const std::vector<ValueView> parts, match_parameters(branch, element.value));
+      values.insert(values.end(), parts.begin(), parts.end());
+    }
+    if (values.empty()) return make_error(ErrorCode{40068}, "$switch requires at least one branch");
+    values.push_back(fallback);
+    return values;
+  }
+
+  // These operators list their body first. The children are the other arguments, then the body,
+  // which alone sees the new variables.
+  Status parse_binding_arguments(Expression& call, std::span<const ValueView> values) {
+    std::vector<std::string_view> names;
+    std::vector<ValueView> inputs;
+    if (call.definition->name == "$let") {
+      if (!values[1].is_document()) return make_error(ErrorCode{10065}, "vars must be an object");
+      for (const auto& [name, value] : values[1].as_document()) {
+        names.push_back(name);
+        inputs.push_back(value);
+      }
+    } else if (call.definition->name == "$reduce") {
+      names = {"value", "this"};
+      inputs = {values[1], values[2]};
+    } else {
+      const std::string_view default_name = values[2].is_missing() ? "this" : "";
+      names = {values[2].is_string() ? values[2].as_string() : default_name};
+      inputs = {values[1], values.size() > 3 ? values[3] : ValueView()};
+    }
+    for (const std::string_view name : names) RETURN_IF_ERROR(validate_variable_name(name));
+    RETURN_IF_ERROR(parse_children(call, inputs));
+    bound_names_.insert(bound_names_.end(), names.begin(), names.end());
+    RETURN_IF_ERROR(parse_children(call, values.first(1)));
+    bound_names_.resize(bound_names_.size() - names.size());
+    return {};
+  }
+
+  const QueryContext& context_;
+  std::vector<std::pair<std::string_view, Value>> command_variables_;
+  std::vector<std::string_view> bound_names_;
+  std::uint64_t random_count_ = 0;
+  bool reads_document_ = false;
+};
+
+}  // namespace
+
+Result<Expression> parse_expression(ValueView specification, const QueryContext& context) {
+  ExpressionParser parser(context);
+  RETURN_IF_ERROR(parser.evaluate_command_variables());
+  return parser.parse(specification);
+}
+
+Status validate_variables(const QueryContext& context) {
+  return ExpressionParser(context).evaluate_command_variables();
+}
+
+Status validate_field_path(std::string_view path) {
+  if (path.empty()) {
+    return make_error(ErrorCode{40352}, "FieldPath cannot be constructed with empty string");
+  }
+  if (path.ends_with('.')) return make_error(ErrorCode{40353}, "FieldPath must not end with a '.'.");
+  if (path.find('\0') != std::string_view::npos) {
+    return make_error(ErrorCode{16411}, "FieldPath field names may not contain a null byte");
+  }
+  if (std::ranges::count(path, '.') >= document::max_bson_depth) {
+    return make_error(ErrorCode::overflow, "FieldPath is too long");
+  }
+  for (std::optional<std::string_view> remaining = path; remaining;) {
+    const auto [name, tail] = document::split_path(*remaining);
+    if (name.empty()) {
+      return make_error(ErrorCode{15998}, "FieldPath field names may not be empty strings.");
+    }
+    if (name.starts_with('$') && name != "$ref" && name != "$id" && name != "$db") {
+      return make_error(ErrorCode{16410}, "FieldPath field names may not start with '$': {}", path);
+    }
+    remaining = tail;
+  }
+  return {};
+}
+
+}  // namespace waybill::query

@@ -1,0 +1,245 @@
+#include "query/index_specification.h"
+
+#include <algorithm>
+
+#include "document/builder.h"
+#include "document/compare.h"
+#include "document/json.h"
+#include "document/path.h"
+#include "query/match/match_node.h"
+#include "query/path_values.h"
+
+namespace waybill::query {
+namespace {
+
+using document::Direction;
+using document::ShardKeyPattern;
+
+template <typename... Arguments>
+Error refuse_index(fmt::format_string<Arguments...> format, Arguments&&... arguments) {
+  return make_error(ErrorCode::cannot_create_index, format, std::forward<Arguments>(arguments)...);
+}
+
+Result<IndexField> parse_key_field(const Field& field) {
+  const auto& [path, value] = field;
+  if (path.ends_with("$**") || (value.is_string() && value.as_string() != "hashed")) {
+    return refuse_index("the index type {} is not supported",
+                        value.is_string() ? value.as_string() : "wildcard");
+  }
+  if (!document::is_plain_path(path)) return refuse_index("invalid index key field '{}'", path);
+  if (value.is_string()) return IndexField{.path = std::string(path), .is_hashed = true};
+  if (!value.is_number() || !value.is_truthy() || document::is_nan(value)) {
+    return refuse_index("Values in the index key pattern must be non-zero numbers or \"hashed\"");
+  }
+  return IndexField{std::string(path),
+                    value.to_double() < 0 ? Direction::descending : Direction::ascending};
+}
+
+Result<std::vector<IndexField>> parse_key_pattern(DocumentView pattern) {
+  if (pattern.empty() || pattern.count_fields() > max_key_path_count) {
+    return refuse_index("an index must have between 1 and {} keys", max_key_path_count);
+  }
+  std::vector<IndexField> fields;
+  for (const Field& field : pattern) {
+    if (std::ranges::count(fields, field.name, &IndexField::path) != 0) {
+      return make_error(ErrorCode::bad_value, "the index key field '{}' is repeated", field.name);
+    }
+    ASSIGN_OR_RETURN(fields.emplace_back(), parse_key_field(field));
+  }
+  if (std::ranges::count_if(fields, &IndexField::is_hashed) <= 1) return fields;
+  return make_error(ErrorCode{31303}, "A maximum of one index field is allowed to be hashed");
+}
+
+bool is_valid_partial_filter(const MatchNode& node) {
+  const bool is_comparison = node.kind >= MatchKind::equal && node.kind <= MatchKind::greater_or_equal;
+  if (node.kind == MatchKind::all_of || node.kind == MatchKind::any_of) {
+    return std::ranges::all_of(node.children, is_valid_partial_filter);
+  }
+  return is_comparison || node.kind == MatchKind::exists || node.kind == MatchKind::type ||
+         node.kind == MatchKind::in;
+}
+
+Status parse_partial_filter(ValueView value, IndexSpecification& index) {
+  if (!value.is_document()) {
+    return make_error(ErrorCode::type_mismatch, "partialFilterExpression must be an object");
+  }
+  ASSIGN_OR_RETURN(const MatchNode filter, parse_filter_for_planning(value.as_document()));
+  if (!is_valid_partial_filter(filter)) {
+    return refuse_index("Expression not supported in partial index: {}", document::format_value(value));
+  }
+  index.partial_filter = value.payload();
+  return {};
+}
+
+// Returns false for an unknown option.
+Result<bool> parse_option(const Field& option, IndexSpecification& index) {
+  const auto& [name, value] = option;
+  if (name == "unique" || name == "sparse" || name == "hidden" || name == "background") {
+    if (!value.is_boolean() && !value.is_number()) {
+      return make_error(ErrorCode::type_mismatch, "The field '{}' must be a boolean", name);
+    }
+    if (name == "unique") index.is_unique = value.is_truthy();
+    if (name == "sparse") index.is_sparse = value.is_truthy();
+    if (name == "hidden") index.is_hidden = value.is_truthy();
+  } else if (name == "partialFilterExpression") {
+    RETURN_IF_ERROR(parse_partial_filter(value, index));
+  } else if (name == "expireAfterSeconds") {
+    if (!value.is_number() || document::is_nan(value) || value.to_int64() < 0 ||
+        !std::in_range<std::int32_t>(value.to_int64())) {
+      return refuse_index("expireAfterSeconds must be a number between 0 and 2147483647");
+    }
+    index.expire_after_seconds = value.to_int64();
+  } else if (name == "collation" || name == "storageEngine" || name == "wildcardProjection" ||
+             name == "clustered" || name == "prepareUnique") {
+    return make_error(ErrorCode::not_implemented, "the index option {} is not supported", name);
+  } else {
+    return false;
+  }
+  return true;
+}
+
+bool is_id_index(const IndexSpecification& index) {
+  return index.fields.size() == 1 && index.fields.front().path == "_id" && !index.fields.front().is_hashed;
+}
+
+Status check_option_combination(const IndexSpecification& index, DocumentView specification) {
+  if (index.is_sparse && !index.partial_filter.empty()) {
+    return refuse_index("cannot mix \"partialFilterExpression\" and \"sparse\" options");
+  }
+  if (index.expire_after_seconds && index.fields.size() > 1) {
+    return refuse_index("TTL indexes are single-field indexes, compound indexes do not support TTL");
+  }
+  if (index.is_unique && std::ranges::any_of(index.fields, &IndexField::is_hashed)) {
+    return make_error(ErrorCode{16764}, "Currently hashed indexes cannot guarantee uniqueness");
+  }
+  if (!is_id_index(index)) return {};
+  if (index.fields.front().direction == Direction::descending) {
+    return make_error(ErrorCode::bad_value, "The key of an _id index must be {{_id: 1}}");
+  }
+  for (const char* name : {"unique", "sparse", "hidden", "expireAfterSeconds", "partialFilterExpression"}) {
+    if (specification.get(name).is_missing()) continue;
+    return make_error(ErrorCode::invalid_index_specification_option,
+                      "The field '{}' is not valid for an _id index specification", name);
+  }
+  return {};
+}
+
+Status check_required_field(DocumentView specification, std::string_view name, BsonType type) {
+  const ValueView value = specification.get(name);
+  if (value.type() == type) return {};
+  return make_error(value.is_missing() ? ErrorCode::failed_to_parse : ErrorCode::type_mismatch,
+                    "The '{}' field of an index specification is required, with type {}", name,
+                    document::get_type_name(type));
+}
+
+// Two indexes with one signature are the same index, whatever their names and other options.
+bool has_same_signature(const IndexSpecification& left, const IndexSpecification& right) {
+  return left.fields == right.fields && left.is_unique == right.is_unique &&
+         left.is_sparse == right.is_sparse &&
+         document::are_values_equal(DocumentView(left.partial_filter).as_value(),
+                                    DocumentView(right.partial_filter).as_value());
+}
+
+IndexSpecification make_plain_index(DocumentView key, std::string_view name) {
+  const std::string specification =
+      document::Builder().append_document("key", key).append_string("name", name).finish();
+  return IndexSpecification::parse(DocumentView(specification)).value();
+}
+
+}  // namespace
+
+Result<IndexSpecification> IndexSpecification::parse(DocumentView specification,
+                                                     bool ignores_unknown_options) {
+  RETURN_IF_ERROR(check_required_field(specification, "key", BsonType::document));
+  RETURN_IF_ERROR(check_required_field(specification, "name", BsonType::string));
+  IndexSpecification index;
+  ASSIGN_OR_RETURN(index.fields, parse_key_pattern(specification.get("key").as_document()));
+  index.name = is_id_index(index) ? "_id_" : specification.get("name").as_string();
+  if (index.name.empty() || index.name.find('\0') != std::string::npos) {
+    return refuse_index("an index name cannot be empty or contain a null byte");
+  }
+  if (index.name == "*" || (index.name == "_id_" && !is_id_index(index))) {
+    return make_error(ErrorCode::bad_value, "The index name '{}' is reserved", index.name);
+  }
+  document::Builder normalized;
+  normalized.append_int32("v", 2).append_value("key", specification.get("key"));
+  normalized.append_string("name", index.name);
+  for (const Field& option : specification) {
+    if (option.name == "key" || option.name == "name" || option.name == "v" || option.name == "ns") continue;
+    ASSIGN_OR_RETURN(const bool is_known, parse_option(option, index));
+    if (is_known) {
+      normalized.append_field(option);
+    } else if (!ignores_unknown_options) {
+      return make_error(ErrorCode::invalid_index_specification_option,
+                        "The field '{}' is not valid for an index specification", option.name);
+    }
+  }
+  RETURN_IF_ERROR(check_option_combination(index, specification));
+  index.document = normalized.finish();
+  return index;
+}
+
+IndexSpecification make_id_index() { return make_shard_key_index(ShardKeyPattern()); }
+
+IndexSpecification make_shard_key_index(const ShardKeyPattern& pattern) {
+  std::string name;
+  for (const auto& [path, is_hashed] : pattern.get_fields()) {
+    name += fmt::format("{}{}_{}", name.empty() ? "" : "_", path, is_hashed ? "hashed" : "1");
+  }
+  return make_plain_index(pattern.get_document(), name);
+}
+
+Result<bool> check_new_index(const IndexSpecification& index,
+                             std::span<const IndexSpecification> existing) {
+  const auto namesake = std::ranges::find(existing, index.name, &IndexSpecification::name);
+  if (namesake != existing.end()) {
+    if (!has_same_signature(index, *namesake)) {
+      return make_error(ErrorCode::index_key_specs_conflict,
+                        "An existing index has the same name as the requested index: {}", index.name);
+    }
+    if (index.expire_after_seconds == namesake->expire_after_seconds) return false;
+  }
+  for (const IndexSpecification& other : existing) {
+    if (!has_same_signature(index, other)) continue;
+    return make_error(ErrorCode::index_options_conflict,
+                      "An equivalent index already exists with a different name or options: {}",
+                      other.name);
+  }
+  if (existing.size() < max_index_count) return true;
+  return refuse_index("a collection has at most {} indexes", max_index_count);
+}
+
+Status check_index_for_sharding(const IndexSpecification& index, const ShardKeyPattern& pattern) {
+  const auto key_fields = pattern.get_fields();
+  const auto mismatch = std::ranges::mismatch(key_fields, index.fields, {},
+                                              &ShardKeyPattern::KeyField::path, &IndexField::path);
+  if (!index.is_unique || mismatch.in1 == key_fields.end()) return {};
+  return refuse_index("cannot create unique index over {} with shard key pattern {}",
+                      document::to_json(index.get_key_pattern()),
+                      document::to_json(pattern.get_document()));
+}
+
+bool needs_index_entries(const IndexSpecification& index, const ShardKeyPattern& pattern) {
+  const auto key_fields = pattern.get_fields();
+  if (is_id_index(index)) return key_fields.front().path != "_id" || key_fields.size() > 1;
+  if (index.is_unique || index.is_sparse || !index.partial_filter.empty() ||
+      index.fields.size() > key_fields.size()) {
+    return true;
+  }
+  return !std::ranges::equal(index.fields, key_fields.first(index.fields.size()),
+                             [](const IndexField& field, const ShardKeyPattern::KeyField& key_field) {
+                               return field == IndexField{key_field.path, Direction::ascending,
+                                                          key_field.is_hashed};
+                             });
+}
+
+std::optional<std::size_t> find_index(ValueView hint, std::span<const IndexSpecification> indexes) {
+  const auto match = std::ranges::find_if(indexes, [&](const IndexSpecification& index) {
+    return hint.is_string() ? hint.as_string() == index.name
+                            : document::are_values_equal(hint, index.get_key_pattern().as_value());
+  });
+  if (match == indexes.end()) return std::nullopt;
+  return static_cast<std::size_t>(match - indexes.begin());
+}
+
+}  // namespace waybill::query

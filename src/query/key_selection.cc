@@ -1,0 +1,135 @@
+#include "query/key_selection.h"
+
+#include <algorithm>
+
+#include "query/value_bounds.h"
+
+namespace waybill::query {
+namespace {
+
+using document::KeyInterval;
+using document::ShardKeyPattern;
+
+// Returns the value that `condition` is an equality with, or a missing value.
+ValueView get_equality_operand(ValueView condition) {
+  ValueView operand = condition;
+  if (is_operator_document(condition)) {
+    operand = condition.as_document().get("$eq");
+  } else if (condition.type() == BsonType::regex) {
+    return {};
+  }
+  return operand.is_array() || operand.type() == BsonType::undefined ? ValueView() : operand;
+}
+
+ValueView find_equality(DocumentView filter, std::string_view path) {
+  for (const auto& [name, value] : filter) {
+    if (name == path && !get_equality_operand(value).is_missing()) return get_equality_operand(value);
+    if (name != "$and" || !value.is_array()) continue;
+    for (const auto& [index, clause] : value.as_document()) {
+      if (!clause.is_document()) continue;
+      const ValueView operand = find_equality(clause.as_document(), path);
+      if (!operand.is_missing()) return operand;
+    }
+  }
+  return {};
+}
+
+// True if `filter` consists of `equality_count` fields, each a value or a lone $eq.
+bool has_only_equalities(DocumentView filter, std::size_t equality_count) {
+  for (const auto& [name, value] : filter) {
+    if (equality_count-- == 0 || name.starts_with('$') ||
+        (is_operator_document(value) && value.as_document().count_fields() != 1)) {
+      return false;
+    }
+  }
+  return equality_count == 0;
+}
+
+bool is_hashed_id(const ShardKeyPattern::KeyField& field) {
+  return field.is_hashed && field.path == "_id";
+}
+
+KeySelection select_conjunction(const MatchNode& filter,
+                                std::span<const ShardKeyPattern::KeyField> fields);
+
+KeySelection select_disjunction(const MatchNode& filter,
+                                std::span<const ShardKeyPattern::KeyField> fields) {
+  KeySelection result{.are_document_keys = true, .is_exact = true};
+  for (const MatchNode& child : filter.children) {
+    KeySelection branch = select_conjunction(child, fields);
+    result.are_document_keys = result.are_document_keys && branch.are_document_keys;
+    result.is_exact = result.is_exact && branch.is_exact;
+    std::ranges::move(branch.intervals, std::back_inserter(result.intervals));
+  }
+  document::normalize_intervals(result.intervals);
+  return result;
+}
+
+KeySelection select_conjunction(const MatchNode& filter,
+                                std::span<const ShardKeyPattern::KeyField> fields) {
+  const std::span<const MatchNode> conjuncts = get_conjuncts(filter);
+  std::vector<ValueBounds> bounds(fields.size());
+  // How many conjuncts the bounds of each field enforce exactly.
+  std::vector<std::size_t> exact_counts(fields.size());
+  for (std::size_t index = 0; index < fields.size(); ++index) {
+    for (const MatchNode& predicate : conjuncts) {
+      if (predicate.path != fields[index].path) continue;
+      const std::optional<ValueBounds> exact = ValueBounds::find_exact(predicate);
+      bounds[index] = bounds[index].intersect(exact ? *exact : ValueBounds::find_superset(predicate));
+      if (exact && !fields[index].is_hashed) ++exact_counts[index];
+    }
+    if (fields[index].is_hashed) bounds[index] = bounds[index].hash_values();
+  }
+  CompoundBounds combined = combine_bounds(bounds);
+  std::size_t exact_count = 0;
+  for (std::size_t index = 0; index < combined.bounded_field_count; ++index) {
+    exact_count += exact_counts[index];
+  }
+  KeySelection result{std::move(combined.intervals), combined.point_field_count == fields.size()};
+  for (const MatchNode& predicate : conjuncts) {
+    if (predicate.kind != MatchKind::any_of) continue;
+    const KeySelection alternatives = select_disjunction(predicate, fields);
+    result.intervals = document::intersect_interval_sets(result.intervals, alternatives.intervals);
+    result.are_document_keys = result.are_document_keys || alternatives.are_document_keys;
+    if (alternatives.is_exact) ++exact_count;
+  }
+  result.is_exact = exact_count == conjuncts.size();
+  return result;
+}
+
+}  // namespace
+
+std::optional<PointKey> select_point_key(DocumentView filter, const ShardKeyPattern& pattern) {
+  const std::span<const ShardKeyPattern::KeyField> fields = pattern.get_fields();
+  PointKey point{.is_document_key = pattern.includes_ranged_id()};
+  std::size_t equality_count = 0;
+  for (std::size_t index = 0; index < fields.size(); ++index) {
+    const ValueView operand = find_equality(filter, fields[index].path);
+    if (operand.is_missing()) return std::nullopt;
+    pattern.append_field_key(point.key, index, operand);
+    if (!is_hashed_id(fields[index])) ++equality_count;
+  }
+  if (!point.is_document_key) {
+    const ValueView id = find_equality(filter, "_id");
+    point.is_document_key = !id.is_missing();
+    if (point.is_document_key) {
+      document::append_key(point.key, id);
+      ++equality_count;
+    }
+  }
+  // Two values can have one hash, so only a hashed `_id`, which the key repeats, is exact.
+  const bool is_ambiguous = std::ranges::any_of(
+      fields, [](const auto& field) { return field.is_hashed && !is_hashed_id(field); });
+  point.is_exact = !is_ambiguous && has_only_equalities(filter, equality_count);
+  return point;
+}
+
+KeySelection select_keys(DocumentView filter, const ShardKeyPattern& pattern) {
+  const Result<MatchNode> root = parse_filter_for_planning(filter);
+  if (!root.ok()) return {.intervals = {KeyInterval()}};
+  std::vector fields(pattern.get_fields().begin(), pattern.get_fields().end());
+  if (!pattern.includes_ranged_id()) fields.push_back({"_id", false});
+  return select_conjunction(*root, fields);
+}
+
+}  // namespace waybill::query

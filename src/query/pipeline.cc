@@ -1,0 +1,105 @@
+#include "query/pipeline.h"
+
+#include <algorithm>
+
+#include "query/aggregation/stage.h"
+#include "query/aggregation/stage_list.h"
+#include "query/expression/expression.h"
+
+namespace waybill::query {
+namespace {
+
+// The last stage of every pipeline: appends to the caller's vector.
+class OutputStage final : public Stage {
+ public:
+  explicit OutputStage(std::size_t memory_limit_bytes) : memory_limit_bytes_(memory_limit_bytes) {}
+
+  void begin_call(std::vector<std::string>& output) {
+    output_ = &output;
+    output_bytes_ = 0;
+  }
+
+  Status push(DocumentView document) override {
+    RETURN_IF_ERROR(check_result_size(document.bytes()));
+    // $unwind can turn one document into very many.
+    output_bytes_ += document.bytes().size() + sizeof(std::string);
+    if (output_bytes_ > 2 * memory_limit_bytes_) return make_memory_error("a result", memory_limit_bytes_);
+    output_->emplace_back(document.bytes());
+    return {};
+  }
+
+ private:
+  std::size_t memory_limit_bytes_;
+  std::vector<std::string>* output_ = nullptr;
+  std::size_t output_bytes_ = 0;
+};
+
+Result<StagePointer> parse_stage(std::span<const Field> stages, const QueryContext& context,
+                                 std::size_t memory_limit_bytes) {
+  const Field& stage = stages.front();
+  const std::string_view name = stage.name;
+  if (name == "$group" || name == partial_group_stage || name == merge_groups_stage) {
+    return parse_group_stage(stage, context, memory_limit_bytes);
+  }
+  if (name == "$sort" || name == "$sample" || name == partial_sample_stage ||
+      name == merge_samples_stage) {
+    return parse_ordering_stage(stage, context, get_needed_count(stages.subspan(1)), memory_limit_bytes);
+  }
+  ASSIGN_OR_RETURN(StagePointer streaming, parse_streaming_stage(stage, context));
+  if (streaming) return streaming;
+  return make_error(ErrorCode{40324}, "Unrecognized or unsupported pipeline stage name: '{}'", name);
+}
+
+}  // namespace
+
+Error make_memory_error(std::string_view stage_name, std::size_t limit_bytes) {
+  return make_error(ErrorCode::exceeded_memory_limit,
+                    "{} exceeded the memory limit of {} bytes; spilling to disk is not supported",
+                    stage_name, limit_bytes);
+}
+
+Pipeline::Pipeline(std::vector<std::unique_ptr<Stage>> stages) : stages_(std::move(stages)) {
+  for (std::size_t index = 1; index < stages_.size(); ++index) {
+    stages_[index - 1]->set_next(stages_[index].get());
+  }
+}
+
+Pipeline::Pipeline(Pipeline&&) noexcept = default;
+Pipeline& Pipeline::operator=(Pipeline&&) noexcept = default;
+Pipeline::~Pipeline() = default;
+
+Result<Pipeline> Pipeline::compile(DocumentView stages, const QueryContext& context,
+                                   std::size_t memory_limit_bytes) {
+  RETURN_IF_ERROR(validate_variables(context));
+  ASSIGN_OR_RETURN(const std::string expanded, expand_stage_aliases(stages));
+  ASSIGN_OR_RETURN(const std::vector<Field> fields, get_stage_fields(DocumentView(expanded)));
+  std::vector<StagePointer> parsed;
+  for (std::span remaining(fields); !remaining.empty(); remaining = remaining.subspan(1)) {
+    ASSIGN_OR_RETURN(parsed.emplace_back(), parse_stage(remaining, context, memory_limit_bytes));
+  }
+  parsed.push_back(std::make_unique<OutputStage>(memory_limit_bytes));
+  return Pipeline(std::move(parsed));
+}
+
+Status Pipeline::push(DocumentView document, std::vector<std::string>& output) {
+  static_cast<OutputStage&>(*stages_.back()).begin_call(output);
+  return is_saturated() ? Status() : stages_.front()->push(document);
+}
+
+Status Pipeline::finish(std::vector<std::string>& output) {
+  static_cast<OutputStage&>(*stages_.back()).begin_call(output);
+  for (const StagePointer& stage : stages_) RETURN_IF_ERROR(stage->flush());
+  return {};
+}
+
+bool Pipeline::is_saturated() const { return stages_.front()->is_saturated(); }
+
+bool Pipeline::reads_fields() const { return stages_.front()->reads_fields(); }
+
+std::size_t Pipeline::get_memory_bytes() const {
+  std::size_t byte_count = 0;
+  for (const StagePointer& stage : stages_) byte_count += stage->get_memory_bytes();
+  return byte_count;
+}
+
+}  // namespace waybill::query

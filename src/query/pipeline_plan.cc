@@ -1,0 +1,111 @@
+#include <algorithm>
+
+#include "document/builder.h"
+#include "document/json.h"
+#include "query/aggregation/stage.h"
+#include "query/aggregation/stage_list.h"
+#include "query/aggregation/transformation.h"
+#include "query/pipeline.h"
+
+namespace waybill::query {
+namespace {
+
+using document::Builder;
+
+std::string encode_stages(std::span<const Field> stages) {
+  if (stages.empty()) return {};
+  Builder array = Builder::make_array();
+  for (const Field& stage : stages) array.begin_document("").append_field(stage).end_nested();
+  return array.finish();
+}
+
+std::string combine_filters(std::span<const Field> matches) {
+  if (matches.empty()) return {};
+  if (matches.size() == 1) return std::string(matches.front().value.payload());
+  Builder filter;
+  filter.begin_array("$and");
+  for (const Field& match : matches) filter.append_field(match);
+  return filter.end_nested().finish();
+}
+
+// Divides the stages that follow the scan. Shards run those that treat each document by itself,
+// then the first half of the next stage if it has one.
+void divide_stages(std::span<const Field> stages, PipelinePlan& plan) {
+  const auto boundary = std::ranges::find_if_not(stages, [](const Field& stage) {
+    return stage.name == "$match" || stage.name == "$unwind" ||
+           stage.name == distinct_values_stage || is_transformation_stage(stage.name);
+  });
+  std::vector<Field> shard_stages(stages.begin(), boundary);
+  std::vector<Field> router_stages(boundary, stages.end());
+  Value limit;
+  if (!router_stages.empty()) {
+    Field& first = router_stages.front();
+    const bool is_sort = first.name == "$sort";
+    if (first.name == "$group" || first.name == "$sample") {
+      const bool is_group = first.name == "$group";
+      shard_stages.push_back({is_group ? partial_group_stage : partial_sample_stage, first.value});
+      first.name = is_group ? merge_groups_stage : merge_samples_stage;
+    } else if (const auto count = get_needed_count(std::span(router_stages).subspan(is_sort ? 1 : 0))) {
+      limit = Value::make_int64(*count);
+      if (is_sort) shard_stages.push_back(first);
+      shard_stages.push_back({"$limit", limit});
+    }
+  }
+  plan.shard_stages = encode_stages(shard_stages);
+  plan.router_stages = encode_stages(router_stages);
+}
+
+// Requires valid stages without aliases.
+PipelinePlan plan_stages(std::span<const Field> stages) {
+  PipelinePlan plan;
+  const auto first_other =
+      std::ranges::find_if(stages, [](const Field& stage) { return stage.name != "$match"; });
+  plan.filter = combine_filters({stages.begin(), first_other});
+  stages = {first_other, stages.end()};
+  if (!stages.empty() && stages.front().name == "$sort") {
+    plan.sort = stages.front().value.payload();
+    stages = stages.subspan(1);
+  }
+  plan.limit = get_needed_count(stages);
+  if (plan.sort.empty() && !plan.limit) {
+    divide_stages(stages, plan);
+  } else {
+    plan.router_stages = encode_stages(stages);
+  }
+  return plan;
+}
+
+}  // namespace
+
+Result<PipelinePlan> split_pipeline(DocumentView stages, const QueryContext& context) {
+  RETURN_IF_ERROR(Pipeline::compile(stages, context));
+  ASSIGN_OR_RETURN(const std::string expanded, expand_stage_aliases(stages));
+  ASSIGN_OR_RETURN(const std::vector<Field> fields, get_stage_fields(DocumentView(expanded)));
+  return plan_stages(fields);
+}
+
+PipelinePlan plan_count(DocumentView filter) {
+  static const std::string group = document::make_document("{'_id': null, 'n': {'$sum': 1}}");
+  const Value id_name = Value::make_string("_id");
+  return plan_stages(std::array{Field{"$match", filter.as_value()},
+                                Field{"$group", DocumentView(group).as_value()},
+                                Field{"$unset", id_name}});
+}
+
+Result<PipelinePlan> plan_distinct(DocumentView filter, std::string_view path) {
+  if (path.find('\0') != std::string_view::npos) {
+    return make_error(ErrorCode{31032}, "Key field cannot contain an embedded null byte");
+  }
+  static const std::string group = document::make_document("{'_id': '$value'}");
+  static const std::string sort = document::make_document("{'key': 1}");
+  // A sort looks inside an array, but not inside a document that holds one.
+  static const std::string add_key = document::make_document("{'key': {'value': '$_id'}}");
+  const Value path_value = Value::make_string(path);
+  const Value key_name = Value::make_string("key");
+  return plan_stages(std::array{
+      Field{"$match", filter.as_value()}, Field{distinct_values_stage, path_value},
+      Field{"$group", DocumentView(group).as_value()}, Field{"$set", DocumentView(add_key).as_value()},
+      Field{"$sort", DocumentView(sort).as_value()}, Field{"$unset", key_name}});
+}
+
+}  // namespace waybill::query

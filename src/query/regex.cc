@@ -1,0 +1,125 @@
+#include "query/regex.h"
+
+#include <pcre2.h>
+
+#include <array>
+
+namespace waybill::query {
+namespace {
+
+constexpr std::uint32_t max_heap_kibibytes = 16 * 1024;
+
+template <typename T, void (*free_object)(T*)>
+using Handle = std::unique_ptr<T, std::integral_constant<void (*)(T*), free_object>>;
+
+std::string get_error_text(int error_code) {
+  std::array<PCRE2_UCHAR, 160> text{};
+  pcre2_get_error_message(error_code, text.data(), text.size());
+  return reinterpret_cast<const char*>(text.data());
+}
+
+Result<std::uint32_t> parse_options(std::string_view options) {
+  constexpr std::string_view letters = "imsxu";
+  constexpr std::array<std::uint32_t, 5> letter_flags{PCRE2_CASELESS, PCRE2_MULTILINE, PCRE2_DOTALL,
+                                                      PCRE2_EXTENDED, PCRE2_UTF};
+  // PCRE2's own match limit restarts at each position of the subject; callouts count all steps.
+  std::uint32_t flags = PCRE2_UTF | PCRE2_AUTO_CALLOUT;
+  for (const char letter : options) {
+    const std::size_t index = letters.find(letter);
+    if (index == std::string_view::npos) {
+      return make_error(ErrorCode{51108}, "invalid flag in regex options: {}", letter);
+    }
+    flags |= letter_flags[index];
+  }
+  return flags;
+}
+
+struct WorkBudget {
+  std::int64_t remaining_steps = 0;
+  std::size_t last_position = 0;
+};
+
+// Runs before each item of the pattern. A repeat can pass many bytes between two calls, so the
+// distance from the last call counts too.
+int charge_step(pcre2_callout_block* block, void* argument) {
+  constexpr std::size_t bytes_per_step = 16;
+  auto& budget = *static_cast<WorkBudget*>(argument);
+  const std::size_t position = block->current_position;
+  const std::size_t distance = position > budget.last_position ? position - budget.last_position : 0;
+  budget.last_position = position;
+  budget.remaining_steps -= static_cast<std::int64_t>(1 + distance / bytes_per_step);
+  return budget.remaining_steps < 0 ? PCRE2_ERROR_MATCHLIMIT : 0;
+}
+
+}  // namespace
+
+struct Regex::Program {
+  std::string pattern;
+  std::string options;
+  Handle<pcre2_code, pcre2_code_free> code;
+  Handle<pcre2_match_data, pcre2_match_data_free> match_data;
+  Handle<pcre2_match_context, pcre2_match_context_free> match_context;
+  WorkBudget budget;
+};
+
+Result<Regex> Regex::compile(std::string_view pattern, std::string_view options) {
+  if (pattern.size() > max_regex_pattern_bytes || pattern.find('\0') != std::string_view::npos) {
+    return make_error(ErrorCode::bad_value,
+                      "a regular expression cannot contain a null byte or exceed {} bytes",
+                      max_regex_pattern_bytes);
+  }
+  ASSIGN_OR_RETURN(const std::uint32_t flags, parse_options(options));
+  auto program = std::make_shared<Program>();
+  program->pattern = pattern;
+  program->options = options;
+  int error_code = 0;
+  PCRE2_SIZE error_offset = 0;
+  program->code.reset(pcre2_compile(reinterpret_cast<PCRE2_SPTR>(program->pattern.c_str()),
+                                    pattern.size(), flags, &error_code, &error_offset, nullptr));
+  if (!program->code) {
+    return make_error(ErrorCode{51091}, "Regular expression is invalid: {}",
+                      get_error_text(error_code));
+  }
+  program->match_data.reset(pcre2_match_data_create(1, nullptr));
+  program->match_context.reset(pcre2_match_context_create(nullptr));
+  pcre2_set_heap_limit(program->match_context.get(), max_heap_kibibytes);
+  pcre2_set_callout(program->match_context.get(), charge_step, &program->budget);
+  return Regex(std::move(program));
+}
+
+Result<bool> Regex::matches(std::string_view subject) const {
+  const std::uint64_t step_limit = max_regex_base_steps + max_regex_steps_per_byte * subject.size();
+  program_->budget = {.remaining_steps = static_cast<std::int64_t>(step_limit)};
+  const int result =
+      pcre2_match(program_->code.get(), reinterpret_cast<PCRE2_SPTR>(subject.data()), subject.size(),
+                  0, 0, program_->match_data.get(), program_->match_context.get());
+  if (result >= 0) return true;
+  if (result >= PCRE2_ERROR_UTF8_ERR21) return false;
+  return make_error(ErrorCode{51156},
+                    "regular expression /{}/ exceeded its work limit on a string of {} bytes: {}",
+                    program_->pattern, subject.size(), get_error_text(result));
+}
+
+std::string_view Regex::get_pattern() const { return program_->pattern; }
+std::string_view Regex::get_options() const { return program_->options; }
+
+std::optional<std::string> get_regex_prefix(std::string_view pattern, std::string_view options) {
+  if (!pattern.starts_with('^') || options.find_first_not_of("su") != std::string_view::npos ||
+      pattern.find('|') != std::string_view::npos) {
+    return std::nullopt;
+  }
+  pattern.remove_prefix(1);
+  const std::size_t literal_size = std::min(pattern.find_first_of("\\^$.[()?*+{"), pattern.size());
+  std::string_view prefix = pattern.substr(0, literal_size);
+  // A quantifier can make the last character optional, also after an empty \Q\E or (?#comment).
+  const std::string_view rest = pattern.substr(literal_size);
+  if (rest.find_first_of("?*{") == 0 || rest.starts_with("\\Q") || rest.starts_with("\\E") ||
+      rest.starts_with("(?#")) {
+    while (!prefix.empty() && (prefix.back() & 0xC0) == 0x80) prefix.remove_suffix(1);
+    if (!prefix.empty()) prefix.remove_suffix(1);
+  }
+  if (prefix.empty()) return std::nullopt;
+  return std::string(prefix);
+}
+
+}  // namespace waybill::query

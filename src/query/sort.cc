@@ -1,0 +1,77 @@
+#include "query/sort.h"
+
+#include <algorithm>
+
+#include "query/expression/expression.h"
+#include "query/path_values.h"
+
+namespace waybill::query {
+
+using document::Direction;
+
+Result<Sort> Sort::compile(DocumentView specification) {
+  Sort sort;
+  for (const auto& [path, value] : specification) {
+    if (value.is_document()) {
+      if (value.as_document().get_first_field().name == "$meta") {
+        return make_error(ErrorCode::not_implemented, "$meta is not supported in a sort");
+      }
+      return make_error(ErrorCode{17312}, "$meta is the only expression supported by $sort");
+    }
+    if (!value.is_number()) {
+      return make_error(ErrorCode{15974}, "Illegal key in $sort specification: {}", path);
+    }
+    if (value.to_int64() != 1 && value.to_int64() != -1) {
+      return make_error(ErrorCode{15975},
+                        "$sort key ordering must be 1 (for ascending) or -1 (for descending)");
+    }
+    const Direction direction = value.to_int64() > 0 ? Direction::ascending : Direction::descending;
+    if (path == "$natural" && specification.count_fields() == 1) {
+      sort.natural_direction_ = direction;
+      return sort;
+    }
+    RETURN_IF_ERROR(validate_field_path(path));
+    sort.fields_.push_back({std::string(path), direction});
+    if (sort.fields_.size() > max_key_path_count) {
+      return make_error(ErrorCode{13103}, "a sort has at most {} keys", max_key_path_count);
+    }
+  }
+  return sort;
+}
+
+Result<std::string> Sort::get_sort_key(DocumentView document) const {
+  absl::InlinedVector<std::string_view, 4> paths;
+  for (const SortField& field : fields_) paths.push_back(field.path);
+  const Result<PathValues> values = extract_path_values(document, paths);
+  if (!values.ok()) {
+    return make_error(ErrorCode::bad_value, "cannot sort with keys that are parallel arrays");
+  }
+  // A document with arrays sorts by the least of its keys.
+  std::string least_key;
+  std::string key;
+  for (const auto* cell = values->cells.begin(); cell != values->cells.end(); key.clear()) {
+    for (const SortField& field : fields_) {
+      document::append_key(key, cell->is_missing() ? document::null_value : *cell, field.direction);
+      ++cell;
+    }
+    if (least_key.empty() || key < least_key) least_key.swap(key);
+  }
+  return least_key;
+}
+
+std::optional<Direction> Sort::get_scan_direction(const document::ShardKeyPattern& pattern) const {
+  if (fields_.empty()) return natural_direction_;
+  const auto key_fields = pattern.get_fields();
+  const std::size_t key_field_count = key_fields.size() + (pattern.includes_ranged_id() ? 0 : 1);
+  // A document key is unique, so sort fields after its last one cannot change the order.
+  for (std::size_t index = 0; index < std::min(fields_.size(), key_field_count); ++index) {
+    const bool is_key_field =
+        index < key_fields.size()
+            ? !key_fields[index].is_hashed && key_fields[index].path == fields_[index].path
+            : fields_[index].path == "_id";
+    if (!is_key_field || fields_[index].direction != fields_.front().direction) return std::nullopt;
+  }
+  return fields_.front().direction;
+}
+
+}  // namespace waybill::query

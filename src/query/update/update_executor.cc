@@ -1,0 +1,281 @@
+#include <absl/container/inlined_vector.h>
+
+#include <algorithm>
+
+#include "document/path.h"
+#include "query/update/update_operators.h"
+
+namespace waybill::query {
+namespace {
+
+// The most nulls that one update may add to reach an index beyond an array's end.
+constexpr std::uint32_t max_padding_count = 1'500'000;
+
+Error make_not_viable_error(const UpdateNode& node) {
+  return make_error(ErrorCode::path_not_viable,
+                    "Cannot traverse or create the field '{}' of the path '{}': its parent is not "
+                    "a document",
+                    node.name, node.path);
+}
+
+// Returns the position of the child called `name`, or the number of children.
+std::size_t find_child(const UpdateNode& node, std::string_view name) {
+  constexpr std::size_t max_linear_search_count = 16;
+  const std::vector<UpdateNode>& children = node.children;
+  auto child = children.begin();
+  if (children.size() <= max_linear_search_count) {
+    while (child != children.end() && child->name != name) ++child;
+  } else {
+    child = std::ranges::lower_bound(children, name, precedes_update_name, &UpdateNode::name);
+    if (child != children.end() && child->name != name) child = children.end();
+  }
+  return static_cast<std::size_t>(child - children.begin());
+}
+
+// Writes the updated document in one pass, copying the fields that no operator names in runs.
+class UpdateExecutor {
+ public:
+  explicit UpdateExecutor(const UpdateInput& input) : input_(input) {
+    if (input.matched_index) matched_index_name_ = std::to_string(*input.matched_index);
+  }
+
+  Result<std::string> run(const UpdateNode& root) {
+    constexpr std::size_t typical_growth_bytes = 256;
+    output_.reserve(input_.document.bytes().size() + typical_growth_bytes);
+    RETURN_IF_ERROR(write_fields(root, input_.document));
+    return output_.finish();
+  }
+
+ private:
+  // Returns the value that a rename_target receives, or a missing value.
+  Result<ValueView> find_rename_source(const UpdateNode& leaf) const {
+    ValueView value = input_.document.as_value();
+    bool is_in_array = false;
+    for (std::optional<std::string_view> path = leaf.path; path && !value.is_missing();) {
+      const auto [name, tail] = document::split_path(*path);
+      if (!value.is_document() && !(value.is_array() && document::parse_array_index(name))) {
+        return make_error(ErrorCode::path_not_viable,
+                          "cannot use the part ({} of {}) to traverse the element", name, leaf.path);
+      }
+      is_in_array = is_in_array || value.is_array();
+      value = value.as_document().get(name);
+      path = tail;
+    }
+    if (value.is_missing() || (!is_in_array && array_depth_ == 0)) return value;
+    return make_error(ErrorCode::bad_value,
+                      "The source and the destination of $rename of '{}' cannot be array elements",
+                      leaf.path);
+  }
+
+  // For a node whose field does not exist: returns true if an operator below it creates a value.
+  // `is_viable` is false if the field cannot be created, because an ancestor is not a document.
+  Result<bool> check_absent_field(const UpdateNode& node, bool is_viable) {
+    bool creates_value = true;
+    switch (node.kind) {
+      case UpdateKind::fields: {
+        UpdateNode resolved;
+        ASSIGN_OR_RETURN(const UpdateNode* const parent, resolve_positional(node, resolved));
+        creates_value = false;
+        for (const UpdateNode& child : parent->children) {
+          ASSIGN_OR_RETURN(const bool child_creates, check_absent_field(child, is_viable));
+          creates_value = creates_value || child_creates;
+        }
+        return creates_value;
+      }
+      case UpdateKind::elements:
+        return make_error(ErrorCode::bad_value,
+                          "The field '{}' of the path '{}' must exist in the document in order to "
+                          "apply array updates.",
+                          node.name, node.path);
+      case UpdateKind::unset:
+      case UpdateKind::rename_source:
+        return false;
+      case UpdateKind::set_on_insert:
+        if (!input_.is_insert) return false;
+        break;
+      case UpdateKind::rename_target: {
+        ASSIGN_OR_RETURN(const ValueView source, find_rename_source(node));
+        if (source.is_missing()) return false;
+        break;
+      }
+      case UpdateKind::pop:
+      case UpdateKind::pull:
+      case UpdateKind::pull_all:
+        creates_value = false;
+        break;
+      default:
+        break;
+    }
+    if (!is_viable) return make_not_viable_error(node);
+    return creates_value;
+  }
+
+  // Returns `node`, or else `storage` set to a copy whose child `$` is named by the matched index.
+  Result<const UpdateNode*> resolve_positional(const UpdateNode& node, UpdateNode& storage) const {
+    const std::size_t position = find_child(node, "$");
+    if (position == node.children.size()) return &node;
+    if (!input_.matched_index) {
+      return make_error(ErrorCode::bad_value,
+                        "The positional operator did not find the match needed from the query.");
+    }
+    storage = node;
+    UpdateNode positional = std::move(storage.children[position]);
+    storage.children.erase(storage.children.begin() + static_cast<std::ptrdiff_t>(position));
+    positional.name = matched_index_name_;
+    RETURN_IF_ERROR(add_update_child(storage, positional));
+    return &storage;
+  }
+
+  Status write_leaf(const UpdateNode& leaf, ValueView current, bool is_element) {
+    if (leaf.kind == UpdateKind::unset || leaf.kind == UpdateKind::rename_source) {
+      if (is_element) output_.append_null(leaf.name);
+      return {};
+    }
+    if (leaf.kind != UpdateKind::rename_target) {
+      return apply_operator(leaf, leaf.name, current, input_, output_);
+    }
+    ASSIGN_OR_RETURN(const ValueView source, find_rename_source(leaf));
+    output_.append_value(leaf.name, source.is_missing() ? current : source);
+    return {};
+  }
+
+  // Appends the updated field. If `current` is missing, check_absent_field must have returned true.
+  Status write_value(const UpdateNode& node, ValueView current, bool is_element) {
+    if (output_.size() > 2 * document::max_document_bytes) {
+      return make_error(ErrorCode{17419}, "Resulting document after update is larger than {}",
+                        document::max_document_bytes);
+    }
+    if (node.is_leaf()) return write_leaf(node, current, is_element);
+    if (node.kind == UpdateKind::elements && !current.is_array()) {
+      return make_error(ErrorCode::bad_value,
+                        "Cannot apply array updates to non-array element {} of the path '{}'",
+                        node.name, node.path);
+    }
+    if (!current.is_container() && !current.is_missing()) {
+      RETURN_IF_ERROR(check_absent_field(node, false));
+      output_.append_value(node.name, current);
+      return {};
+    }
+    UpdateNode resolved;
+    ASSIGN_OR_RETURN(const UpdateNode* const parent, resolve_positional(node, resolved));
+    if (!current.is_array()) {
+      output_.begin_document(node.name);
+      RETURN_IF_ERROR(write_fields(*parent, current.as_document()));
+    } else {
+      output_.begin_array(node.name);
+      ++array_depth_;
+      Status status = node.kind == UpdateKind::elements
+                          ? write_selected_elements(node, current.as_document())
+                          : write_indexed_elements(*parent, current.as_document());
+      --array_depth_;
+      RETURN_IF_ERROR(std::move(status));
+    }
+    output_.end_nested();
+    return {};
+  }
+
+  Status write_absent_field(const UpdateNode& node) {
+    ASSIGN_OR_RETURN(const bool creates_value, check_absent_field(node, true));
+    return creates_value ? write_value(node, {}, false) : Status();
+  }
+
+  Status write_fields(const UpdateNode& node, DocumentView document) {
+    const std::size_t child_count = node.children.size();
+    absl::InlinedVector<bool, 32> is_written(child_count, false);
+    // MongoDB reports the error of the first child, whatever the order of the document's fields.
+    Status first_failure;
+    std::size_t failed_position = child_count;
+    std::size_t unwritten_count = child_count;
+    std::string_view pending = document.get_element_bytes();
+    for (auto field = document.begin(); unwritten_count > 0 && field != document.end(); ++field) {
+      const std::size_t position = find_child(node, field->name);
+      if (position == child_count || std::exchange(is_written[position], true)) continue;
+      --unwritten_count;
+      const auto run_size = static_cast<std::size_t>(field->get_bytes().data() - pending.data());
+      output_.append_element_bytes(pending.substr(0, run_size));
+      pending.remove_prefix(run_size + field->get_bytes().size());
+      if (position > failed_position) continue;
+      if (Status status = write_value(node.children[position], field->value, false); !status.ok()) {
+        first_failure = std::move(status);
+        failed_position = position;
+      }
+    }
+    output_.append_element_bytes(pending);
+    for (std::size_t position = 0; position < failed_position; ++position) {
+      if (!is_written[position]) RETURN_IF_ERROR(write_absent_field(node.children[position]));
+    }
+    return first_failure;
+  }
+
+  Status write_indexed_elements(const UpdateNode& node, DocumentView array) {
+    auto element = array.begin();
+    std::uint32_t size = 0;
+    for (const UpdateNode& child : node.children) {
+      const std::optional<std::uint32_t> index = document::parse_array_index(child.name);
+      for (; index && size < *index && element != array.end(); ++element, ++size) {
+        output_.append_field(*element);
+      }
+      if (index && element != array.end()) {
+        RETURN_IF_ERROR(write_value(child, element->value, true));
+        ++element;
+        ++size;
+        continue;
+      }
+      ASSIGN_OR_RETURN(const bool creates_value, check_absent_field(child, index.has_value()));
+      if (!index || !creates_value) continue;
+      if (*index - size > max_padding_count) {
+        return make_error(ErrorCode{34}, "can't backfill more than {} elements", max_padding_count);
+      }
+      for (; size < *index; ++size) output_.append_null("");
+      RETURN_IF_ERROR(write_value(child, {}, true));
+      ++size;
+    }
+    for (; element != array.end(); ++element) output_.append_field(*element);
+    return {};
+  }
+
+  static Result<bool> selects_element(const UpdateNode& selector, ValueView element) {
+    if (!selector.element_filter) return true;
+    const std::string_view identifier = selector.name.substr(2, selector.name.size() - 3);
+    const std::string wrapper = document::Builder().append_value(identifier, element).finish();
+    return MatchEvaluator().match_document(*selector.element_filter, DocumentView(wrapper));
+  }
+
+  Status write_selected_elements(const UpdateNode& node, DocumentView array) {
+    for (const Field& element : array) {
+      const UpdateNode* selected = nullptr;
+      UpdateNode merged;
+      for (const UpdateNode& child : node.children) {
+        ASSIGN_OR_RETURN(const bool is_selected, selects_element(child, element.value));
+        if (!is_selected) continue;
+        if (selected == nullptr) {
+          selected = &child;
+          continue;
+        }
+        if (selected != &merged) merged = *selected;
+        selected = &merged;
+        RETURN_IF_ERROR(merge_update_nodes(merged, child));
+      }
+      if (selected == nullptr) {
+        output_.append_field(element);
+      } else {
+        RETURN_IF_ERROR(write_value(*selected, element.value, true));
+      }
+    }
+    return {};
+  }
+
+  const UpdateInput& input_;
+  std::string matched_index_name_;
+  document::Builder output_;
+  // The number of arrays that contain the value being written.
+  int array_depth_ = 0;
+};
+
+}  // namespace
+
+Result<std::string> apply_update_tree(const UpdateNode& root, const UpdateInput& input) {
+  return UpdateExecutor(input).run(root);
+}
+
+}  // namespace waybill::query

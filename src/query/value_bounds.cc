@@ -1,0 +1,195 @@
+#include "query/value_bounds.h"
+
+#include <algorithm>
+#include <limits>
+
+#include "document/compare.h"
+
+namespace waybill::query {
+namespace {
+
+using document::encode_key;
+using document::KeyInterval;
+using document::TypeRank;
+
+// A compound key stops being bounded at the field that would raise its intervals above this count.
+constexpr std::size_t max_combination_count = 10'000;
+
+// Returns the least string above every string that starts with `prefix`.
+std::string get_prefix_successor(std::string prefix) {
+  while (!prefix.empty() && prefix.back() == '\xff') prefix.pop_back();
+  if (prefix.empty()) return std::string(document::key_space_max);
+  prefix.back() = static_cast<char>(static_cast<std::uint8_t>(prefix.back()) + 1);
+  return prefix;
+}
+
+KeyInterval get_prefix_range(const std::string& prefix) {
+  return {prefix, get_prefix_successor(prefix)};
+}
+
+std::string get_rank_prefix(TypeRank rank) { return std::string(1, static_cast<char>(rank)); }
+
+std::string complement_bytes(std::string key) {
+  for (char& byte : key) byte = static_cast<char>(~byte);
+  return key;
+}
+
+// Maps a boundary between ascending encodings to the same boundary between descending ones.
+std::string invert_boundary(const std::string& boundary) {
+  if (boundary == document::key_space_max) return std::string(document::key_space_min);
+  return get_prefix_successor(complement_bytes(boundary));
+}
+
+ValueBounds get_range_bounds(MatchKind kind, ValueView operand) {
+  const bool is_inclusive = kind == MatchKind::less_or_equal || kind == MatchKind::greater_or_equal;
+  const KeyInterval equal = get_prefix_range(encode_key(operand));
+  if (operand.is_null() || document::is_nan(operand)) {
+    return ValueBounds::from_points(is_inclusive ? std::vector{equal.min}
+                                                 : std::vector<std::string>());
+  }
+  const TypeRank rank = document::get_type_rank(operand.type());
+  KeyInterval range;
+  if (rank != TypeRank::min_key && rank != TypeRank::max_key) {
+    range = get_prefix_range(get_rank_prefix(rank));
+  }
+  if (rank == TypeRank::number) {
+    range.min = encode_key(Value::make_double(-std::numeric_limits<double>::infinity()));
+  }
+  if (kind == MatchKind::less || kind == MatchKind::less_or_equal) {
+    range.max = is_inclusive ? equal.max : equal.min;
+  } else {
+    range.min = is_inclusive ? equal.min : equal.max;
+  }
+  return ValueBounds::from_intervals({range});
+}
+
+ValueBounds get_regex_bounds(const Regex& regex) {
+  std::string prefix = get_rank_prefix(TypeRank::string);
+  document::append_escaped_text(
+      prefix, get_regex_prefix(regex.get_pattern(), regex.get_options()).value_or(""));
+  return ValueBounds::from_intervals(
+      {get_prefix_range(prefix), get_prefix_range(get_rank_prefix(TypeRank::regex))});
+}
+
+}  // namespace
+
+ValueBounds ValueBounds::from_points(std::vector<std::string> points) {
+  std::ranges::sort(points);
+  points.erase(std::unique(points.begin(), points.end()), points.end());
+  ValueBounds bounds;
+  bounds.are_points_ = true;
+  bounds.points_ = std::move(points);
+  bounds.intervals_.clear();
+  return bounds;
+}
+
+ValueBounds ValueBounds::from_intervals(std::vector<KeyInterval> intervals) {
+  document::normalize_intervals(intervals);
+  ValueBounds bounds;
+  bounds.intervals_ = std::move(intervals);
+  return bounds;
+}
+
+std::optional<ValueBounds> ValueBounds::find_exact(const MatchNode& predicate) {
+  if (predicate.operand.is_array()) return std::nullopt;
+  switch (predicate.kind) {
+    case MatchKind::equal:
+      return from_points({encode_key(predicate.operand)});
+    case MatchKind::less:
+    case MatchKind::less_or_equal:
+    case MatchKind::greater:
+    case MatchKind::greater_or_equal:
+      return get_range_bounds(predicate.kind, predicate.operand);
+    case MatchKind::in: {
+      const MatchOperands& operands = *predicate.operands;
+      if (!operands.regexes.empty() || std::ranges::any_of(operands.values, &ValueView::is_array)) {
+        return std::nullopt;
+      }
+      std::vector<std::string> points;
+      points.reserve(operands.values.size());
+      std::ranges::transform(operands.values, std::back_inserter(points), encode_key);
+      return from_points(std::move(points));
+    }
+    default:
+      return std::nullopt;
+  }
+}
+
+ValueBounds ValueBounds::find_superset(const MatchNode& predicate) {
+  if (std::optional<ValueBounds> exact = find_exact(predicate)) return *std::move(exact);
+  if (predicate.kind != MatchKind::regex) return {};
+  return get_regex_bounds(predicate.operands->regexes.front());
+}
+
+bool ValueBounds::is_unbounded() const {
+  return intervals_.size() == 1 && intervals_.front() == KeyInterval();
+}
+
+bool ValueBounds::contains(std::string_view key) const {
+  return are_points_ ? std::ranges::binary_search(points_, key)
+                     : document::interval_set_contains(intervals_, key);
+}
+
+ValueBounds ValueBounds::intersect(const ValueBounds& other) const {
+  if (is_unbounded()) return other;
+  if (!are_points_ && other.are_points_) return other.intersect(*this);
+  ValueBounds result = *this;
+  std::erase_if(result.points_, [&](const std::string& point) { return !other.contains(point); });
+  result.intervals_ = document::intersect_interval_sets(intervals_, other.intervals_);
+  return result;
+}
+
+ValueBounds ValueBounds::hash_values() const {
+  if (!are_points_) return intervals_.empty() ? *this : ValueBounds();
+  std::vector<std::string> hashes;
+  hashes.reserve(points_.size());
+  for (const std::string& point : points_) {
+    hashes.push_back(encode_key(Value::make_int64(document::hash_encoded_value(point))));
+  }
+  return from_points(std::move(hashes));
+}
+
+ValueBounds ValueBounds::invert_encoding() const {
+  ValueBounds result = *this;
+  for (std::string& point : result.points_) point = complement_bytes(std::move(point));
+  for (KeyInterval& interval : result.intervals_) {
+    interval = {invert_boundary(interval.max), invert_boundary(interval.min)};
+  }
+  std::ranges::reverse(result.points_);
+  std::ranges::reverse(result.intervals_);
+  return result;
+}
+
+std::vector<KeyInterval> ValueBounds::get_intervals() const {
+  std::vector<KeyInterval> intervals = intervals_;
+  for (const std::string& point : points_) {
+    intervals.push_back(document::make_prefix_interval(point));
+  }
+  return intervals;
+}
+
+CompoundBounds combine_bounds(std::span<const ValueBounds> fields) {
+  CompoundBounds result{.intervals = {KeyInterval()}};
+  for (const ValueBounds& field : fields) {
+    if (field.is_unbounded()) break;
+    std::vector<KeyInterval> suffixes = field.get_intervals();
+    if (result.intervals.size() > 1 && suffixes.size() > 1 &&
+        result.intervals.size() * suffixes.size() > max_combination_count) {
+      break;
+    }
+    if (result.bounded_field_count++ == 0) {
+      result.intervals = std::move(suffixes);
+    } else {
+      for (const KeyInterval& prefix : std::exchange(result.intervals, {})) {
+        for (const KeyInterval& suffix : suffixes) {
+          result.intervals.push_back({prefix.min + suffix.min, prefix.min + suffix.max});
+        }
+      }
+    }
+    if (!field.are_points()) break;
+    ++result.point_field_count;
+  }
+  return result;
+}
+
+}  // namespace waybill::query
