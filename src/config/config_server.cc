@@ -3,6 +3,7 @@
 #include <optional>
 #include <utility>
 
+#include "config/balancer/balancer.h"
 #include "config/cluster_plans.h"
 #include "config/collection_coordinator.h"
 #include "config/command_service.h"
@@ -15,13 +16,17 @@ namespace {
 
 // The work of one term as primary. Destroying it cancels that work.
 struct PrimaryTasks {
-  explicit PrimaryTasks(const Context& context)
-      : collections(context), migrations(context), tasks(context.runtime) {
+  PrimaryTasks(const Context& context, std::uint64_t& balancer_round_count)
+      : collections(context),
+        migrations(context),
+        balancer(context, balancer_round_count),
+        tasks(context.runtime) {
     tasks.spawn(run_membership_monitor(context));
   }
 
   CollectionCoordinator collections;
   MigrationCoordinator migrations;
+  Balancer balancer;
   TaskGroup tasks;
 };
 
@@ -44,7 +49,7 @@ struct ConfigServer::Components {
     if (context.catalog.cluster.format_version() == 0) {
       log.append_first_change(make_initialization(context.catalog, options));
     }
-    primary_tasks.emplace(context);
+    primary_tasks.emplace(context, balancer_round_count);
   }
 
   Options options;

@@ -19,12 +19,12 @@ struct BalancerOptions {
   std::uint64_t max_range_bytes = 64 * mebibyte;
   // A shard is out of balance if it differs from the mean by this fraction and this amount.
   double size_tolerance = 0.05;
-  std::uint64_t min_size_difference_bytes = 4 * mebibyte;
+  std::uint64_t min_size_difference_bytes = mebibyte;
   double load_tolerance = 0.25;
   double min_load_difference = 100;
   // Load rates describe the past, so a shard's are not used for this long after it gains or loses
   // a range.
-  Duration load_settling_time = 10s;
+  Duration load_settling_time = 6s;
   // Empty neighbours are merged once unchanged for this long, so that pre-split ranges survive
   // until their data arrives.
   Duration merge_delay = 1h;

@@ -1,1 +1,2 @@
-waybill_library(routing DEPENDS base runtime document LINKS external::absl)
+waybill_library(routing DEPENDS base runtime document LINKS external::absl
+  TEST_DEPENDS simulated_runtime)

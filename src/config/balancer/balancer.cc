@@ -1,0 +1,262 @@
+#include "config/balancer/balancer.h"
+
+#include <algorithm>
+
+#include "config/balancer/boundary_policy.h"
+#include "messages/shard_methods.h"
+
+namespace waybill::config {
+namespace {
+
+// Routing versions are remembered this many times per merge_delay.
+constexpr int version_samples_per_delay = 8;
+constexpr std::size_t max_merges_per_round = 64;
+
+std::vector<ShardId> list_shards(const Transfer& transfer) {
+  std::vector<ShardId> shards{transfer.donor};
+  for (const Move& move : transfer.moves) shards.push_back(move.recipient);
+  return shards;
+}
+
+// Turns a deferral into a failure.
+Plan refuse_deferral(Plan plan) {
+  if (is_deferral(plan)) plan.error().code = ErrorCode::conflicting_operation_in_progress;
+  return plan;
+}
+
+}  // namespace
+
+Balancer::Balancer(const Context& context, std::uint64_t& round_count)
+    : context_(context),
+      options_(context.options.balancer),
+      round_count_(round_count),
+      transfers_(context.runtime),
+      tasks_(context.runtime) {
+  tasks_.spawn(run_rounds());
+}
+
+Task<> Balancer::run_rounds() {
+  const Catalog& catalog = context_.catalog;
+  while (true) {
+    const bool is_busy = transfers_.get_task_count() > 0;
+    co_await sleep_for(context_.runtime,
+                       is_busy ? options_.round_interval : options_.idle_round_interval);
+    std::erase_if(histories_, [&](const auto& history) {
+      return std::ranges::none_of(catalog.collections, [&](const auto& entry) {
+        return entry.second.get_incarnation() == history.first;
+      });
+    });
+    const bool has_work =
+        catalog.get_available_shards().size() < catalog.shards.size() ||
+        std::ranges::any_of(
+            catalog.collections,
+            [&](const auto& entry) { return is_balancing_enabled(entry.second); });
+    if (has_work) co_await run_round();
+    if (catalog.cluster.is_balancer_enabled()) ++round_count_;
+  }
+}
+
+Task<Balancer::StatisticsByShard> Balancer::collect_statistics() {
+  const messages::StatisticsRequest request;
+  std::vector<ShardId> shards;
+  std::vector<Task<Result<messages::StatisticsReply>>> calls;
+  for (const auto& [id, shard] : context_.catalog.shards) {
+    shards.push_back(id);
+    calls.push_back(
+        context_.shards.call_shard(id, messages::shard_methods::get_statistics, request));
+  }
+  auto replies = co_await when_all(context_.runtime, std::move(calls));
+  StatisticsByShard statistics;
+  for (std::size_t index = 0; index < shards.size(); ++index) {
+    if (replies[index].ok()) statistics.emplace(shards[index], std::move(*replies[index]));
+  }
+  co_return std::move(statistics);
+}
+
+Task<> Balancer::run_round() {
+  const StatisticsByShard statistics = co_await collect_statistics();
+  std::vector<messages::CollectionReference> references;
+  for (const auto& [name, collection] : context_.catalog.collections) {
+    references.push_back(collection.make_reference());
+  }
+  // Collections compete for shards, so they take turns at choosing first.
+  if (references.empty()) co_return;
+  std::ranges::rotate(references, references.begin() + static_cast<std::ptrdiff_t>(
+                                                           round_count_ % references.size()));
+  for (const messages::CollectionReference& reference : references) {
+    co_await yield(context_.runtime);
+    const Result<const Collection*> resolved = resolve_collection(reference, true);
+    if (!resolved.ok()) continue;
+    const Collection& collection = **resolved;
+    const RoutingVersion settled_version = update_history(collection);
+    std::vector<ShardReport> reports = make_reports(collection, statistics);
+    const bool is_sharded = collection.record.metadata().is_sharded();
+    start_transfers(collection, plan_draining(options_, is_sharded, reports), true);
+    if (!is_balancing_enabled(collection)) continue;
+    start_transfers(collection, plan_balancing(options_, reports), false);
+    co_await adjust_boundaries(reference, reports, settled_version);
+  }
+}
+
+RoutingVersion Balancer::update_history(const Collection& collection) {
+  const MonotonicTime now = context_.runtime.get_monotonic_time();
+  History& history = histories_[collection.get_incarnation()];
+  for (const auto& [id, shard] : context_.catalog.shards) {
+    const History::ShardChange current{collection.get_table().get_shard_version(id), now};
+    History::ShardChange& known = history.shards.try_emplace(id, current).first->second;
+    if (known.version != current.version) known = current;
+  }
+  auto& versions = history.versions;
+  if (versions.empty() ||
+      now - versions.back().first >= options_.merge_delay / version_samples_per_delay) {
+    versions.emplace_back(now, collection.get_table().get_version());
+  }
+  const auto is_old = [&](const auto& sample) {
+    return now - sample.first >= options_.merge_delay;
+  };
+  while (versions.size() > 1 && is_old(versions[1])) versions.pop_front();
+  return is_old(versions.front()) ? versions.front().second : RoutingVersion{};
+}
+
+std::vector<ShardReport> Balancer::make_reports(const Collection& collection,
+                                                const StatisticsByShard& statistics) {
+  const routing::RoutingTable& table = collection.get_table();
+  const History& history = histories_.at(collection.get_incarnation());
+  const MonotonicTime now = context_.runtime.get_monotonic_time();
+  std::vector<ShardReport> reports;
+  for (const auto& [id, shard] : context_.catalog.shards) {
+    ShardReport& report = reports.emplace_back();
+    report.shard = id;
+    report.statistics = &messages::CollectionStatistics::default_instance();
+    report.is_draining = shard.is_draining();
+    report.is_load_settled = now - history.shards.at(id).first_seen >= options_.load_settling_time;
+    const bool is_owner = table.get_range_count(id) > 0;
+    report.is_measured = !is_owner;
+    const auto reply = statistics.find(id);
+    if (reply == statistics.end()) continue;
+    for (const messages::CollectionStatistics& reported : reply->second.collections()) {
+      report.total_bytes += static_cast<double>(reported.document_bytes());
+      if (is_owner && IncarnationId{reported.incarnation()} == table.get_incarnation()) {
+        report.statistics = &reported;
+        report.is_measured = reported.is_size_complete();
+      }
+    }
+    const bool is_current = !is_owner || ShardVersion{report.statistics->shard_version()} ==
+                                             table.get_shard_version(id);
+    report.is_available = report.is_measured && is_current && !busy_shards_.contains(id) &&
+                          context_.catalog.find_unfinished_migration(id) == nullptr;
+  }
+  return reports;
+}
+
+void Balancer::start_transfers(const Collection& collection, std::vector<Transfer> transfers,
+                               bool is_draining) {
+  for (Transfer& transfer : transfers) {
+    if (transfers_.get_task_count() >= options_.max_concurrent_migrations) return;
+    for (const ShardId shard : list_shards(transfer)) busy_shards_.insert(shard);
+    transfers_.spawn(run_transfer(collection.make_reference(), std::move(transfer), is_draining));
+  }
+}
+
+Task<> Balancer::run_transfer(messages::CollectionReference reference, Transfer transfer,
+                              bool is_draining) {
+  for (const Move& move : transfer.moves) {
+    const Status status = co_await move_interval(reference, move, is_draining);
+    if (!status.ok()) {
+      WAYBILL_LOG(context_.runtime, info, "balancer_transfer_stopped", "collection={} reason={}",
+                  reference.name(), status.error().message);
+      break;
+    }
+    WAYBILL_PROBE(context_.runtime, "balancer_range_moved");
+  }
+  for (const ShardId shard : list_shards(transfer)) busy_shards_.erase(shard);
+}
+
+// Starts at most one migration, and waits for its outcome.
+Task<Status> Balancer::move_interval(const messages::CollectionReference& reference,
+                                     const Move& move, bool is_draining) {
+  MigrationId id{};
+  co_return co_await context_.log.reach_goal(no_deadline, [&]() -> Plan {
+    const MigrationRecord* running = context_.catalog.find_migration(id);
+    if (running != nullptr && running->state() != MigrationRecord::ABORTED) {
+      return make_deferral("migration {} is in progress", id);
+    }
+    ASSIGN_OR_RETURN(const Collection* collection, resolve_collection(reference, is_draining));
+    Plan plan = refuse_deferral(plan_move(context_.catalog, *collection, move));
+    if (id != MigrationId{} && !is_goal_reached(plan)) {
+      return make_error(ErrorCode::operation_failed, "migration {} was aborted", id);
+    }
+    if (plan.ok() && !plan->migrations().empty()) {
+      id = MigrationId{plan->migrations(0).description().id()};
+    }
+    return plan;
+  });
+}
+
+Task<> Balancer::adjust_boundaries(messages::CollectionReference reference,
+                                   const std::vector<ShardReport>& reports,
+                                   RoutingVersion settled_version) {
+  const routing::RoutingTable& table =
+      context_.catalog.collections.at(reference.name()).get_table();
+  std::vector<std::string> keys;
+  std::vector<document::KeyInterval> merges;
+  for (const ShardReport& report : reports) {
+    if (!report.is_measured ||
+        ShardVersion{report.statistics->shard_version()} != table.get_shard_version(report.shard)) {
+      continue;
+    }
+    std::ranges::move(choose_split_keys(options_, table, *report.statistics),
+                      std::back_inserter(keys));
+    if (settled_version == RoutingVersion{} || !report.is_available) continue;
+    std::ranges::move(choose_merges(options_, table, *report.statistics, settled_version),
+                      std::back_inserter(merges));
+  }
+  std::ranges::sort(keys);
+  merges.resize(std::min(merges.size(), max_merges_per_round));
+
+  if (!keys.empty()) {
+    const bool is_split = co_await try_change(
+        reference, [&](const Collection& collection) { return plan_split(collection, keys); });
+    if (!is_split) co_return;
+    WAYBILL_LOG(context_.runtime, info, "balancer_split",
+                "collection={} split_count={} reason=ranges exceed {} bytes", reference.name(),
+                keys.size(), options_.max_range_bytes);
+  }
+  for (const document::KeyInterval& interval : merges) {
+    std::string description;
+    const bool is_merged = co_await try_change(reference, [&](const Collection& collection) {
+      description = fmt::format("min={} max={}", collection.format_bound(interval.min),
+                                collection.format_bound(interval.max));
+      return plan_merge(context_.catalog, collection, interval);
+    });
+    if (!is_merged) continue;
+    WAYBILL_LOG(context_.runtime, info, "balancer_merge",
+                "collection={} {} reason=the ranges are nearly empty", reference.name(),
+                description);
+  }
+}
+
+template <typename Planner>
+Task<bool> Balancer::try_change(const messages::CollectionReference& reference, Planner planner) {
+  const Status status = co_await context_.log.commit_plan(no_deadline, [&]() -> Plan {
+    ASSIGN_OR_RETURN(const Collection* collection, resolve_collection(reference, false));
+    return refuse_deferral(planner(*collection));
+  });
+  co_return status.ok();
+}
+
+Result<const Collection*> Balancer::resolve_collection(
+    const messages::CollectionReference& reference, bool is_draining) const {
+  ASSIGN_OR_RETURN(const Collection* collection, context_.catalog.resolve_collection(reference));
+  if (collection->is_active() && (is_draining || is_balancing_enabled(*collection)))
+    return collection;
+  return make_error(ErrorCode::conflicting_operation_in_progress,
+                    "the collection is changing, or balancing has been stopped");
+}
+
+bool Balancer::is_balancing_enabled(const Collection& collection) const {
+  return context_.catalog.cluster.is_balancer_enabled() &&
+         collection.record.metadata().is_sharded() && !collection.record.is_balancing_disabled();
+}
+
+}  // namespace waybill::config

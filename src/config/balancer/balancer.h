@@ -1,0 +1,69 @@
+#pragma once
+
+#include <cstdint>
+#include <deque>
+#include <map>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "config/balancer/placement_policy.h"
+#include "config/context.h"
+
+namespace waybill::config {
+
+// Splits, merges and moves ranges, and drains the shards that are being removed. Exists only on the
+// primary. It acts through the same planners as a client's commands and keeps nothing that a
+// successor needs.
+class Balancer {
+ public:
+  // `round_count` outlives this object.
+  Balancer(const Context& context, std::uint64_t& round_count);
+
+ private:
+  using StatisticsByShard = std::map<ShardId, messages::StatisticsReply>;
+
+  // What the balancer remembers about an incarnation.
+  struct History {
+    struct ShardChange {
+      ShardVersion version{};
+      MonotonicTime first_seen;
+    };
+    std::map<ShardId, ShardChange> shards;
+    // When each of some recent routing versions was current, oldest first.
+    std::deque<std::pair<MonotonicTime, RoutingVersion>> versions;
+  };
+
+  Task<> run_rounds();
+  Task<StatisticsByShard> collect_statistics();
+  Task<> run_round();
+  // Returns the routing version that was current merge_delay ago, or zero.
+  RoutingVersion update_history(const Collection& collection);
+  std::vector<ShardReport> make_reports(const Collection& collection,
+                                        const StatisticsByShard& statistics);
+  void start_transfers(const Collection& collection, std::vector<Transfer> transfers,
+                       bool is_draining);
+  Task<> run_transfer(messages::CollectionReference reference, Transfer transfer, bool is_draining);
+  Task<Status> move_interval(const messages::CollectionReference& reference, const Move& move,
+                             bool is_draining);
+  Task<> adjust_boundaries(messages::CollectionReference reference,
+                           const std::vector<ShardReport>& reports, RoutingVersion settled_version);
+  // Commits one change of `planner(const Collection&)` if the collection is still being balanced.
+  template <typename Planner>
+  Task<bool> try_change(const messages::CollectionReference& reference, Planner planner);
+  // Fails instead of deferring, because the next round decides again.
+  Result<const Collection*> resolve_collection(const messages::CollectionReference& reference,
+                                               bool is_draining) const;
+  bool is_balancing_enabled(const Collection& collection) const;
+
+  const Context& context_;
+  const BalancerOptions& options_;
+  std::uint64_t& round_count_;
+  std::map<IncarnationId, History> histories_;
+  // The donors and recipients of running transfers.
+  std::set<ShardId> busy_shards_;
+  TaskGroup transfers_;
+  TaskGroup tasks_;
+};
+
+}  // namespace waybill::config

@@ -1,0 +1,27 @@
+#pragma once
+
+// Where the balancer splits and merges. `statistics` must be of the shard's current version.
+
+#include <string>
+#include <vector>
+
+#include "config/options.h"
+#include "messages/shard_administration.pb.h"
+#include "routing/routing_table.h"
+
+namespace waybill::config {
+
+// Returns the sorted keys that divide the shard's ranges above max_range_bytes into pieces of about
+// half that size.
+std::vector<std::string> choose_split_keys(const BalancerOptions& options,
+                                           const routing::RoutingTable& table,
+                                           const messages::CollectionStatistics& statistics);
+
+// Returns runs of two or more adjacent ranges of the shard that hold next to no data and have not
+// changed after `settled_version`.
+std::vector<document::KeyInterval> choose_merges(const BalancerOptions& options,
+                                                 const routing::RoutingTable& table,
+                                                 const messages::CollectionStatistics& statistics,
+                                                 RoutingVersion settled_version);
+
+}  // namespace waybill::config
