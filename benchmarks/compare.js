@@ -23,6 +23,7 @@ const flags = /** @type {const} */ ({
   ranges: { type: 'string', default: '240' },
   'move-interval-ms': { type: 'string', default: '5000' },
   connections: { type: 'string', default: '256' },
+  'many-connections': { type: 'string', default: '10000' },
   warmup: { type: 'string', default: '5' },
   duration: { type: 'string', default: '20' },
   seed: { type: 'string', default: '1' },
@@ -39,7 +40,7 @@ const flags = /** @type {const} */ ({
   help: { type: 'boolean', default: false },
 });
 const options = parseArgs({ options: flags }).values;
-const variants = getVariants(Number(options.documents));
+const variants = getVariants(Number(options.documents), Number(options['many-connections']));
 const generatorCpus = options['generator-cpus'].split(',').flatMap((interval) => {
   const [first, last = first] = interval.split('-').map(Number);
   return Array.from({ length: last - first + 1 }, (_, offset) => first + offset);

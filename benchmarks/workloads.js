@@ -5,9 +5,10 @@
 /**
  * The variants of the main job. `documents` counts shipments of the default size.
  * @param {number} documents
+ * @param {number} manyConnections
  * @returns {Record<string, Flags>}
  */
-export function getVariants(documents) {
+export function getVariants(documents, manyConnections) {
   return {
     projected_reads: { mix: 'projected_read=1' },
     unknown_keys: { mix: 'unknown_read=1' },
@@ -25,7 +26,7 @@ export function getVariants(documents) {
     small_documents: { 'document-bytes': 200 },
     large_documents: { 'document-bytes': 50_000, documents: Math.ceil(documents / 25) },
     range_scans: { mix: 'range_scan=1', connections: 32 },
-    many_connections: { connections: 10_000, 'timeout-ms': 120_000 },
+    many_connections: { connections: manyConnections, 'timeout-ms': 120_000 },
     depot_mix: { mix: 'depot' },
   };
 }
