@@ -1,0 +1,43 @@
+#include "config/balancer/boundary_policy.h"
+
+#include "config/testing/catalog_fixture.h"
+
+namespace waybill::config {
+namespace {
+
+using Keys = std::vector<std::string>;
+using Intervals = std::vector<document::KeyInterval>;
+using BoundaryPolicyTest = CatalogFixture;
+
+// Segments ["a", "b"), ["b", "c") and so on, of the given sizes in MiB.
+messages::CollectionStatistics make_statistics(const std::vector<std::uint64_t>& sizes) {
+  messages::CollectionStatistics statistics;
+  char key = 'a';
+  for (const std::uint64_t size : sizes) {
+    messages::SegmentStatistics& segment = *statistics.add_segments();
+    segment.mutable_interval()->set_min(std::string(1, key));
+    segment.mutable_interval()->set_max(std::string(1, ++key));
+    segment.set_document_bytes(size * mebibyte);
+    statistics.set_document_bytes(statistics.document_bytes() + size * mebibyte);
+  }
+  return statistics;
+}
+
+TEST_F(BoundaryPolicyTest, SplitsOnlyOversizedRangesAndOnlyOnce) {
+  commit_plan(plan_split(get_collection(), Keys{"c"}));
+  const auto statistics = make_statistics({32, 32, 20, 20, 20, 20, 20});
+  const Keys keys = choose_split_keys({}, get_table(), statistics);
+  EXPECT_EQ(keys, (Keys{"e", "g"}));
+  commit_plan(plan_split(get_collection(), keys));
+  EXPECT_EQ(choose_split_keys({}, get_table(), statistics), Keys());
+}
+
+TEST_F(BoundaryPolicyTest, MergesOnlyEmptyNeighboursThatHaveSettled) {
+  commit_plan(plan_split(get_collection(), Keys{"a", "b", "c", "d", "e", "f"}));
+  const auto statistics = make_statistics({10, 0, 0, 10, 0});
+  EXPECT_EQ(choose_merges({}, get_table(), statistics, RoutingVersion{1}), Intervals());
+  EXPECT_EQ(choose_merges({}, get_table(), statistics, RoutingVersion{2}), (Intervals{{"b", "d"}}));
+}
+
+}  // namespace
+}  // namespace waybill::config
