@@ -135,14 +135,16 @@ Status print_status(const Arguments& arguments) {
 }
 
 Status trust_disk(const Arguments& arguments) {
-  return run_on_replica_set(arguments, [&](Administrator& administrator, const auto& replica_set) {
-    RETURN_IF_ERROR(confirm_action(
-        arguments,
-        fmt::format("{} will vote and serve with the data that its disk holds now. The risk: if "
-                    "that disk is old or empty, writes that {} acknowledged may be lost for good.",
-                    arguments.name, replica_set.name())));
-    return administrator.trust_disk(replica_set, arguments.name);
-  });
+  return run_on_replica_set(
+      arguments, [&](Administrator& administrator, const auto& replica_set) -> Status {
+        RETURN_IF_ERROR(confirm_action(
+            arguments,
+            fmt::format(
+                "{} will vote and serve with the data that its disk holds now. The risk: if "
+                "that disk is old or empty, writes that {} acknowledged may be lost for good.",
+                arguments.name, replica_set.name())));
+        return administrator.trust_disk(replica_set, arguments.name);
+      });
 }
 
 Status step_down(const Arguments& arguments) {

@@ -38,8 +38,8 @@ Status require_loopback(std::string_view setting_name, const std::string& addres
 Status prepare_marker_directory(FileSystem& file_system, const std::string& path) {
   const bool is_new = !file_system.path_exists(path);
   RETURN_IF_ERROR(file_system.create_directories(path));
-  struct stat status {};
-  struct statfs volume {};
+  struct stat status{};
+  struct statfs volume{};
   if ((is_new && chmod(path.c_str(), S_IRWXU) != 0) || stat(path.c_str(), &status) != 0 ||
       statfs(path.c_str(), &volume) != 0) {
     return make_system_error("prepare marker_directory", path);
@@ -62,6 +62,7 @@ Status prepare_host(RealRuntime& runtime, node::Settings& settings) {
   ASSIGN_OR_RETURN(const auto credentials, enable_credentials(runtime, settings));
   if (credentials) {
     settings.monitoring_token = credentials->monitoring_token;
+    settings.router.root_user = credentials->root_user;
   } else {
     RETURN_IF_ERROR(require_loopback("listen", settings.listen_address));
     RETURN_IF_ERROR(require_loopback("metrics_listen", settings.metrics_address));

@@ -19,7 +19,8 @@ Result<std::unique_ptr<Node>> Node::create(Runtime& runtime, Settings settings,
   node->monitor_ = std::make_unique<Monitor>(runtime, *node, *node->client_);
   RETURN_IF_ERROR(node->monitor_->start());
   WAYBILL_LOG(runtime, info, "node_started", "role={} address={} version={}",
-              get_role_name(node->settings_.role), node->settings_.listen_address, get_product_version());
+              get_role_name(node->settings_.role), node->settings_.listen_address,
+              get_product_version());
   return node;
 }
 
@@ -36,6 +37,7 @@ Node::~Node() {
 Status Node::start_router() {
   router::Options options = settings_.router;
   options.product_version = get_product_version();
+  options.describe_cluster = [this] { return monitor_->get_observer().describe_members(); };
   router_ = std::make_unique<router::Router>(runtime_, make_identity(settings_),
                                              make_config_set(settings_), std::move(options));
   return router_->start(settings_.listen_address);
@@ -71,7 +73,8 @@ Status Node::start_member(storage::EngineFactory engine_factory) {
 
 replication::Options Node::make_replication_options() const {
   replication::Options options = settings_.replication;
-  options.initial_set = settings_.role == Role::shard ? settings_.members : settings_.config_members;
+  options.initial_set =
+      settings_.role == Role::shard ? settings_.members : settings_.config_members;
   options.initial_set.set_name(make_identity(settings_).set_name);
   options.directory = settings_.data_directory + "/replication";
   options.marker_path = get_marker_path(settings_);

@@ -66,12 +66,13 @@ class Node {
   Settings settings_;
   std::unique_ptr<storage::Store> store_;
   std::unique_ptr<rpc::Client> client_;
+  // Outlives the router, whose clusterStatus commands use it.
+  std::unique_ptr<Monitor> monitor_;
   std::unique_ptr<rpc::Server> server_;
   std::unique_ptr<router::Router> router_;
   std::unique_ptr<shard::ShardServer> shard_server_;
   std::unique_ptr<config::ConfigServer> config_server_;
   replication::Replica* replica_ = nullptr;
-  std::unique_ptr<Monitor> monitor_;
   bool is_stopping_ = false;
   TaskGroup tasks_;
 };

@@ -14,7 +14,8 @@ void draw_replication_options(ParameterSource& source, node::Settings& settings)
   DRAW_PARAMETER(source, settings, replication.election_timeout, 100ms, 300ms, 300ms);
   DRAW_PARAMETER(source, settings, replication.idle_heartbeat_interval, 300ms, 1s);
   DRAW_PARAMETER(source, settings, replication.max_follower_lag, 150ms, 500ms, 2s);
-  DRAW_PARAMETER(source, settings, replication.log_window_bytes, 4 * kibibyte, 32 * kibibyte, gibibyte);
+  DRAW_PARAMETER(source, settings, replication.log_window_bytes, 4 * kibibyte, 32 * kibibyte,
+                 gibibyte);
   DRAW_PARAMETER(source, settings, replication.prewrite_segments, false, true);
   DRAW_PARAMETER(source, settings, replication.use_direct_io, false, true);
   DRAW_PARAMETER(source, settings, replication.log_cache_bytes, 0, 4 * kibibyte, 4 * mebibyte);
@@ -48,7 +49,6 @@ void draw_shard_options(ParameterSource& source, node::Settings& settings) {
   DRAW_PARAMETER(source, settings, shard.mark_chunk_count, 3, 2048);
   DRAW_PARAMETER(source, settings, shard.min_segment_bytes, 256, 32 * kibibyte);
   DRAW_PARAMETER(source, settings, shard.statistics_interval, 200ms, 2s);
-  DRAW_PARAMETER(source, settings, shard.load_window, 500ms, 5s);
 }
 
 void draw_config_options(ParameterSource& source, node::Settings& settings) {

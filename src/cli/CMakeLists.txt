@@ -1,0 +1,7 @@
+waybill_library(cli DEPENDS base runtime document security checker node cluster bench simulation)
+
+add_executable(waybill main.cc)
+target_link_libraries(waybill PRIVATE waybill_cli)
+if(NOT WAYBILL_SANITIZERS)
+  target_link_libraries(waybill PRIVATE external::jemalloc)
+endif()

@@ -1,0 +1,1 @@
+waybill_library(cluster DEPENDS base runtime document rpc security replication wire messages node)
