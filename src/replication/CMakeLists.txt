@@ -1,1 +1,1 @@
-waybill_library(replication DEPENDS base runtime rpc storage)
+waybill_library(replication DEPENDS base runtime rpc storage TEST_DEPENDS simulated_runtime)

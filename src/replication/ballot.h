@@ -1,0 +1,70 @@
+#pragma once
+
+#include <memory>
+#include <string>
+
+#include "replication/log/outline.h"
+#include "replication/options.h"
+#include "runtime/file_system.h"
+#include "runtime/task_group.h"
+
+namespace waybill::replication {
+
+// A member's term and vote, and whether its disk can be trusted to hold what it acknowledged.
+//
+// The term and vote are stored in the data directory. The marker, a memory-backed file elsewhere,
+// repeats them together with the last durable log entry. It is written after each sync and before
+// the acknowledgement, and never while recovering, so a disk that holds all that the marker names
+// has lost nothing. A failed write stops the node.
+class Ballot {
+ public:
+  Ballot(Runtime& runtime, const Options& options);
+
+  // Loads the term and vote, and ends the recovering state if the marker vouches for them and for
+  // `log`, all of which is durable. Entries through `applied_index` need not be in the log.
+  Task<Status> open(const LogOutline& log, LogIndex applied_index);
+
+  Term get_term() const { return current_.term; }
+  // Empty if this member has not voted in the term.
+  const std::string& get_voted_name() const { return current_.voted_name; }
+  // Takes effect at once. Send nothing that depends on it before wait_until_durable returns.
+  void set_vote(Term term, std::string voted_name);
+  Task<> wait_until_durable();
+
+  bool is_recovering() const { return is_recovering_; }
+  // Why the marker did not vouch for the disk.
+  const std::string& get_recovery_reason() const { return recovery_reason_; }
+  void end_recovery();
+  // Call whenever the log's durable entry changes, before acknowledging or truncating it.
+  void set_durable_entry(EntryId id);
+
+ private:
+  struct Vote {
+    Term term{};
+    std::string voted_name;
+
+    bool operator==(const Vote&) const = default;
+  };
+
+  Status read_files();
+  Status check_marker(const LogOutline& log, LogIndex applied_index);
+  void write_marker();
+  Task<> run_writer();
+
+  Runtime& runtime_;
+  std::string vote_path_;
+  std::string marker_path_;
+  std::unique_ptr<File> marker_file_;
+  Vote current_;
+  Vote durable_;
+  EntryId durable_entry_;
+  bool is_recovering_ = true;
+  std::string recovery_reason_ = "the member is starting";
+  Gauge& term_gauge_;
+  Gauge& recovering_gauge_;
+  Condition vote_changed_;
+  Condition vote_written_;
+  TaskGroup tasks_;
+};
+
+}  // namespace waybill::replication

@@ -1,0 +1,132 @@
+#include "replication/checkpoint_server.h"
+
+#include <algorithm>
+#include <limits>
+
+#include "runtime/executor.h"
+
+namespace waybill::replication {
+namespace {
+
+constexpr std::size_t max_session_count = 2 * max_member_count;
+constexpr std::uint64_t max_chunk_bytes = 16 * mebibyte;
+// The log stays pinned for this many election timeouts after a checkpoint is ready.
+constexpr int pin_duration_factor = 3;
+
+Error describe_missing_checkpoint(std::uint64_t checkpoint_id) {
+  return make_error(ErrorCode::not_found, "checkpoint {:x} has expired", checkpoint_id);
+}
+
+CheckpointManifest make_manifest(const storage::Checkpoint& checkpoint) {
+  CheckpointManifest manifest;
+  manifest.set_index(checkpoint.position.index);
+  manifest.set_term(checkpoint.position.term);
+  manifest.set_time(to_underlying(checkpoint.position.time));
+  for (const storage::Checkpoint::File& file : checkpoint.files) {
+    CheckpointFile& listed = *manifest.add_files();
+    listed.set_name(file.name);
+    listed.set_size(file.size);
+  }
+  return manifest;
+}
+
+Result<ChunkReply> read_file_chunk(FileSystem& file_system, const std::string& path,
+                                   const ChunkRequest& request) {
+  ASSIGN_OR_RETURN(const auto file, file_system.open_file(path, OpenMode::read_only));
+  ASSIGN_OR_RETURN(std::string data, file->read_at(request.offset(), request.size()));
+  ChunkReply reply;
+  reply.set_checksum(compute_checksum(data));
+  if (!request.has_local_checksum() || request.local_checksum() != reply.checksum()) {
+    reply.set_data(std::move(data));
+  }
+  return reply;
+}
+
+}  // namespace
+
+CheckpointServer::CheckpointServer(ReplicaState& state)
+    : state_(state), sessions_changed_(state.runtime), tasks_(state.runtime) {}
+
+Task<Result<CheckpointManifest>> CheckpointServer::create_checkpoint(
+    const CheckpointRequest& request) {
+  const std::uint64_t checkpoint_id = request.checkpoint_id();
+  if (!sessions_.contains(checkpoint_id)) {
+    if (state_.role != Role::primary) {
+      co_return state_.make_refusal(ErrorCode::not_primary, "is not the primary");
+    }
+    for (const auto& [id, session] : sessions_) {
+      if (session.member_name == request.member_name()) release_checkpoint(id);
+    }
+    if (sessions_.size() >= max_session_count) {
+      co_return make_error(ErrorCode::overloaded, "{} checkpoints exist", sessions_.size());
+    }
+    sessions_.emplace(checkpoint_id,
+                      Session{request.member_name(), std::nullopt, state_.applied_position.index});
+    tasks_.spawn(run_session(checkpoint_id));
+  }
+  while (true) {
+    const auto found = sessions_.find(checkpoint_id);
+    if (found == sessions_.end()) co_return describe_missing_checkpoint(checkpoint_id);
+    const auto& checkpoint = found->second.checkpoint;
+    if (checkpoint && !checkpoint->ok()) co_return checkpoint->error();
+    if (checkpoint) co_return make_manifest(**checkpoint);
+    co_await sessions_changed_.wait();
+  }
+}
+
+Task<Result<ChunkReply>> CheckpointServer::read_chunk(const ChunkRequest& request) {
+  const auto found = sessions_.find(request.checkpoint_id());
+  if (found == sessions_.end() || found->second.is_released || !found->second.checkpoint ||
+      !found->second.checkpoint->ok()) {
+    co_return describe_missing_checkpoint(request.checkpoint_id());
+  }
+  found->second.last_use_time = state_.runtime.get_monotonic_time();
+  const storage::Checkpoint& checkpoint = **found->second.checkpoint;
+  if (request.file_index() >= checkpoint.files.size() || request.size() > max_chunk_bytes) {
+    co_return make_error(ErrorCode::bad_value, "invalid chunk: file_index={} size={}",
+                         request.file_index(), request.size());
+  }
+  const std::string path = checkpoint.directory + "/" + checkpoint.files[request.file_index()].name;
+  FileSystem& file_system = state_.runtime.get_file_system();
+  co_return co_await run_in_background(state_.runtime, Lane::bulk,
+                                       [&] { return read_file_chunk(file_system, path, request); });
+}
+
+void CheckpointServer::release_checkpoint(std::uint64_t checkpoint_id) {
+  const auto found = sessions_.find(checkpoint_id);
+  if (found == sessions_.end()) return;
+  found->second.is_released = true;
+  sessions_changed_.notify_all();
+}
+
+LogIndex CheckpointServer::get_pinned_index() const {
+  const MonotonicTime now = state_.runtime.get_monotonic_time();
+  LogIndex index = std::numeric_limits<LogIndex>::max();
+  for (const auto& [id, session] : sessions_) {
+    if (now < session.pin_deadline) index = std::min(index, session.pinned_index);
+  }
+  return index;
+}
+
+Task<> CheckpointServer::run_session(std::uint64_t checkpoint_id) {
+  Runtime& runtime = state_.runtime;
+  const Duration timeout = state_.options.checkpoint_timeout;
+  Session& session = sessions_.at(checkpoint_id);
+  session.checkpoint = co_await state_.store.create_checkpoint();
+  session.last_use_time = runtime.get_monotonic_time();
+  session.pin_deadline = session.last_use_time + pin_duration_factor * state_.options.election_timeout;
+  sessions_changed_.notify_all();
+  while (!session.is_released && runtime.get_monotonic_time() < session.last_use_time + timeout) {
+    co_await sessions_changed_.wait(session.last_use_time + timeout);
+  }
+  session.is_released = true;
+  if (session.checkpoint->ok()) {
+    const Status removed = co_await state_.store.remove_checkpoint((*session.checkpoint)->directory);
+    if (!removed.ok()) {
+      WAYBILL_LOG(runtime, warning, "checkpoint_removal_failed", "{}", removed.error().message);
+    }
+  }
+  sessions_.erase(checkpoint_id);
+}
+
+}  // namespace waybill::replication

@@ -1,0 +1,43 @@
+#pragma once
+
+#include <map>
+#include <optional>
+
+#include "replication/protocol.h"
+#include "replication/replica_state.h"
+
+namespace waybill::replication {
+
+// Creates checkpoints of the Store for members that rebuild, and serves their files in chunks. It
+// keeps one checkpoint per member, also after this member has lost the primary's role.
+class CheckpointServer {
+ public:
+  explicit CheckpointServer(ReplicaState& state);
+
+  Task<Result<CheckpointManifest>> create_checkpoint(const CheckpointRequest& request);
+  Task<Result<ChunkReply>> read_chunk(const ChunkRequest& request);
+  void release_checkpoint(std::uint64_t checkpoint_id);
+
+  // The log must keep the entries after this index, because a member is about to pull them.
+  LogIndex get_pinned_index() const;
+
+ private:
+  struct Session {
+    std::string member_name;
+    // Nullopt during the creation.
+    std::optional<Result<storage::Checkpoint>> checkpoint;
+    LogIndex pinned_index = 0;
+    MonotonicTime pin_deadline = no_deadline;
+    MonotonicTime last_use_time{};
+    bool is_released = false;
+  };
+
+  Task<> run_session(std::uint64_t checkpoint_id);
+
+  ReplicaState& state_;
+  std::map<std::uint64_t, Session> sessions_;
+  Condition sessions_changed_;
+  TaskGroup tasks_;
+};
+
+}  // namespace waybill::replication

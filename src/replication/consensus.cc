@@ -1,0 +1,266 @@
+#include "replication/consensus.h"
+
+#include <algorithm>
+
+#include "replication/log_trimmer.h"
+#include "runtime/executor.h"
+
+namespace waybill::replication {
+namespace {
+
+// Failed elections are retried after a random delay that doubles every few attempts, from about a
+// tenth of election_timeout up to about three times it.
+constexpr int attempts_per_backoff = 4;
+constexpr int max_backoff_exponent = 4;
+constexpr int failures_per_warning = 64;
+
+}  // namespace
+
+Consensus::Consensus(Runtime& runtime, Options options, const rpc::Identity& identity,
+                     storage::Store& store, StateMachine& state_machine)
+    : state_(runtime, std::move(options), identity, store),
+      state_machine_(state_machine),
+      applier_(state_, state_machine),
+      freshness_(state_, applier_),
+      checkpoint_server_(state_),
+      rebuild_(state_, applier_),
+      won_elections_(runtime.get_metrics().get_counter("waybill_elections_total",
+                                                       "Elections that this process won")),
+      primary_gauge_(runtime.get_metrics().get_gauge("waybill_is_primary",
+                                                     "1 while the member is primary, otherwise 0")),
+      tasks_(runtime) {
+  state_.handle_log_sync = [this] {
+    if (primary_) primary_->advance_commit();
+  };
+}
+
+Consensus::~Consensus() {
+  // Suspended callers may keep these objects alive, but their tasks must end with this one.
+  if (primary_) primary_->cancel_tasks();
+  if (state_.log) state_.log->stop();
+}
+
+Task<Status> Consensus::start() {
+  Runtime& runtime = state_.runtime;
+  const Options& options = state_.options;
+  CO_RETURN_IF_ERROR(validate_replica_set(options.initial_set));
+  // An earlier process may have granted a lease just before it ended.
+  state_.promise_deadline = runtime.get_deadline_after(options.election_timeout);
+
+  FileSystem& file_system = runtime.get_file_system();
+  const std::string staging_directory = options.directory + "/" + staging_log_name;
+  CO_RETURN_IF_ERROR(co_await run_in_background(
+      runtime, Lane::log, [&] { return file_system.remove_path(staging_directory); }));
+  const std::string log_name = active_log_name;
+  const LogPosition applied = to_log_position(state_.store.get_applied_position());
+  CO_ASSIGN_OR_RETURN(state_.log, co_await state_.open_log(log_name, applied));
+  CO_RETURN_IF_ERROR(co_await state_.ballot.open(state_.log->get_outline(), applied.index));
+  CO_RETURN_IF_ERROR(co_await applier_.load_state());
+
+  state_.log->start_maintenance();
+  state_.contact_deadline = state_.promise_deadline;
+  state_.is_started = true;
+  applier_.start();
+  tasks_.spawn(run_log_trimmer(state_, checkpoint_server_));
+  tasks_.spawn(run_roles());
+  co_return Status();
+}
+
+void Consensus::observe_term(Term term) {
+  if (term > state_.get_term()) enter_term(term, {});
+}
+
+void Consensus::enter_term(Term term, std::string voted_name) {
+  state_.ballot.set_vote(term, std::move(voted_name));
+  if (primary_ && primary_->is_active()) {
+    WAYBILL_PROBE(state_.runtime, "primary_saw_newer_term");
+    primary_->deactivate();
+  }
+  follower_.reset();
+  state_.role = Role::follower;
+  state_.primary_name.clear();
+  state_.contact = {};
+  state_.role_changed.notify_all();
+}
+
+Result<std::shared_ptr<Primary>> Consensus::find_primary_of(Term term) {
+  if (state_.is_started) observe_term(term);
+  if (primary_ && primary_->is_active() && primary_->get_term() == term) return primary_;
+  return state_.make_refusal(ErrorCode::not_primary, fmt::format("is not the primary of term {}", term));
+}
+
+void Consensus::handle_announcement(const Announcement& announcement) {
+  const Term term{announcement.term()};
+  observe_term(term);
+  if (term < state_.get_term() || state_.role == Role::primary) return;
+  state_.role = Role::follower;
+  state_.primary_name = announcement.primary_name();
+  state_.contact_deadline = state_.runtime.get_deadline_after(state_.options.election_timeout);
+  state_.role_changed.notify_all();
+  if (follower_) {
+    follower_->handle_announcement();
+    return;
+  }
+  WAYBILL_LOG(state_.runtime, info, "following", "primary={} term={}", state_.primary_name, term);
+  const Member* member = find_member(state_.members, state_.primary_name);
+  rpc::Peer peer{state_.primary_name,
+                 member == nullptr ? announcement.primary_address() : member->address()};
+  follower_.emplace(state_, freshness_, rebuild_, std::move(peer));
+}
+
+void Consensus::handle_take_over(Term term) {
+  if (term != state_.get_term() || state_.role != Role::follower) return;
+  take_over_term_ = term;
+  state_.role_changed.notify_all();
+}
+
+bool Consensus::is_primary_alive() const {
+  return state_.role == Role::primary ||
+         (!state_.primary_name.empty() &&
+          state_.runtime.get_monotonic_time() < state_.contact_deadline);
+}
+
+Task<Result<VoteReply>> Consensus::handle_vote_request(const VoteRequest& request) {
+  VoteReply reply;
+  reply.set_is_new_term(Term{request.term()} > state_.get_term());
+  reply.set_is_recovering(state_.ballot.is_recovering());
+  reply.set_process_id(state_.process_id);
+  reply.set_is_granted(grant_vote(request));
+  reply.set_term(to_underlying(state_.get_term()));
+  if (reply.is_granted() && !request.is_pre_vote()) co_await state_.ballot.wait_until_durable();
+  co_return reply;
+}
+
+bool Consensus::grant_vote(const VoteRequest& request) {
+  const Term term{request.term()};
+  const MonotonicTime now = state_.runtime.get_monotonic_time();
+  if (state_.role == Role::primary) {
+    primary_->announce_to(request.candidate_name());
+    return false;
+  }
+  if (now < state_.promise_deadline && !request.is_transfer()) {
+    WAYBILL_PROBE(state_.runtime, "vote_withheld_for_lease");
+    return false;
+  }
+  if (request.is_pre_vote()) {
+    state_.suspect_primary();
+    return !is_primary_alive() && term > state_.get_term() && is_log_current(state_, request);
+  }
+  observe_term(term);
+  const std::string& voted_name = state_.ballot.get_voted_name();
+  if (term < state_.get_term() || !is_log_current(state_, request) ||
+      (!voted_name.empty() && voted_name != request.candidate_name())) {
+    return false;
+  }
+  state_.ballot.set_vote(term, request.candidate_name());
+  state_.contact_deadline = now + state_.options.election_timeout;
+  return true;
+}
+
+// Members campaign in the order of the member list, so that votes are rarely split.
+Duration Consensus::choose_election_delay() const {
+  const auto& members = state_.members.members();
+  const auto rank = std::find_if(members.begin(), members.end(),
+                                 [&](const Member& member) { return member.name() == state_.name; }) -
+                    members.begin();
+  const Duration step = state_.options.election_timeout / 12;
+  return rank * step + state_.runtime.generate_random_duration(Duration::zero(), step / 2);
+}
+
+Task<> Consensus::wait_for_election_timeout() {
+  const Duration delay = choose_election_delay();
+  while (take_over_term_ != state_.get_term()) {
+    const MonotonicTime deadline = std::max(state_.contact_deadline, state_.promise_deadline) + delay;
+    if (state_.runtime.get_monotonic_time() >= deadline) break;
+    co_await state_.role_changed.wait(deadline);
+  }
+  state_.forget_primary();
+}
+
+Task<> Consensus::run_roles() {
+  Runtime& runtime = state_.runtime;
+  int failure_count = 0;
+  while (true) {
+    const MonotonicTime last_contact_deadline = state_.contact_deadline;
+    co_await wait_for_election_timeout();
+    if (state_.contact_deadline != last_contact_deadline) failure_count = 0;
+    const int exponent = std::min(failure_count / attempts_per_backoff, max_backoff_exponent);
+    const Duration min_delay = (1 << exponent) * state_.options.election_timeout / 12;
+    const Duration retry_delay = runtime.generate_random_duration(min_delay, 2 * min_delay);
+
+    std::optional<UnanimousVotes> victory = co_await run_election(retry_delay);
+    if (victory) {
+      co_await run_primary(*std::move(victory));
+      failure_count = 0;
+      continue;
+    }
+    if (state_.role == Role::candidate) state_.role = Role::follower;
+    if (++failure_count % failures_per_warning == attempts_per_backoff * 2) {
+      WAYBILL_LOG(runtime, warning, "no_primary", "waiting for {}", describe_wait());
+    }
+    co_await state_.role_changed.wait(runtime.get_deadline_after(retry_delay));
+  }
+}
+
+Task<std::optional<UnanimousVotes>> Consensus::run_election(Duration retry_delay) {
+  const Term term = state_.get_term();
+  const bool is_transfer = std::exchange(take_over_term_, std::nullopt) == term;
+  if (!is_voter(state_.members, state_.name)) co_return std::nullopt;
+  if (!is_transfer) {
+    const MonotonicTime contact_deadline = state_.contact_deadline;
+    VoteRequest pre_vote = make_vote_request(state_);
+    pre_vote.set_is_pre_vote(true);
+    const ElectionResult result = co_await collect_votes(state_, pre_vote, retry_delay);
+    silent_names_ = result.silent_names;
+    observe_term(result.highest_term);
+    // A later contact_deadline means that a primary or another candidate was heard meanwhile.
+    if (!result.is_won || state_.get_term() != term || state_.contact_deadline != contact_deadline) {
+      co_return std::nullopt;
+    }
+  }
+  if (!rebuild_.cancel()) co_return std::nullopt;
+
+  VoteRequest request = make_vote_request(state_);
+  request.set_is_transfer(is_transfer);
+  enter_term(Term{request.term()}, state_.name);
+  state_.role = Role::candidate;
+  co_await state_.ballot.wait_until_durable();
+  if (state_.role != Role::candidate) co_return std::nullopt;
+  ElectionResult result = co_await collect_votes(state_, request, retry_delay);
+  observe_term(result.highest_term);
+  if (!result.is_won || state_.role != Role::candidate) co_return std::nullopt;
+  co_return std::move(result.unanimous_votes);
+}
+
+Task<> Consensus::run_primary(UnanimousVotes unanimous_votes) {
+  Runtime& runtime = state_.runtime;
+  const Term term = state_.get_term();
+  WAYBILL_LOG(runtime, info, "election_won", "term={} last_index={}", term,
+              state_.log->get_last_index());
+  won_elections_.increment();
+  if (state_.ballot.is_recovering()) {
+    WAYBILL_PROBE(runtime, "recovered_by_unanimous_election");
+    state_.ballot.end_recovery();
+  }
+  state_.role = Role::primary;
+  primary_ = std::make_shared<Primary>(state_, applier_, unanimous_votes,
+                                       [this](Term reported) { observe_term(reported); });
+  const Status caught_up = co_await primary_->wait_for_commit(primary_->get_first_index(), no_deadline);
+  if (caught_up.ok() && primary_->is_active()) {
+    primary_->set_serving(true);
+    state_.primary_name = state_.name;
+    state_.role_changed.notify_all();
+    primary_gauge_.set_value(1);
+    state_machine_.handle_step_up(term);
+    while (primary_->is_active()) co_await state_.role_changed.wait();
+    primary_gauge_.set_value(0);
+    state_machine_.handle_step_down();
+  }
+  primary_->cancel_tasks();
+  // Entries that were waiting for their batch must reach the disk before a successor counts them.
+  state_.log->request_sync();
+  state_.contact_deadline = runtime.get_deadline_after(state_.options.election_timeout);
+  WAYBILL_LOG(runtime, info, "stepped_down", "term={}", term);
+}
+
+}  // namespace waybill::replication

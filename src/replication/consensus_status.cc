@@ -1,0 +1,75 @@
+// The methods of Consensus that describe the member to operators.
+
+#include <fmt/format.h>
+
+#include "replication/consensus.h"
+
+namespace waybill::replication {
+namespace {
+
+const char* get_state_name(const ReplicaState& state) {
+  if (state.is_rebuilding) return "rebuilding";
+  if (!state.is_started || state.ballot.is_recovering()) return "recovering";
+  if (state.primary_name.empty()) return "candidate";
+  return state.role == Role::primary ? "primary" : "follower";
+}
+
+}  // namespace
+
+std::string Consensus::describe_wait() const {
+  if (!state_.is_started) return "its log to be read";
+  if (state_.is_rebuilding) return "a checkpoint to be copied and installed";
+  const bool is_recovering = state_.ballot.is_recovering();
+  const std::string cause = is_recovering ? " because " + state_.ballot.get_recovery_reason() : "";
+  if (!state_.primary_name.empty()) {
+    if (!is_recovering) return {};
+    return fmt::format("the log of {}, confirmed by a quorum{}", state_.primary_name, cause);
+  }
+  if (state_.role == Role::primary) return "a quorum to store the first entry of its term";
+  if (!is_voter(state_.members, state_.name)) return "a primary that lists it as a member";
+  const std::string silence =
+      silent_names_.empty() ? "" : fmt::format("; no answer from {}", fmt::join(silent_names_, ", "));
+  if (!is_recovering) {
+    return "an election by a majority that is not recovering, or by every member" + silence;
+  }
+  return fmt::format("a primary, an election by every member, or trust-disk{}{}", cause, silence);
+}
+
+MemberStatus Consensus::describe_status() {
+  MemberStatus status;
+  status.set_name(state_.name);
+  status.set_state(get_state_name(state_));
+  status.set_waiting_for(describe_wait());
+  *status.mutable_replica_set() = state_.members;
+  status.set_is_recovering(!state_.is_started || state_.ballot.is_recovering());
+  if (!state_.is_started) return status;
+
+  const Log& log = *state_.log;
+  status.set_term(to_underlying(state_.get_term()));
+  status.set_primary_name(state_.primary_name);
+  status.set_first_index(log.get_outline().get_base_index() + 1);
+  status.set_last_index(log.get_last_index());
+  status.set_durable_index(log.get_durable_index());
+  status.set_commit_index(state_.commit_index);
+  status.set_applied_index(state_.applied_position.index);
+  status.set_log_bytes(log.get_file_bytes_after(0));
+  if (const CheckpointCopy* copy = rebuild_.get_copy()) {
+    status.set_rebuild_copied_bytes(copy->get_copied_bytes());
+    status.set_rebuild_total_bytes(copy->get_total_bytes());
+  }
+  if (state_.role != Role::primary) {
+    status.set_lag_ms(to_milliseconds(freshness_.estimate_lag()));
+    return status;
+  }
+  const MonotonicTime now = state_.runtime.get_monotonic_time();
+  for (const FollowerPointer& follower : primary_->get_followers()) {
+    FollowerStatus& listed = *status.add_followers();
+    listed.set_name(follower->peer.name);
+    listed.set_durable_index(follower->durable_index);
+    listed.set_is_recovering(follower->is_recovering);
+    listed.set_silence_ms(to_milliseconds(now - follower->last_pull_time));
+  }
+  return status;
+}
+
+}  // namespace waybill::replication

@@ -1,0 +1,86 @@
+#include "replication/election.h"
+
+#include <algorithm>
+
+namespace waybill::replication {
+namespace {
+
+struct Voter {
+  rpc::Peer peer;
+  std::optional<Result<VoteReply>> reply;
+};
+
+struct Tally {
+  ElectionResult result;
+  bool has_refusal = false;
+  bool is_complete = true;
+};
+
+Tally count_votes(const ReplicaState& state, const std::vector<Voter>& voters) {
+  Tally tally;
+  std::size_t trusted_count = state.ballot.is_recovering() ? 0 : 1;
+  for (const Voter& voter : voters) {
+    if (!voter.reply) tally.is_complete = false;
+    if (!voter.reply || !voter.reply->ok()) {
+      tally.result.silent_names.push_back(voter.peer.name);
+      continue;
+    }
+    const VoteReply& reply = **voter.reply;
+    tally.result.highest_term = std::max(tally.result.highest_term, Term{reply.term()});
+    if (!reply.is_granted()) {
+      tally.has_refusal = true;
+      continue;
+    }
+    if (!reply.is_recovering()) ++trusted_count;
+    // A repeated grant could be for a term that this member won and then forgot.
+    if (reply.is_new_term()) tally.result.unanimous_votes.emplace(voter.peer.name, reply.process_id());
+  }
+  const bool is_unanimous = tally.result.unanimous_votes.size() == voters.size();
+  if (!is_unanimous) tally.result.unanimous_votes.clear();
+  const bool has_quorum = !state.ballot.is_recovering() && trusted_count > (voters.size() + 1) / 2;
+  tally.result.is_won = is_unanimous || has_quorum;
+  return tally;
+}
+
+}  // namespace
+
+Task<ElectionResult> collect_votes(ReplicaState& state, VoteRequest request, Duration retry_delay) {
+  Runtime& runtime = state.runtime;
+  std::vector<Voter> voters;
+  for (const Member& member : state.members.members()) {
+    if (member.name() != state.name && !member.is_learner()) voters.push_back({to_peer(member)});
+  }
+  // A real vote includes a sync on the voter's disk.
+  MonotonicTime deadline =
+      runtime.get_deadline_after((request.is_pre_vote() ? 1 : 4) * state.options.election_timeout);
+  Condition reply_arrived(runtime);
+  TaskGroup calls(runtime);
+  for (Voter& voter : voters) {
+    calls.spawn_inline(task_internal::store_result(
+        state.client.call(vote_method, voter.peer, request, deadline), voter.reply, &reply_arrived));
+  }
+  while (true) {
+    Tally tally = count_votes(state, voters);
+    const MonotonicTime now = runtime.get_monotonic_time();
+    if (tally.result.is_won || tally.is_complete || now >= deadline) co_return std::move(tally.result);
+    if (tally.has_refusal) deadline = std::min(deadline, now + retry_delay);
+    co_await reply_arrived.wait(deadline);
+  }
+}
+
+VoteRequest make_vote_request(const ReplicaState& state) {
+  VoteRequest request;
+  request.set_candidate_name(state.name);
+  request.set_term(to_underlying(state.get_term()) + 1);
+  request.set_last_index(state.log->get_last_index());
+  request.set_last_term(to_underlying(state.log->get_last_position().term));
+  return request;
+}
+
+bool is_log_current(const ReplicaState& state, const VoteRequest& request) {
+  const LogPosition& last = state.log->get_last_position();
+  return std::pair(Term{request.last_term()}, request.last_index()) >=
+         std::pair(last.term, last.index);
+}
+
+}  // namespace waybill::replication

@@ -1,0 +1,31 @@
+#pragma once
+
+#include <functional>
+#include <optional>
+
+#include "replication/primary.h"
+
+namespace waybill::replication {
+
+struct ElectionResult {
+  // Either a quorum of members that are not recovering granted their votes, or every voter did.
+  bool is_won = false;
+  // Empty unless every voter granted its vote in a term above its own.
+  UnanimousVotes unanimous_votes;
+  Term highest_term{};
+  // The voters that did not answer.
+  std::vector<std::string> silent_names;
+};
+
+// Asks the other voters for their votes in `request`, counting this member's own vote as granted.
+// After the first refusal it waits only `retry_delay` more, so that a silent voter does not
+// postpone the next attempt.
+Task<ElectionResult> collect_votes(ReplicaState& state, VoteRequest request, Duration retry_delay);
+
+// Returns this member's request for the term after its current one.
+VoteRequest make_vote_request(const ReplicaState& state);
+
+// True if the candidate's log holds every entry that this member's log may have committed.
+bool is_log_current(const ReplicaState& state, const VoteRequest& request);
+
+}  // namespace waybill::replication

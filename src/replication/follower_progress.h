@@ -1,0 +1,48 @@
+#pragma once
+
+#include <optional>
+
+#include "replication/entry.h"
+#include "rpc/method.h"
+#include "runtime/condition.h"
+
+namespace waybill::replication {
+
+// What a primary knows about one other member. It starts empty in every term.
+struct FollowerProgress {
+  FollowerProgress(Runtime& runtime, rpc::Peer member_peer)
+      : peer(std::move(member_peer)), reply_due(runtime) {}
+
+  rpc::Peer peer;
+  bool is_voter = false;
+  // Set when the member is removed from the set.
+  bool is_removed = false;
+  // The process whose vote made this term's election unanimous.
+  std::optional<std::uint64_t> unanimous_process_id;
+
+  // From the member's pulls. The last three do not advance while it is recovering.
+  std::uint64_t process_id = 0;
+  bool is_recovering = true;
+  MonotonicTime last_pull_time{};
+  LogIndex durable_index = 0;
+  std::uint64_t confirmed_round = 0;
+  MonotonicTime lease_deadline = MonotonicTime::min();
+
+  // The member is announced to if it has not pulled again by then.
+  MonotonicTime pull_deadline{};
+  // The member helps this primary keep its role until then.
+  MonotonicTime support_deadline{};
+  bool is_announcing = false;
+
+  // The pull session. Replies continue one another, each answering one waiting pull.
+  std::uint64_t session_id = 0;
+  // The last entry sent. Nullopt if the member needs entries that have been trimmed.
+  std::optional<LogIndex> sent_index;
+  std::uint64_t sent_round = 0;
+  MonotonicTime heartbeat_deadline{};
+  Duration heartbeat_interval{};
+  bool is_reading_log = false;
+  Condition reply_due;
+};
+
+}  // namespace waybill::replication

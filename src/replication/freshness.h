@@ -1,0 +1,54 @@
+#pragma once
+
+#include <deque>
+#include <optional>
+
+#include "replication/applier.h"
+
+namespace waybill::replication {
+
+// Measures a follower's lag on its own monotonic clock, and brings it up to date on demand.
+class Freshness {
+ public:
+  Freshness(ReplicaState& state, Applier& applier);
+
+  // Records that a confirmed primary had committed no more than `commit_index` at some time after
+  // `request_time`.
+  void add_sample(MonotonicTime request_time, LogIndex commit_index);
+  // Returns how long ago the applied state was last known to be current, or nullopt if never.
+  std::optional<Duration> measure_lag();
+  // For operators: zero while the primary is in contact and all its commits are applied, which
+  // measure_lag cannot prove in an idle set.
+  Duration estimate_lag();
+
+  // Asks the primary for a commit index that covers `time` and everything committed before the
+  // call, and waits until it is applied. Concurrent callers share one request.
+  Task<Status> catch_up(HybridTime time, MonotonicTime deadline);
+
+ private:
+  struct Sample {
+    MonotonicTime request_time;
+    LogIndex commit_index;
+  };
+
+  void drop_applied_samples();
+  Task<> run_requests();
+  Task<Result<LogIndex>> request_commit_index();
+
+  ReplicaState& state_;
+  Applier& applier_;
+  MonotonicTime start_time_;
+  std::deque<Sample> unapplied_samples_;
+  std::optional<MonotonicTime> current_time_;
+
+  HybridTime requested_time_{};
+  // Requests to the primary are numbered, and at most one is in flight.
+  std::uint64_t required_request_count_ = 0;
+  std::uint64_t started_request_count_ = 0;
+  std::uint64_t finished_request_count_ = 0;
+  Result<LogIndex> last_result_ = LogIndex{0};
+  Condition request_finished_;
+  TaskGroup tasks_;
+};
+
+}  // namespace waybill::replication

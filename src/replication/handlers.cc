@@ -1,0 +1,144 @@
+#include "replication/handlers.h"
+
+#include <algorithm>
+
+#include "replication/administration.h"
+#include "replication/methods.h"
+
+namespace waybill::replication {
+namespace {
+
+constexpr Duration max_discovery_wait = 1s;
+
+Status check_started(const ReplicaState& state) {
+  if (state.is_started) return {};
+  return state.make_refusal(ErrorCode::recovering, "is starting");
+}
+
+Result<IndexReply> make_index_reply(Result<LogIndex> index) {
+  if (!index.ok()) return std::move(index).error();
+  IndexReply reply;
+  reply.set_index(*index);
+  return reply;
+}
+
+Task<Result<MemberStatus>> serve_status(Replica& replica, const Empty& /*request*/) {
+  co_return replica.get_status();
+}
+
+Task<Result<Empty>> serve_trust_disk(Replica& replica, const Empty& /*request*/) {
+  CO_RETURN_IF_ERROR(co_await replica.trust_disk());
+  co_return Empty();
+}
+
+Task<Result<Empty>> serve_step_down(Replica& replica, const Empty& /*request*/) {
+  CO_RETURN_IF_ERROR(replica.check_primary());
+  CO_RETURN_IF_ERROR(co_await replica.transfer_leadership(no_deadline));
+  co_return Empty();
+}
+
+Task<Result<FindPrimaryReply>> serve_find_primary(Consensus& consensus,
+                                                  const FindPrimaryRequest& request) {
+  ReplicaState& state = consensus.get_state();
+  // A client asks only when the primary does not answer it.
+  state.suspect_primary();
+  const MonotonicTime deadline = state.runtime.get_deadline_after(
+      std::min<Duration>(request.wait_ms() * 1ms, max_discovery_wait));
+  const auto is_answered = [&] {
+    if (state.primary_name == state.name && request.accepts_self()) return true;
+    return !state.primary_name.empty() && state.get_term() >= Term{request.minimum_term()};
+  };
+  bool is_notified = true;
+  while (is_notified && !is_answered()) is_notified = co_await state.role_changed.wait(deadline);
+  co_return state.describe_primary();
+}
+
+Task<Result<ReplicaSet>> serve_change_members(Consensus& consensus,
+                                              const ChangeMembersRequest& request) {
+  ReplicaState& state = consensus.get_state();
+  CO_ASSIGN_OR_RETURN(const auto primary, consensus.find_primary_of(state.get_term()));
+  const MonotonicTime deadline = state.runtime.get_deadline_after(request.timeout_ms() * 1ms);
+  CO_RETURN_IF_ERROR(co_await change_members(state, primary, request, deadline));
+  co_return state.committed_members;
+}
+
+Task<Result<PullReply>> serve_pull(Consensus& consensus, const PullRequest& request) {
+  CO_ASSIGN_OR_RETURN(const auto primary, consensus.find_primary_of(Term{request.term()}));
+  co_return co_await primary->serve_pull(request);
+}
+
+Task<Result<VoteReply>> serve_vote(Consensus& consensus, const VoteRequest& request) {
+  CO_RETURN_IF_ERROR(check_started(consensus.get_state()));
+  co_return co_await consensus.handle_vote_request(request);
+}
+
+Task<Result<TermMessage>> serve_announcement(Consensus& consensus, const Announcement& request) {
+  CO_RETURN_IF_ERROR(check_started(consensus.get_state()));
+  consensus.handle_announcement(request);
+  TermMessage reply;
+  reply.set_term(to_underlying(consensus.get_state().get_term()));
+  co_return reply;
+}
+
+Task<Result<Empty>> serve_take_over(Consensus& consensus, const TermMessage& request) {
+  CO_RETURN_IF_ERROR(check_started(consensus.get_state()));
+  consensus.handle_take_over(Term{request.term()});
+  co_return Empty();
+}
+
+Task<Result<IndexReply>> serve_recovery_index(Consensus& consensus, const RecoveryRequest& request) {
+  CO_ASSIGN_OR_RETURN(const auto primary, consensus.find_primary_of(Term{request.term()}));
+  const ReplicaState& state = consensus.get_state();
+  const MonotonicTime deadline = state.runtime.get_deadline_after(state.options.election_timeout);
+  co_return make_index_reply(co_await primary->find_recovery_index(request, deadline));
+}
+
+Task<Result<IndexReply>> serve_commit_index(Consensus& consensus, const CommitRequest& request) {
+  CO_ASSIGN_OR_RETURN(const auto primary, consensus.find_primary_of(Term{request.term()}));
+  const ReplicaState& state = consensus.get_state();
+  const MonotonicTime deadline = state.runtime.get_deadline_after(state.options.election_timeout);
+  co_return make_index_reply(co_await primary->commit_through_time(HybridTime{request.time()}, deadline));
+}
+
+Task<Result<CheckpointManifest>> serve_checkpoint(CheckpointServer& checkpoints,
+                                                  const CheckpointRequest& request) {
+  return checkpoints.create_checkpoint(request);
+}
+
+Task<Result<ChunkReply>> serve_chunk(CheckpointServer& checkpoints, const ChunkRequest& request) {
+  return checkpoints.read_chunk(request);
+}
+
+Task<Result<Empty>> serve_release(CheckpointServer& checkpoints, const CheckpointRequest& request) {
+  checkpoints.release_checkpoint(request.checkpoint_id());
+  co_return Empty();
+}
+
+template <typename Request, typename Reply, typename Target>
+void bind_handler(rpc::Server& server, rpc::Method<Request, Reply> method, Target& target,
+                  Task<Result<Reply>> (*handler)(Target&, const Request&)) {
+  server.register_handler(method,
+                          [&target, handler](const Request& request) { return handler(target, request); });
+}
+
+}  // namespace
+
+void register_handlers(rpc::Server& server, Replica& replica, Consensus& consensus) {
+  bind_handler(server, get_status_method, replica, serve_status);
+  bind_handler(server, trust_disk_method, replica, serve_trust_disk);
+  bind_handler(server, step_down_method, replica, serve_step_down);
+  bind_handler(server, find_primary_method, consensus, serve_find_primary);
+  bind_handler(server, change_members_method, consensus, serve_change_members);
+  bind_handler(server, pull_method, consensus, serve_pull);
+  bind_handler(server, vote_method, consensus, serve_vote);
+  bind_handler(server, announce_method, consensus, serve_announcement);
+  bind_handler(server, take_over_method, consensus, serve_take_over);
+  bind_handler(server, get_recovery_index_method, consensus, serve_recovery_index);
+  bind_handler(server, get_commit_index_method, consensus, serve_commit_index);
+  CheckpointServer& checkpoints = consensus.get_checkpoint_server();
+  bind_handler(server, create_checkpoint_method, checkpoints, serve_checkpoint);
+  bind_handler(server, read_chunk_method, checkpoints, serve_chunk);
+  bind_handler(server, release_checkpoint_method, checkpoints, serve_release);
+}
+
+}  // namespace waybill::replication

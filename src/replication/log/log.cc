@@ -1,0 +1,289 @@
+#include "replication/log/log.h"
+
+#include <algorithm>
+
+#include "runtime/executor.h"
+
+namespace waybill::replication {
+namespace {
+
+// Bounds the time that encoding one batch takes on the loop thread.
+constexpr std::uint64_t max_batch_bytes = 2 * mebibyte;
+constexpr std::uint64_t segments_per_window = 8;
+
+}  // namespace
+
+Task<Result<std::shared_ptr<Log>>> Log::open(Runtime& runtime, const Options& options,
+                                             std::string directory, LogPosition anchor,
+                                             SyncHandler handle_sync) {
+  FileSystem& file_system = runtime.get_file_system();
+  CO_ASSIGN_OR_RETURN(RecoveredLog recovered, co_await run_in_background(runtime, Lane::log, [&] {
+                        return recover_log(file_system, directory, anchor);
+                      }));
+  if (recovered.discarded_entry_count > 0) {
+    WAYBILL_LOG(runtime, warning, "log_damaged",
+                "discarded {} entries that do not continue from index {}",
+                recovered.discarded_entry_count, recovered.last_position.index);
+  }
+  co_return std::make_shared<Log>(runtime, options, std::move(directory), std::move(recovered),
+                                  std::move(handle_sync));
+}
+
+Log::Log(Runtime& runtime, const Options& options, std::string directory, RecoveredLog recovered,
+         SyncHandler handle_sync)
+    : runtime_(runtime),
+      options_(options),
+      directory_(std::move(directory)),
+      handle_sync_(std::move(handle_sync)),
+      outline_(std::move(recovered.outline)),
+      last_position_(recovered.last_position),
+      cache_(last_position_.index + 1),
+      durable_index_(last_position_.index),
+      sync_target_index_(durable_index_),
+      segments_(std::move(recovered.segments)),
+      synced_entries_(runtime.get_metrics().get_counter("waybill_log_entries_total",
+                                                        "Log entries made durable")),
+      written_bytes_(runtime.get_metrics().get_counter("waybill_log_written_bytes_total",
+                                                       "Log bytes written, with padding")),
+      sync_duration_(runtime.get_metrics().get_histogram("waybill_log_sync_seconds",
+                                                         "Time to make one log batch durable")),
+      files_mutex_(runtime),
+      work_added_(runtime),
+      tasks_(runtime) {
+  runtime_.get_hybrid_clock().observe_time(last_position_.time);
+  tasks_.spawn(run_writer());
+}
+
+void Log::append_entry(Entry entry) {
+  if (entry.position.index <= get_last_index()) truncate_from(entry.position.index);
+  outline_.append_record({entry.position, entry.kind, entry.payload});
+  last_position_ = entry.position;
+  runtime_.get_hybrid_clock().observe_time(entry.position.time);
+  cache_.append_entry(std::make_shared<const Entry>(std::move(entry)));
+}
+
+void Log::truncate_from(LogIndex index) {
+  outline_.truncate_from(index);
+  cache_.truncate_from(index);
+  durable_index_ = std::min(durable_index_, index - 1);
+  sync_target_index_ = std::min(sync_target_index_, index - 1);
+  truncation_index_ = std::min(truncation_index_.value_or(index), index);
+}
+
+void Log::request_sync() {
+  sync_target_index_ = get_last_index();
+  work_added_.notify_all();
+}
+
+Task<Result<std::vector<EntryPointer>>> Log::read_entries(LogIndex first_index, LogIndex last_index,
+                                                          std::size_t max_bytes) {
+  CHECK(first_index <= last_index && last_index <= get_last_index(),
+        "first_index={} last_index={} exceed the log's last index {}", first_index, last_index,
+        get_last_index());
+  if (first_index >= cache_.get_first_index()) {
+    std::vector<EntryPointer> entries;
+    std::size_t total_bytes = 0;
+    do {
+      entries.push_back(cache_.get_entry(first_index + entries.size()));
+      total_bytes += get_record_size(*entries.back());
+    } while (first_index + entries.size() <= last_index && total_bytes < max_bytes);
+    co_return entries;
+  }
+
+  if (first_index > outline_.get_base_index()) {
+    WAYBILL_PROBE(runtime_, "log_read_from_disk");
+    const Segment& segment =
+        *std::ranges::lower_bound(segments_, first_index, {}, &Segment::last_index);
+    const SegmentSlice slice = segment.get_slice(directory_, first_index, max_bytes);
+    last_index = std::min(last_index, durable_index_);
+    FileSystem& file_system = runtime_.get_file_system();
+    Result<std::vector<EntryPointer>> entries = co_await run_in_background(runtime_, Lane::read, [&] {
+      return read_slice(file_system, slice, first_index, last_index, max_bytes);
+    });
+    if (entries.ok() || first_index > outline_.get_base_index()) co_return entries;
+  }
+  co_return make_error(ErrorCode::log_trimmed, "index {} is before the log's first index {}",
+                       first_index, outline_.get_base_index() + 1);
+}
+
+void Log::set_applied_index(LogIndex index) {
+  applied_index_ = index;
+  evict_entries();
+}
+
+void Log::evict_entries() {
+  while (cache_.get_first_index() <= durable_index_) {
+    const LogIndex index = cache_.get_first_index();
+    const std::uint64_t limit_bytes =
+        options_.log_cache_bytes + (index <= applied_index_ ? 0 : options_.max_pending_bytes);
+    if (cache_.get_bytes() <= limit_bytes && index > outline_.get_base_index()) return;
+    cache_.evict_first();
+  }
+}
+
+void Log::start_maintenance() { pool_.emplace(runtime_, options_, directory_); }
+
+std::uint64_t Log::get_file_bytes_after(LogIndex index) const {
+  std::uint64_t total_bytes = 0;
+  for (const Segment& segment : segments_) {
+    if (segment.last_index > index) total_bytes += segment.file_bytes;
+  }
+  return total_bytes;
+}
+
+std::uint64_t Log::get_max_segment_bytes() const {
+  const std::uint64_t size =
+      std::min(options_.max_segment_bytes, options_.log_window_bytes / segments_per_window);
+  return align_to_block(std::max<std::uint64_t>(size, 1));
+}
+
+std::uint64_t Log::get_next_segment_bytes() const {
+  return std::min(align_to_block(std::max(options_.min_segment_bytes, get_file_bytes_after(0))),
+                  get_max_segment_bytes());
+}
+
+bool Log::exceeds_window() const {
+  // The spare file counts toward the window.
+  return segments_.size() > 1 &&
+         get_file_bytes_after(0) + get_max_segment_bytes() > options_.log_window_bytes;
+}
+
+void Log::trim_to_window(LogIndex index) {
+  // A pending truncation may make the first segment the last one.
+  if (!pool_ || truncation_index_) return;
+  while (exceeds_window() && segments_.front().last_index <= std::min(index, durable_index_)) {
+    trim_first_segment();
+  }
+  evict_entries();
+}
+
+void Log::trim_first_segment() {
+  const Segment& segment = segments_.front();
+  outline_.trim_through(segment.last_index);
+  pool_->dispose_file({segment.get_path(directory_), segment.file_bytes});
+  segments_.pop_front();
+}
+
+Task<Status> Log::move_directory(std::string directory) {
+  CHECK(!pool_);
+  const Mutex::Lock lock = co_await files_mutex_.lock();
+  FileSystem& file_system = runtime_.get_file_system();
+  CO_RETURN_IF_ERROR(co_await run_in_background(runtime_, Lane::log, [&]() -> Status {
+    RETURN_IF_ERROR(file_system.remove_path(directory));
+    RETURN_IF_ERROR(file_system.rename_path(directory_, directory));
+    return file_system.sync_directory(directory.substr(0, directory.rfind('/')));
+  }));
+  directory_ = std::move(directory);
+  co_return Status();
+}
+
+void Log::stop() {
+  tasks_.cancel_all();
+  pool_.reset();
+}
+
+Task<> Log::run_writer() {
+  Status status;
+  while (status.ok()) {
+    while (!truncation_index_ && durable_index_ >= sync_target_index_) co_await work_added_.wait();
+    const Mutex::Lock lock = co_await files_mutex_.lock();
+    if (truncation_index_) {
+      status = co_await truncate_files();
+    } else {
+      status = co_await write_batch();
+    }
+  }
+  runtime_.stop_on_fatal_error("cannot write the log: " + status.error().message);
+}
+
+Task<Status> Log::truncate_files() {
+  const LogIndex index = *truncation_index_;
+  FileSystem& file_system = runtime_.get_file_system();
+  // Newest first, so that a crash leaves a prefix of the old log.
+  while (!segments_.empty() && segments_.back().last_index >= index) {
+    open_file_.reset();
+    Segment segment = segments_.back();
+    const bool is_removed = segment.get_first_index() >= index;
+    CO_RETURN_IF_ERROR(co_await run_in_background(runtime_, Lane::log, [&]() -> Status {
+      if (!is_removed) return truncate_segment(file_system, directory_, segment, index);
+      RETURN_IF_ERROR(file_system.remove_path(segment.get_path(directory_)));
+      return file_system.sync_directory(directory_);
+    }));
+    segments_.pop_back();
+    if (!is_removed) segments_.push_back(std::move(segment));
+  }
+  if (truncation_index_ == index) truncation_index_.reset();
+  co_return Status();
+}
+
+// Creates an empty segment after the durable index. Its header is written with its first batch.
+Task<Status> Log::open_segment() {
+  Segment segment({runtime_.generate_random(), get_durable_id()});
+  const std::string path = segment.get_path(directory_);
+  const std::optional<SegmentPool::SpareFile> spare = pool_ ? pool_->take_spare() : std::nullopt;
+  // After a restart, a small growing segment bridges the time until a spare file is ready.
+  open_capacity_bytes_ = get_next_segment_bytes();
+  if (!open_file_) open_capacity_bytes_ = std::min(open_capacity_bytes_, options_.min_segment_bytes);
+  if (spare) open_capacity_bytes_ = segment.file_bytes = spare->size;
+
+  FileSystem& file_system = runtime_.get_file_system();
+  const auto create_file = [&]() -> Result<SynchronousFile> {
+    if (spare) RETURN_IF_ERROR(file_system.rename_path(spare->path, path));
+    ASSIGN_OR_RETURN(auto file, SynchronousFile::open(file_system, path, options_.use_direct_io));
+    RETURN_IF_ERROR(file_system.sync_directory(directory_));
+    return file;
+  };
+  CO_ASSIGN_OR_RETURN(open_file_, co_await run_in_background(runtime_, Lane::log, create_file));
+  segments_.push_back(std::move(segment));
+  write_offset_ = 0;
+  co_return Status();
+}
+
+Task<Status> Log::write_batch() {
+  // The entries are taken first, because a truncation may replace them during any suspension. The
+  // files then hold the old entries until truncate_files runs.
+  std::vector<EntryPointer> entries{cache_.get_entry(durable_index_ + 1)};
+  std::uint64_t batch_bytes = get_record_size(*entries.front());
+  const bool needs_segment = !open_file_ || write_offset_ + batch_bytes > open_capacity_bytes_;
+  const std::uint64_t limit_bytes =
+      needs_segment ? options_.min_segment_bytes : open_capacity_bytes_ - write_offset_;
+  if (needs_segment) batch_bytes += segment_header_bytes;
+  for (LogIndex index = durable_index_ + 2; index <= sync_target_index_; ++index) {
+    const EntryPointer& entry = cache_.get_entry(index);
+    if (batch_bytes + get_record_size(*entry) > std::min(limit_bytes, max_batch_bytes)) break;
+    batch_bytes += get_record_size(*entry);
+    entries.push_back(entry);
+  }
+  if (needs_segment) CO_RETURN_IF_ERROR(co_await open_segment());
+
+  // Trimming never removes the last segment, so this reference stays valid.
+  Segment& segment = segments_.back();
+  std::string& output = write_buffer_.reset(batch_bytes);
+  if (needs_segment) output.append(encode_segment_header(segment.header));
+  std::uint64_t record_offset = write_offset_ + write_buffer_.get_bytes().size();
+  for (const EntryPointer& entry : entries) append_record(output, *entry, segment.header.salt);
+  // Padding means that no write touches a block with acknowledged records.
+  if (options_.use_direct_io) write_buffer_.pad_to_block();
+  const std::string_view bytes = write_buffer_.get_bytes();
+
+  const MonotonicTime start_time = runtime_.get_monotonic_time();
+  CO_RETURN_IF_ERROR(co_await run_in_background(
+      runtime_, Lane::log, [&] { return open_file_->write_at(write_offset_, bytes); }));
+  sync_duration_.record_duration(runtime_.get_monotonic_time() - start_time);
+  synced_entries_.increment(entries.size());
+  written_bytes_.increment(bytes.size());
+
+  write_offset_ += bytes.size();
+  for (const EntryPointer& entry : entries) {
+    segment.add_record(record_offset, get_record_size(*entry));
+    record_offset = segment.end_offset;
+  }
+  durable_index_ = truncation_index_ ? std::min(segment.last_index, *truncation_index_ - 1)
+                                     : segment.last_index;
+  evict_entries();
+  if (needs_segment && pool_) pool_->request_spare(get_next_segment_bytes());
+  handle_sync_(needs_segment);
+  co_return Status();
+}
+
+}  // namespace waybill::replication

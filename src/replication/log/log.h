@@ -1,0 +1,106 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "replication/log/entry_cache.h"
+#include "replication/log/recovery.h"
+#include "replication/log/segment_pool.h"
+
+namespace waybill::replication {
+
+// The operation log: segment files, with the newest entries also in memory. Appends change memory
+// at once; a background writer makes them durable in batches. A failed write stops the node.
+//
+// Invariant: base index <= durable index <= last index, and every entry after the durable index is
+// in the cache.
+class Log {
+ public:
+  using SyncHandler = std::function<void(bool has_new_segment)>;
+
+  // Recovers `directory` (see recover_log). `options` outlives the log. `handle_sync` runs after
+  // each batch, with true if the batch started a segment.
+  static Task<Result<std::shared_ptr<Log>>> open(Runtime& runtime, const Options& options,
+                                                 std::string directory, LogPosition anchor,
+                                                 SyncHandler handle_sync);
+  Log(Runtime& runtime, const Options& options, std::string directory, RecoveredLog recovered,
+      SyncHandler handle_sync);
+
+  const LogOutline& get_outline() const { return outline_; }
+  const LogPosition& get_last_position() const { return last_position_; }
+  LogIndex get_last_index() const { return last_position_.index; }
+  LogIndex get_durable_index() const { return durable_index_; }
+  EntryId get_durable_id() const { return {durable_index_, *outline_.find_term(durable_index_)}; }
+  const EntryCache& get_cache() const { return cache_; }
+
+  // Requires an index in (base index, last index + 1]. Replaces the entries from that index on.
+  void append_entry(Entry entry);
+  // Starts making all entries so far durable.
+  void request_sync();
+
+  // Returns at least the entry at `first_index`, and none after `last_index` or after `max_bytes`.
+  // Suspends only for entries that are not cached. The caller keeps the log alive, and the entries
+  // are not replaced meanwhile. Fails with log_trimmed, or with the error of a damaged segment.
+  Task<Result<std::vector<EntryPointer>>> read_entries(LogIndex first_index, LogIndex last_index,
+                                                       std::size_t max_bytes);
+  // Lets the cache evict entries through `index`.
+  void set_applied_index(LogIndex index);
+
+  // Starts prewriting segments and permits trimming. After this the directory cannot move.
+  void start_maintenance();
+  // The size of the segments that hold any entry after `index`.
+  std::uint64_t get_file_bytes_after(LogIndex index) const;
+  bool exceeds_window() const;
+  // Deletes the oldest segments, while the log exceeds its window, up to entry `index`.
+  void trim_to_window(LogIndex index);
+
+  // Durably replaces `directory`, which no other log may be using, with this log's directory.
+  Task<Status> move_directory(std::string directory);
+  // Ends all background work.
+  void stop();
+
+ private:
+  std::uint64_t get_max_segment_bytes() const;
+  std::uint64_t get_next_segment_bytes() const;
+  void truncate_from(LogIndex index);
+  void evict_entries();
+  void trim_first_segment();
+  Task<> run_writer();
+  Task<Status> truncate_files();
+  Task<Status> write_batch();
+  Task<Status> open_segment();
+
+  Runtime& runtime_;
+  const Options& options_;
+  std::string directory_;
+  SyncHandler handle_sync_;
+  LogOutline outline_;
+  LogPosition last_position_;
+  EntryCache cache_;
+  LogIndex durable_index_;
+  LogIndex sync_target_index_;
+  LogIndex applied_index_ = 0;
+  // The files still hold replaced entries from this index on.
+  std::optional<LogIndex> truncation_index_;
+
+  std::deque<Segment> segments_;
+  // The last segment, unless it was recovered or truncated: those are never written again.
+  std::optional<SynchronousFile> open_file_;
+  std::uint64_t open_capacity_bytes_ = 0;
+  std::uint64_t write_offset_ = 0;
+  AlignedBuffer write_buffer_;
+  std::optional<SegmentPool> pool_;
+
+  Counter& synced_entries_;
+  Counter& written_bytes_;
+  Histogram& sync_duration_;
+  // Held while files are written or moved.
+  Mutex files_mutex_;
+  Condition work_added_;
+  TaskGroup tasks_;
+};
+
+}  // namespace waybill::replication

@@ -1,0 +1,25 @@
+#pragma once
+
+#include <deque>
+#include <string>
+
+#include "replication/log/outline.h"
+#include "replication/log/segment.h"
+
+namespace waybill::replication {
+
+// Consecutive segments and their content.
+struct RecoveredLog {
+  LogOutline outline;
+  std::deque<Segment> segments;
+  LogPosition last_position;
+  // Entries after `anchor` that were intact, but cut off from it by damage or a missing segment.
+  std::uint64_t discarded_entry_count = 0;
+};
+
+// Reads `directory`, creating it if missing. Keeps the longest run of intact entries that includes
+// or directly follows `anchor`, makes it durable, and deletes everything else. Blocks.
+Result<RecoveredLog> recover_log(FileSystem& file_system, const std::string& directory,
+                                 const LogPosition& anchor);
+
+}  // namespace waybill::replication

@@ -1,0 +1,127 @@
+#include "replication/log/segment.h"
+
+#include <algorithm>
+
+#include "base/bytes.h"
+
+namespace waybill::replication {
+namespace {
+
+constexpr std::uint64_t seek_interval_bytes = 64 * kibibyte;
+constexpr std::size_t retained_buffer_bytes = 256 * kibibyte;
+// Small enough that a log write queued behind it on the device is barely delayed.
+constexpr std::uint64_t zero_fill_bytes = 512 * kibibyte;
+constexpr std::string_view segment_suffix = ".segment";
+
+Result<std::string> read_slice_bytes(FileSystem& file_system, const SegmentSlice& slice) {
+  ASSIGN_OR_RETURN(const auto file, file_system.open_file(slice.path, OpenMode::read_only));
+  return file->read_at(slice.begin_offset, slice.end_offset - slice.begin_offset);
+}
+
+Error describe_damage(const SegmentSlice& slice, LogIndex index) {
+  return make_error(ErrorCode::corruption, "{} has no valid record of index {}", slice.path, index);
+}
+
+}  // namespace
+
+std::string Segment::get_path(const std::string& directory) const {
+  return fmt::format("{}/{:020}{}", directory, get_first_index(), segment_suffix);
+}
+
+void Segment::add_record(std::uint64_t offset, std::size_t size) {
+  ++last_index;
+  if (seek_points.empty() || offset >= seek_points.back().offset + seek_interval_bytes) {
+    seek_points.push_back({last_index, offset});
+  }
+  end_offset = offset + size;
+  file_bytes = std::max(file_bytes, end_offset);
+}
+
+SegmentSlice Segment::get_slice(const std::string& directory, LogIndex index,
+                                std::size_t max_bytes) const {
+  const auto next = std::ranges::upper_bound(seek_points, index, {}, &SeekPoint::index);
+  const SeekPoint& begin = *(next - 1);
+  const auto end = std::find_if(next, seek_points.end(), [&](const SeekPoint& point) {
+    return point.offset - begin.offset >= max_bytes;
+  });
+  return {get_path(directory), header.salt, begin.index, begin.offset,
+          end == seek_points.end() ? end_offset : end->offset};
+}
+
+bool is_segment_name(std::string_view name) { return name.ends_with(segment_suffix); }
+
+Result<std::vector<EntryPointer>> read_slice(FileSystem& file_system, const SegmentSlice& slice,
+                                             LogIndex first_index, LogIndex last_index,
+                                             std::size_t max_bytes) {
+  ASSIGN_OR_RETURN(const std::string bytes, read_slice_bytes(file_system, slice));
+  RecordReader reader(bytes, slice.begin_offset, slice.salt, slice.first_index);
+  std::vector<EntryPointer> entries;
+  std::size_t total_bytes = 0;
+  while (const std::optional<Record> record = reader.read_record()) {
+    if (record->position.index < first_index) continue;
+    entries.push_back(std::make_shared<const Entry>(record->to_entry()));
+    total_bytes += record->get_size();
+    if (record->position.index == last_index || total_bytes >= max_bytes) break;
+  }
+  if (entries.empty()) return describe_damage(slice, first_index);
+  return entries;
+}
+
+Status truncate_segment(FileSystem& file_system, const std::string& directory, Segment& segment,
+                        LogIndex index) {
+  const SegmentSlice slice = segment.get_slice(directory, index - 1, 0);
+  ASSIGN_OR_RETURN(const std::string bytes, read_slice_bytes(file_system, slice));
+  RecordReader reader(bytes, slice.begin_offset, slice.salt, slice.first_index);
+  for (LogIndex kept = slice.first_index; kept < index; ++kept) {
+    if (!reader.read_record()) return describe_damage(slice, kept);
+  }
+  segment.last_index = index - 1;
+  segment.end_offset = segment.file_bytes = reader.get_end_offset();
+  std::erase_if(segment.seek_points, [index](const auto& point) { return point.index >= index; });
+  return truncate_file(file_system, slice.path, segment.end_offset);
+}
+
+Status truncate_file(FileSystem& file_system, const std::string& path, std::uint64_t size) {
+  ASSIGN_OR_RETURN(const auto file, file_system.open_file(path, OpenMode::read_write));
+  RETURN_IF_ERROR(file->truncate(size));
+  return file->sync();
+}
+
+std::string& AlignedBuffer::reset(std::size_t size) {
+  if (storage_.capacity() > retained_buffer_bytes) std::string().swap(storage_);
+  storage_.clear();
+  storage_.reserve(align_to_block(size) + direct_io_alignment);
+  const auto address = reinterpret_cast<std::uintptr_t>(storage_.data());
+  start_ = align_to_block(address) - address;
+  storage_.resize(start_);
+  return storage_;
+}
+
+void AlignedBuffer::pad_to_block() { storage_.resize(start_ + align_to_block(get_bytes().size())); }
+
+Result<SynchronousFile> SynchronousFile::open(FileSystem& file_system, const std::string& path,
+                                              bool use_direct_io) {
+  if (use_direct_io) {
+    auto file = file_system.open_file(path, OpenMode::direct_synchronous);
+    if (file.ok()) return SynchronousFile(*std::move(file), true);
+  }
+  ASSIGN_OR_RETURN(auto file, file_system.open_file(path, OpenMode::read_write));
+  return SynchronousFile(std::move(file), false);
+}
+
+Status SynchronousFile::write_at(std::uint64_t offset, std::string_view bytes) {
+  RETURN_IF_ERROR(file_->write_at(offset, bytes));
+  return is_direct_ ? Status() : file_->sync();
+}
+
+Status SynchronousFile::fill_with_zeros(std::uint64_t size) {
+  const std::size_t step = std::min(size, zero_fill_bytes);
+  AlignedBuffer zeros;
+  zeros.reset(step).append(step, '\0');
+  for (std::uint64_t offset = 0; offset < size; offset += step) {
+    RETURN_IF_ERROR(write_at(offset, zeros.get_bytes().substr(0, size - offset)));
+  }
+  return {};
+}
+
+}  // namespace waybill::replication

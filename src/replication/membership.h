@@ -1,0 +1,29 @@
+#pragma once
+
+#include <string>
+
+#include "base/result.h"
+#include "replication/replica_set.pb.h"
+#include "rpc/method.h"
+
+namespace waybill::replication {
+
+// Three voters, and a fourth while one is replaced. With more, a quorum that confirms the primary
+// to a recovering member could exclude a candidate that holds that member's forgotten vote.
+inline constexpr int max_member_count = 4;
+
+// Returns null if `name` is not a member.
+const Member* find_member(const ReplicaSet& replica_set, const std::string& name);
+bool is_voter(const ReplicaSet& replica_set, const std::string& name);
+std::size_t count_voters(const ReplicaSet& replica_set);
+
+inline std::size_t get_quorum_size(const ReplicaSet& replica_set) {
+  return count_voters(replica_set) / 2 + 1;
+}
+
+inline rpc::Peer to_peer(const Member& member) { return {member.name(), member.address()}; }
+
+// Requires at least one voter, at most max_member_count members, and unique names and addresses.
+Status validate_replica_set(const ReplicaSet& replica_set);
+
+}  // namespace waybill::replication

@@ -1,0 +1,141 @@
+// The methods of Primary that answer pulls.
+
+#include <algorithm>
+
+#include "replication/primary.h"
+
+namespace waybill::replication {
+
+Task<Result<PullReply>> Primary::serve_pull(const PullRequest& request) {
+  const FollowerPointer follower = find_follower(request.member_name());
+  if (!follower) {
+    co_return make_error(ErrorCode::node_not_found, "{} is not a member of replica set {}",
+                         request.member_name(), state_.members.name());
+  }
+  record_pull(*follower, request);
+  CO_RETURN_IF_ERROR(join_session(*follower, request));
+
+  const std::uint64_t session_id = request.session_id();
+  const auto check_session = [&]() -> Status {
+    if (!is_active_) return make_inactive_error();
+    if (follower->is_removed || follower->session_id != session_id ||
+        follower->process_id != request.process_id()) {
+      return make_error(ErrorCode::cancelled, "pull session {} has ended", session_id);
+    }
+    return {};
+  };
+  while (follower->is_reading_log ||
+         (follower->sent_round == round_ && (request.is_saturated() || !has_entries_for(*follower)) &&
+          state_.runtime.get_monotonic_time() < follower->heartbeat_deadline)) {
+    co_await follower->reply_due.wait(follower->is_reading_log ? no_deadline
+                                                               : follower->heartbeat_deadline);
+    CO_RETURN_IF_ERROR(check_session());
+  }
+
+  std::vector<EntryPointer> entries;
+  if (!request.is_saturated() && has_entries_for(*follower)) {
+    entries = co_await read_next_entries(*follower);
+    CO_RETURN_IF_ERROR(check_session());
+  }
+  co_return build_reply(*follower, entries);
+}
+
+void Primary::record_pull(FollowerProgress& follower, const PullRequest& request) {
+  const Options& options = state_.options;
+  const MonotonicTime now = state_.runtime.get_monotonic_time();
+  if (follower.process_id != request.process_id()) {
+    follower.process_id = request.process_id();
+    follower.session_id = 0;
+    follower.durable_index = 0;
+  }
+  follower.is_recovering = request.is_recovering();
+  follower.last_pull_time = now;
+  follower.pull_deadline = now + follower.heartbeat_interval + options.get_heartbeat_interval();
+  // A member that recovers through a unanimous election needs only this primary to do so.
+  if (!request.is_recovering() || follower.unanimous_process_id == request.process_id()) {
+    follower.support_deadline = now + follower.heartbeat_interval + 2 * options.election_timeout;
+  }
+  if (request.is_recovering()) return;
+
+  if (request.promise_ns() > 0) {
+    const Duration promise = std::min(Duration(request.promise_ns()), options.election_timeout);
+    const auto margin = std::chrono::duration_cast<Duration>(promise * options.clock_drift_margin);
+    const MonotonicTime send_time = std::min(MonotonicTime(Duration(request.send_time_ns())), now);
+    follower.lease_deadline = std::max(follower.lease_deadline, send_time + promise - margin);
+    lease_deadline_ = find_quorum_value(followers_, no_deadline, &FollowerProgress::lease_deadline);
+  }
+  if (request.round() > follower.confirmed_round) {
+    follower.confirmed_round = std::min(request.round(), round_);
+    round_confirmed_.notify_all();
+  }
+  follower.durable_index = std::max(follower.durable_index,
+                                    std::min(request.durable_index(), state_.log->get_last_index()));
+  advance_commit();
+}
+
+Status Primary::join_session(FollowerProgress& follower, const PullRequest& request) {
+  if (request.session_id() == follower.session_id) return {};
+  if (request.session_id() < follower.session_id || request.term_ends().empty()) {
+    return make_error(ErrorCode::cancelled, "pull session {} is unknown", request.session_id());
+  }
+  std::vector<EntryId> term_ends;
+  for (const TermEnd& end : request.term_ends()) term_ends.push_back({end.index(), Term{end.term()}});
+  follower.session_id = request.session_id();
+  follower.sent_index = state_.log->get_outline().find_last_match(term_ends);
+  follower.heartbeat_deadline = MonotonicTime::min();
+  follower.reply_due.notify_all();
+  return {};
+}
+
+bool Primary::has_entries_for(const FollowerProgress& follower) const {
+  return follower.sent_index && *follower.sent_index < group_commit_.get_released_index();
+}
+
+// Returns nothing if the entries have been trimmed.
+Task<std::vector<EntryPointer>> Primary::read_next_entries(FollowerProgress& follower) {
+  const std::shared_ptr<Log> log = state_.log;
+  follower.is_reading_log = true;
+  Result<std::vector<EntryPointer>> entries = co_await log->read_entries(
+      *follower.sent_index + 1, group_commit_.get_released_index(), state_.options.max_pull_bytes);
+  follower.is_reading_log = false;
+  follower.reply_due.notify_all();
+  if (entries.ok()) co_return *std::move(entries);
+  if (is_active_ && entries.error().code != ErrorCode::log_trimmed) {
+    // The next start discards the damaged part of the log.
+    state_.runtime.stop_on_fatal_error("cannot read the log: " + entries.error().message);
+  }
+  co_return std::vector<EntryPointer>();
+}
+
+PullReply Primary::build_reply(FollowerProgress& follower, const std::vector<EntryPointer>& entries) {
+  PullReply reply;
+  const std::optional<Term> previous_term =
+      follower.sent_index ? state_.log->get_outline().find_term(*follower.sent_index) : std::nullopt;
+  if (previous_term) {
+    reply.set_previous_index(*follower.sent_index);
+    reply.set_previous_term(to_underlying(*previous_term));
+    reply.set_commit_index(state_.commit_index);
+    std::size_t total_bytes = 0;
+    for (const EntryPointer& entry : entries) total_bytes += get_record_size(*entry);
+    std::string& records = *reply.mutable_records();
+    records.reserve(total_bytes);
+    for (const EntryPointer& entry : entries) append_record(records, *entry, network_salt);
+    *follower.sent_index += entries.size();
+  } else {
+    follower.sent_index.reset();
+    reply.set_is_log_trimmed(true);
+  }
+
+  const MonotonicTime now = state_.runtime.get_monotonic_time();
+  follower.heartbeat_interval = choose_heartbeat_interval(now);
+  follower.heartbeat_deadline = now + follower.heartbeat_interval;
+  follower.sent_round = round_;
+  is_round_sent_ = true;
+  reply.set_has_lease(state_.commit_index >= first_index_ && now < lease_deadline_);
+  reply.set_round(round_);
+  reply.set_send_time_ns(now.time_since_epoch().count());
+  reply.set_heartbeat_interval_ns(follower.heartbeat_interval.count());
+  return reply;
+}
+
+}  // namespace waybill::replication

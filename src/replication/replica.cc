@@ -1,0 +1,223 @@
+#include "replication/replica.h"
+
+#include <algorithm>
+
+#include "replication/administration.h"
+#include "replication/handlers.h"
+
+namespace waybill::replication {
+namespace {
+
+Error make_not_primary_error(const ReplicaState& state) {
+  return state.make_refusal(ErrorCode::not_primary, "is not the primary");
+}
+
+// Returns the role of `term`, which may have ended.
+Result<std::shared_ptr<Primary>> find_role(Consensus& consensus, Term term) {
+  const std::shared_ptr<Primary>& primary = consensus.get_primary();
+  if (primary && primary->get_term() == term) return primary;
+  return make_not_primary_error(consensus.get_state());
+}
+
+Status check_serving(const ReplicaState& state) {
+  if (state.is_rebuilding) return state.make_refusal(ErrorCode::recovering, "is rebuilding");
+  if (!state.is_started || state.ballot.is_recovering()) {
+    return state.make_refusal(ErrorCode::recovering, "is recovering");
+  }
+  return {};
+}
+
+Status check_follower(const ReplicaState& state) {
+  RETURN_IF_ERROR(check_serving(state));
+  if (state.role != Role::primary) return {};
+  return state.make_refusal(ErrorCode::follower_lagging, "is the primary, not a follower");
+}
+
+// Suspends until the applied state covers `time` and all that was committed before the call.
+Task<Status> catch_up(Consensus& consensus, HybridTime time, MonotonicTime deadline) {
+  const ReplicaState& state = consensus.get_state();
+  CO_RETURN_IF_ERROR(check_serving(state));
+  if (state.role == Role::primary) {
+    const std::shared_ptr<Primary> primary = consensus.get_primary();
+    Result<LogIndex> index = co_await primary->commit_through_time(time, deadline);
+    if (!index.ok()) {
+      index.error().outcome_unknown = false;
+      co_return std::move(index).error();
+    }
+    co_return co_await consensus.get_applier().wait_until_applied(*index, deadline);
+  }
+  const Status status = co_await consensus.get_freshness().catch_up(time, deadline);
+  if (status.ok()) co_return check_serving(state);
+  co_return state.make_refusal(ErrorCode::follower_lagging,
+                               "cannot catch up with the primary: " + status.error().message);
+}
+
+}  // namespace
+
+Replica::Replica(Runtime& runtime, Options options, rpc::Server& server, storage::Store& store,
+                 StateMachine& state_machine)
+    : consensus_(std::make_unique<Consensus>(runtime, std::move(options), server.get_identity(),
+                                             store, state_machine)) {
+  register_handlers(server, *this, *consensus_);
+}
+
+Replica::~Replica() = default;
+
+Task<Status> Replica::start() { return consensus_->start(); }
+
+bool Replica::is_primary() const {
+  const std::shared_ptr<Primary>& primary = consensus_->get_primary();
+  return primary && primary->is_serving();
+}
+
+Result<Term> Replica::check_primary() const {
+  if (!is_primary()) return make_not_primary_error(consensus_->get_state());
+  return consensus_->get_primary()->get_term();
+}
+
+Result<LogPosition> Replica::append_entry(std::string payload, Urgency urgency) {
+  if (!is_primary()) return make_not_primary_error(consensus_->get_state());
+  if (payload.size() > max_payload_bytes) {
+    return make_error(ErrorCode::bad_value, "a log entry of {} bytes exceeds the limit of {}",
+                      payload.size(), max_payload_bytes);
+  }
+  return consensus_->get_primary()->append_entry(EntryKind::command, std::move(payload),
+                                                 urgency == Urgency::immediate);
+}
+
+Task<Status> Replica::wait_for_commit(LogPosition position, MonotonicTime deadline) {
+  Result<std::shared_ptr<Primary>> primary = find_role(*consensus_, position.term);
+  if (primary.ok()) co_return co_await (*primary)->wait_for_commit(position.index, deadline);
+  primary.error().outcome_unknown = true;
+  co_return std::move(primary).error();
+}
+
+Task<Result<LogPosition>> Replica::commit_entry(std::string payload, MonotonicTime deadline) {
+  CO_ASSIGN_OR_RETURN(const LogPosition position, append_entry(std::move(payload), Urgency::immediate));
+  CO_RETURN_IF_ERROR(co_await wait_for_commit(position, deadline));
+  co_return position;
+}
+
+Task<Status> Replica::wait_for_barrier(Term term, MonotonicTime deadline) {
+  CO_ASSIGN_OR_RETURN(const auto primary, find_role(*consensus_, term));
+  Status committed = co_await primary->wait_for_commit(get_last_position().index, deadline);
+  if (committed.ok()) co_return co_await primary->confirm_leadership(deadline);
+  // The caller appended nothing.
+  committed.error().outcome_unknown = false;
+  co_return committed;
+}
+
+bool Replica::has_capacity() const { return !is_primary() || consensus_->get_primary()->has_capacity(); }
+
+Task<Status> Replica::wait_for_capacity(MonotonicTime deadline) {
+  CO_RETURN_IF_ERROR(check_primary());
+  const std::shared_ptr<Primary> primary = consensus_->get_primary();
+  co_return co_await primary->wait_for_capacity(deadline);
+}
+
+bool Replica::has_lease(Term term) {
+  Primary* primary = consensus_->get_primary().get();
+  return primary != nullptr && primary->get_term() == term && primary->has_lease();
+}
+
+Task<Status> Replica::confirm_primary(Term term, Confirmation confirmation, MonotonicTime deadline) {
+  CO_ASSIGN_OR_RETURN(const auto primary, find_role(*consensus_, term));
+  if (confirmation == Confirmation::lease) co_return co_await primary->confirm_leadership(deadline);
+  co_return co_await primary->confirm_with_quorum(deadline);
+}
+
+Status Replica::check_follower_read() {
+  const ReplicaState& state = consensus_->get_state();
+  RETURN_IF_ERROR(check_follower(state));
+  const std::optional<Duration> lag = consensus_->get_freshness().measure_lag();
+  if (lag && *lag <= state.options.max_follower_lag) return {};
+  return state.make_refusal(ErrorCode::follower_lagging,
+                            fmt::format("may be more than max_follower_lag_ms={} behind the primary",
+                                        to_milliseconds(state.options.max_follower_lag)));
+}
+
+Task<Status> Replica::prepare_follower_read(HybridTime after_time, MonotonicTime deadline) {
+  const ReplicaState& state = consensus_->get_state();
+  const Options& options = state.options;
+  CO_RETURN_IF_ERROR(check_follower(state));
+  const std::optional<Duration> lag = consensus_->get_freshness().measure_lag();
+  // The slack keeps the bound from passing between this check and the one after the read.
+  if (lag && *lag <= options.max_follower_lag / 2 && get_applied_time() >= after_time) {
+    co_return Status();
+  }
+  const bool is_within_bound = lag && *lag <= options.max_follower_lag;
+  const Duration timeout = is_within_bound && get_applied_time() < after_time
+                               ? std::max(options.max_follower_lag, options.election_timeout)
+                               : options.election_timeout;
+  deadline = std::min(deadline, state.runtime.get_deadline_after(timeout));
+  const Status caught_up = co_await catch_up(*consensus_, after_time, deadline);
+  if (get_applied_time() < after_time) co_return caught_up;
+  Status readable = check_follower_read();
+  if (!readable.ok()) WAYBILL_PROBE(state.runtime, "lagging_follower_refused_read");
+  co_return readable;
+}
+
+Task<Status> Replica::wait_for_time(HybridTime time, MonotonicTime deadline) {
+  if (is_serving() && get_applied_time() >= time) co_return Status();
+  co_return co_await catch_up(*consensus_, time, deadline);
+}
+
+Task<Status> Replica::wait_until_current(MonotonicTime deadline) {
+  return catch_up(*consensus_, HybridTime{}, deadline);
+}
+
+bool Replica::is_serving() const {
+  const ReplicaState& state = consensus_->get_state();
+  return state.is_started && !state.is_rebuilding && !state.ballot.is_recovering();
+}
+
+LogIndex Replica::get_applied_index() const { return consensus_->get_state().applied_position.index; }
+
+HybridTime Replica::get_applied_time() const { return consensus_->get_state().applied_position.time; }
+
+LogPosition Replica::get_last_position() const {
+  const ReplicaState& state = consensus_->get_state();
+  return state.log ? state.log->get_last_position() : LogPosition();
+}
+
+Task<Status> Replica::wait_for_applied(LogIndex index, MonotonicTime deadline) {
+  return consensus_->get_applier().wait_until_applied(index, deadline);
+}
+
+Task<Result<std::vector<Entry>>> Replica::read_applied_entries(LogIndex first_index,
+                                                               std::size_t max_bytes) {
+  std::vector<Entry> entries;
+  const ReplicaState& state = consensus_->get_state();
+  if (first_index > get_applied_index()) co_return entries;
+  if (state.is_rebuilding) co_return make_error(ErrorCode::log_trimmed, "{} is rebuilding", state.name);
+  const std::shared_ptr<Log> log = state.log;
+  CO_ASSIGN_OR_RETURN(const std::vector<EntryPointer> shared_entries,
+                      co_await log->read_entries(first_index, get_applied_index(), max_bytes));
+  entries.reserve(shared_entries.size());
+  for (const EntryPointer& entry : shared_entries) entries.push_back(*entry);
+  co_return entries;
+}
+
+Task<Status> Replica::transfer_leadership(MonotonicTime deadline) {
+  if (!is_primary()) co_return Status();
+  co_return co_await replication::transfer_leadership(consensus_->get_state(),
+                                                      consensus_->get_primary(), deadline);
+}
+
+Task<Status> Replica::trust_disk() {
+  ReplicaState& state = consensus_->get_state();
+  if (!state.is_started) co_return state.make_refusal(ErrorCode::recovering, "is starting");
+  co_await state.ballot.wait_until_durable();
+  if (!state.ballot.is_recovering()) co_return Status();
+  WAYBILL_LOG(state.runtime, warning, "disk_trusted", "an operator ended the recovery at index {}",
+              state.log->get_last_index());
+  state.ballot.end_recovery();
+  state.restart_pulls();
+  co_return Status();
+}
+
+MemberStatus Replica::get_status() const { return consensus_->describe_status(); }
+
+const ReplicaSet& Replica::get_replica_set() const { return consensus_->get_state().committed_members; }
+
+}  // namespace waybill::replication
