@@ -13,12 +13,7 @@ std::string get_membership_key() { return reserved_key_prefix + std::string("mem
 }  // namespace
 
 Applier::Applier(ReplicaState& state, StateMachine& state_machine)
-    : state_(state),
-      state_machine_(state_machine),
-      applied_gauge_(state.runtime.get_metrics().get_gauge("waybill_applied_index",
-                                                           "The last log index applied")),
-      mutex_(state.runtime),
-      tasks_(state.runtime) {}
+    : state_(state), state_machine_(state_machine), mutex_(state.runtime), tasks_(state.runtime) {}
 
 Task<Status> Applier::load_state() {
   const std::string key = get_membership_key();
@@ -117,7 +112,6 @@ Status Applier::apply_membership(const Entry& entry) {
 void Applier::finish_slice() {
   const LogIndex applied_index = state_.applied_position.index;
   state_.log->set_applied_index(applied_index);
-  applied_gauge_.set_value(static_cast<double>(applied_index));
   auto waiters = waiters_by_index_.begin();
   while (waiters != waiters_by_index_.end() && waiters->first <= applied_index) {
     waiters->second.notify_all();

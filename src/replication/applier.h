@@ -35,7 +35,7 @@ class Applier {
   ReplicaState& state_;
   StateMachine& state_machine_;
   std::map<LogIndex, Condition> waiters_by_index_;
-  Gauge& applied_gauge_;
+
   Mutex mutex_;
   TaskGroup tasks_;
 };

@@ -31,21 +31,14 @@ Ballot::Ballot(Runtime& runtime, const Options& options)
     : runtime_(runtime),
       vote_path_(options.directory + "/vote"),
       marker_path_(options.marker_path),
-      term_gauge_(runtime.get_metrics().get_gauge("waybill_term", "The member's election term")),
-      recovering_gauge_(runtime.get_metrics().get_gauge(
-          "waybill_is_recovering", "1 while the member's disk is not trusted, otherwise 0")),
       vote_changed_(runtime),
       vote_written_(runtime),
-      tasks_(runtime) {
-  recovering_gauge_.set_value(1);
-}
+      tasks_(runtime) {}
 
 Task<Status> Ballot::open(const LogOutline& log, LogIndex applied_index) {
-  CO_RETURN_IF_ERROR(co_await run_in_background(runtime_, Lane::log,
-                                                [&] { return read_files(); }));
+  CO_RETURN_IF_ERROR(co_await run_in_background(runtime_, Lane::log, [&] { return read_files(); }));
   current_ = durable_;
   durable_entry_ = log.get_last_id();
-  term_gauge_.set_value(static_cast<double>(to_underlying(current_.term)));
   tasks_.spawn(run_writer());
 
   const Status vouched = check_marker(log, applied_index);
@@ -107,7 +100,6 @@ Status Ballot::check_marker(const LogOutline& log, LogIndex applied_index) {
 void Ballot::set_vote(Term term, std::string voted_name) {
   CHECK(term >= current_.term, "term={} is below the current term {}", term, current_.term);
   current_ = {term, std::move(voted_name)};
-  term_gauge_.set_value(static_cast<double>(to_underlying(term)));
   vote_changed_.notify_all();
 }
 
@@ -117,7 +109,6 @@ Task<> Ballot::wait_until_durable() {
 
 void Ballot::end_recovery() {
   is_recovering_ = false;
-  recovering_gauge_.set_value(0);
   write_marker();
 }
 
@@ -147,8 +138,9 @@ Task<> Ballot::run_writer() {
     std::string body;
     append_little_endian(body, vote.term);
     body.append(vote.voted_name);
-    const Status written = co_await run_in_background(
-        runtime_, Lane::log, [&] { return replace_file(file_system, vote_path_, seal_bytes(body)); });
+    const Status written = co_await run_in_background(runtime_, Lane::log, [&] {
+      return replace_file(file_system, vote_path_, seal_bytes(body));
+    });
     if (!written.ok()) {
       runtime_.stop_on_fatal_error("cannot write the vote: " + written.error().message);
       co_return;

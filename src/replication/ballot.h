@@ -60,8 +60,6 @@ class Ballot {
   EntryId durable_entry_;
   bool is_recovering_ = true;
   std::string recovery_reason_ = "the member is starting";
-  Gauge& term_gauge_;
-  Gauge& recovering_gauge_;
   Condition vote_changed_;
   Condition vote_written_;
   TaskGroup tasks_;

@@ -4,6 +4,7 @@
 #include <string>
 #include <vector>
 
+#include "replication/entry.h"
 #include "replication/options.h"
 #include "replication/protocol.h"
 #include "rpc/client.h"

@@ -26,8 +26,6 @@ Consensus::Consensus(Runtime& runtime, Options options, const rpc::Identity& ide
       rebuild_(state_, applier_),
       won_elections_(runtime.get_metrics().get_counter("waybill_elections_total",
                                                        "Elections that this process won")),
-      primary_gauge_(runtime.get_metrics().get_gauge("waybill_is_primary",
-                                                     "1 while the member is primary, otherwise 0")),
       tasks_(runtime) {
   state_.handle_log_sync = [this] {
     if (primary_) primary_->advance_commit();
@@ -86,7 +84,8 @@ void Consensus::enter_term(Term term, std::string voted_name) {
 Result<std::shared_ptr<Primary>> Consensus::find_primary_of(Term term) {
   if (state_.is_started) observe_term(term);
   if (primary_ && primary_->is_active() && primary_->get_term() == term) return primary_;
-  return state_.make_refusal(ErrorCode::not_primary, fmt::format("is not the primary of term {}", term));
+  return state_.make_refusal(ErrorCode::not_primary,
+                             fmt::format("is not the primary of term {}", term));
 }
 
 void Consensus::handle_announcement(const Announcement& announcement) {
@@ -160,9 +159,10 @@ bool Consensus::grant_vote(const VoteRequest& request) {
 // Members campaign in the order of the member list, so that votes are rarely split.
 Duration Consensus::choose_election_delay() const {
   const auto& members = state_.members.members();
-  const auto rank = std::find_if(members.begin(), members.end(),
-                                 [&](const Member& member) { return member.name() == state_.name; }) -
-                    members.begin();
+  const auto rank =
+      std::find_if(members.begin(), members.end(),
+                   [&](const Member& member) { return member.name() == state_.name; }) -
+      members.begin();
   const Duration step = state_.options.election_timeout / 12;
   return rank * step + state_.runtime.generate_random_duration(Duration::zero(), step / 2);
 }
@@ -170,7 +170,8 @@ Duration Consensus::choose_election_delay() const {
 Task<> Consensus::wait_for_election_timeout() {
   const Duration delay = choose_election_delay();
   while (take_over_term_ != state_.get_term()) {
-    const MonotonicTime deadline = std::max(state_.contact_deadline, state_.promise_deadline) + delay;
+    const MonotonicTime deadline =
+        std::max(state_.contact_deadline, state_.promise_deadline) + delay;
     if (state_.runtime.get_monotonic_time() >= deadline) break;
     co_await state_.role_changed.wait(deadline);
   }
@@ -214,7 +215,8 @@ Task<std::optional<UnanimousVotes>> Consensus::run_election(Duration retry_delay
     silent_names_ = result.silent_names;
     observe_term(result.highest_term);
     // A later contact_deadline means that a primary or another candidate was heard meanwhile.
-    if (!result.is_won || state_.get_term() != term || state_.contact_deadline != contact_deadline) {
+    if (!result.is_won || state_.get_term() != term ||
+        state_.contact_deadline != contact_deadline) {
       co_return std::nullopt;
     }
   }
@@ -245,15 +247,14 @@ Task<> Consensus::run_primary(UnanimousVotes unanimous_votes) {
   state_.role = Role::primary;
   primary_ = std::make_shared<Primary>(state_, applier_, unanimous_votes,
                                        [this](Term reported) { observe_term(reported); });
-  const Status caught_up = co_await primary_->wait_for_commit(primary_->get_first_index(), no_deadline);
+  const Status caught_up =
+      co_await primary_->wait_for_commit(primary_->get_first_index(), no_deadline);
   if (caught_up.ok() && primary_->is_active()) {
     primary_->set_serving(true);
     state_.primary_name = state_.name;
     state_.role_changed.notify_all();
-    primary_gauge_.set_value(1);
     state_machine_.handle_step_up(term);
     while (primary_->is_active()) co_await state_.role_changed.wait();
-    primary_gauge_.set_value(0);
     state_machine_.handle_step_down();
   }
   primary_->cancel_tasks();

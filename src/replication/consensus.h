@@ -63,7 +63,6 @@ class Consensus {
   // The voters that did not answer the last election.
   std::vector<std::string> silent_names_;
   Counter& won_elections_;
-  Gauge& primary_gauge_;
   TaskGroup tasks_;
 };
 

@@ -3,31 +3,35 @@
 #include <algorithm>
 
 namespace waybill::replication {
+namespace {
+
+// Flushing before the window is full keeps the oldest segment ready to be trimmed.
+bool is_flush_due(const ReplicaState& state) {
+  const std::uint64_t unflushed_bytes =
+      state.log->get_file_bytes_after(state.store.get_durable_index());
+  const std::uint64_t unapplied_bytes =
+      state.log->get_file_bytes_after(state.store.get_applied_index());
+  return unflushed_bytes > std::max(unapplied_bytes, state.options.log_window_bytes / 2);
+}
+
+}  // namespace
 
 Task<> run_log_trimmer(ReplicaState& state, const CheckpointServer& checkpoints) {
-  Runtime& runtime = state.runtime;
-  storage::Store& store = state.store;
-  Gauge& log_bytes = runtime.get_metrics().get_gauge("waybill_log_bytes", "Size of the log's files");
-  const auto trim_log = [&] {
-    state.log->trim_to_window(std::min({store.get_durable_index(), state.applied_position.index,
-                                        checkpoints.get_pinned_index()}));
-    log_bytes.set_value(static_cast<double>(state.log->get_file_bytes_after(0)));
-  };
   while (true) {
-    trim_log();
-    // Flushing before the window is full keeps the oldest segment ready to be trimmed.
-    const std::uint64_t flushable_bytes = state.log->get_file_bytes_after(store.get_durable_index()) -
-                                          state.log->get_file_bytes_after(store.get_applied_index());
-    if (flushable_bytes > 0 &&
-        state.log->get_file_bytes_after(store.get_durable_index()) > state.options.log_window_bytes / 2) {
-      const Status flushed = co_await store.flush();
+    state.log->trim_to_window(
+        std::min({state.store.get_durable_index(), state.applied_position.index,
+                  checkpoints.get_pinned_index()}));
+    if (is_flush_due(state)) {
+      // A failed flush has stopped the node.
+      const Status flushed = co_await state.store.flush();
       if (!flushed.ok()) co_return;
       continue;
     }
     // A pin or unapplied entries can hold the log above its window without a new segment.
-    const MonotonicTime deadline = state.log->exceeds_window()
-                                       ? runtime.get_deadline_after(state.options.election_timeout)
-                                       : no_deadline;
+    const MonotonicTime deadline =
+        state.log->exceeds_window()
+            ? state.runtime.get_deadline_after(state.options.election_timeout)
+            : no_deadline;
     co_await state.log_grown.wait(deadline);
   }
 }
