@@ -1,0 +1,179 @@
+#include <gtest/gtest.h>
+
+#include <cstdlib>
+
+#include "replication/methods.h"
+#include "replication/testing/test_set.h"
+
+namespace waybill::replication::testing {
+namespace {
+
+constexpr int fault_count = 25;
+constexpr int writer_count = 3;
+
+// Runs writers against a set while one seed draws its options and its faults.
+class FaultRun {
+ public:
+  explicit FaultRun(std::uint64_t seed)
+      : set_(draw_options(seed), seed), writers_(set_.get_client_runtime()) {}
+
+  void run_faults() {
+    auto& conditions = set_.get_world().get_fabric().get_conditions();
+    if (draw_below(2) == 0) {
+      conditions.loss_probability = conditions.duplication_probability = 0.01;
+      conditions.reordering_probability = 0.02;
+      conditions.reset_probability = 0.002;
+    }
+    for (int index = 0; index < writer_count; ++index) writers_.spawn(run_writer());
+    for (int index = 0; index < fault_count; ++index) {
+      inject_fault(names_[draw_below(names_.size())]);
+      const auto end_time = set_.get_world().get_time() + draw_below(700) * 1ms;
+      std::ignore = set_.get_world().run_until([&] { return check_invariants(); },
+                                               end_time - set_.get_world().get_time());
+      restart_crashed_members();
+    }
+    conditions = {};
+    heal_faults();
+    set_.get_world().run_for(2s);
+    writers_.cancel_all();
+    set_.wait_until_converged();
+    set_.write_commands(1);
+    const Status checked = set_.check_commands();
+    EXPECT_TRUE(checked.ok()) << checked.error().message;
+  }
+
+ private:
+  static Options draw_options(std::uint64_t seed) {
+    Options options = seed % 2 == 0 ? make_small_log_options() : Options();
+    options.use_direct_io = seed % 3 != 0;
+    options.prewrite_segments = seed % 5 != 0;
+    options.pull_window = 1 + seed % 7 % 3;
+    if (seed % 4 < 2) options.max_pull_bytes = 500;
+    return options;
+  }
+
+  std::uint64_t draw_below(std::uint64_t bound) {
+    return set_.get_world().get_random().generate() % bound;
+  }
+
+  Task<> run_writer() {
+    while (true) {
+      std::string command =
+          std::to_string(draw_below(1'000'000'000)) + std::string(draw_below(600), 'x');
+      std::ignore = co_await set_.write_command(std::move(command), 1s);
+      co_await sleep_for(set_.get_client_runtime(), draw_below(20) * 1ms);
+    }
+  }
+
+  // No primary holds a lease while a later term has a primary. Returns true on a violation.
+  bool check_invariants() {
+    const std::string newest = set_.find_primary();
+    for (const std::string& name : set_.list_others(newest)) {
+      Replica& replica = set_.get_replica(name);
+      if (set_.get_member(name).get_runtime().has_crashed()) continue;
+      if (replica.is_primary() && replica.has_lease(*replica.check_primary())) {
+        ADD_FAILURE() << name << " holds a lease while " << newest << " is primary";
+        return true;
+      }
+    }
+    return false;
+  }
+
+  // A disk may lose data only while no other disk is missing what it acknowledged.
+  bool may_lose_disk() {
+    if (!damaged_name_.empty() && set_.is_running(damaged_name_) &&
+        set_.get_replica(damaged_name_).is_serving()) {
+      damaged_name_.clear();
+    }
+    return damaged_name_.empty();
+  }
+
+  void inject_fault(const std::string& name) {
+    auto& fabric = set_.get_world().get_fabric();
+    if (!set_.is_running(name)) return set_.start_member(name);
+    TestMember& member = set_.get_member(name);
+    switch (draw_below(12)) {
+      case 0:
+        return set_.kill_member(name);
+      case 1:
+        return set_.cut_power(name);
+      case 2:
+        return member.get_runtime().pause();
+      case 3:
+        return fabric.isolate_host(name);
+      case 4:
+        return fabric.block_link(name, names_[draw_below(names_.size())]);
+      case 5:
+        set_.get_disk(name).get_faults().operations_until_crash =
+            1 + static_cast<int>(draw_below(40));
+        return;
+      case 6:
+        old_disks_[name] = set_.get_disk(name).capture_image(TestSet::data_directory);
+        return;
+      case 7:
+        return replace_disk(name);
+      case 8:
+        return start_transfer();
+      default:
+        return heal_faults();
+    }
+  }
+
+  void replace_disk(const std::string& name) {
+    if (!may_lose_disk()) return;
+    damaged_name_ = name;
+    draw_below(2) == 0 ? set_.kill_member(name) : set_.cut_power(name);
+    set_.get_disk(name).restore_image(TestSet::data_directory, old_disks_[name]);
+  }
+
+  void start_transfer() { writers_.spawn(request_step_down()); }
+
+  Task<> request_step_down() {
+    const Empty request;
+    const MonotonicTime deadline = set_.get_client_runtime().get_deadline_after(1s);
+    std::ignore = co_await set_.get_client().call_primary(step_down_method, request, deadline);
+  }
+
+  void restart_crashed_members() {
+    for (const std::string& name : set_.list_others("")) {
+      auto& runtime = set_.get_member(name).get_runtime();
+      if (!runtime.has_crashed()) continue;
+      EXPECT_EQ(runtime.get_fatal_error(), std::nullopt);
+      draw_below(2) == 0 ? set_.kill_member(name) : set_.cut_power(name);
+      set_.start_member(name);
+    }
+  }
+
+  void heal_faults() {
+    set_.get_world().get_fabric().heal_all();
+    for (const std::string& name : names_) set_.get_disk(name).get_faults() = {};
+    restart_crashed_members();
+    for (const std::string& name : names_) {
+      if (!set_.is_running(name)) set_.start_member(name);
+      set_.get_member(name).get_runtime().resume();
+    }
+  }
+
+  const std::vector<std::string> names_{"a", "b", "c"};
+  TestSet set_;
+  std::map<std::string, simulated_runtime::DiskImage> old_disks_;
+  std::string damaged_name_;
+  TaskGroup writers_;
+};
+
+std::uint64_t read_setting(const char* variable, std::uint64_t default_value) {
+  const char* text = std::getenv(variable);
+  return text == nullptr ? default_value : std::stoull(text);
+}
+
+TEST(FaultTest, AcknowledgedCommandsSurviveRandomFaults) {
+  const std::uint64_t first_seed = read_setting("WAYBILL_FIRST_SEED", 1);
+  const std::uint64_t seed_count = read_setting("WAYBILL_SEED_COUNT", 60);
+  for (std::uint64_t seed = first_seed; seed < first_seed + seed_count && !HasFailure(); ++seed) {
+    SCOPED_TRACE(fmt::format("seed {}", seed));
+    FaultRun(seed).run_faults();
+  }
+}
+
+}  // namespace
+}  // namespace waybill::replication::testing
