@@ -1,1 +1,2 @@
-waybill_library(router DEPENDS base runtime rpc document query replication routing messages wire security)
+waybill_library(router DEPENDS base runtime rpc document query replication routing messages wire security
+  TEST_DEPENDS simulated_runtime)

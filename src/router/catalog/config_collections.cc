@@ -63,7 +63,7 @@ Result<std::string> describe_range(const Services& services, const CollectionVie
                                    const routing::RangeView& range) {
   const std::uint64_t incarnation = to_underlying(view.table->get_incarnation());
   ASSIGN_OR_RETURN(const std::string min, view.pattern->decode_bound(range.min));
-  ASSIGN_OR_RETURN(const std::string max, view.pattern->decode_bound(to_key_bound(range.max)));
+  ASSIGN_OR_RETURN(const std::string max, view.pattern->decode_bound(range.max));
   return document::Builder()
       .append_object_id("_id", document::make_object_id(incarnation, compute_checksum(range.min)))
       .append_binary("uuid", make_collection_uuid(services, incarnation),

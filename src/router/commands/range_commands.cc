@@ -108,7 +108,7 @@ Status encode_merge(Arguments& arguments, const ShardKeyPattern& pattern,
   RETURN_IF_ERROR(arguments.finish());
   ASSIGN_OR_RETURN(const document::KeyInterval interval, encode_bounds(pattern, bounds));
   request.set_min(interval.min);
-  request.mutable_max()->assign(to_routing_bound(interval.max));
+  request.set_max(interval.max);
   return {};
 }
 
@@ -136,7 +136,7 @@ Status encode_move_range(Arguments& arguments, const ShardKeyPattern& pattern,
     ASSIGN_OR_RETURN(const std::string key, pattern.encode_bound(max));
     if (key <= request.min())
       return make_error(ErrorCode::bad_value, "moveRange: min must be below max");
-    request.mutable_max()->assign(to_routing_bound(key));
+    request.set_max(key);
   }
   return {};
 }
@@ -156,7 +156,7 @@ Status encode_move_chunk(Arguments& arguments, const ShardKeyPattern& pattern,
   }
   ASSIGN_OR_RETURN(const document::KeyInterval interval, encode_bounds(pattern, bounds));
   request.set_min(interval.min);
-  request.mutable_max()->assign(to_routing_bound(interval.max));
+  request.set_max(interval.max);
   return {};
 }
 

@@ -20,8 +20,7 @@ std::optional<IntervalsByShard> group_by_owner(const routing::RoutingTable& tabl
   for (const document::KeyInterval& interval : intervals) {
     table.visit_ranges(interval.min, interval.max, [&](const routing::RangeView& range) {
       const bool is_crossing = range.min > interval.min;
-      const std::string_view max =
-          std::min<std::string_view>(interval.max, to_key_bound(range.max));
+      const std::string_view max = std::min<std::string_view>(interval.max, range.max);
       IntervalSet& group = groups[range.shard];
       if (is_crossing && !group.empty() && group.back().max == range.min) {
         group.back().max = max;

@@ -63,12 +63,4 @@ query::KeySelection select_routed_keys(document::DocumentView filter,
 void copy_intervals(const IntervalSet& intervals,
                     google::protobuf::RepeatedPtrField<messages::Interval>& target);
 
-// Routing tables and the config service represent the upper end of the key space as no bytes.
-inline std::string_view to_key_bound(std::string_view routing_max) {
-  return routing_max.empty() ? document::key_space_max : routing_max;
-}
-inline std::string_view to_routing_bound(std::string_view key_max) {
-  return key_max == document::key_space_max ? std::string_view() : key_max;
-}
-
 }  // namespace waybill::router
