@@ -49,7 +49,8 @@ Session::Session(Cluster& cluster, std::int64_t id, RetryPolicy policy)
 }
 
 Task<CommandResult> Session::run_command(std::string database, std::string json, CommandKind kind) {
-  const std::string command = document::make_document(json);
+  std::ranges::replace(json, '\'', '"');
+  const std::string command = document::parse_json(json).value();
   const std::string body = add_session_fields(database, DocumentView(command), kind);
   CommandResult result;
   for (int attempt = 1;; ++attempt) {

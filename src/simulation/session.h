@@ -47,7 +47,7 @@ class Session {
  public:
   Session(Cluster& cluster, std::int64_t id, RetryPolicy policy);
 
-  // `json` is the command without its session fields; see document::make_document.
+  // `json` is the command without its session fields. Single quotes stand for double quotes.
   Task<CommandResult> run_command(std::string database, std::string json, CommandKind kind);
 
   // For the following commands, or for the retry that is being held.

@@ -30,10 +30,12 @@ class ReplicationScenario : public Scenario {
   }
 
   // Has `member` append a write of router 1.
-  Pending<Operation> start_appended_write(Process& member, Key key, Action action = Action::append) {
+  Pending<Operation> start_appended_write(Process& member, Key key,
+                                          Action action = Action::append) {
     const std::uint64_t last_index = member.get_status().last_index();
     auto write = start_task(write_key(connect_client(1, single_attempt), key, action));
-    wait_until("the write is appended", [&] { return member.get_status().last_index() > last_index; });
+    wait_until("the write is appended",
+               [&] { return member.get_status().last_index() > last_index; });
     return write;
   }
 
@@ -68,10 +70,12 @@ class ReplicationScenario : public Scenario {
 };
 
 TEST_F(ReplicationScenario, Interleaving12DelayedLeadershipTransferArrivesDuringReads) {
-  MessageRule& take_over = intercept_requests(replication::take_over_method.id, MessageAction::delay);
+  MessageRule& take_over =
+      intercept_requests(replication::take_over_method.id, MessageAction::delay);
   const replication::Empty request;
   start_task(cluster_.get_set_client("shard0").call_primary(
-      replication::step_down_method, request, cluster_.get_client_runtime().get_deadline_after(1s)));
+      replication::step_down_method, request,
+      cluster_.get_client_runtime().get_deadline_after(1s)));
   wait_for_match(take_over);
   // The transfer has timed out or been superseded, and some member serves reads under a lease.
   EXPECT_EQ(run_task(read_key(connect_client(1), moved_key)).existed, true);
@@ -103,9 +107,10 @@ TEST_F(ReplicationScenario, Interleaving13AcknowledgementArrivesAfterItsMemberWa
     replication::PullRequest request;
     return request.ParseFromString(message.body) && request.durable_index() >= write_index;
   };
-  MessageRule& acknowledgement = intercept_messages(
-      {replication::pull_method.id, MessageDirection::request, first_->get_name(), "", acknowledges_write},
-      MessageAction::delay, 1);
+  MessageRule& acknowledgement =
+      intercept_messages({replication::pull_method.id, MessageDirection::request,
+                          first_->get_name(), "", acknowledges_write},
+                         MessageAction::delay, 1);
   const auto write = start_appended_write(*primary_, moved_key);
   wait_for_match(acknowledgement);
   // A power loss leaves the old connection open at the primary.
@@ -129,10 +134,13 @@ TEST_F(ReplicationScenario, Interleaving14WinnerOfAllMemberElectionCrashes) {
   const Operation write = save_event_without_second();
   primary_->lose_power();
   first_->wipe_disk();
-  const std::uint64_t old_win_count = world_.get_probe_count("all_member_election_won");
-  MessageRule& entries = intercept_replies(replication::pull_method.id, MessageAction::drop, "shard0");
+  const std::uint64_t old_win_count = world_.get_probe_count("recovered_by_unanimous_election");
+  MessageRule& entries =
+      intercept_replies(replication::pull_method.id, MessageAction::drop, "shard0");
   for (Process* member : {primary_, first_, second_}) member->start();
-  wait_until("a member wins", [&] { return world_.get_probe_count("all_member_election_won") > old_win_count; });
+  wait_until("a member wins", [&] {
+    return world_.get_probe_count("recovered_by_unanimous_election") > old_win_count;
+  });
   world_.run_for(5ms);
   primary_->kill();
   entries.release();
@@ -234,7 +242,8 @@ TEST_F(ReplicationScenario, Bug05MemberOnDeadBranchLearnsLaterCommitIndex) {
   disconnect_hosts("router-2", first_->get_name());
   disconnect_hosts("router-2", second_->get_name());
   wait_for_convergence();
-  const Operation read = run_task(read_key(connect_client(2), moved_key, CommandKind::follower_read));
+  const Operation read =
+      run_task(read_key(connect_client(2), moved_key, CommandKind::follower_read));
   EXPECT_EQ(read.existed, true);
   EXPECT_FALSE(contains_event(read, dead_write));
 }
@@ -300,7 +309,8 @@ TEST_F(ReplicationScenario, Bug11WipedMemberIsAskedToElectLaggingMember) {
 }
 
 TEST_F(ReplicationScenario, Bug12OldEntriesAreReplayed) {
-  const simulated_runtime::DiskImage old_store = first_->get_host().disk.capture_image(store_directory);
+  const simulated_runtime::DiskImage old_store =
+      first_->get_host().disk.capture_image(store_directory);
   for (const Action action : {Action::append, Action::remove, Action::insert, Action::append}) {
     save_event(0, moved_key, action);
   }
