@@ -47,7 +47,7 @@ Status append_rows(PathCursors cursors, PathValues& result) {
   std::uint32_t array_mask = 0;
   for (std::size_t index = 0; index < cursors.size(); ++index) {
     PathCursor& cursor = cursors[index];
-    if (advance_cursor(cursor)) result.array_path_mask |= 1U << index;
+    if (advance_cursor(cursor)) result.has_array = true;
     if (!cursor.value.is_array() || !cursor.is_expandable) continue;
     if (array_mask != 0 && array.payload().data() != cursor.value.payload().data()) {
       return make_error(ErrorCode::cannot_index_parallel_arrays, "cannot index parallel arrays");
@@ -55,11 +55,11 @@ Status append_rows(PathCursors cursors, PathValues& result) {
     array = cursor.value;
     array_mask |= 1U << index;
   }
-  result.array_path_mask |= array_mask;
   if (array_mask == 0) {
     for (const PathCursor& cursor : cursors) result.cells.push_back(cursor.value);
     return {};
   }
+  result.has_array = true;
   const auto append_element_rows = [&](ValueView element) {
     for (std::size_t index = 0; index < cursors.size(); ++index) {
       if ((array_mask >> index & 1) == 0) continue;

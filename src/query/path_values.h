@@ -18,8 +18,8 @@ struct PathValues {
   // same array take their values from the same element. An absent value is missing, and an empty
   // array at the end of a path is undefined.
   absl::InlinedVector<ValueView, 4> cells;
-  // Bit i is set if path i passes through or ends at an array.
-  std::uint32_t array_path_mask = 0;
+  // True if a path passes through or ends at an array.
+  bool has_array = false;
 };
 
 inline constexpr std::size_t max_key_path_count = 32;

@@ -1,35 +1,128 @@
 #include "shard/index/index_set.h"
 
-#include "query/sort.h"
+#include <algorithm>
+
+#include "document/builder.h"
+#include "document/json.h"
+#include "shard/index/index_planner.h"
 
 namespace waybill::shard {
+namespace {
 
-Result<std::vector<std::string>> Index::get_keys(document::DocumentView /*document*/) const {
-  return make_error(ErrorCode::not_implemented, "secondary indexes are not supported");
+using document::Direction;
+using document::DocumentView;
+using document::ValueView;
+using query::IndexSpecification;
+
+bool has_hint(ValueView hint) {
+  return !hint.is_missing() && !(hint.is_document() && hint.as_document().empty());
 }
 
-Error Index::describe_duplicate(std::string_view collection_name,
-                                std::string_view /*index_key*/) const {
-  return make_error(ErrorCode::duplicate_key, "E11000 duplicate key error collection: {}",
-                    collection_name);
+ValueView get_natural_direction(ValueView hint) {
+  return hint.is_document() ? hint.as_document().get("$natural") : ValueView();
 }
+
+bool is_usable(const Index& index, const PlanRequest& request) {
+  return !index.get_specification().is_hidden &&
+         std::ranges::count(request.unusable_index_ids, index.get_id()) == 0;
+}
+
+}  // namespace
 
 Result<IndexSet> IndexSet::compile(const routing::CollectionMetadata& metadata) {
   IndexSet set;
-  ASSIGN_OR_RETURN(set.pattern_,
-                   document::ShardKeyPattern::parse(document::DocumentView(metadata.shard_key())));
+  ASSIGN_OR_RETURN(set.pattern_, document::ShardKeyPattern::parse(DocumentView(metadata.shard_key())));
+  const auto add_index = [&set](std::uint64_t id, const IndexSpecification& specification) -> Status {
+    set.specifications_.push_back(specification);
+    if (!query::needs_index_entries(specification, set.pattern_)) return {};
+    ASSIGN_OR_RETURN(set.indexes_.emplace_back(), Index::compile(id, specification, set.pattern_));
+    return {};
+  };
+  RETURN_IF_ERROR(add_index(id_index_id, query::make_id_index()));
+  for (const routing::IndexDefinition& definition : metadata.indexes()) {
+    ASSIGN_OR_RETURN(const IndexSpecification specification,
+                     IndexSpecification::parse(DocumentView(definition.specification())));
+    RETURN_IF_ERROR(add_index(definition.id(), specification));
+  }
+  std::ranges::sort(set.indexes_, {}, &Index::get_id);
   return set;
 }
 
-Result<ScanPlan> IndexSet::plan_scan(const PlanRequest& request) const {
-  ASSIGN_OR_RETURN(const query::Sort sort, query::Sort::compile(request.sort));
-  const std::optional<document::Direction> direction = sort.get_scan_direction(pattern_);
-  ScanPlan plan;
-  plan.direction = direction.value_or(document::Direction::ascending);
-  plan.is_sorted = sort.empty() || direction.has_value();
-  return plan;
+Result<const Index*> IndexSet::resolve_hint(const PlanRequest& request) const {
+  if (get_natural_direction(request.hint).is_number()) return nullptr;
+  if (const std::optional<std::size_t> position = query::find_index(request.hint, specifications_)) {
+    const auto index = std::ranges::find_if(indexes_, [&](const Index& candidate) {
+      return candidate.get_specification().name == specifications_[*position].name;
+    });
+    if (index == indexes_.end()) return nullptr;
+    if (is_usable(*index, request)) return &*index;
+  }
+  return make_error(ErrorCode::bad_value, "hint provided does not correspond to an existing index: {}",
+                    document::format_value(request.hint));
 }
 
-std::vector<std::string> IndexSet::get_expiry_filters(std::int64_t /*now_ms*/) const { return {}; }
+Result<ScanPlan> IndexSet::plan_scan(const PlanRequest& request) const {
+  const ValueView natural_direction = get_natural_direction(request.hint);
+  ASSIGN_OR_RETURN(const query::Sort sort,
+                   query::Sort::compile(natural_direction.is_number() && request.sort.empty()
+                                            ? request.hint.as_document()
+                                            : request.sort));
+  const bool needs_filter = !indexes_.empty() || request.explain;
+  ASSIGN_OR_RETURN(const query::MatchNode filter,
+                   query::parse_filter_for_planning(needs_filter ? request.filter : DocumentView()));
+  const IndexPlanner planner(filter, sort);
+  ScoredPlan best = planner.plan_key_scan(pattern_);
+  const bool has_key_bounds = best.score.selectivity > 0 || best.score.provides_sort;
+  if (request.required_index_id.value_or(0) != 0) {
+    const auto index = std::ranges::find(indexes_, *request.required_index_id, &Index::get_id);
+    if (index == indexes_.end()) {
+      return make_error(ErrorCode::query_plan_killed, "the index of this scan was dropped");
+    }
+    best = planner.plan_index_scan(*index);
+  } else if (has_hint(request.hint)) {
+    ASSIGN_OR_RETURN(const Index* const index, resolve_hint(request));
+    if (index != nullptr) best = planner.plan_index_scan(*index);
+  } else if (!request.required_index_id && request.sort.get("$natural").is_missing()) {
+    for (const Index& index : indexes_) {
+      if (!is_usable(index, request) || !planner.is_index_complete(index)) continue;
+      ScoredPlan candidate = planner.plan_index_scan(index);
+      if (candidate.score > best.score) best = std::move(candidate);
+    }
+  }
+  if (request.explain) best.plan.explanation = explain_plan(best.plan, has_key_bounds);
+  return std::move(best.plan);
+}
+
+std::string IndexSet::explain_plan(const ScanPlan& plan, bool has_key_bounds) const {
+  document::Builder stage;
+  if (!plan.is_sorted) stage.append_string("stage", "SORT").begin_document("inputStage");
+  const bool uses_index = plan.index != nullptr || has_key_bounds;
+  if (uses_index) {
+    const IndexSpecification index =
+        plan.index != nullptr ? plan.index->get_specification() : query::make_shard_key_index(pattern_);
+    stage.append_string("stage", "FETCH").begin_document("inputStage").append_string("stage", "IXSCAN");
+    stage.append_document("keyPattern", index.get_key_pattern()).append_string("indexName", index.name);
+  } else {
+    stage.append_string("stage", "COLLSCAN");
+  }
+  stage.append_string("direction", plan.direction == Direction::ascending ? "forward" : "backward");
+  if (uses_index) stage.end_nested();
+  if (!plan.is_sorted) stage.end_nested();
+  return stage.finish();
+}
+
+std::vector<std::string> IndexSet::get_expiry_filters(std::int64_t now_ms) const {
+  constexpr std::int64_t ms_per_second = 1000;
+  std::vector<std::string> filters;
+  for (const IndexSpecification& index : specifications_) {
+    if (!index.expire_after_seconds) continue;
+    document::Builder filter;
+    filter.begin_document(index.fields.front().path);
+    filter.append_date("$lte", now_ms - *index.expire_after_seconds * ms_per_second).end_nested();
+    filter.begin_array("$and").append_document("", DocumentView(index.partial_filter)).end_nested();
+    filters.push_back(filter.finish());
+  }
+  return filters;
+}
 
 }  // namespace waybill::shard

@@ -4,7 +4,6 @@
 // entry per (index key, document key), and maintains, builds, migrates and scans those entries.
 
 #include <cstdint>
-#include <memory>
 #include <optional>
 #include <span>
 #include <string>
@@ -15,36 +14,12 @@
 #include "document/key_interval.h"
 #include "document/shard_key_pattern.h"
 #include "routing/routing.pb.h"
+#include "shard/index/index.h"
 
 namespace waybill::shard {
 
-// The implicit index on `_id`, which exists if document keys are not ordered by `_id`.
+// The implicit index on `_id`, which has entries unless `_id` is the whole shard key.
 inline constexpr std::uint64_t id_index_id = 1;
-// The implicit index that enforces CollectionMetadata.is_shard_key_unique.
-inline constexpr std::uint64_t shard_key_index_id = 2;
-
-struct IndexProgram;
-
-// An index that has entries. Copies share the compiled form.
-class Index {
- public:
-  Index(std::uint64_t id, bool is_unique, std::shared_ptr<const IndexProgram> program)
-      : id_(id), is_unique_(is_unique), program_(std::move(program)) {}
-
-  std::uint64_t get_id() const { return id_; }
-  bool is_unique() const { return is_unique_; }
-
-  // Returns the index keys of `document`, sorted and distinct; none if the index omits it. No key
-  // of an index is a prefix of another. Fails on parallel arrays or an oversized key.
-  Result<std::vector<std::string>> get_keys(document::DocumentView document) const;
-  // Returns duplicate_key for `index_key`; Error::detail is BSON with keyPattern and keyValue.
-  Error describe_duplicate(std::string_view collection_name, std::string_view index_key) const;
-
- private:
-  std::uint64_t id_;
-  bool is_unique_;
-  std::shared_ptr<const IndexProgram> program_;
-};
 
 struct PlanRequest {
   document::DocumentView filter;
@@ -93,8 +68,14 @@ class IndexSet {
   std::vector<std::string> get_expiry_filters(std::int64_t now_ms) const;
 
  private:
+  // Returns the hinted index, or null for the order of document keys.
+  Result<const Index*> resolve_hint(const PlanRequest& request) const;
+  std::string explain_plan(const ScanPlan& plan, bool has_key_bounds) const;
+
   document::ShardKeyPattern pattern_;
   std::vector<Index> indexes_;
+  // Of every index, also those that the order of document keys serves.
+  std::vector<query::IndexSpecification> specifications_;
 };
 
 }  // namespace waybill::shard

@@ -1,0 +1,49 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/result.h"
+#include "document/shard_key_pattern.h"
+#include "query/index_specification.h"
+
+namespace waybill::query {
+struct MatchNode;
+}  // namespace waybill::query
+
+namespace waybill::shard {
+
+// A document with an array on an indexed path has one more key: this byte, which starts no other
+// key, followed by its document key. An index without such keys allows tighter bounds.
+inline constexpr std::string_view multikey_marker_prefix = "\xfe";
+
+// An index that has entries. Copies share the compiled form, which any thread may use.
+class Index {
+ public:
+  static Result<Index> compile(std::uint64_t id, query::IndexSpecification specification,
+                               const document::ShardKeyPattern& pattern);
+
+  std::uint64_t get_id() const { return id_; }
+  bool is_unique() const { return is_unique_; }
+  const query::IndexSpecification& get_specification() const;
+  // Matches everything unless the index is partial.
+  const query::MatchNode& get_partial_filter() const;
+
+  // Returns the index keys of `document`, sorted and distinct; none if the index omits it. No key
+  // of an index is a prefix of another. Fails on parallel arrays or an oversized key.
+  Result<std::vector<std::string>> get_keys(document::DocumentView document) const;
+  // Returns duplicate_key for `index_key`; Error::detail is BSON with keyPattern and keyValue.
+  Error describe_duplicate(std::string_view collection_name, std::string_view index_key) const;
+
+ private:
+  struct Program;
+
+  std::uint64_t id_ = 0;
+  bool is_unique_ = false;
+  std::shared_ptr<const Program> program_;
+};
+
+}  // namespace waybill::shard

@@ -1,0 +1,246 @@
+#include "shard/index/index_planner.h"
+
+#include <algorithm>
+
+#include "document/path.h"
+
+namespace waybill::shard {
+namespace {
+
+using document::Direction;
+using document::KeyInterval;
+using query::IndexField;
+using query::MatchKind;
+using query::MatchNode;
+using query::ValueBounds;
+
+std::string get_null_key() { return document::encode_key(document::null_value); }
+
+std::string_view get_first_component(std::string_view path) { return document::split_path(path).head; }
+
+// In an array, such a component can be an index and a field name, but keys hold only one reading.
+bool has_numeric_component(std::string_view path) {
+  const auto [head, tail] = document::split_path(path);
+  return document::parse_array_index(head) || (tail && has_numeric_component(*tail));
+}
+
+// Returns the values of which a matching document has at least one as a key.
+ValueBounds get_predicate_bounds(const MatchNode& predicate) {
+  ValueBounds bounds;
+  if (predicate.kind == MatchKind::element_match_value) {
+    for (const MatchNode& condition : query::get_conjuncts(predicate.children.front())) {
+      bounds = bounds.intersect(ValueBounds::find_superset(condition));
+    }
+    return bounds;
+  }
+  // A range from MinKey or to MaxKey also matches an array as a whole, which is not a key.
+  const document::BsonType type = predicate.operand.type();
+  const bool is_extreme = type == document::BsonType::min_key || type == document::BsonType::max_key;
+  return is_extreme && predicate.kind != MatchKind::equal ? bounds : ValueBounds::find_superset(predicate);
+}
+
+// Converts bounds on values into bounds on the keys of `field`.
+ValueBounds encode_bounds(ValueBounds bounds, const IndexField& field) {
+  if (field.is_hashed) return bounds.hash_values();
+  if (bounds.are_points() && bounds.contains(get_null_key())) {
+    std::vector points(bounds.get_points().begin(), bounds.get_points().end());
+    points.push_back(document::encode_key(document::undefined_value));
+    bounds = ValueBounds::from_points(std::move(points));
+  }
+  return field.direction == Direction::descending ? bounds.invert_encoding() : bounds;
+}
+
+std::size_t get_selectivity(const query::CompoundBounds& bounds) {
+  return bounds.point_field_count + bounds.bounded_field_count;
+}
+
+std::vector<KeyInterval> exclude_markers(std::span<const KeyInterval> intervals) {
+  const KeyInterval keys{.max = std::string(multikey_marker_prefix)};
+  return document::intersect_interval_sets(intervals, {&keys, 1});
+}
+
+bool implies_existence(const MatchNode& predicate) {
+  return predicate.kind == MatchKind::exists || predicate.kind == MatchKind::type ||
+         !ValueBounds::find_superset(predicate).contains(get_null_key());
+}
+
+// True if every document that matches `premise` certainly matches `conclusion`.
+bool implies(const MatchNode& premise, const MatchNode& conclusion) {
+  const auto is_implied = [&](const MatchNode& child) { return implies(premise, child); };
+  const auto is_implying = [&](const MatchNode& child) { return implies(child, conclusion); };
+  if (conclusion.kind == MatchKind::all_of) return std::ranges::all_of(conclusion.children, is_implied);
+  if (premise.kind == MatchKind::any_of) return std::ranges::all_of(premise.children, is_implying);
+  if (conclusion.kind == MatchKind::any_of && std::ranges::any_of(conclusion.children, is_implied)) {
+    return true;
+  }
+  if (premise.kind == MatchKind::all_of) return std::ranges::any_of(premise.children, is_implying);
+  if (premise.path != conclusion.path) return false;
+  if (conclusion.kind == MatchKind::exists) return implies_existence(premise);
+  if (conclusion.kind == MatchKind::type) {
+    return premise.kind == MatchKind::type && premise.operands->integers == conclusion.operands->integers;
+  }
+  const std::optional<ValueBounds> values = ValueBounds::find_exact(premise);
+  const std::optional<ValueBounds> allowed = ValueBounds::find_exact(conclusion);
+  return values && allowed && !values->is_unbounded() && values->intersect(*allowed) == *values;
+}
+
+}  // namespace
+
+IndexPlanner::IndexPlanner(const MatchNode& filter, const query::Sort& sort)
+    : filter_(filter), sort_(sort) {
+  add_constraints(filter, {});
+}
+
+void IndexPlanner::add_constraints(const MatchNode& node, const std::string& prefix) {
+  for (const MatchNode& predicate : query::get_conjuncts(node)) {
+    if (predicate.path.empty()) continue;
+    std::string path = prefix + std::string(predicate.path);
+    if (predicate.kind == MatchKind::element_match_object) {
+      add_constraints(predicate.children.front(), path + ".");
+    } else {
+      constraints_.push_back({std::move(path), &predicate, prefix.empty()});
+    }
+  }
+}
+
+// Without arrays, all predicates on a path apply to one value, so their bounds intersect.
+IndexPlanner::KeyBounds IndexPlanner::get_single_key_bounds(std::span<const IndexField> fields) const {
+  std::vector<ValueBounds> bounds(fields.size());
+  std::vector<std::size_t> exact_counts(fields.size());
+  for (std::size_t index = 0; index < fields.size(); ++index) {
+    for (const Constraint& constraint : constraints_) {
+      if (constraint.path != fields[index].path) continue;
+      const ValueBounds values = get_predicate_bounds(*constraint.predicate);
+      const bool is_exact = constraint.is_top_level && !fields[index].is_hashed &&
+                            ValueBounds::find_exact(*constraint.predicate) == values;
+      exact_counts[index] += is_exact ? 1 : 0;
+      bounds[index] = bounds[index].intersect(values);
+    }
+    bounds[index] = encode_bounds(std::move(bounds[index]), fields[index]);
+  }
+  KeyBounds result{query::combine_bounds(bounds)};
+  std::size_t exact_count = 0;
+  for (std::size_t index = 0; index < result.bounds.bounded_field_count; ++index) {
+    exact_count += exact_counts[index];
+  }
+  result.is_exact = exact_count == query::get_conjuncts(filter_).size();
+  return result;
+}
+
+// With arrays, different elements can satisfy different predicates. So each field uses only one
+// predicate, and of the fields that can share an array only the first is bounded.
+std::vector<ValueBounds> IndexPlanner::get_multikey_bounds(std::span<const IndexField> fields) const {
+  std::vector<ValueBounds> bounds(fields.size());
+  for (std::size_t index = 0; index < fields.size(); ++index) {
+    const std::string& path = fields[index].path;
+    const bool can_share_array = std::ranges::any_of(fields.first(index), [&](const IndexField& other) {
+      return get_first_component(other.path) == get_first_component(path);
+    });
+    if (can_share_array || has_numeric_component(path)) break;
+    for (const Constraint& constraint : constraints_) {
+      if (constraint.path != path || bounds[index].are_points()) continue;
+      ValueBounds values = get_predicate_bounds(*constraint.predicate);
+      if (values.are_points() || bounds[index].is_unbounded()) bounds[index] = std::move(values);
+    }
+    bounds[index] = encode_bounds(std::move(bounds[index]), fields[index]);
+  }
+  return bounds;
+}
+
+// Returns the position of the index field at which the sort's fields start, if all fields before it
+// have one value. A document's first entry there has its sort key, even with arrays.
+std::optional<std::size_t> IndexPlanner::find_sort_start(const query::IndexSpecification& index,
+                                                         std::span<const ValueBounds> bounds) const {
+  const auto sort_fields = sort_.get_fields();
+  if (sort_fields.empty()) return std::nullopt;
+  const auto start = static_cast<std::size_t>(
+      std::ranges::find(index.fields, sort_fields.front().path, &IndexField::path) - index.fields.begin());
+  if (start + sort_fields.size() > index.fields.size()) return std::nullopt;
+  const bool is_reversed = index.fields[start].direction != sort_fields.front().direction;
+  for (std::size_t offset = 0; offset < sort_fields.size(); ++offset) {
+    const IndexField& field = index.fields[start + offset];
+    // A sparse index omits the null key of an array element that lacks the field.
+    const bool can_lack_keys = index.is_sparse && field.path.find('.') != std::string::npos;
+    if (field.path != sort_fields[offset].path || field.is_hashed || can_lack_keys ||
+        (field.direction != sort_fields[offset].direction) != is_reversed) {
+      return std::nullopt;
+    }
+    for (std::size_t prefix = 0; prefix < start; ++prefix) {
+      if (bounds[prefix].get_points().size() != 1 ||
+          get_first_component(index.fields[prefix].path) == get_first_component(field.path)) {
+        return std::nullopt;
+      }
+    }
+  }
+  return start;
+}
+
+ScoredPlan IndexPlanner::plan_key_scan(const document::ShardKeyPattern& pattern) const {
+  std::vector<IndexField> fields;
+  for (const auto& [path, is_hashed] : pattern.get_fields()) {
+    fields.push_back({path, Direction::ascending, is_hashed});
+  }
+  if (!pattern.includes_ranged_id()) fields.push_back({"_id"});
+  const query::CompoundBounds bounds = get_single_key_bounds(fields).bounds;
+  const std::optional<Direction> direction = sort_.get_scan_direction(pattern);
+  return {{.direction = direction.value_or(Direction::ascending), .is_sorted = direction.has_value()},
+          {bounds.point_field_count == fields.size(), get_selectivity(bounds),
+           !sort_.empty() && direction}};
+}
+
+// Plans an $or whose every branch bounds the index.
+std::optional<ScoredPlan> IndexPlanner::plan_union(const Index& index) const {
+  const query::Sort no_sort;
+  for (const MatchNode& predicate : query::get_conjuncts(filter_)) {
+    if (predicate.kind != MatchKind::any_of) continue;
+    ScoredPlan result{{.index = &index, .is_sorted = sort_.empty()}, {.selectivity = 1}};
+    for (const MatchNode& child : predicate.children) {
+      ScoredPlan branch = IndexPlanner(child, no_sort).plan_index_scan(index);
+      result.score.selectivity = std::min(result.score.selectivity, branch.score.selectivity);
+      if (result.score.selectivity == 0) break;
+      std::ranges::move(branch.plan.intervals, std::back_inserter(result.plan.intervals));
+      std::ranges::move(branch.plan.multikey_intervals, std::back_inserter(result.plan.multikey_intervals));
+    }
+    if (result.score.selectivity == 0) continue;
+    document::normalize_intervals(result.plan.intervals);
+    document::normalize_intervals(result.plan.multikey_intervals);
+    return result;
+  }
+  return std::nullopt;
+}
+
+ScoredPlan IndexPlanner::plan_index_scan(const Index& index) const {
+  const query::IndexSpecification& specification = index.get_specification();
+  const KeyBounds single_key = get_single_key_bounds(specification.fields);
+  std::optional<ScoredPlan> result;
+  if (single_key.bounds.bounded_field_count == 0) result = plan_union(index);
+  if (!result) {
+    std::vector<ValueBounds> multikey = get_multikey_bounds(specification.fields);
+    const std::optional<std::size_t> sort_start = find_sort_start(specification, multikey);
+    if (sort_start) multikey.resize(*sort_start);
+    const bool is_reversed =
+        sort_start && specification.fields[*sort_start].direction != sort_.get_fields().front().direction;
+    result = ScoredPlan{
+        {.index = &index,
+         .intervals = exclude_markers(single_key.bounds.intervals),
+         .multikey_intervals = exclude_markers(query::combine_bounds(multikey).intervals),
+         .is_exact = single_key.is_exact,
+         .direction = is_reversed ? Direction::descending : Direction::ascending,
+         .is_sorted = sort_.empty() || sort_start},
+        {index.is_unique() && single_key.bounds.point_field_count == specification.fields.size(),
+         get_selectivity(single_key.bounds), sort_start.has_value()}};
+  }
+  result->plan.multikey_markers = {document::make_prefix_interval(multikey_marker_prefix)};
+  return *std::move(result);
+}
+
+bool IndexPlanner::is_index_complete(const Index& index) const {
+  const query::IndexSpecification& specification = index.get_specification();
+  if (!specification.is_sparse) return implies(filter_, index.get_partial_filter());
+  return std::ranges::any_of(specification.fields, [&](const IndexField& field) {
+    return !has_numeric_component(field.path) &&
+           implies(filter_, {.kind = MatchKind::exists, .path = field.path});
+  });
+}
+
+}  // namespace waybill::shard

@@ -1,0 +1,183 @@
+#include "shard/index/index_set.h"
+
+#include <gtest/gtest.h>
+
+#include <algorithm>
+#include <map>
+#include <random>
+#include <set>
+
+#include "document/json.h"
+#include "query/matcher.h"
+#include "query/sort.h"
+
+namespace waybill::shard {
+namespace {
+
+using document::DocumentView;
+using document::make_document;
+
+IndexSet compile_indexes(const std::vector<std::string>& specifications) {
+  routing::CollectionMetadata metadata;
+  metadata.set_shard_key(make_document("{'_id': 1}"));
+  for (const std::string& specification : specifications) {
+    routing::IndexDefinition& definition = *metadata.add_indexes();
+    definition.set_id(64 + static_cast<std::uint64_t>(metadata.indexes_size()));
+    definition.set_specification(make_document(specification));
+  }
+  return IndexSet::compile(metadata).value();
+}
+
+std::string get_chosen_name(const IndexSet& indexes, std::string_view filter,
+                            std::string_view sort = "{}") {
+  const ScanPlan plan =
+      indexes.plan_scan({DocumentView(make_document(filter)), DocumentView(make_document(sort))}).value();
+  return plan.index == nullptr ? "none" : plan.index->get_specification().name;
+}
+
+TEST(IndexSetTest, ChoosesByBoundsThenBySort) {
+  const IndexSet indexes = compile_indexes(
+      {"{'key': {'a': 1}, 'name': 'a'}", "{'key': {'a': 1, 'b': -1}, 'name': 'ab'}",
+       "{'key': {'s': 1}, 'name': 'sparse', 'sparse': true}",
+       "{'key': {'p': 1}, 'name': 'partial', 'partialFilterExpression': {'q': {'$gt': 5}}}"});
+  EXPECT_EQ(get_chosen_name(indexes, "{'a': 1}"), "a");
+  EXPECT_EQ(get_chosen_name(indexes, "{'a': 1}", "{'b': 1}"), "ab");
+  EXPECT_EQ(get_chosen_name(indexes, "{'a': 1, 'b': {'$lt': 3}}"), "ab");
+  EXPECT_EQ(get_chosen_name(indexes, "{'$or': [{'a': 1}, {'a': {'$gt': 7}}]}"), "a");
+  EXPECT_EQ(get_chosen_name(indexes, "{'a': 1, '_id': 3}"), "none");
+  EXPECT_EQ(get_chosen_name(indexes, "{'s': 1}"), "sparse");
+  EXPECT_EQ(get_chosen_name(indexes, "{'s': null}"), "none");
+  EXPECT_EQ(get_chosen_name(indexes, "{'p': 1, 'q': 6}"), "partial");
+  EXPECT_EQ(get_chosen_name(indexes, "{'p': 1, 'q': {'$gte': 5}}"), "none");
+}
+
+TEST(IndexSetTest, RefusesParallelArraysAndDescribesDuplicates) {
+  const IndexSet indexes = compile_indexes({"{'key': {'a': -1, 'b': 1}, 'name': 'ab', 'unique': true}"});
+  const Index& index = indexes.get_indexes().front();
+  EXPECT_EQ(index.get_keys(DocumentView(make_document("{'_id': 1, 'a': [1], 'b': [2]}"))).error().code,
+            ErrorCode::cannot_index_parallel_arrays);
+  const auto keys = index.get_keys(DocumentView(make_document("{'_id': 1, 'a': 'x'}"))).value();
+  EXPECT_EQ(index.describe_duplicate("db.c", keys.at(0)).detail,
+            make_document("{'keyPattern': {'a': -1, 'b': 1}, 'keyValue': {'a': 'x', 'b': null}}"));
+}
+
+TEST(IndexSetTest, ExpiryFilterSelectsOldDatesOfThePartialIndex) {
+  const IndexSet indexes = compile_indexes(
+      {"{'key': {'t': 1}, 'name': 't', 'expireAfterSeconds': 2, 'partialFilterExpression': {'p': 1}}"});
+  const auto matcher = query::Matcher::compile(DocumentView(indexes.get_expiry_filters(3000).at(0))).value();
+  const auto is_expired = [&](std::string_view json) {
+    return matcher.matches(DocumentView(make_document(json))).value();
+  };
+  EXPECT_TRUE(is_expired("{'t': {'$date': 1000}, 'p': 1}"));
+  EXPECT_FALSE(is_expired("{'t': {'$date': 1001}, 'p': 1}"));
+  EXPECT_FALSE(is_expired("{'t': {'$date': 1000}, 'p': 2}"));
+  EXPECT_FALSE(is_expired("{'t': 5, 'p': 1}"));
+}
+
+// Compares index scans of generated documents with evaluating the filter on every document.
+class IndexScanTest : public testing::TestWithParam<const char*> {
+ protected:
+  std::string choose(const std::vector<std::string>& options) { return options[random_() % options.size()]; }
+
+  std::string generate_value(bool allows_arrays, int depth = 0) {
+    const auto form = depth > 1 ? 9 : random_() % 6;
+    const auto nested = [&] { return generate_value(allows_arrays, depth + 1); };
+    if (form == 0) return fmt::format("{{'x': {}, '{}': {}}}", nested(), choose({"y", "0"}), nested());
+    if (form == 1 && allows_arrays) return choose({"[]", fmt::format("[{}, {}]", nested(), nested())});
+    return choose({"1", "2", "2.0", "3", "null", "'a'", "'ab'", "{'$minKey': 1}", "{'$maxKey': 1}",
+                   "{'$numberDouble': 'NaN'}", "{}"});
+  }
+
+  std::string generate_predicate(int depth = 0) {
+    const std::string path = choose({"a", "a", "b", "a.x", "a.y", "a.0"});
+    const std::string comparison = fmt::format(
+        "'{}': {}", choose({"$eq", "$eq", "$gt", "$gte", "$lt", "$lte", "$ne"}), generate_value(true, 1));
+    if (depth == 0 && random_() % 6 == 0) {
+      return fmt::format("{{'$or': [{}, {}]}}", generate_predicate(1), generate_predicate(1));
+    }
+    const std::string condition =
+        choose({comparison, comparison, comparison, "'$exists': true", "'$in': [null, 2]",
+                "'$regex': '^a', '$options': ''", fmt::format("'$elemMatch': {{{}}}", comparison),
+                fmt::format("'$elemMatch': {{'x': {{{}}}}}", comparison)});
+    return fmt::format("{{'{}': {{{}}}}}", path, condition);
+  }
+
+  void generate_documents(const Index& index, bool allows_arrays) {
+    documents_.clear();
+    entries_.clear();
+    for (int id = 0; id < 150; ++id) {
+      const std::string document = make_document(fmt::format(
+          "{{'_id': {}, '{}': {}, '{}': {}}}", id, choose({"a", "a", "a", "c"}),
+          generate_value(allows_arrays), choose({"b", "b", "d"}), generate_value(allows_arrays)));
+      const Result<std::vector<std::string>> keys = index.get_keys(DocumentView(document));
+      if (!keys.ok()) continue;
+      for (const std::string& key : *keys) {
+        entries_.emplace(key + document::encode_key(DocumentView(document).get("_id")), documents_.size());
+      }
+      documents_.push_back(document);
+    }
+  }
+
+  // Returns the positions of the scanned documents, each at its first entry.
+  std::vector<std::size_t> scan_entries(const ScanPlan& plan, bool is_multikey) const {
+    std::vector<std::pair<std::string, std::size_t>> entries(entries_.begin(), entries_.end());
+    if (plan.direction == document::Direction::descending) std::ranges::reverse(entries);
+    std::vector<std::size_t> positions;
+    for (const auto& [key, position] : entries) {
+      if (document::interval_set_contains(is_multikey ? plan.multikey_intervals : plan.intervals, key) &&
+          std::ranges::count(positions, position) == 0) {
+        positions.push_back(position);
+      }
+    }
+    return positions;
+  }
+
+  void check_plan(const ScanPlan& plan, DocumentView filter, DocumentView sort_specification) const {
+    const query::Matcher matcher = query::Matcher::compile(filter).value();
+    const query::Sort sort = query::Sort::compile(sort_specification).value();
+    const auto is_match = [&](const std::string& bytes) { return *matcher.matches(DocumentView(bytes)); };
+    const bool is_multikey = entries_.rbegin()->first.starts_with(multikey_marker_prefix);
+    std::vector<std::string> sort_keys;
+    for (const std::size_t position : scan_entries(plan, is_multikey)) {
+      ASSERT_TRUE(is_match(documents_[position]) || is_multikey || !plan.is_exact);
+      if (!is_match(documents_[position])) continue;
+      sort_keys.push_back(plan.is_sorted ? *sort.get_sort_key(DocumentView(documents_[position])) : "");
+    }
+    ASSERT_EQ(sort_keys.size(), std::ranges::count_if(documents_, is_match));
+    ASSERT_TRUE(std::ranges::is_sorted(sort_keys));
+  }
+
+  std::mt19937 random_{1};
+  std::vector<std::string> documents_;
+  std::map<std::string, std::size_t> entries_;
+};
+
+TEST_P(IndexScanTest, FindsEveryMatchInOrder) {
+  const IndexSet indexes = compile_indexes({fmt::format("{{'name': 'i', 'key': {}}}", GetParam())});
+  int index_scan_count = 0;
+  for (int round = 0; round < 3000; ++round) {
+    if (round % 100 == 0) generate_documents(indexes.get_indexes().front(), round % 200 == 0);
+    const std::string json = fmt::format("{{'$and': [{}, {}]}}", generate_predicate(),
+                                         choose({"{}", generate_predicate()}));
+    const std::string sort_json =
+        choose({"{}", "{'a': 1}", "{'a': -1}", "{'b': 1}", "{'a': -1, 'b': 1}", "{'a.x': 1}", "{'a.y': -1}"});
+    SCOPED_TRACE(json + " sorted by " + sort_json);
+    const std::string filter = make_document(json);
+    const std::string sort = make_document(sort_json);
+    const ScanPlan plan = indexes.plan_scan({DocumentView(filter), DocumentView(sort)}).value();
+    if (plan.index == nullptr) continue;
+    ++index_scan_count;
+    ASSERT_NO_FATAL_FAILURE(check_plan(plan, DocumentView(filter), DocumentView(sort)));
+  }
+  EXPECT_GT(index_scan_count, 50);
+}
+
+INSTANTIATE_TEST_SUITE_P(
+    KeyPatterns, IndexScanTest,
+    testing::Values("{'a': 1}", "{'a': -1}", "{'a': 1, 'b': -1}", "{'a.x': 1, 'a.y': 1}", "{'a.0': 1}",
+                    "{'a.x': -1, 'b': 1}", "{'a': 'hashed', 'b': 1}", "{'a': 1, 'b': 1}, 'sparse': true",
+                    "{'a.x': 1}, 'sparse': true", "{'b': 1}, 'partialFilterExpression': {'a': {'$gte': 2}}",
+                    "{'a': 1}, 'partialFilterExpression': {'a.x': {'$exists': true}}"));
+
+}  // namespace
+}  // namespace waybill::shard
