@@ -54,6 +54,13 @@ class StructureValidator {
     return zero == nullptr ? nullptr : static_cast<const char*>(zero) + 1;
   }
 
+  // The obsolete subtype 2 repeats its length inside the data.
+  static const char* skip_binary(const char* position, const char* limit) {
+    const char* end = skip_sized(position, limit, 5, 0);
+    if (end == nullptr || position[4] != 2) return end;
+    return skip_sized(position + 5, end, 4, 0) == end ? end : nullptr;
+  }
+
   const char* skip_code_with_scope(const char* position, const char* limit, int depth) {
     const char* end = skip_sized(position, limit, 0, 14);
     const char* scope = end == nullptr ? nullptr : skip_string(position + 4, end);
@@ -83,7 +90,7 @@ class StructureValidator {
       case BsonType::decimal128:
         return skip_bytes(position, limit, 16);
       case BsonType::binary:
-        return skip_sized(position, limit, 5, 0);
+        return skip_binary(position, limit);
       case BsonType::regex:
         return skip_c_string(skip_c_string(position, limit), limit);
       case BsonType::db_pointer:

@@ -31,7 +31,8 @@ IndexSet compile_indexes(const std::vector<std::string>& specifications) {
 std::string get_chosen_name(const IndexSet& indexes, std::string_view filter,
                             std::string_view sort = "{}") {
   const ScanPlan plan =
-      indexes.plan_scan({DocumentView(make_document(filter)), DocumentView(make_document(sort))}).value();
+      indexes.plan_scan({DocumentView(make_document(filter)), DocumentView(make_document(sort))})
+          .value();
   return plan.index == nullptr ? "none" : plan.index->get_specification().name;
 }
 
@@ -52,19 +53,23 @@ TEST(IndexSetTest, ChoosesByBoundsThenBySort) {
 }
 
 TEST(IndexSetTest, RefusesParallelArraysAndDescribesDuplicates) {
-  const IndexSet indexes = compile_indexes({"{'key': {'a': -1, 'b': 1}, 'name': 'ab', 'unique': true}"});
+  const IndexSet indexes =
+      compile_indexes({"{'key': {'a': -1, 'b': 1}, 'name': 'ab', 'unique': true}"});
   const Index& index = indexes.get_indexes().front();
-  EXPECT_EQ(index.get_keys(DocumentView(make_document("{'_id': 1, 'a': [1], 'b': [2]}"))).error().code,
-            ErrorCode::cannot_index_parallel_arrays);
+  EXPECT_EQ(
+      index.get_keys(DocumentView(make_document("{'_id': 1, 'a': [1], 'b': [2]}"))).error().code,
+      ErrorCode::cannot_index_parallel_arrays);
   const auto keys = index.get_keys(DocumentView(make_document("{'_id': 1, 'a': 'x'}"))).value();
   EXPECT_EQ(index.describe_duplicate("db.c", keys.at(0)).detail,
             make_document("{'keyPattern': {'a': -1, 'b': 1}, 'keyValue': {'a': 'x', 'b': null}}"));
 }
 
 TEST(IndexSetTest, ExpiryFilterSelectsOldDatesOfThePartialIndex) {
-  const IndexSet indexes = compile_indexes(
-      {"{'key': {'t': 1}, 'name': 't', 'expireAfterSeconds': 2, 'partialFilterExpression': {'p': 1}}"});
-  const auto matcher = query::Matcher::compile(DocumentView(indexes.get_expiry_filters(3000).at(0))).value();
+  const IndexSet indexes =
+      compile_indexes({"{'key': {'t': 1}, 'name': 't', 'expireAfterSeconds': 2, "
+                       "'partialFilterExpression': {'p': 1}}"});
+  const auto matcher =
+      query::Matcher::compile(DocumentView(indexes.get_expiry_filters(3000).at(0))).value();
   const auto is_expired = [&](std::string_view json) {
     return matcher.matches(DocumentView(make_document(json))).value();
   };
@@ -77,21 +82,26 @@ TEST(IndexSetTest, ExpiryFilterSelectsOldDatesOfThePartialIndex) {
 // Compares index scans of generated documents with evaluating the filter on every document.
 class IndexScanTest : public testing::TestWithParam<const char*> {
  protected:
-  std::string choose(const std::vector<std::string>& options) { return options[random_() % options.size()]; }
+  std::string choose(const std::vector<std::string>& options) {
+    return options[random_() % options.size()];
+  }
 
   std::string generate_value(bool allows_arrays, int depth = 0) {
     const auto form = depth > 1 ? 9 : random_() % 6;
     const auto nested = [&] { return generate_value(allows_arrays, depth + 1); };
-    if (form == 0) return fmt::format("{{'x': {}, '{}': {}}}", nested(), choose({"y", "0"}), nested());
-    if (form == 1 && allows_arrays) return choose({"[]", fmt::format("[{}, {}]", nested(), nested())});
+    if (form == 0)
+      return fmt::format("{{'x': {}, '{}': {}}}", nested(), choose({"y", "0"}), nested());
+    if (form == 1 && allows_arrays)
+      return choose({"[]", fmt::format("[{}, {}]", nested(), nested())});
     return choose({"1", "2", "2.0", "3", "null", "'a'", "'ab'", "{'$minKey': 1}", "{'$maxKey': 1}",
                    "{'$numberDouble': 'NaN'}", "{}"});
   }
 
   std::string generate_predicate(int depth = 0) {
     const std::string path = choose({"a", "a", "b", "a.x", "a.y", "a.0"});
-    const std::string comparison = fmt::format(
-        "'{}': {}", choose({"$eq", "$eq", "$gt", "$gte", "$lt", "$lte", "$ne"}), generate_value(true, 1));
+    const std::string comparison =
+        fmt::format("'{}': {}", choose({"$eq", "$eq", "$gt", "$gte", "$lt", "$lte", "$ne"}),
+                    generate_value(true, 1));
     if (depth == 0 && random_() % 6 == 0) {
       return fmt::format("{{'$or': [{}, {}]}}", generate_predicate(1), generate_predicate(1));
     }
@@ -112,7 +122,8 @@ class IndexScanTest : public testing::TestWithParam<const char*> {
       const Result<std::vector<std::string>> keys = index.get_keys(DocumentView(document));
       if (!keys.ok()) continue;
       for (const std::string& key : *keys) {
-        entries_.emplace(key + document::encode_key(DocumentView(document).get("_id")), documents_.size());
+        entries_.emplace(key + document::encode_key(DocumentView(document).get("_id")),
+                         documents_.size());
       }
       documents_.push_back(document);
     }
@@ -124,7 +135,8 @@ class IndexScanTest : public testing::TestWithParam<const char*> {
     if (plan.direction == document::Direction::descending) std::ranges::reverse(entries);
     std::vector<std::size_t> positions;
     for (const auto& [key, position] : entries) {
-      if (document::interval_set_contains(is_multikey ? plan.multikey_intervals : plan.intervals, key) &&
+      if (document::interval_set_contains(is_multikey ? plan.multikey_intervals : plan.intervals,
+                                          key) &&
           std::ranges::count(positions, position) == 0) {
         positions.push_back(position);
       }
@@ -132,16 +144,20 @@ class IndexScanTest : public testing::TestWithParam<const char*> {
     return positions;
   }
 
-  void check_plan(const ScanPlan& plan, DocumentView filter, DocumentView sort_specification) const {
+  void check_plan(const ScanPlan& plan, DocumentView filter,
+                  DocumentView sort_specification) const {
     const query::Matcher matcher = query::Matcher::compile(filter).value();
     const query::Sort sort = query::Sort::compile(sort_specification).value();
-    const auto is_match = [&](const std::string& bytes) { return *matcher.matches(DocumentView(bytes)); };
+    const auto is_match = [&](const std::string& bytes) {
+      return *matcher.matches(DocumentView(bytes));
+    };
     const bool is_multikey = entries_.rbegin()->first.starts_with(multikey_marker_prefix);
     std::vector<std::string> sort_keys;
     for (const std::size_t position : scan_entries(plan, is_multikey)) {
       ASSERT_TRUE(is_match(documents_[position]) || is_multikey || !plan.is_exact);
       if (!is_match(documents_[position])) continue;
-      sort_keys.push_back(plan.is_sorted ? *sort.get_sort_key(DocumentView(documents_[position])) : "");
+      sort_keys.push_back(plan.is_sorted ? *sort.get_sort_key(DocumentView(documents_[position]))
+                                         : "");
     }
     ASSERT_EQ(sort_keys.size(), std::ranges::count_if(documents_, is_match));
     ASSERT_TRUE(std::ranges::is_sorted(sort_keys));
@@ -159,8 +175,8 @@ TEST_P(IndexScanTest, FindsEveryMatchInOrder) {
     if (round % 100 == 0) generate_documents(indexes.get_indexes().front(), round % 200 == 0);
     const std::string json = fmt::format("{{'$and': [{}, {}]}}", generate_predicate(),
                                          choose({"{}", generate_predicate()}));
-    const std::string sort_json =
-        choose({"{}", "{'a': 1}", "{'a': -1}", "{'b': 1}", "{'a': -1, 'b': 1}", "{'a.x': 1}", "{'a.y': -1}"});
+    const std::string sort_json = choose({"{}", "{'a': 1}", "{'a': -1}", "{'b': 1}",
+                                          "{'a': -1, 'b': 1}", "{'a.x': 1}", "{'a.y': -1}"});
     SCOPED_TRACE(json + " sorted by " + sort_json);
     const std::string filter = make_document(json);
     const std::string sort = make_document(sort_json);
@@ -174,9 +190,10 @@ TEST_P(IndexScanTest, FindsEveryMatchInOrder) {
 
 INSTANTIATE_TEST_SUITE_P(
     KeyPatterns, IndexScanTest,
-    testing::Values("{'a': 1}", "{'a': -1}", "{'a': 1, 'b': -1}", "{'a.x': 1, 'a.y': 1}", "{'a.0': 1}",
-                    "{'a.x': -1, 'b': 1}", "{'a': 'hashed', 'b': 1}", "{'a': 1, 'b': 1}, 'sparse': true",
-                    "{'a.x': 1}, 'sparse': true", "{'b': 1}, 'partialFilterExpression': {'a': {'$gte': 2}}",
+    testing::Values("{'a': 1}", "{'a': -1}", "{'a': 1, 'b': -1}", "{'a.x': 1, 'a.y': 1}",
+                    "{'a.0': 1}", "{'a.x': -1, 'b': 1}", "{'a': 'hashed', 'b': 1}",
+                    "{'a': 1, 'b': 1}, 'sparse': true", "{'a.x': 1}, 'sparse': true",
+                    "{'a': 1}, 'partialFilterExpression': {'a': {'$gte': 2}}",
                     "{'a': 1}, 'partialFilterExpression': {'a.x': {'$exists': true}}"));
 
 }  // namespace
