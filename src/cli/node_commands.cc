@@ -33,7 +33,7 @@ Status run_node_command(Role role, const NodeArguments& arguments) {
   for (const std::string& assignment : arguments.assignments) {
     RETURN_IF_ERROR(node::apply_assignment(settings, assignment));
   }
-  if (arguments.is_check_only) return node::validate_settings(settings);
+  if (arguments.is_check_only) return cluster::check_node_settings(std::move(settings));
   return cluster::run_node(std::move(settings));
 }
 

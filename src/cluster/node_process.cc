@@ -57,18 +57,15 @@ Status prepare_marker_directory(FileSystem& file_system, const std::string& path
   return {};
 }
 
-Status prepare_host(RealRuntime& runtime, node::Settings& settings) {
-  raise_open_file_limit();
+Status configure_security(RealRuntime& runtime, node::Settings& settings) {
   ASSIGN_OR_RETURN(const auto credentials, enable_credentials(runtime, settings));
   if (credentials) {
     settings.monitoring_token = credentials->monitoring_token;
     settings.router.root_user = credentials->root_user;
-  } else {
-    RETURN_IF_ERROR(require_loopback("listen", settings.listen_address));
-    RETURN_IF_ERROR(require_loopback("metrics_listen", settings.metrics_address));
+    return {};
   }
-  if (settings.role == node::Role::router) return {};
-  return prepare_marker_directory(runtime.get_file_system(), settings.marker_directory);
+  RETURN_IF_ERROR(require_loopback("listen", settings.listen_address));
+  return require_loopback("metrics_listen", settings.metrics_address);
 }
 
 Task<> serve_until_terminated(RealRuntime& runtime, node::Node& node) {
@@ -91,6 +88,12 @@ Result<std::optional<security::Credentials>> enable_credentials(RealRuntime& run
   return credentials;
 }
 
+Status check_node_settings(node::Settings settings) {
+  RETURN_IF_ERROR(node::validate_settings(settings));
+  RealRuntime runtime;
+  return configure_security(runtime, settings);
+}
+
 Status run_node(node::Settings settings) {
   RETURN_IF_ERROR(node::validate_settings(settings));
   FileDescriptor pid_file;
@@ -101,7 +104,11 @@ Status run_node(node::Settings settings) {
                        .log_level = settings.log_level,
                        .read_thread_count = settings.read_thread_count,
                        .handles_termination_signals = true});
-  RETURN_IF_ERROR(prepare_host(runtime, settings));
+  raise_open_file_limit();
+  RETURN_IF_ERROR(configure_security(runtime, settings));
+  if (settings.role != node::Role::router) {
+    RETURN_IF_ERROR(prepare_marker_directory(runtime.get_file_system(), settings.marker_directory));
+  }
   ASSIGN_OR_RETURN(const auto node, node::Node::create(runtime, std::move(settings),
                                                        storage::make_rocksdb_engine_factory()));
   runtime.run_task(serve_until_terminated(runtime, *node));

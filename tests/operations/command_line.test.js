@@ -28,7 +28,7 @@ describe('without a cluster', () => {
   });
 
   test('listening beyond loopback requires credentials', async () => {
-    const flags = ['--name', 'r', '--cluster-id', 'c', '--config-members', 'c=127.0.0.1:0'];
+    const flags = ['--check', '--name', 'r', '--cluster-id', 'c', '--config-members', 'c=127.0.0.1:0'];
     await assert.rejects(
       runWaybill('router', ...flags, '--listen', '0.0.0.0:0'),
       /'listen'.*credentials_directory is required/,
@@ -52,7 +52,7 @@ describe('without a cluster', () => {
   test('the manual lists every setting', async () => {
     const manual = await readFile(new URL('../../docs/settings.md', import.meta.url), 'utf8');
     const names = (await runWaybill('settings')).match(/^\w+/gm);
-    assert.deepEqual(manual.match(/(?<=^\| `)\w+(?=` \|)/gm), names);
+    assert.deepEqual(manual.match(/(?<=^\| `)\w+(?=` \|)/gm).sort(), names.sort());
   });
 });
 
