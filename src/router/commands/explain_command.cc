@@ -1,3 +1,4 @@
+#include "router/auth/auth.h"
 #include "router/commands/command_table.h"
 #include "router/commands/handlers.h"
 #include "router/protocol/namespace_name.h"
@@ -30,6 +31,7 @@ Result<QueryPlan> plan_request(Context& context) {
   Request& request = context.request;
   const Command* command = find_command(request.name);
   if (command == nullptr) return make_unknown_command_error(request.name);
+  RETURN_IF_ERROR(auth::authorize(context, command->privilege, request.database));
   const std::string_view name = command->name;
   ASSIGN_OR_RETURN(request.collection_name, make_collection_name(request.database, request.target));
   if (name == "find") return plan_find(context);

@@ -40,6 +40,20 @@ Task<Result<std::vector<std::string>>> collect_documents(Context& context, const
   co_return documents;
 }
 
+Task<Result<std::int64_t>> count_documents(Context& context, const QueryPlan& plan) {
+  if (DocumentView(plan.scan.filter()).empty() && plan.scan.hint().empty() &&
+      plan.read.preference == ReadPreference::primary &&
+      !is_config_collection(plan.collection_name)) {
+    CO_ASSIGN_OR_RETURN(const ShardSizes sizes,
+                        co_await measure_collection(context, plan.collection_name));
+    const std::int64_t estimate = sum_sizes(sizes).count;
+    if (estimate >= context.services.options.min_estimated_count) co_return estimate;
+  }
+  CO_ASSIGN_OR_RETURN(const std::vector<std::string> documents,
+                      co_await collect_documents(context, plan));
+  co_return documents.empty() ? 0 : DocumentView(documents.front()).get("n").to_int64();
+}
+
 // Cursors also exist on pseudo-collections such as "$cmd.listCollections".
 Status set_cursor_namespace(Request& request, ValueView collection) {
   if (!collection.is_string() || collection.as_string().empty()) {
@@ -148,9 +162,7 @@ Task<Status> run_count(Context& context) {
     arguments.record_type_error("limit", limit_value, "long");
   }
   CO_ASSIGN_OR_RETURN(const QueryPlan plan, plan_count(context));
-  CO_ASSIGN_OR_RETURN(const std::vector<std::string> documents,
-                      co_await collect_documents(context, plan));
-  std::int64_t count = documents.empty() ? 0 : DocumentView(documents.front()).get("n").to_int64();
+  CO_ASSIGN_OR_RETURN(std::int64_t count, co_await count_documents(context, plan));
   count = std::max<std::int64_t>(count - skip, 0);
   if (const std::int64_t limit = limit_value.is_number() ? limit_value.to_int64() : 0; limit != 0) {
     count = limit > 0 ? std::min(count, limit) : -std::max(-count, limit);
