@@ -90,10 +90,10 @@ Task<Status> Primary::wait_for_commit(LogIndex index, MonotonicTime deadline) {
       (is_active_ || state_.log->get_outline().contains({index, term_}))) {
     co_return Status();
   }
-  Error error = is_active_ ? make_error(ErrorCode::timeout,
-                                        "{} did not commit index {} before the deadline",
-                                        state_.name, index)
-                           : make_inactive_error();
+  Error error =
+      is_active_ ? make_error(ErrorCode::timeout, "{} did not commit index {} before the deadline",
+                              state_.name, index)
+                 : make_inactive_error();
   error.outcome_unknown = true;
   co_return error;
 }
@@ -147,9 +147,9 @@ Task<Result<LogIndex>> Primary::commit_through_time(HybridTime time, MonotonicTi
   if (state_.applied_position.time < time) {
     CO_RETURN_IF_ERROR(co_await wait_for_commit(state_.log->get_last_index(), deadline));
   }
-  const LogIndex commit_index = state_.commit_index;
+  const LogIndex applied_index = state_.applied_position.index;
   CO_RETURN_IF_ERROR(co_await confirm_leadership(deadline));
-  co_return commit_index;
+  co_return applied_index;
 }
 
 Task<Result<LogIndex>> Primary::find_recovery_index(const RecoveryRequest& request,
@@ -200,7 +200,7 @@ void Primary::wake_pulls() {
 Duration Primary::choose_heartbeat_interval(MonotonicTime now) const {
   const Options& options = state_.options;
   const bool is_idle = now - last_request_time_ > options.idle_heartbeat_interval &&
-                       state_.commit_index == state_.log->get_last_index();
+                       state_.applied_position.index == state_.log->get_last_index();
   return std::max(options.get_heartbeat_interval(),
                   is_idle ? options.idle_heartbeat_interval : Duration::zero());
 }

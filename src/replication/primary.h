@@ -49,12 +49,13 @@ class Primary {
   Task<Status> confirm_with_quorum(MonotonicTime deadline);
   // has_lease, or else confirm_with_quorum.
   Task<Status> confirm_leadership(MonotonicTime deadline);
-  // Returns a current commit index whose entry has at least the hybrid time `time`.
+  // Returns the applied index, once it is known to be current and to reach the hybrid time `time`.
   Task<Result<LogIndex>> commit_through_time(HybridTime time, MonotonicTime deadline);
 
   // These require a request of this term.
   Task<Result<PullReply>> serve_pull(const PullRequest& request);
-  Task<Result<LogIndex>> find_recovery_index(const RecoveryRequest& request, MonotonicTime deadline);
+  Task<Result<LogIndex>> find_recovery_index(const RecoveryRequest& request,
+                                             MonotonicTime deadline);
 
   // Tells a member that is not pulling who is primary.
   void announce_to(const std::string& member_name);

@@ -25,7 +25,8 @@ Task<Result<PullReply>> Primary::serve_pull(const PullRequest& request) {
     return {};
   };
   while (follower->is_reading_log ||
-         (follower->sent_round == round_ && (request.is_saturated() || !has_entries_for(*follower)) &&
+         (follower->sent_round == round_ &&
+          (request.is_saturated() || !has_entries_for(*follower)) &&
           state_.runtime.get_monotonic_time() < follower->heartbeat_deadline)) {
     co_await follower->reply_due.wait(follower->is_reading_log ? no_deadline
                                                                : follower->heartbeat_deadline);
@@ -68,8 +69,8 @@ void Primary::record_pull(FollowerProgress& follower, const PullRequest& request
     follower.confirmed_round = std::min(request.round(), round_);
     round_confirmed_.notify_all();
   }
-  follower.durable_index = std::max(follower.durable_index,
-                                    std::min(request.durable_index(), state_.log->get_last_index()));
+  follower.durable_index = std::max(
+      follower.durable_index, std::min(request.durable_index(), state_.log->get_last_index()));
   advance_commit();
 }
 
@@ -79,7 +80,8 @@ Status Primary::join_session(FollowerProgress& follower, const PullRequest& requ
     return make_error(ErrorCode::cancelled, "pull session {} is unknown", request.session_id());
   }
   std::vector<EntryId> term_ends;
-  for (const TermEnd& end : request.term_ends()) term_ends.push_back({end.index(), Term{end.term()}});
+  for (const TermEnd& end : request.term_ends())
+    term_ends.push_back({end.index(), Term{end.term()}});
   follower.session_id = request.session_id();
   follower.sent_index = state_.log->get_outline().find_last_match(term_ends);
   follower.heartbeat_deadline = MonotonicTime::min();
@@ -107,14 +109,17 @@ Task<std::vector<EntryPointer>> Primary::read_next_entries(FollowerProgress& fol
   co_return std::vector<EntryPointer>();
 }
 
-PullReply Primary::build_reply(FollowerProgress& follower, const std::vector<EntryPointer>& entries) {
+PullReply Primary::build_reply(FollowerProgress& follower,
+                               const std::vector<EntryPointer>& entries) {
   PullReply reply;
   const std::optional<Term> previous_term =
-      follower.sent_index ? state_.log->get_outline().find_term(*follower.sent_index) : std::nullopt;
+      follower.sent_index ? state_.log->get_outline().find_term(*follower.sent_index)
+                          : std::nullopt;
   if (previous_term) {
     reply.set_previous_index(*follower.sent_index);
     reply.set_previous_term(to_underlying(*previous_term));
-    reply.set_commit_index(state_.commit_index);
+    // A follower must not serve an entry that reads on this member do not see yet.
+    reply.set_commit_index(state_.applied_position.index);
     std::size_t total_bytes = 0;
     for (const EntryPointer& entry : entries) total_bytes += get_record_size(*entry);
     std::string& records = *reply.mutable_records();
@@ -131,7 +136,7 @@ PullReply Primary::build_reply(FollowerProgress& follower, const std::vector<Ent
   follower.heartbeat_deadline = now + follower.heartbeat_interval;
   follower.sent_round = round_;
   is_round_sent_ = true;
-  reply.set_has_lease(state_.commit_index >= first_index_ && now < lease_deadline_);
+  reply.set_has_lease(state_.applied_position.index >= first_index_ && now < lease_deadline_);
   reply.set_round(round_);
   reply.set_send_time_ns(now.time_since_epoch().count());
   reply.set_heartbeat_interval_ns(follower.heartbeat_interval.count());

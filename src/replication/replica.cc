@@ -40,11 +40,9 @@ Task<Status> catch_up(Consensus& consensus, HybridTime time, MonotonicTime deadl
   if (state.role == Role::primary) {
     const std::shared_ptr<Primary> primary = consensus.get_primary();
     Result<LogIndex> index = co_await primary->commit_through_time(time, deadline);
-    if (!index.ok()) {
-      index.error().outcome_unknown = false;
-      co_return std::move(index).error();
-    }
-    co_return co_await consensus.get_applier().wait_until_applied(*index, deadline);
+    if (index.ok()) co_return Status();
+    index.error().outcome_unknown = false;
+    co_return std::move(index).error();
   }
   const Status status = co_await consensus.get_freshness().catch_up(time, deadline);
   if (status.ok()) co_return check_serving(state);
@@ -93,7 +91,8 @@ Task<Status> Replica::wait_for_commit(LogPosition position, MonotonicTime deadli
 }
 
 Task<Result<LogPosition>> Replica::commit_entry(std::string payload, MonotonicTime deadline) {
-  CO_ASSIGN_OR_RETURN(const LogPosition position, append_entry(std::move(payload), Urgency::immediate));
+  CO_ASSIGN_OR_RETURN(const LogPosition position,
+                      append_entry(std::move(payload), Urgency::immediate));
   CO_RETURN_IF_ERROR(co_await wait_for_commit(position, deadline));
   co_return position;
 }
@@ -107,7 +106,9 @@ Task<Status> Replica::wait_for_barrier(Term term, MonotonicTime deadline) {
   co_return committed;
 }
 
-bool Replica::has_capacity() const { return !is_primary() || consensus_->get_primary()->has_capacity(); }
+bool Replica::has_capacity() const {
+  return !is_primary() || consensus_->get_primary()->has_capacity();
+}
 
 Task<Status> Replica::wait_for_capacity(MonotonicTime deadline) {
   CO_RETURN_IF_ERROR(check_primary());
@@ -120,7 +121,8 @@ bool Replica::has_lease(Term term) {
   return primary != nullptr && primary->get_term() == term && primary->has_lease();
 }
 
-Task<Status> Replica::confirm_primary(Term term, Confirmation confirmation, MonotonicTime deadline) {
+Task<Status> Replica::confirm_primary(Term term, Confirmation confirmation,
+                                      MonotonicTime deadline) {
   CO_ASSIGN_OR_RETURN(const auto primary, find_role(*consensus_, term));
   if (confirmation == Confirmation::lease) co_return co_await primary->confirm_leadership(deadline);
   co_return co_await primary->confirm_with_quorum(deadline);
@@ -131,9 +133,10 @@ Status Replica::check_follower_read() {
   RETURN_IF_ERROR(check_follower(state));
   const std::optional<Duration> lag = consensus_->get_freshness().measure_lag();
   if (lag && *lag <= state.options.max_follower_lag) return {};
-  return state.make_refusal(ErrorCode::follower_lagging,
-                            fmt::format("may be more than max_follower_lag_ms={} behind the primary",
-                                        to_milliseconds(state.options.max_follower_lag)));
+  return state.make_refusal(
+      ErrorCode::follower_lagging,
+      fmt::format("may be more than max_follower_lag_ms={} behind the primary",
+                  to_milliseconds(state.options.max_follower_lag)));
 }
 
 Task<Status> Replica::prepare_follower_read(HybridTime after_time, MonotonicTime deadline) {
@@ -171,9 +174,13 @@ bool Replica::is_serving() const {
   return state.is_started && !state.is_rebuilding && !state.ballot.is_recovering();
 }
 
-LogIndex Replica::get_applied_index() const { return consensus_->get_state().applied_position.index; }
+LogIndex Replica::get_applied_index() const {
+  return consensus_->get_state().applied_position.index;
+}
 
-HybridTime Replica::get_applied_time() const { return consensus_->get_state().applied_position.time; }
+HybridTime Replica::get_applied_time() const {
+  return consensus_->get_state().applied_position.time;
+}
 
 LogPosition Replica::get_last_position() const {
   const ReplicaState& state = consensus_->get_state();
@@ -189,7 +196,8 @@ Task<Result<std::vector<Entry>>> Replica::read_applied_entries(LogIndex first_in
   std::vector<Entry> entries;
   const ReplicaState& state = consensus_->get_state();
   if (first_index > get_applied_index()) co_return entries;
-  if (state.is_rebuilding) co_return make_error(ErrorCode::log_trimmed, "{} is rebuilding", state.name);
+  if (state.is_rebuilding)
+    co_return make_error(ErrorCode::log_trimmed, "{} is rebuilding", state.name);
   const std::shared_ptr<Log> log = state.log;
   CO_ASSIGN_OR_RETURN(const std::vector<EntryPointer> shared_entries,
                       co_await log->read_entries(first_index, get_applied_index(), max_bytes));
@@ -218,6 +226,8 @@ Task<Status> Replica::trust_disk() {
 
 MemberStatus Replica::get_status() const { return consensus_->describe_status(); }
 
-const ReplicaSet& Replica::get_replica_set() const { return consensus_->get_state().committed_members; }
+const ReplicaSet& Replica::get_replica_set() const {
+  return consensus_->get_state().committed_members;
+}
 
 }  // namespace waybill::replication

@@ -16,6 +16,8 @@ namespace waybill::replication::testing {
 // Commits the request's `name` as a command. The reply's `version` is its log index.
 inline constexpr rpc::Method<Member, ReplicaSet> write_method{199};
 
+Member make_member(const std::string& name);
+
 class TestMember final : StateMachine {
  public:
   TestMember(simulated_runtime::World& world, const std::string& name, Options options);
@@ -72,6 +74,14 @@ class TestSet {
   // The running members other than `name`.
   std::vector<std::string> list_others(const std::string& name) const;
 
+  template <typename Request, typename Reply>
+  Result<Reply> call_member(const std::string& name, rpc::Method<Request, Reply> method,
+                            const Request& request) {
+    const rpc::Peer peer{name, make_member(name).address()};
+    return client_runtime_.run_task(
+        rpc_client_.call(method, peer, request, client_runtime_.get_deadline_after(5s)));
+  }
+
   // Writes through the ReplicaSetClient, and records the command if it is acknowledged.
   Task<Status> write_command(std::string command, Duration timeout = 10s);
   // Aborts unless all `count` commands are acknowledged.
@@ -90,8 +100,6 @@ class TestSet {
   ReplicaSetClient client_;
   std::multimap<LogIndex, std::string> acknowledged_commands_;
 };
-
-Member make_member(const std::string& name);
 
 // Options under which a few hundred commands push a stopped member off the log.
 Options make_small_log_options();

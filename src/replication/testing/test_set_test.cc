@@ -114,6 +114,7 @@ TestSet::TestSet(Options options, std::uint64_t seed)
 }
 
 void TestSet::start_member(const std::string& name) {
+  get_disk(name).get_faults().operations_until_crash = 0;
   members_.emplace(name, std::make_unique<TestMember>(world_, name, options_));
 }
 

@@ -1,0 +1,194 @@
+#include <gtest/gtest.h>
+
+#include "replication/methods.h"
+#include "replication/protocol.h"
+#include "replication/testing/test_set.h"
+
+namespace waybill::replication::testing {
+namespace {
+
+class ElectionTest : public ::testing::Test {
+ protected:
+  ElectionTest() {
+    set_.write_commands(3);
+    primary_ = set_.wait_until_converged();
+    followers_ = set_.list_others(primary_);
+  }
+
+  simulated_runtime::World& get_world() { return set_.get_world(); }
+
+  // Returns the simulated time that one write takes.
+  Duration measure_write() {
+    const auto start_time = get_world().get_time();
+    set_.write_commands(1);
+    return get_world().get_time() - start_time;
+  }
+
+  Status run_on_primary(Task<Status> task) {
+    return set_.get_member(primary_).get_runtime().run_task(std::move(task));
+  }
+  MonotonicTime get_primary_deadline() {
+    return set_.get_member(primary_).get_runtime().get_deadline_after(5s);
+  }
+
+  TestSet set_;
+  std::string primary_;
+  std::vector<std::string> followers_;
+};
+
+TEST_F(ElectionTest, WritesResumeWithinHalfASecondOfAKill) {
+  set_.kill_member(primary_);
+  EXPECT_LT(measure_write(), 500ms);
+  EXPECT_TRUE(set_.check_commands().ok());
+}
+
+TEST_F(ElectionTest, WritesResumeWithinHalfASecondOfAPause) {
+  set_.get_member(primary_).get_runtime().pause();
+  EXPECT_LT(measure_write(), 500ms);
+  set_.get_member(primary_).get_runtime().resume();
+  EXPECT_TRUE(set_.check_commands().ok());
+}
+
+TEST_F(ElectionTest, IdleSetFailsOverAsFastAsAnActiveOne) {
+  get_world().run_for(10s);
+  get_world().get_fabric().isolate_host(primary_);
+  EXPECT_LT(measure_write(), 500ms);
+}
+
+TEST_F(ElectionTest, IdleSetSendsFewMessagesAndKeepsItsPrimary) {
+  get_world().run_for(3s);
+  int segment_count = 0;
+  get_world().get_fabric().set_interceptor([&](simulated_runtime::Segment&) { ++segment_count; });
+  get_world().run_for(20s);
+  get_world().get_fabric().set_interceptor({});
+  // One pull and one reply per follower and second.
+  EXPECT_LE(segment_count, 2 * 2 * 21);
+  EXPECT_EQ(set_.find_primary(), primary_);
+}
+
+TEST_F(ElectionTest, ReturningFollowerDoesNotDeposeThePrimary) {
+  const Term term = *set_.get_replica(primary_).check_primary();
+  get_world().get_fabric().isolate_host(followers_[0]);
+  get_world().run_for(10s);
+  get_world().get_fabric().heal_all();
+  set_.wait_until_converged();
+  set_.kill_member(followers_[1]);
+  set_.start_member(followers_[1]);
+  get_world().run_for(5s);
+  EXPECT_EQ(set_.find_primary(), primary_);
+  EXPECT_EQ(*set_.get_replica(primary_).check_primary(), term);
+}
+
+TEST_F(ElectionTest, CutOffPrimaryAcknowledgesNothingAndIsRolledBack) {
+  Replica& replica = set_.get_replica(primary_);
+  get_world().get_fabric().isolate_host(primary_);
+  const LogPosition position = *replica.append_entry("rolled back");
+  const Status committed =
+      run_on_primary(replica.wait_for_commit(position, get_primary_deadline()));
+  ASSERT_FALSE(committed.ok());
+  EXPECT_EQ(committed.error().code, ErrorCode::not_primary);
+  EXPECT_TRUE(committed.error().outcome_unknown);
+
+  set_.write_commands(3);
+  get_world().get_fabric().heal_all();
+  EXPECT_TRUE(set_.check_commands().ok());
+  EXPECT_GT(get_world().get_probe_count("divergent_entries_truncated"), 0);
+  // The index is applied now, but with another term's entry.
+  EXPECT_FALSE(run_on_primary(replica.wait_for_commit(position, get_primary_deadline())).ok());
+}
+
+TEST_F(ElectionTest, DeposedPrimaryCannotConfirmAnAnswer) {
+  Replica& replica = set_.get_replica(primary_);
+  const Term term = *replica.check_primary();
+  get_world().get_fabric().isolate_host(primary_);
+  set_.write_commands(1);
+  ASSERT_TRUE(replica.is_primary()) << "it has not noticed yet";
+  EXPECT_FALSE(replica.has_lease(term));
+  EXPECT_FALSE(run_on_primary(replica.wait_for_barrier(term, get_primary_deadline())).ok());
+}
+
+TEST_F(ElectionTest, QuorumConfirmationIgnoresTheLease) {
+  Replica& replica = set_.get_replica(primary_);
+  const Term term = *replica.check_primary();
+  EXPECT_TRUE(
+      run_on_primary(replica.confirm_primary(term, Confirmation::quorum, get_primary_deadline()))
+          .ok());
+  get_world().get_fabric().isolate_host(primary_);
+  ASSERT_TRUE(replica.has_lease(term));
+  EXPECT_FALSE(
+      run_on_primary(replica.confirm_primary(term, Confirmation::quorum, get_primary_deadline()))
+          .ok());
+}
+
+TEST_F(ElectionTest, RestartedMemberWithholdsItsVoteForALease) {
+  get_world().get_fabric().block_link(primary_, followers_[0]);
+  set_.kill_member(followers_[0]);
+  set_.start_member(followers_[0]);
+  get_world().run_for(50ms);
+  VoteRequest request;
+  request.set_candidate_name(followers_[1]);
+  request.set_term(100);
+  request.set_last_term(99);
+  EXPECT_FALSE(set_.call_member(followers_[0], vote_method, request)->is_granted());
+  get_world().run_for(Options().election_timeout);
+  EXPECT_TRUE(set_.call_member(followers_[0], vote_method, request)->is_granted());
+}
+
+TEST_F(ElectionTest, TransferEndsTheLeaseAndPausesWritesBriefly) {
+  Replica& replica = set_.get_replica(primary_);
+  const Term term = *replica.check_primary();
+  const auto start_time = get_world().get_time();
+  ASSERT_TRUE(run_on_primary(replica.transfer_leadership(get_primary_deadline())).ok());
+  EXPECT_FALSE(replica.has_lease(term));
+  set_.write_commands(1);
+  EXPECT_LT(get_world().get_time() - start_time, 20ms);
+  EXPECT_NE(set_.find_primary(), primary_);
+}
+
+TEST_F(ElectionTest, DelayedTakeOverOfAnEarlierTermIsIgnored) {
+  TermMessage request;
+  request.set_term(to_underlying(*set_.get_replica(primary_).check_primary()));
+  ASSERT_TRUE(set_.call_member(primary_, step_down_method, Empty()).ok());
+  const std::string successor = set_.wait_until_converged();
+  for (const std::string& name : set_.list_others(successor)) {
+    ASSERT_TRUE(set_.call_member(name, take_over_method, request).ok());
+  }
+  get_world().run_for(1s);
+  EXPECT_EQ(set_.find_primary(), successor);
+}
+
+TEST_F(ElectionTest, TransferWithoutAHealthyFollowerFails) {
+  for (const std::string& name : followers_) set_.kill_member(name);
+  get_world().run_for(200ms);
+  const Status status =
+      run_on_primary(set_.get_replica(primary_).transfer_leadership(get_primary_deadline()));
+  ASSERT_FALSE(status.ok());
+  EXPECT_EQ(status.error().code, ErrorCode::operation_failed);
+}
+
+TEST_F(ElectionTest, SlowDisksDelayWritesButCauseNoElection) {
+  for (const char* name : {"a", "b", "c"}) get_world().get_host(name).job_latency = {900ms, 901ms};
+  set_.write_commands(4);
+  EXPECT_EQ(set_.find_primary(), primary_);
+  EXPECT_EQ(set_.get_member(primary_).get_counter("waybill_elections_total"), 1);
+}
+
+TEST_F(ElectionTest, OneSlowDiskDoesNotDelayWrites) {
+  for (const char* name : {"a", "b", "c"}) {
+    const auto latency = std::exchange(get_world().get_host(name).job_latency, {200ms, 201ms});
+    for (int index = 0; index < 20; ++index) EXPECT_LT(measure_write(), 20ms) << name;
+    get_world().get_host(name).job_latency = latency;
+    get_world().run_for(500ms);
+  }
+}
+
+TEST_F(ElectionTest, ClientReportsAnUnreachableSetBeforeItsDeadline) {
+  for (const char* name : {"a", "b", "c"}) get_world().get_fabric().isolate_host(name);
+  const Status written = set_.get_client_runtime().run_task(set_.write_command("x"));
+  ASSERT_FALSE(written.ok());
+  EXPECT_EQ(written.error().code, ErrorCode::unavailable);
+  EXPECT_TRUE(written.error().outcome_unknown);
+}
+
+}  // namespace
+}  // namespace waybill::replication::testing

@@ -1,0 +1,165 @@
+#include "replication/log/log.h"
+
+#include <gtest/gtest.h>
+
+#include "simulated_runtime/simulated_runtime.h"
+
+namespace waybill::replication {
+namespace {
+
+constexpr const char* directory = "/data/log";
+
+Entry make_entry(LogIndex index, std::uint64_t term) {
+  std::string payload = fmt::format("{}/{}", index, term);
+  payload.resize(300 + index % 7 * 400, '.');
+  return {{index, Term{term}, HybridTime{index}}, EntryKind::command, payload};
+}
+
+// The parameter is Options::use_direct_io.
+class LogTest : public ::testing::TestWithParam<bool> {
+ protected:
+  LogTest() {
+    options_.use_direct_io = GetParam();
+    options_.min_segment_bytes = 8 * kibibyte;
+    options_.log_window_bytes = 256 * kibibyte;
+    options_.log_cache_bytes = options_.max_pending_bytes = 0;
+  }
+
+  Status restart(LogPosition anchor = {}) {
+    if (runtime_) runtime_->lose_power();
+    log_.reset();
+    runtime_.emplace(world_, "host");
+    ASSIGN_OR_RETURN(
+        log_, runtime_->run_task(Log::open(*runtime_, options_, directory, anchor, [](bool) {})));
+    log_->start_maintenance();
+    return {};
+  }
+
+  void append_entries(LogIndex first_index, LogIndex last_index, std::uint64_t term) {
+    for (LogIndex index = first_index; index <= last_index; ++index)
+      log_->append_entry(make_entry(index, term));
+    log_->request_sync();
+  }
+
+  void wait_for_sync() {
+    ASSERT_TRUE(world_.run_until([&] {
+      return log_->get_durable_index() == log_->get_last_index() || runtime_->has_crashed();
+    }));
+  }
+
+  // Every retained entry must be readable and match the outline.
+  void expect_intact_entries() {
+    for (LogIndex index = log_->get_outline().get_base_index() + 1;
+         index <= log_->get_last_index();) {
+      const auto entries =
+          runtime_->run_task(log_->read_entries(index, log_->get_last_index(), 3000));
+      ASSERT_TRUE(entries.ok()) << entries.error().message;
+      for (const EntryPointer& entry : *entries) {
+        const Entry expected =
+            make_entry(index, to_underlying(*log_->get_outline().find_term(index)));
+        ASSERT_EQ(entry->position, expected.position);
+        ASSERT_EQ(entry->payload, expected.payload);
+        ++index;
+      }
+    }
+  }
+
+  simulated_runtime::Disk& get_disk() { return world_.get_host("host").disk; }
+
+  simulated_runtime::World world_;
+  Options options_;
+  std::optional<simulated_runtime::SimulatedRuntime> runtime_;
+  std::shared_ptr<Log> log_;
+};
+
+INSTANTIATE_TEST_SUITE_P(DirectIo, LogTest, ::testing::Bool());
+
+TEST_P(LogTest, PowerLossAtEveryOperationKeepsDurableEntriesAndMixesNoTerms) {
+  bool has_crashed = true;
+  for (int operation_count = 1; has_crashed; ++operation_count) {
+    get_disk().restore_image("/data", {});
+    ASSERT_TRUE(restart().ok());
+    append_entries(1, 30, 1);
+    wait_for_sync();
+    get_disk().get_faults().operations_until_crash = operation_count;
+    append_entries(31, 40, 1);
+    world_.run_for(200us);
+    append_entries(12, 50, 2);
+    wait_for_sync();
+    has_crashed = runtime_->has_crashed();
+    const EntryId durable = log_->get_durable_id();
+    get_disk().get_faults() = {};
+
+    ASSERT_TRUE(restart().ok());
+    const LogOutline& outline = log_->get_outline();
+    ASSERT_TRUE(outline.contains(durable)) << "operation_count=" << operation_count;
+    EXPECT_EQ(outline.find_term(12).value_or(Term{1}), outline.get_last_id().term);
+    expect_intact_entries();
+    runtime_->crash();
+  }
+}
+
+TEST_P(LogTest, TrimsToItsWindowAndNeverResurrectsRecycledRecords) {
+  ASSERT_TRUE(restart().ok());
+  for (LogIndex index = 1; index < 1000; index += 5) {
+    append_entries(index, index + 4, 1);
+    wait_for_sync();
+    log_->trim_to_window(index);
+    world_.run_for(5ms);
+  }
+  EXPECT_LE(log_->get_file_bytes_after(0), options_.log_window_bytes);
+  EXPECT_GT(world_.get_probe_count("log_segment_recycled"), 0);
+  EXPECT_EQ(runtime_->run_task(log_->read_entries(1, 10, 100)).error().code,
+            ErrorCode::log_trimmed);
+  ASSERT_TRUE(restart(make_entry(990, 1).position).ok());
+  EXPECT_EQ(log_->get_last_index(), 1000);
+  expect_intact_entries();
+}
+
+TEST_P(LogTest, DamageKeepsTheRunThatContinuesTheStore) {
+  ASSERT_TRUE(restart().ok());
+  append_entries(1, 60, 1);
+  wait_for_sync();
+  get_disk().corrupt_byte("/data/log/00000000000000000001.segment", 1000);
+  const auto image = get_disk().capture_image("/data");
+  ASSERT_TRUE(restart(make_entry(40, 1).position).ok());
+  EXPECT_EQ(log_->get_last_index(), 60);
+  expect_intact_entries();
+
+  get_disk().restore_image("/data", image);
+  ASSERT_TRUE(restart().ok());
+  EXPECT_EQ(log_->get_last_index(), 1);
+}
+
+TEST_P(LogTest, LogThatDoesNotContinueTheStoreIsDiscarded) {
+  ASSERT_TRUE(restart().ok());
+  append_entries(1, 20, 1);
+  wait_for_sync();
+  ASSERT_TRUE(restart(make_entry(10, 2).position).ok());
+  EXPECT_EQ(log_->get_last_position(), make_entry(10, 2).position);
+  EXPECT_EQ(log_->get_file_bytes_after(0), 0);
+}
+
+TEST_P(LogTest, UnknownFormatVersionIsRefused) {
+  std::string header = encode_segment_header({});
+  header[8] = 2;
+  store_little_endian(header.data(), compute_checksum(std::string_view(header).substr(8)));
+  get_disk().restore_image(directory, {{"00000000000000000001.segment", header}});
+  EXPECT_EQ(restart().error().code, ErrorCode::unsupported_format);
+}
+
+TEST(LogOutlineTest, FindsTheLastMatchingIndex) {
+  LogOutline outline({4, Term{1}});
+  for (const auto& [index, term] : {std::pair{5, 1}, {6, 3}, {7, 3}}) {
+    outline.append_record({make_entry(index, term).position});
+  }
+  const auto find_match = [&](std::vector<EntryId> ends) { return outline.find_last_match(ends); };
+  EXPECT_EQ(find_match({{5, Term{1}}, {9, Term{3}}}), 7);
+  EXPECT_EQ(find_match({{9, Term{1}}, {12, Term{2}}}), 5);
+  EXPECT_EQ(find_match({{4, Term{1}}}), 4);
+  EXPECT_EQ(find_match({{3, Term{1}}, {8, Term{2}}}), std::nullopt);
+  EXPECT_EQ(find_match({{0, Term{0}}}), std::nullopt);
+}
+
+}  // namespace
+}  // namespace waybill::replication

@@ -1,0 +1,89 @@
+#include "replication/membership.h"
+
+#include <gtest/gtest.h>
+
+#include "replication/methods.h"
+#include "replication/testing/test_set.h"
+
+namespace waybill::replication::testing {
+namespace {
+
+class MembershipTest : public ::testing::Test {
+ protected:
+  MembershipTest() : set_(make_small_log_options()) {
+    set_.write_commands(60, 100);
+    primary_ = set_.wait_until_converged();
+  }
+
+  Result<ReplicaSet> change_members(const std::string& added_name,
+                                    const std::string& removed_name) {
+    ChangeMembersRequest request;
+    if (!added_name.empty()) *request.mutable_added() = make_member(added_name);
+    request.set_removed_name(removed_name);
+    request.set_timeout_ms(3000);
+    auto& runtime = set_.get_client_runtime();
+    return runtime.run_task(set_.get_client().call_primary_idempotent(
+        change_members_method, request, runtime.get_deadline_after(20s)));
+  }
+
+  TestSet set_;
+  std::string primary_;
+};
+
+TEST_F(MembershipTest, ReplacementOfADeadMemberCanBecomePrimaryAndIsFoundByClients) {
+  const std::string removed = set_.list_others(primary_)[0];
+  const std::string kept = set_.list_others(primary_)[1];
+  set_.kill_member(removed);
+  set_.start_member("d");
+  const Result<ReplicaSet> members = change_members("d", removed);
+  ASSERT_TRUE(members.ok()) << members.error().message;
+  EXPECT_TRUE(is_voter(*members, "d"));
+  EXPECT_EQ(find_member(*members, removed), nullptr);
+
+  set_.kill_member(kept);
+  set_.write_commands(3);
+  set_.kill_member(primary_);
+  set_.start_member(kept);
+  set_.write_commands(3);
+  EXPECT_EQ(set_.find_primary(), "d");
+  EXPECT_TRUE(set_.check_commands().ok());
+}
+
+TEST_F(MembershipTest, ReplacedPrimaryHandsOverAndNeverDisturbsTheSet) {
+  set_.start_member("d");
+  ASSERT_TRUE(change_members("d", primary_).ok());
+  const std::string successor = set_.wait_for_primary();
+  EXPECT_NE(successor, primary_);
+  set_.get_world().run_for(20s);
+  EXPECT_EQ(set_.find_primary(), successor);
+  set_.kill_member(primary_);
+  EXPECT_TRUE(set_.check_commands().ok());
+}
+
+TEST_F(MembershipTest, AbsentLearnerDoesNotAffectWritesAndCanBeReplaced) {
+  const std::string removed = set_.list_others(primary_)[0];
+  set_.kill_member(removed);
+  EXPECT_EQ(change_members("d", removed).error().code, ErrorCode::timeout);
+  set_.write_commands(3);
+  ASSERT_TRUE(change_members("", "d").ok());
+  set_.start_member("e");
+  EXPECT_EQ(change_members("e", removed)->members_size(), 3);
+}
+
+TEST_F(MembershipTest, RemovalThatWouldLeaveNoLiveQuorumWaits) {
+  const std::vector<std::string> followers = set_.list_others(primary_);
+  set_.kill_member(followers[0]);
+  set_.write_commands(1);
+  EXPECT_EQ(change_members("", followers[1]).error().code, ErrorCode::timeout);
+  set_.write_commands(1);
+}
+
+TEST_F(MembershipTest, InvalidChangesAreRefused) {
+  EXPECT_EQ(change_members("b", "b").error().code, ErrorCode::invalid_replica_set_config);
+  set_.start_member("d");
+  ASSERT_TRUE(change_members("d", "").ok());
+  EXPECT_EQ(change_members("e", "").error().code, ErrorCode::invalid_replica_set_config);
+}
+
+}  // namespace
+}  // namespace waybill::replication::testing

@@ -1,0 +1,161 @@
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include "replication/methods.h"
+#include "replication/protocol.h"
+#include "replication/testing/test_set.h"
+
+namespace waybill::replication::testing {
+namespace {
+
+using ::testing::HasSubstr;
+
+class RecoveryTest : public ::testing::Test {
+ protected:
+  RecoveryTest() {
+    set_.write_commands(3);
+    primary_ = set_.wait_until_converged();
+    holder_ = set_.list_others(primary_)[0];
+    laggard_ = set_.list_others(primary_)[1];
+  }
+
+  simulated_runtime::World& get_world() { return set_.get_world(); }
+  simulated_runtime::DiskImage capture_disk(const std::string& name) {
+    return set_.get_disk(name).capture_image(TestSet::data_directory);
+  }
+
+  // Commits commands that only the primary and holder_ have, then stops both.
+  void commit_without_laggard() {
+    get_world().get_fabric().isolate_host(laggard_);
+    set_.write_commands(3);
+    set_.kill_member(primary_);
+    set_.kill_member(holder_);
+    get_world().get_fabric().heal_all();
+  }
+
+  // Starts holder_ with a disk that has lost commands, while their only other copy is down.
+  void expect_wait_for_primary() {
+    set_.start_member(holder_);
+    get_world().run_for(10s);
+    EXPECT_EQ(set_.find_primary(), "");
+    EXPECT_EQ(set_.get_state(holder_), "recovering");
+    EXPECT_THAT(set_.get_replica(holder_).get_status().waiting_for(),
+                HasSubstr("no answer from " + primary_));
+    set_.start_member(primary_);
+    EXPECT_TRUE(set_.check_commands().ok());
+  }
+
+  TestSet set_;
+  std::string primary_;
+  std::string holder_;
+  std::string laggard_;
+};
+
+TEST_F(RecoveryTest, MarkerLetsARestartedMemberVote) {
+  commit_without_laggard();
+  set_.start_member(holder_);
+  EXPECT_EQ(set_.wait_for_primary(), holder_);
+  EXPECT_TRUE(set_.check_commands().ok());
+}
+
+TEST_F(RecoveryTest, WipedMemberDoesNotHelpElectALaggingOne) {
+  commit_without_laggard();
+  set_.wipe_disk(holder_);
+  expect_wait_for_primary();
+}
+
+TEST_F(RecoveryTest, OldDiskDoesNotHelpElectALaggingMemberEvenAfterASecondRestart) {
+  const auto image = capture_disk(holder_);
+  commit_without_laggard();
+  set_.get_disk(holder_).restore_image(TestSet::data_directory, image);
+  set_.start_member(holder_);
+  get_world().run_for(2s);
+  set_.kill_member(holder_);
+  expect_wait_for_primary();
+}
+
+TEST_F(RecoveryTest, DamagedLogMakesTheMemberRecover) {
+  commit_without_laggard();
+  const std::string segment = "/data/replication/log/00000000000000000001.segment";
+  set_.get_disk(holder_).corrupt_byte(segment, 60);
+  expect_wait_for_primary();
+}
+
+TEST_F(RecoveryTest, OldDiskWithADivergentEntryAtTheMarkersIndexIsNotTrusted) {
+  get_world().get_fabric().isolate_host(primary_);
+  for (int index = 0; index < 10; ++index)
+    ASSERT_TRUE(set_.get_replica(primary_).append_entry("x").ok());
+  get_world().run_for(2s);
+  set_.write_commands(1);
+  auto image = capture_disk(primary_);
+  get_world().get_fabric().heal_all();
+  set_.wait_until_converged();
+  get_world().run_for(100ms);
+  // Only the log is old, so that the vote does not reveal it.
+  image["replication/vote"] = capture_disk(primary_).at("replication/vote");
+  set_.kill_member(primary_);
+  set_.get_disk(primary_).restore_image(TestSet::data_directory, image);
+  set_.start_member(primary_);
+  get_world().run_for(20ms);
+  EXPECT_EQ(get_world().get_probe_count("marker_detected_lost_entry"), 1);
+  EXPECT_TRUE(set_.check_commands().ok());
+}
+
+TEST_F(RecoveryTest, WinnerOfAUnanimousElectionCrashesAtOnce) {
+  commit_without_laggard();
+  set_.wipe_disk(holder_);
+  set_.start_member(holder_);
+  set_.start_member(primary_);
+  ASSERT_TRUE(get_world().run_until(
+      [&] { return set_.get_member(primary_).get_counter("waybill_elections_total") == 1; }));
+  set_.kill_member(primary_);
+  set_.kill_member(holder_);
+  expect_wait_for_primary();
+}
+
+TEST_F(RecoveryTest, RecoveryCoversEntriesWhoseAcknowledgementIsStillInFlight) {
+  Replica& replica = set_.get_replica(primary_);
+  get_world().get_host(laggard_).job_latency = {5s, 6s};
+  get_world().get_fabric().block_link(holder_, primary_);
+  const LogPosition position = *replica.append_entry("acknowledged late");
+  get_world().run_for(20ms);
+  ASSERT_LT(replica.get_status().commit_index(), position.index);
+
+  RecoveryRequest request;
+  request.set_member_name(holder_);
+  request.set_term(to_underlying(position.term));
+  EXPECT_EQ(set_.call_member(primary_, get_recovery_index_method, request)->index(),
+            position.index);
+}
+
+TEST_F(RecoveryTest, PowerCutOfTheWholeSetNeedsEveryMember) {
+  for (const char* name : {"a", "b", "c"}) set_.cut_power(name);
+  set_.start_member(holder_);
+  set_.start_member(laggard_);
+  get_world().run_for(10s);
+  EXPECT_EQ(set_.find_primary(), "");
+  set_.start_member(primary_);
+  EXPECT_TRUE(set_.check_commands().ok());
+}
+
+TEST_F(RecoveryTest, TrustDiskEndsTheWaitForALostMember) {
+  set_.kill_member(primary_);
+  set_.cut_power(holder_);
+  set_.start_member(holder_);
+  get_world().run_for(5s);
+  ASSERT_EQ(set_.find_primary(), "");
+  ASSERT_TRUE(set_.call_member(holder_, trust_disk_method, Empty()).ok());
+  set_.write_commands(1);
+  EXPECT_TRUE(set_.check_commands().ok());
+}
+
+TEST_F(RecoveryTest, FailedSyncStopsTheMemberWithoutAnAcknowledgement) {
+  set_.kill_member(laggard_);
+  set_.get_disk(holder_).get_faults().sync_failure_count = 1;
+  EXPECT_FALSE(set_.get_client_runtime().run_task(set_.write_command("x", 2s)).ok());
+  EXPECT_THAT(set_.get_member(holder_).get_runtime().get_fatal_error().value_or(""),
+              HasSubstr("cannot write the log"));
+}
+
+}  // namespace
+}  // namespace waybill::replication::testing
