@@ -1,0 +1,111 @@
+#include "query/index_specification.h"
+#include "shard/shard_fixture.h"
+
+namespace waybill::shard {
+namespace {
+
+namespace methods = messages::shard_methods;
+using document::make_document;
+using messages::OperationProgress;
+
+class SchemaChangesTest : public ShardFixture {
+ protected:
+  OperationProgress add_index(std::string_view specification) {
+    metadata_.set_index_version(metadata_.index_version() + 1);
+    const std::string bytes = make_document(specification);
+    const auto parsed = query::IndexSpecification::parse(document::DocumentView(bytes)).value();
+    routing::IndexDefinition& index = *metadata_.add_indexes();
+    index.set_id(metadata_.index_version() * 64);
+    index.set_name(parsed.name);
+    index.set_specification(parsed.document);
+    return send_indexes();
+  }
+
+  OperationProgress send_indexes() {
+    messages::SetIndexesRequest request;
+    *request.mutable_metadata() = metadata_;
+    request.set_wait_ms(10'000);
+    return call_shard(0, methods::set_indexes, request).value();
+  }
+
+  OperationProgress rekey_collection(std::string_view shard_key) {
+    messages::RekeyCollectionRequest request;
+    request.set_operation_id(1);
+    *request.mutable_metadata() = metadata_;
+    request.mutable_metadata()->set_shard_key(make_document(shard_key));
+    request.mutable_metadata()->set_key_version(2);
+    request.set_shard_version(2);
+    request.set_wait_ms(10'000);
+    return call_shard(0, methods::rekey_collection, request).value();
+  }
+
+  messages::ScanReply scan_documents(int shard, std::string_view filter) {
+    messages::ScanRequest request;
+    *request.mutable_header() = make_header();
+    *request.add_intervals() = encode_interval({});
+    request.set_restrict_to_owned(true);
+    request.set_filter(make_document(filter));
+    return call_shard(shard, methods::scan_documents, request).value();
+  }
+};
+
+TEST_F(SchemaChangesTest, IndexIsBuiltMaintainedMigratedAndDropped) {
+  insert_documents(10);
+  ASSERT_EQ(add_index("{'key': {'n': 1}, 'name': 'n_1'}").state(), OperationProgress::STATE_SUCCEEDED);
+  ASSERT_EQ(send_write(0, make_write(make_increment(7)))->count(), 1);
+  move_range(0, {.min = make_id_key(5)});
+  const messages::ScanReply reply = scan_documents(1, "{'n': 1}");
+  EXPECT_EQ(reply.documents_size(), 1);
+  EXPECT_EQ(reply.examined_documents(), 1);
+  world_.run_for(1s);
+  EXPECT_EQ(shards_[0]->count_keys("i"), 5);
+
+  metadata_.clear_indexes();
+  metadata_.set_index_version(2);
+  ASSERT_EQ(send_indexes().state(), OperationProgress::STATE_SUCCEEDED);
+  EXPECT_EQ(shards_[0]->count_keys("i"), 0);
+}
+
+TEST_F(SchemaChangesTest, UniqueIndexBuildFailsOnDuplicates) {
+  insert_documents(2);
+  EXPECT_EQ(add_index("{'key': {'n': 1}, 'name': 'n_1', 'unique': true}").error().code(), 11000);
+}
+
+TEST_F(SchemaChangesTest, UniqueIndexRefusesDuplicateUntilItsKeyIsFree) {
+  insert_documents(1);
+  ASSERT_FALSE(add_index("{'key': {'n': 1}, 'name': 'n_1', 'unique': true}").has_error());
+  EXPECT_EQ(send_write(0, make_write(make_insert(1)))->error().code(), 11000);
+  ASSERT_EQ(send_write(0, make_write(make_increment(0)))->count(), 1);
+  EXPECT_EQ(send_write(0, make_write(make_insert(1)))->count(), 1);
+}
+
+TEST_F(SchemaChangesTest, TimeToLiveDeletesOnlyExpiredDocuments) {
+  ASSERT_FALSE(add_index("{'key': {'at': 1}, 'name': 'at_1', 'expireAfterSeconds': 60}").has_error());
+  ASSERT_TRUE(send_write(0, make_write(make_insert(0, "'n': 0, 'at': {'$date': '1980-01-01T00:00:00Z'}"))).ok());
+  ASSERT_TRUE(send_write(0, make_write(make_insert(1, "'n': 0, 'at': {'$date': '2999-01-01T00:00:00Z'}"))).ok());
+  world_.run_for(2min);
+  EXPECT_EQ(*read_counter(0, 0), -1);
+  EXPECT_EQ(*read_counter(0, 1), 0);
+}
+
+TEST_F(SchemaChangesTest, RekeyingKeepsDocumentsAndRefusesOldVersion) {
+  insert_documents(10);
+  ASSERT_EQ(rekey_collection("{'n': 1}").state(), OperationProgress::STATE_SUCCEEDED);
+  EXPECT_EQ(read_counter(0, 0).error().code, ErrorCode::stale_routing);
+  version_ = 2;
+  EXPECT_EQ(scan_documents(0, "{}").documents_size(), 10);
+  EXPECT_EQ(shards_[0]->count_keys("d"), 10);
+}
+
+TEST_F(SchemaChangesTest, FailedRekeyingIsFinalAndResumesWrites) {
+  ASSERT_TRUE(send_write(0, make_write(make_insert(0, "'n': 0, 'depot': [1]"))).ok());
+  EXPECT_EQ(rekey_collection("{'depot': 1}").error().code(), 61);
+  messages::Statement repair = make_increment(0);
+  repair.set_document(make_document("{'$set': {'depot': 1}}"));
+  ASSERT_EQ(send_write(0, make_write(repair))->modified_count(), 1);
+  restart_shard(0);
+  EXPECT_EQ(rekey_collection("{'depot': 1}").error().code(), 61);
+}
+
+}  // namespace
+}  // namespace waybill::shard

@@ -1,0 +1,54 @@
+#include "shard/state/overlay.h"
+
+#include <gtest/gtest.h>
+
+namespace waybill::shard {
+namespace {
+
+void append_put(Overlay& overlay, replication::LogIndex index, std::string key, std::string value) {
+  overlay.stage_mutation({MutationKind::put, std::move(key), storage::make_value(std::move(value))});
+  overlay.seal_entry(index);
+}
+
+TEST(OverlayTest, KeepsLatestValueUntilItsOwnEntryIsApplied) {
+  Overlay overlay;
+  append_put(overlay, 1, "key", "first");
+  append_put(overlay, 2, "key", "second");
+  EXPECT_EQ(*overlay.take_entry(1)->front().value, "first");
+  EXPECT_EQ(**overlay.find_value("key"), "second");
+  EXPECT_TRUE(overlay.take_entry(2).has_value());
+  EXPECT_FALSE(overlay.find_value("key").has_value());
+}
+
+TEST(OverlayTest, WatchHoldsPendingAndLaterWritesOfItsRangeAfterTheyAreApplied) {
+  Overlay overlay;
+  append_put(overlay, 1, "b1", "pending");
+  const Overlay::Watch watch(overlay, storage::make_prefix_range("b"));
+  append_put(overlay, 2, "b2", "later");
+  append_put(overlay, 3, "c", "outside");
+  for (replication::LogIndex index = 1; index <= 3; ++index) overlay.take_entry(index);
+  ASSERT_EQ(watch.get_changes().size(), 2);
+  EXPECT_EQ(*watch.get_changes().at("b1"), "pending");
+  EXPECT_EQ(*watch.get_changes().at("b2"), "later");
+}
+
+TEST(LogEntryTest, RoundTripsAndRefusesTruncationAndUnknownVersion) {
+  Overlay overlay;
+  overlay.stage_mutation({MutationKind::put_uncached, "empty", storage::make_value("")});
+  overlay.stage_mutation({MutationKind::remove, "removed", nullptr});
+  std::string payload = overlay.encode_staged();
+
+  const std::vector<Mutation> mutations = decode_payload(payload).value();
+  ASSERT_EQ(mutations.size(), 2);
+  EXPECT_EQ(*mutations[0].value, "");
+  EXPECT_EQ(mutations[1].key, "removed");
+  EXPECT_EQ(mutations[1].value, nullptr);
+
+  payload.pop_back();
+  EXPECT_EQ(decode_payload(payload).error().code, ErrorCode::corruption);
+  payload[0] = 99;
+  EXPECT_EQ(decode_payload(payload).error().code, ErrorCode::unsupported_format);
+}
+
+}  // namespace
+}  // namespace waybill::shard

@@ -1,0 +1,59 @@
+#include "shard/shard_fixture.h"
+#include "shard/statistics/load_sample.h"
+
+namespace waybill::shard {
+namespace {
+
+namespace methods = messages::shard_methods;
+
+class StatisticsTest : public ShardFixture {
+ protected:
+  messages::CollectionStatistics get_statistics(int shard) {
+    return call_shard(shard, methods::get_statistics, messages::StatisticsRequest())->collections(0);
+  }
+
+  const std::uint64_t document_bytes_ = make_insert(0).document().size();
+};
+
+TEST_F(StatisticsTest, SizesAreExactAfterWritesMigrationAndRestart) {
+  ASSERT_EQ(get_statistics(0).document_count(), 0);
+  insert_documents(40);
+  world_.run_for(3s);
+  EXPECT_EQ(get_statistics(0).document_bytes(), 40 * document_bytes_);
+  EXPECT_GT(get_statistics(0).segments_size(), 4);
+
+  move_range(0, {.min = make_id_key(25)});
+  EXPECT_EQ(get_statistics(0).document_count(), 25);
+  EXPECT_EQ(get_statistics(1).document_count(), 15);
+
+  world_.run_for(15s);
+  ASSERT_TRUE(send_write(0, make_write(make_insert(-1))).ok());
+  restart_shard(0);
+  world_.run_for(3s);
+  EXPECT_EQ(get_statistics(0).document_count(), 26);
+}
+
+TEST_F(StatisticsTest, SplitKeysDivideIntervalEvenly) {
+  insert_documents(10);
+  messages::SplitKeysRequest request;
+  request.set_incarnation(1);
+  *request.mutable_interval() = encode_interval({});
+  request.set_piece_bytes(4 * document_bytes_);
+  request.set_max_key_count(10);
+  const messages::SplitKeysReply reply = call_shard(0, methods::find_split_keys, request).value();
+  ASSERT_EQ(reply.keys_size(), 2);
+  EXPECT_EQ(reply.keys(0), make_id_key(4));
+  EXPECT_EQ(reply.keys(1), make_id_key(8));
+  EXPECT_EQ(reply.piece_bytes(2), 2 * document_bytes_);
+}
+
+TEST(LoadSampleTest, SamplesUniformlyWithinCapacity) {
+  LoadSample sample;
+  for (int index = 0; index < 4096; ++index) sample.add_operation(index < 1024 ? "early" : "late", 64);
+  EXPECT_EQ(sample.get_operation_count(), 4096);
+  EXPECT_EQ(sample.get_keys().size(), 64);
+  EXPECT_EQ(std::ranges::count(sample.get_keys(), "early"), 16);
+}
+
+}  // namespace
+}  // namespace waybill::shard
