@@ -2,7 +2,6 @@
 #include "shard/execution/document_writer.h"
 #include "shard/ownership/catalog_changes.h"
 #include "shard/state/range_reader.h"
-#include "shard/statistics/statistics.h"
 
 namespace waybill::shard {
 namespace {
@@ -116,7 +115,6 @@ class Rekeying {
       *record.mutable_metadata() = request_.metadata();
       record.set_shard_version(request_.shard_version());
       record.clear_recent_changes();
-      transaction_.remove(make_key(segment_tag, incarnation_));
       context_.catalog.block_requests(incarnation_);
     } else {
       record.set_failed_rekey_id(request_.operation_id());

@@ -78,7 +78,8 @@ class MultiWrite {
     ASSIGN_OR_RETURN(const WriteSession::IntervalResults earlier,
                      session.find_interval_results(statement_.index(), hull));
     std::string end = earlier.complete_below;
-    if (!cursor_->is_complete()) end = std::min(end, cursor_->get_position());
+    const Result<MatchBatch::Matches> matches = batch_.get_latest_matches();
+    if (matches.ok() && !cursor_->is_complete()) end = std::min(end, cursor_->get_position());
 
     StatementResult total;
     std::vector<KeyInterval> skipped{{end, std::string(document::key_space_max)}};
@@ -89,13 +90,12 @@ class MultiWrite {
     document::normalize_intervals(skipped);
     if (!earlier.records.empty()) WAYBILL_PROBE(context_.runtime, "shard_multi_write_resumed");
 
-    Result<MatchBatch::Matches> matches = batch_.get_latest_matches();
-    if (!matches.ok()) add_result(total, make_failed_result(matches.error()));
     for (KeyInterval& piece : document::subtract_interval_sets(intervals, skipped)) {
       if (total.has_error()) break;
       StatementResult result;
       const std::string piece_max = piece.max;
-      const Status status = apply_piece(collection, *matches, piece, result);
+      if (!matches.ok()) result = make_failed_result(matches.error());
+      const Status status = matches.ok() ? apply_piece(collection, *matches, piece, result) : Status();
       if (!piece.empty()) session.record_interval_result(statement_.index(), piece, result);
       RETURN_IF_ERROR(status);
       add_result(total, result);

@@ -10,7 +10,7 @@
 //   "i" incarnation layout index_id index_key document_key    length of document_key, 16 bits
 //   "m" incarnation session                       MarkRecord
 //   "r" incarnation session_length session record_id          RetryRecord
-//   "s" incarnation                               messages.CollectionStatistics, segments only
+//   "s" incarnation                               messages.CollectionStatistics (segments)
 //
 // `layout` is 0 under the shard key {_id: 1} and 1 under any other, so that re-keying can build the
 // new layout beside the old one. Keys that start with "c" form the catalog, which is also in

@@ -87,7 +87,8 @@ Task<Status> Statistics::open_account(IncarnationId incarnation, std::uint64_t k
   if (!checkpoint) co_return Status();
   CO_ASSIGN_OR_RETURN(const auto statistics,
                       parse_record<messages::CollectionStatistics>(*checkpoint));
-  account.segments.import_segments(statistics);
+  // The bounds in a checkpoint from before a re-keying are not shard keys.
+  if (statistics.shard_version() >= key_version) account.segments.import_segments(statistics);
   co_return Status();
 }
 
@@ -168,6 +169,7 @@ Task<Status> Statistics::log_checkpoint(IncarnationId incarnation) {
     Account& account = accounts_.at(incarnation);
     if (!std::exchange(account.needs_checkpoint, false)) return {};
     messages::CollectionStatistics checkpoint;
+    checkpoint.set_shard_version(collection->record.shard_version());
     account.segments.export_segments(checkpoint);
     transaction.put(make_key(segment_tag, incarnation), checkpoint.SerializeAsString(),
                     MutationKind::put_uncached);
