@@ -56,11 +56,13 @@ MarkRecord merge_marks(MarkRecord local, MarkRecord incoming) {
 
 Status stage_merged_mark(Transaction& transaction, std::string_view mark_key, MarkRecord incoming) {
   ASSIGN_OR_RETURN(std::optional<MarkRecord> local, read_mark(transaction, mark_key));
-  const std::string previous = local ? local->SerializeAsString() : "";
-  std::string merged = local
-                           ? merge_marks(*std::move(local), std::move(incoming)).SerializeAsString()
-                           : incoming.SerializeAsString();
-  if (!local || merged != previous) transaction.put(std::string(mark_key), std::move(merged));
+  std::optional<std::string> previous;
+  if (local) {
+    previous = local->SerializeAsString();
+    incoming = merge_marks(*std::move(local), std::move(incoming));
+  }
+  std::string merged = incoming.SerializeAsString();
+  if (merged != previous) transaction.put(std::string(mark_key), std::move(merged));
   return {};
 }
 
