@@ -1,15 +1,37 @@
 #pragma once
 
+#include <vector>
+
 #include "messages/migration.pb.h"
 #include "shard/ownership/schema.h"
 #include "shard/state/transaction.h"
 
 namespace waybill::shard {
 
-// Stages the items of a donor's chunk on the recipient, as one idempotent step: documents with
-// their index entries, marks merged with the recipient's own, and the records of current marks.
-// Moves the documents out of `chunk` once nothing is missing.
-Status stage_chunk(Transaction& transaction, const Schema& schema,
-                   messages::FetchChunkReply& chunk);
+// Stages a donor's chunk on the recipient: documents with their index entries, marks merged with
+// the recipient's own, and the retry records of current marks.
+class ChunkWriter {
+ public:
+  // Takes the items of `chunk`.
+  explicit ChunkWriter(messages::FetchChunkReply& chunk);
+
+  // An idempotent step. Succeeds only if every item is staged.
+  Status stage_items(Transaction& transaction, const Schema& schema) const;
+
+ private:
+  struct Item {
+    std::string key;
+    storage::Value value;
+  };
+
+  Status stage_item(Transaction& transaction, const Schema& schema, const Item& item) const;
+  Status stage_mark(Transaction& transaction, const Item& item) const;
+  static Status stage_record(Transaction& transaction, const Item& item);
+  Status stage_document(Transaction& transaction, const Schema& schema, const Item& item) const;
+
+  std::vector<Item> items_;
+  bool holds_changes_;
+  std::int64_t donor_time_ms_;
+};
 
 }  // namespace waybill::shard

@@ -170,13 +170,14 @@ Task<Status> Recipient::append_chunk(Transaction& transaction, std::uint64_t mig
     CO_RETURN_IF_ERROR(co_await context_.replica.wait_for_capacity(no_deadline));
   }
   const Catalog& catalog = context_.catalog;
+  const ChunkWriter writer(chunk);
   const Transaction::Step step = [&]() -> Status {
     if (!catalog.is_migration_active(migration_id)) {
       return make_error(ErrorCode::migration_finished, "migration {} was aborted", migration_id);
     }
     MigrationRecord record = catalog.get_migration();
     const Collection& collection = *catalog.find_collection(IncarnationId{record.incarnation()});
-    RETURN_IF_ERROR(stage_chunk(transaction, *collection.schema, chunk));
+    RETURN_IF_ERROR(writer.stage_items(transaction, *collection.schema));
     if (chunk.is_final()) {
       record.set_phase(MigrationRecord::PREPARED);
       stage_migration(transaction, record);

@@ -36,7 +36,8 @@ class Transaction {
   // Fails with not_primary unless this member is the primary of the term of the first call.
   Status check_primary();
 
-  // Returns null for an absent key.
+  // Returns null for an absent key. Unless load_missing loaded the key, a read may fail even if an
+  // earlier read of it in the same step succeeded.
   Result<storage::Value> read(std::string_view key);
   // Returns the first entries of `range`: all of them, or about `max_entries`.
   Result<RangeContent> read_range(const storage::KeyRange& range, std::size_t max_entries);
