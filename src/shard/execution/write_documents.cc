@@ -53,7 +53,12 @@ class StatementBatch {
       status.error().outcome_unknown |= transaction_.has_appended();
       co_return std::move(status).error();
     }
-    CO_RETURN_IF_ERROR(co_await command_.wait_for_commit());
+    status = co_await command_.wait_for_commit();
+    if (!status.ok()) {
+      // Also if this request appended nothing: it may have found the record of an earlier one.
+      status.error().outcome_unknown = true;
+      co_return std::move(status).error();
+    }
     reply_.set_operation_time(to_underlying(context_.replica.get_applied_time()));
     co_return std::move(reply_);
   }

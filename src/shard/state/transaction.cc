@@ -136,14 +136,9 @@ Task<Status> Transaction::commit_step(const Step& step) {
 }
 
 Task<Status> Transaction::wait_for_commit(MonotonicTime deadline) {
-  Status status;
-  if (has_read_since_append_) {
-    status = co_await context_.replica.wait_for_barrier(term_, deadline);
-  } else if (has_appended()) {
-    status = co_await context_.replica.wait_for_commit(last_position_, deadline);
-  }
-  if (!status.ok()) status.error().outcome_unknown |= has_appended();
-  co_return status;
+  if (has_read_since_append_) co_return co_await context_.replica.wait_for_barrier(term_, deadline);
+  if (has_appended()) co_return co_await context_.replica.wait_for_commit(last_position_, deadline);
+  co_return Status();
 }
 
 }  // namespace waybill::shard
