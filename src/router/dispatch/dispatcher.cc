@@ -110,7 +110,8 @@ Task<Status> Dispatcher::recover_from_failure(Error error) {
   const bool is_unreachable = error.code == ErrorCode::unavailable ||
                               error.code == ErrorCode::wrong_peer ||
                               error.code == ErrorCode::follower_lagging;
-  if (error.code == ErrorCode::timeout || (is_unreachable && failure_count_ > 2)) {
+  if ((error.code == ErrorCode::timeout && is_stalled()) ||
+      (is_unreachable && failure_count_ > 2)) {
     services.shards.report_unreachable_shard(collection_name_);
   }
   const MonotonicTime retry_time = services.runtime.get_deadline_after(
@@ -123,12 +124,14 @@ Task<Status> Dispatcher::recover_from_failure(Error error) {
   co_return {};
 }
 
+bool Dispatcher::is_stalled() const {
+  return context_.services.runtime.get_monotonic_time() - progress_time_ >=
+         context_.services.options.stall_threshold;
+}
+
 Error Dispatcher::describe_expiry(Error last_failure) const {
   const Services& services = context_.services;
-  const bool is_stalled =
-      last_failure.code != ErrorCode::timeout ||
-      services.runtime.get_monotonic_time() - progress_time_ >= services.options.stall_threshold;
-  if (context_.request.max_time && !is_stalled) {
+  if (context_.request.max_time && last_failure.code == ErrorCode::timeout && !is_stalled()) {
     return make_error(ErrorCode::max_time_ms_expired, "operation exceeded time limit");
   }
   WAYBILL_PROBE(services.runtime, "router_request_deadline_expired");

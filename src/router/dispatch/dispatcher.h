@@ -79,6 +79,7 @@ class Dispatcher {
   messages::ReadMode select_read_mode(const ReadSettings& settings) const;
   MonotonicTime get_primary_read_deadline(const ReadSettings& settings) const;
   Task<Status> recover_from_failure(Error error);
+  bool is_stalled() const;
   Error describe_expiry(Error last_failure) const;
 
   Context& context_;

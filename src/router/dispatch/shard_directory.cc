@@ -2,6 +2,7 @@
 
 #include "messages/config_methods.h"
 #include "messages/shard_record.h"
+#include "replication/methods.h"
 
 namespace waybill::router {
 namespace {
@@ -85,6 +86,16 @@ void ShardDirectory::report_unreachable_shard(std::string_view collection_name) 
   if (refreshing_collections_.contains(collection_name)) return;
   refreshing_collections_.emplace(collection_name);
   tasks_.spawn(refresh_collection(std::string(collection_name)));
+}
+
+Task<> ShardDirectory::synchronize_clock(MonotonicTime deadline) {
+  const replication::Empty request;
+  std::vector<Task<Result<replication::MemberStatus>>> calls;
+  calls.push_back(config_client_.call_primary(replication::get_status_method, request, deadline));
+  for (const auto& [shard, client] : clients_) {
+    calls.push_back(client->call_primary(replication::get_status_method, request, deadline));
+  }
+  co_await when_all(runtime_, std::move(calls));
 }
 
 Task<> ShardDirectory::refresh_collection(std::string collection_name) {

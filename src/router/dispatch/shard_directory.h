@@ -44,6 +44,10 @@ class ShardDirectory {
   // shards and that collection's table in the background, at a limited rate.
   void report_unreachable_shard(std::string_view collection_name);
 
+  // Exchanges a message with the primary of every shard and of the config service, so that the
+  // hybrid clock observes theirs. Ignores those that do not answer by `deadline`.
+  Task<> synchronize_clock(MonotonicTime deadline);
+
  private:
   Task<> run_loads();
   Task<> refresh_collection(std::string collection_name);

@@ -8,6 +8,9 @@ namespace {
 // How far a client's time may lead the router's hybrid clock when that is ahead of the wall clock:
 // enough for the writes of other routers, and 1/65,536 of a second.
 constexpr std::uint64_t max_lead_ticks = std::uint64_t{1} << 16;
+// No node's wall clock is assumed to be further ahead, so a later time is refused at once.
+constexpr Duration max_wall_clock_error = 365 * 24h;
+constexpr Duration clock_poll_interval = 250ms;
 
 // Returns false, and leaves the clock unchanged, if `time` is implausible.
 bool observe_client_time(Services& services, HybridTime time) {
@@ -46,12 +49,23 @@ bool observe_client_times(Context& context) {
 }
 
 Task<Status> verify_client_times(Context& context) {
-  CO_RETURN_IF_ERROR(co_await context.services.shards.reload_shards(context.get_deadline()));
-  if (observe_client_times(context)) co_return {};
-  co_return make_error(ErrorCode::cluster_time_fails_rate_limiter,
-                       "afterClusterTime={} s is too far ahead of the cluster's time of {} s",
-                       get_seconds(context.request.read.after_time),
-                       get_seconds(context.services.runtime.get_hybrid_clock().get_time()));
+  Services& services = context.services;
+  const HybridTime after_time = context.request.read.after_time;
+  if (after_time > make_hybrid_time(services.runtime.get_wall_time() + max_wall_clock_error)) {
+    co_return make_error(ErrorCode::cluster_time_fails_rate_limiter,
+                         "afterClusterTime={} s is more than a year ahead of the router's clock",
+                         get_seconds(after_time));
+  }
+  const MonotonicTime deadline = context.get_deadline();
+  while (services.runtime.get_monotonic_time() < deadline && !context.connection.is_closed) {
+    const MonotonicTime round_end =
+        std::min(deadline, services.runtime.get_deadline_after(clock_poll_interval));
+    co_await services.shards.synchronize_clock(round_end);
+    if (observe_client_times(context)) co_return {};
+    co_await sleep_until(services.runtime, round_end);
+  }
+  co_return make_error(ErrorCode::unavailable, "no member has reached afterClusterTime={} s",
+                       get_seconds(after_time));
 }
 
 void append_cluster_times(Context& context) {

@@ -8,8 +8,8 @@ namespace waybill::router {
 // implausibly far ahead. Returns false if the read would wait on a follower for such a time.
 bool observe_client_times(Context& context);
 
-// For a request that observe_client_times rejected: learns the config service's time, which covers
-// a node whose wall clock ran ahead, and checks again. Fails with cluster_time_fails_rate_limiter.
+// For a request that observe_client_times rejected. The time may come from a node whose wall clock
+// ran ahead, so this asks the cluster for its time until the check passes or the deadline does.
 Task<Status> verify_client_times(Context& context);
 
 // Appends $clusterTime and operationTime.

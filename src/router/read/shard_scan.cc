@@ -93,8 +93,9 @@ Status ShardScan::plan_streams(Context& context) {
       select_routed_keys(DocumentView(scan_.filter()), *view_.pattern);
   const bool has_free_plan = scan_.hint().empty() && !scan_.explain();
   is_ordered_ = !sort.empty();
-  // A positional projection reads the filter.
-  can_omit_filter_ = selection.is_exact && has_free_plan && scan_.projection().empty();
+  // A positional projection reads the filter, and so does the planner when there is a sort.
+  can_omit_filter_ =
+      selection.is_exact && has_free_plan && scan_.projection().empty() && !is_ordered_;
   reads_by_key_ = selection.are_document_keys && has_free_plan && scan_.sort().empty() &&
                   scan_.stages().empty();
   for (ShardPart& part :
