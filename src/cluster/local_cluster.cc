@@ -4,6 +4,7 @@
 #include <csignal>
 #include <filesystem>
 #include <random>
+#include <thread>
 
 #include "cluster/health_check.h"
 #include "cluster/host_limits.h"
@@ -15,6 +16,10 @@ namespace waybill::cluster {
 namespace {
 
 using node::Role;
+
+// Drivers look for a router that went away once per heartbeatFrequencyMS, by default 10 s. If the
+// next router stopped earlier, they might know of none.
+constexpr Duration router_rediscovery_time = 11s;
 
 std::string make_absolute(const std::string& directory) {
   return (std::filesystem::absolute(directory) / "").lexically_normal().parent_path();
@@ -164,10 +169,13 @@ Status LocalCluster::restart_nodes(const std::vector<std::string>& assignments) 
   }
   RETURN_IF_ERROR(wait_until_ready(get_runtime(), layout_, layout_.nodes));
   RETURN_IF_ERROR(save_layout(get_runtime().get_file_system(), layout_));
+  std::chrono::steady_clock::time_point next_router_time;
   for (const NodeLayout& node : layout_.nodes) {
+    if (node.role == Role::router) std::this_thread::sleep_until(next_router_time);
     RETURN_IF_ERROR(stop_nodes(layout_, {node}, SIGTERM));
     RETURN_IF_ERROR(start_nodes(get_runtime(), layout_, {node}));
     RETURN_IF_ERROR(wait_until_ready(get_runtime(), layout_, {node}));
+    next_router_time = std::chrono::steady_clock::now() + router_rediscovery_time;
     fmt::print(stderr, "Restarted {}.\n", node.name);
   }
   return {};

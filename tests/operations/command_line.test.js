@@ -1,7 +1,7 @@
 // The `waybill cluster` life cycle and the checks of settings and host limits.
 import assert from 'node:assert/strict';
 import { existsSync } from 'node:fs';
-import { cp, mkdtemp, readFile, rm, writeFile } from 'node:fs/promises';
+import { cp, mkdtemp, readdir, readFile, rm, writeFile } from 'node:fs/promises';
 import os from 'node:os';
 import path from 'node:path';
 import { after, before, describe, test } from 'node:test';
@@ -28,7 +28,15 @@ describe('without a cluster', () => {
   });
 
   test('listening beyond loopback requires credentials', async () => {
-    const flags = ['--check', '--name', 'r', '--cluster-id', 'c', '--config-members', 'c=127.0.0.1:0'];
+    const flags = [
+      '--check',
+      '--name',
+      'r',
+      '--cluster-id',
+      'c',
+      '--config-members',
+      'c=127.0.0.1:0',
+    ];
     await assert.rejects(
       runWaybill('router', ...flags, '--listen', '0.0.0.0:0'),
       /'listen'.*credentials_directory is required/,
@@ -134,10 +142,9 @@ describe('with a cluster', () => {
     assert.equal((await destroy('n\n')).exitCode, 1);
     assert.ok(pids.every(isProcessRunning) && existsSync(markers));
     assert.equal((await destroy('y\n')).exitCode, 0);
-    assert.deepEqual([notes, markers, `${cluster.directory}/shard1-0`].map(existsSync), [
-      true,
-      false,
-      false,
-    ]);
+    assert.deepEqual(await readdir(cluster.directory), ['notes.txt']);
+    assert.ok(!existsSync(markers));
+    // The harness destroys whatever cluster is in the directory.
+    await cluster.start();
   });
 });
