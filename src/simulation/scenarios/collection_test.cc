@@ -117,7 +117,7 @@ TEST_F(CollectionScenario, Bug17ShardFailsOverDuringDrop) {
                                             wait_for_primary("shard0").get_name());
   const auto drop = start_task(connect_client(0).writes.drop_collection(collection));
   wait_for_match(tombstone);
-  wait_for_primary("shard0").lose_power();
+  wait_for_primary("shard0").kill();
   ASSERT_EQ(finish_task(drop).front().outcome, Outcome::completed);
 
   const Operation write = save_event(1, moved_key);

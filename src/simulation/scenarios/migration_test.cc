@@ -77,16 +77,20 @@ TEST_F(AllRangesScenario, Interleaving04ShardGainsTwoRangesAndFirstDecisionIsLat
 }
 
 TEST_F(MigrationScenario, Interleaving05SupersededWriteReachesRecipient) {
-  const LostReply lost = lose_write_reply(moved_key);
-  const Operation write = retry_write(lost);
-  ASSERT_EQ(run_task(write_key(lost.client, resident_key)).outcome, Outcome::completed);
+  const auto& requests = intercept_requests(shard_methods::write_documents.id, MessageAction::observe);
+  Client& client = connect_client(1);
+  const Operation write = run_task(write_key(client, moved_key));
+  ASSERT_EQ(run_task(write_key(client, resident_key)).outcome, Outcome::completed);
   ASSERT_TRUE(run_task(move_range(moved_min, "shard2")).is_ok);
+  save_event(1, moved_key);
 
-  const auto& refusal = intercept_replies(shard_methods::write_documents.id, MessageAction::observe,
-                                          "shard2", "router-1");
-  cluster_.get_process("router-1").resume();
-  wait_for_match(refusal);
-  EXPECT_TRUE(has_error(refusal, ErrorCode::transaction_too_old));
+  // The first write again, as a router sends it after refreshing its map.
+  auto duplicate = parse_request(shard_methods::write_documents, requests.get_matches().front());
+  *duplicate.mutable_header() =
+      parse_request(shard_methods::write_documents, requests.get_matches().back()).header();
+  const auto reply = send_request(shard_methods::write_documents, duplicate, "shard2");
+  ASSERT_FALSE(reply.ok());
+  EXPECT_EQ(reply.error().code, ErrorCode::transaction_too_old);
   EXPECT_EQ(count_applications(write), 1);
 }
 

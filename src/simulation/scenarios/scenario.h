@@ -102,14 +102,23 @@ class Scenario : public testing::Test {
   std::vector<MessageRule*> delay_decision(const std::string& destination);
   static bool has_error(const MessageRule& rule, ErrorCode code);
   static bool has_success(const MessageRule& rule);
-  // Sends an intercepted request again, to the current primary of `set_name`.
+  template <typename Request, typename Reply>
+  static Request parse_request(rpc::Method<Request, Reply> /*method*/, const Message& message) {
+    Request request;
+    EXPECT_TRUE(request.ParseFromString(message.body));
+    return request;
+  }
+  template <typename Request, typename Reply>
+  Result<Reply> send_request(rpc::Method<Request, Reply> method, const Request& request,
+                             const std::string& set_name) {
+    return run_task(cluster_.get_set_client(set_name).call_primary_idempotent(
+        method, request, cluster_.get_client_runtime().get_deadline_after(5s)));
+  }
+  // Sends the rule's first request again, to the current primary of `set_name`.
   template <typename Request, typename Reply>
   Result<Reply> repeat_request(rpc::Method<Request, Reply> method, const MessageRule& rule,
                                const std::string& set_name) {
-    Request request;
-    EXPECT_TRUE(request.ParseFromString(rule.get_matches().at(0).body));
-    return run_task(cluster_.get_set_client(set_name).call_primary_idempotent(
-        method, request, cluster_.get_client_runtime().get_deadline_after(5s)));
+    return send_request(method, parse_request(method, rule.get_matches().at(0)), set_name);
   }
 
   Process& wait_for_primary(const std::string& set_name, const Process* excluded = nullptr);
