@@ -83,6 +83,7 @@ void draw_router_options(ParameterSource& source, node::Settings& settings) {
 
 node::Settings make_base_settings() {
   node::Settings settings;
+  settings.shard.document_expiry_interval = 500ms;
   settings.replication.min_segment_bytes = 8 * kibibyte;
   settings.replication.max_segment_bytes = 64 * kibibyte;
   return settings;

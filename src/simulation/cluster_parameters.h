@@ -5,7 +5,7 @@
 
 namespace waybill::simulation {
 
-// The production defaults, with files small enough for a simulated disk.
+// The production defaults, with small log files and prompt expiry under TTL indexes.
 node::Settings make_base_settings();
 
 // Draws the cluster's size and tunables. Small limits make rare paths frequent with little data.

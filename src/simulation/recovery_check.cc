@@ -1,6 +1,11 @@
 #include "simulation/recovery_check.h"
 
+#include <fmt/printf.h>
+
 #include "messages/config_methods.h"
+#include "shard/state/storage_keys.h"
+#include "simulation/index_workload.h"
+#include "storage/store.h"
 
 namespace waybill::simulation {
 namespace {
@@ -17,95 +22,141 @@ RecoveryCheck::RecoveryCheck(Cluster& cluster, Recorder& recorder, ReplicaMonito
                              std::vector<std::string> collections)
     : cluster_(cluster),
       recorder_(recorder),
+      runtime_(cluster.get_client_runtime()),
       monitor_(monitor),
       collections_(std::move(collections)),
+      recorded_collections_(collections_),
       client_(cluster, recorder, {.attempt_timeout = 12s}),
-      deadline_(cluster.get_client_runtime().get_deadline_after(recovery_timeout)) {}
+      deadline_(runtime_.get_deadline_after(recovery_timeout)) {
+  std::erase(recorded_collections_, label_collection);
+}
 
 Task<> RecoveryCheck::run() {
-  bool is_recovered = true;
-  for (std::size_t index = 0; index < cluster_.get_router_addresses().size(); ++index) {
-    client_.session.select_router(index);
-    if (is_recovered) is_recovered = co_await repeat_step("read", &RecoveryCheck::read_from_primaries);
-  }
   const std::vector<std::pair<const char*, Step>> steps = {
-      {"write", &RecoveryCheck::write_every_key},
-      {"follower read", &RecoveryCheck::read_from_followers},
-      {"index read", &RecoveryCheck::read_through_indexes},
-      {"end of migrations", &RecoveryCheck::finish_migrations}};
+      {"read through every router", &RecoveryCheck::read_through_every_router},
+      {"write every key", &RecoveryCheck::write_every_key},
+      {"read from followers", &RecoveryCheck::read_from_followers},
+      {"finish its migrations", &RecoveryCheck::finish_migrations},
+      {"read through its indexes", &RecoveryCheck::verify_indexes},
+      {"store each document exactly once", &RecoveryCheck::count_stored_documents},
+      {"converge", &RecoveryCheck::wait_for_convergence},
+      {"drop its collections", &RecoveryCheck::drop_collections},
+      {"delete the dropped data", &RecoveryCheck::count_leftover_keys}};
   for (const auto& [description, step] : steps) {
-    if (is_recovered) is_recovered = co_await repeat_step(description, step);
+    const bool has_succeeded = co_await repeat_step(description, step);
+    if (!has_succeeded) co_return;
   }
-  if (is_recovered) is_recovered = co_await monitor_.wait_for_convergence(deadline_);
-  if (is_recovered) co_await repeat_step("drop", &RecoveryCheck::drop_collection);
 }
 
 Task<bool> RecoveryCheck::repeat_step(const char* description, Step step) {
-  Runtime& runtime = cluster_.get_client_runtime();
-  for (const std::string& collection : collections_) {
-    while (true) {
-      const bool has_succeeded = co_await (this->*step)(collection);
-      if (runtime.get_monotonic_time() > deadline_) {
-        recorder_.add_violation(
-            "bounded_recovery",
-            fmt::format("no {} of {} within {} s after the faults; last failure: {}{}", description,
-                        collection, to_seconds(recovery_timeout),
-                        client_.session.get_last_failure(), describe_members(cluster_)));
-        co_return false;
-      }
-      if (has_succeeded) break;
-      co_await sleep_for(runtime, 100ms);
-    }
+  while (true) {
+    const bool has_succeeded = co_await (this->*step)();
+    if (runtime_.get_monotonic_time() > deadline_) break;
+    if (has_succeeded) co_return true;
+    co_await sleep_for(runtime_, 100ms);
   }
-  co_return true;
+  recorder_.add_violation(
+      "bounded_recovery",
+      fmt::format("the cluster did not {} within {} s after the faults; last failure: {}{}",
+                  description, to_seconds(recovery_timeout), client_.session.get_last_failure(),
+                  describe_members(cluster_)));
+  co_return false;
 }
 
-Task<bool> RecoveryCheck::read_from_primaries(const std::string& collection) {
-  return read_selection(collection, select_all(), CommandKind::primary_read);
-}
-
-Task<bool> RecoveryCheck::read_from_followers(const std::string& collection) {
-  return read_selection(collection, select_all(), CommandKind::follower_read);
-}
-
-// The planner uses the indexes on `tag` and `depot` if the workload has left them.
-Task<bool> RecoveryCheck::read_through_indexes(const std::string& collection) {
-  bool has_succeeded =
-      co_await read_selection(collection, select_depot_interval(0, depot_count), CommandKind::primary_read);
-  for (std::int64_t tag = 0; has_succeeded && tag < tag_count; ++tag) {
-    has_succeeded = co_await read_selection(collection, select_tag(tag), CommandKind::primary_read);
+Task<bool> RecoveryCheck::read_through_every_router() {
+  bool has_succeeded = true;
+  const std::size_t router_count = cluster_.get_router_addresses().size();
+  for (std::size_t index = 0; has_succeeded && index < router_count; ++index) {
+    client_.session.select_router(index);
+    has_succeeded = co_await read_every_key(CommandKind::primary_read);
   }
   co_return has_succeeded;
 }
 
-Task<bool> RecoveryCheck::write_every_key(const std::string& collection) {
+Task<bool> RecoveryCheck::write_every_key() {
   const Selection selection = select_all();
   const WriteOptions options = {.is_ordered = false};
-  const checker::History operations = co_await client_.writes.write_documents(
-      collection, selection.keys, checker::Action::upsert, options);
-  co_return are_completed(operations);
+  for (const std::string& collection : recorded_collections_) {
+    const checker::History operations = co_await client_.writes.write_documents(
+        collection, selection.keys, checker::Action::upsert, options);
+    if (!are_completed(operations)) co_return false;
+  }
+  co_return true;
 }
 
-Task<bool> RecoveryCheck::finish_migrations(const std::string& /*collection*/) {
+Task<bool> RecoveryCheck::read_from_followers() { return read_every_key(CommandKind::follower_read); }
+
+Task<bool> RecoveryCheck::finish_migrations() {
   messages::ConfigureBalancerRequest request;
   request.set_is_enabled(false);
   const auto reply = co_await cluster_.get_set_client(config_set_name)
                          .call_primary_idempotent(messages::config_methods::configure_balancer,
-                                                  request, cluster_.get_client_runtime().get_deadline_after(2s));
+                                                  request, runtime_.get_deadline_after(2s));
   co_return reply.ok() && reply->migrations().empty();
 }
 
-Task<bool> RecoveryCheck::drop_collection(const std::string& collection) {
-  const checker::History operations = co_await client_.writes.drop_collection(collection);
-  co_return are_completed(operations);
+Task<bool> RecoveryCheck::verify_indexes() {
+  bool has_succeeded = true;
+  for (std::size_t index = 0; has_succeeded && index < collections_.size(); ++index) {
+    has_succeeded = co_await check_indexes(client_, recorder_, runtime_, collections_[index]);
+  }
+  co_return has_succeeded;
 }
 
-Task<bool> RecoveryCheck::read_selection(const std::string& collection, Selection selection,
-                                         CommandKind kind) {
+Task<bool> RecoveryCheck::count_stored_documents() {
+  std::size_t document_count = 0;
+  for (const std::string& collection : collections_) {
+    const CommandResult result = co_await client_.session.run_command(
+        database_name, fmt::sprintf("{'count': '%s'}", collection), CommandKind::primary_read);
+    if (!result.is_ok) co_return false;
+    document_count += result.get_integer("n");
+  }
+  co_return count_stored_keys(shard::document_tag) == document_count;
+}
+
+Task<bool> RecoveryCheck::drop_collections() {
+  for (const std::string& collection : collections_) {
+    const checker::History operations = co_await client_.writes.drop_collection(collection);
+    if (!are_completed(operations)) co_return false;
+  }
+  co_return true;
+}
+
+// It drops again, because a write from before the faults ended may have recreated a collection.
+Task<bool> RecoveryCheck::count_leftover_keys() {
+  const auto is_unused = [&](std::string_view tag) { return count_stored_keys(tag) == 0; };
+  if (is_unused(shard::document_tag) && is_unused(shard::index_tag) && is_unused(shard::record_tag)) {
+    co_return true;
+  }
+  co_await drop_collections();
+  co_return false;
+}
+
+Task<bool> RecoveryCheck::read_every_key(CommandKind kind) {
   const ReadOptions options = {.kind = kind};
-  const checker::History operations =
-      co_await client_.reads.read_documents(collection, std::move(selection), options);
-  co_return are_completed(operations);
+  for (const std::string& collection : recorded_collections_) {
+    const checker::History operations =
+        co_await client_.reads.read_documents(collection, select_all(), options);
+    if (!are_completed(operations)) co_return false;
+  }
+  co_return true;
+}
+
+std::optional<std::size_t> RecoveryCheck::count_stored_keys(std::string_view prefix) {
+  std::size_t key_total = 0;
+  const storage::Visitor count_key = [&](std::string_view, std::string_view) {
+    ++key_total;
+    return true;
+  };
+  for (const std::string& shard : cluster_.get_shard_names()) {
+    if (std::ranges::all_of(cluster_.get_members(shard), &Process::is_retired)) continue;
+    Process* primary = cluster_.find_primary(shard);
+    if (primary == nullptr) return std::nullopt;
+    const Status status = primary->get_node().get_store()->get_snapshot().visit_range(
+        storage::make_prefix_range(prefix), storage::Direction::ascending, count_key);
+    if (!status.ok()) return std::nullopt;
+  }
+  return key_total;
 }
 
 }  // namespace waybill::simulation

@@ -8,10 +8,12 @@ namespace waybill::simulation {
 // Once the faults have ended, all of RecoveryCheck::run must succeed within this time.
 inline constexpr Duration recovery_timeout = 30s;
 
-// Reads every key through every router, writes every key, waits for migrations to end and for
-// identical replicas, and drops each collection, which fails if an earlier operation is stuck.
+// Requires that the cluster serves every key through every router and from followers, finishes its
+// migrations, has correct indexes, one copy of each document and identical replicas, and finally
+// drops each collection without leaving data behind.
 class RecoveryCheck {
  public:
+  // `collections` are all that may exist.
   RecoveryCheck(Cluster& cluster, Recorder& recorder, ReplicaMonitor& monitor,
                 std::vector<std::string> collections);
 
@@ -19,21 +21,30 @@ class RecoveryCheck {
   Task<> run();
 
  private:
-  using Step = Task<bool> (RecoveryCheck::*)(const std::string& collection);
+  // Returns false to be repeated.
+  using Step = Task<bool> (RecoveryCheck::*)();
 
   Task<bool> repeat_step(const char* description, Step step);
-  Task<bool> read_from_primaries(const std::string& collection);
-  Task<bool> read_from_followers(const std::string& collection);
-  Task<bool> read_through_indexes(const std::string& collection);
-  Task<bool> write_every_key(const std::string& collection);
-  Task<bool> finish_migrations(const std::string& collection);
-  Task<bool> drop_collection(const std::string& collection);
-  Task<bool> read_selection(const std::string& collection, Selection selection, CommandKind kind);
+  Task<bool> read_through_every_router();
+  Task<bool> write_every_key();
+  Task<bool> read_from_followers();
+  Task<bool> finish_migrations();
+  Task<bool> verify_indexes();
+  Task<bool> count_stored_documents();
+  Task<bool> wait_for_convergence() { return monitor_.wait_for_convergence(deadline_); }
+  Task<bool> drop_collections();
+  Task<bool> count_leftover_keys();
+
+  Task<bool> read_every_key(CommandKind kind);
+  // Counts on the primaries of all shards. Returns nullopt while a shard has no primary.
+  std::optional<std::size_t> count_stored_keys(std::string_view prefix);
 
   Cluster& cluster_;
   Recorder& recorder_;
+  Runtime& runtime_;
   ReplicaMonitor& monitor_;
   std::vector<std::string> collections_;
+  std::vector<std::string> recorded_collections_;
   Client client_;
   MonotonicTime deadline_;
 };

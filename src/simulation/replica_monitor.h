@@ -14,7 +14,7 @@ class ReplicaMonitor {
   ReplicaMonitor(Cluster& cluster, Recorder& recorder);
 
   // Waits until the members of each set serve and have the same applied index, and records their
-  // digests. Records a violation and returns false at `deadline`.
+  // digests. Returns false after `deadline`.
   Task<bool> wait_for_convergence(MonotonicTime deadline);
 
  private:

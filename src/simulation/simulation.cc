@@ -4,6 +4,7 @@
 #include "simulation/cluster_parameters.h"
 #include "simulation/data_workload.h"
 #include "simulation/fault_injector.h"
+#include "simulation/index_workload.h"
 #include "simulation/recovery_check.h"
 
 namespace waybill::simulation {
@@ -32,7 +33,8 @@ class Simulation {
         cluster_(configure_log(world_, options.log_level), draw_cluster_options(source_)),
         monitor_(cluster_, recorder_),
         data_workload_(cluster_, recorder_, source_, collections_),
-        administration_workload_(cluster_, recorder_, source_, collections_),
+        index_workload_(cluster_, recorder_, source_),
+        administration_workload_(cluster_, recorder_, source_, list_all_collections()),
         fault_injector_(cluster_, recorder_, source_) {
     source_.draw_value("fault_phase_duration", fault_phase_duration_, {4s, 8s, 12s});
     if (options.log_level != LogLevel::off) fmt::print(stderr, "{}", source_.get_description());
@@ -47,7 +49,7 @@ class Simulation {
       runtime.run_task(administration_workload_.create_collections());
       run_fault_phase();
       const Duration recovery_start = world_.get_time();
-      RecoveryCheck recovery_check(cluster_, recorder_, monitor_, collections_);
+      RecoveryCheck recovery_check(cluster_, recorder_, monitor_, list_all_collections());
       runtime.run_task(recovery_check.run());
       report.recovery_time = world_.get_time() - recovery_start;
     } else {
@@ -64,7 +66,14 @@ class Simulation {
   const ParameterSource& get_parameter_source() const { return source_; }
 
  private:
+  std::vector<std::string> list_all_collections() const {
+    std::vector<std::string> collections = collections_;
+    if (index_workload_.is_enabled()) collections.push_back(label_collection);
+    return collections;
+  }
+
   void run_fault_phase() {
+    index_workload_.start();
     data_workload_.start();
     administration_workload_.start();
     fault_injector_.start();
@@ -73,6 +82,7 @@ class Simulation {
     fault_injector_.stop();
     administration_workload_.stop();
     data_workload_.stop();
+    index_workload_.stop();
   }
 
   simulated_runtime::World world_;
@@ -82,6 +92,7 @@ class Simulation {
   Cluster cluster_;
   ReplicaMonitor monitor_;
   DataWorkload data_workload_;
+  IndexWorkload index_workload_;
   AdministrationWorkload administration_workload_;
   FaultInjector fault_injector_;
   Duration fault_phase_duration_{};
