@@ -111,7 +111,9 @@ Task<bool> RecoveryCheck::count_stored_documents() {
     if (!result.is_ok) co_return false;
     document_count += result.get_integer("n");
   }
-  co_return count_stored_keys(shard::document_tag) == document_count;
+  const std::vector tags = {shard::document_tag};
+  const std::optional<std::size_t> key_total = co_await count_stored_keys(tags);
+  co_return key_total == document_count;
 }
 
 Task<bool> RecoveryCheck::drop_collections() {
@@ -124,10 +126,9 @@ Task<bool> RecoveryCheck::drop_collections() {
 
 // It drops again, because a write from before the faults ended may have recreated a collection.
 Task<bool> RecoveryCheck::count_leftover_keys() {
-  const auto is_unused = [&](std::string_view tag) { return count_stored_keys(tag) == 0; };
-  if (is_unused(shard::document_tag) && is_unused(shard::index_tag) && is_unused(shard::record_tag)) {
-    co_return true;
-  }
+  const std::vector tags = {shard::document_tag, shard::index_tag, shard::record_tag};
+  const std::optional<std::size_t> key_total = co_await count_stored_keys(tags);
+  if (key_total == 0) co_return true;
   co_await drop_collections();
   co_return false;
 }
@@ -142,21 +143,29 @@ Task<bool> RecoveryCheck::read_every_key(CommandKind kind) {
   co_return true;
 }
 
-std::optional<std::size_t> RecoveryCheck::count_stored_keys(std::string_view prefix) {
+Task<std::optional<std::size_t>> RecoveryCheck::count_stored_keys(
+    std::vector<std::string_view> prefixes) {
+  messages::ListShardsRequest request;
+  request.set_is_linearizable(true);
+  const auto reply = co_await cluster_.get_set_client(config_set_name)
+                         .call_primary_idempotent(messages::config_methods::list_shards, request,
+                                                  runtime_.get_deadline_after(2s));
+  if (!reply.ok()) co_return std::nullopt;
   std::size_t key_total = 0;
   const storage::Visitor count_key = [&](std::string_view, std::string_view) {
     ++key_total;
     return true;
   };
-  for (const std::string& shard : cluster_.get_shard_names()) {
-    if (std::ranges::all_of(cluster_.get_members(shard), &Process::is_retired)) continue;
-    Process* primary = cluster_.find_primary(shard);
-    if (primary == nullptr) return std::nullopt;
-    const Status status = primary->get_node().get_store()->get_snapshot().visit_range(
-        storage::make_prefix_range(prefix), storage::Direction::ascending, count_key);
-    if (!status.ok()) return std::nullopt;
+  for (const messages::ShardRecord& shard : reply->shards()) {
+    Process* primary = cluster_.find_primary(shard.name());
+    if (primary == nullptr) co_return std::nullopt;
+    for (const std::string_view prefix : prefixes) {
+      const Status status = primary->get_node().get_store()->get_snapshot().visit_range(
+          storage::make_prefix_range(prefix), storage::Direction::ascending, count_key);
+      if (!status.ok()) co_return std::nullopt;
+    }
   }
-  return key_total;
+  co_return key_total;
 }
 
 }  // namespace waybill::simulation

@@ -36,8 +36,8 @@ class RecoveryCheck {
   Task<bool> count_leftover_keys();
 
   Task<bool> read_every_key(CommandKind kind);
-  // Counts on the primaries of all shards. Returns nullopt while a shard has no primary.
-  std::optional<std::size_t> count_stored_keys(std::string_view prefix);
+  // Counts on the primaries of the registered shards. Returns nullopt if that is not possible now.
+  Task<std::optional<std::size_t>> count_stored_keys(std::vector<std::string_view> prefixes);
 
   Cluster& cluster_;
   Recorder& recorder_;
