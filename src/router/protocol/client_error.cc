@@ -34,6 +34,8 @@ std::vector<std::string_view> select_error_labels(const Error& error, bool is_wr
   std::vector<std::string_view> labels;
   const bool is_overload = error.code == ErrorCode::ingress_request_rate_limit_exceeded;
   if (is_overload) labels = {"SystemOverloadedError", "RetryableError"};
+  // The handshake of a connection that a driver opened for a write fails that write.
+  if (!is_write && error.code == ErrorCode::shutdown_in_progress) return {retryable_write_label};
   if (!is_write) return labels;
   if (has_transaction_number && (is_overload || is_retryable_code(error.code))) {
     labels.push_back(retryable_write_label);
