@@ -1,7 +1,5 @@
 #include "node/setting_parser.h"
 
-
-
 #include <algorithm>
 #include <boost/algorithm/string.hpp>
 #include <charconv>
@@ -19,7 +17,7 @@ constexpr std::pair<std::string_view, std::uint64_t> byte_units[] = {
 // Keeps products and sums of settings far from overflow.
 constexpr double max_integer = 1ULL << 53;
 constexpr double max_milliseconds = 365 * 24 * 3600e3;
-constexpr std::int64_t settings_format_version = 1;
+constexpr std::string_view settings_format_version = "1";
 
 Error make_value_error(std::string_view expected, std::string_view text) {
   return make_error(ErrorCode::bad_value, "expected {}, got '{}'", expected, text);
@@ -159,8 +157,8 @@ Status apply_toml_value(Settings& settings, std::string_view name, const toml::n
   const Result<std::string> text = format_toml_value(value);
   if (!text.ok()) return name_setting(name, text.error());
   if (name != "format_version") return apply_setting(settings, name, *text);
-  if (value.value<std::int64_t>() == settings_format_version) return {};
-  return name_setting(name, make_value_error(fmt::to_string(settings_format_version), *text));
+  if (*text == settings_format_version) return {};
+  return name_setting(name, make_value_error(settings_format_version, *text));
 }
 
 }  // namespace
