@@ -95,6 +95,14 @@ const MigrationRecord* Catalog::find_unfinished_migration(ShardId shard) const {
   return nullptr;
 }
 
+std::size_t Catalog::count_owned_ranges(ShardId shard) const {
+  std::size_t range_count = 0;
+  for (const auto& [name, collection] : collections) {
+    range_count += collection.get_table().get_range_count(shard);
+  }
+  return range_count;
+}
+
 std::vector<ShardId> Catalog::get_available_shards() const {
   std::vector<ShardId> available;
   for (const auto& [id, shard] : shards) {

@@ -47,6 +47,8 @@ struct Catalog {
   const MigrationRecord* find_migration(MigrationId id) const;
   // Returns the migration whose decision `shard` has not logged, or null.
   const MigrationRecord* find_unfinished_migration(ShardId shard) const;
+  // In collections of any state.
+  std::size_t count_owned_ranges(ShardId shard) const;
   // Returns the shards that are not draining.
   std::vector<ShardId> get_available_shards() const;
 

@@ -81,10 +81,7 @@ Plan plan_shard_removal(const Catalog& catalog, std::string_view name,
                         messages::RemoveShardReply& reply) {
   ASSIGN_OR_RETURN(const ShardRecord* shard, catalog.resolve_shard(name));
   const ShardId id{shard->id()};
-  std::size_t range_count = 0;
-  for (const auto& [collection_name, collection] : catalog.collections) {
-    range_count += collection.get_table().get_range_count(id);
-  }
+  const std::size_t range_count = catalog.count_owned_ranges(id);
   reply.set_remaining_range_count(range_count);
   if (!shard->is_draining()) {
     reply.set_state(messages::RemoveShardReply::STARTED);

@@ -115,9 +115,19 @@ Task<> MigrationCoordinator::deliver_decision(ShardId shard, messages::Migration
   const MigrationId id{decision.id()};
   messages::FinishMigrationRequest request;
   *request.mutable_decision() = std::move(decision);
-  // A shard is not removed before it has finished its migration, so this ends with its answer.
-  std::ignore =
-      co_await context_.shards.call_until_answered(shard, shard_methods::finish_migration, request);
+  while (true) {
+    const auto reply = co_await run_with_deadline(
+        context_.runtime,
+        context_.shards.call_until_answered(shard, shard_methods::finish_migration, request),
+        context_.runtime.get_deadline_after(context_.options.drained_shard_timeout));
+    if (reply) break;
+    // Such a shard joins no further migration. Waiting for it would block its removal for good.
+    const auto record = context_.catalog.shards.find(shard);
+    if (!request.decision().is_committed() && record != context_.catalog.shards.end() &&
+        record->second.is_draining() && context_.catalog.count_owned_ranges(shard) == 0) {
+      break;
+    }
+  }
   co_await context_.commit_until_done(
       [&] { return plan_migration_finish(context_.catalog, id, shard); });
 }

@@ -19,11 +19,11 @@ struct BalancerOptions {
   std::uint64_t max_range_bytes = 64 * mebibyte;
   // A shard is out of balance if it differs from the mean by this fraction and this amount.
   double size_tolerance = 0.05;
-  std::uint64_t min_size_difference_bytes = mebibyte;
+  std::uint64_t min_size_difference_bytes = 512 * kibibyte;
   double load_tolerance = 0.25;
   double min_load_difference = 100;
-  // Load rates describe the past, so a shard's are not used for this long after it gains or loses
-  // a range.
+  // An overload must last this long before it causes a move. Rates describe the past, so a shard's
+  // are also not used for this long after it gains or loses a range.
   Duration load_settling_time = 6s;
   // Empty neighbours are merged once unchanged for this long, so that pre-split ranges survive
   // until their data arrives.
@@ -55,6 +55,8 @@ struct Options {
   Duration retry_delay = 50ms;
   // A migration is aborted when its recipient has not answered for this long.
   Duration migration_silence_timeout = 3s;
+  // An unreachable shard that is being removed and owns nothing is waited for this long.
+  Duration drained_shard_timeout = 1min;
   // Most range records that a migration decision carries for the shards' refusals.
   std::uint32_t max_carried_ranges = 256;
   // Session marks per log entry and per message.

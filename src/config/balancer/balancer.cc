@@ -1,6 +1,7 @@
 #include "config/balancer/balancer.h"
 
 #include <algorithm>
+#include <ranges>
 
 #include "config/balancer/boundary_policy.h"
 #include "messages/shard_methods.h"
@@ -88,8 +89,9 @@ Task<> Balancer::run_round() {
     const Result<const Collection*> resolved = resolve_collection(reference, true);
     if (!resolved.ok()) continue;
     const Collection& collection = **resolved;
-    const RoutingVersion settled_version = update_history(collection);
+    const RoutingVersion settled_version = update_version_history(collection);
     std::vector<ShardReport> reports = make_reports(collection, statistics);
+    update_load_history(collection, reports);
     const bool is_sharded = collection.record.metadata().is_sharded();
     start_transfers(collection, plan_draining(options_, is_sharded, reports), true);
     if (!is_balancing_enabled(collection)) continue;
@@ -98,15 +100,9 @@ Task<> Balancer::run_round() {
   }
 }
 
-RoutingVersion Balancer::update_history(const Collection& collection) {
+RoutingVersion Balancer::update_version_history(const Collection& collection) {
   const MonotonicTime now = context_.runtime.get_monotonic_time();
-  History& history = histories_[collection.get_incarnation()];
-  for (const auto& [id, shard] : context_.catalog.shards) {
-    const History::ShardChange current{collection.get_table().get_shard_version(id), now};
-    History::ShardChange& known = history.shards.try_emplace(id, current).first->second;
-    if (known.version != current.version) known = current;
-  }
-  auto& versions = history.versions;
+  auto& versions = histories_[collection.get_incarnation()].versions;
   if (versions.empty() ||
       now - versions.back().first >= options_.merge_delay / version_samples_per_delay) {
     versions.emplace_back(now, collection.get_table().get_version());
@@ -118,18 +114,32 @@ RoutingVersion Balancer::update_history(const Collection& collection) {
   return is_old(versions.front()) ? versions.front().second : RoutingVersion{};
 }
 
-std::vector<ShardReport> Balancer::make_reports(const Collection& collection,
-                                                const StatisticsByShard& statistics) {
-  const routing::RoutingTable& table = collection.get_table();
-  const History& history = histories_.at(collection.get_incarnation());
+void Balancer::update_load_history(const Collection& collection,
+                                   std::vector<ShardReport>& reports) {
   const MonotonicTime now = context_.runtime.get_monotonic_time();
+  auto& shards = histories_[collection.get_incarnation()].shards;
+  for (ShardReport& report : reports) {
+    const History::Shard current{collection.get_table().get_shard_version(report.shard), now, {}};
+    History::Shard& known = shards.try_emplace(report.shard, current).first->second;
+    if (known.version != current.version) known = current;
+    report.is_load_settled = now - known.change_time >= options_.load_settling_time;
+
+    known.loads.emplace_back(now, report.statistics->operations_per_second());
+    std::erase_if(known.loads,
+                  [&](const auto& load) { return now - load.first > options_.load_settling_time; });
+    report.sustained_load = std::ranges::min(known.loads | std::views::values);
+  }
+}
+
+std::vector<ShardReport> Balancer::make_reports(const Collection& collection,
+                                                const StatisticsByShard& statistics) const {
+  const routing::RoutingTable& table = collection.get_table();
   std::vector<ShardReport> reports;
   for (const auto& [id, shard] : context_.catalog.shards) {
     ShardReport& report = reports.emplace_back();
     report.shard = id;
     report.statistics = &messages::CollectionStatistics::default_instance();
     report.is_draining = shard.is_draining();
-    report.is_load_settled = now - history.shards.at(id).first_seen >= options_.load_settling_time;
     const bool is_owner = table.get_range_count(id) > 0;
     report.is_measured = !is_owner;
     const auto reply = statistics.find(id);

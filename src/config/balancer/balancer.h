@@ -25,11 +25,14 @@ class Balancer {
 
   // What the balancer remembers about an incarnation.
   struct History {
-    struct ShardChange {
+    struct Shard {
       ShardVersion version{};
-      MonotonicTime first_seen;
+      // When `version` was first seen.
+      MonotonicTime change_time;
+      // Operations per second during the last load_settling_time, oldest first.
+      std::vector<std::pair<MonotonicTime, double>> loads;
     };
-    std::map<ShardId, ShardChange> shards;
+    std::map<ShardId, Shard> shards;
     // When each of some recent routing versions was current, oldest first.
     std::deque<std::pair<MonotonicTime, RoutingVersion>> versions;
   };
@@ -38,9 +41,11 @@ class Balancer {
   Task<StatisticsByShard> collect_statistics();
   Task<> run_round();
   // Returns the routing version that was current merge_delay ago, or zero.
-  RoutingVersion update_history(const Collection& collection);
+  RoutingVersion update_version_history(const Collection& collection);
+  // Sets is_load_settled and sustained_load.
+  void update_load_history(const Collection& collection, std::vector<ShardReport>& reports);
   std::vector<ShardReport> make_reports(const Collection& collection,
-                                        const StatisticsByShard& statistics);
+                                        const StatisticsByShard& statistics) const;
   void start_transfers(const Collection& collection, std::vector<Transfer> transfers,
                        bool is_draining);
   Task<> run_transfer(messages::CollectionReference reference, Transfer transfer, bool is_draining);

@@ -77,7 +77,7 @@ class Policy {
     std::vector<ShardReport*> shards = sort_candidates(reports_, get_load);
     std::erase_if(shards, [](const ShardReport* report) { return !report->is_load_settled; });
     for (auto donor = shards.rbegin(); donor != shards.rend(); ++donor) {
-      if ((*donor)->is_available && get_load(*donor) > get_load_limit(**donor, 1)) {
+      if ((*donor)->is_available && (*donor)->sustained_load > get_load_limit(**donor, 1)) {
         relieve_shard(**donor, shards);
       }
     }

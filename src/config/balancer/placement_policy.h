@@ -22,6 +22,8 @@ struct ShardReport {
   // Its ranges have not changed for load_settling_time.
   bool is_load_settled = false;
   bool is_draining = false;
+  // The lowest operations per second that it reported during the last load_settling_time.
+  double sustained_load = 0;
 };
 
 // Moves from one donor, to be made one after another.

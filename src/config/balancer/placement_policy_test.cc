@@ -55,8 +55,8 @@ class PlacementPolicyTest : public testing::Test {
     std::vector<ShardReport> reports;
     for (std::size_t shard = 0; shard < shard_count_; ++shard) {
       statistics_[shard] = make_statistics(shard);
-      reports.push_back(
-          {ShardId(shard), &statistics_[shard], 0, true, true, true, shard == draining_shard_});
+      reports.push_back({ShardId(shard), &statistics_[shard], 0, true, true, true,
+                         shard == draining_shard_, statistics_[shard].operations_per_second()});
     }
     std::vector<Transfer> transfers = plan_draining(options_, true, reports);
     std::ranges::move(plan_balancing(options_, reports), std::back_inserter(transfers));
