@@ -1,5 +1,7 @@
 #include "rpc/server.h"
 
+#include <bitset>
+
 #include "rpc/frame.h"
 #include "rpc/frame.pb.h"
 
@@ -54,7 +56,21 @@ class Server::Connection final : StreamHandler {
     return {kind, 0, call_id, server_.runtime_.get_hybrid_clock().get_time()};
   }
 
+  // Returns false for a duplicate. Executing one would apply a request whose first copy was
+  // refused, and so reported as not applied.
+  bool record_call_id(std::uint64_t call_id) {
+    if (call_id > highest_call_id_) {
+      recent_calls_ <<= call_id - highest_call_id_;
+      highest_call_id_ = call_id;
+    }
+    const std::uint64_t age = highest_call_id_ - call_id;
+    if (age >= recent_calls_.size() || recent_calls_[age]) return false;
+    recent_calls_.set(age);
+    return true;
+  }
+
   void dispatch_request(const Frame& frame) {
+    if (!record_call_id(frame.header.call_id)) return;
     server_.runtime_.get_hybrid_clock().observe_time(frame.header.time);
     const auto found = server_.dispatchers_.find(frame.header.method_id);
     if (found == server_.dispatchers_.end()) {
@@ -117,6 +133,9 @@ class Server::Connection final : StreamHandler {
   std::uint64_t id_;
   std::unique_ptr<Stream> stream_;
   bool is_accepted_ = false;
+  std::uint64_t highest_call_id_ = 0;
+  // Bit i is set if call highest_call_id_ - i has arrived. Older calls count as lost.
+  std::bitset<128> recent_calls_;
 };
 
 Server::Server(Runtime& runtime, Identity identity)

@@ -15,7 +15,7 @@
 
 namespace waybill::rpc {
 
-// Dispatches requests to handlers. A handler starts as soon as its request is read, runs
+// Dispatches each request at most once. A handler starts as soon as its request is read, runs
 // concurrently with others, and runs to completion even if its connection closes. Handlers bound
 // their own concurrency and waiting time.
 //
