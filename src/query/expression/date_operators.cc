@@ -130,10 +130,9 @@ Result<Value> compute_to_string(const Arguments& arguments) {
   if (arguments[0].is_nullish()) return Value(arguments.is_given(3) ? arguments[3] : document::null_value);
   if (has_null_zone || (arguments.is_given(1) && format.is_nullish())) return Value::make_null();
   ASSIGN_OR_RETURN(const std::int64_t date, coerce_to_date(arguments[0]));
-  const std::string_view default_format =
-      zone == absl::UTCTimeZone() ? iso_format : iso_format.substr(0, iso_format.size() - 1);
+  
   ASSIGN_OR_RETURN(const std::string text,
-                   LocalTime(date, zone).format_time(format.is_string() ? format.as_string() : default_format));
+                   LocalTime(date, zone).format_time(format.is_string() ? format.as_string() : iso_format));
   return Value::make_string(text);
 }
 

@@ -71,7 +71,7 @@ Result<Value> compute_length(const Arguments& arguments) {
 Result<Value> compute_byte_substring(const Arguments& arguments) {
   ASSIGN_OR_RETURN(const std::string text, coerce_to_string(arguments[0]));
   for (const std::size_t index : {1U, 2U}) {
-    if (arguments[index].is_number() && arguments[index].type() != BsonType::decimal128) continue;
+    if (arguments[index].is_number() ) continue;
     return arguments.refuse(index == 1 ? 16034 : 16035, "a numeric index and length", arguments[index]);
   }
   const std::optional<std::int64_t> start = truncate_to_int64(arguments[1]);

@@ -97,7 +97,7 @@ class ProjectionParser {
     if (syntax_ == ProjectionSyntax::find && fields.count_fields() == 1) {
       if (operator_name == "$elemMatch") return parse_element_match(path, fields);
       const auto slice = operator_name == "$slice" ? parse_slice(operand) : std::nullopt;
-      if (slice) return add_node(path, *slice);
+      if (slice && add_node(path, *slice).ok()) return {};
     }
     Status status = add_computed(path, fields.as_value(), 31252);
     if (!status.ok() && status.error().code == ErrorCode::invalid_pipeline_operator &&
@@ -144,8 +144,8 @@ class ProjectionParser {
   }
 
   Status add_computed(const std::string& path, ValueView specification, int exclusion_code) {
+    if (mode_ != Mode::addition) {RETURN_IF_ERROR(require_mode(Mode::inclusion, exclusion_code, path));}
     ASSIGN_OR_RETURN(Expression expression, parse_expression(specification, context_));
-    if (mode_ != Mode::addition) RETURN_IF_ERROR(require_mode(Mode::inclusion, exclusion_code, path));
     return add_node(path, {.kind = Kind::computed,
                            .expression = std::make_shared<const Expression>(std::move(expression))});
   }

@@ -92,7 +92,7 @@ Status check_add_to_set_operand(ValueView operand) {
 
 // True if the condition of $pull is a filter on the fields of each element.
 bool is_document_condition(ValueView operand) {
-  return operand.is_document() && !has_value_operators(operand.as_document());
+  return operand.is_document() && (!has_value_operators(operand.as_document()) || operand.as_document().get_first_field().name == "$not");
 }
 
 Status prepare_pull(UpdateNode& leaf) {

@@ -161,13 +161,14 @@ class UpdateParser {
   Status add_operator(UpdateKind kind, const Field& argument) {
     if (kind == UpdateKind::rename_target) return add_rename(argument.name, argument.value);
     RETURN_IF_ERROR(check_path(argument.name));
-    ASSIGN_OR_RETURN(UpdateNode* const leaf, add_leaf(argument.name, kind));
-    leaf->operand = argument.value;
-    return prepare_operator(*leaf);
+    UpdateNode leaf{.kind = kind, .operand = argument.value, .path = argument.name};
+    RETURN_IF_ERROR(prepare_operator(leaf));
+    return add_leaf(argument.name, std::move(leaf));
   }
 
   Status add_rename(std::string_view source, ValueView target_value) {
     ASSIGN_OR_RETURN(const bool is_source_dynamic, check_path(source));
+ RETURN_IF_ERROR(add_leaf(source, {.kind = UpdateKind::rename_source, .path = source}));
     if (!target_value.is_string() || target_value.as_string().find('\0') != std::string_view::npos) {
       return make_error(ErrorCode::bad_value,
                         "The 'to' field for $rename of '{}' must be a string without null bytes",
@@ -182,10 +183,7 @@ class UpdateParser {
                         "same path: '{}' and '{}'",
                         source, target);
     }
-    RETURN_IF_ERROR(add_leaf(source, UpdateKind::rename_source));
-    ASSIGN_OR_RETURN(UpdateNode* const leaf, add_leaf(target, UpdateKind::rename_target));
-    leaf->path = source;
-    return {};
+    return add_leaf(target, {.kind = UpdateKind::rename_target, .path = source});
   }
 
   Status attach_array_filter(UpdateNode& node, std::string_view path) {
@@ -201,34 +199,34 @@ class UpdateParser {
     return {};
   }
 
-  Result<UpdateNode*> add_leaf(std::string_view path, UpdateKind leaf_kind);
+  Status add_leaf(std::string_view path, UpdateNode leaf);
 
   UpdateTree tree_;
   std::map<std::string_view, ArrayFilter> filters_;
 };
 
-Result<UpdateNode*> UpdateParser::add_leaf(std::string_view path, UpdateKind leaf_kind) {
+Status UpdateParser::add_leaf(std::string_view path, UpdateNode leaf) {
   constexpr std::size_t typical_child_count = 6;
   UpdateNode* node = &tree_.root;
   for (std::optional<std::string_view> remaining = path; remaining;) {
     const auto [name, tail] = document::split_path(*remaining);
     remaining = tail;
-    UpdateKind kind = leaf_kind;
-    if (tail) {
-      const bool has_selector = is_element_selector(document::split_path(*tail).head);
-      kind = has_selector ? UpdateKind::elements : UpdateKind::fields;
-    }
+    const bool has_selector = tail && is_element_selector(document::split_path(*tail).head);
+    const UpdateKind inner_kind = has_selector ? UpdateKind::elements : UpdateKind::fields;
     node->children.reserve(typical_child_count);
     auto child = find_child_position(*node, name);
     if (child == node->children.end() || child->name != name) {
-      child = node->children.insert(child, {.name = name, .kind = kind, .path = path});
+      child = node->children.insert(child, {.name = name, .kind = inner_kind, .path = path});
       if (is_element_selector(name)) RETURN_IF_ERROR(attach_array_filter(*child, path));
-    } else if (!tail || child->kind != kind) {
+    } else if (!tail || child->kind != inner_kind) {
       return make_conflict_error(path, name);
     }
     node = &*child;
   }
-  return node;
+  leaf.name = node->name;
+  leaf.element_filter = std::move(node->element_filter);
+  *node = std::move(leaf);
+  return {};
 }
 
 }  // namespace

@@ -1,0 +1,75 @@
+// Reduces replies to text that is equal exactly if two servers agree.
+
+/** @typedef {import('./connection.js').Decoded} Decoded */
+/** @typedef {Omit<import('./commands.js').TestCommand, 'name' | 'fields'> & {sortsFields?: boolean}} Tolerances */
+
+const comparedFields = ['n', 'nModified', 'upserted', 'lastErrorObject', 'value', 'values'];
+
+/**
+ * @param {Decoded} value
+ * @param {{mergesNumbers?: boolean, sortsFields?: boolean}} [options]
+ * @returns {string}
+ */
+export function formatValue(value, options = {}) {
+  if (Array.isArray(value)) return `[${value.map((item) => formatValue(item, options)).join(', ')}]`;
+  if (value instanceof Map) {
+    const fields = [...value].map(([name, item]) => `${name}: ${formatValue(item, options)}`);
+    return `{${(options.sortsFields ? fields.sort() : fields).join(', ')}}`;
+  }
+  const number = options.mergesNumbers && /^(?:int|long|double|decimal):(.*)/.exec(value);
+  return number ? `number:${(Number(number[1]) + 0).toPrecision(14)}` : value;
+}
+
+/** @param {Map<string, Decoded>} reply */
+export function hasError(reply) {
+  return reply.has('code') || reply.has('writeErrors');
+}
+
+/**
+ * True if a write inserted a document built from its filter. MongoDB 7.0 orders those fields by
+ * their hashes, and Waybill as the filter does.
+ * @param {Map<string, Decoded>} reply
+ */
+export function hasUpserted(reply) {
+  return reply.has('upserted') || (reply.get('lastErrorObject')?.has('upserted') ?? false);
+}
+
+/**
+ * Returns the results and the error codes of a reply; messages are not compared.
+ * @param {Map<string, Decoded>} reply
+ * @param {Tolerances} tolerances
+ */
+function describeReply(reply, tolerances) {
+  if (tolerances.isMultiWrite && hasError(reply)) return 'error';
+  if (reply.has('code')) return `error ${reply.get('code')}`;
+  const options = { sortsFields: hasUpserted(reply), ...tolerances };
+  const lines = comparedFields
+    .filter((name) => reply.has(name))
+    .map((name) => `${name}: ${formatValue(reply.get(name), options)}`);
+  for (const error of reply.get('writeErrors') ?? []) {
+    lines.push(`error ${error.get('code')} at ${error.get('index')}`);
+  }
+  /** @type {Decoded[]} */
+  const documents = reply.get('documents') ?? [];
+  const results = documents.map((document) => formatValue(document, options));
+  return [...lines, ...(tolerances.isUnordered ? results.sort() : results)].join('\n');
+}
+
+/**
+ * Returns what each reply has that the other lacks, or null if they agree.
+ * @param {Map<string, Decoded>} actual Waybill's reply.
+ * @param {Map<string, Decoded>} expected MongoDB's reply.
+ * @param {Tolerances} tolerances
+ */
+export function describeDifference(actual, expected, tolerances) {
+  const replies = [actual, expected];
+  const texts = replies.map((reply) => describeReply(reply, tolerances));
+  if (texts[0] === texts[1]) return null;
+  const sides = ['Waybill', 'MongoDB'].map((server, side) => {
+    const otherLines = texts[1 - side].split('\n');
+    const ownLines = texts[side].split('\n').filter((line) => !otherLines.includes(line));
+    const message = (replies[side].get('writeErrors')?.[0] ?? replies[side]).get('errmsg') ?? '';
+    return `  only ${server}: ${ownLines.slice(0, 3).join('\n    ')} ${message}`;
+  });
+  return sides.join('\n');
+}

@@ -1,0 +1,106 @@
+// One seed: a collection, its sharding, and a sequence of commands that both servers run.
+import { BSON } from 'mongodb';
+import { createShardedCollection } from '../harness/sharding.js';
+import { generateCommand, generateIndex, generateInsert } from './commands.js';
+import { describeDifference, formatValue, hasError, hasUpserted } from './comparison.js';
+import { Connection, decodeValue } from './connection.js';
+import { Random } from './random.js';
+
+/** @typedef {import('mongodb').Document} Document */
+/** @typedef {import('./commands.js').TestCommand} TestCommand */
+/** @typedef {{port: number, client: import('mongodb').MongoClient}} Server */
+
+export const commandsPerScenario = 500;
+const database = 'differential';
+const rawValues = { promoteValues: false, bsonRegExp: true };
+
+/** @type {{key?: Document, middles?: Document[]}[]} */
+const layouts = [
+  {},
+  { key: { _id: 1 }, middles: [{ _id: 4 }, { _id: 8 }, { _id: 'ab' }] },
+  { key: { _id: 'hashed' } },
+  { key: { k: 1 }, middles: [{ k: 2 }, { k: 4 }] },
+  { key: { k: 'hashed', _id: 1 } },
+];
+
+export class Scenario {
+  /** @type {string[]} */
+  differences = [];
+  /** How many commands MongoDB answered without an error. */
+  successCount = 0;
+
+  /**
+   * @param {number} seed
+   * @param {Server} waybill
+   * @param {Server} mongodb
+   */
+  constructor(seed, waybill, mongodb) {
+    this.seed = seed;
+    this.name = `seed${seed}`;
+    this.servers = { waybill, mongodb };
+    this.subject = new Connection(waybill.port, database);
+    this.reference = new Connection(mongodb.port, database);
+  }
+
+  async run() {
+    const random = new Random(this.seed);
+    const { key, middles } = layouts[this.seed % layouts.length];
+    try {
+      if (key) {
+        await createShardedCollection(this.servers.waybill.client, `${database}.${this.name}`, key, middles);
+      }
+      for (let step = 0; step < commandsPerScenario; step++) {
+        let command = generateCommand(random);
+        if (step % 100 === 0) command = generateInsert(random, 30);
+        if (step % 100 === 2 && this.seed % 2 === 0) command = generateIndex(random, Object.keys(key ?? {}));
+        await this.#checkCommand(step, command);
+      }
+      await Promise.all([this.subject, this.reference].map((server) => server.runCommand({ drop: this.name })));
+    } finally {
+      await Promise.all([this.subject.close(), this.reference.close()]);
+    }
+  }
+
+  /**
+   * @param {number} step
+   * @param {TestCommand} command
+   */
+  async #checkCommand(step, { name, fields, ...tolerances }) {
+    const request = { [name]: this.name, ...fields };
+    // MongoDB enforces a hidden index but never reads it, so its answers come from plain scans.
+    const indexes = fields.indexes?.map((/** @type {Document} */ index) => ({ ...index, hidden: true }));
+    const [actual, expected] = await Promise.all([
+      this.subject.runCommand(request),
+      this.reference.runCommand({ ...request, indexes }),
+    ]);
+    if (!hasError(expected)) this.successCount++;
+    /** @param {string | null} difference */
+    const recordDifference = (difference) => {
+      if (difference === null) return;
+      const text = formatValue(decodeValue(3, Buffer.from(BSON.serialize(request))));
+      this.differences.push(`seed ${this.seed} step ${step}: ${text}\n${difference}`);
+    };
+    const replyDifference = describeDifference(actual, expected, tolerances);
+    recordDifference(replyDifference);
+    if (!tolerances.isWrite) return;
+    const [actualState, expectedState] = await Promise.all(
+      [this.subject, this.reference].map((server) => server.readCollection(this.name)),
+    );
+    if (actualState.equals(expectedState)) return;
+    if (replyDifference === null && !(tolerances.isMultiWrite && hasError(expected))) {
+      const [left, right] = [actualState, expectedState].map((array) => new Map([['documents', decodeValue(4, array)]]));
+      const stateDifference = describeDifference(left, right, { sortsFields: hasUpserted(expected) });
+      recordDifference(stateDifference && `afterwards\n${stateDifference}`);
+    }
+    await this.#copyReferenceDocuments();
+  }
+
+  async #copyReferenceDocuments() {
+    const [source, target] = [this.servers.mongodb, this.servers.waybill].map(({ client }) =>
+      client.db(database).collection(this.name),
+    );
+    const documents = await source.find({}, rawValues).toArray();
+    await target.deleteMany({});
+    if (documents.length > 0) await target.insertMany(documents, { forceServerObjectId: true });
+  }
+}
