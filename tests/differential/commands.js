@@ -62,7 +62,11 @@ function generateTiedSort(random) {
   const field = random.choose(fieldNames);
   const filter = { $and: [generateFilter(random), { [field]: { $type: 'string' } }] };
   filter.$and.push({ [field]: { $not: { $type: 'array' } } });
-  const fields = { filter, sort: { [field]: random.choose([1, -1]) }, limit: random.drawInteger(4) };
+  const fields = {
+    filter,
+    sort: { [field]: random.choose([1, -1]) },
+    limit: random.drawInteger(4),
+  };
   return { name: 'find', fields: { ...fields, projection: { _id: 0, [field]: 1 } } };
 }
 
@@ -114,8 +118,15 @@ function generateStreamingStage(random) {
  */
 function generateGroup(random, accumulators) {
   const generateKey = () => generateSafeExpression(random, 1);
-  const _id = random.callOne(generateKey, generateKey, () => null, () => ({ p: '$k', q: generateKey() }));
-  const generateField = () => ({ [random.choose(accumulators)]: generateSafeExpression(random, 2) });
+  const _id = random.callOne(
+    generateKey,
+    generateKey,
+    () => null,
+    () => ({ p: '$k', q: generateKey() }),
+  );
+  const generateField = () => ({
+    [random.choose(accumulators)]: generateSafeExpression(random, 2),
+  });
   return { $group: { _id, n: { $count: {} }, x: generateField(), y: generateField() } };
 }
 
@@ -135,7 +146,9 @@ function generateAggregate(random) {
     () => ({ stages: [sort, ...streaming, ...window.slice(random.drawInteger(3))] }),
     () => ({ stages: [{ $set: { d: generateSafeExpression(random) } }, sort, ...window] }),
     () => ({ stages: [...streaming, ...window.slice(random.drawInteger(3)), { $count: 'n' }] }),
-    () => ({ stages: [...streaming, { $sample: { size: random.choose([1, 5]) } }, { $count: 'n' }] }),
+    () => ({
+      stages: [...streaming, { $sample: { size: random.choose([1, 5]) } }, { $count: 'n' }],
+    }),
     () => ({ stages: [...streaming, generateGroup(random, anyOrder)], ...grouped }),
     () => ({ stages: [...streaming, countSet, { $unwind: '$s' }], ...grouped }),
     () => ({ stages: [sort, generateGroup(random, ['$first', '$last', '$push'])], ...grouped }),
@@ -161,13 +174,16 @@ function generateCall(random) {
 function generateSingleWrite(random) {
   const _id = random.choose(ids);
   const k = getGroupKey(_id);
-  const upsert = random.drawChance(20);
+
   const path = generatePath(random, 10);
   const hasCondition = random.drawChance(35);
+  const condition = generateCondition(random);
+  // MongoDB discards the equalities of a filter that it can prove to be always false.
+  const upsert = random.drawChance(20) && !/"\$(all|in)":\[\]/.test(JSON.stringify(condition));
   const query = {
     _id,
     ...random.maybe(upsert ? 100 : 50, { k }),
-    ...(hasCondition && { [path]: generateCondition(random) }),
+    ...(hasCondition && { [path]: condition }),
   };
   if (random.drawChance(80)) {
     return { query, upsert, ...generateOperatorUpdate(random, hasCondition ? path[0] : undefined) };
@@ -190,7 +206,11 @@ function generateUpdate(random) {
       : generateSingleWrite(random);
     return { q: query, u: update, ...options };
   };
-  const updates = random.repeat(1, isMultiWrite || random.drawChance(85) ? 1 : 4, generateStatement);
+  const updates = random.repeat(
+    1,
+    isMultiWrite || random.drawChance(85) ? 1 : 4,
+    generateStatement,
+  );
   const fields = { updates, ordered: random.drawChance(50) };
   return { name: 'update', fields, isWrite: true, isMultiWrite };
 }
@@ -229,8 +249,14 @@ function generateDelete(random) {
  * @returns {TestCommand}
  */
 export function generateInsert(random, maxCount = 4) {
-  const documents = random.repeat(Math.ceil(maxCount / 2), maxCount, () => generateDocument(random));
-  return { name: 'insert', fields: { documents, ordered: random.drawChance(maxCount > 4 ? 0 : 50) }, isWrite: true };
+  const documents = random.repeat(Math.ceil(maxCount / 2), maxCount, () =>
+    generateDocument(random),
+  );
+  return {
+    name: 'insert',
+    fields: { documents, ordered: random.drawChance(maxCount > 4 ? 0 : 50) },
+    isWrite: true,
+  };
 }
 
 /**
@@ -251,12 +277,24 @@ export function generateIndex(random, uniquePrefix) {
     () => ({ [random.choose(fieldNames)]: generateValue(random) }),
   );
   const options = random.choose([{}, {}, {}, { sparse: true }, { partialFilterExpression }]);
-  const index = { key, name: `index${random.drawInteger(20)}`, ...(unique && { unique }), ...options };
+  const index = {
+    key,
+    name: `index${random.drawInteger(20)}`,
+    ...(unique && { unique }),
+    ...options,
+  };
   return { name: 'createIndexes', fields: { indexes: [index] } };
 }
 
 const generators = [
-  ...[generateFind, generateFind, generateFind, generateFind, generateTiedSort, generatePositionalFind],
+  ...[
+    generateFind,
+    generateFind,
+    generateFind,
+    generateFind,
+    generateTiedSort,
+    generatePositionalFind,
+  ],
   ...[generateSummary, generateAggregate, generateAggregate, generateCall, generateCall],
   ...[generateUpdate, generateUpdate, generateUpdate, generateUpdate, generateFindAndModify],
   ...[generateFindAndModify, generateInsert, generateDelete],

@@ -11,7 +11,8 @@ const comparedFields = ['n', 'nModified', 'upserted', 'lastErrorObject', 'value'
  * @returns {string}
  */
 export function formatValue(value, options = {}) {
-  if (Array.isArray(value)) return `[${value.map((item) => formatValue(item, options)).join(', ')}]`;
+  if (Array.isArray(value))
+    return `[${value.map((item) => formatValue(item, options)).join(', ')}]`;
   if (value instanceof Map) {
     const fields = [...value].map(([name, item]) => `${name}: ${formatValue(item, options)}`);
     return `{${(options.sortsFields ? fields.sort() : fields).join(', ')}}`;

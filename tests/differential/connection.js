@@ -2,7 +2,7 @@
 import { once } from 'node:events';
 import net from 'node:net';
 import { BSON } from 'mongodb';
-import { encodeMessage } from '../harness/wire.js';
+import { encodeMessage, encodeSequence } from '../harness/wire.js';
 
 /**
  * @typedef {any} Decoded A Map for a document, an array, or for any other value a string that
@@ -12,7 +12,20 @@ import { encodeMessage } from '../harness/wire.js';
 const replyHeaderBytes = 21;
 
 /** @type {Record<number, number>} The payload sizes of the types of fixed size. */
-const fixedSizes = { 1: 8, 6: 0, 7: 12, 8: 1, 9: 8, 10: 0, 16: 4, 17: 8, 18: 8, 19: 16, 127: 0, 255: 0 };
+const fixedSizes = {
+  1: 8,
+  6: 0,
+  7: 12,
+  8: 1,
+  9: 8,
+  10: 0,
+  16: 4,
+  17: 8,
+  18: 8,
+  19: 16,
+  127: 0,
+  255: 0,
+};
 
 /**
  * @param {number} type
@@ -25,14 +38,29 @@ function getPayloadSize(type, bytes, offset) {
   return bytes.readInt32LE(offset) + ({ 3: 0, 4: 0, 5: 5, 12: 16, 15: 0 }[type] ?? 4);
 }
 
+/** @param {Buffer} bytes A document or an array. */
+function splitElements(bytes) {
+  const elements = [];
+  for (let offset = 4; bytes[offset] !== 0;) {
+    const start = bytes.indexOf(0, offset + 1) + 1;
+    const end = start + getPayloadSize(bytes[offset], bytes, start);
+    const name = bytes.toString('utf8', offset + 1, start - 1);
+    elements.push({ type: bytes[offset], name, payload: bytes.subarray(start, end) });
+    offset = end;
+  }
+  return elements;
+}
+
 /**
  * @param {number} type
  * @param {Buffer} payload
  * @returns {Decoded}
  */
 export function decodeValue(type, payload) {
-  if (type === 1) return `double:${Object.is(payload.readDoubleLE(), -0) ? '-0' : payload.readDoubleLE()}`;
-  if (type === 2) return `string:${JSON.stringify(payload.toString('utf8', 4, payload.length - 1))}`;
+  if (type === 1)
+    return `double:${Object.is(payload.readDoubleLE(), -0) ? '-0' : payload.readDoubleLE()}`;
+  if (type === 2)
+    return `string:${JSON.stringify(payload.toString('utf8', 4, payload.length - 1))}`;
   if (type === 9) return `date:${payload.readBigInt64LE()}`;
   if (type === 10) return 'null';
   if (type === 16) return `int:${payload.readInt32LE()}`;
@@ -40,16 +68,12 @@ export function decodeValue(type, payload) {
   if (type === 19) return `decimal:${new BSON.Decimal128(payload)}`;
   if (type !== 3 && type !== 4) return `type${type}:${payload.toString('hex')}`;
   const fields = new Map();
-  for (let offset = 4; payload[offset] !== 0; ) {
-    const start = payload.indexOf(0, offset + 1) + 1;
-    const end = start + getPayloadSize(payload[offset], payload, start);
-    const name = payload.toString('utf8', offset + 1, start - 1);
+  for (const element of splitElements(payload)) {
     // A repeated name or a wrong array index must not go unnoticed.
-    if (fields.has(name) || (type === 4 && name !== String(fields.size))) {
-      throw new Error(`unexpected field name "${name}" in ${payload.toString('hex')}`);
+    if (fields.has(element.name) || (type === 4 && element.name !== String(fields.size))) {
+      throw new Error(`unexpected field name "${element.name}" in ${payload.toString('hex')}`);
     }
-    fields.set(name, decodeValue(payload[offset], payload.subarray(start, end)));
-    offset = end;
+    fields.set(element.name, decodeValue(element.type, element.payload));
   }
   return type === 4 ? [...fields.values()] : fields;
 }
@@ -93,7 +117,9 @@ export class Connection {
       collection: command.collection ?? Object.values(command)[0],
       batchSize: command.batchSize,
     });
-    return rest.has('documents') ? rest.set('documents', [...documents, ...rest.get('documents')]) : rest;
+    return rest.has('documents')
+      ? rest.set('documents', [...documents, ...rest.get('documents')])
+      : rest;
   }
 
   /**
@@ -103,17 +129,31 @@ export class Connection {
   async readCollection(name) {
     const reply = await this.#sendCommand({ find: name, sort: { _id: 1 } });
     const start = reply.indexOf('firstBatch');
-    if (start < 0) throw new Error(`cannot read ${name}: ${JSON.stringify(BSON.deserialize(reply))}`);
+    if (start < 0)
+      throw new Error(`cannot read ${name}: ${JSON.stringify(BSON.deserialize(reply))}`);
     const array = reply.subarray(start + 'firstBatch\0'.length);
     return array.subarray(0, array.readInt32LE());
   }
 
   /**
+   * @param {string} name
+   * @param {Buffer} array A result of readCollection().
+   */
+  async replaceDocuments(name, array) {
+    await this.runCommand({ delete: name, deletes: [{ q: {}, limit: 0 }] });
+    const documents = splitElements(array).map(({ payload }) => payload);
+    await this.#sendCommand({ insert: name }, encodeSequence('documents', ...documents));
+  }
+
+  /**
    * @param {import('mongodb').Document} command
+   * @param {Buffer[]} sections
    * @returns {Promise<Buffer>}
    */
-  #sendCommand(command) {
-    this.socket.write(encodeMessage(BSON.serialize({ ...command, $db: this.database })));
+  #sendCommand(command, ...sections) {
+    this.socket.write(
+      encodeMessage(BSON.serialize({ ...command, $db: this.database }), ...sections),
+    );
     return new Promise((resolve, reject) => (this.#pendingCall = { resolve, reject }));
   }
 

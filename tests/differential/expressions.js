@@ -29,7 +29,9 @@ const dateFields = [
 export function generateSafeExpression(random, depth = 0) {
   const generateOperand = () => generateSafeExpression(random, depth + 1);
   if (depth > 1 || random.drawChance(40)) {
-    return random.drawChance(75) ? `$${generatePath(random, 5)}` : { $literal: generateValue(random) };
+    return random.drawChance(75)
+      ? `$${generatePath(random, 5)}`
+      : { $literal: generateValue(random) };
   }
   return random.callOne(
     () => ({ [random.choose(comparisons)]: [generateOperand(), generateOperand()] }),
@@ -37,7 +39,9 @@ export function generateSafeExpression(random, depth = 0) {
     () => ({ [random.choose(['$not', '$type', '$isNumber', '$isArray'])]: [generateOperand()] }),
     () => ({ $cond: [generateOperand(), generateOperand(), generateOperand()] }),
     () => ({ $ifNull: [generateOperand(), generateOperand()] }),
-    () => ({ $let: { vars: { v: generateOperand() }, in: random.choose(['$$v.a', ['$$v', '$a']]) } }),
+    () => ({
+      $let: { vars: { v: generateOperand() }, in: random.choose(['$$v.a', ['$$v', '$a']]) },
+    }),
   );
 }
 
@@ -86,7 +90,9 @@ class CallGenerator {
       () => this.makeCall('$add $subtract', [addDate(), random.callOne(addNumber, addDate)]),
       () => this.makeCall('$abs $ceil $floor $sqrt $round $trunc', addNumber()),
       () => this.makeCall('$round $trunc', [addNumber(), addIndex()]),
-      () => this.makeCall('$pow', [addIndex(), addIndex()]),
+      // The last digit of a decimal power depends on the version of the arithmetic library.
+      () => ({ $pow: [addNumber(), addIndex()].map((operand) => ({ $toLong: operand })) }),
+      () => ({ $pow: [{ $toDouble: addIndex() }, random.choose([0, 2, -1, 0.5])] }),
       () => this.makeCall('$sum $avg $min $max', random.repeat(0, 3, this.addAny)),
       () => this.makeCall('$sum $avg $min $max', this.addArray()),
     );
@@ -134,11 +140,17 @@ class CallGenerator {
       () => this.makeCall('$setDifference $setIsSubset $setEquals', [addArray(), addArray()]),
       // The order of these results is unspecified.
       () => ({
-        $size: { $ifNull: [this.makeCall('$setUnion $setIntersection', [addArray(), addArray()]), []] },
+        $size: {
+          $ifNull: [this.makeCall('$setUnion $setIntersection', [addArray(), addArray()]), []],
+        },
       }),
       () => ({ $map: { input: addArray(), in: generateBody() } }),
       () => ({
-        $filter: { input: addArray(), cond: generateBody(), ...random.maybe(30, { limit: addIndex() }) },
+        $filter: {
+          input: addArray(),
+          cond: generateBody(),
+          ...random.maybe(30, { limit: addIndex() }),
+        },
       }),
       () => ({ $reduce: { input: addArray(), initialValue: addAny(), in: ['$$value', '$$this'] } }),
     );
@@ -149,7 +161,12 @@ class CallGenerator {
     const zone = random.maybe(50, { timezone: random.choose(timeZones) });
     const unit = random.choose(timeUnits);
     const week = random.maybe(30, { startOfWeek: random.choose(['mon', 'Friday']) });
-    const format = random.choose(['%Y-%m-%d', '%H:%M:%S.%L %z %Z', '%j %w %u %U %V %G %%', '%b %B']);
+    const format = random.choose([
+      '%Y-%m-%d',
+      '%H:%M:%S.%L %z %Z',
+      '%j %w %u %U %V %G %%',
+      '%b %B',
+    ]);
     return random.callOne(
       () => ({ [random.choose(dateFields)]: addDate() }),
       () => ({ [random.choose(dateFields)]: { date: addDate(), ...zone } }),
@@ -163,7 +180,13 @@ class CallGenerator {
         }),
       () => ({ $dateDiff: { startDate: addDate(), endDate: addDate(), unit, ...zone, ...week } }),
       () => ({
-        $dateTrunc: { date: addDate(), unit, binSize: random.choose([1, 1, 2, 5]), ...zone, ...week },
+        $dateTrunc: {
+          date: addDate(),
+          unit,
+          binSize: random.choose([1, 1, 2, 5]),
+          ...zone,
+          ...week,
+        },
       }),
     );
   }

@@ -49,7 +49,7 @@ try {
   let nextSeed = firstSeed;
   const runScenarios = async () => {
     while (nextSeed < endSeed) {
-      const scenario = new Scenario(nextSeed++, subject, reference);
+      const scenario = new Scenario(nextSeed++, subject, reference.port);
       await scenario.run();
       for (const difference of scenario.differences) console.log(`${difference}\n`);
       totals.commands += commandsPerScenario;

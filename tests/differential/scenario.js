@@ -12,7 +12,6 @@ import { Random } from './random.js';
 
 export const commandsPerScenario = 500;
 const database = 'differential';
-const rawValues = { promoteValues: false, bsonRegExp: true };
 
 /** @type {{key?: Document, middles?: Document[]}[]} */
 const layouts = [
@@ -32,14 +31,14 @@ export class Scenario {
   /**
    * @param {number} seed
    * @param {Server} waybill
-   * @param {Server} mongodb
+   * @param {number} mongodbPort
    */
-  constructor(seed, waybill, mongodb) {
+  constructor(seed, waybill, mongodbPort) {
     this.seed = seed;
     this.name = `seed${seed}`;
-    this.servers = { waybill, mongodb };
+    this.client = waybill.client;
     this.subject = new Connection(waybill.port, database);
-    this.reference = new Connection(mongodb.port, database);
+    this.reference = new Connection(mongodbPort, database);
   }
 
   async run() {
@@ -47,15 +46,18 @@ export class Scenario {
     const { key, middles } = layouts[this.seed % layouts.length];
     try {
       if (key) {
-        await createShardedCollection(this.servers.waybill.client, `${database}.${this.name}`, key, middles);
+        await createShardedCollection(this.client, `${database}.${this.name}`, key, middles);
       }
       for (let step = 0; step < commandsPerScenario; step++) {
         let command = generateCommand(random);
         if (step % 100 === 0) command = generateInsert(random, 30);
-        if (step % 100 === 2 && this.seed % 2 === 0) command = generateIndex(random, Object.keys(key ?? {}));
+        if (step % 100 === 2 && this.seed % 2 === 0)
+          command = generateIndex(random, Object.keys(key ?? {}));
         await this.#checkCommand(step, command);
       }
-      await Promise.all([this.subject, this.reference].map((server) => server.runCommand({ drop: this.name })));
+      await Promise.all(
+        [this.subject, this.reference].map((server) => server.runCommand({ drop: this.name })),
+      );
     } finally {
       await Promise.all([this.subject.close(), this.reference.close()]);
     }
@@ -68,7 +70,10 @@ export class Scenario {
   async #checkCommand(step, { name, fields, ...tolerances }) {
     const request = { [name]: this.name, ...fields };
     // MongoDB enforces a hidden index but never reads it, so its answers come from plain scans.
-    const indexes = fields.indexes?.map((/** @type {Document} */ index) => ({ ...index, hidden: true }));
+    const indexes = fields.indexes?.map((/** @type {Document} */ index) => ({
+      ...index,
+      hidden: true,
+    }));
     const [actual, expected] = await Promise.all([
       this.subject.runCommand(request),
       this.reference.runCommand({ ...request, indexes }),
@@ -88,19 +93,14 @@ export class Scenario {
     );
     if (actualState.equals(expectedState)) return;
     if (replyDifference === null && !(tolerances.isMultiWrite && hasError(expected))) {
-      const [left, right] = [actualState, expectedState].map((array) => new Map([['documents', decodeValue(4, array)]]));
-      const stateDifference = describeDifference(left, right, { sortsFields: hasUpserted(expected) });
+      const [left, right] = [actualState, expectedState].map(
+        (array) => new Map([['documents', decodeValue(4, array)]]),
+      );
+      const stateDifference = describeDifference(left, right, {
+        sortsFields: hasUpserted(expected),
+      });
       recordDifference(stateDifference && `afterwards\n${stateDifference}`);
     }
-    await this.#copyReferenceDocuments();
-  }
-
-  async #copyReferenceDocuments() {
-    const [source, target] = [this.servers.mongodb, this.servers.waybill].map(({ client }) =>
-      client.db(database).collection(this.name),
-    );
-    const documents = await source.find({}, rawValues).toArray();
-    await target.deleteMany({});
-    if (documents.length > 0) await target.insertMany(documents, { forceServerObjectId: true });
+    await this.subject.replaceDocuments(this.name, expectedState);
   }
 }

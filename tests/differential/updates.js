@@ -36,7 +36,9 @@ const operandGenerators = {
   $min: generateValue,
   $max: generateValue,
   $rename: (random) => generatePath(random, 10),
-  $bit: (random) => ({ [random.choose(['and', 'or', 'xor'])]: random.choose([6, Long.fromInt(-3)]) }),
+  $bit: (random) => ({
+    [random.choose(['and', 'or', 'xor'])]: random.choose([6, Long.fromInt(-3)]),
+  }),
   $push: generatePushOperand,
   $addToSet: (random) =>
     random.drawChance(50)
@@ -63,13 +65,17 @@ export function generateOperatorUpdate(random, positionalField) {
     if (random.drawChance(85)) return generatePath(random);
     const identifier = random.choose(['', 'x', 'y']);
     if (identifier) {
-      arrayFilters.set(identifier, { [identifier + generateSuffix()]: generateCondition(random, 1) });
+      arrayFilters.set(identifier, {
+        [identifier + generateSuffix()]: generateCondition(random, 1),
+      });
     }
     return `${generatePath(random)}.$[${identifier}]${generateSuffix()}`;
   };
   for (let count = random.choose([1, 1, 1, 2, 2, 3]); count > 0; count--) {
     const operator = random.drawChance(15) ? '$set' : random.choose(Object.keys(operandGenerators));
-    const operand = random.drawChance(2) ? generateValue(random) : operandGenerators[operator](random);
+    const operand = random.drawChance(2)
+      ? generateValue(random)
+      : operandGenerators[operator](random);
     update[operator] = { ...update[operator], [generateTarget()]: operand };
   }
   return { update, ...(arrayFilters.size > 0 && { arrayFilters: [...arrayFilters.values()] }) };
@@ -81,8 +87,14 @@ export function generatePipelineUpdate(random) {
     random.callOne(
       () => ({ $set: { [generatePath(random, 0)]: generateSafeExpression(random) } }),
       () => ({ $unset: generatePath(random, 0) }),
-      () => ({ $project: { k: 1, [random.choose(fieldNames)]: 1, d: generateSafeExpression(random) } }),
-      () => ({ $replaceWith: { $mergeObjects: [{ $literal: generateFields(random) }, '$$ROOT'] } }),
+      () => ({
+        $project: { k: 1, [random.choose(fieldNames)]: 1, d: generateSafeExpression(random) },
+      }),
+      () => ({
+        $replaceWith: {
+          $mergeObjects: [{ _id: 0 }, { $literal: generateFields(random) }, '$$ROOT'],
+        },
+      }),
     );
   return { update: random.repeat(1, 2, generateStage) };
 }

@@ -15,7 +15,8 @@ bool is_date(ValueView value) { return value.type() == BsonType::date; }
 // Returns `number` rounded to whole milliseconds.
 Result<std::int64_t> round_to_milliseconds(ValueView number) {
   Value rounded(number);
-  if (number.type() == BsonType::float64) rounded = Value::make_double(std::round(number.as_double()));
+  if (number.type() == BsonType::float64)
+    rounded = Value::make_double(std::round(number.as_double()));
   if (is_decimal(number)) {
     rounded = Decimal::from_number(number).quantize(0, Decimal::Rounding::ties_to_even).to_value();
   }
@@ -24,7 +25,8 @@ Result<std::int64_t> round_to_milliseconds(ValueView number) {
 }
 
 Result<Value> shift_date(ArithmeticOperation operation, std::int64_t date, std::int64_t offset) {
-  const auto result = compute_exactly(operation, Value::make_int64(date), Value::make_int64(offset));
+  const auto result =
+      compute_exactly(operation, Value::make_int64(date), Value::make_int64(offset));
   if (!result) return make_error(ErrorCode::overflow, "date overflow");
   return Value::make_date(result->view().as_int64());
 }
@@ -33,7 +35,8 @@ Result<Value> compute_add(const Arguments& arguments) {
   Value sum = Value::make_int32(0);
   for (const ValueView value : arguments) {
     if (value.is_nullish()) return Value::make_null();
-    if (!value.is_number() && !is_date(value)) return arguments.refuse(14, "numbers or dates", value);
+    if (!value.is_number() && !is_date(value))
+      return arguments.refuse(14, "numbers or dates", value);
     if (is_date(value) && is_date(sum)) return arguments.refuse(16612, "at most one date", value);
     if (!is_date(value) && !is_date(sum)) {
       sum = compute_widening(ArithmeticOperation::add, sum, value);
@@ -54,20 +57,25 @@ Result<Value> compute_subtract(const Arguments& arguments) {
     return compute_widening(ArithmeticOperation::subtract, left, right);
   }
   if (!is_date(left) || (!is_date(right) && !right.is_number())) {
-    return arguments.refuse(14, "numbers or dates", left.is_number() || is_date(left) ? right : left);
+    return arguments.refuse(14, "numbers or dates",
+                            left.is_number() || is_date(left) ? right : left);
   }
   ASSIGN_OR_RETURN(const std::int64_t offset,
                    is_date(right) ? right.as_date() : round_to_milliseconds(right));
-  ASSIGN_OR_RETURN(const Value date, shift_date(ArithmeticOperation::subtract, left.as_date(), offset));
+  ASSIGN_OR_RETURN(const Value date,
+                   shift_date(ArithmeticOperation::subtract, left.as_date(), offset));
   return is_date(right) ? Value::make_int64(date.view().as_date()) : date;
 }
 
 Result<Value> compute_multiply(const Arguments& arguments) {
   Value product = Value::make_int32(1);
+  double double_product = 1;
   for (const ValueView value : arguments) {
     if (value.is_nullish()) return Value::make_null();
     if (!value.is_number()) return arguments.refuse(14, "numbers", value);
     product = compute_widening(ArithmeticOperation::multiply, product, value);
+    double_product *= value.to_double();
+    if (product.view().type() == BsonType::float64) product = Value::make_double(double_product);
   }
   return product;
 }
@@ -94,7 +102,10 @@ Result<Value> compute_modulo(const Arguments& arguments) {
   if (arguments.has_nullish()) return Value::make_null();
   const ValueView left = arguments[0];
   const ValueView right = arguments[1];
-  const BsonType type = get_wider_type(left.type(), right.type());
+  // A divisor that is a double but equals an int32 does not widen the result.
+  const bool is_whole_double = right.type() == BsonType::float64 && to_exact_int32(right);
+  const BsonType type =
+      get_wider_type(left.type(), is_whole_double ? BsonType::int32 : right.type());
   RETURN_IF_ERROR(check_division(arguments, 16611, type == BsonType::decimal128 ? 5733415 : 16610));
   if (type == BsonType::decimal128) {
     return (Decimal::from_number(left) % Decimal::from_number(right)).to_value();
@@ -102,7 +113,8 @@ Result<Value> compute_modulo(const Arguments& arguments) {
   if (type == BsonType::float64) {
     return Value::make_double(std::fmod(left.to_double(), right.to_double()));
   }
-  return make_integer_of_type(type, right.to_int64() == -1 ? 0 : left.to_int64() % right.to_int64());
+  return make_integer_of_type(type,
+                              right.to_int64() == -1 ? 0 : left.to_int64() % right.to_int64());
 }
 
 template <Result<Value> (*compute)(const Arguments&)>
@@ -140,8 +152,10 @@ Result<Value> compute_square_root(const Arguments& arguments) {
 
 Result<int> get_rounding_precision(const Arguments& arguments) {
   if (arguments.size() == 1) return 0;
-  if (!arguments[1].is_number()) return arguments.refuse(16004, "a numeric precision", arguments[1]);
-  if (!truncate_to_int64(arguments[1])) return arguments.refuse(31109, "a finite precision", arguments[1]);
+  if (!arguments[1].is_number())
+    return arguments.refuse(16004, "a numeric precision", arguments[1]);
+  if (!truncate_to_int64(arguments[1]))
+    return arguments.refuse(31109, "a finite precision", arguments[1]);
   const std::optional<std::int32_t> precision = to_exact_int32(arguments[1]);
   if (!precision) return arguments.refuse(51082, "an integral precision", arguments[1]);
   if (*precision >= -20 && *precision <= 100) return *precision;
@@ -151,12 +165,14 @@ Result<int> get_rounding_precision(const Arguments& arguments) {
 template <Decimal::Rounding rounding>
 Result<Value> compute_rounded(const Arguments& arguments) {
   const ValueView number = arguments[0];
-  if (!number.is_number() && !number.is_nullish()) return arguments.refuse(51081, "a number", number);
+  if (!number.is_number() && !number.is_nullish())
+    return arguments.refuse(51081, "a number", number);
   if (arguments.has_nullish()) return Value::make_null();
   ASSIGN_OR_RETURN(const int precision, get_rounding_precision(arguments));
   if (number.is_integer() && precision >= 0) return Value(number);
-  const Decimal exact = number.type() == BsonType::float64 ? Decimal::from_double(number.as_double())
-                                                           : Decimal::from_number(number);
+  const Decimal exact = number.type() == BsonType::float64
+                            ? Decimal::from_double(number.as_double())
+                            : Decimal::from_number(number);
   const Decimal rounded = exact.quantize(-precision, rounding);
   if (rounded.is_nan()) return Value(number);
   if (is_decimal(number)) return rounded.to_value();
@@ -232,7 +248,8 @@ constexpr auto operators = std::to_array<Operator>({
     define_operator("$mod", compute_modulo, 2, 2),
     define_operator("$abs", compute_on_number<compute_absolute>, 1, 1),
     define_operator("$ceil", compute_on_number<compute_integer_bound<Decimal::Rounding::up>>, 1, 1),
-    define_operator("$floor", compute_on_number<compute_integer_bound<Decimal::Rounding::down>>, 1, 1),
+    define_operator("$floor", compute_on_number<compute_integer_bound<Decimal::Rounding::down>>, 1,
+                    1),
     define_operator("$sqrt", compute_on_number<compute_square_root>, 1, 1),
     define_operator("$round", compute_rounded<Decimal::Rounding::ties_to_even>, 1, 2),
     define_operator("$trunc", compute_rounded<Decimal::Rounding::toward_zero>, 1, 2),

@@ -10,14 +10,9 @@ namespace {
 using Kind = Expression::Kind;
 
 const Operator* find_operator(std::string_view name) {
-  for (const std::span<const Operator> operators :
-       {get_control_operators(), get_arithmetic_operators(), get_array_operators(),
-        get_string_operators(), get_date_operators(), get_conversion_operators(),
-        get_object_operators()}) {
-    const auto definition = std::ranges::find(operators, name, &Operator::name);
-    if (definition != operators.end()) return &*definition;
-  }
-  return nullptr;
+  const std::span<const Operator> operators = list_operators();
+  const auto definition = std::ranges::lower_bound(operators, name, {}, &Operator::name);
+  return definition != operators.end() && definition->name == name ? &*definition : nullptr;
 }
 
 Expression make_constant(ValueView value) { return {.constant = Value(value)}; }
@@ -39,7 +34,8 @@ Status validate_variable_name(std::string_view name) {
     return std::isalnum(byte) != 0 || byte == '_' || byte >= 0x80;
   };
   const auto first = static_cast<unsigned char>(name.empty() ? 0 : name.front());
-  if ((std::islower(first) != 0 || first >= 0x80) && std::ranges::all_of(name, is_name_byte)) return {};
+  if ((std::islower(first) != 0 || first >= 0x80) && std::ranges::all_of(name, is_name_byte))
+    return {};
   return make_error(ErrorCode::failed_to_parse, "'{}' is not a valid user variable name", name);
 }
 
@@ -160,7 +156,8 @@ class ExpressionParser {
     for (const auto& [name, value] : specification.as_document()) {
       if (specification.is_document()) {
         if (name.find('.') != std::string_view::npos) {
-          return make_error(ErrorCode{16412}, "FieldPath field names may not contain '.': {}", name);
+          return make_error(ErrorCode{16412}, "FieldPath field names may not contain '.': {}",
+                            name);
         }
         if (name.empty()) return make_error(ErrorCode{15998}, "field names may not be empty");
         RETURN_IF_ERROR(validate_field_path(name));
@@ -180,7 +177,8 @@ class ExpressionParser {
       if (!operand.is_container() || !operand.as_document().empty()) {
         return make_error(ErrorCode{3040501}, "$rand does not accept arguments");
       }
-      return Expression{.kind = Kind::random, .random_state = context_.random_seed + ++random_count_};
+      return Expression{.kind = Kind::random,
+                        .random_state = context_.random_seed + ++random_count_};
     }
     Expression call{.kind = Kind::call, .definition = find_operator(name)};
     if (call.definition == nullptr) {
@@ -263,6 +261,21 @@ class ExpressionParser {
 
 }  // namespace
 
+std::span<const Operator> list_operators() {
+  static const std::vector<Operator> operators = [] {
+    std::vector<Operator> all;
+    for (const std::span<const Operator> group :
+         {get_control_operators(), get_arithmetic_operators(), get_array_operators(),
+          get_string_operators(), get_date_operators(), get_conversion_operators(),
+          get_object_operators()}) {
+      all.insert(all.end(), group.begin(), group.end());
+    }
+    std::ranges::sort(all, {}, &Operator::name);
+    return all;
+  }();
+  return operators;
+}
+
 Result<Expression> parse_expression(ValueView specification, const QueryContext& context) {
   ExpressionParser parser(context);
   RETURN_IF_ERROR(parser.evaluate_command_variables());
@@ -277,7 +290,8 @@ Status validate_field_path(std::string_view path) {
   if (path.empty()) {
     return make_error(ErrorCode{40352}, "FieldPath cannot be constructed with empty string");
   }
-  if (path.ends_with('.')) return make_error(ErrorCode{40353}, "FieldPath must not end with a '.'.");
+  if (path.ends_with('.'))
+    return make_error(ErrorCode{40353}, "FieldPath must not end with a '.'.");
   if (path.find('\0') != std::string_view::npos) {
     return make_error(ErrorCode{16411}, "FieldPath field names may not contain a null byte");
   }

@@ -88,6 +88,9 @@ constexpr Operator define_named_operator(std::string_view name, decltype(Operato
   return {name, compute, nullptr, 0, 0, parameters, not_document_code, unknown_parameter_code};
 }
 
+// Returns every operator, in the order of their names.
+std::span<const Operator> list_operators();
+
 std::span<const Operator> get_arithmetic_operators();
 std::span<const Operator> get_array_operators();
 std::span<const Operator> get_control_operators();

@@ -60,10 +60,12 @@ class ProjectionParser {
 
  private:
   Status parse_field(const std::string& path, ValueView value) {
-    const bool is_positional = syntax_ != ProjectionSyntax::add_fields_stage && path.ends_with(".$");
+    const bool is_positional =
+        syntax_ != ProjectionSyntax::add_fields_stage && path.ends_with(".$");
     if (is_positional) return parse_positional(path.substr(0, path.size() - 2), value);
     if (syntax_ == ProjectionSyntax::find && path.find(".$.") != std::string::npos) {
-      return make_error(ErrorCode{31394}, "positional projection may only be used at the end: {}", path);
+      return make_error(ErrorCode{31394}, "positional projection may only be used at the end: {}",
+                        path);
     }
     RETURN_IF_ERROR(validate_field_path(path));
     if (value.is_document()) return parse_nested(path, value.as_document());
@@ -88,7 +90,8 @@ class ProjectionParser {
     if (!operator_name.starts_with('$')) {
       for (const auto& [name, value] : fields) {
         if (mode_ == Mode::addition && name.find('.') != std::string_view::npos) {
-          return make_error(ErrorCode{40183}, "cannot use the dotted name '{}' in a sub object", name);
+          return make_error(ErrorCode{40183}, "cannot use the dotted name '{}' in a sub object",
+                            name);
         }
         RETURN_IF_ERROR(parse_field(fmt::format("{}.{}", path, name), value));
       }
@@ -97,11 +100,16 @@ class ProjectionParser {
     if (syntax_ == ProjectionSyntax::find && fields.count_fields() == 1) {
       if (operator_name == "$elemMatch") return parse_element_match(path, fields);
       const auto slice = operator_name == "$slice" ? parse_slice(operand) : std::nullopt;
-      if (slice && add_node(path, *slice).ok()) return {};
+      if (slice) {
+        // After a path collision, MongoDB tries the expression $slice and reports its error.
+        Status status = add_node(path, *slice);
+        if (status.ok() || (operand.is_array() && mode_ != Mode::exclusion)) return status;
+      }
     }
     Status status = add_computed(path, fields.as_value(), 31252);
     if (!status.ok() && status.error().code == ErrorCode::invalid_pipeline_operator &&
-        mode_ != Mode::addition && status.error().message.find(operator_name) != std::string::npos) {
+        mode_ != Mode::addition &&
+        status.error().message.find(operator_name) != std::string::npos) {
       status.error().code = ErrorCode{31325};
     }
     return status;
@@ -144,10 +152,13 @@ class ProjectionParser {
   }
 
   Status add_computed(const std::string& path, ValueView specification, int exclusion_code) {
-    if (mode_ != Mode::addition) {RETURN_IF_ERROR(require_mode(Mode::inclusion, exclusion_code, path));}
+    if (mode_ != Mode::addition) {
+      RETURN_IF_ERROR(require_mode(Mode::inclusion, exclusion_code, path));
+    }
     ASSIGN_OR_RETURN(Expression expression, parse_expression(specification, context_));
-    return add_node(path, {.kind = Kind::computed,
-                           .expression = std::make_shared<const Expression>(std::move(expression))});
+    return add_node(path,
+                    {.kind = Kind::computed,
+                     .expression = std::make_shared<const Expression>(std::move(expression))});
   }
 
   Status require_mode(Mode mode, int code, std::string_view path) {
@@ -180,7 +191,8 @@ class ProjectionParser {
         parent->children.push_back(std::move(leaf));
         return {};
       }
-      parent = exists ? &*child : &parent->children.emplace_back(ProjectionNode{.name = std::string(name)});
+      parent = exists ? &*child
+                      : &parent->children.emplace_back(ProjectionNode{.name = std::string(name)});
       remaining = *tail;
     }
   }

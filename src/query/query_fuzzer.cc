@@ -1,0 +1,200 @@
+// Decodes the input into BSON made of the query language's own words, and runs it as a filter, an
+// update, a projection, a sort, a pipeline and an index specification.
+
+#include <absl/strings/str_split.h>
+
+#include <algorithm>
+#include <cmath>
+
+#include "document/builder.h"
+#include "document/validation.h"
+#include "query/expression/operator.h"
+#include "query/index_specification.h"
+#include "query/key_selection.h"
+#include "query/matcher.h"
+#include "query/pipeline.h"
+#include "query/projection.h"
+#include "query/sort.h"
+#include "query/update.h"
+
+namespace waybill::query {
+namespace {
+
+constexpr const char* common_words = "a b _id a.b a.0 $a $b $a.b";
+constexpr const char* other_words =
+    "a.$ a.$[] a.$[x] a.$[x].b a.$.b b.7 x x.b $$ROOT $$this $$value $$REMOVE $$NOW $$x $expr $nor "
+    "$nin $all $exists $elemMatch $regex $options $bitsAllSet $bitsAnyClear $comment $set $unset "
+    "$inc $mul $rename $bit and xor $currentDate $setOnInsert $push $each $position $sort "
+    "$addToSet "
+    "$pop $pull $pullAll $match $project $addFields $replaceRoot newRoot $replaceWith $unwind path "
+    "includeArrayIndex preserveNullAndEmptyArrays $group $count $sortByCount $skip $limit $sample "
+    "size $stdDevPop $_mergeGroups $_mergeSamples $_distinctValues $literal $rand case then key "
+    "name unique sparse hashed partialFilterExpression expireAfterSeconds k v i int string date "
+    "decimal year week day hour mon +05:30 Europe/Warsaw %Y%j%V%z ^a (a+)+$ 2024-02-29 1e3";
+
+std::vector<std::string_view> list_words() {
+  std::vector<std::string_view> words;
+  for (const auto word : absl::StrSplit(other_words, ' '))
+    words.emplace_back(word.data(), word.size());
+  for (const Operator& definition : list_operators()) {
+    words.push_back(definition.name);
+    for (const Parameter& parameter : definition.parameters) {
+      if (std::ranges::count(words, parameter.name) == 0) words.push_back(parameter.name);
+    }
+  }
+  return words;
+}
+
+class InputDecoder {
+ public:
+  explicit InputDecoder(std::string_view input) : input_(input) {}
+
+  std::uint8_t consume_byte() { return static_cast<std::uint8_t>(consume_bytes(1)[0]); }
+
+  std::string consume_container(BsonType type, int depth = 0) {
+    document::Builder builder(std::string(), type);
+    for (int count = depth > 12 ? 0 : consume_byte() % 6; count > 0; --count) {
+      const std::string name = type == BsonType::array ? std::string() : consume_word();
+      builder.append_value(name.substr(0, name.find('\0')), consume_value(depth));
+    }
+    return builder.finish();
+  }
+
+ private:
+  // Pads with zeros at the end of the input.
+  std::string consume_bytes(std::size_t count) {
+    std::string bytes(input_.substr(0, count));
+    input_.remove_prefix(bytes.size());
+    bytes.resize(count);
+    return bytes;
+  }
+
+  std::string consume_word() {
+    static const std::vector<std::string> common = absl::StrSplit(common_words, ' ');
+    static const std::vector<std::string_view> words = list_words();
+    const std::size_t selector = consume_byte();
+    if (selector < 96) return common[selector % common.size()];
+    if (selector >= 240) return consume_bytes(selector - 240);
+    return std::string(words[(selector % 2 * 256 + consume_byte()) % words.size()]);
+  }
+
+  Value consume_value(int depth) {
+    constexpr auto fixed_types = std::to_array<BsonType>(
+        {BsonType::int32, BsonType::int64, BsonType::float64, BsonType::decimal128, BsonType::date,
+         BsonType::timestamp, BsonType::object_id, BsonType::null, BsonType::undefined,
+         BsonType::min_key, BsonType::max_key});
+    switch (const std::uint8_t selector = consume_byte(); selector % 8) {
+      case 0:
+        return Value::make_int32(selector / 8 - 3);
+      case 1:
+      case 2:
+        return Value::make_document(consume_container(BsonType::document, depth + 1));
+      case 3:
+        return Value::make_array(consume_container(BsonType::array, depth + 1));
+      case 4:
+        return Value::make_string(consume_word());
+      case 5:
+        return Value::make_boolean(selector >= 128);
+      case 6: {
+        const std::string pattern = consume_word();
+        return {BsonType::regex, pattern.substr(0, pattern.find('\0')) + std::string(2, '\0')};
+      }
+      default: {
+        const BsonType type = fixed_types[selector / 8U % fixed_types.size()];
+        return {type, consume_bytes(document::get_payload_size(type, ""))};
+      }
+    }
+  }
+
+  std::string_view input_;
+};
+
+void check_result(const Result<std::string>& result) {
+  CHECK(!result.ok() || document::validate_document(*result).ok());
+}
+
+// The key selection must hold every matching document, and if it is exact no other.
+void check_filter(DocumentView filter, DocumentView stored,
+                  const document::ShardKeyPattern& pattern) {
+  const KeySelection selection = select_keys(filter, pattern);
+  const std::optional<PointKey> point = select_point_key(filter, pattern);
+  const Result<Matcher> matcher = Matcher::compile(filter);
+  CHECK(matcher.ok() || !(selection.is_exact || (point && point->is_exact)));
+  if (!matcher.ok()) return;
+  const Result<bool> is_match = matcher->matches(stored);
+  const Result<std::string> key = pattern.extract_document_key(stored);
+  if (!is_match.ok() || !key.ok()) return;
+  const bool is_selected = document::interval_set_contains(selection.intervals, *key);
+  CHECK(*is_match ? is_selected : !(is_selected && selection.is_exact));
+  CHECK(!point || (*is_match ? key->starts_with(point->key)
+                             : !(key->starts_with(point->key) && point->is_exact)));
+}
+
+void check_update(const UpdateStatement& statement, DocumentView stored) {
+  const Result<Update> update = Update::compile(statement);
+  if (!update.ok()) return;
+  check_result(update->apply(stored, document::ShardKeyPattern()));
+  check_result(update->build_upsert(document::null_value));
+}
+
+std::vector<std::string> run_stages(std::string_view stages,
+                                    const std::vector<std::string>& input) {
+  std::vector<std::string> output;
+  Pipeline pipeline = Pipeline::compile(DocumentView(stages), {}, mebibyte).value();
+  for (const std::string& document : input) {
+    if (!pipeline.push(DocumentView(document), output).ok()) return {};
+  }
+  if (!pipeline.finish(output).ok()) return {};
+  for (const std::string& document : output) check_result(document);
+  return output;
+}
+
+void check_input(std::string_view input) {
+  InputDecoder decoder(input);
+  const std::uint8_t mode = decoder.consume_byte();
+  const std::string first = decoder.consume_container(BsonType::document);
+  const std::string stored = document::move_id_first(
+      DocumentView(decoder.consume_container(BsonType::document)), document::null_value);
+  const std::string second = decoder.consume_container(BsonType::document);
+  const std::string list = decoder.consume_container(BsonType::array);
+  if (!document::validate_for_insert(DocumentView(stored)).ok()) return;
+  if (mode % 6 == 0) {
+    const auto pattern = document::ShardKeyPattern::parse(DocumentView(second));
+    check_filter(DocumentView(first), DocumentView(stored),
+                 pattern.ok() ? *pattern : document::ShardKeyPattern());
+  } else if (mode % 6 == 1) {
+    check_update({DocumentView(second), DocumentView(first), false, DocumentView(list)},
+                 DocumentView(stored));
+    check_update({DocumentView(second), DocumentView(list), true}, DocumentView(stored));
+  } else if (mode % 6 == 2) {
+    const auto projection = Projection::compile(DocumentView(first), DocumentView(second));
+    if (projection.ok()) check_result(projection->apply(DocumentView(stored)));
+  } else if (mode % 6 == 3) {
+    const Result<Sort> sort = Sort::compile(DocumentView(first));
+    if (sort.ok()) static_cast<void>(sort->get_sort_key(DocumentView(stored)).ok());
+    const auto index = IndexSpecification::parse(DocumentView(first));
+    CHECK(!index.ok() ||
+          IndexSpecification::parse(DocumentView(index->document))->document == index->document);
+  } else if (mode % 6 == 4) {
+    const auto expression =
+        parse_expression(DocumentView(first).as_value(), {DocumentView(second)});
+    if (expression.ok())
+      static_cast<void>(evaluate_condition(*expression, DocumentView(stored)).ok());
+  } else {
+    document::Builder stages = document::Builder::make_array();
+    for (const Field& stage : DocumentView(first))
+      stages.begin_document("").append_field(stage).end_nested();
+    const Result<PipelinePlan> plan = split_pipeline(DocumentView(stages.finish()));
+    if (plan.ok())
+      run_stages(plan->router_stages, run_stages(plan->shard_stages, {stored, second, stored}));
+  }
+}
+
+}  // namespace
+}  // namespace waybill::query
+
+// NOLINTNEXTLINE(readability-identifier-naming): libFuzzer's entry point.
+extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
+  waybill::query::check_input({reinterpret_cast<const char*>(data), size});
+  return 0;
+}
