@@ -12,10 +12,11 @@ namespace {
 constexpr Duration operation_timeout = 30s;
 constexpr Duration progress_interval = 5s;
 
-const replication::Member* find_member(const replication::ReplicaSet& replica_set,
-                                       const std::string& name) {
+Result<rpc::Peer> find_member(const replication::ReplicaSet& replica_set, const std::string& name) {
   const auto member = std::ranges::find(replica_set.members(), name, &replication::Member::name);
-  return member == replica_set.members().end() ? nullptr : &*member;
+  if (member != replica_set.members().end()) return rpc::Peer{name, member->address()};
+  return make_error(ErrorCode::node_not_found, "'{}' is not a member of {}", name,
+                    replica_set.name());
 }
 
 template <typename T>
@@ -50,11 +51,12 @@ Result<replication::ReplicaSet> Administrator::find_replica_set(const std::strin
   const auto shards = runtime_.run_task(observer_.list_shards());
   std::vector replica_sets{observer_.get_config_client().get_replica_set()};
   if (shards.ok()) {
-    std::ranges::transform(shards->shards(), std::back_inserter(replica_sets), node::to_replica_set);
+    std::ranges::transform(shards->shards(), std::back_inserter(replica_sets),
+                           node::to_replica_set);
   }
   node::adopt_reported_members(replica_sets, query_members(replica_sets));
   for (replication::ReplicaSet& replica_set : replica_sets) {
-    if (replica_set.name() == name || find_member(replica_set, name) != nullptr) return replica_set;
+    if (replica_set.name() == name || find_member(replica_set, name).ok()) return replica_set;
   }
   RETURN_IF_ERROR(shards);
   return make_error(ErrorCode::node_not_found, "the cluster has no replica set or member '{}'",
@@ -72,14 +74,10 @@ Status Administrator::register_shard(const replication::ReplicaSet& shard) {
 
 Status Administrator::trust_disk(const replication::ReplicaSet& replica_set,
                                  const std::string& member_name) {
-  const replication::Member* member = find_member(replica_set, member_name);
-  if (member == nullptr) {
-    return make_error(ErrorCode::node_not_found, "'{}' is not a member of {}", member_name,
-                      replica_set.name());
-  }
-  return discard_value(runtime_.run_task(
-      client_.call(replication::trust_disk_method, {member->name(), member->address()},
-                   replication::Empty(), runtime_.get_deadline_after(operation_timeout))));
+  ASSIGN_OR_RETURN(const rpc::Peer member, find_member(replica_set, member_name));
+  return discard_value(
+      runtime_.run_task(client_.call(replication::trust_disk_method, member, replication::Empty(),
+                                     runtime_.get_deadline_after(operation_timeout))));
 }
 
 Status Administrator::step_down(const replication::ReplicaSet& replica_set) {
@@ -92,6 +90,7 @@ Status Administrator::step_down(const replication::ReplicaSet& replica_set) {
 Status Administrator::replace_member(const replication::ReplicaSet& replica_set,
                                      const std::string& removed_name,
                                      const replication::Member& added) {
+  RETURN_IF_ERROR(find_member(replica_set, removed_name));
   replication::ReplicaSet newcomer;
   *newcomer.add_members() = added;
   replication::ChangeMembersRequest request;

@@ -16,10 +16,10 @@ namespace {
 
 constexpr std::uint64_t unlimited = std::numeric_limits<std::uint64_t>::max();
 
-// What one nearly empty node uses.
-constexpr std::uint64_t node_memory_bytes = 16 * mebibyte;
+// What one nearly empty node may use under light load.
+constexpr std::uint64_t node_memory_bytes = 8 * mebibyte;
 constexpr std::uint64_t node_disk_bytes = 2 * mebibyte;
-constexpr std::uint64_t node_thread_count = 12;
+constexpr std::uint64_t node_thread_count = 10;
 constexpr std::uint64_t node_file_count = 64;
 
 constexpr std::uint64_t min_cache_bytes = 4 * mebibyte;
@@ -60,7 +60,7 @@ std::uint64_t get_memory_bytes() {
 }
 
 std::uint64_t get_system_thread_count() {
-  struct sysinfo system {};
+  struct sysinfo system{};
   sysinfo(&system);
   return system.procs;
 }

@@ -17,14 +17,10 @@ struct Column {
   std::string_view title;
   std::string_view field;
 };
-constexpr std::array columns{Column{"NAME", "name"},
-                             Column{"SHARD", "shard"},
-                             Column{"STATE", "state"},
-                             Column{"ADDRESS", "address"},
-                             Column{"PID", "pid"},
-                             Column{"HTTP", "metrics_port"},
-                             Column{"TERM", "term"},
-                             Column{"APPLIED", "applied_index"},
+constexpr std::array columns{Column{"NAME", "name"},    Column{"SHARD", "shard"},
+                             Column{"STATE", "state"},  Column{"ADDRESS", "address"},
+                             Column{"PID", "pid"},      Column{"HTTP", "metrics_port"},
+                             Column{"TERM", "term"},    Column{"APPLIED", "applied_index"},
                              Column{"LAG_MS", "lag_ms"}};
 
 std::string format_cell(ValueView value) {
@@ -40,7 +36,8 @@ std::string format_note(DocumentView node) {
                        total.to_int64() / mebibyte);
   }
   if (node.get("pid").is_null()) return "not running";
-  return format_cell(node.get("waiting_for")) + format_cell(node.get("error"));
+  const std::string waiting_for = format_cell(node.get("waiting_for"));
+  return waiting_for.empty() ? format_cell(node.get("error")) : "waiting for " + waiting_for;
 }
 
 }  // namespace

@@ -104,10 +104,11 @@ std::string remove_sets_with_primary(Administrator& administrator,
   std::map<std::string, std::string> explanations;
   for (const node::MemberReport& report : administrator.query_members(replica_sets)) {
     if (report.status.ok() && report.status->state() == "primary") elected.insert(report.set_name);
-    explanations[report.set_name] += fmt::format(
-        "\n  {}: {}", report.peer.name,
-        report.status.ok() ? report.status->state() + " " + report.status->waiting_for()
-                           : report.status.error().message);
+    explanations[report.set_name] +=
+        fmt::format("\n  {}: {}", report.peer.name,
+                    report.status.ok()
+                        ? report.status->state() + ", waiting for " + report.status->waiting_for()
+                        : report.status.error().message);
   }
   std::erase_if(replica_sets, [&](const auto& set) { return elected.contains(set.name()); });
   if (replica_sets.empty()) return {};

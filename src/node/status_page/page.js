@@ -157,7 +157,7 @@ function createMember(member) {
       `${formatBytes(member.rebuild_copied_bytes)} of ${formatBytes(member.rebuild_total_bytes)}`,
     );
   }
-  if (member.waiting_for) facts.push(member.waiting_for);
+  if (member.waiting_for) facts.push(`waiting for ${member.waiting_for}`);
   const text = `${member.name}: ${facts.join(', ')}`;
   const element = createElement('span', `member ${member.state}`, text);
   element.title = member.address;
