@@ -23,6 +23,9 @@ struct Options {
   // Requests from routers that may be in progress; more are refused as overloaded.
   std::uint32_t max_concurrent_requests = 32768;
 
+  // An update of a document of at least this size is logged as an exact patch.
+  std::uint64_t min_patched_document_bytes = 16 * kibibyte;
+
   // One slice of work on the loop thread, and one log entry, end at either limit.
   std::uint32_t slice_documents = 256;
   std::uint64_t slice_bytes = 512 * kibibyte;

@@ -49,6 +49,8 @@ void draw_shard_options(ParameterSource& source, node::Settings& settings) {
   DRAW_PARAMETER(source, settings, shard.mark_chunk_count, 3, 2048);
   DRAW_PARAMETER(source, settings, shard.min_segment_bytes, 256, 32 * kibibyte);
   DRAW_PARAMETER(source, settings, shard.statistics_interval, 200ms, 2s);
+  DRAW_PARAMETER(source, settings, shard.statistics_checkpoint_interval, 500ms, 10s);
+  DRAW_PARAMETER(source, settings, shard.min_patched_document_bytes, 0, 16 * kibibyte);
 }
 
 void draw_config_options(ParameterSource& source, node::Settings& settings) {

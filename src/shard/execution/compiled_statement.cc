@@ -26,6 +26,14 @@ Result<CompiledStatement> CompiledStatement::compile(const messages::Statement& 
                                                      const query::QueryContext& context) {
   CompiledStatement compiled(statement);
   const DocumentView filter(statement.filter());
+  // The order decides which of several errors is reported, as in MongoDB.
+  if (statement.kind() == messages::STATEMENT_KIND_UPDATE) {
+    const query::UpdateStatement update{.filter = filter,
+                                        .update = DocumentView(statement.document()),
+                                        .is_pipeline = statement.is_pipeline(),
+                                        .array_filters = DocumentView(statement.array_filters())};
+    ASSIGN_OR_RETURN(compiled.update_, query::Update::compile(update, context));
+  }
   if (!statement.is_filter_exact() && !filter.empty()) {
     ASSIGN_OR_RETURN(compiled.matcher_, query::Matcher::compile(filter, context));
   }
@@ -33,13 +41,6 @@ Result<CompiledStatement> CompiledStatement::compile(const messages::Statement& 
     ASSIGN_OR_RETURN(
         compiled.projection_,
         query::Projection::compile(DocumentView(statement.projection()), filter, context));
-  }
-  if (statement.kind() == messages::STATEMENT_KIND_UPDATE) {
-    const query::UpdateStatement update{.filter = filter,
-                                        .update = DocumentView(statement.document()),
-                                        .is_pipeline = statement.is_pipeline(),
-                                        .array_filters = DocumentView(statement.array_filters())};
-    ASSIGN_OR_RETURN(compiled.update_, query::Update::compile(update, context));
   }
   return compiled;
 }

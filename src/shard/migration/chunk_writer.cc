@@ -43,7 +43,9 @@ Status ChunkWriter::stage_record(Transaction& transaction, const Item& item) {
   ASSIGN_OR_RETURN(const RetryRecord record, parse_record<RetryRecord>(*item.value));
   ASSIGN_OR_RETURN(const std::optional<MarkRecord> mark,
                    read_mark(transaction, get_mark_key_of_record(item.key)));
-  if (is_record_current(record, mark)) transaction.put(item.key, item.value, MutationKind::put_uncached);
+  if (!is_record_current(record, mark)) return {};
+  WAYBILL_PROBE(transaction.get_context().runtime, "shard_retry_record_migrated");
+  transaction.put(item.key, item.value, MutationKind::put_uncached);
   return {};
 }
 

@@ -47,6 +47,7 @@ void Donation::collect_changes(std::span<const Mutation> mutations) {
     change_bytes_ += get_change_bytes(change->first, change->second);
   }
   if (change_bytes_ > context_.options.max_donation_bytes) {
+    WAYBILL_PROBE(context_.runtime, "shard_donation_overflowed");
     has_overflowed_ = true;
     is_collecting_ = false;
     changes_.clear();

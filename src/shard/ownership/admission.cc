@@ -74,6 +74,7 @@ Task<Result<const Collection*>> Admission::admit_request(const messages::Request
   Verdict verdict = check_request(catalog_, header, access);
   if (must_wait(verdict)) {
     if (queued_count_ >= options_.max_queued_requests) {
+      WAYBILL_PROBE(runtime_, "shard_queue_full");
       co_return make_error(ErrorCode::overloaded, "{} requests already wait for a migration",
                            queued_count_);
     }

@@ -56,6 +56,7 @@ Status WriteSession::check_mark() const {
                                            number, mark_.transaction_number()));
   }
   if (mark_.state() == MarkRecord::EXPIRED) {
+    WAYBILL_PROBE(runtime, "shard_expired_records_refused");
     return mark_outcome_unknown(make_error(ErrorCode::incomplete_transaction_history,
                                            "the retry records of txnNumber {} have expired",
                                            number));

@@ -9,6 +9,7 @@ constexpr char format_version = 1;
 constexpr std::size_t header_bytes = 9;
 
 std::string_view get_value_bytes(const Mutation& mutation) {
+  if (mutation.kind == MutationKind::patch) return mutation.patch;
   return mutation.value ? std::string_view(*mutation.value) : std::string_view();
 }
 
@@ -47,15 +48,17 @@ Result<std::vector<Mutation>> decode_payload(std::string_view payload) {
     const std::size_t key_size = load_little_endian<std::uint32_t>(payload.data() + 1);
     const std::size_t value_size = load_little_endian<std::uint32_t>(payload.data() + 5);
     const std::size_t size = header_bytes + key_size + value_size;
-    const bool is_known = kind >= MutationKind::put && kind <= MutationKind::remove_range;
+    const bool is_known = kind >= MutationKind::put && kind <= MutationKind::patch;
     if (!is_known || key_size == 0 || size > payload.size()) break;
 
     Mutation& mutation = mutations.emplace_back();
     mutation.kind = kind;
     mutation.key = payload.substr(header_bytes, key_size);
-    if (kind != MutationKind::remove) {
-      mutation.value =
-          storage::make_value(std::string(payload.substr(size - value_size, value_size)));
+    const std::string_view value = payload.substr(size - value_size, value_size);
+    if (kind == MutationKind::patch) {
+      mutation.patch = value;
+    } else if (kind != MutationKind::remove) {
+      mutation.value = storage::make_value(std::string(value));
     }
     payload.remove_prefix(size);
   }

@@ -23,13 +23,17 @@ enum class MutationKind : std::uint8_t {
   remove = 3,
   // Removes the keys from `key`, inclusive, to `value`, exclusive.
   remove_range = 4,
+  // A put that the log holds as a patch of the key's previous value; see patch.h.
+  patch = 5,
 };
 
 struct Mutation {
   MutationKind kind = MutationKind::put;
   std::string key;
-  // Null exactly for MutationKind::remove.
+  // Null for MutationKind::remove, and for a decoded patch until it is applied.
   storage::Value value;
+  // Only for MutationKind::patch.
+  std::string patch;
 };
 
 // Returns the number of bytes that append_mutation appends.

@@ -1,5 +1,7 @@
 #include "shard/state/overlay.h"
 
+#include <ranges>
+
 namespace waybill::shard {
 
 Overlay::Watch::Watch(Overlay& overlay, storage::KeyRange range) : range_(std::move(range)) {
@@ -22,7 +24,7 @@ std::optional<storage::Value> Overlay::find_value(std::string_view key) const {
 void Overlay::stage_mutation(Mutation mutation) {
   const Mutation& staged = mutations_.emplace_back(std::move(mutation));
   ++staged_count_;
-  staged_bytes_ += get_encoded_size(staged);
+  staged_bytes_ += staged.key.size() + (staged.value ? staged.value->size() : 0);
   if (staged.kind == MutationKind::remove_range) return;
   const auto [existing, is_new] = last_mutations_.emplace(staged.key, &staged);
   if (!is_new) {
@@ -33,10 +35,11 @@ void Overlay::stage_mutation(Mutation mutation) {
 }
 
 std::string Overlay::encode_staged() const {
-  std::string payload = begin_payload(staged_bytes_);
-  for (std::size_t index = mutations_.size() - staged_count_; index < mutations_.size(); ++index) {
-    append_mutation(payload, mutations_[index]);
-  }
+  const auto staged = mutations_ | std::views::drop(mutations_.size() - staged_count_);
+  std::size_t encoded_bytes = 0;
+  for (const Mutation& mutation : staged) encoded_bytes += get_encoded_size(mutation);
+  std::string payload = begin_payload(encoded_bytes);
+  for (const Mutation& mutation : staged) append_mutation(payload, mutation);
   return payload;
 }
 

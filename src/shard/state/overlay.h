@@ -45,6 +45,7 @@ class Overlay {
 
   // Adds a mutation to the next entry. Call seal_entry before the next suspension.
   void stage_mutation(Mutation mutation);
+  // Of the staged keys and whole values.
   std::size_t get_staged_bytes() const { return staged_bytes_; }
   std::string encode_staged() const;
   // Records that the staged mutations were appended at `index`.

@@ -1,7 +1,11 @@
 #include "shard/state/state_machine.h"
 
+#include <algorithm>
+#include <map>
+
 #include "shard/ownership/catalog.h"
 #include "shard/state/overlay.h"
+#include "shard/state/patch.h"
 #include "shard/state/range_reader.h"
 #include "shard/state/storage_keys.h"
 
@@ -15,9 +19,32 @@ void add_to_batch(storage::WriteBatch& batch, Mutation mutation) {
     batch.remove_range({std::move(mutation.key), *mutation.value});
     return;
   }
-  const bool is_cached = mutation.kind == MutationKind::put;
+  const bool is_cached = mutation.value && mutation.kind != MutationKind::put_uncached;
   batch.put(std::move(mutation.key), std::move(mutation.value),
             is_cached ? storage::CachePolicy::keep : storage::CachePolicy::bypass);
+}
+
+bool is_patch(const Mutation& mutation) { return mutation.kind == MutationKind::patch; }
+
+// Computes the values of the patches among the mutations of the next entry.
+Task<Status> resolve_patches(ShardContext& context, std::span<Mutation> mutations) {
+  std::map<std::string_view, storage::Value> values;
+  for (Mutation& mutation : mutations) {
+    if (is_patch(mutation)) {
+      const auto earlier = values.find(mutation.key);
+      storage::Value predecessor;
+      if (earlier != values.end()) {
+        predecessor = earlier->second;
+      } else {
+        CO_ASSIGN_OR_RETURN(predecessor, co_await context.store.get(mutation.key));
+      }
+      WAYBILL_PROBE(context.runtime, "shard_patch_applied");
+      CO_ASSIGN_OR_RETURN(std::string value, apply_patch(predecessor ? std::string_view(*predecessor) : "", mutation.patch));
+      mutation.value = storage::make_value(std::move(value));
+    }
+    values[mutation.key] = mutation.value;
+  }
+  co_return Status();
 }
 
 }  // namespace
@@ -49,6 +76,9 @@ Task<Status> StateMachine::apply_entry(const replication::Entry& entry) {
     listener_.observe_commit(*mutations);
   } else {
     CO_ASSIGN_OR_RETURN(mutations, decode_payload(entry.payload));
+    if (std::ranges::any_of(*mutations, is_patch)) {
+      CO_RETURN_IF_ERROR(co_await resolve_patches(context_, *mutations));
+    }
   }
   CO_RETURN_IF_ERROR(context_.catalog.apply_mutations(*mutations));
 

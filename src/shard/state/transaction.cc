@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "shard/ownership/catalog.h"
+#include "shard/state/patch.h"
 #include "shard/state/storage_keys.h"
 
 namespace waybill::shard {
@@ -93,6 +94,12 @@ void Transaction::stage_mutation(Mutation mutation) {
 
 void Transaction::put(std::string key, storage::Value value, MutationKind kind) {
   stage_mutation({kind, std::move(key), std::move(value)});
+}
+
+void Transaction::put_as_patch(std::string key, const std::string& old_value, storage::Value value) {
+  std::string patch = compute_patch(old_value, *value);
+  if (patch.size() > value->size() / 2) return put(std::move(key), std::move(value));
+  stage_mutation({MutationKind::patch, std::move(key), std::move(value), std::move(patch)});
 }
 
 void Transaction::remove(std::string key) {

@@ -56,6 +56,8 @@ class Transaction {
   void put(std::string key, std::string value, MutationKind kind = MutationKind::put) {
     put(std::move(key), storage::make_value(std::move(value)), kind);
   }
+  // A put that is logged as a patch of `old_value`, the key's latest value, if that is much smaller.
+  void put_as_patch(std::string key, const std::string& old_value, storage::Value value);
   void remove(std::string key);
   // See Overlay for the precondition.
   void remove_range(storage::KeyRange range);

@@ -1,0 +1,22 @@
+#pragma once
+
+// An exact patch: bytes that turn one named predecessor into its successor.
+//
+//   patch       = predecessor_checksum:u64 instruction*            (little-endian)
+//   instruction = literal_size:u32 copy_offset:u32 copy_size:u32 literal
+//
+// An instruction appends its literal, and then copy_size bytes of the predecessor.
+
+#include <string>
+#include <string_view>
+
+#include "base/result.h"
+
+namespace waybill::shard {
+
+std::string compute_patch(std::string_view predecessor, std::string_view successor);
+
+// Fails with corruption if `patch` is malformed or names another predecessor.
+Result<std::string> apply_patch(std::string_view predecessor, std::string_view patch);
+
+}  // namespace waybill::shard
