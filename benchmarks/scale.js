@@ -12,7 +12,7 @@ const experiments = {
   refresh: { run: measureRefresh, defaults: { duration: 15 } },
   'cold-start': { run: measureColdStart, defaults: {} },
   soak: { run: measureSoak, defaults: { duration: 1800, rate: 5000 } },
-  balancer: { run: measureBalancer, defaults: { duration: 300 } },
+  balancer: { run: measureBalancer, defaults: { duration: 180 } },
   footprint: {
     run: measureFootprint,
     defaults: {

@@ -88,6 +88,11 @@ export async function measureBalancer(cluster) {
       flags: { 'hot-interval-share': 0.5, 'hot-interval-width': 0.01 },
       disturb: startBalancer,
     },
+    // The hottest keys keep changing, so this phase lasts for the whole --duration.
+    increasing_keys: {
+      flags: { increasing: true, mix: 'main', zipf: 0.99, 'recent-share': 1 },
+      disturb: startBalancer,
+    },
   };
   for (const [phase, { flags, disturb }] of Object.entries(phases)) {
     if (disturb === startBalancer) await client.db('admin').command({ balancerStop: 1 });

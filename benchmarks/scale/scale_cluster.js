@@ -62,7 +62,14 @@ export class ScaleCluster extends Cluster {
   async startWorkload(flags) {
     const { documents, ranges, routers, rate, duration } = this.parameters;
     this.#bench = startBench({
-      ...{ uri: this.uri, documents, ranges, rate, duration, connections: 2 * routers },
+      ...{
+        uri: this.uri,
+        documents,
+        ranges,
+        rate,
+        duration,
+        connections: Math.max(128, 2 * routers),
+      },
       ...{ 'skip-load': true, 'max-key-share': 0.005, ...flags },
     });
     await this.#bench.waitUntilRunning();

@@ -61,6 +61,8 @@ Task<Balancer::StatisticsByShard> Balancer::collect_statistics() {
   const messages::StatisticsRequest request;
   std::vector<ShardId> shards;
   std::vector<Task<Result<messages::StatisticsReply>>> calls;
+  calls.reserve(context_.catalog.shards.size());
+  shards.reserve(context_.catalog.shards.size());
   for (const auto& [id, shard] : context_.catalog.shards) {
     shards.push_back(id);
     calls.push_back(
