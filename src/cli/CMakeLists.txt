@@ -1,4 +1,4 @@
-waybill_library(cli DEPENDS base runtime document security checker node cluster bench simulation)
+waybill_library(cli DEPENDS base runtime document security checker backup node cluster bench simulation)
 
 add_executable(waybill main.cc)
 target_link_libraries(waybill PRIVATE waybill_cli)

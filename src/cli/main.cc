@@ -16,6 +16,7 @@ int main(int argc, char** argv) {
   int exit_code = 0;
   cli::register_cluster_commands(app, exit_code);
   cli::register_node_commands(app, exit_code);
+  cli::register_backup_commands(app, exit_code);
   bench::register_command(app, exit_code);
   simulation::register_command(app, exit_code);
   checker::register_command(app, exit_code);

@@ -180,7 +180,13 @@ Status check_format_version(const ClusterRecord& cluster) {
 }
 
 Task<Result<Catalog>> load_catalog(storage::Store& store) {
-  const storage::Snapshot snapshot = store.get_snapshot();
+  return load_catalog(
+      [&store, snapshot = store.get_snapshot()](const storage::ScanRequest& request) {
+        return store.scan(snapshot, request);
+      });
+}
+
+Task<Result<Catalog>> load_catalog(ScanFunction scan) {
   RecordParser parser;
   static constexpr char tags[] = {cluster_tag,  collection_tag, routing_tag, shard_tag,
                                   database_tag, migration_tag,  user_tag};
@@ -188,7 +194,7 @@ Task<Result<Catalog>> load_catalog(storage::Store& store) {
     storage::ScanRequest request;
     request.range = storage::make_prefix_range(make_key(tag));
     for (bool is_complete = false; !is_complete;) {
-      CO_ASSIGN_OR_RETURN(const storage::ScanResult result, co_await store.scan(snapshot, request));
+      CO_ASSIGN_OR_RETURN(const storage::ScanResult result, co_await scan(request));
       for (const auto& [key, value] : result.entries) {
         if (!parser.parse_record(key, value)) co_return describe_unreadable_record(key);
       }

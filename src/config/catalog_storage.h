@@ -12,6 +12,7 @@
 //   'u' name                         UserRecord
 //   'm' name 0x00 session            MarkRecord
 
+#include <functional>
 #include <string_view>
 #include <vector>
 
@@ -25,6 +26,9 @@ storage::WriteBatch make_write_batch(const Catalog& catalog, const CatalogChange
 
 // Fails with unsupported_format if another release wrote the catalog.
 Task<Result<Catalog>> load_catalog(storage::Store& store);
+// As above, through a function that scans one unchanging state.
+using ScanFunction = std::function<Task<Result<storage::ScanResult>>(const storage::ScanRequest&)>;
+Task<Result<Catalog>> load_catalog(ScanFunction scan);
 Status check_format_version(const ClusterRecord& cluster);
 
 std::string make_mark_key(std::string_view collection, std::string_view session);

@@ -13,9 +13,14 @@ std::string get_membership_key() { return reserved_key_prefix + std::string("mem
 }  // namespace
 
 Applier::Applier(ReplicaState& state, StateMachine& state_machine)
-    : state_(state), state_machine_(state_machine), mutex_(state.runtime), tasks_(state.runtime) {}
+    : state_(state),
+      state_machine_(state_machine),
+      snapshot_holder_(state),
+      mutex_(state.runtime),
+      tasks_(state.runtime) {}
 
 Task<Status> Applier::load_state() {
+  snapshot_holder_.release_all();
   const std::string key = get_membership_key();
   CO_ASSIGN_OR_RETURN(const storage::Value membership, co_await state_.store.get(key));
   if (membership) {
@@ -87,6 +92,7 @@ Task<Status> Applier::apply_slice() {
     }
   }
   for (const EntryPointer& entry : entries) {
+    snapshot_holder_.capture_before(entry->position.time);
     if (entry->kind == EntryKind::command) {
       CO_RETURN_IF_ERROR(co_await state_machine_.apply_entry(*entry));
     } else if (entry->kind == EntryKind::membership) {

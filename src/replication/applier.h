@@ -3,6 +3,7 @@
 #include <map>
 
 #include "replication/replica_state.h"
+#include "replication/snapshot_holder.h"
 #include "replication/state_machine.h"
 
 namespace waybill::replication {
@@ -26,6 +27,8 @@ class Applier {
   Task<Status> wait_until_applied(LogIndex index, MonotonicTime deadline);
   void wake_waiters();
 
+  SnapshotHolder& get_snapshot_holder() { return snapshot_holder_; }
+
  private:
   Task<> run_loop();
   Task<Status> apply_slice();
@@ -34,6 +37,7 @@ class Applier {
 
   ReplicaState& state_;
   StateMachine& state_machine_;
+  SnapshotHolder snapshot_holder_;
   std::map<LogIndex, Condition> waiters_by_index_;
 
   Mutex mutex_;

@@ -88,6 +88,21 @@ Result<std::shared_ptr<Primary>> Consensus::find_primary_of(Term term) {
                              fmt::format("is not the primary of term {}", term));
 }
 
+Task<Status> Consensus::catch_up(HybridTime time, MonotonicTime deadline) {
+  CO_RETURN_IF_ERROR(state_.check_serving());
+  if (state_.role == Role::primary) {
+    const std::shared_ptr<Primary> primary = primary_;
+    Result<LogIndex> index = co_await primary->commit_through_time(time, deadline);
+    if (index.ok()) co_return Status();
+    index.error().outcome_unknown = false;
+    co_return std::move(index).error();
+  }
+  const Status status = co_await freshness_.catch_up(time, deadline);
+  if (status.ok()) co_return state_.check_serving();
+  co_return state_.make_refusal(ErrorCode::follower_lagging,
+                                "cannot catch up with the primary: " + status.error().message);
+}
+
 void Consensus::handle_announcement(const Announcement& announcement) {
   const Term term{announcement.term()};
   observe_term(term);

@@ -30,6 +30,9 @@ class Consensus {
   // Adopts `term` if it is newer, then returns the active role of that term, or not_primary.
   Result<std::shared_ptr<Primary>> find_primary_of(Term term);
 
+  // Suspends until the applied state covers `time` and all that was committed before the call.
+  Task<Status> catch_up(HybridTime time, MonotonicTime deadline);
+
   // These require a started member.
   Task<Result<VoteReply>> handle_vote_request(const VoteRequest& request);
   void handle_announcement(const Announcement& announcement);

@@ -9,6 +9,7 @@ namespace waybill::replication {
 namespace {
 
 constexpr Duration max_discovery_wait = 1s;
+constexpr std::size_t max_scan_entries = 16384;
 
 Status check_started(const ReplicaState& state) {
   if (state.is_started) return {};
@@ -62,6 +63,50 @@ Task<Result<ReplicaSet>> serve_change_members(Consensus& consensus,
   co_return state.committed_members;
 }
 
+Task<Result<LogTimeReply>> serve_log_time(Consensus& consensus, const Empty& /*request*/) {
+  const ReplicaState& state = consensus.get_state();
+  CO_ASSIGN_OR_RETURN(const auto primary, consensus.find_primary_of(state.get_term()));
+  // Losing the quorum ends the role, and with it this wait.
+  CO_RETURN_IF_ERROR(co_await primary->commit_through_time(HybridTime{}, no_deadline));
+  LogTimeReply reply;
+  reply.set_time(to_underlying(state.applied_position.time));
+  *reply.mutable_replica_set() = state.committed_members;
+  co_return reply;
+}
+
+Task<Result<Empty>> serve_hold(SnapshotHolder& holder, const HoldSnapshotRequest& request) {
+  CO_RETURN_IF_ERROR(holder.hold_snapshot(HybridTime{request.time()}, request.duration_ms() * 1ms));
+  co_return Empty();
+}
+
+Task<Result<ScanSnapshotReply>> serve_scan(Consensus& consensus,
+                                           const ScanSnapshotRequest& request) {
+  ReplicaState& state = consensus.get_state();
+  const SnapshotHolder& holder = consensus.get_applier().get_snapshot_holder();
+  const HybridTime time{request.time()};
+  CO_ASSIGN_OR_RETURN(std::optional<storage::Snapshot> snapshot, holder.find_snapshot(time));
+  if (!snapshot) {
+    const MonotonicTime deadline = state.runtime.get_deadline_after(state.options.max_follower_lag);
+    CO_RETURN_IF_ERROR(co_await consensus.catch_up(get_successor(time), deadline));
+    CO_ASSIGN_OR_RETURN(snapshot, holder.find_snapshot(time));
+    if (!snapshot)
+      co_return state.make_refusal(ErrorCode::follower_lagging, "has not reached the time");
+  }
+  storage::ScanRequest scan;
+  scan.range = {request.begin(), request.end()};
+  scan.max_entries = max_scan_entries;
+  CO_ASSIGN_OR_RETURN(storage::ScanResult result, co_await state.store.scan(*snapshot, scan));
+  ScanSnapshotReply reply;
+  for (storage::KeyValue& entry : result.entries) {
+    reply.add_keys(std::move(entry.key));
+    reply.add_values(std::move(entry.value));
+  }
+  if (!result.is_complete && !result.remaining_range.is_empty()) {
+    reply.set_resume_key(std::move(result.remaining_range.begin));
+  }
+  co_return reply;
+}
+
 Task<Result<PullReply>> serve_pull(Consensus& consensus, const PullRequest& request) {
   CO_ASSIGN_OR_RETURN(const auto primary, consensus.find_primary_of(Term{request.term()}));
   co_return co_await primary->serve_pull(request);
@@ -86,7 +131,8 @@ Task<Result<Empty>> serve_take_over(Consensus& consensus, const TermMessage& req
   co_return Empty();
 }
 
-Task<Result<IndexReply>> serve_recovery_index(Consensus& consensus, const RecoveryRequest& request) {
+Task<Result<IndexReply>> serve_recovery_index(Consensus& consensus,
+                                              const RecoveryRequest& request) {
   CO_ASSIGN_OR_RETURN(const auto primary, consensus.find_primary_of(Term{request.term()}));
   const ReplicaState& state = consensus.get_state();
   const MonotonicTime deadline = state.runtime.get_deadline_after(state.options.election_timeout);
@@ -97,7 +143,8 @@ Task<Result<IndexReply>> serve_commit_index(Consensus& consensus, const CommitRe
   CO_ASSIGN_OR_RETURN(const auto primary, consensus.find_primary_of(Term{request.term()}));
   const ReplicaState& state = consensus.get_state();
   const MonotonicTime deadline = state.runtime.get_deadline_after(state.options.election_timeout);
-  co_return make_index_reply(co_await primary->commit_through_time(HybridTime{request.time()}, deadline));
+  co_return make_index_reply(
+      co_await primary->commit_through_time(HybridTime{request.time()}, deadline));
 }
 
 Task<Result<CheckpointManifest>> serve_checkpoint(CheckpointServer& checkpoints,
@@ -117,8 +164,8 @@ Task<Result<Empty>> serve_release(CheckpointServer& checkpoints, const Checkpoin
 template <typename Request, typename Reply, typename Target>
 void bind_handler(rpc::Server& server, rpc::Method<Request, Reply> method, Target& target,
                   Task<Result<Reply>> (*handler)(Target&, const Request&)) {
-  server.register_handler(method,
-                          [&target, handler](const Request& request) { return handler(target, request); });
+  server.register_handler(
+      method, [&target, handler](const Request& request) { return handler(target, request); });
 }
 
 }  // namespace
@@ -129,6 +176,10 @@ void register_handlers(rpc::Server& server, Replica& replica, Consensus& consens
   bind_handler(server, step_down_method, replica, serve_step_down);
   bind_handler(server, find_primary_method, consensus, serve_find_primary);
   bind_handler(server, change_members_method, consensus, serve_change_members);
+  bind_handler(server, get_log_time_method, consensus, serve_log_time);
+  bind_handler(server, hold_snapshot_method, consensus.get_applier().get_snapshot_holder(),
+               serve_hold);
+  bind_handler(server, scan_snapshot_method, consensus, serve_scan);
   bind_handler(server, pull_method, consensus, serve_pull);
   bind_handler(server, vote_method, consensus, serve_vote);
   bind_handler(server, announce_method, consensus, serve_announcement);

@@ -10,11 +10,14 @@ inline constexpr rpc::Method<Empty, MemberStatus> get_status_method{100};
 inline constexpr rpc::Method<FindPrimaryRequest, FindPrimaryReply> find_primary_method{101};
 // Calls Replica::trust_disk.
 inline constexpr rpc::Method<Empty, Empty> trust_disk_method{102};
+inline constexpr rpc::Method<HoldSnapshotRequest, Empty> hold_snapshot_method{105};
+inline constexpr rpc::Method<ScanSnapshotRequest, ScanSnapshotReply> scan_snapshot_method{106};
 
 // Served by the primary; call them through a ReplicaSetClient.
 // Calls Replica::transfer_leadership.
 inline constexpr rpc::Method<Empty, Empty> step_down_method{103};
 // Replies with the committed membership. Fails with `timeout` while the added member catches up.
 inline constexpr rpc::Method<ChangeMembersRequest, ReplicaSet> change_members_method{104};
+inline constexpr rpc::Method<Empty, LogTimeReply> get_log_time_method{107};
 
 }  // namespace waybill::replication

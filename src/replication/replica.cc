@@ -19,35 +19,15 @@ Result<std::shared_ptr<Primary>> find_role(Consensus& consensus, Term term) {
   return make_not_primary_error(consensus.get_state());
 }
 
-Status check_serving(const ReplicaState& state) {
-  if (state.is_rebuilding) return state.make_refusal(ErrorCode::recovering, "is rebuilding");
-  if (!state.is_started || state.ballot.is_recovering()) {
-    return state.make_refusal(ErrorCode::recovering, "is recovering");
-  }
-  return {};
+Duration choose_lag_bound(const Options& options, Duration max_lag) {
+  return max_lag > Duration::zero() ? std::min(max_lag, options.max_follower_lag)
+                                    : options.max_follower_lag;
 }
 
 Status check_follower(const ReplicaState& state) {
-  RETURN_IF_ERROR(check_serving(state));
+  RETURN_IF_ERROR(state.check_serving());
   if (state.role != Role::primary) return {};
   return state.make_refusal(ErrorCode::follower_lagging, "is the primary, not a follower");
-}
-
-// Suspends until the applied state covers `time` and all that was committed before the call.
-Task<Status> catch_up(Consensus& consensus, HybridTime time, MonotonicTime deadline) {
-  const ReplicaState& state = consensus.get_state();
-  CO_RETURN_IF_ERROR(check_serving(state));
-  if (state.role == Role::primary) {
-    const std::shared_ptr<Primary> primary = consensus.get_primary();
-    Result<LogIndex> index = co_await primary->commit_through_time(time, deadline);
-    if (index.ok()) co_return Status();
-    index.error().outcome_unknown = false;
-    co_return std::move(index).error();
-  }
-  const Status status = co_await consensus.get_freshness().catch_up(time, deadline);
-  if (status.ok()) co_return check_serving(state);
-  co_return state.make_refusal(ErrorCode::follower_lagging,
-                               "cannot catch up with the primary: " + status.error().message);
 }
 
 }  // namespace
@@ -128,45 +108,47 @@ Task<Status> Replica::confirm_primary(Term term, Confirmation confirmation,
   co_return co_await primary->confirm_with_quorum(deadline);
 }
 
-Status Replica::check_follower_read() {
+Status Replica::check_follower_read(Duration max_lag) {
   const ReplicaState& state = consensus_->get_state();
+  const Duration bound = choose_lag_bound(state.options, max_lag);
   RETURN_IF_ERROR(check_follower(state));
   const std::optional<Duration> lag = consensus_->get_freshness().measure_lag();
-  if (lag && *lag <= state.options.max_follower_lag) return {};
+  if (lag && *lag <= bound) return {};
   return state.make_refusal(
       ErrorCode::follower_lagging,
-      fmt::format("may be more than max_follower_lag_ms={} behind the primary",
-                  to_milliseconds(state.options.max_follower_lag)));
+      fmt::format("may be more than {} ms behind the primary", to_milliseconds(bound)));
 }
 
-Task<Status> Replica::prepare_follower_read(HybridTime after_time, MonotonicTime deadline) {
+Task<Status> Replica::prepare_follower_read(HybridTime after_time, MonotonicTime deadline,
+                                            Duration max_lag) {
   const ReplicaState& state = consensus_->get_state();
   const Options& options = state.options;
+  const Duration bound = choose_lag_bound(options, max_lag);
   CO_RETURN_IF_ERROR(check_follower(state));
   const std::optional<Duration> lag = consensus_->get_freshness().measure_lag();
   // The slack keeps the bound from passing between this check and the one after the read.
-  if (lag && *lag <= options.max_follower_lag / 2 && get_applied_time() >= after_time) {
+  if (lag && *lag <= bound / 2 && get_applied_time() >= after_time) {
     co_return Status();
   }
-  const bool is_within_bound = lag && *lag <= options.max_follower_lag;
+  const bool is_within_bound = lag && *lag <= bound;
   const Duration timeout = is_within_bound && get_applied_time() < after_time
-                               ? std::max(options.max_follower_lag, options.election_timeout)
+                               ? std::max(bound, options.election_timeout)
                                : options.election_timeout;
   deadline = std::min(deadline, state.runtime.get_deadline_after(timeout));
-  const Status caught_up = co_await catch_up(*consensus_, after_time, deadline);
+  const Status caught_up = co_await consensus_->catch_up(after_time, deadline);
   if (get_applied_time() < after_time) co_return caught_up;
-  Status readable = check_follower_read();
+  Status readable = check_follower_read(max_lag);
   if (!readable.ok()) WAYBILL_PROBE(state.runtime, "lagging_follower_refused_read");
   co_return readable;
 }
 
 Task<Status> Replica::wait_for_time(HybridTime time, MonotonicTime deadline) {
   if (is_serving() && get_applied_time() >= time) co_return Status();
-  co_return co_await catch_up(*consensus_, time, deadline);
+  co_return co_await consensus_->catch_up(time, deadline);
 }
 
 Task<Status> Replica::wait_until_current(MonotonicTime deadline) {
-  return catch_up(*consensus_, HybridTime{}, deadline);
+  return consensus_->catch_up(HybridTime{}, deadline);
 }
 
 bool Replica::is_serving() const {

@@ -80,10 +80,12 @@ class Replica {
 
   // Succeeds if this member is a follower that may serve reads: not recovering, not rebuilding and
   // within max_follower_lag. A primary refuses with follower_lagging.
-  Status check_follower_read();
+  // A positive `max_lag` lowers that bound.
+  Status check_follower_read(Duration max_lag = {});
   // Suspends until check_follower_read succeeds and get_applied_time() >= `after_time`, asking the
   // primary to advance an idle log. Refuses early if the primary does not answer.
-  Task<Status> prepare_follower_read(HybridTime after_time, MonotonicTime deadline);
+  Task<Status> prepare_follower_read(HybridTime after_time, MonotonicTime deadline,
+                                     Duration max_lag = {});
   // In any role: suspends until get_applied_time() >= `time`, advancing an idle log.
   Task<Status> wait_for_time(HybridTime time, MonotonicTime deadline);
   // In any role: suspends until this member has applied all that was committed before the call.

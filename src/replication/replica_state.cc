@@ -23,12 +23,13 @@ ReplicaState::ReplicaState(Runtime& node_runtime, Options replica_options,
 
 Task<Result<std::shared_ptr<Log>>> ReplicaState::open_log(const std::string& log_name,
                                                           LogPosition anchor) {
-  return Log::open(runtime, options, options.directory + "/" + log_name, anchor, [this](bool has_new_segment) {
-    if (has_new_segment) log_grown.notify_all();
-    ballot.set_durable_entry(log->get_durable_id());
-    log_synced.notify_all();
-    handle_log_sync();
-  });
+  return Log::open(runtime, options, options.directory + "/" + log_name, anchor,
+                   [this](bool has_new_segment) {
+                     if (has_new_segment) log_grown.notify_all();
+                     ballot.set_durable_entry(log->get_durable_id());
+                     log_synced.notify_all();
+                     handle_log_sync();
+                   });
 }
 
 void ReplicaState::advance_commit_index(LogIndex index) {
@@ -88,6 +89,13 @@ void ReplicaState::refresh_members() {
   } else {
     runtime.stop_on_fatal_error(parsed.error().message);
   }
+}
+
+Status ReplicaState::check_serving() const {
+  if (is_rebuilding) return make_refusal(ErrorCode::recovering, "is rebuilding");
+  if (!is_started || ballot.is_recovering())
+    return make_refusal(ErrorCode::recovering, "is recovering");
+  return {};
 }
 
 FindPrimaryReply ReplicaState::describe_primary() const {

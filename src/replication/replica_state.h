@@ -52,6 +52,8 @@ struct ReplicaState {
   // Recomputes `members`. Call after the log or committed_members has changed.
   void refresh_members();
 
+  // Fails with `recovering` while the applied state must not be served.
+  Status check_serving() const;
   FindPrimaryReply describe_primary() const;
   // Returns a refusal that tells a ReplicaSetClient which member is primary.
   Error make_refusal(ErrorCode code, std::string_view reason) const;

@@ -25,14 +25,14 @@ class ReadAuthority {
   Task<Status> acquire() {
     if (is_follower_) {
       co_return co_await replica_.prepare_follower_read(HybridTime{options_.after_time()},
-                                                        deadline_);
+                                                        deadline_, options_.max_lag_ms() * 1ms);
     }
     CO_ASSIGN_OR_RETURN(term_, replica_.check_primary());
     co_return Status();
   }
 
   Task<Status> confirm() {
-    if (is_follower_) co_return replica_.check_follower_read();
+    if (is_follower_) co_return replica_.check_follower_read(options_.max_lag_ms() * 1ms);
     const bool needs_quorum = options_.mode() == messages::READ_MODE_LINEARIZABLE;
     if (!needs_quorum && replica_.has_lease(term_)) co_return Status();
     const auto confirmation =

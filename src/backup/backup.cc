@@ -1,0 +1,157 @@
+#include "backup/backup.h"
+
+#include "backup/backup_files.h"
+#include "backup/cluster_snapshot.h"
+#include "runtime/executor.h"
+#include "shard/ownership/schema.h"
+
+namespace waybill::backup {
+namespace {
+
+struct OwnedRange {
+  storage::KeyRange stored_keys;
+  RangeSummary* summary;
+};
+
+struct BackupJob {
+  Runtime& runtime;
+  ClusterSnapshot& snapshot;
+  const std::string& directory;
+  Progress& progress;
+};
+
+Task<Status> copy_ranges(BackupJob job, ShardId shard, std::vector<OwnedRange> ranges,
+                         DocumentFile& file) {
+  FileSystem& file_system = job.runtime.get_file_system();
+  CO_ASSIGN_OR_RETURN(DocumentWriter writer,
+                      co_await run_in_background(job.runtime, Lane::read, [&] {
+                        return DocumentWriter::create(file_system, job.directory, file);
+                      }));
+  for (OwnedRange& range : ranges) {
+    for (bool is_complete = false; !is_complete;) {
+      CO_ASSIGN_OR_RETURN(storage::ScanResult result,
+                          co_await job.snapshot.scan_shard(shard, range.stored_keys));
+      std::vector<std::string_view> documents;
+      std::uint64_t byte_count = 0;
+      for (const storage::KeyValue& entry : result.entries)
+        byte_count += documents.emplace_back(entry.value).size();
+      CO_RETURN_IF_ERROR(co_await run_in_background(
+          job.runtime, Lane::read, [&] { return writer.append_documents(documents); }));
+      range.summary->set_document_bytes(range.summary->document_bytes() + byte_count);
+      job.progress.document_count += documents.size();
+      job.progress.byte_count += byte_count;
+      is_complete = result.is_complete;
+      range.stored_keys = std::move(result.remaining_range);
+    }
+  }
+  co_return co_await run_in_background(job.runtime, Lane::read, [&] { return writer.sync(); });
+}
+
+// Adds the collection to `manifest`, and one task per owner to `copies`.
+Status plan_collection(BackupJob job, const config::Collection& collection, Manifest& manifest,
+                       std::vector<Task<Status>>& copies) {
+  CollectionBackup& backup = *manifest.add_collections();
+  routing::CollectionMetadata& metadata = *backup.mutable_metadata() = collection.record.metadata();
+  if (collection.record.state() == config::CollectionRecord::INDEXING) {
+    const auto unbuilt_count = static_cast<int>(collection.record.building_index_count());
+    metadata.mutable_indexes()->DeleteSubrange(metadata.indexes_size() - unbuilt_count,
+                                               unbuilt_count);
+  }
+  backup.set_is_balancing_disabled(collection.record.is_balancing_disabled());
+
+  ASSIGN_OR_RETURN(const auto schema, shard::Schema::compile(metadata));
+  std::map<ShardId, std::vector<OwnedRange>> ranges_by_owner;
+  collection.get_table().visit_ranges(
+      document::key_space_min, document::key_space_max, [&](const routing::RangeView& range) {
+        RangeSummary* summary = backup.add_ranges();
+        summary->set_min(std::string(range.min));
+        ranges_by_owner[range.shard].push_back(
+            {{schema->make_document_key(range.min), schema->make_document_key(range.max)},
+             summary});
+        return true;
+      });
+  for (auto& [owner, ranges] : ranges_by_owner) {
+    DocumentFile& file = *backup.add_files();
+    file.set_name(fmt::format("collection{}-shard{}.bson", metadata.incarnation(), owner));
+    copies.push_back(copy_ranges(job, owner, std::move(ranges), file));
+  }
+  return {};
+}
+
+Task<Result<Manifest>> copy_cluster(BackupJob job) {
+  job.progress.start_step("choosing a consistent cut");
+  CO_RETURN_IF_ERROR(co_await job.snapshot.acquire());
+  const config::Catalog& catalog = job.snapshot.get_catalog();
+  Manifest manifest;
+  manifest.set_time(to_underlying(job.snapshot.get_time()));
+  manifest.set_shard_count(catalog.shards.size());
+  for (const auto& [name, database] : catalog.databases) manifest.add_database_names(name);
+  for (const auto& [name, user] : catalog.users) *manifest.add_users() = user;
+
+  std::vector<Task<Status>> copies;
+  for (const auto& [name, collection] : catalog.collections) {
+    // A drop cannot be undone, and some shards may already have deleted their part.
+    if (!collection.is_visible() || collection.record.state() == config::CollectionRecord::DROPPING)
+      continue;
+    CO_RETURN_IF_ERROR(plan_collection(job, collection, manifest, copies));
+  }
+  job.progress.start_step("copying");
+  CO_RETURN_IF_ERROR(co_await run_in_parallel(job.runtime, std::move(copies)));
+  co_return manifest;
+}
+
+Status create_empty_directory(FileSystem& file_system, const std::string& directory) {
+  RETURN_IF_ERROR(file_system.create_directories(directory));
+  ASSIGN_OR_RETURN(const auto names, file_system.list_directory(directory));
+  if (names.empty()) return {};
+  return make_error(ErrorCode::invalid_options, "the output directory {} is not empty", directory);
+}
+
+std::uint64_t sum_files(const Manifest& manifest,
+                        std::uint64_t (DocumentFile::*get_value)() const) {
+  std::uint64_t sum = 0;
+  for (const CollectionBackup& collection : manifest.collections()) {
+    for (const DocumentFile& file : collection.files()) sum += (file.*get_value)();
+  }
+  return sum;
+}
+
+}  // namespace
+
+Task<Result<Manifest>> create_backup(ClusterAccess cluster, std::string directory,
+                                     Progress& progress) {
+  Runtime& runtime = cluster.runtime;
+  FileSystem& file_system = runtime.get_file_system();
+  CO_RETURN_IF_ERROR(co_await run_in_background(
+      runtime, Lane::read, [&] { return create_empty_directory(file_system, directory); }));
+  ClusterSnapshot snapshot(cluster);
+  const BackupJob job{runtime, snapshot, directory, progress};
+  Result<Manifest> manifest = co_await copy_cluster(job);
+  co_await snapshot.release();
+  if (!manifest.ok()) co_return manifest;
+  CO_RETURN_IF_ERROR(co_await verify_backup(runtime, directory, *manifest, progress));
+  CO_RETURN_IF_ERROR(co_await run_in_background(
+      runtime, Lane::read, [&] { return write_manifest(file_system, directory, *manifest); }));
+  co_return manifest;
+}
+
+Task<Status> verify_backup(Runtime& runtime, const std::string& directory, const Manifest& manifest,
+                           Progress& progress) {
+  progress.start_step("verifying checksums", count_bytes(manifest));
+  std::vector<Task<Status>> checks;
+  for (const CollectionBackup& collection : manifest.collections()) {
+    for (const DocumentFile& file : collection.files())
+      checks.push_back(read_document_file(runtime, directory, file, progress, nullptr));
+  }
+  return run_in_parallel(runtime, std::move(checks));
+}
+
+std::uint64_t count_bytes(const Manifest& manifest) {
+  return sum_files(manifest, &DocumentFile::size);
+}
+
+std::uint64_t count_documents(const Manifest& manifest) {
+  return sum_files(manifest, &DocumentFile::document_count);
+}
+
+}  // namespace waybill::backup

@@ -1,0 +1,22 @@
+#pragma once
+
+#include <string>
+
+#include "backup/job.h"
+#include "backup/manifest.pb.h"
+
+namespace waybill::backup {
+
+// Writes one consistent cut of the cluster to `directory`, which must be empty or missing, and
+// reads it back to verify it. The cut holds every write acknowledged before the call.
+Task<Result<Manifest>> create_backup(ClusterAccess cluster, std::string directory,
+                                     Progress& progress);
+
+// Reads every file that `manifest` names. Fails with `corruption`, naming the file.
+Task<Status> verify_backup(Runtime& runtime, const std::string& directory, const Manifest& manifest,
+                           Progress& progress);
+
+std::uint64_t count_bytes(const Manifest& manifest);
+std::uint64_t count_documents(const Manifest& manifest);
+
+}  // namespace waybill::backup

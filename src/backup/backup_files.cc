@@ -1,0 +1,122 @@
+#include "backup/backup_files.h"
+
+#include "base/bytes.h"
+#include "document/validation.h"
+
+namespace waybill::backup {
+namespace {
+
+// The manifest file is checksum:8 format_version:8 Manifest. The checksum covers the rest.
+constexpr std::uint64_t format_version = 1;
+constexpr std::size_t checksum_bytes = 8;
+constexpr std::size_t manifest_header_bytes = 16;
+constexpr std::size_t read_bytes = mebibyte;
+constexpr std::size_t max_stored_document_bytes = 17 * mebibyte;
+
+std::string get_manifest_path(const std::string& directory) { return directory + "/manifest"; }
+
+void add_document(DocumentFile& summary, std::string_view document) {
+  summary.set_size(summary.size() + document.size());
+  summary.set_document_count(summary.document_count() + 1);
+  summary.set_checksum(compute_checksum(document, summary.checksum()));
+}
+
+}  // namespace
+
+Status write_manifest(FileSystem& file_system, const std::string& directory,
+                      const Manifest& manifest) {
+  std::string bytes(checksum_bytes, '\0');
+  append_little_endian(bytes, format_version);
+  manifest.AppendToString(&bytes);
+  store_little_endian(bytes.data(),
+                      compute_checksum(std::string_view(bytes).substr(checksum_bytes)));
+  // The document files must have durable names before the manifest refers to them.
+  RETURN_IF_ERROR(file_system.sync_directory(directory));
+  return replace_file(file_system, get_manifest_path(directory), bytes);
+}
+
+Result<Manifest> read_manifest(FileSystem& file_system, const std::string& directory) {
+  const std::string path = get_manifest_path(directory);
+  if (!file_system.path_exists(path)) {
+    return make_error(ErrorCode::not_found, "{} is not a complete backup: it has no manifest",
+                      directory);
+  }
+  ASSIGN_OR_RETURN(const std::string bytes, read_file(file_system, path));
+  if (bytes.size() < manifest_header_bytes ||
+      load_little_endian<std::uint64_t>(bytes.data()) !=
+          compute_checksum(std::string_view(bytes).substr(checksum_bytes))) {
+    return make_error(ErrorCode::corruption, "{} is damaged: checksum mismatch", path);
+  }
+  const auto version = load_little_endian<std::uint64_t>(bytes.data() + checksum_bytes);
+  if (version != format_version) {
+    return make_error(ErrorCode::unsupported_format,
+                      "the backup has format version {}, but this release reads {}", version,
+                      format_version);
+  }
+  Manifest manifest;
+  if (!manifest.ParseFromString(bytes.substr(manifest_header_bytes))) {
+    return make_error(ErrorCode::corruption, "{} is malformed", path);
+  }
+  return manifest;
+}
+
+Result<DocumentWriter> DocumentWriter::create(FileSystem& file_system, const std::string& directory,
+                                              DocumentFile& summary) {
+  ASSIGN_OR_RETURN(auto file,
+                   file_system.open_file(directory + "/" + summary.name(), OpenMode::read_write));
+  return DocumentWriter(std::move(file), summary);
+}
+
+Status DocumentWriter::append_documents(const std::vector<std::string_view>& documents) {
+  const std::uint64_t offset = summary_->size();
+  std::string bytes;
+  for (const std::string_view document : documents) {
+    bytes.append(document);
+    add_document(*summary_, document);
+  }
+  return file_->write_at(offset, bytes);
+}
+
+Result<DocumentReader> DocumentReader::open(FileSystem& file_system, const std::string& directory,
+                                            const DocumentFile& expected) {
+  if (expected.name().find('/') != std::string::npos) {
+    return make_error(ErrorCode::corruption, "invalid file name '{}' in the manifest",
+                      expected.name());
+  }
+  ASSIGN_OR_RETURN(auto file,
+                   file_system.open_file(directory + "/" + expected.name(), OpenMode::read_only));
+  return DocumentReader(std::move(file), expected);
+}
+
+Result<std::vector<std::string>> DocumentReader::read_documents() {
+  ASSIGN_OR_RETURN(std::string bytes, file_->read_at(actual_.size(), read_bytes));
+  std::vector<std::string> documents;
+  if (bytes.empty()) {
+    if (actual_.size() != expected_.size()) return describe_damage("wrong size");
+    if (actual_.checksum() != expected_.checksum()) return describe_damage("checksum mismatch");
+    return documents;
+  }
+  const auto get_size = [](std::string_view rest) -> std::size_t {
+    return rest.size() < sizeof(std::uint32_t) ? SIZE_MAX
+                                               : load_little_endian<std::uint32_t>(rest.data());
+  };
+  if (get_size(bytes) > bytes.size() && get_size(bytes) <= max_stored_document_bytes) {
+    ASSIGN_OR_RETURN(bytes, file_->read_at(actual_.size(), get_size(bytes)));
+  }
+  for (std::string_view rest = bytes; get_size(rest) <= rest.size();) {
+    const std::string_view document = rest.substr(0, get_size(rest));
+    if (!document::validate_document(document).ok()) return describe_damage("invalid BSON");
+    documents.emplace_back(document);
+    add_document(actual_, document);
+    rest.remove_prefix(document.size());
+  }
+  if (documents.empty()) return describe_damage("incomplete document");
+  return documents;
+}
+
+Error DocumentReader::describe_damage(std::string_view reason) const {
+  return make_error(ErrorCode::corruption, "{} is damaged at or before offset {}: {}",
+                    expected_.name(), actual_.size(), reason);
+}
+
+}  // namespace waybill::backup

@@ -1,0 +1,175 @@
+#include "backup/cluster_snapshot.h"
+
+#include <algorithm>
+
+#include "config/catalog_storage.h"
+#include "messages/config_methods.h"
+#include "messages/shard_record.h"
+#include "replication/membership.h"
+
+namespace waybill::backup {
+namespace {
+
+// Members drop the snapshot this long after the backup process has died.
+constexpr Duration hold_duration = 60s;
+constexpr Duration hold_call_timeout = 1s;
+// The time lies this far ahead, so that the members learn it before they pass it.
+constexpr Duration first_margin = 2s;
+constexpr int max_attempts = 5;
+
+}  // namespace
+
+Task<Status> ClusterSnapshot::acquire() {
+  for (int attempt = 1;; ++attempt) {
+    CO_ASSIGN_OR_RETURN(const std::string reason, co_await try_acquire(attempt * first_margin));
+    if (reason.empty()) co_return Status();
+    co_await release();
+    if (attempt == max_attempts) {
+      co_return make_error(ErrorCode::conflicting_operation_in_progress,
+                           "found no consistent cut in {} attempts: {}", max_attempts, reason);
+    }
+  }
+}
+
+Task<> ClusterSnapshot::release() {
+  renewal_.cancel_all();
+  // A member that misses this request drops the snapshot after hold_duration.
+  std::ignore = co_await hold_on_members(Duration::zero());
+}
+
+Task<Result<std::string>> ClusterSnapshot::try_acquire(Duration margin) {
+  Runtime& runtime = cluster_.runtime;
+  CO_ASSIGN_OR_RETURN(const HybridTime latest_time, co_await find_latest_time());
+  const WallTime latest_wall_time{get_seconds(latest_time) * 1s};
+  time_ = make_hybrid_time(std::max(latest_wall_time, runtime.get_wall_time()) + margin);
+  const MonotonicTime passed_time = runtime.get_deadline_after(margin);
+  const Status held = co_await hold_on_members(hold_duration);
+  if (!held.ok()) co_return held.error().message;
+  renewal_.spawn(renew_holds());
+  // Reading pushes the members' clocks past the time, so wait until they get there anyway.
+  co_await sleep_until(runtime, passed_time);
+
+  config::ScanFunction scan = [this](const storage::ScanRequest& request) {
+    return scan_set(cluster_.config, request.range);
+  };
+  CO_ASSIGN_OR_RETURN(catalog_, co_await config::load_catalog(std::move(scan)));
+  co_return find_unstable_collection();
+}
+
+std::string ClusterSnapshot::find_unstable_collection() const {
+  for (const auto& [name, collection] : catalog_.collections) {
+    // The shard's log commits a re-keying, so the catalog may name the former shard key.
+    if (collection.record.state() == config::CollectionRecord::REKEYING) {
+      return fmt::format("{} is being sharded", name);
+    }
+    for (const ShardId owner : collection.get_table().get_owners()) {
+      if (!shards_.contains(owner))
+        return fmt::format("{} is on a shard that was just added", name);
+    }
+  }
+  return {};
+}
+
+std::vector<replication::ReplicaSetClient*> ClusterSnapshot::list_sets() const {
+  std::vector sets{&cluster_.config};
+  for (const auto& [id, shard] : shards_) sets.push_back(shard.get());
+  return sets;
+}
+
+Task<Result<HybridTime>> ClusterSnapshot::find_latest_time() {
+  Runtime& runtime = cluster_.runtime;
+  messages::ListShardsRequest request;
+  request.set_is_linearizable(true);
+  CO_ASSIGN_OR_RETURN(const messages::ListShardsReply listed,
+                      co_await call_with_retries(runtime, cluster_.config,
+                                                 messages::config_methods::list_shards, request));
+  shards_.clear();
+  for (const messages::ShardRecord& shard : listed.shards()) {
+    shards_.emplace(ShardId{shard.id()},
+                    std::make_unique<replication::ReplicaSetClient>(
+                        runtime, cluster_.client, messages::make_replica_set(shard)));
+  }
+  std::vector<Task<Result<replication::LogTimeReply>>> calls;
+  for (replication::ReplicaSetClient* set : list_sets()) calls.push_back(get_log_time(*set));
+  const auto replies = co_await when_all(runtime, std::move(calls));
+  HybridTime latest_time{};
+  for (const auto& reply : replies) {
+    if (!reply.ok()) co_return reply.error();
+    latest_time = std::max(latest_time, HybridTime{reply->time()});
+  }
+  co_return latest_time;
+}
+
+Task<Result<replication::LogTimeReply>> ClusterSnapshot::get_log_time(
+    replication::ReplicaSetClient& set) {
+  const replication::Empty request;
+  auto reply =
+      co_await call_with_retries(cluster_.runtime, set, replication::get_log_time_method, request);
+  if (reply.ok()) set.update_replica_set(reply->replica_set());
+  co_return reply;
+}
+
+Task<Status> ClusterSnapshot::hold_on_members(Duration duration) {
+  replication::HoldSnapshotRequest request;
+  request.set_time(to_underlying(time_));
+  request.set_duration_ms(to_milliseconds(duration));
+  std::vector<rpc::Peer> peers;
+  for (const replication::ReplicaSetClient* set : list_sets()) {
+    std::ranges::transform(set->get_replica_set().members(), std::back_inserter(peers),
+                           replication::to_peer);
+  }
+  const MonotonicTime deadline = cluster_.runtime.get_deadline_after(hold_call_timeout);
+  std::vector<Task<Result<replication::Empty>>> calls;
+  calls.reserve(peers.size());
+  for (const rpc::Peer& peer : peers) {
+    calls.push_back(
+        cluster_.client.call(replication::hold_snapshot_method, peer, request, deadline));
+  }
+  const auto replies = co_await when_all(cluster_.runtime, std::move(calls));
+  for (const auto& reply : replies) {
+    if (!reply.ok() && (reply.error().code == ErrorCode::conflicting_operation_in_progress ||
+                        reply.error().code == ErrorCode::overloaded)) {
+      co_return reply.error();
+    }
+  }
+  co_return Status();
+}
+
+Task<> ClusterSnapshot::renew_holds() {
+  while (true) {
+    co_await sleep_for(cluster_.runtime, hold_duration / 10);
+    // A member that has restarted refuses. The others still serve the snapshot.
+    std::ignore = co_await hold_on_members(hold_duration);
+  }
+}
+
+Task<Result<storage::ScanResult>> ClusterSnapshot::scan_set(replication::ReplicaSetClient& set,
+                                                            storage::KeyRange range) {
+  Runtime& runtime = cluster_.runtime;
+  replication::ScanSnapshotRequest request;
+  request.set_time(to_underlying(time_));
+  request.set_begin(range.begin);
+  request.set_end(range.end);
+  const MonotonicTime deadline = runtime.get_deadline_after(request_timeout);
+  while (true) {
+    const MonotonicTime attempt_deadline = runtime.get_deadline_after(request_timeout / 4);
+    Result<replication::ScanSnapshotReply> reply =
+        co_await set.call_any_member(replication::scan_snapshot_method, request, attempt_deadline);
+    if (reply.ok() && reply->keys_size() == reply->values_size()) {
+      storage::ScanResult result{{}, !reply->has_resume_key(), {reply->resume_key(), range.end}};
+      for (int index = 0; index < reply->keys_size(); ++index) {
+        result.entries.push_back(
+            {std::move(*reply->mutable_keys(index)), std::move(*reply->mutable_values(index))});
+      }
+      co_return result;
+    }
+    if (runtime.get_monotonic_time() >= deadline) {
+      co_return make_error(
+          ErrorCode::unavailable, "no member of {} serves the backup's snapshot: {}",
+          set.get_replica_set().name(), reply.ok() ? "malformed reply" : reply.error().message);
+    }
+    co_await sleep_for(runtime, 100ms);
+  }
+}
+
+}  // namespace waybill::backup

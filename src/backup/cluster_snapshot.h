@@ -1,0 +1,55 @@
+#pragma once
+
+#include <map>
+#include <memory>
+
+#include "backup/job.h"
+#include "config/catalog.h"
+#include "replication/methods.h"
+#include "storage/snapshot.h"
+
+namespace waybill::backup {
+
+// The state of the config service and of every shard as of one hybrid time.
+//
+// Every message carries its sender's hybrid clock, so whatever an entry depends on has an earlier
+// time, on any replica set. In particular, the owner that the catalog names for a range holds all
+// of that range, also in the middle of a migration. Every member keeps the snapshot, so reading
+// continues on another member after a failure.
+class ClusterSnapshot {
+ public:
+  explicit ClusterSnapshot(ClusterAccess cluster) : cluster_(cluster), renewal_(cluster.runtime) {}
+
+  // Chooses a time after every write acknowledged so far, and has the members hold it.
+  Task<Status> acquire();
+  // Lets the members drop the snapshot before it expires.
+  Task<> release();
+
+  HybridTime get_time() const { return time_; }
+  const config::Catalog& get_catalog() const { return catalog_; }
+  // Reads the first part of `range` on a shard that owns a range in the catalog.
+  Task<Result<storage::ScanResult>> scan_shard(ShardId shard, storage::KeyRange range) {
+    return scan_set(*shards_.at(shard), std::move(range));
+  }
+
+ private:
+  // Returns an empty reason on success, and otherwise why another attempt may succeed.
+  Task<Result<std::string>> try_acquire(Duration margin);
+  Task<Result<HybridTime>> find_latest_time();
+  Task<Result<replication::LogTimeReply>> get_log_time(replication::ReplicaSetClient& set);
+  // Returns the first refusal by a member that is up.
+  Task<Status> hold_on_members(Duration duration);
+  Task<> renew_holds();
+  Task<Result<storage::ScanResult>> scan_set(replication::ReplicaSetClient& set,
+                                             storage::KeyRange range);
+  std::string find_unstable_collection() const;
+  std::vector<replication::ReplicaSetClient*> list_sets() const;
+
+  ClusterAccess cluster_;
+  std::map<ShardId, std::unique_ptr<replication::ReplicaSetClient>> shards_;
+  HybridTime time_{};
+  config::Catalog catalog_;
+  TaskGroup renewal_;
+};
+
+}  // namespace waybill::backup

@@ -1,0 +1,116 @@
+#include "backup/collection_loader.h"
+
+#include "messages/config_methods.h"
+#include "messages/shard_methods.h"
+#include "messages/shard_record.h"
+
+namespace waybill::backup {
+namespace {
+
+constexpr int max_statements_per_request = 1000;
+
+}  // namespace
+
+Task<Status> CollectionLoader::refresh_routing() {
+  namespace methods = messages::config_methods;
+  Runtime& runtime = cluster_.runtime;
+  routing::RoutingRequest request;
+  request.set_name(name_);
+  request.set_is_linearizable(true);
+  CO_ASSIGN_OR_RETURN(
+      const routing::RoutingReply reply,
+      co_await call_with_retries(runtime, cluster_.config, methods::get_routing, request));
+  routing::RoutingDelta full_map;
+  if (!reply.exists() || !full_map.ParseFromString(reply.delta()) ||
+      (table_ && (table_->get_incarnation() != IncarnationId{full_map.incarnation()} ||
+                  table_->get_metadata().key_version() != full_map.metadata().key_version()))) {
+    co_return make_error(ErrorCode::query_plan_killed,
+                         "{} was dropped or sharded during its restore", name_);
+  }
+  CO_ASSIGN_OR_RETURN(routing::RoutingTable table, routing::RoutingTable::create(full_map));
+
+  messages::ListShardsRequest list_request;
+  list_request.set_is_linearizable(true);
+  CO_ASSIGN_OR_RETURN(
+      const messages::ListShardsReply listed,
+      co_await call_with_retries(runtime, cluster_.config, methods::list_shards, list_request));
+  available_shard_names_.clear();
+  for (const messages::ShardRecord& shard : listed.shards()) {
+    shards_.try_emplace(ShardId{shard.id()}, runtime, cluster_.client,
+                        messages::make_replica_set(shard));
+    if (!shard.is_draining()) available_shard_names_.push_back(shard.name());
+  }
+  table_ = std::move(table);
+  co_return Status();
+}
+
+messages::CollectionReference CollectionLoader::make_reference() const {
+  messages::CollectionReference reference;
+  reference.set_name(name_);
+  reference.set_incarnation(to_underlying(table_->get_incarnation()));
+  reference.set_key_version(table_->get_metadata().key_version());
+  return reference;
+}
+
+CollectionLoader::Session CollectionLoader::create_session() const {
+  Runtime& runtime = cluster_.runtime;
+  return {fmt::format("restore-{:x}-{:x}", runtime.generate_random(), runtime.generate_random())};
+}
+
+Task<Status> CollectionLoader::insert_documents(Session& session,
+                                                std::vector<std::string> documents) {
+  ++session.transaction_number;
+  std::vector<messages::Statement> statements(documents.size());
+  for (std::size_t index = 0; index < documents.size(); ++index) {
+    CO_ASSIGN_OR_RETURN(std::string key,
+                        pattern_.extract_document_key(document::DocumentView(documents[index])));
+    statements[index].set_index(index);
+    statements[index].set_key(std::move(key));
+    statements[index].set_document(std::move(documents[index]));
+  }
+  std::span<const messages::Statement> remaining = statements;
+  while (!remaining.empty()) {
+    const Result<int> executed_count = co_await send_statements(session, remaining);
+    if (executed_count.ok()) {
+      remaining = remaining.subspan(*executed_count);
+    } else if (executed_count.error().code == ErrorCode::stale_routing) {
+      CO_RETURN_IF_ERROR(co_await refresh_routing());
+    } else {
+      co_return executed_count.error();
+    }
+  }
+  co_return Status();
+}
+
+Task<Result<int>> CollectionLoader::send_statements(
+    const Session& session, std::span<const messages::Statement> statements) {
+  const ShardId owner = table_->find_owner(statements.front().key());
+  const auto shard = shards_.find(owner);
+  if (shard == shards_.end())
+    co_return make_error(ErrorCode::stale_routing, "shard {} was removed", owner);
+  messages::WriteRequest request;
+  request.mutable_header()->set_incarnation(to_underlying(table_->get_incarnation()));
+  request.mutable_header()->set_routing_version(to_underlying(table_->get_version()));
+  request.mutable_header()->set_shard_version(to_underlying(table_->get_shard_version(owner)));
+  request.mutable_identity()->set_session(session.id);
+  request.mutable_identity()->set_transaction_number(session.transaction_number);
+  for (const messages::Statement& statement : statements) {
+    if (request.statements_size() == max_statements_per_request ||
+        table_->find_owner(statement.key()) != owner)
+      break;
+    *request.add_statements() = statement;
+  }
+  CO_ASSIGN_OR_RETURN(
+      const messages::WriteReply reply,
+      co_await call_with_retries(cluster_.runtime, shard->second,
+                                 messages::shard_methods::write_documents, request));
+  for (const messages::StatementResult& result : reply.results()) {
+    if (result.has_error()) {
+      co_return make_error(ErrorCode{result.error().code()}, "cannot insert into {}: {}", name_,
+                           result.error().message());
+    }
+  }
+  co_return std::min(reply.results_size(), request.statements_size());
+}
+
+}  // namespace waybill::backup

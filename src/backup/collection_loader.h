@@ -1,0 +1,53 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <optional>
+
+#include "backup/job.h"
+#include "document/shard_key_pattern.h"
+#include "messages/config.pb.h"
+#include "messages/shard.pb.h"
+#include "routing/routing_table.h"
+
+namespace waybill::backup {
+
+// Inserts documents into one existing collection, exactly once, directly on the owning shards.
+class CollectionLoader {
+ public:
+  // One sequence of insert_documents calls, with at most one in progress.
+  struct Session {
+    std::string id;
+    std::int64_t transaction_number = 0;
+  };
+
+  CollectionLoader(ClusterAccess cluster, std::string name, document::ShardKeyPattern pattern)
+      : cluster_(cluster), name_(std::move(name)), pattern_(std::move(pattern)) {}
+
+  // Loads the routing table and the shards. Fails if the collection was dropped since the last
+  // call.
+  Task<Status> refresh_routing();
+  // These require a successful refresh_routing.
+  messages::CollectionReference make_reference() const;
+  const std::vector<std::string>& get_available_shard_names() const {
+    return available_shard_names_;
+  }
+
+  Session create_session() const;
+  // Fastest if the documents are in key order.
+  Task<Status> insert_documents(Session& session, std::vector<std::string> documents);
+
+ private:
+  // Sends the leading statements that have one owner, and returns how many were executed.
+  Task<Result<int>> send_statements(const Session& session,
+                                    std::span<const messages::Statement> statements);
+
+  ClusterAccess cluster_;
+  std::string name_;
+  document::ShardKeyPattern pattern_;
+  std::optional<routing::RoutingTable> table_;
+  std::map<ShardId, replication::ReplicaSetClient> shards_;
+  std::vector<std::string> available_shard_names_;
+};
+
+}  // namespace waybill::backup

@@ -1,0 +1,50 @@
+#include "backup/job.h"
+
+#include "backup/backup_files.h"
+#include "runtime/executor.h"
+
+namespace waybill::backup {
+namespace {
+
+constexpr std::size_t max_parallel_tasks = 16;
+
+Task<> record_failure(Task<Status> task, Status& first_failure) {
+  Status status = co_await task;
+  if (first_failure.ok()) first_failure = std::move(status);
+}
+
+}  // namespace
+
+Task<Status> read_document_file(Runtime& runtime, const std::string& directory,
+                                const DocumentFile& file, Progress& progress,
+                                const DocumentHandler* handler) {
+  FileSystem& file_system = runtime.get_file_system();
+  CO_ASSIGN_OR_RETURN(DocumentReader reader, co_await run_in_background(runtime, Lane::read, [&] {
+                        return DocumentReader::open(file_system, directory, file);
+                      }));
+  while (true) {
+    CO_ASSIGN_OR_RETURN(
+        std::vector<std::string> documents,
+        co_await run_in_background(runtime, Lane::read, [&] { return reader.read_documents(); }));
+    if (documents.empty()) co_return Status();
+    progress.document_count += documents.size();
+    for (const std::string& document : documents) progress.byte_count += document.size();
+    if (handler != nullptr) CO_RETURN_IF_ERROR(co_await (*handler)(std::move(documents)));
+  }
+}
+
+Task<Status> run_in_parallel(Runtime& runtime, std::vector<Task<Status>> tasks) {
+  Status status;
+  TaskGroup group(runtime);
+  for (Task<Status>& task : tasks) {
+    co_await group.wait_until_below(max_parallel_tasks);
+    if (!status.ok()) break;
+    group.spawn(record_failure(std::move(task), status));
+  }
+  while (status.ok() && group.get_task_count() > 0) {
+    co_await group.wait_until_below(group.get_task_count());
+  }
+  co_return status;
+}
+
+}  // namespace waybill::backup

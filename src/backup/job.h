@@ -1,0 +1,67 @@
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <string>
+#include <vector>
+
+#include "backup/manifest.pb.h"
+#include "replication/replica_set_client.h"
+
+namespace waybill::backup {
+
+// What a running backup, verification or restore has done so far.
+struct Progress {
+  std::string step;
+  std::uint64_t document_count = 0;
+  std::uint64_t byte_count = 0;
+  // Zero if unknown.
+  std::uint64_t total_byte_count = 0;
+
+  void start_step(std::string name, std::uint64_t total_bytes = 0) {
+    *this = {std::move(name), 0, 0, total_bytes};
+  }
+};
+
+// The cluster that a job works on. The references outlive the job.
+struct ClusterAccess {
+  Runtime& runtime;
+  rpc::Client& client;
+  replication::ReplicaSetClient& config;
+};
+
+// How long one request is retried through elections and restarts.
+inline constexpr Duration request_timeout = 60s;
+
+// Runs `tasks`, a few at a time. At the first failure, cancels the others and returns it.
+Task<Status> run_in_parallel(Runtime& runtime, std::vector<Task<Status>> tasks);
+
+using DocumentHandler = std::function<Task<Status>(std::vector<std::string> documents)>;
+
+// Passes the file's documents to `handler`, if there is one, in batches, and verifies the checksum.
+Task<Status> read_document_file(Runtime& runtime, const std::string& directory,
+                                const DocumentFile& file, Progress& progress,
+                                const DocumentHandler* handler);
+
+// Sends an idempotent request to a primary. Repeats it after every transient failure, until
+// `timeout` has passed.
+template <typename Request, typename Reply>
+Task<Result<Reply>> call_with_retries(Runtime& runtime, replication::ReplicaSetClient& set,
+                                      rpc::Method<Request, Reply> method,
+                                      const std::type_identity_t<Request>& request,
+                                      Duration timeout = request_timeout) {
+  const MonotonicTime deadline = runtime.get_deadline_after(timeout);
+  while (true) {
+    const MonotonicTime attempt_deadline =
+        std::min(deadline, runtime.get_deadline_after(request_timeout / 4));
+    Result<Reply> reply = co_await set.call_primary_idempotent(method, request, attempt_deadline);
+    if (reply.ok() || !is_internal_code(reply.error().code) ||
+        reply.error().code == ErrorCode::stale_routing ||
+        runtime.get_monotonic_time() >= deadline) {
+      co_return reply;
+    }
+    co_await sleep_for(runtime, 100ms);
+  }
+}
+
+}  // namespace waybill::backup

@@ -1,0 +1,221 @@
+#include "backup/restore.h"
+
+#include <set>
+
+#include "backup/backup.h"
+#include "backup/collection_loader.h"
+#include "document/validation.h"
+#include "messages/config_methods.h"
+
+namespace waybill::backup {
+namespace {
+
+namespace methods = messages::config_methods;
+
+constexpr Duration index_build_timeout = 24h;
+constexpr int max_keys_per_split = 5000;
+
+template <typename Request, typename Reply>
+Task<Status> run_command(ClusterAccess cluster, rpc::Method<Request, Reply> method,
+                         const std::type_identity_t<Request>& request,
+                         Duration timeout = request_timeout) {
+  CO_RETURN_IF_ERROR(
+      co_await call_with_retries(cluster.runtime, cluster.config, method, request, timeout));
+  co_return Status();
+}
+
+// Returns the bounds that divide the ranges into at most `part_count` runs of similar size.
+std::vector<std::string> choose_part_bounds(const CollectionBackup& backup,
+                                            std::size_t part_count) {
+  // Each range counts one more byte, so that empty ranges are spread too.
+  std::uint64_t total_bytes = 0;
+  for (const RangeSummary& range : backup.ranges()) total_bytes += range.document_bytes() + 1;
+  std::vector<std::string> bounds;
+  std::uint64_t preceding_bytes = 0;
+  for (const RangeSummary& range : backup.ranges()) {
+    const std::uint64_t middle_bytes = preceding_bytes + range.document_bytes() / 2;
+    if (preceding_bytes > 0 && middle_bytes * part_count >= (bounds.size() + 1) * total_bytes) {
+      bounds.push_back(range.min());
+    }
+    preceding_bytes += range.document_bytes() + 1;
+  }
+  return bounds;
+}
+
+// Restores one collection: creates it, places its empty ranges, loads it and builds its indexes.
+class CollectionRestore {
+ public:
+  CollectionRestore(ClusterAccess cluster, const CollectionBackup& backup,
+                    document::ShardKeyPattern pattern)
+      : cluster_(cluster),
+        backup_(backup),
+        metadata_(backup.metadata()),
+        loader_(cluster, metadata_.name(), std::move(pattern)) {}
+
+  Task<Status> run_steps(const std::string& directory, Progress& progress) {
+    progress.step = "creating " + metadata_.name();
+    CO_RETURN_IF_ERROR(co_await create_collection());
+    if (metadata_.is_sharded()) CO_RETURN_IF_ERROR(co_await place_ranges());
+    CO_RETURN_IF_ERROR(co_await loader_.refresh_routing());
+
+    progress.step = "loading " + metadata_.name();
+    std::vector<Task<Status>> loads;
+    for (const DocumentFile& file : backup_.files())
+      loads.push_back(load_file(directory, file, progress));
+    CO_RETURN_IF_ERROR(co_await run_in_parallel(cluster_.runtime, std::move(loads)));
+
+    progress.step = "indexing " + metadata_.name();
+    CO_RETURN_IF_ERROR(co_await create_indexes());
+    if (!metadata_.is_sharded() || backup_.is_balancing_disabled()) co_return Status();
+    co_return co_await set_balancing(true);
+  }
+
+ private:
+  Task<Status> create_collection() {
+    if (!metadata_.is_sharded()) {
+      messages::CreateCollectionRequest request;
+      request.set_name(metadata_.name());
+      co_return co_await run_command(cluster_, methods::create_collection, request);
+    }
+    messages::ShardCollectionRequest request;
+    request.set_name(metadata_.name());
+    request.set_shard_key(metadata_.shard_key());
+    request.set_is_unique(metadata_.is_shard_key_unique());
+    const auto pattern =
+        document::ShardKeyPattern::parse(document::DocumentView(metadata_.shard_key()));
+    if (pattern->has_hashed_prefix()) request.set_initial_range_count(1);
+    CO_RETURN_IF_ERROR(co_await run_command(cluster_, methods::shard_collection, request));
+    // The balancer would merge the empty ranges again.
+    co_return co_await set_balancing(false);
+  }
+
+  Task<Status> set_balancing(bool is_enabled) {
+    messages::ConfigureBalancerRequest request;
+    request.set_collection(metadata_.name());
+    request.set_is_enabled(is_enabled);
+    co_return co_await run_command(cluster_, methods::configure_balancer, request);
+  }
+
+  // Moves one run of ranges to each shard before splitting it, so the number of moves is small.
+  Task<Status> place_ranges() {
+    CO_RETURN_IF_ERROR(co_await loader_.refresh_routing());
+    const std::vector<std::string> shard_names = loader_.get_available_shard_names();
+    const std::vector<std::string> part_bounds = choose_part_bounds(backup_, shard_names.size());
+    CO_RETURN_IF_ERROR(co_await split_ranges(part_bounds));
+    for (std::size_t index = 0; !part_bounds.empty() && index <= part_bounds.size(); ++index) {
+      messages::MoveRangeRequest request;
+      *request.mutable_collection() = loader_.make_reference();
+      request.set_min(index == 0 ? std::string(document::key_space_min) : part_bounds[index - 1]);
+      request.set_recipient(shard_names[index]);
+      CO_RETURN_IF_ERROR(co_await run_command(cluster_, methods::move_range, request));
+    }
+    std::vector<std::string> bounds;
+    for (int index = 1; index < backup_.ranges_size(); ++index)
+      bounds.push_back(backup_.ranges(index).min());
+    co_return co_await split_ranges(bounds);
+  }
+
+  Task<Status> split_ranges(const std::vector<std::string>& bounds) {
+    for (auto bound = bounds.begin(); bound != bounds.end();) {
+      messages::SplitRangesRequest request;
+      *request.mutable_collection() = loader_.make_reference();
+      while (bound != bounds.end() && request.split_keys_size() < max_keys_per_split)
+        request.add_split_keys(*bound++);
+      CO_RETURN_IF_ERROR(co_await run_command(cluster_, methods::split_ranges, request));
+    }
+    co_return Status();
+  }
+
+  Task<Status> load_file(const std::string& directory, const DocumentFile& file,
+                         Progress& progress) {
+    CollectionLoader::Session session = loader_.create_session();
+    const DocumentHandler insert_documents = [&](std::vector<std::string> documents) {
+      return loader_.insert_documents(session, std::move(documents));
+    };
+    co_return co_await read_document_file(cluster_.runtime, directory, file, progress,
+                                          &insert_documents);
+  }
+
+  Task<Status> create_indexes() {
+    if (metadata_.indexes().empty()) co_return Status();
+    messages::CreateIndexesRequest request;
+    *request.mutable_collection() = loader_.make_reference();
+    *request.mutable_indexes() = metadata_.indexes();
+    co_return co_await run_command(cluster_, methods::create_indexes, request, index_build_timeout);
+  }
+
+  ClusterAccess cluster_;
+  const CollectionBackup& backup_;
+  const routing::CollectionMetadata& metadata_;
+  CollectionLoader loader_;
+};
+
+Task<Status> check_no_conflict(ClusterAccess cluster, const Manifest& manifest) {
+  const messages::ListCollectionsRequest request;
+  CO_ASSIGN_OR_RETURN(const messages::ListCollectionsReply listed,
+                      co_await call_with_retries(cluster.runtime, cluster.config,
+                                                 methods::list_collections, request));
+  std::set<std::string_view> names;
+  for (const CollectionBackup& backup : manifest.collections())
+    names.insert(backup.metadata().name());
+  for (const messages::CollectionSummary& existing : listed.collections()) {
+    if (!names.contains(existing.metadata().name())) continue;
+    co_return make_error(
+        ErrorCode::namespace_exists,
+        "the collection {} exists; drop it, or restore it alone under another name",
+        existing.metadata().name());
+  }
+  co_return Status();
+}
+
+// A user that exists keeps the current password and roles.
+Task<Status> restore_user(ClusterAccess cluster, const messages::UserRecord& user) {
+  messages::ChangeUserRequest request;
+  request.set_name(user.name());
+  request.set_content(user.content());
+  const Status created = co_await run_command(cluster, methods::change_user, request);
+  const bool exists =
+      !created.ok() && created.error().code == ErrorCode::conflicting_operation_in_progress;
+  co_return exists ? Status() : created;
+}
+
+}  // namespace
+
+Result<Manifest> select_collection(const Manifest& manifest, const std::string& name,
+                                   const std::string& new_name) {
+  std::vector<std::string_view> names;
+  for (const CollectionBackup& backup : manifest.collections()) {
+    if (names.emplace_back(backup.metadata().name()) != name) continue;
+    Manifest selection;
+    selection.set_time(manifest.time());
+    selection.set_shard_count(manifest.shard_count());
+    CollectionBackup& selected = *selection.add_collections() = backup;
+    if (!new_name.empty()) selected.mutable_metadata()->set_name(new_name);
+    return selection;
+  }
+  return make_error(ErrorCode::namespace_not_found, "the backup has no collection {}; it has: {}",
+                    name, fmt::join(names, ", "));
+}
+
+Task<Status> restore_backup(ClusterAccess cluster, const std::string& directory,
+                            const Manifest& manifest, Progress& progress) {
+  progress.start_step("checking the cluster", count_bytes(manifest));
+  CO_RETURN_IF_ERROR(co_await check_no_conflict(cluster, manifest));
+  for (const std::string& name : manifest.database_names()) {
+    messages::EnableShardingRequest request;
+    request.set_database(name);
+    CO_RETURN_IF_ERROR(co_await run_command(cluster, methods::enable_sharding, request));
+  }
+  for (const CollectionBackup& backup : manifest.collections()) {
+    CO_RETURN_IF_ERROR(document::validate_document(backup.metadata().shard_key()));
+    CO_ASSIGN_OR_RETURN(auto pattern, document::ShardKeyPattern::parse(
+                                          document::DocumentView(backup.metadata().shard_key())));
+    CollectionRestore restore(cluster, backup, std::move(pattern));
+    CO_RETURN_IF_ERROR(co_await restore.run_steps(directory, progress));
+  }
+  for (const messages::UserRecord& user : manifest.users())
+    CO_RETURN_IF_ERROR(co_await restore_user(cluster, user));
+  co_return Status();
+}
+
+}  // namespace waybill::backup

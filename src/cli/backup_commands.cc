@@ -1,0 +1,194 @@
+// waybill backup, waybill restore
+
+#include <fmt/chrono.h>
+
+#include <memory>
+
+#include "backup/backup.h"
+#include "backup/backup_files.h"
+#include "backup/restore.h"
+#include "cli/commands.h"
+#include "cluster/local_cluster.h"
+
+namespace waybill::cli {
+namespace {
+
+using cluster::Administrator;
+using cluster::LocalCluster;
+
+struct Arguments {
+  std::string directory;
+  std::vector<std::string> settings_files;
+  std::string backup_directory;
+  std::string collection;
+  std::string new_name;
+  bool is_verification = false;
+  cluster::StartOptions start;
+};
+
+Task<> print_progress(Runtime& runtime, const backup::Progress& progress) {
+  while (true) {
+    co_await sleep_for(runtime, 1s);
+    const std::string total = progress.total_byte_count == 0
+                                  ? ""
+                                  : fmt::format(" of {}", progress.total_byte_count / mebibyte);
+    fmt::print(stderr, "{}: {} documents, {}{} MiB\n", progress.step, progress.document_count,
+               progress.byte_count / mebibyte, total);
+  }
+}
+
+template <typename T>
+T run_with_progress(RealRuntime& runtime, const backup::Progress& progress, Task<T> task) {
+  TaskGroup printer(runtime);
+  printer.spawn(print_progress(runtime, progress));
+  return runtime.run_task(std::move(task));
+}
+
+void print_summary(std::string_view verb, const backup::Manifest& manifest) {
+  fmt::print("{} {} collections, {} documents ({} MiB) and {} users as of {:%F %T} UTC.\n", verb,
+             manifest.collections_size(), backup::count_documents(manifest),
+             backup::count_bytes(manifest) / mebibyte, manifest.users_size(),
+             fmt::gmtime(static_cast<std::time_t>(get_seconds(HybridTime{manifest.time()}))));
+}
+
+backup::ClusterAccess get_access(Administrator& administrator) {
+  return {administrator.get_runtime(), administrator.get_client(),
+          administrator.get_observer().get_config_client()};
+}
+
+Status run_on_cluster(const Arguments& arguments,
+                      const std::function<Status(Administrator&)>& action) {
+  if (!arguments.directory.empty()) {
+    ASSIGN_OR_RETURN(LocalCluster cluster, LocalCluster::open(arguments.directory));
+    return action(cluster.get_administrator());
+  }
+  if (arguments.settings_files.empty()) {
+    return make_error(ErrorCode::invalid_options, "--directory or --settings is required");
+  }
+  ASSIGN_OR_RETURN(const node::Settings settings,
+                   load_settings(node::Role::router, arguments.settings_files));
+  ASSIGN_OR_RETURN(const auto administrator, Administrator::connect(settings));
+  return action(*administrator);
+}
+
+Status run_backup(const Arguments& arguments) {
+  return run_on_cluster(arguments, [&](Administrator& administrator) -> Status {
+    backup::Progress progress;
+    ASSIGN_OR_RETURN(
+        const backup::Manifest manifest,
+        run_with_progress(administrator.get_runtime(), progress,
+                          backup::create_backup(get_access(administrator),
+                                                arguments.backup_directory, progress)));
+    print_summary("Backed up", manifest);
+    return {};
+  });
+}
+
+// Returns the part of the backup that the arguments select, with its checksums verified.
+Result<backup::Manifest> open_backup(RealRuntime& runtime, const Arguments& arguments) {
+  ASSIGN_OR_RETURN(backup::Manifest manifest,
+                   backup::read_manifest(runtime.get_file_system(), arguments.backup_directory));
+  if (!arguments.collection.empty()) {
+    ASSIGN_OR_RETURN(manifest,
+                     backup::select_collection(manifest, arguments.collection, arguments.new_name));
+  }
+  backup::Progress progress;
+  RETURN_IF_ERROR(run_with_progress(
+      runtime, progress,
+      backup::verify_backup(runtime, arguments.backup_directory, manifest, progress)));
+  return manifest;
+}
+
+Status run_restore(const Arguments& arguments) {
+  RealRuntime runtime({.log_level = LogLevel::off});
+  ASSIGN_OR_RETURN(const backup::Manifest manifest, open_backup(runtime, arguments));
+  if (arguments.is_verification) {
+    for (const backup::CollectionBackup& collection : manifest.collections()) {
+      fmt::print("{}\n", collection.metadata().name());
+    }
+    print_summary("Verified", manifest);
+    return {};
+  }
+  const auto restore = [&](Administrator& administrator) -> Status {
+    backup::Progress progress;
+    RETURN_IF_ERROR(
+        run_with_progress(administrator.get_runtime(), progress,
+                          backup::restore_backup(get_access(administrator),
+                                                 arguments.backup_directory, manifest, progress)));
+    print_summary("Restored", manifest);
+    return {};
+  };
+  cluster::StartOptions start = arguments.start;
+  if (!arguments.directory.empty()) {
+    const auto layout = cluster::load_layout(runtime.get_file_system(), arguments.directory);
+    if (!layout.ok() && layout.error().code == ErrorCode::not_found) {
+      start.shard_count = start.shard_count.value_or(std::max(manifest.shard_count(), 1U));
+      ASSIGN_OR_RETURN(LocalCluster cluster, LocalCluster::start(arguments.directory, start));
+      RETURN_IF_ERROR(restore(cluster.get_administrator()));
+      fmt::print("{}\n", cluster.get_layout().get_uri());
+      return {};
+    }
+  }
+  if (start.shard_count || start.router_count || start.base_port || !start.assignments.empty()) {
+    return make_error(
+        ErrorCode::invalid_options,
+        "--shards, --routers, --base-port and --set need a --directory without a cluster");
+  }
+  return run_on_cluster(arguments, restore);
+}
+
+CLI::App& add_command(CLI::App& app, int& exit_code, const std::shared_ptr<Arguments>& arguments,
+                      const std::string& name, const std::string& description,
+                      Status (*action)(const Arguments&)) {
+  CLI::App& command = *app.add_subcommand(name, description);
+  set_action(command, exit_code, [arguments, action] { return action(*arguments); });
+  CLI::Option* directory =
+      command.add_option("--directory", arguments->directory, "A cluster on this host")
+          ->type_name("DIRECTORY");
+  command
+      .add_option("--settings", arguments->settings_files,
+                  "A cluster on any hosts: a file with its cluster_id, config_members and "
+                  "credentials_directory")
+      ->type_name("FILE")
+      ->allow_extra_args(false)
+      ->excludes(directory);
+  return command;
+}
+
+}  // namespace
+
+void register_backup_commands(CLI::App& app, int& exit_code) {
+  const auto arguments = std::make_shared<Arguments>();
+  add_command(app, exit_code, arguments, "backup", "Copy one consistent cut of a running cluster",
+              run_backup)
+      .add_option("--output", arguments->backup_directory,
+                  "An empty or missing directory for the backup")
+      ->type_name("DIRECTORY")
+      ->required();
+
+  CLI::App& restore = add_command(app, exit_code, arguments, "restore",
+                                  "Load a backup into a new or running cluster", run_restore);
+  restore.footer("If --directory holds no cluster, a new one is started there.");
+  restore.add_option("--input", arguments->backup_directory, "The backup")
+      ->type_name("DIRECTORY")
+      ->required();
+  CLI::Option* collection =
+      restore.add_option("--collection", arguments->collection, "Restore only this collection")
+          ->type_name("DATABASE.NAME");
+  restore.add_option("--as", arguments->new_name, "Give that collection another name")
+      ->type_name("DATABASE.NAME")
+      ->needs(collection);
+  restore.add_flag("--verify-only", arguments->is_verification,
+                   "Check the checksums and list the collections; needs no cluster");
+  restore
+      .add_option("--shards", arguments->start.shard_count,
+                  "Shards of a new cluster; the default is the backup's")
+      ->check(CLI::Range(1, 10'000));
+  restore.add_option("--routers", arguments->start.router_count, "Routers of a new cluster")
+      ->check(CLI::Range(1, 30'000));
+  restore.add_option("--base-port", arguments->start.base_port, "First port of a new cluster")
+      ->check(CLI::Range(1, 65'535));
+  add_set_option(restore, arguments->start.assignments);
+}
+
+}  // namespace waybill::cli

@@ -1,0 +1,45 @@
+#pragma once
+
+#include <map>
+#include <optional>
+
+#include "replication/replica_state.h"
+
+namespace waybill::replication {
+
+// Keeps Store snapshots as of chosen hybrid times. The snapshots of one time on all replica sets
+// form a causally consistent cut of the cluster, which a backup reads.
+class SnapshotHolder {
+ public:
+  explicit SnapshotHolder(ReplicaState& state);
+
+  // Fails with conflicting_operation_in_progress if a later entry has already been applied.
+  Status hold_snapshot(HybridTime time, Duration duration);
+  // Fails with `recovering`, so that clients try another member, if `time` is not held. Returns
+  // nullopt until a later entry is applied.
+  Result<std::optional<storage::Snapshot>> find_snapshot(HybridTime time) const;
+
+  // Call before applying each entry.
+  void capture_before(HybridTime entry_time) {
+    for (auto& [time, hold] : holds_) {
+      if (!hold.snapshot && time < entry_time) hold.snapshot = state_.store.get_snapshot();
+    }
+  }
+  // Call when the Store's content has been replaced.
+  void release_all() { holds_.clear(); }
+
+ private:
+  struct Hold {
+    MonotonicTime deadline;
+    std::optional<storage::Snapshot> snapshot;
+  };
+
+  Task<> expire_holds();
+
+  ReplicaState& state_;
+  std::map<HybridTime, Hold> holds_;
+  Condition holds_changed_;
+  TaskGroup tasks_;
+};
+
+}  // namespace waybill::replication
