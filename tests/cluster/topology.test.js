@@ -91,6 +91,17 @@ test('removeShard drains unsharded collections too, even with the balancer off',
   assert.equal(await client.db('office').dropDatabase(), true);
 });
 
+test('a new router finds a shard whose members have all been replaced', async () => {
+  for (const member of await cluster.getMembers('shard0')) {
+    await cluster.runCommand('replace-member', member.name);
+  }
+  const router = await cluster.getRouter(1);
+  await cluster.killNodes(router);
+  await cluster.startNode(router);
+  const shipments = (await cluster.connect({ router: 1 })).db('ravelo').collection('shipments');
+  assert.equal(await shipments.countDocuments(), documents);
+});
+
 test('no client saw an error or a wrong answer', async () => {
   bench.stop();
   const { exitCode, stderr, report } = await bench.result;
