@@ -1,5 +1,6 @@
 #include "bench/command.h"
 #include "checker/command.h"
+#include "cli/allocator.h"
 #include "cli/commands.h"
 #include "node/version.h"
 #include "simulation/command.h"
@@ -7,6 +8,9 @@
 // Exit status: 0 on success, 1 if the command failed, 2 if the command line is invalid.
 int main(int argc, char** argv) {
   using namespace waybill;
+#ifdef WAYBILL_USES_JEMALLOC
+  cli::configure_allocator();
+#endif
   CLI::App app("Waybill: a sharded document store that speaks the MongoDB wire protocol.",
                "waybill");
   app.set_version_flag("--version", fmt::format("waybill {}", node::get_product_version()));

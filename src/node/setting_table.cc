@@ -10,6 +10,9 @@ std::vector<Setting> list_process_settings(Settings& settings) {
       {"log_level", &settings.log_level, "debug, info, warning, error or off"},
       {"marker_directory", &settings.marker_directory,
        "Directory on tmpfs for the markers that tell a restart from a reboot"},
+      {"poll_interval_ms", &settings.poll_interval,
+       "Under concurrent traffic, input waits up to this long so that requests share a wake-up; 0 "
+       "disables it"},
       {"shutdown_timeout_ms", &settings.shutdown_timeout,
        "Longest wait of a stopping member for its leadership transfer, and for its flush"},
       {"cache_bytes", Bytes{&settings.storage.cache_bytes},
@@ -131,7 +134,8 @@ std::vector<Setting> list_tuning_settings(Settings& settings) {
   std::vector<Setting> table;
   for (const std::vector<Setting>& group :
        {list_process_settings(settings), list_replication_settings(settings.replication),
-        list_shard_settings(settings.shard), list_balancer_settings(settings.config.balancer), list_router_settings(settings.router)}) {
+        list_shard_settings(settings.shard), list_balancer_settings(settings.config.balancer),
+        list_router_settings(settings.router)}) {
     table.insert(table.end(), group.begin(), group.end());
   }
   return table;

@@ -6,6 +6,14 @@
 #include <ctime>
 
 namespace waybill {
+namespace {
+
+timespec to_timespec(MonotonicTime time) {
+  const Duration since_boot = time.time_since_epoch();
+  return {since_boot / 1s, (since_boot % 1s).count()};
+}
+
+}  // namespace
 
 MonotonicTime read_boot_clock() {
   timespec time{};
@@ -13,8 +21,9 @@ MonotonicTime read_boot_clock() {
   return MonotonicTime(std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec));
 }
 
-EventLoop::EventLoop(Scheduler& scheduler)
+EventLoop::EventLoop(Scheduler& scheduler, Duration poll_interval)
     : scheduler_(scheduler),
+      pacer_(poll_interval),
       epoll_(::epoll_create1(EPOLL_CLOEXEC)),
       timer_(::timerfd_create(CLOCK_BOOTTIME, TFD_CLOEXEC | TFD_NONBLOCK)) {
   // Edge-triggered, so the expiration count never has to be read.
@@ -43,27 +52,39 @@ void EventLoop::remove_descriptor(int descriptor, Pollable& owner) {
   }
 }
 
-int EventLoop::prepare_wait() {
-  const MonotonicTime deadline = scheduler_.get_next_deadline();
-  const MonotonicTime now = read_boot_clock();
-  if (deadline <= now || !end_of_turn_.empty()) return 0;
+void EventLoop::arm_timer(MonotonicTime deadline, MonotonicTime now) {
   // The timer is only ever moved earlier. A timeout on each epoll_wait would reprogram the
   // hardware timer twice per sleep, while a stale timer costs one empty turn.
   if (timer_deadline_ <= now) timer_deadline_ = no_deadline;
-  if (deadline < timer_deadline_) {
-    const Duration since_boot = deadline.time_since_epoch();
-    const itimerspec setting{.it_value = {since_boot / 1s, (since_boot % 1s).count()}};
-    const int result = ::timerfd_settime(timer_.get(), TFD_TIMER_ABSTIME, &setting, nullptr);
-    CHECK(result == 0, "{}", make_system_error("set", "timer").message);
-    timer_deadline_ = deadline;
+  if (deadline >= timer_deadline_) return;
+  const itimerspec setting{.it_value = to_timespec(deadline)};
+  const int result = ::timerfd_settime(timer_.get(), TFD_TIMER_ABSTIME, &setting, nullptr);
+  CHECK(result == 0, "{}", make_system_error("set", "timer").message);
+  timer_deadline_ = deadline;
+}
+
+void EventLoop::poll_events() {
+  const MonotonicTime deadline =
+      end_of_turn_.empty() ? scheduler_.get_next_deadline() : MonotonicTime::min();
+  const MonotonicTime now = read_boot_clock();
+  const MonotonicTime poll_time = pacer_.get_next_poll_time();
+  const bool is_paced = now < poll_time && now < deadline;
+  const bool should_block = !is_paced && now < deadline;
+  if (is_paced) {
+    const timespec wake_time = to_timespec(std::min(poll_time, deadline));
+    ::clock_nanosleep(CLOCK_BOOTTIME, TIMER_ABSTIME, &wake_time, nullptr);
   }
-  return -1;
+  if (should_block) arm_timer(deadline, now);
+  const int event_count =
+      std::max(::epoll_wait(epoll_.get(), events_.data(), static_cast<int>(events_.size()),
+                            should_block ? -1 : 0),
+               0);
+  pending_events_ = std::span(events_).first(event_count);
+  pacer_.record_poll(read_boot_clock(), event_count, is_paced && poll_time <= deadline);
 }
 
 void EventLoop::run_turn() {
-  const int event_count =
-      ::epoll_wait(epoll_.get(), events_.data(), static_cast<int>(events_.size()), prepare_wait());
-  pending_events_ = std::span(events_).first(std::max(event_count, 0));
+  poll_events();
   while (!pending_events_.empty()) {
     const epoll_event event = pending_events_.front();
     pending_events_ = pending_events_.subspan(1);

@@ -6,6 +6,7 @@
 #include <cstdint>
 #include <span>
 
+#include "runtime/real/poll_pacer.h"
 #include "runtime/real/posix.h"
 #include "runtime/scheduler.h"
 
@@ -28,7 +29,7 @@ class Pollable : public ListHook<> {
 // Drives a Scheduler from epoll.
 class EventLoop {
  public:
-  explicit EventLoop(Scheduler& scheduler);
+  EventLoop(Scheduler& scheduler, Duration poll_interval);
 
   void add_descriptor(int descriptor, std::uint32_t events, Pollable& owner);
   void modify_descriptor(int descriptor, std::uint32_t events, Pollable& owner);
@@ -43,10 +44,12 @@ class EventLoop {
 
  private:
   void control_descriptor(int operation, int descriptor, std::uint32_t events, Pollable* owner);
-  // Returns the timeout for epoll_wait: 0 or -1.
-  int prepare_wait();
+  void arm_timer(MonotonicTime deadline, MonotonicTime now);
+  // Waits for events or for the scheduler's next deadline, and fills pending_events_.
+  void poll_events();
 
   Scheduler& scheduler_;
+  PollPacer pacer_;
   FileDescriptor epoll_;
   FileDescriptor timer_;
   MonotonicTime timer_deadline_ = no_deadline;
