@@ -31,6 +31,9 @@ import {
  * @property {boolean} [isWrite] The collections are compared afterwards.
  * @property {boolean} [isUnordered] The order of the results is unspecified.
  * @property {boolean} [mergesNumbers] A result can stand for any of several equal numbers.
+ * @property {boolean} [sortsFields] The order of fields is ignored. In MongoDB, a field that one
+ *   stage removes and a later stage sets returns to its old position.
+ * @property {boolean} [isIndexBuild] Either a duplicate key or parallel arrays can be found first.
  * @property {boolean} [isMultiWrite] Which documents change before an error is unspecified.
  */
 
@@ -154,7 +157,12 @@ function generateAggregate(random) {
     () => ({ stages: [sort, generateGroup(random, ['$first', '$last', '$push'])], ...grouped }),
   );
   const pipeline = [...random.repeat(0, 1, () => ({ $match: generateFilter(random) })), ...stages];
-  return { name: 'aggregate', fields: { pipeline, cursor: {} }, ...comparison };
+  return {
+    name: 'aggregate',
+    fields: { pipeline, cursor: {} },
+    sortsFields: streaming.length > 1,
+    ...comparison,
+  };
 }
 
 /**
@@ -283,7 +291,7 @@ export function generateIndex(random, uniquePrefix) {
     ...(unique && { unique }),
     ...options,
   };
-  return { name: 'createIndexes', fields: { indexes: [index] } };
+  return { name: 'createIndexes', fields: { indexes: [index] }, isIndexBuild: true };
 }
 
 const generators = [

@@ -1,7 +1,7 @@
 // Reduces replies to text that is equal exactly if two servers agree.
 
 /** @typedef {import('./connection.js').Decoded} Decoded */
-/** @typedef {Omit<import('./commands.js').TestCommand, 'name' | 'fields'> & {sortsFields?: boolean}} Tolerances */
+/** @typedef {Omit<import('./commands.js').TestCommand, 'name' | 'fields'>  & {mayRewriteNaN?: boolean}} Tolerances */
 
 const comparedFields = ['n', 'nModified', 'upserted', 'lastErrorObject', 'value', 'values'];
 
@@ -42,10 +42,11 @@ export function hasUpserted(reply) {
  */
 function describeReply(reply, tolerances) {
   if (tolerances.isMultiWrite && hasError(reply)) return 'error';
+  if (tolerances.isIndexBuild && reply.get('code') === 'int:171') return 'error int:11000';
   if (reply.has('code')) return `error ${reply.get('code')}`;
   const options = { sortsFields: hasUpserted(reply), ...tolerances };
   const lines = comparedFields
-    .filter((name) => reply.has(name))
+    .filter((name) => reply.has(name) && !(name === 'nModified' && tolerances.mayRewriteNaN))
     .map((name) => `${name}: ${formatValue(reply.get(name), options)}`);
   for (const error of reply.get('writeErrors') ?? []) {
     lines.push(`error ${error.get('code')} at ${error.get('index')}`);

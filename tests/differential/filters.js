@@ -37,7 +37,8 @@ export function generateOperators(random, depth = 0) {
     () => ({ $in: generateList() }),
     () => ({ $nin: generateList() }),
     () => ({ $all: random.repeat(0, 2, () => generateValue(random)) }),
-    () => ({ $all: random.repeat(1, 2, () => generateElementMatch(random, depth + 1)) }),
+    // MongoDB's optimizer cannot parse its own rewrite of this form inside another $elemMatch.
+    () => ({ $all: depth > 0 ? [1] : random.repeat(1, 2, () => generateElementMatch(random)) }),
     () => ({ $exists: random.choose([true, false, 1, 0]) }),
     () => ({ $size: random.drawInteger(4) }),
     () => ({ $type: random.choose([random.choose(types), [random.choose(types), 'date']]) }),

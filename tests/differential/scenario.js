@@ -85,12 +85,18 @@ export class Scenario {
       const text = formatValue(decodeValue(3, Buffer.from(BSON.serialize(request))));
       this.differences.push(`seed ${this.seed} step ${step}: ${text}\n${difference}`);
     };
-    const replyDifference = describeDifference(actual, expected, tolerances);
-    recordDifference(replyDifference);
-    if (!tolerances.isWrite) return;
+    if (!tolerances.isWrite)
+      return recordDifference(describeDifference(actual, expected, tolerances));
     const [actualState, expectedState] = await Promise.all(
       [this.subject, this.reference].map((server) => server.readCollection(this.name)),
     );
+    // MongoDB counts arithmetic on NaN as a modification, although no byte changes.
+    const mayRewriteNaN =
+      actual.get('nModified') !== expected.get('nModified') &&
+      /\$inc|\$mul/.test(JSON.stringify(fields)) &&
+      formatValue(decodeValue(4, expectedState)).includes('NaN');
+    const replyDifference = describeDifference(actual, expected, { ...tolerances, mayRewriteNaN });
+    recordDifference(replyDifference);
     if (actualState.equals(expectedState)) return;
     if (replyDifference === null && !(tolerances.isMultiWrite && hasError(expected))) {
       const [left, right] = [actualState, expectedState].map(

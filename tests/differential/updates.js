@@ -96,5 +96,7 @@ export function generatePipelineUpdate(random) {
         },
       }),
     );
-  return { update: random.repeat(1, 2, generateStage) };
+  // A second stage writes its own field: see `sortsFields` in commands.js.
+  const secondStage = random.repeat(0, 1, () => ({ $set: { e: generateSafeExpression(random) } }));
+  return { update: [generateStage(), ...secondStage] };
 }

@@ -154,7 +154,7 @@ Result<int> get_rounding_precision(const Arguments& arguments) {
   if (arguments.size() == 1) return 0;
   if (!arguments[1].is_number())
     return arguments.refuse(16004, "a numeric precision", arguments[1]);
-  if (!truncate_to_int64(arguments[1]))
+  if (!is_decimal(arguments[1]) && !truncate_to_int64(arguments[1]))
     return arguments.refuse(31109, "a finite precision", arguments[1]);
   const std::optional<std::int32_t> precision = to_exact_int32(arguments[1]);
   if (!precision) return arguments.refuse(51082, "an integral precision", arguments[1]);
@@ -173,8 +173,9 @@ Result<Value> compute_rounded(const Arguments& arguments) {
   const Decimal exact = number.type() == BsonType::float64
                             ? Decimal::from_double(number.as_double())
                             : Decimal::from_number(number);
-  const Decimal rounded = exact.quantize(-precision, rounding);
-  if (rounded.is_nan()) return Value(number);
+  Decimal rounded = exact.quantize(-precision, rounding);
+  // A number that would need more than 34 digits is only padded with zeros.
+  if (rounded.is_nan()) rounded = exact + Decimal({false, 0, -precision});
   if (is_decimal(number)) return rounded.to_value();
   if (!number.is_integer()) return Value::make_double(rounded.to_double());
   if (const auto integer = rounded.to_int64()) return make_integer_of_type(number.type(), *integer);

@@ -191,6 +191,11 @@ Result<std::string> coerce_to_string(ValueView value) {
       return Decimal::from_number(value).to_string();
     case BsonType::date:
       return format_iso_date(value.as_date());
+    case BsonType::timestamp: {
+      const absl::Time time = absl::FromUnixMillis(coerce_to_date(value).value());
+      return fmt::format("{}:{}", absl::FormatTime("%b %e %H:%M:%S", time, absl::UTCTimeZone()),
+                         static_cast<std::uint32_t>(value.as_timestamp()));
+    }
     default:
       return make_error(ErrorCode{16007}, "can't convert from BSON type {} to String",
                         document::get_type_name(value.type()));

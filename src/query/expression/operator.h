@@ -113,7 +113,7 @@ Result<std::pair<std::size_t, std::size_t>> get_search_range(const Arguments& ar
 // Returns the fields of all `documents`; a later value of a name replaces an earlier one in place.
 Result<Value> merge_documents(std::span<const ValueView> documents);
 
-// Returns the text of a string, a number or a date, and "" for a nullish value.
+// Returns the text of a string, a number, a date or a timestamp, and "" for a nullish value.
 Result<std::string> coerce_to_string(ValueView value);
 // Returns the Unix milliseconds of a date, a timestamp or an ObjectId.
 Result<std::int64_t> coerce_to_date(ValueView value);

@@ -30,8 +30,7 @@ class ProjectionExecutor {
   }
 
  private:
-  // Existing fields keep their order. New fields follow in the order of the specification, and
-  // those of $elemMatch come last.
+  // Existing fields keep their order. New fields follow in the order of the specification.
   Status write_fields(const ProjectionNode& node, DocumentView fields) {
     absl::InlinedVector<bool, 32> is_written(node.children.size(), false);
     for (const Field& field : fields) {
@@ -48,14 +47,13 @@ class ProjectionExecutor {
       is_written[static_cast<std::size_t>(child - node.children.begin())] = true;
       RETURN_IF_ERROR(write_value(*child, field.value));
     }
-    for (const bool writes_element_matches : {false, true}) {
-      for (std::size_t index = 0; index < node.children.size(); ++index) {
-        const ProjectionNode& child = node.children[index];
-        const bool is_due = writes_element_matches
-                                ? child.kind == Kind::element_match
-                                : child.kind == Kind::computed || child.has_computed_fields;
-        if (!is_due || is_written[index]) continue;
-        RETURN_IF_ERROR(write_value(child, writes_element_matches ? fields.get(child.name) : ValueView()));
+    for (std::size_t index = 0; index < node.children.size(); ++index) {
+      const ProjectionNode& child = node.children[index];
+      if (is_written[index]) continue;
+      if (child.kind == Kind::element_match) {
+        RETURN_IF_ERROR(write_element_match(child, fields.get(child.name)));
+      } else if (child.kind == Kind::computed || child.has_computed_fields) {
+        RETURN_IF_ERROR(write_value(child, {}));
       }
     }
     return {};

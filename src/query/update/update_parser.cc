@@ -170,7 +170,7 @@ class UpdateParser {
     ASSIGN_OR_RETURN(const bool is_source_dynamic, check_path(source));
  RETURN_IF_ERROR(add_leaf(source, {.kind = UpdateKind::rename_source, .path = source}));
     if (!target_value.is_string() || target_value.as_string().find('\0') != std::string_view::npos) {
-      return make_error(ErrorCode::bad_value,
+      return make_error(target_value.is_string() ? ErrorCode{9867600} : ErrorCode::bad_value,
                         "The 'to' field for $rename of '{}' must be a string without null bytes",
                         source);
     }
