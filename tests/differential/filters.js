@@ -27,18 +27,22 @@ const operatorNames = [
  * @returns {Document}
  */
 export function generateOperators(random, depth = 0) {
-  if (random.drawChance(2)) return { [random.choose(operatorNames)]: generateValue(random) };
+  if (depth === 0 && random.drawChance(2))
+    return { [random.choose(operatorNames)]: generateValue(random) };
   const generateComparison = () => ({ [random.choose(comparisons)]: generateValue(random) });
   if (depth > 1 || random.drawChance(35)) return generateComparison();
   const generateList = () => random.repeat(0, 4, () => generateValue(random));
+  const allOperands = [
+    () => random.repeat(0, 2, () => generateValue(random)),
+    () => random.repeat(1, 2, () => generateElementMatch(random)),
+  ];
   return random.callOne(
     () => ({ $gte: generateNumber(random), $lt: generateNumber(random) }),
     () => ({ ...generateOperators(random, depth + 1), ...generateOperators(random, depth + 1) }),
     () => ({ $in: generateList() }),
     () => ({ $nin: generateList() }),
-    () => ({ $all: random.repeat(0, 2, () => generateValue(random)) }),
-    // MongoDB's optimizer cannot parse its own rewrite of this form inside another $elemMatch.
-    () => ({ $all: depth > 0 ? [1] : random.repeat(1, 2, () => generateElementMatch(random)) }),
+    // MongoDB's optimizer cannot parse its own rewrite of $all inside $elemMatch.
+    () => (depth > 0 ? generateComparison() : { $all: random.choose(allOperands)() }),
     () => ({ $exists: random.choose([true, false, 1, 0]) }),
     () => ({ $size: random.drawInteger(4) }),
     () => ({ $type: random.choose([random.choose(types), [random.choose(types), 'date']]) }),

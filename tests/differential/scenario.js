@@ -22,6 +22,16 @@ const layouts = [
   { key: { k: 'hashed', _id: 1 } },
 ];
 
+/**
+ * MongoDB counts $push with $sort, and arithmetic on NaN, as modifications even if no byte changes.
+ * @param {string} commandJson
+ * @param {Buffer} documents
+ */
+function canCountUnchangedDocuments(commandJson, documents) {
+  const hasNaN = formatValue(decodeValue(4, documents)).includes('NaN');
+  return commandJson.includes('$sort') || (hasNaN && /\$inc|\$mul/.test(commandJson));
+}
+
 export class Scenario {
   /** @type {string[]} */
   differences = [];
@@ -90,12 +100,13 @@ export class Scenario {
     const [actualState, expectedState] = await Promise.all(
       [this.subject, this.reference].map((server) => server.readCollection(this.name)),
     );
-    // MongoDB counts arithmetic on NaN as a modification, although no byte changes.
-    const mayRewriteNaN =
+    const ignoresModifiedCount =
       actual.get('nModified') !== expected.get('nModified') &&
-      /\$inc|\$mul/.test(JSON.stringify(fields)) &&
-      formatValue(decodeValue(4, expectedState)).includes('NaN');
-    const replyDifference = describeDifference(actual, expected, { ...tolerances, mayRewriteNaN });
+      canCountUnchangedDocuments(JSON.stringify(fields), expectedState);
+    const replyDifference = describeDifference(actual, expected, {
+      ...tolerances,
+      ignoresModifiedCount,
+    });
     recordDifference(replyDifference);
     if (actualState.equals(expectedState)) return;
     if (replyDifference === null && !(tolerances.isMultiWrite && hasError(expected))) {

@@ -23,13 +23,15 @@ std::size_t find_code_point(std::string_view text, std::size_t index) {
 }
 
 std::int32_t count_code_points(std::string_view text) {
-  return static_cast<std::int32_t>(std::ssize(text) - std::ranges::count_if(text, is_continuation_byte));
+  return static_cast<std::int32_t>(std::ssize(text) -
+                                   std::ranges::count_if(text, is_continuation_byte));
 }
 
 // Runs in linear time, unlike std::string_view::find.
 std::size_t find_text(std::string_view text, std::string_view pattern, std::size_t start) {
   if (start > text.size()) return not_found;
-  const void* match = memmem(text.data() + start, text.size() - start, pattern.data(), pattern.size());
+  const void* match =
+      memmem(text.data() + start, text.size() - start, pattern.data(), pattern.size());
   return match == nullptr ? not_found
                           : static_cast<std::size_t>(static_cast<const char*>(match) - text.data());
 }
@@ -71,8 +73,9 @@ Result<Value> compute_length(const Arguments& arguments) {
 Result<Value> compute_byte_substring(const Arguments& arguments) {
   ASSIGN_OR_RETURN(const std::string text, coerce_to_string(arguments[0]));
   for (const std::size_t index : {1U, 2U}) {
-    if (arguments[index].is_number() ) continue;
-    return arguments.refuse(index == 1 ? 16034 : 16035, "a numeric index and length", arguments[index]);
+    if (arguments[index].is_number()) continue;
+    return arguments.refuse(index == 1 ? 16034 : 16035, "a numeric index and length",
+                            arguments[index]);
   }
   const std::optional<std::int64_t> start = truncate_to_int64(arguments[1]);
   const std::optional<std::int64_t> length = truncate_to_int64(arguments[2]);
@@ -91,12 +94,15 @@ Result<Value> compute_code_point_substring(const Arguments& arguments) {
   ASSIGN_OR_RETURN(const std::string text, coerce_to_string(arguments[0]));
   const std::optional<std::int32_t> start = to_exact_int32(arguments[1]);
   const std::optional<std::int32_t> length = to_exact_int32(arguments[2]);
-  if (!start) return arguments.refuse(arguments[1].is_number() ? 34451 : 34450, "an integer", arguments[1]);
-  if (!length) return arguments.refuse(arguments[2].is_number() ? 34453 : 34452, "an integer", arguments[2]);
+  if (!start)
+    return arguments.refuse(arguments[1].is_number() ? 34451 : 34450, "an integer", arguments[1]);
+  if (!length)
+    return arguments.refuse(arguments[2].is_number() ? 34453 : 34452, "an integer", arguments[2]);
   if (*length < 0) return arguments.refuse(34454, "a non-negative length", arguments[2]);
   if (*start < 0) return arguments.refuse(34455, "a non-negative index", arguments[1]);
   const std::string rest = text.substr(find_code_point(text, static_cast<std::size_t>(*start)));
-  return Value::make_string(rest.substr(0, find_code_point(rest, static_cast<std::size_t>(*length))));
+  return Value::make_string(
+      rest.substr(0, find_code_point(rest, static_cast<std::size_t>(*length))));
 }
 
 template <bool counts_bytes>
@@ -104,15 +110,19 @@ Result<Value> compute_index_of(const Arguments& arguments) {
   if (arguments[0].is_nullish()) return Value::make_null();
   for (const int index : {0, 1}) {
     const ValueView value = arguments[static_cast<std::size_t>(index)];
-    if (!value.is_string()) return arguments.refuse((counts_bytes ? 40091 : 40093) + index, "strings", value);
+    if (!value.is_string())
+      return arguments.refuse((counts_bytes ? 40091 : 40093) + index, "strings", value);
   }
   ASSIGN_OR_RETURN(auto range, get_search_range(arguments));
   const std::string_view text = arguments[0].as_string();
   if (!counts_bytes) {
-    if (std::cmp_greater(range.first, count_code_points(text))) return Value::make_int32(-1);
+    const std::size_t end =
+        std::min(range.second, static_cast<std::size_t>(count_code_points(text)));
+    if (range.first >= end && !(range.first == 0 && text.empty())) return Value::make_int32(-1);
     range = {find_code_point(text, range.first), find_code_point(text, range.second)};
   }
-  const std::size_t offset = find_text(text.substr(0, range.second), arguments[1].as_string(), range.first);
+  const std::size_t offset =
+      find_text(text.substr(0, range.second), arguments[1].as_string(), range.first);
   if (offset == not_found) return Value::make_int32(-1);
   return Value::make_int32(counts_bytes ? static_cast<std::int32_t>(offset)
                                         : count_code_points(text.substr(0, offset)));
@@ -128,7 +138,8 @@ Result<Value> compute_split(const Arguments& arguments) {
   document::Builder parts = document::Builder::make_array();
   for (std::size_t start = 0; start <= text.size();) {
     const std::size_t end = std::min(find_text(text, separator, start), text.size());
-    RETURN_IF_ERROR(check_value_size(parts.append_string("", text.substr(start, end - start)).size()));
+    RETURN_IF_ERROR(
+        check_value_size(parts.append_string("", text.substr(start, end - start)).size()));
     start = end + separator.size();
   }
   return Value::make_array(parts.finish());
@@ -191,7 +202,8 @@ Result<Value> compute_regex_match(const Arguments& arguments) {
   if (!is_literal && !regex.is_string() && !regex.is_nullish()) {
     return arguments.refuse(51105, "a string or a regex as regex", regex);
   }
-  if (!options.is_string() && !options.is_nullish()) return arguments.refuse(51106, "string options", options);
+  if (!options.is_string() && !options.is_nullish())
+    return arguments.refuse(51106, "string options", options);
   std::string_view letters = is_literal ? regex.get_regex_options() : "";
   if (options.is_string()) {
     if (!letters.empty()) return arguments.refuse(51107, "options in only one place", options);
@@ -199,8 +211,9 @@ Result<Value> compute_regex_match(const Arguments& arguments) {
   }
   if (!input.is_string() && !input.is_nullish()) return arguments.refuse(51104, "a string", input);
   if (input.is_nullish() || regex.is_nullish()) return Value::make_boolean(false);
-  ASSIGN_OR_RETURN(const Regex compiled,
-                   Regex::compile(is_literal ? regex.get_regex_pattern() : regex.as_string(), letters));
+  ASSIGN_OR_RETURN(
+      const Regex compiled,
+      Regex::compile(is_literal ? regex.get_regex_pattern() : regex.as_string(), letters));
   ASSIGN_OR_RETURN(const bool is_match, compiled.matches(input.as_string()));
   return Value::make_boolean(is_match);
 }

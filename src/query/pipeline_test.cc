@@ -1,0 +1,108 @@
+#include "query/pipeline.h"
+
+#include <gtest/gtest.h>
+
+#include <span>
+
+#include "query/test_support.h"
+
+namespace waybill::query {
+namespace {
+
+using Documents = std::vector<std::string>;
+
+Documents make_shipments() {
+  Documents shipments;
+  for (const char* json :
+       {"{'_id': 1, 'lane': 'N', 'kg': null, 'tags': ['x', 'y']}",
+        "{'_id': 2, 'lane': 'S', 'kg': 12, 'tags': 'x'}",
+        "{'_id': 3, 'lane': 'N', 'kg': 2.5, 'tags': []}",
+        "{'_id': 4, 'lane': 'S', 'kg': 2147483647, 'tags': [['z']]}", "{'_id': 5, 'lane': 'N'}"}) {
+    shipments.push_back(document::make_document(json));
+  }
+  return shipments;
+}
+
+Result<Documents> run_stages(DocumentView stages, std::span<const std::string> input,
+                             std::size_t memory_limit_bytes = default_pipeline_memory_bytes) {
+  ASSIGN_OR_RETURN(Pipeline pipeline, Pipeline::compile(stages, {}, memory_limit_bytes));
+  Documents output;
+  for (const std::string& document : input)
+    RETURN_IF_ERROR(pipeline.push(DocumentView(document), output));
+  RETURN_IF_ERROR(pipeline.finish(output));
+  return output;
+}
+
+// Runs a plan without a filter or a sort, dividing the documents into batches of `batch_size`.
+std::string run_plan(const PipelinePlan& plan, std::size_t batch_size) {
+  const Documents shipments = make_shipments();
+  Documents partial_results;
+  for (std::size_t start = 0; start < shipments.size(); start += batch_size) {
+    const auto batch =
+        std::span(shipments).subspan(start, std::min(batch_size, shipments.size() - start));
+    std::ranges::move(run_stages(DocumentView(plan.shard_stages), batch).value(),
+                      std::back_inserter(partial_results));
+  }
+  const Documents results = run_stages(DocumentView(plan.router_stages), partial_results).value();
+  std::string text;
+  for (const std::string& result : results) text += describe_result(result);
+  return text;
+}
+
+void check_plan(const PipelinePlan& plan, const Json& expected_results) {
+  std::string expected;
+  for (const Field& result : DocumentView(expected_results)) {
+    expected += describe_result(std::string(result.value.payload()));
+  }
+  for (const std::size_t batch_size : {1U, 2U, 5U}) EXPECT_EQ(run_plan(plan, batch_size), expected);
+}
+
+TEST(PipelineTest, GroupsDoNotDependOnBatches) {
+  check_plan(
+      *split_pipeline(Json("[{'$group': {'_id': '$lane', 'least': {'$min': '$kg'}, 'sum': "
+                           "{'$sum': '$kg'}, 'mean': {'$avg': '$_id'}, 'all': {'$push': '$kg'}, "
+                           "'spread': {'$stdDevSamp': '$_id'}}}, {'$limit': 1}]")),
+      "[{'_id': 'N', 'least': 2.5, 'sum': 2.5, 'mean': 3.0, 'all': [null, 2.5], 'spread': 2.0}]");
+  check_plan(
+      *split_pipeline(Json("[{'$unwind': '$tags'}, {'$sortByCount': '$tags'}, {'$limit': 1}]")),
+      "[{'_id': 'x', 'count': 2}]");
+}
+
+TEST(PipelineTest, LimitsDoNotDependOnBatches) {
+  check_plan(*split_pipeline(Json("[{'$project': {'kg': 1}}, {'$sort': {'kg': -1}}, {'$skip': 1}, "
+                                  "{'$limit': 2}]")),
+             "[{'_id': 2, 'kg': 12}, {'_id': 3, 'kg': 2.5}]");
+  check_plan(*split_pipeline(Json("[{'$sample': {'size': 3}}, {'$group': {'_id': '$_id'}}, "
+                                  "{'$count': 'n'}]")),
+             "[{'n': 3}]");
+}
+
+TEST(PipelineTest, PlansCountAndDistinct) {
+  check_plan(plan_count({}), "[{'n': 5}]");
+  EXPECT_FALSE(Pipeline::compile(DocumentView(plan_count({}).shard_stages))->reads_fields());
+  check_plan(*plan_distinct({}, "tags"), "[{'_id': 'x'}, {'_id': 'y'}, {'_id': ['z']}]");
+}
+
+TEST(PipelineTest, MovesLeadingStagesIntoTheScan) {
+  const PipelinePlan plan =
+      split_pipeline(
+          Json("[{'$match': {'a': 1}}, {'$sort': {'b': 1}}, {'$skip': 2}, {'$limit': 3}]"))
+          .value();
+  EXPECT_EQ(plan.filter, document::make_document("{'a': 1}"));
+  EXPECT_EQ(plan.sort, document::make_document("{'b': 1}"));
+  EXPECT_EQ(plan.limit, 5);
+}
+
+TEST(PipelineTest, EnforcesTheMemoryLimitAndRefusesUnsupportedStages) {
+  for (const char* stages :
+       {"[{'$sort': {'kg': 1}}]", "[{'$group': {'_id': null, 'all': {'$push': '$$ROOT'}}}]"}) {
+    EXPECT_EQ(run_stages(Json(stages), make_shipments(), 400).error().code,
+              ErrorCode::exceeded_memory_limit);
+  }
+  EXPECT_TRUE(
+      run_stages(Json("[{'$sort': {'kg': 1}}, {'$limit': 1}]"), make_shipments(), 400).ok());
+  EXPECT_TRUE(split_pipeline(Json("[{'$lookup': {}}]")).error().message.ends_with("'$lookup'"));
+}
+
+}  // namespace
+}  // namespace waybill::query

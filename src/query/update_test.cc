@@ -1,0 +1,81 @@
+#include "query/update.h"
+
+#include <gtest/gtest.h>
+
+#include "query/test_support.h"
+
+namespace waybill::query {
+namespace {
+
+struct UpdateCase {
+  // Null for an upsert.
+  const char* document;
+  const char* update;
+  const char* expected;
+  const char* filter = "{}";
+  const char* array_filters = "[]";
+};
+
+Result<std::string> run_update(const UpdateCase& test) {
+  ASSIGN_OR_RETURN(const Update update,
+                   Update::compile({Json(test.filter), Json(test.update), test.update[0] == '[',
+                                    Json(test.array_filters)}));
+  if (test.document == nullptr) return update.build_upsert(Value::make_int32(7));
+  return update.apply(Json(test.document), *document::ShardKeyPattern::parse(Json("{'k': 1}")));
+}
+
+void check_cases(std::initializer_list<UpdateCase> cases) {
+  for (const UpdateCase& test : cases) {
+    EXPECT_EQ(describe_result(run_update(test)), describe_expected(test.expected)) << test.update;
+  }
+}
+
+TEST(UpdateTest, FieldOperators) {
+  check_cases({
+      {"{'w': 1}", "{'$set': {'z': 1, 'c.x': 2, 'w': 3}}", "{'w': 3, 'c': {'x': 2}, 'z': 1}"},
+      {"{'a': [1]}", "{'$set': {'a.3': 2}, '$unset': {'a.0': 1}}", "{'a': [null, null, null, 2]}"},
+      {"{'a': 2147483647}", "{'$inc': {'a': 1}}", "{'a': 2147483648}"},
+      {"{'a': 9223372036854775807}", "{'$inc': {'a': 1}}", "error 2"},
+      {"{'a': 'x'}", "{'$mul': {'a': 2}}", "error 14"},
+      {"{'a': 5, 'b': 5}", "{'$min': {'a': null}, '$max': {'b': 1}}", "{'a': null, 'b': 5}"},
+      {"{'a': {'b': 1}}", "{'$rename': {'a.b': 'c.d'}}", "{'a': {}, 'c': {'d': 1}}"},
+      {"{'a': 1}", "{'$unset': {'a.b': 1, 'c.d': 1}}", "{'a': 1}"},
+      {"{'a': 1}", "{'$set': {'a.b': 1}}", "error 28"},
+      {"{}", "{'$setOnInsert': {'a': 1}, '$mul': {'a.b': 2}}", "error 40"},
+  });
+}
+
+TEST(UpdateTest, ArrayOperators) {
+  check_cases({
+      {"{'a': [1, 2]}", "{'$push': {'a': {'$each': [3, 4], '$slice': -3}}}", "{'a': [2, 3, 4]}"},
+      {"{'a': [1, 2]}", "{'$push': {'a': {'$each': [3], '$position': -1}}}", "{'a': [1, 3, 2]}"},
+      {"{'a': [1]}", "{'$addToSet': {'a': {'$each': [1.0, 2, 2]}}}", "{'a': [1, 2]}"},
+      {"{'a': [{'x': 1, 'y': 2}, 1]}", "{'$pull': {'a': {'x': 1}}}", "{'a': [1]}"},
+      {"{'a': [1, 5, 7]}", "{'$inc': {'a.$': 1}}", "{'a': [1, 6, 7]}", "{'a': {'$gt': 2}}"},
+      {"{'a': [1, 5]}", "{'$inc': {'a.$': 1}}", "error 2"},
+      {"{'a': [[1, 5], [7]]}", "{'$set': {'a.$[].$[x]': 0}}", "{'a': [[1, 0], [0]]}", "{}",
+       "[{'x': {'$gt': 2}}]"},
+      {"{'a': [1]}", "{'$set': {'a.$[]': 0, 'a.$[x]': 2}}", "error 40", "{}", "[{'x': 1}]"},
+  });
+}
+
+TEST(UpdateTest, KeysAreImmutable) {
+  check_cases({
+      {"{'_id': 1, 'k': 2, 'a': 3}", "{'b': 4, 'k': 2.0}", "{'_id': 1, 'b': 4, 'k': 2.0}"},
+      {"{'_id': 1, 'k': 2}", "{'b': 4}", "error 66"},
+      {"{'_id': 1, 'k': 2}", "{'$inc': {'k': 1}}", "error 66"},
+      {"{'_id': 1}", "[{'$set': {'_id': 2}}]", "error 66"},
+  });
+}
+
+TEST(UpdateTest, UpsertSeedsOnlyEqualities) {
+  check_cases({
+      {nullptr, "{'$setOnInsert': {'s': 1}}", "{'_id': 7, 'r': {'o': 1, 'd': 2}, 'i': 4, 's': 1}",
+       "{'r.o': 1, 'r.d': {'$eq': 2}, 'w': {'$lt': 3}, 'i': {'$in': [4]}}"},
+      {nullptr, "{'a': 1}", "{'_id': 3, 'a': 1}", "{'b': 2, '_id': 3}"},
+      {nullptr, "{'$set': {'c': 1}}", "error 54", "{'a': 1, 'a.b': 2}"},
+  });
+}
+
+}  // namespace
+}  // namespace waybill::query
