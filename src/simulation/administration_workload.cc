@@ -160,7 +160,8 @@ Task<> AdministrationWorkload::replace_member(Client& /*client*/, std::string /*
   request.set_removed_name(removed.get_name());
   request.set_timeout_ms(500);
   Runtime& runtime = cluster_.get_client_runtime();
-  WAYBILL_LOG(runtime, info, "replacement_started", "{} by {}", removed.get_name(), added.get_name());
+  WAYBILL_LOG(runtime, info, "replacement_started", "{} by {}", removed.get_name(),
+              added.get_name());
   while (true) {
     const auto reply = co_await cluster_.get_set_client(set_name).call_primary_idempotent(
         replication::change_members_method, request, runtime.get_deadline_after(1s));
@@ -176,9 +177,9 @@ std::string AdministrationWorkload::draw_bound(const CollectionLayout& layout) {
   std::vector<std::string> fields;
   for (const auto& [name, value] : document::DocumentView(layout.shard_key)) {
     const auto hash = static_cast<std::int64_t>(random_.generate());
-    const std::int64_t field_value = name == "_id" ? key : get_depot(key);
+
     fields.push_back(fmt::format("'{}': {{'$numberLong': '{}'}}", name,
-                                 value.is_string() ? hash : field_value));
+                                 value.is_string() ? hash : get_field_value(key, name)));
   }
   return fmt::format("{{{}}}", fmt::join(fields, ", "));
 }

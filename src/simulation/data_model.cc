@@ -19,7 +19,9 @@ std::string format_append_operators(checker::Event event) {
   return fmt::sprintf("'$push': {'events': %d}, '$inc': {'event_count': 1}", event);
 }
 
-std::int64_t parse_integer(document::ValueView value) { return value.to_exact_int64().value_or(-1); }
+std::int64_t parse_integer(document::ValueView value) {
+  return value.to_exact_int64().value_or(-1);
+}
 
 }  // namespace
 
@@ -51,6 +53,10 @@ Selection select_tag(std::int64_t tag) {
 
 Selection select_all() {
   return make_selection("{}", [](Key) { return true; });
+}
+
+Selection select_all_by(std::string_view field) {
+  return {fmt::sprintf("{'%s': {'$gt': 0}}", field), select_all().keys};
 }
 
 std::string format_new_document(Key key, checker::Event event, std::size_t padding_bytes) {

@@ -24,6 +24,12 @@ inline constexpr std::int64_t tag_count = 5;
 constexpr std::int64_t get_depot(Key key) { return key * 3 % depot_count; }
 constexpr std::int64_t get_tag(Key key) { return key % tag_count; }
 
+// `field` is "_id", "depot" or "tag".
+constexpr std::int64_t get_field_value(Key key, std::string_view field) {
+  if (field == "_id") return key;
+  return field == "depot" ? get_depot(key) : get_tag(key);
+}
+
 // A JSON filter and the keys that it matches, in increasing order.
 struct Selection {
   std::string filter;
@@ -40,6 +46,8 @@ Selection select_id_interval(Key min, Key max);
 Selection select_depot_interval(std::int64_t min, std::int64_t max);
 Selection select_tag(std::int64_t tag);
 Selection select_all();
+// `field` holds positive numbers in every document.
+Selection select_all_by(std::string_view field);
 
 // These return JSON.
 std::string format_new_document(Key key, checker::Event event, std::size_t padding_bytes);

@@ -33,7 +33,8 @@ DataWorkload::DataWorkload(Cluster& cluster, Recorder& recorder, ParameterSource
   DRAW_PARAMETER(source, parameters_, follower_read_probability, 0, 0.2, 0.6);
   DRAW_PARAMETER(source, parameters_, pinned_router_probability, 0, 0.5, 0.97);
   DRAW_PARAMETER(source, parameters_, max_padding_bytes, 0, 100, 2000);
-  for (int index = 0; index < 3; ++index) hot_keys_.push_back(random_.draw_between(0, key_count - 1));
+  for (int index = 0; index < 3; ++index)
+    hot_keys_.push_back(random_.draw_between(0, key_count - 1));
 }
 
 void DataWorkload::start() {
@@ -94,6 +95,8 @@ Task<History> DataWorkload::scan_documents(Client& client) {
 Task<History> DataWorkload::aggregate_documents(Client& client) {
   ReadOptions options = draw_read_options();
   options.uses_aggregation = true;
+  options.sort_field = "_id";
+  options.limit = 0;
   const Selection selection = draw_selection();
   return client.reads.read_documents(draw_collection(), selection, options);
 }
@@ -145,7 +148,10 @@ Task<History> DataWorkload::append_to_any(Client& client) {
 }
 
 Task<History> DataWorkload::update_many(Client& client) {
-  const Selection selection = draw_selection();
+  // The update moves each document forward in an index on either field.
+  const Selection selection = random_.draw_boolean(0.3)
+                                  ? select_all_by(random_.choose_value({"events", "event_count"}))
+                                  : draw_selection();
   return client.writes.write_many(draw_collection(), selection, Action::append);
 }
 
@@ -196,11 +202,15 @@ Selection DataWorkload::draw_selection() {
 ReadOptions DataWorkload::draw_read_options() {
   const CommandKind primary_kind =
       random_.draw_boolean(0.2) ? CommandKind::linearizable_read : CommandKind::primary_read;
+  const CommandKind follower_kind =
+      random_.draw_boolean(0.3) ? CommandKind::any_member_read : CommandKind::follower_read;
   const bool uses_follower = random_.draw_boolean(parameters_.follower_read_probability);
-  return {.kind = uses_follower ? CommandKind::follower_read : primary_kind,
+  return {.kind = uses_follower ? follower_kind : primary_kind,
           .batch_size = random_.choose_value({0, 0, 2, 7}),
           .batch_delay = random_.choose_value<Duration>({0s, 5ms, 100ms}),
-          .sort_direction = random_.choose_value({0, 0, 1, -1})};
+          .sort_direction = random_.choose_value({0, 0, 1, -1}),
+          .sort_field = random_.choose_value({"_id", "_id", "depot", "tag"}),
+          .limit = random_.choose_value<std::size_t>({0, 0, 0, 3})};
 }
 
 WriteOptions DataWorkload::draw_write_options() {

@@ -1,5 +1,7 @@
 #include "simulation/fault_injector.h"
 
+#include "replication/protocol.h"
+
 namespace waybill::simulation {
 
 FaultInjector::FaultInjector(Cluster& cluster, Recorder& recorder, ParameterSource& source)
@@ -12,6 +14,7 @@ FaultInjector::FaultInjector(Cluster& cluster, Recorder& recorder, ParameterSour
                        {"power_loss", 5, &FaultInjector::cut_power},
                        {"replica_set_crash", 2, &FaultInjector::crash_replica_set},
                        {"cluster_crash", 1, &FaultInjector::crash_cluster},
+                       {"shutdown", 3, &FaultInjector::shut_down_process},
                        {"pause", 10, &FaultInjector::pause_process},
                        {"step_down", 5, &FaultInjector::step_down_primary},
                        {"clock_drift", 3, &FaultInjector::change_clock_rate},
@@ -33,7 +36,7 @@ FaultInjector::FaultInjector(Cluster& cluster, Recorder& recorder, ParameterSour
       fault_tasks_(runtime_),
       supervisor_(runtime_) {
   DRAW_PARAMETER(source, parameters_, max_fault_gap, 200ms, 500ms, 1s, 3s);
-  DRAW_PARAMETER(source, parameters_, max_fault_duration, 300ms, 1s, 3s);
+  DRAW_PARAMETER(source, parameters_, max_fault_duration, 300ms, 300ms, 1s, 1s, 3s, 3s, 15s);
   DRAW_PARAMETER(source, parameters_, triggered_fault_probability, 0, 0.5, 0.9);
   DRAW_PARAMETER(source, parameters_, network.latency.maximum, 100us, 500us, 4ms);
   DRAW_PARAMETER(source, parameters_, network.latency.spike_probability, 0, 0.001, 0.01);
@@ -129,7 +132,8 @@ void FaultInjector::supervise_process(Process& process) {
   if (!process.has_stopped()) return;
   const std::optional<std::string>& reason = process.get_fatal_error();
   if (reason && !nodes_with_disk_errors_.contains(process.get_name())) {
-    recorder_.add_violation("fatal_error", fmt::format("{} stopped: {}", process.get_name(), *reason));
+    recorder_.add_violation("fatal_error",
+                            fmt::format("{} stopped: {}", process.get_name(), *reason));
     process.retire();
   }
   if (random_.draw_boolean()) process.lose_power();
@@ -143,7 +147,9 @@ Process& FaultInjector::draw_target() {
 }
 
 MessagePattern FaultInjector::draw_message_pattern() {
-  return {.method_id = random_.choose_element(cluster_.get_message_tap().get_seen_method_ids()),
+  const std::set<std::uint16_t>& method_ids = cluster_.get_message_tap().get_seen_method_ids();
+  return {.method_id =
+              method_ids.empty() ? replication::vote_method.id : random_.choose_element(method_ids),
           .direction = random_.choose_value({MessageDirection::request, MessageDirection::reply})};
 }
 

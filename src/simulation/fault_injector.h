@@ -13,11 +13,13 @@ namespace waybill::simulation {
 // restarts the nodes that stop by themselves.
 //
 // Any number of nodes may crash, lose power or be cut off. Only one member per replica set has a
-// damaged (empty, old or corrupt) disk at a time, because two could hold the only copies of a write.
+// damaged (empty, old or corrupt) disk at a time, because two could hold the only copies of a
+// write.
 class FaultInjector {
  public:
   FaultInjector(Cluster& cluster, Recorder& recorder, ParameterSource& source);
 
+  // May follow stop().
   void start();
   // Ends every fault and starts every node. Nodes that stop later are still restarted.
   void stop();
@@ -45,6 +47,7 @@ class FaultInjector {
   Task<> cut_power(Process& target);
   Task<> crash_replica_set(Process& target);
   Task<> crash_cluster(Process& target);
+  Task<> shut_down_process(Process& target);
   Task<> pause_process(Process& target);
   Task<> step_down_primary(Process& target);
   Task<> change_clock_rate(Process& target);

@@ -20,6 +20,7 @@ void Process::start() {
 
 void Process::kill() {
   if (runtime_) runtime_->crash();
+  shutdown_task_.reset();
   node_.reset();
   runtime_.reset();
 }
@@ -33,6 +34,17 @@ void Process::lose_power() {
 void Process::retire() {
   kill();
   is_retired_ = true;
+}
+
+void Process::shut_down() {
+  if (is_running() && !shutdown_task_) shutdown_task_.emplace(*runtime_).spawn(run_shutdown());
+}
+
+Task<> Process::run_shutdown() {
+  co_await node_->shut_down();
+  // The next turn follows the sending of the last output.
+  co_await yield(*runtime_);
+  runtime_->crash();
 }
 
 void Process::pause() {

@@ -27,16 +27,21 @@ class Process {
   void lose_power();
   // Kills the node and makes start() do nothing from now on.
   void retire();
+  // As SIGTERM: the node stops when it has handed over its work.
+  void shut_down();
   void pause();
   void resume();
   // These kill the node first.
   void wipe_disk() { restore_disk({}); }
   void restore_disk(const simulated_runtime::DiskImage& image);
-  simulated_runtime::DiskImage capture_disk() { return get_host().disk.capture_image(data_directory); }
+  simulated_runtime::DiskImage capture_disk() {
+    return get_host().disk.capture_image(data_directory);
+  }
 
   // True also while paused.
   bool is_running() const { return runtime_ && !runtime_->has_crashed(); }
-  // True if the node stopped by itself, or in a disk operation, and has not been killed since.
+  // True if the node stopped by itself, in a disk operation or after shut_down, and has not been
+  // killed since.
   bool has_stopped() const { return runtime_ && runtime_->has_crashed(); }
   // Requires has_stopped().
   const std::optional<std::string>& get_fatal_error() const { return runtime_->get_fatal_error(); }
@@ -57,12 +62,14 @@ class Process {
   simulated_runtime::SimulatedRuntime& get_runtime() { return *runtime_; }
 
  private:
+  Task<> run_shutdown();
   bool is_running_member() const { return is_running() && !get_set_name().empty(); }
 
   simulated_runtime::World& world_;
   node::Settings settings_;
   std::optional<simulated_runtime::SimulatedRuntime> runtime_;
   std::unique_ptr<node::Node> node_;
+  std::optional<TaskGroup> shutdown_task_;
   bool is_retired_ = false;
 };
 

@@ -35,6 +35,11 @@ Task<> FaultInjector::crash_processes(std::vector<Process*> processes) {
   co_await crashes.wait_until_empty();
 }
 
+Task<> FaultInjector::shut_down_process(Process& target) {
+  target.shut_down();
+  co_return;
+}
+
 Task<> FaultInjector::pause_process(Process& target) {
   target.pause();
   co_await wait_for_fault_duration();
@@ -45,9 +50,9 @@ Task<> FaultInjector::step_down_primary(Process& target) {
   if (target.get_set_name().empty()) co_return;
   const replication::Empty request;
   // Other faults may prevent it.
-  std::ignore = co_await cluster_.get_set_client(target.get_set_name())
-                    .call_primary(replication::step_down_method, request,
-                                  runtime_.get_deadline_after(1s));
+  std::ignore =
+      co_await cluster_.get_set_client(target.get_set_name())
+          .call_primary(replication::step_down_method, request, runtime_.get_deadline_after(1s));
 }
 
 Task<> FaultInjector::change_clock_rate(Process& target) {

@@ -17,10 +17,10 @@ std::string format_batch_size(const ReadOptions& options, std::string_view separ
 
 std::string format_query(const std::string& collection, const std::string& filter,
                          const ReadOptions& options) {
-  const std::string sort = fmt::sprintf("{'_id': %d}", options.sort_direction);
+  const std::string sort = fmt::sprintf("{'%s': %d}", options.sort_field, options.sort_direction);
   if (!options.uses_aggregation) {
-    return fmt::sprintf("{'find': '%s', 'filter': %s%s%s}", collection, filter,
-                        options.sort_direction == 0 ? "" : ", 'sort': " + sort,
+    return fmt::sprintf("{'find': '%s', 'filter': %s, 'limit': %d%s%s}", collection, filter,
+                        options.limit, options.sort_direction == 0 ? "" : ", 'sort': " + sort,
                         format_batch_size(options, ", "));
   }
   return fmt::sprintf(
@@ -29,6 +29,19 @@ std::string format_query(const std::string& collection, const std::string& filte
       "'copy_count': {'$sum': 1}}}%s], 'cursor': {%s}}",
       collection, filter, options.sort_direction == 0 ? "" : ", {'$sort': " + sort + "}",
       format_batch_size(options, ""));
+}
+
+bool is_sorted_before(Key first, Key second, const ReadOptions& options) {
+  return (get_field_value(first, options.sort_field) -
+          get_field_value(second, options.sort_field)) *
+             options.sort_direction <
+         0;
+}
+
+// True if the result would hold the document with `key`, had it existed.
+bool is_within_limit(Key key, const CursorResult& result, const ReadOptions& options) {
+  return options.limit == 0 || result.documents.size() < options.limit ||
+         is_sorted_before(key, parse_key(DocumentView(result.documents.back())), options);
 }
 
 }  // namespace
@@ -58,11 +71,12 @@ Task<CursorResult> read_cursor(Session& session, Runtime& runtime, std::string d
 Task<checker::History> ReadClient::read_documents(std::string collection, Selection selection,
                                                   ReadOptions options) {
   const std::vector<std::size_t> indexes = begin_reads(collection, selection.keys, options.kind);
-  const CursorResult result = co_await read_cursor(
-      session_, runtime_, database_name, format_query(collection, selection.filter, options), options);
-  check_returned_keys(result, selection, options.sort_direction);
+  const CursorResult result =
+      co_await read_cursor(session_, runtime_, database_name,
+                           format_query(collection, selection.filter, options), options);
+  check_returned_keys(result, selection, options);
   checker::History operations;
-  for (const std::size_t index : indexes) operations.push_back(end_read(index, result));
+  for (const std::size_t index : indexes) operations.push_back(end_read(index, result, options));
   co_return operations;
 }
 
@@ -70,10 +84,11 @@ Task<checker::History> ReadClient::find_event(std::string collection, Key key, c
                                               ReadOptions options) {
   const Selection selection = {fmt::sprintf("{'events': %d}", event), {key}};
   const std::vector<std::size_t> indexes = begin_reads(collection, selection.keys, options.kind);
-  const CursorResult result = co_await read_cursor(
-      session_, runtime_, database_name, format_query(collection, selection.filter, options), options);
-  check_returned_keys(result, selection, options.sort_direction);
-  checker::Operation& operation = end_read(indexes.front(), result);
+  const CursorResult result =
+      co_await read_cursor(session_, runtime_, database_name,
+                           format_query(collection, selection.filter, options), options);
+  check_returned_keys(result, selection, options);
+  checker::Operation& operation = end_read(indexes.front(), result, options);
   if (!operation.document) {
     operation.action = checker::Action::miss;
     operation.event = event;
@@ -109,34 +124,34 @@ std::vector<std::size_t> ReadClient::begin_reads(const std::string& collection,
   std::vector<std::size_t> indexes;
   indexes.reserve(keys.size());
   for (const Key key : keys) {
-    indexes.push_back(
-        recorder_.begin_operation({.session = session_.get_id(),
-                                   .collection = collection,
-                                   .key = key,
-                                   .is_follower_read = kind == CommandKind::follower_read}));
+    indexes.push_back(recorder_.begin_operation({.session = session_.get_id(),
+                                                 .collection = collection,
+                                                 .key = key,
+                                                 .is_follower_read = may_read_follower(kind)}));
   }
   return indexes;
 }
 
 void ReadClient::check_returned_keys(const CursorResult& result, const Selection& selection,
-                                     int sort_direction) {
+                                     const ReadOptions& options) {
   std::optional<Key> previous_key;
   for (const std::string& bytes : result.documents) {
     const Key key = parse_key(DocumentView(bytes));
     if (!std::ranges::binary_search(selection.keys, key) ||
-        (key - previous_key.value_or(key)) * sort_direction < 0) {
+        is_sorted_before(key, previous_key.value_or(key), options)) {
       recorder_.add_violation(
           "query_result",
           fmt::format("session={} filter={} sort={} returned a document out of order or without a "
                       "match: {}",
-                      session_.get_id(), selection.filter, sort_direction,
+                      session_.get_id(), selection.filter, options.sort_direction,
                       document::to_json(DocumentView(bytes))));
     }
     previous_key = key;
   }
 }
 
-checker::Operation& ReadClient::end_read(std::size_t index, const CursorResult& result) {
+checker::Operation& ReadClient::end_read(std::size_t index, const CursorResult& result,
+                                         const ReadOptions& options) {
   checker::Operation& operation = recorder_.end_operation(index, Outcome::completed);
   std::int64_t copy_count = 0;
   for (const std::string& bytes : result.documents) {
@@ -146,8 +161,10 @@ checker::Operation& ReadClient::end_read(std::size_t index, const CursorResult& 
     operation.document = parse_document_state(document);
     operation.copy_count = copy_count;
   }
-  if (operation.document || result.is_complete) {
-    operation.existed = operation.document.has_value();
+  if (operation.document) {
+    operation.existed = true;
+  } else if (result.is_complete) {
+    if (is_within_limit(operation.key, result, options)) operation.existed = false;
   } else {
     operation.outcome = Outcome::refused;
     operation.error_code = result.error_code;

@@ -12,8 +12,11 @@ struct ReadOptions {
   int batch_size = 0;
   // The pause before each getMore.
   Duration batch_delay = 0s;
-  // 1 or -1 sorts by `_id`.
+  // 1 or -1 sorts by sort_field; see get_field_value.
   int sort_direction = 0;
+  std::string_view sort_field = "_id";
+  // Zero: no limit. Not for aggregations.
+  std::size_t limit = 0;
   // Reads through $match and $group, which also counts each document's copies.
   bool uses_aggregation = false;
 };
@@ -47,8 +50,9 @@ class ReadClient {
   std::vector<std::size_t> begin_reads(const std::string& collection, const std::vector<Key>& keys,
                                        CommandKind kind);
   void check_returned_keys(const CursorResult& result, const Selection& selection,
-                           int sort_direction);
-  checker::Operation& end_read(std::size_t index, const CursorResult& result);
+                           const ReadOptions& options);
+  checker::Operation& end_read(std::size_t index, const CursorResult& result,
+                               const ReadOptions& options);
 
   Session& session_;
   Recorder& recorder_;

@@ -88,8 +88,12 @@ std::string Session::add_session_fields(const std::string& database, DocumentVie
     builder.append_int64("txnNumber", ++transaction_number_);
   } else if (kind == CommandKind::linearizable_read) {
     builder.begin_document("readConcern").append_string("level", "linearizable").end_nested();
-  } else if (kind == CommandKind::follower_read) {
-    builder.begin_document("$readPreference").append_string("mode", "secondary").end_nested();
+  } else if (may_read_follower(kind)) {
+    const char* mode =
+        kind == CommandKind::follower_read
+            ? "secondary"
+            : random_.choose_value({"nearest", "secondaryPreferred", "primaryPreferred"});
+    builder.begin_document("$readPreference").append_string("mode", mode).end_nested();
     if (operation_time_ != 0) {
       builder.begin_document("readConcern")
           .append_timestamp("afterClusterTime", operation_time_)

@@ -16,7 +16,13 @@ enum class CommandKind : std::uint8_t {
   primary_read,
   linearizable_read,
   follower_read,
+  // Read preference nearest, secondaryPreferred or primaryPreferred.
+  any_member_read,
 };
+
+constexpr bool may_read_follower(CommandKind kind) {
+  return kind == CommandKind::follower_read || kind == CommandKind::any_member_read;
+}
 
 struct RetryPolicy {
   int max_attempt_count = 2;

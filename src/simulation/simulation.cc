@@ -36,12 +36,17 @@ class Simulation {
         index_workload_(cluster_, recorder_, source_),
         administration_workload_(cluster_, recorder_, source_, list_all_collections()),
         fault_injector_(cluster_, recorder_, source_) {
-    source_.draw_value("fault_phase_duration", fault_phase_duration_, {4s, 8s, 12s});
+    source_.draw_value("fault_phase_duration", fault_phase_duration_,
+                       {4s, 4s, 8s, 8s, 8s, 12s, 12s, 30s});
+    source_.draw_value("first_start_fault_duration", first_start_fault_duration_, {0s, 0s, 0s, 1s});
     if (options.log_level != LogLevel::off) fmt::print(stderr, "{}", source_.get_description());
   }
 
   SimulationReport run() {
     simulated_runtime::SimulatedRuntime& runtime = cluster_.get_client_runtime();
+    fault_injector_.start();
+    world_.run_for(first_start_fault_duration_);
+    fault_injector_.stop();
     const Status started =
         runtime.run_task(cluster_.register_shards(runtime.get_deadline_after(recovery_timeout)));
     SimulationReport report;
@@ -55,7 +60,8 @@ class Simulation {
     } else {
       recorder_.add_violation("startup", started.error().to_string() + describe_members(cluster_));
     }
-    report.violations = recorder_.find_violations(get_max_true_follower_lag(cluster_.get_settings()));
+    report.violations =
+        recorder_.find_violations(get_max_true_follower_lag(cluster_.get_settings()));
     report.history = recorder_.get_history();
     report.trace_hash = world_.get_fabric().get_trace_hash();
     report.probe_counts = world_.get_probe_counts();
@@ -78,7 +84,8 @@ class Simulation {
     administration_workload_.start();
     fault_injector_.start();
     world_.run_for(fault_phase_duration_);
-    WAYBILL_LOG(cluster_.get_client_runtime(), warning, "recovery_started", "all faults have ended");
+    WAYBILL_LOG(cluster_.get_client_runtime(), warning, "recovery_started",
+                "all faults have ended");
     fault_injector_.stop();
     administration_workload_.stop();
     data_workload_.stop();
@@ -96,6 +103,7 @@ class Simulation {
   AdministrationWorkload administration_workload_;
   FaultInjector fault_injector_;
   Duration fault_phase_duration_{};
+  Duration first_start_fault_duration_{};
 };
 
 }  // namespace
