@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include <concepts>
+#include <memory>
 #include <optional>
 #include <string>
 #include <type_traits>
@@ -33,6 +34,28 @@ Error make_error(ErrorCode code, fmt::format_string<Arguments...> format,
   return Error{code, fmt::format(format, std::forward<Arguments>(arguments)...)};
 }
 
+// An optional Error on the heap. It keeps a Status to one word, and so coroutine frames, which have
+// a slot for every temporary, to few cache lines.
+class ErrorBox {
+ public:
+  ErrorBox() = default;
+  explicit ErrorBox(Error error) : error_(std::make_unique<Error>(std::move(error))) {}
+  ErrorBox(const ErrorBox& other)
+      : error_(other.error_ ? std::make_unique<Error>(*other.error_) : nullptr) {}
+  ErrorBox(ErrorBox&&) noexcept = default;
+  ErrorBox& operator=(const ErrorBox& other) { return *this = ErrorBox(other); }
+  ErrorBox& operator=(ErrorBox&&) noexcept = default;
+
+  bool has_error() const { return error_ != nullptr; }
+  Error& get_error() const {
+    CHECK(has_error());
+    return *error_;
+  }
+
+ private:
+  std::unique_ptr<Error> error_;
+};
+
 // A value or an Error. Accessing the absent alternative aborts.
 template <typename T>
 class [[nodiscard]] Result {
@@ -54,8 +77,8 @@ class [[nodiscard]] Result {
   T* operator->() { return &value(); }
   const T* operator->() const { return &value(); }
 
-  Error& error() & { return std::get<1>(state_); }
-  const Error& error() const& { return std::get<1>(state_); }
+  Error& error() & { return std::get<1>(state_).get_error(); }
+  const Error& error() const& { return std::get<1>(state_).get_error(); }
   Error&& error() && { return std::move(error()); }
 
  private:
@@ -66,7 +89,7 @@ class [[nodiscard]] Result {
     return std::get_if<0>(&self.state_);
   }
 
-  std::variant<T, Error> state_;
+  std::variant<T, ErrorBox> state_;
 };
 
 // Success (default-constructed: `return {};`) or an Error.
@@ -76,14 +99,14 @@ class [[nodiscard]] Result<void> {
   Result() = default;
   Result(Error error) : error_(std::move(error)) {}
 
-  bool ok() const { return !error_.has_value(); }
+  bool ok() const { return !error_.has_error(); }
 
-  Error& error() & { return error_.value(); }
-  const Error& error() const& { return error_.value(); }
+  Error& error() & { return error_.get_error(); }
+  const Error& error() const& { return error_.get_error(); }
   Error&& error() && { return std::move(error()); }
 
  private:
-  std::optional<Error> error_;
+  ErrorBox error_;
 };
 
 using Status = Result<void>;
