@@ -47,18 +47,17 @@ struct EngineBatch {
 class Engine {
  public:
   virtual ~Engine() = default;
-  // A crash restores the state after some earlier batch, at least the last one before flush().
+  // Atomic, and durable when it returns. Meant for large batches: each costs several syncs.
   virtual Status write(const EngineBatch& batch) = 0;
-  virtual Status flush() = 0;
   virtual std::unique_ptr<EngineSnapshot> create_snapshot() = 0;
-  // Flushes, then creates `directory` with regular files that an EngineFactory can open.
+  // Creates `directory` with regular files that an EngineFactory can open.
   virtual Status create_checkpoint(const std::string& directory) = 0;
   // Stops changing files. Snapshots stay readable, or fail once the files are removed.
   virtual void stop_background_work() = 0;
 };
 
 // Opens the engine in an existing `directory`; an empty directory gives an empty engine.
-// `cache_bytes` bounds the engine's own caches and write buffers.
+// `cache_bytes` bounds the engine's own caches.
 using EngineFactory = std::function<Result<std::unique_ptr<Engine>>(const std::string& directory,
                                                                     std::uint64_t cache_bytes)>;
 

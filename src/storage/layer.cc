@@ -2,12 +2,15 @@
 
 #include <algorithm>
 #include <iterator>
+#include <utility>
+
+#include "base/bytes.h"
 
 namespace waybill::storage {
 namespace {
 
 // The control blocks, string headers and page slot of one record.
-constexpr std::size_t record_overhead_bytes = 144;
+constexpr std::size_t record_overhead_bytes = 208;
 
 std::size_t get_record_bytes(const std::string& key, const Value& value) {
   return record_overhead_bytes + key.size() + (value ? value->capacity() : 0);
@@ -28,13 +31,13 @@ class Layer::Cursor {
   const Record* get_record() const {
     if (first_ >= last_) return nullptr;
     const Position position = is_ascending_ ? first_ : get_previous(last_);
-    return (*pages_[position.page])[position.offset].get();
+    return (*pages_[position.page].page)[position.offset].record.get();
   }
 
   void advance() {
     if (!is_ascending_) {
       last_ = get_previous(last_);
-    } else if (++first_.offset == pages_[first_.page]->size()) {
+    } else if (++first_.offset == pages_[first_.page].page->size()) {
       first_ = {first_.page + 1, 0};
     }
   }
@@ -53,40 +56,52 @@ class Layer::Cursor {
  private:
   Position get_previous(Position position) const {
     if (position.offset > 0) return {position.page, position.offset - 1};
-    return {position.page - 1, pages_[position.page - 1]->size() - 1};
+    return {position.page - 1, pages_[position.page - 1].page->size() - 1};
   }
 
-  const std::vector<std::shared_ptr<Page>>& pages_;
+  const std::vector<PageReference>& pages_;
   bool is_ascending_;
   Position first_;
   Position last_;
 };
 
-void Layer::put(std::string key, Value value) {
-  Root& root = get_mutable_root();
+Layer::Hint Layer::put(std::string key, Value value, Hint hint) {
+  auto& pages = get_mutable_root().pages;
   byte_count_ += get_record_bytes(key, value);
+  if (hint.generation == generation_) {
+    byte_count_ -= get_record_bytes(key, hint.record->value);
+    hint.record->value = std::move(value);
+    return hint;
+  }
+
   Position position = find_lower_bound(key);
-  auto record = std::make_shared<const Record>(Record{std::move(key), std::move(value)});
-  if (root.pages.empty()) {
-    root.pages.push_back(std::make_shared<Page>(1, std::move(record)));
-    return;
+  Slot slot{make_prefix(key), std::make_shared<Record>()};
+  *slot.record = {std::move(key), std::move(value)};
+  hint = {slot.record.get(), generation_};
+  if (position.page == pages.size()) {
+    if (pages.empty()) pages.push_back({{}, std::make_shared<Page>()});
+    position = {pages.size() - 1, pages.back().page->size()};
+    pages.back().last_prefix = slot.prefix;
   }
-  if (position.page == root.pages.size()) position = {position.page - 1, root.pages.back()->size()};
-
   Page& page = get_mutable_page(position.page);
-  if (position.offset < page.size() && page[position.offset]->key == record->key) {
-    byte_count_ -= get_record_bytes(record->key, page[position.offset]->value);
-    page[position.offset] = std::move(record);
-    return;
+  const auto target = page.begin() + std::ptrdiff_t(position.offset);
+  if (target != page.end() && target->prefix == slot.prefix &&
+      target->record->key == slot.record->key) {
+    byte_count_ -= get_record_bytes(target->record->key, target->record->value);
+    *target = std::move(slot);
+  } else {
+    page.insert(target, std::move(slot));
+    if (page.size() >= page_entries_) split_page(position.page);
   }
-  page.insert(page.begin() + std::ptrdiff_t(position.offset), std::move(record));
-  if (page.size() <= page_entries_) return;
+  return hint;
+}
 
-  const auto middle = page.begin() + std::ptrdiff_t(page.size() / 2);
-  auto upper_half =
-      std::make_shared<Page>(std::make_move_iterator(middle), std::make_move_iterator(page.end()));
-  page.erase(middle, page.end());
-  root.pages.insert(root.pages.begin() + std::ptrdiff_t(position.page + 1), std::move(upper_half));
+Layer Layer::take_content() {
+  Layer content = *this;
+  root_.reset();
+  byte_count_ = 0;
+  ++generation_;
+  return content;
 }
 
 void Layer::remove_range(const KeyRange& range) {
@@ -96,13 +111,16 @@ void Layer::remove_range(const KeyRange& range) {
   const Position first = find_lower_bound(range.begin);
   const Position last = find_lower_bound(range.end);
   for (std::size_t index = first.page; first < last && Position{index, 0} < last; ++index) {
-    std::erase_if(get_mutable_page(index), [&](const RecordPointer& record) {
-      if (!range.contains(record->key)) return false;
-      byte_count_ -= get_record_bytes(record->key, record->value);
+    Page& page = get_mutable_page(index);
+    std::erase_if(page, [&](const Slot& slot) {
+      if (!range.contains(slot.record->key)) return false;
+      byte_count_ -= get_record_bytes(slot.record->key, slot.record->value);
       return true;
     });
+    if (!page.empty()) root.pages[index].last_prefix = page.back().prefix;
   }
-  std::erase_if(root.pages, [](const auto& page) { return page->empty(); });
+  std::erase_if(root.pages, [](const PageReference& reference) { return reference.page->empty(); });
+  ++generation_;
   byte_count_ += record_overhead_bytes + range.begin.size() + range.end.size();
   add_removed_range(range);
 }
@@ -111,8 +129,8 @@ std::optional<Value> Layer::find(std::string_view key) const {
   if (!root_) return std::nullopt;
   const Position position = find_lower_bound(key);
   if (position.page < root_->pages.size()) {
-    const Record& record = *(*root_->pages[position.page])[position.offset];
-    if (record.key == key) return record.value;
+    const Slot& slot = (*root_->pages[position.page].page)[position.offset];
+    if (slot.prefix == make_prefix(key) && slot.record->key == key) return slot.record->value;
   }
   if (is_in_removed_range(key)) return Value();
   return std::nullopt;
@@ -145,22 +163,35 @@ EngineBatch Layer::to_engine_batch() const {
   EngineBatch batch;
   if (!root_) return batch;
   batch.removed_ranges = root_->removed_ranges;
-  for (const auto& page : root_->pages) {
-    for (const RecordPointer& record : *page) {
+  for (const PageReference& reference : root_->pages) {
+    for (const auto& [prefix, record] : *reference.page) {
       batch.entries.push_back({record->key, record->value.get()});
     }
   }
   return batch;
 }
 
+Layer::Prefix Layer::make_prefix(std::string_view key) {
+  Prefix prefix{};
+  key.copy(reinterpret_cast<char*>(prefix.data()), sizeof(prefix));
+  for (std::uint64_t& word : prefix) word = boost::endian::big_to_native(word);
+  return prefix;
+}
+
 Layer::Position Layer::find_lower_bound(std::string_view key) const {
+  const Prefix prefix = make_prefix(key);
   const auto& pages = root_->pages;
-  const auto page = std::ranges::partition_point(
-      pages, [key](const auto& candidate) { return candidate->back()->key < key; });
-  if (page == pages.end()) return {pages.size(), 0};
-  const auto record = std::ranges::partition_point(
-      **page, [key](const RecordPointer& candidate) { return candidate->key < key; });
-  return {std::size_t(page - pages.begin()), std::size_t(record - (*page)->begin())};
+  const auto reference = std::ranges::partition_point(pages, [&](const PageReference& candidate) {
+    const auto order = candidate.last_prefix <=> prefix;
+    return std::is_eq(order) ? candidate.page->back().record->key < key : std::is_lt(order);
+  });
+  if (reference == pages.end()) return {pages.size(), 0};
+  const Page& page = *reference->page;
+  const auto slot = std::ranges::partition_point(page, [&](const Slot& candidate) {
+    const auto order = candidate.prefix <=> prefix;
+    return std::is_eq(order) ? candidate.record->key < key : std::is_lt(order);
+  });
+  return {std::size_t(reference - pages.begin()), std::size_t(slot - page.begin())};
 }
 
 bool Layer::is_in_removed_range(std::string_view key) const {
@@ -195,17 +226,30 @@ void Layer::add_removed_range(KeyRange range) {
   ranges.insert(ranges.erase(first, last), std::move(range));
 }
 
+void Layer::split_page(std::size_t index) {
+  auto& pages = root_->pages;
+  Page& page = *pages[index].page;
+  const auto middle = page.begin() + std::ptrdiff_t(page.size() / 2);
+  PageReference upper_half{pages[index].last_prefix, std::make_shared<Page>()};
+  upper_half.page->reserve(page_entries_);
+  std::move(middle, page.end(), std::back_inserter(*upper_half.page));
+  page.erase(middle, page.end());
+  pages[index].last_prefix = page.back().prefix;
+  pages.insert(pages.begin() + std::ptrdiff_t(index + 1), std::move(upper_half));
+}
+
 Layer::Root& Layer::get_mutable_root() {
   if (!root_) {
     root_ = std::make_shared<Root>();
   } else if (root_.use_count() > 1) {
     root_ = std::make_shared<Root>(*root_);
+    ++generation_;
   }
   return *root_;
 }
 
 Layer::Page& Layer::get_mutable_page(std::size_t index) {
-  std::shared_ptr<Page>& page = root_->pages[index];
+  std::shared_ptr<Page>& page = root_->pages[index].page;
   if (page.use_count() > 1) page = std::make_shared<Page>(*page);
   return *page;
 }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <cstddef>
 #include <cstdint>
 #include <functional>
@@ -16,14 +17,24 @@ namespace waybill::storage {
 // An ordered set of mutations that overrides older data. It is a two-level copy-on-write tree:
 // copying takes constant time, and other threads may read a copy while the original changes.
 class Layer {
+  struct Record;
+
  public:
+  // Remembers where put() stored a key, so that the next put() of that key needs no search. It
+  // expires by itself when the layer is copied or emptied, or a range is removed.
+  struct Hint {
+    Record* record = nullptr;
+    std::uint64_t generation = 0;
+  };
   // Iterates over a range of the data beneath a layer.
   using Source = std::function<Status(const KeyRange&, const Visitor&)>;
 
   explicit Layer(std::size_t page_entries = 64) : page_entries_(page_entries) {}
 
-  // A null `value` removes the key.
-  void put(std::string key, Value value);
+  // A null `value` removes the key. `hint` is empty or the result of the key's last put().
+  Hint put(std::string key, Value value, Hint hint);
+  // Returns the content as a layer that must not be changed, and leaves this one empty.
+  Layer take_content();
   // Requires a non-empty range.end.
   void remove_range(const KeyRange& range);
 
@@ -44,11 +55,21 @@ class Layer {
     std::string key;
     Value value;
   };
-  using RecordPointer = std::shared_ptr<const Record>;
+  // A key's first bytes, zero-padded, as big-endian words. Most comparisons end here, in
+  // contiguous memory, without a cache miss on the key itself.
+  using Prefix = std::array<std::uint64_t, 4>;
+  struct Slot {
+    Prefix prefix;
+    std::shared_ptr<Record> record;
+  };
   // Sorted by key and never empty.
-  using Page = std::vector<RecordPointer>;
+  using Page = std::vector<Slot>;
+  struct PageReference {
+    Prefix last_prefix;
+    std::shared_ptr<Page> page;
+  };
   struct Root {
-    std::vector<std::shared_ptr<Page>> pages;
+    std::vector<PageReference> pages;
     // Sorted, disjoint, and older than every record.
     std::vector<KeyRange> removed_ranges;
   };
@@ -61,12 +82,14 @@ class Layer {
   };
   class Cursor;
 
+  static Prefix make_prefix(std::string_view key);
   // These three require a root.
   Position find_lower_bound(std::string_view key) const;
   bool is_in_removed_range(std::string_view key) const;
   // Returns the parts of `range` outside the removed ranges, in ascending order.
   std::vector<KeyRange> subtract_removed_ranges(const KeyRange& range) const;
   void add_removed_range(KeyRange range);
+  void split_page(std::size_t index);
   Root& get_mutable_root();
   Page& get_mutable_page(std::size_t index);
 
@@ -74,6 +97,8 @@ class Layer {
   // Null while the layer is empty.
   std::shared_ptr<Root> root_;
   std::uint64_t byte_count_ = 0;
+  // Records stored in this generation are in no copy, provided that the root is not shared.
+  std::uint64_t generation_ = 1;
 };
 
 }  // namespace waybill::storage

@@ -105,10 +105,8 @@ class MemoryEngine final : public Engine {
       }
     }
     table_ = std::make_shared<const Table>(std::move(table));
-    return {};
+    return write_table(directory_);
   }
-
-  Status flush() override { return write_table(directory_); }
 
   std::unique_ptr<EngineSnapshot> create_snapshot() override {
     const std::scoped_lock lock(mutex_);
@@ -116,7 +114,7 @@ class MemoryEngine final : public Engine {
   }
 
   Status create_checkpoint(const std::string& directory) override {
-    RETURN_IF_ERROR(flush());
+    const std::scoped_lock lock(mutex_);
     RETURN_IF_ERROR(file_system_.create_directories(directory));
     return write_table(directory);
   }
@@ -125,7 +123,6 @@ class MemoryEngine final : public Engine {
 
  private:
   Status write_table(const std::string& directory) {
-    const std::scoped_lock lock(mutex_);
     return replace_file(file_system_, directory + std::string(file_name), encode_table(*table_));
   }
 

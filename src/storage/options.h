@@ -9,7 +9,7 @@ namespace waybill::storage {
 struct Options {
   // The value cache, the write-back layers and the engine's caches together. Any value works.
   std::uint64_t cache_bytes = 256 * mebibyte;
-  // The store makes itself durable after applying this much, which bounds replay at restart.
+  // The store writes back after applying this much, overwrites included, which bounds replay at restart.
   std::uint64_t max_replay_bytes = 512 * mebibyte;
   // Entries per copy-on-write page of a write-back layer. At least 2.
   std::uint32_t layer_page_entries = 64;

@@ -4,12 +4,15 @@
 #include <rocksdb/convenience.h>
 #include <rocksdb/db.h>
 #include <rocksdb/filter_policy.h>
+#include <rocksdb/sst_file_writer.h>
 #include <rocksdb/table.h>
 #include <rocksdb/utilities/checkpoint.h>
 
 #include <algorithm>
+#include <thread>
 
 #include "base/bytes.h"
+#include "runtime/real/posix.h"
 #include "storage/block_read_monitor.h"
 #include "storage/nonblocking_file_system.h"
 
@@ -18,6 +21,10 @@ namespace {
 
 // Bounds the time that a memory_only scan spends on removed keys.
 constexpr std::uint64_t max_inline_skipped_keys = 1000;
+
+// A write waits for compaction above this many level 0 files, each of which every read consults.
+constexpr int max_level0_file_count = 16;
+constexpr std::uint64_t min_block_cache_bytes = 512 * kibibyte;
 
 Status convert_status(const rocksdb::Status& status) {
   if (status.ok()) return {};
@@ -29,13 +36,10 @@ Status convert_status(const rocksdb::Status& status) {
 }
 
 rocksdb::Options make_options(std::uint64_t cache_bytes) {
-  const std::uint64_t write_buffer_bytes =
-      std::clamp(cache_bytes / 4, 256 * kibibyte, 64 * mebibyte);
-  const std::uint64_t block_cache_bytes =
-      std::max(cache_bytes, 4 * write_buffer_bytes) - 2 * write_buffer_bytes;
-
   rocksdb::BlockBasedTableOptions table;
-  table.block_cache = rocksdb::NewLRUCache(block_cache_bytes, 2);
+  // Index and filter blocks have priority, because the value cache holds the hot documents.
+  table.block_cache =
+      rocksdb::NewLRUCache(std::max(cache_bytes, min_block_cache_bytes), 0, false, 0.9);
   table.filter_policy.reset(rocksdb::NewBloomFilterPolicy(10));
   table.cache_index_and_filter_blocks = true;
   table.checksum = rocksdb::kXXH3;
@@ -48,12 +52,10 @@ rocksdb::Options make_options(std::uint64_t cache_bytes) {
   options.table_factory.reset(rocksdb::NewBlockBasedTableFactory(table));
   options.statistics = make_block_read_monitor();
   options.compression = rocksdb::kLZ4Compression;
-  options.write_buffer_size = write_buffer_bytes;
+  // The memtable stays empty.
+  options.write_buffer_size = 64 * kibibyte;
   options.level_compaction_dynamic_level_bytes = true;
-  options.allow_concurrent_memtable_write = false;
   options.bytes_per_sync = mebibyte;
-  // The log restores unflushed data.
-  options.avoid_flush_during_shutdown = true;
   options.avoid_unnecessary_blocking_io = true;
   // A small footprint for hosts with many nodes.
   options.allow_fallocate = false;
@@ -134,28 +136,17 @@ class RocksDbEngine final : public Engine {
  public:
   explicit RocksDbEngine(rocksdb::DB* database) : database_(database) {}
 
+  // A batch is already sorted, so it becomes a table file without passing through a memtable.
   Status write(const EngineBatch& batch) override {
-    std::size_t byte_count = 0;
-    for (const auto& [key, value] : batch.entries) {
-      byte_count += key.size() + (value != nullptr ? value->size() : 0) + 8;
-    }
-    rocksdb::WriteBatch updates(byte_count);
-    for (const KeyRange& range : batch.removed_ranges) {
-      RETURN_IF_ERROR(convert_status(updates.DeleteRange(range.begin, range.end)));
-    }
-    for (const auto& [key, value] : batch.entries) {
-      RETURN_IF_ERROR(
-          convert_status(value != nullptr ? updates.Put(key, *value) : updates.Delete(key)));
-    }
-    rocksdb::WriteOptions options;
-    options.disableWAL = true;
-    return convert_status(database_->Write(options, &updates));
-  }
-
-  Status flush() override {
-    rocksdb::FlushOptions options;
-    options.allow_write_stall = true;
-    return convert_status(database_->Flush(options));
+    const std::string path = database_->GetName() + "/batch.tmp";
+    // After a crash, a leftover file may be a second link to a live table.
+    if (unlink(path.c_str()) != 0 && errno != ENOENT) return make_system_error("unlink", path);
+    RETURN_IF_ERROR(write_table_file(batch, path));
+    wait_for_compaction();
+    rocksdb::IngestExternalFileOptions options;
+    options.move_files = true;
+    options.write_global_seqno = false;
+    return convert_status(database_->IngestExternalFile({path}, options));
   }
 
   std::unique_ptr<EngineSnapshot> create_snapshot() override {
@@ -172,6 +163,33 @@ class RocksDbEngine final : public Engine {
   void stop_background_work() override { rocksdb::CancelAllBackgroundWork(database_.get(), true); }
 
  private:
+  Status write_table_file(const EngineBatch& batch, const std::string& path) {
+    const rocksdb::Options options = database_->GetOptions();
+    rocksdb::SstFileWriter writer(rocksdb::EnvOptions(options), options, nullptr, false);
+    RETURN_IF_ERROR(convert_status(writer.Open(path)));
+    // A range tombstone does not cover the keys of its own file.
+    for (const KeyRange& range : batch.removed_ranges) {
+      RETURN_IF_ERROR(convert_status(writer.DeleteRange(range.begin, range.end)));
+    }
+    for (const auto& [key, value] : batch.entries) {
+      RETURN_IF_ERROR(
+          convert_status(value != nullptr ? writer.Put(key, *value) : writer.Delete(key)));
+    }
+    return convert_status(writer.Finish());
+  }
+
+  // RocksDB's own write stalls do not apply to ingested files.
+  void wait_for_compaction() {
+    std::string file_count;
+    std::uint64_t running_count = 0;
+    while (database_->GetProperty(rocksdb::DB::Properties::kNumFilesAtLevelPrefix + "0", &file_count) &&
+           std::stoi(file_count) > max_level0_file_count &&
+           database_->GetIntProperty(rocksdb::DB::Properties::kNumRunningCompactions, &running_count) &&
+           running_count > 0) {
+      std::this_thread::sleep_for(10ms);
+    }
+  }
+
   std::unique_ptr<rocksdb::DB> database_;
 };
 

@@ -4,7 +4,7 @@
 
 namespace waybill::storage {
 
-// RocksDB on the host's file system, without its write-ahead log.
+// RocksDB on the host's file system, written only by ingesting table files.
 // `option_overrides` is in RocksDB's "name=value;..." form, for comparing layouts.
 EngineFactory make_rocksdb_engine_factory(std::string option_overrides = {});
 

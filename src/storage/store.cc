@@ -8,16 +8,16 @@
 namespace waybill::storage {
 namespace {
 
-// Shares of cache_bytes: the layers take up to three times their limit, the engine a quarter, and
-// the value cache the rest.
-constexpr std::uint64_t layers_per_limit = 3;
-constexpr std::uint64_t max_layer_bytes = 64 * mebibyte;
+// Shares of cache_bytes: the layers take up to twice their limit, the engine a fifth, and the value
+// cache the rest. See journal/storage_cache.md.
+constexpr std::uint64_t layers_per_limit = 2;
+constexpr std::uint64_t max_layer_bytes = 128 * mebibyte;
 
 std::uint64_t get_layer_limit_bytes(const Options& options) {
-  return std::clamp<std::uint64_t>(options.cache_bytes / 16, 1, max_layer_bytes);
+  return std::clamp<std::uint64_t>(options.cache_bytes / 8, 1, max_layer_bytes);
 }
 
-std::uint64_t get_engine_cache_bytes(const Options& options) { return options.cache_bytes / 4; }
+std::uint64_t get_engine_cache_bytes(const Options& options) { return options.cache_bytes / 5; }
 
 std::uint64_t get_value_cache_bytes(const Options& options) {
   const std::uint64_t reserved_bytes =
@@ -72,7 +72,9 @@ Store::Store(Runtime& runtime, DataDirectory directory, const Options& options)
                                                        "Bytes written back to the engine.")),
       cached_bytes_(runtime.get_metrics().get_gauge("waybill_storage_cached_bytes",
                                                     "Memory that the value cache uses.")),
-      tasks_(runtime) {}
+      tasks_(runtime) {
+  state_.active_ = Layer(options.layer_page_entries);
+}
 
 Store::~Store() = default;
 
@@ -89,11 +91,12 @@ void Store::apply(WriteBatch batch, const AppliedPosition& position) {
     CHECK(!key.empty());
     replay_bytes_ += key.size() + (value ? value->size() : 0);
     if (cache_policy == CachePolicy::keep) {
-      cache_.put(key, value);
+      Layer::Hint& hint = cache_.put(key, value);
+      hint = state_.active_.put(std::move(key), std::move(value), hint);
     } else {
       cache_.invalidate_key(key);
+      state_.active_.put(std::move(key), std::move(value), {});
     }
-    state_.active_.put(std::move(key), std::move(value));
   }
   state_.position_ = position;
   cached_bytes_.set_value(double(cache_.get_byte_count()));
@@ -110,6 +113,9 @@ Task<> Store::wait_for_capacity() {
 }
 
 Task<Status> Store::flush() {
+  const bool is_unchanged = state_.position_ == durable_position_ && state_.position_.index > 0 &&
+                            state_.active_.get_byte_count() + state_.frozen_.get_byte_count() == 0;
+  if (is_unchanged) co_return Status();
   const std::uint64_t flush_number = ++requested_flush_count_;
   write_back_due_.notify_all();
   while (completed_flush_count_ < flush_number) co_await layer_written_.wait();
@@ -121,7 +127,7 @@ Task<Result<Checkpoint>> Store::create_checkpoint() {
   const Mutex::Lock lock = co_await engine_mutex_.lock();
   Result<Checkpoint> checkpoint = co_await run_in_background(
       runtime_, Lane::storage, [&] { return directory_.create_checkpoint(*engine_); });
-  if (checkpoint.ok()) checkpoint->position = written_position_;
+  if (checkpoint.ok()) checkpoint->position = durable_position_;
   co_return checkpoint;
 }
 
@@ -154,10 +160,9 @@ Task<Status> Store::install_checkpoint() {
 void Store::adopt_engine(OpenedEngine opened) {
   engine_ = std::move(opened.engine);
   state_.base_ = std::move(opened.snapshot);
-  state_.active_ = Layer(options_.layer_page_entries);
-  state_.position_ = written_position_ = opened.position;
+  state_.active_.take_content();
+  state_.position_ = durable_position_ = opened.position;
   ++state_.install_count_;
-  durable_index_ = opened.position.index;
   replay_bytes_ = 0;
   cache_.invalidate_range({});
   // A member that installs a checkpoint serves no new request, so few keys are pinned, if any.
@@ -185,11 +190,9 @@ Task<> Store::run_write_back() {
 Task<Status> Store::write_active_layer() {
   const Mutex::Lock lock = co_await engine_mutex_.lock();
   const std::uint64_t flush_number = requested_flush_count_;
-  const bool is_flush =
-      flush_number > completed_flush_count_ || replay_bytes_ > options_.max_replay_bytes;
-  if (is_flush) replay_bytes_ = 0;
   const AppliedPosition position = state_.position_;
-  state_.frozen_ = std::exchange(state_.active_, Layer(options_.layer_page_entries));
+  replay_bytes_ = 0;
+  state_.frozen_ = state_.active_.take_content();
 
   Layer layer = state_.frozen_;
   std::shared_ptr<const EngineSnapshot> base;
@@ -198,20 +201,12 @@ Task<Status> Store::write_active_layer() {
     base = create_owning_snapshot(engine_);
     return {};
   }));
-  written_position_ = position;
+  durable_position_ = position;
+  completed_flush_count_ = flush_number;
   written_bytes_.increment(layer.get_byte_count());
   retire_frozen_layer(std::move(base));
-
-  CO_RETURN_IF_ERROR(co_await run_in_background(runtime_, Lane::storage, [&] {
-    // Freeing the records takes milliseconds.
-    layer = Layer();
-    return is_flush ? engine_->flush() : Status();
-  }));
-  if (is_flush) {
-    durable_index_ = position.index;
-    completed_flush_count_ = flush_number;
-    layer_written_.notify_all();
-  }
+  // Freeing the records takes milliseconds.
+  co_await run_in_background(runtime_, Lane::storage, [&] { layer = Layer(); });
   co_return Status();
 }
 

@@ -41,7 +41,7 @@ class Store {
   const AppliedPosition& get_applied_position() const { return state_.position_; }
   std::uint64_t get_applied_index() const { return state_.position_.index; }
   // The log may be trimmed through this index. flush() raises it.
-  std::uint64_t get_durable_index() const { return durable_index_; }
+  std::uint64_t get_durable_index() const { return durable_position_.index; }
   bool was_reset_after_corruption() const { return was_reset_after_corruption_; }
 
   // True while unwritten changes exceed their share of cache_bytes. apply() still works, but the
@@ -110,10 +110,8 @@ class Store {
   Snapshot state_;
   ValueCache cache_;
   PinnedKeys pinned_keys_;
-  std::uint64_t durable_index_ = 0;
-  // Of the last batch that the engine holds.
-  AppliedPosition written_position_;
-  // Applied since the last flush began.
+  AppliedPosition durable_position_;
+  // Applied since the last write-back began.
   std::uint64_t replay_bytes_ = 0;
   std::uint64_t requested_flush_count_ = 0;
   std::uint64_t completed_flush_count_ = 0;

@@ -108,30 +108,6 @@ class StoreDriver {
   std::unique_ptr<Store> store_;
 };
 
-// Reads and writes RocksDB directly, on one thread that may block, with all of cache_bytes.
-class EngineDriver {
- public:
-  EngineDriver(const std::string& directory, const EngineFactory& factory,
-               std::uint64_t cache_bytes)
-      : engine_(*factory(directory, cache_bytes)), snapshot_(engine_->create_snapshot()) {}
-
-  void run_operations(Workload& workload, std::uint64_t count, bool is_load) {
-    for (; count > 0; --count) {
-      const auto [key, is_write] = is_load ? workload.draw_insert() : workload.draw_operation();
-      const Value value = *snapshot_->get(key, ReadMode::blocking);
-      if (!is_write) continue;
-      const std::string document = workload.make_document(value);
-      CHECK(engine_->write({.entries = {{key, &document}}}).ok());
-      snapshot_ = engine_->create_snapshot();
-    }
-    CHECK(engine_->flush().ok());
-  }
-
- private:
-  std::unique_ptr<Engine> engine_;
-  std::unique_ptr<EngineSnapshot> snapshot_;
-};
-
 void wait_for_compactions() {
   for (std::clock_t previous = 0; std::clock() - previous > CLOCKS_PER_SEC / 100;) {
     previous = std::clock();
@@ -139,14 +115,13 @@ void wait_for_compactions() {
   }
 }
 
-template <typename Driver>
 void measure_operations(benchmark::State& state) {
   std::string directory = std::filesystem::temp_directory_path() / "waybill-benchmark-XXXXXX";
   CHECK(mkdtemp(directory.data()) != nullptr);
   {
     const std::uint64_t count = std::stoull(get_variable("OPERATIONS", "2000000"));
     Workload workload(state.range(0) != 0);
-    Driver driver(directory, make_rocksdb_engine_factory(get_variable("ROCKSDB_OPTIONS", "")),
+    StoreDriver driver(directory, make_rocksdb_engine_factory(get_variable("ROCKSDB_OPTIONS", "")),
                   std::stoull(get_variable("CACHE_MIB", "1024")) * mebibyte);
     driver.run_operations(workload, std::stoull(get_variable("DOCUMENTS", "170000")), true);
     driver.run_operations(workload, count / 2, false);
@@ -170,8 +145,7 @@ void measure_operations(benchmark::State& state) {
   std::filesystem::remove_all(directory);
 }
 
-BENCHMARK(measure_operations<StoreDriver>)->ArgName("follower")->DenseRange(0, 1)->Iterations(1);
-BENCHMARK(measure_operations<EngineDriver>)->ArgName("follower")->DenseRange(0, 1)->Iterations(1);
+BENCHMARK(measure_operations)->ArgName("follower")->DenseRange(0, 1)->Iterations(1);
 
 }  // namespace
 }  // namespace waybill::storage

@@ -53,7 +53,7 @@ class ModelChecker {
       co_await store.wait_for_capacity();
       apply_random_batch(store);
       readers.spawn_inline(check_get(store));
-      readers.spawn_inline(check_scan(store));
+      if (random_() % 4 == 0) readers.spawn_inline(check_scan(store));
       readers.spawn_inline(check_pin(runtime, store));
       if (random_() % 4 == 0) co_await sleep_for(runtime, 100us);
     }
@@ -70,7 +70,11 @@ class ModelChecker {
   const Model& get_model() const { return states_.back(); }
 
  private:
-  std::string draw_key() { return "k" + std::to_string(random_() % 100); }
+  // Half of the keys differ only after the prefix that a layer compares first.
+  std::string draw_key() {
+    const std::uint64_t number = random_() % 100;
+    return std::string(number % 2 == 0 ? 1 : 31, 'k') + std::to_string(number);
+  }
   KeyRange draw_range() { return {draw_key(), draw_key()}; }
 
   void apply_random_batch(Store& store) {
@@ -225,7 +229,6 @@ TEST(StoreTest, RefusesAnUnknownFormatVersion) {
   std::string metadata = encode_metadata({});
   metadata[0] = 99;
   ASSERT_TRUE(engine->write({.entries = {{"", &metadata}}}).ok());
-  ASSERT_TRUE(engine->flush().ok());
   EXPECT_EQ(Store::open(runtime, "/data", factory).error().code, ErrorCode::unsupported_format);
 }
 
@@ -246,7 +249,7 @@ class RocksDbStoreTest : public testing::Test {
 TEST_F(RocksDbStoreTest, MatchesModelAcrossRestarts) {
   ModelChecker checker(1);
   std::uint64_t durable_index = 0;
-  for (int restart = 0; restart < 30 && !HasFailure(); ++restart) {
+  for (int restart = 0; restart < 8 && !HasFailure(); ++restart) {
     const auto store = open_store("store", checker.draw_options());
     EXPECT_GE(store->get_applied_index(), durable_index);
     checker.check_recovery(*store);

@@ -8,7 +8,7 @@ namespace waybill::storage {
 namespace {
 
 // The entry, its table slot, the value's control block and the allocator's rounding of these.
-constexpr std::size_t entry_overhead_bytes = 176;
+constexpr std::size_t entry_overhead_bytes = 192;
 // Bounds the work of one eviction when nearly every entry was referenced.
 constexpr std::size_t max_second_chances = 64;
 
@@ -32,14 +32,15 @@ std::optional<Value> ValueCache::find(std::string_view key) {
   return entry->value;
 }
 
-void ValueCache::put(std::string_view key, Value value) {
+Layer::Hint& ValueCache::put(std::string_view key, Value value) {
+  evict_entries(get_entry_bytes(key, value));
   const std::uint64_t hash = compute_checksum(key);
   Entry* entry = find_entry({key, hash});
   if (entry == nullptr) {
     auto owner = std::make_unique<Entry>();
     entry = owner.get();
     entry->hash = hash;
-    entry->key = key;
+    entry->key.assign(key.begin(), key.end());
     get_table(hash).insert(std::move(owner));
     eviction_queue_.push_back(*entry);
   } else {
@@ -48,7 +49,7 @@ void ValueCache::put(std::string_view key, Value value) {
   byte_count_ += get_entry_bytes(key, value);
   entry->value = std::move(value);
   entry->epoch = epoch_;
-  evict_entries();
+  return entry->hint;
 }
 
 void ValueCache::invalidate_key(std::string_view key) {
@@ -72,18 +73,18 @@ bool ValueCache::is_invalidated(const Entry& entry) const {
   if (unchecked_count > invalidated_ranges_.size()) return true;
   return std::any_of(invalidated_ranges_.end() - std::ptrdiff_t(unchecked_count),
                      invalidated_ranges_.end(),
-                     [&](const KeyRange& range) { return range.contains(entry.key); });
+                     [&](const KeyRange& range) { return range.contains(entry.get_key()); });
 }
 
 void ValueCache::erase_entry(Entry& entry) {
-  byte_count_ -= get_entry_bytes(entry.key, entry.value);
+  byte_count_ -= get_entry_bytes(entry.get_key(), entry.value);
   Table& table = get_table(entry.hash);
-  table.erase(table.find(HashedKey{entry.key, entry.hash}));
+  table.erase(table.find(HashedKey{entry.get_key(), entry.hash}));
 }
 
-void ValueCache::evict_entries() {
+void ValueCache::evict_entries(std::uint64_t required_bytes) {
   std::size_t second_chance_count = 0;
-  while (byte_count_ > capacity_bytes_) {
+  while (byte_count_ > 0 && byte_count_ + required_bytes > capacity_bytes_) {
     Entry& entry = eviction_queue_.front();
     if (entry.was_referenced && second_chance_count++ < max_second_chances) {
       entry.was_referenced = false;

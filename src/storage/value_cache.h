@@ -1,6 +1,7 @@
 #pragma once
 
 #include <absl/container/flat_hash_set.h>
+#include <absl/container/inlined_vector.h>
 
 #include <array>
 #include <cstdint>
@@ -11,7 +12,7 @@
 #include <string_view>
 
 #include "runtime/scheduler.h"
-#include "storage/types.h"
+#include "storage/layer.h"
 
 namespace waybill::storage {
 
@@ -24,7 +25,8 @@ class ValueCache {
 
   // Returns nullopt on a miss.
   std::optional<Value> find(std::string_view key);
-  void put(std::string_view key, Value value);
+  // Returns the hint that is stored with the key; the reference is valid until the next call.
+  Layer::Hint& put(std::string_view key, Value value);
   void invalidate_key(std::string_view key);
   void invalidate_range(KeyRange range);
 
@@ -36,9 +38,12 @@ class ValueCache {
     std::uint64_t hash;
   };
   struct Entry : ListHook<> {
+    std::string_view get_key() const { return {key.data(), key.size()}; }
+
     std::uint64_t hash = 0;
-    std::string key;
+    absl::InlinedVector<char, 40> key;
     Value value;
+    Layer::Hint hint;
     // The entry is unaffected by the first `epoch` range invalidations.
     std::uint64_t epoch = 0;
     bool was_referenced = false;
@@ -52,7 +57,7 @@ class ValueCache {
   struct Equal {
     using is_transparent = void;
     bool operator()(const EntryPointer& entry, const HashedKey& key) const {
-      return entry->key == key.key;
+      return entry->get_key() == key.key;
     }
     bool operator()(const EntryPointer& left, const EntryPointer& right) const {
       return left->key == right->key;
@@ -64,7 +69,7 @@ class ValueCache {
   Entry* find_entry(const HashedKey& key);
   bool is_invalidated(const Entry& entry) const;
   void erase_entry(Entry& entry);
-  void evict_entries();
+  void evict_entries(std::uint64_t required_bytes);
 
   std::uint64_t capacity_bytes_;
   std::size_t tracked_range_removals_;

@@ -9,11 +9,7 @@ import { runProcess, waybillBinary } from '../harness/process.js';
 
 test('the packaged binary runs the main job and accepts the example settings', async (context) => {
   const root = await mkdtemp(path.join(os.tmpdir(), 'waybill-package-'));
-  let cluster;
-  context.after(async () => {
-    await cluster?.destroy();
-    await rm(root, { recursive: true });
-  });
+  context.after(() => rm(root, { recursive: true }));
   const configuration = path.join(path.dirname(waybillBinary), 'CPackConfig.cmake');
   await runProcess('cpack', ['--config', configuration, '-B', root]);
   const archive = (await readdir(root)).find((name) => name.endsWith('.deb'));
@@ -36,10 +32,10 @@ test('the packaged binary runs the main job and accepts the example settings', a
     ]);
   }
 
-  cluster = await startCluster({ binary });
+  const cluster = await startCluster({ binary });
   const output = await runProcess(binary, [
     ...['bench', '--uri', cluster.uri, '--documents', 2000, '--ranges', 6],
     ...['--duration', 2, '--move-interval-ms', 500],
-  ]);
+  ]).finally(() => cluster.destroy());
   assert.match(output, /^CORRECT/m);
 });
