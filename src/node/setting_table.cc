@@ -43,6 +43,10 @@ std::vector<Setting> list_replication_settings(replication::Options& options) {
        "Least time between two log syncs under concurrent writes", 0, 1000},
       {"group_commit_entries", &options.group_commit_entries,
        "Entries that start a log sync before group_commit_interval_ms has passed", 1},
+      {"deferred_follower_interval_ms", &options.deferred_follower_interval,
+       "How often the follower that commits do not need gets entries under concurrent writes; 0 "
+       "sends it every batch",
+       0, 1000},
       {"rebuild_bytes_per_second", Bytes{&options.rebuild_bytes_per_second},
        "Speed limit of a follower's rebuild; 0 is unlimited"},
   };

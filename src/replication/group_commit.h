@@ -9,28 +9,46 @@ namespace waybill::replication {
 // Decides when a primary's appended entries are released to its disk and to its followers.
 //
 // A batch costs a sync on each member and two messages per follower, whatever its size. So while
-// writers overlap, batches are spaced by group_commit_interval. A lone writer never waits.
+// writers overlap, batches are spaced by group_commit_interval; a lone writer never waits. A commit
+// needs only one follower, so meanwhile the slower one is deferred: it gets several batches at
+// once. When a batch is still uncommitted after one interval, deferral stops for a while, and the
+// two fastest of the three members decide the latency again.
 class GroupCommit {
  public:
-  // `handle_release` runs after the released index has risen.
+  // `handle_release` runs after either index has risen.
   GroupCommit(ReplicaState& state, std::function<void()> handle_release);
 
   // Call after each append.
   void schedule_release(bool is_urgent);
-  LogIndex get_released_index() const { return released_index_; }
+  // Releases everything to the deferred follower, now and for the next batches.
+  void suspend_deferral();
+  LogIndex get_released_index() const { return released_.index; }
+  // The last entry released to the deferred follower.
+  LogIndex get_deferred_index() const { return deferred_.index; }
   Task<> run_loop();
 
  private:
-  LogIndex count_waiting_entries() const { return state_.log->get_last_index() - released_index_; }
+  struct Release {
+    LogIndex index = 0;
+    MonotonicTime time{};
+  };
+
+  LogIndex count_waiting_entries() const { return state_.log->get_last_index() - released_.index; }
   bool is_batch_complete() const;
+  bool should_defer() const;
+  void check_commit_latency();
+  void release_batch();
 
   ReplicaState& state_;
   std::function<void()> handle_release_;
-  LogIndex released_index_;
-  MonotonicTime release_time_{};
+  Release released_;
+  Release deferred_;
+  // The batch whose commit latency is being checked.
+  Release watched_;
   bool is_urgent_ = false;
   // Batches that will still be delayed, unless writers overlap again.
   int remaining_delayed_batches_ = 0;
+  int remaining_undeferred_batches_ = 0;
   Condition batch_changed_;
 };
 

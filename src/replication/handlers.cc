@@ -143,6 +143,7 @@ Task<Result<IndexReply>> serve_commit_index(Consensus& consensus, const CommitRe
   CO_ASSIGN_OR_RETURN(const auto primary, consensus.find_primary_of(Term{request.term()}));
   const ReplicaState& state = consensus.get_state();
   const MonotonicTime deadline = state.runtime.get_deadline_after(state.options.election_timeout);
+  primary->suspend_deferral();
   co_return make_index_reply(
       co_await primary->commit_through_time(HybridTime{request.time()}, deadline));
 }

@@ -48,6 +48,9 @@ struct Options {
   // group_commit_entries. A lone writer never waits.
   Duration group_commit_interval = 1500us;
   std::uint32_t group_commit_entries = 64;
+  // Meanwhile, the slower follower gets entries only this often, unless a commit is late or it
+  // serves causal reads. Zero sends it every batch. See journal/group_commit.md.
+  Duration deferred_follower_interval = 20ms;
   // Most entry bytes in one pull reply, which always fits one entry.
   std::uint64_t max_pull_bytes = mebibyte;
   // Pulls that a follower keeps in flight.

@@ -189,6 +189,7 @@ void Primary::update_followers() {
   }
   wake_pulls();
   followers_ = std::move(followers);
+  fastest_follower_ = nullptr;
   lease_deadline_ = find_quorum_value(followers_, no_deadline, &FollowerProgress::lease_deadline);
   round_confirmed_.notify_all();
 }

@@ -38,6 +38,8 @@ class Primary {
   LogPosition append_entry(EntryKind kind, std::string payload, bool is_urgent);
   // Ends the group commit delay of the entries so far.
   void release_entries() { group_commit_.schedule_release(true); }
+  // Sends every follower each batch for a while, because one of them is waiting for entries.
+  void suspend_deferral() { group_commit_.suspend_deferral(); }
   bool has_capacity() const;
   Task<Status> wait_for_capacity(MonotonicTime deadline);
   // Fails with not_primary or timeout, both with outcome_unknown.
@@ -87,6 +89,8 @@ class Primary {
   bool is_active_ = true;
   bool is_serving_ = false;
   std::vector<FollowerPointer> followers_;
+  // The voter that was last the first to acknowledge an entry. It is never deferred.
+  const FollowerProgress* fastest_follower_ = nullptr;
   GroupCommit group_commit_;
   MonotonicTime last_request_time_;
   MonotonicTime lease_deadline_ = MonotonicTime::min();

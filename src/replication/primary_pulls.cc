@@ -34,7 +34,8 @@ Task<Result<PullReply>> Primary::serve_pull(const PullRequest& request) {
   }
 
   std::vector<EntryPointer> entries;
-  if (!request.is_saturated() && has_entries_for(*follower)) {
+  if (!request.is_saturated() && follower->sent_index &&
+      *follower->sent_index < group_commit_.get_released_index()) {
     entries = co_await read_next_entries(*follower);
     CO_RETURN_IF_ERROR(check_session());
   }
@@ -69,6 +70,11 @@ void Primary::record_pull(FollowerProgress& follower, const PullRequest& request
     follower.confirmed_round = std::min(request.round(), round_);
     round_confirmed_.notify_all();
   }
+  const auto is_behind = [&](const FollowerPointer& other) {
+    return other->durable_index < request.durable_index();
+  };
+  if (follower.is_voter && std::ranges::all_of(followers_, is_behind))
+    fastest_follower_ = &follower;
   follower.durable_index = std::max(
       follower.durable_index, std::min(request.durable_index(), state_.log->get_last_index()));
   advance_commit();
@@ -90,7 +96,12 @@ Status Primary::join_session(FollowerProgress& follower, const PullRequest& requ
 }
 
 bool Primary::has_entries_for(const FollowerProgress& follower) const {
-  return follower.sent_index && *follower.sent_index < group_commit_.get_released_index();
+  // With a third follower, as during a replacement, a commit may need two of them.
+  const bool is_deferred =
+      followers_.size() == 2 && fastest_follower_ != nullptr && fastest_follower_ != &follower;
+  const LogIndex due_index =
+      is_deferred ? group_commit_.get_deferred_index() : group_commit_.get_released_index();
+  return follower.sent_index && *follower.sent_index < due_index;
 }
 
 // Returns nothing if the entries have been trimmed.
