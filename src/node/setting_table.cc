@@ -94,6 +94,8 @@ std::vector<Setting> list_router_settings(router::Options& options) {
        "Most memory per router for partly received requests and unsent replies", mebibyte},
       {"client_timeout_ms", &options.client_timeout,
        "Longest time that a client may take to send a request or to read a reply", 1},
+      {"max_session_count", &options.max_session_count, "Most recently writing sessions per router",
+       1},
       {"max_cursor_count", &options.max_cursor_count, "Most open cursors per router", 1},
       {"cursor_timeout_ms", &options.cursor_timeout, "An idle cursor is closed after this time", 1},
       {"query_memory_bytes", Bytes{&options.query_memory_bytes},

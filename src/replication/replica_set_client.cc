@@ -55,13 +55,15 @@ Task<Status> ReplicaSetClient::call_until_answered(Call& call, MonotonicTime dea
                                                    bool is_idempotent) {
   bool outcome_unknown = false;
   for (int failure_count = 0;; ++failure_count) {
-    if (!primary_) {
+    if (!call.attempt && !primary_) {
       Status found = co_await discover_primary(deadline);
       if (!found.ok()) co_return merge_outcome(std::move(found).error(), outcome_unknown);
     }
-    const MemberPointer member = primary_;
-    const Term term = primary_term_;
-    Status status = co_await run_attempt(call, member, deadline, true);
+    if (!call.attempt) start_attempt(call, primary_);
+    const MemberPointer member = call.attempt->member;
+    const Term term = call.attempt->term;
+    Status status = co_await finish_attempt(*call.attempt, deadline, true);
+    call.attempt.reset();
     if (status.ok()) co_return status;
 
     Error error = merge_outcome(std::move(status).error(), outcome_unknown);
@@ -106,7 +108,9 @@ Task<Status> ReplicaSetClient::call_each_member(Call& call, MonotonicTime deadli
     const MemberPointer member = untried[index];
     std::erase(untried, member);
 
-    Status status = co_await run_attempt(call, member, deadline, false);
+    start_attempt(call, member);
+    Status status = co_await finish_attempt(*call.attempt, deadline, false);
+    call.attempt.reset();
     if (status.ok()) co_return status;
     if (is_role_refusal(status.error().code)) {
       observe_refusal(*member, status.error());
@@ -126,18 +130,25 @@ Task<Status> ReplicaSetClient::call_each_member(Call& call, MonotonicTime deadli
                        replica_set_.name(), refusal.value_or(failure).message);
 }
 
-// Sends the request once, and abandons it when discovery shows that no answer can be expected.
-Task<Status> ReplicaSetClient::run_attempt(Call& call, MemberPointer member, MonotonicTime deadline,
-                                           bool requires_primary) {
-  const MonotonicTime start_time = runtime_.get_monotonic_time();
-  std::optional<Status> result;
-  Watcher watcher(runtime_);
-  TaskGroup request(runtime_);
-  request.spawn_inline(task_internal::store_result(call.send_request(member->peer, deadline),
-                                                   result, &watcher.changed));
-  if (!result) co_await watcher.changed.wait(start_time + options_.discovery_delay);
-  if (!result) start_watching(watcher);
-  while (!result) {
+rpc::Client::PendingCall& ReplicaSetClient::start_attempt(Call& call, MemberPointer member) {
+  Attempt& attempt = call.attempt.emplace(runtime_, call.reply);
+  attempt.member = std::move(member);
+  attempt.term = primary_term_;
+  attempt.start_time = runtime_.get_monotonic_time();
+  client_.start_call(attempt.pending, call.method_id, attempt.member->peer, call.request);
+  return attempt.pending;
+}
+
+// Waits for the answer, and gives up when discovery shows that none can be expected.
+Task<Status> ReplicaSetClient::finish_attempt(Attempt& attempt, MonotonicTime deadline,
+                                              bool requires_primary) {
+  const MemberPointer& member = attempt.member;
+  const MonotonicTime start_time = attempt.start_time;
+  rpc::Client::PendingCall& pending = attempt.pending;
+  if (!pending.is_finished) co_await wait_for_prompt_answer(attempt, deadline);
+  Watcher watcher(pending.finished);
+  while (!pending.is_finished && runtime_.get_monotonic_time() < deadline) {
+    if (!watcher.is_linked()) start_watching(watcher);
     if (requires_primary && primary_ && primary_ != member) {
       WAYBILL_PROBE(runtime_, "client_abandoned_former_primary");
       co_return merge_outcome(make_error(ErrorCode::not_primary, "{} replaced {} as primary",
@@ -149,14 +160,15 @@ Task<Status> ReplicaSetClient::run_attempt(Call& call, MemberPointer member, Mon
     }
     Status reachable = check_any_reachable(start_time);
     if (!reachable.ok()) co_return merge_outcome(std::move(reachable).error(), true);
-    co_await watcher.changed.wait();
+    co_await pending.finished.wait(deadline);
   }
-  co_return std::move(*result);
+  co_return pending.take_status();
 }
 
 Task<Status> ReplicaSetClient::discover_primary(MonotonicTime deadline) {
   const MonotonicTime start_time = runtime_.get_monotonic_time();
-  Watcher watcher(runtime_);
+  Condition changed(runtime_);
+  Watcher watcher(changed);
   start_watching(watcher);
   while (!primary_) {
     CO_RETURN_IF_ERROR(check_any_reachable(start_time));

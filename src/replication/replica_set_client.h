@@ -69,31 +69,6 @@ class ReplicaSetClient {
  private:
   enum class Policy : std::uint8_t { primary, primary_idempotent, follower, any_member };
 
-  // A request and its reply, without their types.
-  class Call {
-   public:
-    virtual Task<Status> send_request(const rpc::Peer& peer, MonotonicTime deadline) = 0;
-
-   protected:
-    ~Call() = default;
-  };
-
-  template <typename Request, typename Reply>
-  struct TypedCall final : Call {
-    TypedCall(rpc::Client& rpc_client, rpc::Method<Request, Reply> rpc_method, const Request& body)
-        : client(rpc_client), method(rpc_method), request(body) {}
-
-    Task<Status> send_request(const rpc::Peer& peer, MonotonicTime deadline) override {
-      CO_ASSIGN_OR_RETURN(reply, co_await client.call(method, peer, request, deadline));
-      co_return Status();
-    }
-
-    rpc::Client& client;
-    rpc::Method<Request, Reply> method;
-    const Request& request;
-    Reply reply;
-  };
-
   struct MemberState {
     rpc::Peer peer;
     bool is_probing = false;
@@ -104,25 +79,55 @@ class ReplicaSetClient {
   };
   using MemberPointer = std::shared_ptr<MemberState>;
 
+  // A request that has been sent to one member.
+  struct Attempt {
+    Attempt(Runtime& runtime, google::protobuf::MessageLite& reply) : pending(runtime, reply) {}
+
+    rpc::Client::PendingCall pending;
+    MemberPointer member;
+    // primary_term_ when it was sent.
+    Term term{};
+    MonotonicTime start_time;
+  };
+
+  // A request and its reply, without their types.
+  struct Call {
+    std::uint16_t method_id;
+    const google::protobuf::MessageLite& request;
+    google::protobuf::MessageLite& reply;
+    std::optional<Attempt> attempt;
+  };
+
   // A call that waits for discovery. The members are probed while any exists.
   struct Watcher : ListHook<> {
-    explicit Watcher(Runtime& runtime) : changed(runtime) {}
-    Condition changed;
+    explicit Watcher(Condition& condition) : changed(condition) {}
+    Condition& changed;
   };
 
   template <typename Request, typename Reply>
   Task<Result<Reply>> run_call(rpc::Method<Request, Reply> method, const Request& request,
                                MonotonicTime deadline, Policy policy) {
-    TypedCall<Request, Reply> call(client_, method, request);
+    Reply reply;
+    Call call{method.id, request, reply};
+    // A known primary that answers promptly costs no further coroutine and one timer.
+    if (primary_ && (policy == Policy::primary || policy == Policy::primary_idempotent)) {
+      rpc::Client::PendingCall& pending = start_attempt(call, primary_);
+      if (!pending.is_finished) co_await wait_for_prompt_answer(*call.attempt, deadline);
+      if (pending.is_finished && pending.status.ok()) co_return std::move(reply);
+    }
     CO_RETURN_IF_ERROR(co_await dispatch_call(call, deadline, policy));
-    co_return std::move(call.reply);
+    co_return std::move(reply);
   }
 
+  rpc::Client::PendingCall& start_attempt(Call& call, MemberPointer member);
+  WaitAwaiter wait_for_prompt_answer(Attempt& attempt, MonotonicTime deadline) const {
+    return attempt.pending.finished.wait(
+        std::min(deadline, attempt.start_time + options_.discovery_delay));
+  }
   Task<Status> dispatch_call(Call& call, MonotonicTime deadline, Policy policy);
   Task<Status> call_until_answered(Call& call, MonotonicTime deadline, bool is_idempotent);
   Task<Status> call_each_member(Call& call, MonotonicTime deadline, bool includes_primary);
-  Task<Status> run_attempt(Call& call, MemberPointer member, MonotonicTime deadline,
-                           bool requires_primary);
+  Task<Status> finish_attempt(Attempt& attempt, MonotonicTime deadline, bool requires_primary);
   Task<Status> discover_primary(MonotonicTime deadline);
   Task<> probe_member(MemberPointer member);
 

@@ -1,2 +1,2 @@
 waybill_library(router DEPENDS base runtime rpc document query replication routing messages wire security
-  TEST_DEPENDS simulated_runtime)
+  LINKS external::absl TEST_DEPENDS simulated_runtime)

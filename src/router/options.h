@@ -61,6 +61,7 @@ struct Options {
   // A connection is closed if it takes longer to send its first request, to finish sending a
   // request, or to read a reply.
   Duration client_timeout = 60s;
+  std::size_t max_session_count = 1'000'000;
   std::size_t max_cursor_count = 10'000;
   // Documents that all idle cursors hold.
   std::size_t max_cursor_bytes = gibibyte;

@@ -138,6 +138,17 @@ TEST(RouterWriteTest, InvalidDocumentStopsOnlyAnOrderedBatch) {
   EXPECT_EQ(get_number(unordered, "writeErrors.0.index"), 1);
 }
 
+TEST(RouterWriteTest, SessionAboveTheLimitIsRefusedUntilAnotherExpires) {
+  ScriptedCluster cluster({.max_session_count = 1});
+  std::string other_insert = retryable_insert;
+  other_insert.replace(other_insert.find("AAAA"), 4, "BBBB");
+  EXPECT_EQ(get_number(cluster.run_command(retryable_insert), "n"), 2);
+  EXPECT_EQ(get_number(cluster.run_command(other_insert), "code"), 261);
+  EXPECT_EQ(get_number(cluster.run_command(retryable_insert), "n"), 2);
+  cluster.world.run_for(61min);
+  EXPECT_EQ(get_number(cluster.run_command(other_insert), "n"), 2);
+}
+
 // Each shard returns one document per batch, in an order that differs from the requested one.
 messages::ScanReply scan_unsorted(const messages::ScanRequest& request) {
   const bool is_first_shard = request.intervals(0).min().empty();

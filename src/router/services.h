@@ -13,6 +13,7 @@
 #include "router/protocol/command_monitor.h"
 #include "router/protocol/fail_point.h"
 #include "router/read/cursor_registry.h"
+#include "router/write/session_limiter.h"
 #include "router/write/session_pool.h"
 #include "routing/routing_cache.h"
 #include "rpc/client.h"
@@ -52,6 +53,7 @@ struct Services {
   ShardPartitioner partitioner;
   PatternCache patterns;
   SessionPool sessions;
+  SessionLimiter session_limiter;
   CursorRegistry cursors;
   auth::UserCache users;
   FailPoint fail_point;

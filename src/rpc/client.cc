@@ -158,8 +158,9 @@ void Client::start_call(PendingCall& pending, std::uint16_t method_id, const Pee
   pending.is_finished = !pending.status.ok();
 }
 
-Error Client::describe_timeout(const PendingCall& pending) {
-  const Peer& peer = pending.connection->get_peer();
+Status Client::PendingCall::take_status() {
+  if (is_finished) return std::move(status);
+  const Peer& peer = connection->get_peer();
   Error error = make_error(ErrorCode::timeout, "no reply from {} at {} before the deadline",
                            peer.name, peer.address);
   error.outcome_unknown = true;

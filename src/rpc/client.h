@@ -22,7 +22,27 @@ struct ClientOptions {
 // Calls other nodes over one lazily opened, multiplexed connection per peer. Requests and replies
 // may be lost, delayed, duplicated or reordered. The Client must outlive its calls.
 class Client {
+  class Connection;
+
  public:
+  // One request in flight. Destroying it abandons the request.
+  struct PendingCall : ListHook<> {
+    PendingCall(Runtime& runtime, google::protobuf::MessageLite& reply_message)
+        : reply(reply_message), finished(runtime) {}
+    ~PendingCall();
+
+    // Returns the outcome, or the timeout error if there is none yet.
+    Status take_status();
+
+    google::protobuf::MessageLite& reply;
+    Condition finished;
+    // Null once finished.
+    Connection* connection = nullptr;
+    std::uint64_t id = 0;
+    bool is_finished = false;
+    Status status;
+  };
+
   Client(Runtime& runtime, Identity identity, ClientOptions options = {});
   ~Client();
 
@@ -41,34 +61,17 @@ class Client {
     PendingCall pending(runtime_, reply);
     start_call(pending, method.id, peer, request);
     if (!pending.is_finished) co_await pending.finished.wait(deadline);
-    if (!pending.is_finished) co_return describe_timeout(pending);
-    if (!pending.status.ok()) co_return std::move(pending.status).error();
+    CO_RETURN_IF_ERROR(pending.take_status());
     co_return std::move(reply);
   }
 
   const Identity& get_identity() const { return identity_; }
 
- private:
-  class Connection;
-
-  struct PendingCall : ListHook<> {
-    PendingCall(Runtime& runtime, google::protobuf::MessageLite& reply_message)
-        : reply(reply_message), finished(runtime) {}
-    ~PendingCall();
-
-    google::protobuf::MessageLite& reply;
-    Condition finished;
-    // Null once finished.
-    Connection* connection = nullptr;
-    std::uint64_t id = 0;
-    bool is_finished = false;
-    Status status;
-  };
-
+  // The steps of call(), for a caller that waits for other events too. `request` is not used later.
   void start_call(PendingCall& pending, std::uint16_t method_id, const Peer& peer,
                   const google::protobuf::MessageLite& request);
-  static Error describe_timeout(const PendingCall& pending);
 
+ private:
   Runtime& runtime_;
   Identity identity_;
   ClientOptions options_;

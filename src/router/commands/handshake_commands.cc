@@ -92,7 +92,7 @@ Task<Status> run_build_info(Context& context) {
   co_return {};
 }
 
-// A session has no state in a router but its cursors.
+// A router keeps nothing for a session until it writes or opens a cursor.
 Task<Status> run_start_session(Context& context) {
   constexpr std::size_t uuid_bytes = 16;
   context.reply.begin_document("id")
@@ -114,6 +114,7 @@ Task<Status> run_end_sessions(Context& context) {
     const ValueView id = session.is_document() ? session.as_document().get("id") : ValueView();
     if (id.type() == BsonType::binary) ids.insert(id.as_binary());
   }
+  for (const std::string_view id : ids) context.services.session_limiter.end_session(id);
   const bool kills_all = request.name == "killSessions" && request.target.as_document().empty();
   context.services.cursors.kill_cursors([&](const CursorOwner& owner) {
     return owner.user_name == context.connection.user_name &&

@@ -72,11 +72,7 @@ std::string remove_first_stage(DocumentView stages) {
 
 }  // namespace
 
-Task<Status> run_find(Context& context) {
-  CO_ASSIGN_OR_RETURN(const bool is_answered, co_await try_point_read(context));
-  if (is_answered) co_return {};
-  co_return co_await run_scan(context);
-}
+Task<Status> run_find(Context& context) { return read_by_key_or_scan(context, run_scan); }
 
 Task<Status> run_get_more(Context& context) {
   Request& request = context.request;

@@ -26,15 +26,15 @@ void Dispatcher::record_progress() {
 }
 
 void Dispatcher::record_failure(Error error) {
-  if (!failure_ || get_significance(error) > get_significance(*failure_)) {
-    failure_ = std::move(error);
+  if (attempt_status_.ok() || get_significance(error) > get_significance(attempt_status_.error())) {
+    attempt_status_ = std::move(error);
   }
 }
 
 Task<Result<CollectionView>> Dispatcher::begin_attempt() {
   Services& services = context_.services;
-  if (failure_) {
-    Error failure = *std::exchange(failure_, std::nullopt);
+  if (!attempt_status_.ok()) {
+    Error failure = std::exchange(attempt_status_, {}).error();
     CO_RETURN_IF_ERROR(co_await recover_from_failure(std::move(failure)));
     attempt_start_time_ = services.runtime.get_monotonic_time();
   }

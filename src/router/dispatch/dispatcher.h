@@ -91,7 +91,8 @@ class Dispatcher {
   Duration attempt_timeout_;
   Duration backoff_;
   routing::RoutingPosition attempt_position_;
-  std::optional<Error> failure_;
+  // The failure of the current attempt.
+  Status attempt_status_;
   // Failures since the last progress, other than stale routing.
   int failure_count_ = 0;
 };

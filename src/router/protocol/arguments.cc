@@ -98,7 +98,7 @@ void Arguments::refuse_collation() {
 }
 
 void Arguments::record_error(Error error) {
-  if (!error_) error_ = std::move(error);
+  if (status_.ok()) status_ = std::move(error);
 }
 
 void Arguments::record_type_error(std::string_view name, ValueView value,
@@ -111,7 +111,7 @@ void Arguments::record_type_error(std::string_view name, ValueView value,
 bool Arguments::has_unread_field() const { return !std::ranges::all_of(entries_, &Entry::is_read); }
 
 Status Arguments::finish() const {
-  if (error_) return *error_;
+  if (!status_.ok()) return status_;
   const auto unread = std::ranges::find(entries_, false, &Entry::is_read);
   if (unread == entries_.end()) return {};
   const std::string_view name = unread->field.name;

@@ -59,8 +59,8 @@ class Arguments {
   };
 
   std::string_view path_;
-  absl::InlinedVector<Entry, 6> entries_;
-  std::optional<Error> error_;
+  absl::InlinedVector<Entry, 4> entries_;
+  Status status_;
 };
 
 // Returns the bytes of `document`, or none if it is empty, as messages represent optional BSON.

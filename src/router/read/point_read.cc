@@ -19,7 +19,7 @@ bool has_positional_field(DocumentView projection) {
 
 }  // namespace
 
-Task<Result<bool>> try_point_read(Context& context) {
+Task<Status> read_by_key_or_scan(Context& context, Task<Status> (*run_scan)(Context&)) {
   Request& command = context.request;
   Arguments& arguments = command.arguments;
   const DocumentView filter = arguments.get_document("filter");
@@ -28,16 +28,16 @@ Task<Result<bool>> try_point_read(Context& context) {
   arguments.get_boolean("singleBatch");
   if (arguments.get_count("batchSize") == 0 || arguments.has_unread_field() ||
       is_config_collection(command.collection_name)) {
-    co_return false;
+    co_return co_await run_scan(context);
   }
   CO_RETURN_IF_ERROR(arguments.finish());
 
   Dispatcher dispatcher(context, command.collection_name);
   while (true) {
     CO_ASSIGN_OR_RETURN(const CollectionView view, co_await dispatcher.begin_attempt());
-    if (!view.exists()) co_return false;
-    std::optional<query::PointKey> point = query::select_point_key(filter, *view.pattern);
-    if (!point || !point->is_document_key) co_return false;
+    std::optional<query::PointKey> point;
+    if (view.exists()) point = query::select_point_key(filter, *view.pattern);
+    if (!point || !point->is_document_key) co_return co_await run_scan(context);
 
     const ShardId shard = view.table->find_owner(point->key);
     messages::GetRequest request;
@@ -64,7 +64,7 @@ Task<Result<bool>> try_point_read(Context& context) {
     begin_batch(context.reply, first_batch_field);
     if (!document.empty()) context.reply.append_document("", DocumentView(document));
     finish_batch(context.reply, 0, command.collection_name);
-    co_return true;
+    co_return {};
   }
 }
 

@@ -5,8 +5,7 @@
 namespace waybill::router {
 
 // The path of the main job. If the filter of the current find command names one document key, reads
-// that document, appends the reply and returns true. Returns false, having appended nothing, if the
-// command needs a scan.
-Task<Result<bool>> try_point_read(Context& context);
+// that document and appends the reply. Otherwise leaves the command to `run_scan`.
+Task<Status> read_by_key_or_scan(Context& context, Task<Status> (*run_scan)(Context&));
 
 }  // namespace waybill::router

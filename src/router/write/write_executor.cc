@@ -53,6 +53,8 @@ class WriteExecutor {
   WriteCommand& command_;
   Dispatcher dispatcher_;
   std::size_t first_pending_index_ = 0;
+  bool needs_revalidation_ = false;
+  bool is_table_revalidated_ = false;
 };
 
 Task<Status> WriteExecutor::run_rounds() {
@@ -70,6 +72,10 @@ Task<Status> WriteExecutor::run_rounds() {
       if (accept_reply(batch, std::move(reply))) dispatcher_.record_progress();
     } else if (!batches.empty()) {
       co_await send_batches(batches);
+    } else if (needs_revalidation_) {
+      CO_RETURN_IF_ERROR(
+          co_await revalidate_collection(context_, context_.request.collection_name));
+      is_table_revalidated_ = true;
     } else if (!command_.statements[first_pending_index_].result) {
       CO_RETURN_IF_ERROR(co_await run_alone(view));
     }
@@ -90,6 +96,7 @@ Result<ShardBatches> WriteExecutor::plan_round(const CollectionView& view) {
   const Options& options = context_.services.options;
   Result<ShardBatches> round = ShardBatches();
   ShardBatches& batches = *round;
+  needs_revalidation_ = false;
   std::size_t statement_count = 0;
   std::size_t bytes = 0;
   for (std::size_t index = first_pending_index_; index < command_.statements.size(); ++index) {
@@ -101,6 +108,10 @@ Result<ShardBatches> WriteExecutor::plan_round(const CollectionView& view) {
       // The statement had a target earlier, so the shard key has changed.
       if (statement.is_in_doubt) return make_doubt_error();
       if (command_.is_ordered && !batches.empty()) break;
+      // The error may come from the shard key of a stale table, which no shard would check.
+      needs_revalidation_ =
+          target.error().code == ErrorCode::shard_key_not_found && !is_table_revalidated_;
+      if (needs_revalidation_) break;
       statement.result = make_failed_result(target.error());
       if (command_.is_ordered) break;
       continue;
@@ -258,17 +269,19 @@ Task<Result<bool>> WriteExecutor::record_absent_write() {
 
 Status WriteExecutor::check_syntax(const WriteStatement& statement) {
   if (statement.kind == messages::STATEMENT_KIND_INSERT) return {};
+  // The order decides which error is reported, and is MongoDB's.
+  if (statement.kind == messages::STATEMENT_KIND_UPDATE) {
+    ASSIGN_OR_RETURN(const query::Update update, compile_update(context_, command_, statement));
+    if (statement.is_multi && update.is_replacement()) {
+      return make_error(ErrorCode::failed_to_parse,
+                        "multi update is not supported for replacement-style update");
+    }
+  }
   const query::QueryContext query_context = context_.make_query_context(command_.let_variables);
   RETURN_IF_ERROR(query::Matcher::compile(statement.filter, query_context));
   RETURN_IF_ERROR(query::Sort::compile(statement.sort));
   RETURN_IF_ERROR(
       query::Projection::compile(statement.projection, statement.filter, query_context));
-  if (statement.kind != messages::STATEMENT_KIND_UPDATE) return {};
-  ASSIGN_OR_RETURN(const query::Update update, compile_update(context_, command_, statement));
-  if (statement.is_multi && update.is_replacement()) {
-    return make_error(ErrorCode::failed_to_parse,
-                      "multi update is not supported for replacement-style update");
-  }
   return {};
 }
 
@@ -296,6 +309,10 @@ bool may_have_been_applied(const WriteStatement& statement) {
 
 Task<Status> execute_write(Context& context, WriteCommand& command) {
   const bool uses_pool = !context.request.transaction_number;
+  if (!uses_pool) {
+    CO_RETURN_IF_ERROR(context.services.session_limiter.admit_session(context.request.session_id,
+                                                                      context.start_time));
+  }
   command.identity =
       uses_pool ? context.services.sessions.acquire_identity() : make_driver_identity(context);
   assign_default_ids(context, command);
