@@ -40,6 +40,8 @@ export async function measureFootprint(cluster) {
   let killCount = 0;
   await repeatUntil(result, 5000, () => cluster.restartRandomPrimary().then(() => killCount++));
   const report = summarizeReport(await cluster.finishWorkload());
-  printResult({ phase: 'run', killed_primaries: killCount, ...report });
+  const members = (await cluster.getNodes()).filter((node) => node.role !== 'router');
+  const elections = await cluster.sumMetric(members, 'waybill_elections_total');
+  printResult({ phase: 'run', killed_primaries: killCount, elections, ...report });
   printResult({ phase: 'after_run', ...(await measureIdleNodes(cluster)) });
 }

@@ -5,6 +5,7 @@ import path from 'node:path';
 import { setTimeout as sleep } from 'node:timers/promises';
 import { startBench } from '../../tests/harness/bench.js';
 import { Cluster } from '../../tests/harness/cluster.js';
+import { waitUntil } from '../../tests/harness/process.js';
 
 /** @typedef {import('../../tests/harness/cluster.js').NodeStatus} NodeStatus */
 /** @typedef {Record<string, string | number | boolean>} Flags */
@@ -85,7 +86,11 @@ export class ScaleCluster extends Cluster {
 
   /** Kills a random primary, of a shard or of the config service, and restarts it a second later. */
   async restartRandomPrimary() {
-    const primaries = (await this.getNodes()).filter((node) => node.state === 'primary');
+    // On a saturated host, every status request can time out.
+    const primaries = await waitUntil('a primary answers', async () => {
+      const nodes = (await this.getNodes()).filter((node) => node.state === 'primary');
+      return nodes.length > 0 ? nodes : undefined;
+    });
     const victim = primaries[Math.floor(Math.random() * primaries.length)];
     await this.killNodes(victim);
     await sleep(1000);
