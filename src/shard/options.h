@@ -36,7 +36,9 @@ struct Options {
   std::uint64_t scan_batch_bytes = 4 * mebibyte;
 
   std::uint32_t migration_chunk_items = 1024;
-  std::uint64_t migration_chunk_bytes = 512 * kibibyte;
+  std::uint64_t migration_chunk_bytes = 256 * kibibyte;
+  // Chunks of the copy that may await their commit on the recipient.
+  std::uint32_t migration_window_chunks = 4;
   // For a migration that names no limit. Zero means unthrottled.
   std::uint64_t migration_bytes_per_second = 0;
   // The recipient requests the fence after a chunk of changes this small, or this many chunks.

@@ -20,8 +20,7 @@ Donation::Donation(ShardContext& context, const Collection& collection, KeyInter
       records_(make_incarnation_range(record_tag, collection.schema->incarnation)),
       documents_(make_interval_range(collection.schema->document_prefix, interval_)) {
   for (const storage::KeyRange& range : {documents_, records_, marks_}) {
-    readers_.emplace_back(context.store, range, context.options.migration_chunk_items,
-                          context.options.migration_chunk_bytes);
+    readers_.emplace_back(context.store, range, context.options.migration_chunk_items);
   }
 }
 
@@ -84,11 +83,12 @@ void Donation::take_changes(messages::FetchChunkReply& chunk) {
   chunk.set_is_caught_up(changes_.empty());
 }
 
-Task<Result<messages::FetchChunkReply>> Donation::take_chunk() {
+Task<Result<messages::FetchChunkReply>> Donation::take_chunk(std::size_t copy_bytes) {
   messages::FetchChunkReply chunk;
   if (readers_.empty()) {
     take_changes(chunk);
   } else {
+    readers_.back().set_chunk_bytes(std::max<std::size_t>(copy_bytes, 1));
     CO_RETURN_IF_ERROR(co_await copy_entries(chunk));
   }
   co_return chunk;

@@ -28,7 +28,7 @@ class Donation {
   void stop_collecting() { is_collecting_ = false; }
 
   // Fills all but is_final and logged_time_ms.
-  Task<Result<messages::FetchChunkReply>> take_chunk();
+  Task<Result<messages::FetchChunkReply>> take_chunk(std::size_t copy_bytes);
 
  private:
   bool is_transferred(std::string_view key, const std::string* value) const;

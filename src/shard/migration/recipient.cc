@@ -2,6 +2,7 @@
 
 #include "messages/shard_methods.h"
 #include "shard/migration/chunk_writer.h"
+#include "shard/migration/copy_pacer.h"
 #include "shard/ownership/catalog_changes.h"
 #include "shard/statistics/statistics.h"
 
@@ -32,12 +33,6 @@ messages::BeginDonationRequest make_begin_request(const MigrationDescription& mi
   *request.mutable_interval() = get_interval(migration);
   request.set_key_version(migration.collection().key_version());
   return request;
-}
-
-// Returns the time that `byte_count` takes at `bytes_per_second`, where zero means unthrottled.
-Duration get_throttled_duration(std::uint64_t byte_count, std::uint64_t bytes_per_second) {
-  if (bytes_per_second == 0) return {};
-  return std::chrono::microseconds(byte_count * 1'000'000 / bytes_per_second);
 }
 
 }  // namespace
@@ -137,11 +132,11 @@ Task<Status> Recipient::copy_range(Transaction& transaction,
   messages::FetchChunkRequest request;
   request.set_migration_id(migration.id());
   request.set_donation_id(donation.donation_id());
-  const std::uint64_t bytes_per_second = migration.max_bytes_per_second() != 0
-                                             ? migration.max_bytes_per_second()
-                                             : options.migration_bytes_per_second;
+  CopyPacer pacer(context_, migration.max_bytes_per_second() != 0
+                                ? migration.max_bytes_per_second()
+                                : options.migration_bytes_per_second);
+  request.set_copy_bytes(pacer.get_chunk_bytes());
   for (std::uint32_t catch_up_count = 0;;) {
-    const MonotonicTime start_time = context_.runtime.get_monotonic_time();
     request.set_sequence(request.sequence() + 1);
     CO_ASSIGN_OR_RETURN(
         messages::FetchChunkReply chunk,
@@ -149,18 +144,18 @@ Task<Status> Recipient::copy_range(Transaction& transaction,
     const std::size_t chunk_bytes = chunk.ByteSizeLong();
     received_bytes_.increment(chunk_bytes);
     runner_.add_processed_bytes(chunk_bytes);
-    // One entry commits while the next chunk is fetched. More would delay the clients' writes.
-    CO_RETURN_IF_ERROR(co_await transaction.wait_for_commit());
     CO_RETURN_IF_ERROR(co_await append_chunk(transaction, migration.id(), chunk));
-    if (chunk.is_final()) co_return co_await transaction.wait_for_commit();
-
-    const bool is_close = chunk.is_caught_up() && chunk_bytes <= options.fence_threshold_bytes;
     if (!chunk.holds_changes()) {
-      const Duration duration = get_throttled_duration(chunk_bytes, bytes_per_second);
-      if (duration > Duration()) co_await sleep_until(context_.runtime, start_time + duration);
-    } else if (is_close || ++catch_up_count >= options.max_catch_up_chunks) {
-      request.set_requires_fence(true);
+      CO_RETURN_IF_ERROR(co_await pacer.wait_after_chunk(chunk_bytes));
+      continue;
     }
+    if (request.requires_fence() && !chunk.is_final()) continue;
+    // Whatever commits before the fence is requested does not lengthen the pause.
+    CO_RETURN_IF_ERROR(co_await transaction.wait_for_commit());
+    if (chunk.is_final()) co_return Status();
+    const bool is_close = chunk.is_caught_up() && chunk_bytes <= options.fence_threshold_bytes;
+    if (is_close || ++catch_up_count >= options.max_catch_up_chunks)
+      request.set_requires_fence(true);
   }
 }
 
@@ -184,7 +179,10 @@ Task<Status> Recipient::append_chunk(Transaction& transaction, std::uint64_t mig
     }
     return {};
   };
-  co_return co_await transaction.run_step(step);
+  // The copy shares the clients' log syncs.
+  const auto urgency =
+      chunk.holds_changes() ? replication::Urgency::immediate : replication::Urgency::batched;
+  co_return co_await transaction.run_step(step, urgency);
 }
 
 }  // namespace waybill::shard

@@ -15,6 +15,7 @@ class RangeReader {
         request_{
             .range = std::move(range), .max_entries = chunk_entries, .max_bytes = chunk_bytes} {}
 
+  void set_chunk_bytes(std::size_t chunk_bytes) { request_.max_bytes = chunk_bytes; }
   bool is_complete() const { return is_complete_; }
   // The first key that has not been read. Requires !is_complete().
   const std::string& get_position() const { return request_.range.begin; }

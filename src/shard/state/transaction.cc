@@ -96,7 +96,8 @@ void Transaction::put(std::string key, storage::Value value, MutationKind kind) 
   stage_mutation({kind, std::move(key), std::move(value)});
 }
 
-void Transaction::put_as_patch(std::string key, const std::string& old_value, storage::Value value) {
+void Transaction::put_as_patch(std::string key, const std::string& old_value,
+                               storage::Value value) {
   std::string patch = compute_patch(old_value, *value);
   if (patch.size() > value->size() / 2) return put(std::move(key), std::move(value));
   stage_mutation({MutationKind::patch, std::move(key), std::move(value), std::move(patch)});
@@ -120,7 +121,7 @@ void Transaction::append_staged(replication::Urgency urgency) {
   if (std::exchange(has_staged_catalog_change_, false)) context_.catalog.begin_pending_change();
 }
 
-Task<Status> Transaction::run_step(const Step& step) {
+Task<Status> Transaction::run_step(const Step& step, replication::Urgency urgency) {
   while (true) {
     CO_RETURN_IF_ERROR(check_primary());
     if (context_.catalog.has_pending_change()) {
@@ -128,7 +129,7 @@ Task<Status> Transaction::run_step(const Step& step) {
       continue;
     }
     Status status = step();
-    append_staged(replication::Urgency::immediate);
+    append_staged(urgency);
     if (!has_missing()) {
       release_loaded();
       co_return status;

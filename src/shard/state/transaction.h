@@ -56,7 +56,8 @@ class Transaction {
   void put(std::string key, std::string value, MutationKind kind = MutationKind::put) {
     put(std::move(key), storage::make_value(std::move(value)), kind);
   }
-  // A put that is logged as a patch of `old_value`, the key's latest value, if that is much smaller.
+  // A put that is logged as a patch of `old_value`, the key's latest value, if that is much
+  // smaller.
   void put_as_patch(std::string key, const std::string& old_value, storage::Value value);
   void remove(std::string key);
   // See Overlay for the precondition.
@@ -69,7 +70,8 @@ class Transaction {
 
   // For background work and catalog changes: runs `step` and appends what it staged, again after
   // each load_missing, so `step` must be idempotent. No catalog change is pending while it runs.
-  Task<Status> run_step(const Step& step);
+  Task<Status> run_step(const Step& step,
+                        replication::Urgency urgency = replication::Urgency::immediate);
   // run_step, then wait_for_commit.
   Task<Status> commit_step(const Step& step);
 
