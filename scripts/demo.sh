@@ -28,12 +28,13 @@ echo "Starting 3 config members, 3 shards of 3 members and 2 routers in $directo
 uri=$("$waybill" cluster start --directory "$directory" "${start_options[@]}" | tail -n 1)
 trap 'printf "Stop the cluster:  %s cluster stop --directory %s\n" "$waybill" "$directory"' EXIT
 
-# The last line is the same report as JSON.
-"$waybill" bench --uri "$uri" --documents 20000 --ranges 12 --duration 5 --move-interval-ms 1000 |
-  sed '$d'
+# The benchmark moves the ranges itself. Its last line is the same report as JSON.
+"$waybill" bench --uri "$uri" --documents 20000 --ranges 12 --duration 5 --move-interval-ms 1000 \
+  --stop-balancer | sed '$d'
 
 status=$("$waybill" cluster status --directory "$directory" --json)
 [[ $status =~ \"metrics_port\"\ ?:\ ?([0-9]+) ]]
 echo
+echo "The balancer is off; sh.startBalancer() turns it on."
 echo "Connect:           $uri"
 echo "Status page:       http://127.0.0.1:${BASH_REMATCH[1]}/"

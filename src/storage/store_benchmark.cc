@@ -90,6 +90,8 @@ class StoreDriver {
     CHECK(runtime_.run_task(store_->flush()).ok());
   }
 
+  void scan_documents() { CHECK(store_->get_snapshot().compute_digest().ok()); }
+
  private:
   Task<> run_client(Workload& workload, std::uint64_t count, bool is_load) {
     for (; count > 0; --count) {
@@ -122,8 +124,12 @@ void measure_operations(benchmark::State& state) {
     const std::uint64_t count = std::stoull(get_variable("OPERATIONS", "2000000"));
     Workload workload(state.range(0) != 0);
     StoreDriver driver(directory, make_rocksdb_engine_factory(get_variable("ROCKSDB_OPTIONS", "")),
-                  std::stoull(get_variable("CACHE_MIB", "1024")) * mebibyte);
-    driver.run_operations(workload, std::stoull(get_variable("DOCUMENTS", "170000")), true);
+                       std::stoull(get_variable("CACHE_MIB", "1024")) * mebibyte);
+    const std::uint64_t document_count = std::stoull(get_variable("DOCUMENTS", "170000"));
+    const std::clock_t load_time = std::clock();
+    driver.run_operations(workload, document_count, true);
+    wait_for_compactions();
+    state.counters["load_us"] = double(std::clock() - load_time) / double(document_count);
     driver.run_operations(workload, count / 2, false);
     wait_for_compactions();
 
@@ -136,6 +142,9 @@ void measure_operations(benchmark::State& state) {
     state.counters["cpu_us"] = double(std::clock() - start_time) / double(count);
     state.counters["written_bytes"] =
         double(read_process_counter("io", "wchar:") - start_bytes) / double(count);
+    const std::clock_t scan_time = std::clock();
+    driver.scan_documents();
+    state.counters["scan_us"] = double(std::clock() - scan_time) / double(document_count);
     state.counters["peak_mib"] = double(read_process_counter("status", "VmHWM:")) / kibibyte;
     for (const auto& entry : std::filesystem::recursive_directory_iterator(directory)) {
       if (entry.is_regular_file())

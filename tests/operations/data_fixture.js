@@ -1,0 +1,73 @@
+// Cluster directories of released formats, which every later release must open.
+// To add one after a format change: node tests/operations/data_fixture.js NAME
+import { mkdtemp, rm } from 'node:fs/promises';
+import os from 'node:os';
+import path from 'node:path';
+import { Long, UUID } from 'mongodb';
+import { Cluster } from '../harness/cluster.js';
+import { runProcess } from '../harness/process.js';
+import { createShardedCollection } from '../harness/sharding.js';
+
+export const fixtureDirectory = path.join(import.meta.dirname, 'fixtures');
+
+export const shipments = Array.from({ length: 60 }, (_, index) => ({
+  _id: index,
+  depot: `depot-${index % 5}`,
+  scans: 0,
+}));
+
+/** The fixture holds the effect and the retry record of this write, so repeating it does nothing. */
+export const retryableWrite = {
+  update: 'shipments',
+  updates: [{ q: { _id: 59 }, u: { $inc: { scans: 1 } } }],
+  txnNumber: Long.fromNumber(1),
+};
+
+/**
+ * Runs retryableWrite in a session with a constant identifier.
+ * @param {import('mongodb').MongoClient} client
+ */
+export function runRetryableWrite(client) {
+  return client.withSession((session) => {
+    Object.assign(session.id ?? {}, { id: new UUID('00000000-0000-4000-8000-000000000001') });
+    return client.db('tracking').command(retryableWrite, { session });
+  });
+}
+
+/** Members' addresses are part of the data, so the ports are constant. */
+export async function makeFixtureCluster() {
+  const cluster = new Cluster({ shards: 2, routers: 1, settings: { cache_bytes: '16MiB' } });
+  cluster.directory = await mkdtemp(path.join(os.tmpdir(), 'waybill-fixture-'));
+  cluster.basePort = 14_900;
+  return cluster;
+}
+
+/** @param {string} name */
+async function writeFixture(name) {
+  const cluster = await makeFixtureCluster();
+  try {
+    await cluster.start();
+    const client = await cluster.connect();
+    const collection = await createShardedCollection(client, 'tracking.shipments', { _id: 1 }, [
+      { _id: 20 },
+      { _id: 40 },
+    ]);
+    await collection.createIndex({ depot: 1 });
+    await collection.insertMany(/** @type {any[]} */ (shipments.filter(({ _id }) => _id % 2)));
+    // The stop writes these documents to the store. After the kill, the others are only in the log.
+    await cluster.runCommand('stop');
+    await cluster.start();
+    await collection.insertMany(/** @type {any[]} */ (shipments.filter(({ _id }) => !(_id % 2))));
+    await runRetryableWrite(client);
+    await cluster.killNodes(...(await cluster.getNodes()));
+    for (const entry of ['logs', 'run']) {
+      await rm(path.join(cluster.directory, entry), { recursive: true });
+    }
+    const archive = path.join(fixtureDirectory, `${name}.tar.xz`);
+    await runProcess('tar', ['--exclude=LOG*', '-cJf', archive, '-C', cluster.directory, '.']);
+  } finally {
+    await cluster.destroy();
+  }
+}
+
+if (process.argv[1] === import.meta.filename) await writeFixture(process.argv[2]);
