@@ -69,8 +69,10 @@ class ProjectionParser {
     }
     RETURN_IF_ERROR(validate_field_path(path));
     if (value.is_document()) return parse_nested(path, value.as_document());
-    if (mode_ == Mode::addition || (!value.is_number() && !value.is_boolean())) {
-      return add_computed(path, value, 31310);
+    if (mode_ == Mode::addition) return add_computed(path, value);
+    if (!value.is_number() && !value.is_boolean()) {
+      RETURN_IF_ERROR(add_computed(path, value));
+      return require_mode(Mode::inclusion, 31310, path);
     }
     RETURN_IF_ERROR(add_node(path, {.kind = Kind::selected}));
     if (path == "_id") {
@@ -83,7 +85,7 @@ class ProjectionParser {
 
   Status parse_nested(const std::string& path, DocumentView fields) {
     if (fields.empty()) {
-      if (mode_ == Mode::addition) return add_computed(path, fields.as_value(), 0);
+      if (mode_ == Mode::addition) return add_computed(path, fields.as_value());
       return make_error(ErrorCode{51270}, "An empty sub-projection is not a valid value: {}", path);
     }
     const auto [operator_name, operand] = fields.get_first_field();
@@ -106,9 +108,10 @@ class ProjectionParser {
         if (status.ok() || (operand.is_array() && mode_ != Mode::exclusion)) return status;
       }
     }
-    Status status = add_computed(path, fields.as_value(), 31252);
+    if (mode_ == Mode::addition) return add_computed(path, fields.as_value());
+    RETURN_IF_ERROR(require_mode(Mode::inclusion, 31252, path));
+    Status status = add_computed(path, fields.as_value());
     if (!status.ok() && status.error().code == ErrorCode::invalid_pipeline_operator &&
-        mode_ != Mode::addition &&
         status.error().message.find(operator_name) != std::string::npos) {
       status.error().code = ErrorCode{31325};
     }
@@ -151,10 +154,7 @@ class ProjectionParser {
                            .condition = std::make_shared<const MatchNode>(std::move(condition))});
   }
 
-  Status add_computed(const std::string& path, ValueView specification, int exclusion_code) {
-    if (mode_ != Mode::addition) {
-      RETURN_IF_ERROR(require_mode(Mode::inclusion, exclusion_code, path));
-    }
+  Status add_computed(const std::string& path, ValueView specification) {
     ASSIGN_OR_RETURN(Expression expression, parse_expression(specification, context_));
     return add_node(path,
                     {.kind = Kind::computed,
