@@ -13,6 +13,8 @@ namespace {
 namespace methods = messages::config_methods;
 using Specifications = std::vector<query::IndexSpecification>;
 
+constexpr ErrorCode shard_key_index_code{370};
+
 // Fails with namespace_not_found.
 Task<Result<routing::CollectionMetadata>> read_metadata(Context& context) {
   const std::string& name = context.request.collection_name;
@@ -84,7 +86,8 @@ Status select_dropped_index(const routing::CollectionMetadata& metadata,
   const auto definition =
       std::ranges::find(metadata.indexes(), index.name, &routing::IndexDefinition::name);
   if (definition == metadata.indexes().end() || is_shard_key_index(metadata, index)) {
-    return make_error(ErrorCode{366}, "Cannot drop the index '{}' of the shard key", index.name);
+    return make_error(shard_key_index_code, "Cannot drop the index '{}' of the shard key",
+                      index.name);
   }
   request.add_index_ids(definition->id());
   return {};

@@ -14,6 +14,10 @@ using document::ShardKeyPattern;
 
 constexpr std::int64_t max_initial_range_count = 1'000'000;
 
+Error make_not_sharded_error(std::string_view name) {
+  return make_error(ErrorCode::namespace_not_sharded, "Collection {} is not sharded.", name);
+}
+
 // Fills a request from the command's arguments, with keys encoded under `pattern`.
 template <typename Request>
 using RequestEncoder = Status (*)(Arguments& arguments, const ShardKeyPattern& pattern,
@@ -28,7 +32,7 @@ Task<Status> change_ranges(Context& context,
   Arguments& arguments = context.request.arguments;
   while (true) {
     CO_ASSIGN_OR_RETURN(const CollectionView view, co_await revalidate_collection(context, name));
-    if (!view.exists()) co_return make_namespace_not_found_error(name);
+    if (!view.exists()) co_return make_not_sharded_error(name);
     Request request;
     *request.mutable_collection() = make_reference(view.table->get_metadata());
     CO_RETURN_IF_ERROR(encode_request(arguments, *view.pattern, request));
@@ -223,7 +227,7 @@ Task<Status> run_get_shard_version(Context& context) {
   CO_RETURN_IF_ERROR(context.request.arguments.finish());
   CO_ASSIGN_OR_RETURN(const CollectionView view, co_await revalidate_collection(context, name));
   if (!view.exists() || !view.table->get_metadata().is_sharded()) {
-    co_return make_error(ErrorCode::namespace_not_sharded, "Collection {} is not sharded.", name);
+    co_return make_not_sharded_error(name);
   }
   context.reply.append_timestamp("version", make_version_timestamp(view.table->get_version()))
       .append_object_id("versionEpoch",

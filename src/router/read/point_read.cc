@@ -10,6 +10,25 @@ namespace {
 // The envelope of a reply with one document.
 constexpr std::size_t reply_overhead_bytes = 512;
 
+// A find command without sort, skip, hint or any other option.
+struct SimpleFind {
+  DocumentView filter;
+  DocumentView projection;
+  bool is_limited_to_one = false;
+};
+
+std::optional<SimpleFind> parse_simple_find(Request& request) {
+  Arguments& arguments = request.arguments;
+  const SimpleFind find{arguments.get_document("filter"), arguments.get_document("projection"),
+                        arguments.get_count("limit") == 1};
+  arguments.get_boolean("singleBatch");
+  if (arguments.get_count("batchSize") == 0 || arguments.has_unread_field() ||
+      !arguments.finish().ok() || is_config_collection(request.collection_name)) {
+    return std::nullopt;
+  }
+  return find;
+}
+
 bool has_positional_field(DocumentView projection) {
   for (const auto& [path, value] : projection) {
     if (path.ends_with(".$")) return true;
@@ -17,55 +36,82 @@ bool has_positional_field(DocumentView projection) {
   return false;
 }
 
+template <typename ShardRequest>
+void encode_find(const SimpleFind& find, const query::PointKey& point, ShardRequest& request) {
+  // A positional projection reads the filter.
+  if (!point.is_exact || has_positional_field(find.projection)) {
+    request.mutable_filter()->assign(find.filter.bytes());
+  }
+  if (!find.projection.empty()) request.mutable_projection()->assign(find.projection.bytes());
+}
+
+// Replies with the first document of a shard's reply, if it has one.
+template <typename ShardReply>
+void append_result(Context& context, const ShardReply& reply) {
+  const std::string_view document =
+      reply.documents().empty() ? std::string_view() : reply.documents(0);
+  context.observe_operation_time(reply.operation_time());
+  context.reply.reserve(document.size() + reply_overhead_bytes);
+  begin_batch(context.reply, first_batch_field);
+  if (!document.empty()) context.reply.append_document("", DocumentView(document));
+  finish_batch(context.reply, 0, context.request.collection_name);
+}
+
+// Scans the documents of one shard key for a match. Returns false, having appended nothing, if the
+// shard ended its batch without a result.
+Task<Result<bool>> read_by_shard_key(Context& context, Dispatcher& dispatcher,
+                                     const routing::RoutingTable& table, const SimpleFind& find,
+                                     const query::PointKey& point) {
+  const ShardId shard = table.find_owner(point.key);
+  messages::ScanRequest request;
+  dispatcher.fill_header(table, shard, *request.mutable_header());
+  encode_find(find, point, request);
+  document::KeyInterval interval = document::make_prefix_interval(point.key);
+  request.add_intervals()->set_min(std::move(interval.min));
+  request.mutable_intervals(0)->set_max(std::move(interval.max));
+  request.set_limit(1);
+  request.set_max_documents(1);
+  Result<messages::ScanReply> reply = co_await dispatcher.call_for_read(
+      messages::shard_methods::scan_documents, shard, request, context.request.read);
+  if (!reply.ok()) co_return std::move(reply).error();
+  if (reply->documents().empty() && reply->has_next_position()) co_return false;
+  append_result(context, *reply);
+  co_return true;
+}
+
 }  // namespace
 
 Task<Status> read_by_key_or_scan(Context& context, Task<Status> (*run_scan)(Context&)) {
-  Request& command = context.request;
-  Arguments& arguments = command.arguments;
-  const DocumentView filter = arguments.get_document("filter");
-  const DocumentView projection = arguments.get_document("projection");
-  arguments.get_count("limit");
-  arguments.get_boolean("singleBatch");
-  if (arguments.get_count("batchSize") == 0 || arguments.has_unread_field() ||
-      is_config_collection(command.collection_name)) {
-    co_return co_await run_scan(context);
-  }
-  CO_RETURN_IF_ERROR(arguments.finish());
-
-  Dispatcher dispatcher(context, command.collection_name);
-  while (true) {
+  const std::optional<SimpleFind> find = parse_simple_find(context.request);
+  Dispatcher dispatcher(context, context.request.collection_name);
+  while (find) {
     CO_ASSIGN_OR_RETURN(const CollectionView view, co_await dispatcher.begin_attempt());
-    std::optional<query::PointKey> point;
-    if (view.exists()) point = query::select_point_key(filter, *view.pattern);
-    if (!point || !point->is_document_key) co_return co_await run_scan(context);
+    if (!view.exists()) break;
+    std::optional<query::PointKey> point = query::select_point_key(find->filter, *view.pattern);
+    if (!point || (!point->is_document_key && !find->is_limited_to_one)) break;
+    if (!point->is_document_key) {
+      Result<bool> is_answered =
+          co_await read_by_shard_key(context, dispatcher, *view.table, *find, *point);
+      if (is_answered.ok() && *is_answered) co_return {};
+      if (is_answered.ok()) break;
+      dispatcher.record_failure(std::move(is_answered).error());
+      continue;
+    }
 
     const ShardId shard = view.table->find_owner(point->key);
     messages::GetRequest request;
     dispatcher.fill_header(*view.table, shard, *request.mutable_header());
+    encode_find(*find, *point, request);
     request.add_keys(std::move(point->key));
-    // A positional projection reads the filter.
-    if (!point->is_exact || has_positional_field(projection)) {
-      request.set_filter(std::string(filter.bytes()));
-    }
-    if (!projection.empty()) request.set_projection(std::string(projection.bytes()));
     Result<messages::GetReply> reply = co_await dispatcher.call_for_read(
-        messages::shard_methods::get_documents, shard, request, command.read);
-    if (!reply.ok()) {
-      dispatcher.record_failure(std::move(reply).error());
-      continue;
+        messages::shard_methods::get_documents, shard, request, context.request.read);
+    if (reply.ok()) {
+      append_result(context, *reply);
+      co_return {};
     }
-    if (reply->documents_size() != 1) {
-      co_return make_error(ErrorCode::protocol_error, "a shard answered {} of 1 keys",
-                           reply->documents_size());
-    }
-    const std::string& document = reply->documents(0);
-    context.observe_operation_time(reply->operation_time());
-    context.reply.reserve(document.size() + reply_overhead_bytes);
-    begin_batch(context.reply, first_batch_field);
-    if (!document.empty()) context.reply.append_document("", DocumentView(document));
-    finish_batch(context.reply, 0, command.collection_name);
-    co_return {};
+    dispatcher.record_failure(std::move(reply).error());
   }
+  co_return co_await run_scan(context);
 }
 
 }  // namespace waybill::router

@@ -4,8 +4,9 @@
 
 namespace waybill::router {
 
-// The path of the main job. If the filter of the current find command names one document key, reads
-// that document and appends the reply. Otherwise leaves the command to `run_scan`.
+// The path of the main job. If the current find command names one document key, or one shard key
+// with limit 1, reads that document and appends the reply. Otherwise leaves the command to
+// `run_scan`.
 Task<Status> read_by_key_or_scan(Context& context, Task<Status> (*run_scan)(Context&));
 
 }  // namespace waybill::router

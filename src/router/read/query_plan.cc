@@ -52,6 +52,9 @@ Result<QueryPlan> plan_find(Context& context) {
   plan.scan.set_filter(std::string(get_optional_bytes(arguments.get_document("filter"))));
   plan.scan.set_projection(std::string(get_optional_bytes(arguments.get_document("projection"))));
   plan.scan.set_sort(std::string(get_optional_bytes(arguments.get_document("sort"))));
+  // A null filter is usually an application's mistake, so it must not match every document.
+  if (const ValueView filter = arguments.get_value("filter"); filter.is_null())
+    arguments.record_type_error("filter", filter, "object");
   plan.skip = arguments.get_count("skip").value_or(0);
   if (const std::int64_t limit = arguments.get_count("limit").value_or(0); limit > 0) {
     plan.limit = limit;
