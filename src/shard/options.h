@@ -26,6 +26,9 @@ struct Options {
   // An update of a document of at least this size is logged as an exact patch.
   std::uint64_t min_patched_document_bytes = 16 * kibibyte;
 
+  // At least 1. A used slot takes about 100 bytes; see ShardKeyCache.
+  std::uint32_t shard_key_cache_slots = 131072;
+
   // One slice of work on the loop thread, and one log entry, end at either limit.
   std::uint32_t slice_documents = 256;
   std::uint64_t slice_bytes = 512 * kibibyte;

@@ -10,6 +10,7 @@ namespace waybill::shard {
 class Admission;
 class Catalog;
 class Overlay;
+class ShardKeyCache;
 class Statistics;
 
 // The parts of one member that its request handlers and background tasks share.
@@ -20,6 +21,7 @@ struct ShardContext {
   replication::Replica& replica;
   Catalog& catalog;
   Overlay& overlay;
+  ShardKeyCache& shard_key_cache;
   Admission& admission;
   Statistics& statistics;
 };

@@ -11,6 +11,7 @@
 #include "shard/ownership/admission.h"
 #include "shard/scoped_count.h"
 #include "shard/sessions/session_expiry.h"
+#include "shard/state/shard_key_cache.h"
 #include "shard/state/state_machine.h"
 #include "shard/statistics/interval_measurement.h"
 #include "shard/statistics/statistics.h"
@@ -37,7 +38,7 @@ class ShardServer::Components final : StateMachine::Listener {
         statistics_(runtime, context_),
         state_machine_(context_, *this),
         replica_(runtime, options_.replication, server, store, state_machine_),
-        context_{runtime, options_, store, replica_, catalog_, overlay_, admission_, statistics_},
+        context_{runtime, options_, store, replica_, catalog_, overlay_, shard_key_cache_, admission_, statistics_},
         resolver_(context_, client),
         cleaner_(context_),
         donor_(context_, resolver_),
@@ -147,6 +148,7 @@ class ShardServer::Components final : StateMachine::Listener {
   Options options_;
   Catalog catalog_;
   Overlay overlay_;
+  ShardKeyCache shard_key_cache_{options_.shard_key_cache_slots};
   Admission admission_;
   Statistics statistics_;
   StateMachine state_machine_;

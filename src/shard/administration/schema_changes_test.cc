@@ -39,10 +39,10 @@ class SchemaChangesTest : public ShardFixture {
     return call_shard(0, methods::rekey_collection, request).value();
   }
 
-  messages::ScanReply scan_documents(int shard, std::string_view filter) {
+  messages::ScanReply scan_documents(int shard, std::string_view filter, const KeyInterval& interval = {}) {
     messages::ScanRequest request;
     *request.mutable_header() = make_header();
-    *request.add_intervals() = encode_interval({});
+    *request.add_intervals() = encode_interval(interval);
     request.set_restrict_to_owned(true);
     request.set_filter(make_document(filter));
     return call_shard(shard, methods::scan_documents, request).value();
@@ -95,6 +95,22 @@ TEST_F(SchemaChangesTest, RekeyingKeepsDocumentsAndRefusesOldVersion) {
   version_ = 2;
   EXPECT_EQ(scan_documents(0, "{}").documents_size(), 10);
   EXPECT_EQ(shards_[0]->count_keys("d"), 10);
+}
+
+TEST_F(SchemaChangesTest, LookupByShardKeyFindsSecondDocumentAfterCachingFirst) {
+  insert_documents(1);
+  ASSERT_EQ(rekey_collection("{'n': 1}").state(), OperationProgress::STATE_SUCCEEDED);
+  version_ = 2;
+  const std::string shard_key = make_id_key(0);
+  const KeyInterval interval = document::make_prefix_interval(shard_key);
+  for (std::int32_t attempt = 0; world_.get_probe_count("shard_key_cache_used") == 0; ++attempt) {
+    ASSERT_LT(attempt, 100);
+    ASSERT_EQ(scan_documents(0, "{}", interval).documents_size(), 1);
+  }
+  messages::Statement second = make_insert(1);
+  second.set_key(shard_key + second.key());
+  ASSERT_EQ(send_write(0, make_write(second))->count(), 1);
+  EXPECT_EQ(scan_documents(0, "{}", interval).documents_size(), 2);
 }
 
 TEST_F(SchemaChangesTest, FailedRekeyingIsFinalAndResumesWrites) {

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "shard/execution/document_writer.h"
+#include "shard/state/shard_key_cache.h"
 
 namespace waybill::shard {
 
@@ -47,6 +48,10 @@ Task<Status> DocumentCursor::read_batch(ShardContext& context, const Visitor& vi
               .visitor = visitor,
               .max_bytes = context.options.scan_batch_bytes,
               .max_entries = context.options.inline_scan_entries};
+  if (is_prefix_lookup()) {
+    CO_RETURN_IF_ERROR(read_single_document(context, batch));
+    if (is_complete_) co_return Status();
+  }
   const auto read = [this, &batch] { return read_entries(batch); };
   Status status = read();
   batch.mode = storage::ReadMode::blocking;
@@ -60,6 +65,43 @@ Task<Status> DocumentCursor::read_batch(ShardContext& context, const Visitor& vi
   }
   if (!status.ok()) context.store.report_read_error(batch.snapshot, status.error());
   co_return status;
+}
+
+bool DocumentCursor::is_prefix_lookup() const {
+  if (plan_.index != nullptr || intervals_.size() != 1 || schema_->pattern.includes_ranged_id()) return false;
+  const KeyInterval& interval = intervals_.front();
+  return !interval.min.empty() && remaining_.contains(interval) &&
+         interval == document::make_prefix_interval(interval.min);
+}
+
+// Completes the cursor if memory shows that the prefix holds at most one document. Otherwise, or if
+// a read fails, it visits nothing and leaves the work to the scan.
+Status DocumentCursor::read_single_document(ShardContext& context, Batch& batch) {
+  const storage::KeyRange range = get_document_range();
+  std::string key;
+  if (const std::string* cached_key = context.shard_key_cache.find_document_key(range.begin)) {
+    key = *cached_key;
+  } else {
+    std::size_t key_count = 0;
+    const storage::Visitor note_key = [&](std::string_view found_key, std::string_view /*value*/) {
+      key = found_key;
+      return ++key_count < 2;
+    };
+    const Status status = batch.snapshot.visit_range(range, storage::Direction::ascending, note_key, batch.mode);
+    if (!status.ok() || key_count > 1) return {};
+    is_complete_ = key_count == 0;
+    if (is_complete_ || schema_->get_shard_key_prefix(key) != range.begin) return {};
+    context.shard_key_cache.insert_entry(range.begin, key);
+  }
+  const std::optional<storage::Value> document = context.store.get_cached(key);
+  if (!document) return {};
+  if (*document) {
+    WAYBILL_PROBE(context.runtime, "shard_key_cache_used");
+    ++examined_key_count_;
+    RETURN_IF_ERROR(visit_document(batch, std::string_view(key).substr(prefix_.size()), **document));
+  }
+  is_complete_ = true;
+  return {};
 }
 
 Result<bool> DocumentCursor::has_multikey_marker(const Batch& batch) const {

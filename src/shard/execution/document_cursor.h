@@ -62,6 +62,8 @@ class DocumentCursor {
   };
 
   bool is_ascending() const { return plan_.direction == document::Direction::ascending; }
+  bool is_prefix_lookup() const;
+  Status read_single_document(ShardContext& context, Batch& batch);
   Status read_entries(Batch& batch);
   Status read_interval(Batch& batch, const KeyInterval& interval);
   Result<bool> has_multikey_marker(const Batch& batch) const;

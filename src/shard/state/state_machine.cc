@@ -7,6 +7,7 @@
 #include "shard/state/overlay.h"
 #include "shard/state/patch.h"
 #include "shard/state/range_reader.h"
+#include "shard/state/shard_key_cache.h"
 #include "shard/state/storage_keys.h"
 
 namespace waybill::shard {
@@ -22,6 +23,16 @@ void add_to_batch(storage::WriteBatch& batch, Mutation mutation) {
   const bool is_cached = mutation.value && mutation.kind != MutationKind::put_uncached;
   batch.put(std::move(mutation.key), std::move(mutation.value),
             is_cached ? storage::CachePolicy::keep : storage::CachePolicy::bypass);
+}
+
+void update_shard_key_cache(ShardContext& context, const Mutation& mutation) {
+  const std::string_view key = mutation.key;
+  if (!key.starts_with(document_tag) || !mutation.value || mutation.kind == MutationKind::remove_range) return;
+  const Collection* collection = context.catalog.find_collection(split_key(document_tag, key).incarnation);
+  // The layout that a re-keying is building has no entries yet.
+  if (collection == nullptr || !key.starts_with(collection->schema->document_prefix)) return;
+  if (collection->schema->pattern.includes_ranged_id()) return;
+  context.shard_key_cache.observe_put(collection->schema->get_shard_key_prefix(key), key);
 }
 
 bool is_patch(const Mutation& mutation) { return mutation.kind == MutationKind::patch; }
@@ -53,6 +64,7 @@ Task<Status> StateMachine::load_state() {
   // The Store may already hold another state, so the old catalog must not admit requests.
   context_.catalog.clear();
   context_.overlay.clear();
+  context_.shard_key_cache.clear();
   context_.runtime.get_hybrid_clock().observe_time(context_.store.get_applied_position().time);
 
   std::vector<Mutation> content;
@@ -81,6 +93,9 @@ Task<Status> StateMachine::apply_entry(const replication::Entry& entry) {
     }
   }
   CO_RETURN_IF_ERROR(context_.catalog.apply_mutations(*mutations));
+  if (!context_.shard_key_cache.empty()) {
+    for (const Mutation& mutation : *mutations) update_shard_key_cache(context_, mutation);
+  }
 
   storage::WriteBatch batch;
   batch.get_mutations().reserve(mutations->size());
