@@ -32,6 +32,7 @@ DataWorkload::DataWorkload(Cluster& cluster, Recorder& recorder, ParameterSource
   DRAW_PARAMETER(source, parameters_, hot_key_probability, 0, 0.5, 0.9);
   DRAW_PARAMETER(source, parameters_, follower_read_probability, 0, 0.2, 0.6);
   DRAW_PARAMETER(source, parameters_, pinned_router_probability, 0, 0.5, 0.97);
+  DRAW_PARAMETER(source, parameters_, new_session_probability, 0, 0.05, 0.5);
   DRAW_PARAMETER(source, parameters_, max_padding_bytes, 0, 100, 2000);
   for (int index = 0; index < 3; ++index)
     hot_keys_.push_back(random_.draw_between(0, key_count - 1));
@@ -54,6 +55,9 @@ Task<> DataWorkload::run_session(Client& client) {
     const bool prefers_first = random_.draw_boolean(parameters_.pinned_router_probability);
     client.session.select_router(prefers_first ? 0 : random_.draw_below(router_count));
     client.session.set_policy(draw_retry_policy());
+    if (random_.draw_boolean(parameters_.new_session_probability)) {
+      client.session.restart_session(recorder_.allocate_session_id());
+    }
     const auto* entry = commands_.choose_entry(random_);
     // Without upserts, many mixtures would act on an empty collection.
     const bool uses_entry = entry != nullptr && random_.draw_boolean(0.9);
@@ -143,8 +147,10 @@ Task<History> DataWorkload::write_without_key(Client& client) {
 }
 
 Task<History> DataWorkload::append_to_any(Client& client) {
-  const Selection selection = select_tag(get_tag(draw_key()));
-  return client.writes.append_to_any(draw_collection(), selection);
+  const Selection selection = draw_selection();
+  // Under a sort by a changing field, two attempts of one command often pick different documents.
+  const char* sort = random_.choose_value({"{}", "{'event_count': 1}", "{'events': 1}"});
+  return client.writes.append_to_any(draw_collection(), selection, sort);
 }
 
 Task<History> DataWorkload::update_many(Client& client) {

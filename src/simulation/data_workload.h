@@ -27,6 +27,7 @@ class DataWorkload {
     double hot_key_probability = 0;
     double follower_read_probability = 0;
     double pinned_router_probability = 0;
+    double new_session_probability = 0;
     std::size_t max_padding_bytes = 0;
   };
 

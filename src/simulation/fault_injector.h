@@ -59,6 +59,7 @@ class FaultInjector {
   Task<> isolate_from_replica_set(Process& target);
   Task<> block_one_direction(Process& target);
   Task<> partition_cluster(Process& target);
+  Task<> separate_replica_sets(Process& target);
   Task<> degrade_network(Process& target);
   Task<> disturb_one_method(Process& target);
   Task<> block_links(std::vector<std::pair<std::string, std::string>> links);

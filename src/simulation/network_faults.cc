@@ -1,8 +1,23 @@
 #include "simulation/fault_injector.h"
 
 namespace waybill::simulation {
+namespace {
 
 using Links = std::vector<std::pair<std::string, std::string>>;
+
+Links list_links_between(const std::vector<std::string>& near_side,
+                         const std::vector<std::string>& far_side) {
+  Links links;
+  for (const std::string& near_host : near_side) {
+    for (const std::string& far_host : far_side) {
+      links.emplace_back(near_host, far_host);
+      links.emplace_back(far_host, near_host);
+    }
+  }
+  return links;
+}
+
+}  // namespace
 
 Task<> FaultInjector::isolate_process(Process& target) {
   fabric_.isolate_host(target.get_name());
@@ -42,14 +57,21 @@ Task<> FaultInjector::partition_cluster(Process& target) {
     const bool is_near = &process == &target || random_.draw_boolean(near_probability);
     (is_near ? near_side : far_side).push_back(process.get_name());
   }
-  Links links;
-  for (const std::string& near_host : near_side) {
-    for (const std::string& far_host : far_side) {
-      links.emplace_back(near_host, far_host);
-      links.emplace_back(far_host, near_host);
-    }
+  return block_links(list_links_between(near_side, far_side));
+}
+
+// Both sets stay healthy and serve routers, but one misses the other's decisions.
+Task<> FaultInjector::separate_replica_sets(Process& target) {
+  const std::string& other_set = target.get_set_name() == config_set_name
+                                     ? random_.choose_element(cluster_.get_shard_names())
+                                     : config_set_name;
+  std::vector<std::string> near_side;
+  std::vector<std::string> far_side;
+  for (const Process& process : cluster_.get_processes()) {
+    if (process.get_set_name() == target.get_set_name()) near_side.push_back(process.get_name());
+    if (process.get_set_name() == other_set) far_side.push_back(process.get_name());
   }
-  return block_links(std::move(links));
+  return block_links(list_links_between(near_side, far_side));
 }
 
 Task<> FaultInjector::block_links(Links links) {
@@ -73,12 +95,13 @@ Task<> FaultInjector::degrade_network(Process& /*target*/) {
 Task<> FaultInjector::disturb_one_method(Process& target) {
   MessagePattern pattern = draw_message_pattern();
   if (random_.draw_boolean(0.3)) pattern.source = target.get_name();
+  if (random_.draw_boolean(0.3)) pattern.destination = draw_target().get_set_name();
   const MessageAction action =
       random_.choose_value({MessageAction::drop, MessageAction::delay, MessageAction::duplicate});
   const auto max_match_count = random_.choose_value<std::size_t>({1, 3, 100});
   WAYBILL_LOG(runtime_, warning, "messages_disturbed",
-              "method={} is_reply={} source={} action={} max_match_count={}", *pattern.method_id,
-              pattern.direction == MessageDirection::reply, pattern.source, get_action_name(action),
+              "method={} is_reply={} source={} destination={} action={} max_match_count={}", *pattern.method_id,
+              pattern.direction == MessageDirection::reply, pattern.source, pattern.destination, get_action_name(action),
               max_match_count);
   MessageRule rule(cluster_.get_message_tap(), std::move(pattern), action, max_match_count);
   co_await sleep_for(runtime_, random_.draw_duration(100ms, 3s));

@@ -56,6 +56,12 @@ class Session {
   // `json` is the command without its session fields. Single quotes stand for double quotes.
   Task<CommandResult> run_command(std::string database, std::string json, CommandKind kind);
 
+  // Continues as a new session on the same connections. Until its first reply, only the lag bound
+  // restricts its follower reads.
+  void restart_session(std::int64_t id) {
+    id_ = id;
+    operation_time_ = 0;
+  }
   // For the following commands, or for the retry that is being held.
   void select_router(std::size_t index) { router_index_ = index; }
   // While held, a command that has to be retried waits.

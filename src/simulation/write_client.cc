@@ -101,15 +101,14 @@ Task<checker::History> WriteClient::write_many(std::string collection, Selection
   co_return copy_operations(indexes);
 }
 
-Task<checker::History> WriteClient::append_to_any(std::string collection, Selection selection) {
+Task<checker::History> WriteClient::append_to_any(std::string collection, Selection selection, std::string sort) {
   const Event event = recorder_.allocate_event();
   std::vector<std::size_t> indexes;
   for (const Key key : selection.keys) {
     indexes.push_back(begin_write(collection, key, Action::append, event));
   }
   co_await send_command(
-      fmt::sprintf("{'findAndModify': '%s', 'query': %s, 'update': %s, 'new': true}", collection,
-                   selection.filter, format_append_update(event)),
+      fmt::sprintf("{'findAndModify': '%s', 'query': %s, 'sort': %s, 'update': %s, 'new': true}", collection, selection.filter, sort, format_append_update(event)),
       true);
   const document::ValueView value = result_.get_reply().get("value");
   if (!result_.is_ok) end_writes(indexes);

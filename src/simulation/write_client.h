@@ -29,8 +29,8 @@ class WriteClient {
   // updateMany (append) or deleteMany (remove).
   Task<checker::History> write_many(std::string collection, Selection selection,
                                     checker::Action action);
-  // findAndModify of whichever selected document the server picks.
-  Task<checker::History> append_to_any(std::string collection, Selection selection);
+  // findAndModify of the first selected document in the order of the JSON `sort`.
+  Task<checker::History> append_to_any(std::string collection, Selection selection, std::string sort = "{}");
   Task<checker::History> drop_collection(std::string collection);
   // `collections` are all that the workload uses.
   Task<checker::History> drop_database(std::vector<std::string> collections);

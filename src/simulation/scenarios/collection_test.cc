@@ -101,6 +101,14 @@ TEST_F(CollectionScenario, Interleaving16WallClockJumpsBetweenWriteAndRetry) {
   EXPECT_EQ(count_applications(write), 1);
 }
 
+TEST_F(CollectionScenario, SessionTimeFromFastWallClockIsAcceptedByIdleRouter) {
+  wait_for_primary("shard0").get_host().clock.jump_wall_time(24h);
+  Client& client = connect_client(0);
+  const Operation write = run_task(write_key(client, moved_key));
+  client.session.select_router(1);
+  EXPECT_TRUE(contains_event(run_task(read_key(client, moved_key, CommandKind::follower_read)), write));
+}
+
 TEST_F(CollectionScenario, Bug15FollowerServesRecreatedCollectionWithEqualVersion) {
   recreate_collection("shard0");
   save_event(1, moved_key);

@@ -337,6 +337,16 @@ TEST_F(ReplicationScenario, Bug13RefusalFollowsAttemptThatCommitted) {
   EXPECT_EQ(count_applications(finish_task(write)), 1);
 }
 
+// Otherwise one copy could be refused as not applied, and the other applied.
+TEST_F(ReplicationScenario, DuplicatedRequestIsExecutedOnce) {
+  MessageRule& duplicate = intercept_requests(shard_methods::write_documents.id, MessageAction::duplicate);
+  const MessageRule& replies = observe_write_replies(*primary_);
+  save_event(1, moved_key);
+  duplicate.release();
+  world_.run_for(1s);
+  EXPECT_EQ(replies.get_matches().size(), 1);
+}
+
 TEST_F(ReplicationScenario, PartitionedFollowerRefusesReadsPastLagBound) {
   isolate_from_set(*second_);
   disconnect_hosts("router-1", first_->get_name());
