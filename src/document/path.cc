@@ -1,5 +1,6 @@
 #include "document/path.h"
 
+#include <algorithm>
 #include <charconv>
 
 namespace waybill::document {
@@ -7,7 +8,8 @@ namespace waybill::document {
 bool is_plain_path(std::string_view path) {
   constexpr std::string_view::size_type not_found = std::string_view::npos;
   return !path.empty() && path.front() != '$' && path.front() != '.' && path.back() != '.' &&
-         path.find("..") == not_found && path.find(".$") == not_found;
+         path.find("..") == not_found && path.find(".$") == not_found &&
+         std::ranges::count(path, '.') < max_stored_depth;
 }
 
 std::optional<std::uint32_t> parse_array_index(std::string_view component) {

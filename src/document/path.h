@@ -27,7 +27,7 @@ inline bool has_path_prefix(std::string_view path, std::string_view prefix) {
   return path.starts_with(prefix) && (path.size() == prefix.size() || path[prefix.size()] == '.');
 }
 
-// True if every component of `path` is non-empty and does not start with `$`.
+// True if `path` has at most max_stored_depth components, and none is empty or starts with `$`.
 bool is_plain_path(std::string_view path);
 
 // Returns the value of a component that is a decimal number without leading zeros.

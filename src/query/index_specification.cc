@@ -51,12 +51,14 @@ Result<std::vector<IndexField>> parse_key_pattern(DocumentView pattern) {
 }
 
 bool is_valid_partial_filter(const MatchNode& node) {
-  const bool is_comparison = node.kind >= MatchKind::equal && node.kind <= MatchKind::greater_or_equal;
+  const bool is_comparison =
+      node.kind >= MatchKind::equal && node.kind <= MatchKind::greater_or_equal;
   if (node.kind == MatchKind::all_of || node.kind == MatchKind::any_of) {
     return std::ranges::all_of(node.children, is_valid_partial_filter);
   }
+  // Several threads evaluate a partial filter at once, which a Regex does not allow.
   return is_comparison || node.kind == MatchKind::exists || node.kind == MatchKind::type ||
-         node.kind == MatchKind::in;
+         (node.kind == MatchKind::in && node.operands->regexes.empty());
 }
 
 Status parse_partial_filter(ValueView value, IndexSpecification& index) {
@@ -65,14 +67,16 @@ Status parse_partial_filter(ValueView value, IndexSpecification& index) {
   }
   ASSIGN_OR_RETURN(const MatchNode filter, parse_filter_for_planning(value.as_document()));
   if (!is_valid_partial_filter(filter)) {
-    return refuse_index("Expression not supported in partial index: {}", document::format_value(value));
+    return refuse_index("Expression not supported in partial index: {}",
+                        document::format_value(value));
   }
   index.partial_filter = value.payload();
   return {};
 }
 
-// Returns false for an unknown option.
-Result<bool> parse_option(const Field& option, IndexSpecification& index) {
+// Appends the option to `normalized`, or returns false if it is unknown.
+Result<bool> parse_option(const Field& option, IndexSpecification& index,
+                          document::Builder& normalized) {
   const auto& [name, value] = option;
   if (name == "unique" || name == "sparse" || name == "hidden" || name == "background") {
     if (!value.is_boolean() && !value.is_number()) {
@@ -81,14 +85,19 @@ Result<bool> parse_option(const Field& option, IndexSpecification& index) {
     if (name == "unique") index.is_unique = value.is_truthy();
     if (name == "sparse") index.is_sparse = value.is_truthy();
     if (name == "hidden") index.is_hidden = value.is_truthy();
+    if (value.is_truthy() || name == "sparse" || name == "background") {
+      normalized.append_boolean(name, value.is_truthy());
+    }
   } else if (name == "partialFilterExpression") {
     RETURN_IF_ERROR(parse_partial_filter(value, index));
+    normalized.append_field(option);
   } else if (name == "expireAfterSeconds") {
     if (!value.is_number() || document::is_nan(value) || value.to_int64() < 0 ||
         !std::in_range<std::int32_t>(value.to_int64())) {
       return refuse_index("expireAfterSeconds must be a number between 0 and 2147483647");
     }
     index.expire_after_seconds = value.to_int64();
+    normalized.append_integer(name, value.to_int64());
   } else if (name == "collation" || name == "storageEngine" || name == "wildcardProjection" ||
              name == "clustered" || name == "prepareUnique") {
     return make_error(ErrorCode::not_implemented, "the index option {} is not supported", name);
@@ -99,7 +108,8 @@ Result<bool> parse_option(const Field& option, IndexSpecification& index) {
 }
 
 bool is_id_index(const IndexSpecification& index) {
-  return index.fields.size() == 1 && index.fields.front().path == "_id" && !index.fields.front().is_hashed;
+  return index.fields.size() == 1 && index.fields.front().path == "_id" &&
+         !index.fields.front().is_hashed;
 }
 
 Status check_option_combination(const IndexSpecification& index, DocumentView specification) {
@@ -107,7 +117,8 @@ Status check_option_combination(const IndexSpecification& index, DocumentView sp
     return refuse_index("cannot mix \"partialFilterExpression\" and \"sparse\" options");
   }
   if (index.expire_after_seconds && index.fields.size() > 1) {
-    return refuse_index("TTL indexes are single-field indexes, compound indexes do not support TTL");
+    return refuse_index(
+        "TTL indexes are single-field indexes, compound indexes do not support TTL");
   }
   if (index.is_unique && std::ranges::any_of(index.fields, &IndexField::is_hashed)) {
     return make_error(ErrorCode{16764}, "Currently hashed indexes cannot guarantee uniqueness");
@@ -116,7 +127,8 @@ Status check_option_combination(const IndexSpecification& index, DocumentView sp
   if (index.fields.front().direction == Direction::descending) {
     return make_error(ErrorCode::bad_value, "The key of an _id index must be {{_id: 1}}");
   }
-  for (const char* name : {"unique", "sparse", "hidden", "expireAfterSeconds", "partialFilterExpression"}) {
+  for (const char* name :
+       {"unique", "sparse", "hidden", "expireAfterSeconds", "partialFilterExpression"}) {
     if (specification.get(name).is_missing()) continue;
     return make_error(ErrorCode::invalid_index_specification_option,
                       "The field '{}' is not valid for an _id index specification", name);
@@ -165,11 +177,10 @@ Result<IndexSpecification> IndexSpecification::parse(DocumentView specification,
   normalized.append_int32("v", 2).append_value("key", specification.get("key"));
   normalized.append_string("name", index.name);
   for (const Field& option : specification) {
-    if (option.name == "key" || option.name == "name" || option.name == "v" || option.name == "ns") continue;
-    ASSIGN_OR_RETURN(const bool is_known, parse_option(option, index));
-    if (is_known) {
-      normalized.append_field(option);
-    } else if (!ignores_unknown_options) {
+    if (option.name == "key" || option.name == "name" || option.name == "v" || option.name == "ns")
+      continue;
+    ASSIGN_OR_RETURN(const bool is_known, parse_option(option, index, normalized));
+    if (!is_known && !ignores_unknown_options) {
       return make_error(ErrorCode::invalid_index_specification_option,
                         "The field '{}' is not valid for an index specification", option.name);
     }
@@ -195,7 +206,8 @@ Result<bool> check_new_index(const IndexSpecification& index,
   if (namesake != existing.end()) {
     if (!has_same_signature(index, *namesake)) {
       return make_error(ErrorCode::index_key_specs_conflict,
-                        "An existing index has the same name as the requested index: {}", index.name);
+                        "An existing index has the same name as the requested index: {}",
+                        index.name);
     }
     if (index.expire_after_seconds == namesake->expire_after_seconds) return false;
   }
@@ -226,11 +238,11 @@ bool needs_index_entries(const IndexSpecification& index, const ShardKeyPattern&
       index.fields.size() > key_fields.size()) {
     return true;
   }
-  return !std::ranges::equal(index.fields, key_fields.first(index.fields.size()),
-                             [](const IndexField& field, const ShardKeyPattern::KeyField& key_field) {
-                               return field == IndexField{key_field.path, Direction::ascending,
-                                                          key_field.is_hashed};
-                             });
+  return !std::ranges::equal(
+      index.fields, key_fields.first(index.fields.size()),
+      [](const IndexField& field, const ShardKeyPattern::KeyField& key_field) {
+        return field == IndexField{key_field.path, Direction::ascending, key_field.is_hashed};
+      });
 }
 
 std::optional<std::size_t> find_index(ValueView hint, std::span<const IndexSpecification> indexes) {

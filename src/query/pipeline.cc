@@ -23,7 +23,8 @@ class OutputStage final : public Stage {
     RETURN_IF_ERROR(check_result_size(document.bytes()));
     // $unwind can turn one document into very many.
     output_bytes_ += document.bytes().size() + sizeof(std::string);
-    if (output_bytes_ > 2 * memory_limit_bytes_) return make_memory_error("a result", memory_limit_bytes_);
+    if (output_bytes_ > 2 * memory_limit_bytes_)
+      return make_memory_error("a result", memory_limit_bytes_);
     output_->emplace_back(document.bytes());
     return {};
   }
@@ -43,17 +44,19 @@ Result<StagePointer> parse_stage(std::span<const Field> stages, const QueryConte
   }
   if (name == "$sort" || name == "$sample" || name == partial_sample_stage ||
       name == merge_samples_stage) {
-    return parse_ordering_stage(stage, context, get_needed_count(stages.subspan(1)), memory_limit_bytes);
+    return parse_ordering_stage(stage, context, get_needed_count(stages.subspan(1)),
+                                memory_limit_bytes);
   }
   ASSIGN_OR_RETURN(StagePointer streaming, parse_streaming_stage(stage, context));
   if (streaming) return streaming;
-  return make_error(ErrorCode{40324}, "Unrecognized or unsupported pipeline stage name: '{}'", name);
+  return make_error(ErrorCode{40324}, "Unrecognized or unsupported pipeline stage name: '{}'",
+                    name);
 }
 
 }  // namespace
 
 Error make_memory_error(std::string_view stage_name, std::size_t limit_bytes) {
-  return make_error(ErrorCode::exceeded_memory_limit,
+  return make_error(query_memory_limit_code,
                     "{} exceeded the memory limit of {} bytes; spilling to disk is not supported",
                     stage_name, limit_bytes);
 }

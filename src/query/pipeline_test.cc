@@ -93,11 +93,18 @@ TEST(PipelineTest, MovesLeadingStagesIntoTheScan) {
   EXPECT_EQ(plan.limit, 5);
 }
 
+TEST(PipelineTest, LimitsTheExpansionOfOneDocument) {
+  const Json stages(
+      "[{'$set': {'a': {'$range': [0, 999]}}}, {'$set': {'b': '$a', 'c': '$a', 'd': '$a'}}, "
+      "{'$unwind': '$a'}, {'$unwind': '$b'}, {'$count': 'n'}]");
+  EXPECT_EQ(run_stages(stages, make_shipments()).error().code, ErrorCode::exceeded_memory_limit);
+}
+
 TEST(PipelineTest, EnforcesTheMemoryLimitAndRefusesUnsupportedStages) {
   for (const char* stages :
        {"[{'$sort': {'kg': 1}}]", "[{'$group': {'_id': null, 'all': {'$push': '$$ROOT'}}}]"}) {
     EXPECT_EQ(run_stages(Json(stages), make_shipments(), 400).error().code,
-              ErrorCode::exceeded_memory_limit);
+              query_memory_limit_code);
   }
   EXPECT_TRUE(
       run_stages(Json("[{'$sort': {'kg': 1}}, {'$limit': 1}]"), make_shipments(), 400).ok());

@@ -28,11 +28,15 @@ struct QueryContext {
   std::uint64_t random_seed = 0;
 };
 
+// The most paths of one update or projection.
+inline constexpr std::size_t max_path_count = 10'000;
+
 // Fails if a computed document is too large to return.
 inline Status check_result_size(std::string_view result) {
   if (result.size() <= document::max_document_bytes) return {};
-  return make_error(ErrorCode::bson_object_too_large, "a result of {} bytes exceeds the limit of {}",
-                    result.size(), document::max_document_bytes);
+  return make_error(ErrorCode::bson_object_too_large,
+                    "a result of {} bytes exceeds the limit of {}", result.size(),
+                    document::max_document_bytes);
 }
 
 }  // namespace waybill::query

@@ -34,9 +34,15 @@ class Stage {
   virtual bool is_saturated() const { return next_ != nullptr && next_->is_saturated(); }
   virtual bool reads_fields() const { return true; }
   virtual std::size_t get_memory_bytes() const { return 0; }
+  // Returns the bytes that the $unwind stages from here on have produced so far.
+  virtual std::uint64_t get_unwound_bytes() const {
+    return next_ == nullptr ? 0 : next_->get_unwound_bytes();
+  }
 
  protected:
-  Status emit(DocumentView document) { return next_->is_saturated() ? Status() : next_->push(document); }
+  Status emit(DocumentView document) {
+    return next_->is_saturated() ? Status() : next_->push(document);
+  }
   Stage& get_next() const { return *next_; }
 
  private:

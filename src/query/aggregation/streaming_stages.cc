@@ -1,3 +1,5 @@
+#include <algorithm>
+
 #include "document/builder.h"
 #include "document/path.h"
 #include "query/aggregation/stage.h"
@@ -64,11 +66,13 @@ void write_with_value(DocumentView fields, std::string_view path, ValueView valu
   while (field != fields.end() && field->name != name) ++field;
   const bool exists = field != fields.end();
   const std::size_t preceding_size =
-      exists ? static_cast<std::size_t>(field->get_bytes().data() - following.data()) : following.size();
+      exists ? static_cast<std::size_t>(field->get_bytes().data() - following.data())
+             : following.size();
   output.append_element_bytes(following.substr(0, preceding_size));
   following.remove_prefix(preceding_size + (exists ? field->get_bytes().size() : 0));
   if (tail) {
-    const DocumentView nested = field->value.is_document() ? field->value.as_document() : DocumentView();
+    const DocumentView nested =
+        field->value.is_document() ? field->value.as_document() : DocumentView();
     write_with_value(nested, *tail, value, output.begin_document(name));
     output.end_nested();
   } else {
@@ -82,6 +86,11 @@ std::string replace_value(DocumentView document, std::string_view path, ValueVie
   write_with_value(document, path, value, output);
   return output.finish();
 }
+
+// Consecutive $unwind stages multiply, and one document's expansion cannot be interrupted, so it is
+// limited. A small result is charged as min_unwound_document_bytes.
+constexpr std::uint64_t max_unwound_bytes = gibibyte;
+constexpr std::size_t min_unwound_document_bytes = 512;
 
 struct UnwindOptions {
   std::string path;
@@ -109,11 +118,20 @@ class UnwindStage final : public Stage {
                              document::null_value);
     }
     std::int64_t index = 0;
+    const std::uint64_t byte_limit = get_unwound_bytes() + max_unwound_bytes;
     for (const Field& element : value.as_document()) {
       const std::string unwound = replace_value(document, options_.path, element.value);
       RETURN_IF_ERROR(emit_with_index(DocumentView(unwound), Value::make_int64(index++)));
+      unwound_bytes_ += std::max(unwound.size(), min_unwound_document_bytes);
+      if (get_unwound_bytes() > byte_limit) {
+        return make_error(ErrorCode::exceeded_memory_limit,
+                          "$unwind expanded one document to more than {} bytes", max_unwound_bytes);
+      }
     }
     return {};
+  }
+  std::uint64_t get_unwound_bytes() const override {
+    return unwound_bytes_ + Stage::get_unwound_bytes();
   }
 
  private:
@@ -123,6 +141,7 @@ class UnwindStage final : public Stage {
   }
 
   UnwindOptions options_;
+  std::uint64_t unwound_bytes_ = 0;
 };
 
 class DistinctValuesStage final : public Stage {
@@ -160,7 +179,8 @@ class DistinctValuesStage final : public Stage {
 Status parse_unwind_option(const Field& option, UnwindOptions& options) {
   const auto& [name, value] = option;
   if (name == "path") {
-    if (!value.is_string()) return make_error(ErrorCode{28808}, "the path of $unwind must be a string");
+    if (!value.is_string())
+      return make_error(ErrorCode{28808}, "the path of $unwind must be a string");
     options.path = value.as_string();
   } else if (name == "preserveNullAndEmptyArrays") {
     if (!value.is_boolean()) return make_error(ErrorCode{28809}, "{} must be a boolean", name);
@@ -185,7 +205,8 @@ Result<StagePointer> parse_unwind(ValueView operand) {
   if (operand.is_string()) {
     options.path = operand.as_string();
   } else if (operand.is_document()) {
-    for (const Field& option : operand.as_document()) RETURN_IF_ERROR(parse_unwind_option(option, options));
+    for (const Field& option : operand.as_document())
+      RETURN_IF_ERROR(parse_unwind_option(option, options));
   } else {
     return make_error(ErrorCode{15981}, "$unwind requires a string or an object");
   }
@@ -213,7 +234,8 @@ Result<std::int64_t> parse_count_operand(const Field& stage) {
 Result<StagePointer> parse_streaming_stage(const Field& stage, const QueryContext& context) {
   const auto& [name, operand] = stage;
   if (name == "$match") {
-    if (!operand.is_document()) return make_error(ErrorCode{15959}, "the match filter must be an object");
+    if (!operand.is_document())
+      return make_error(ErrorCode{15959}, "the match filter must be an object");
     ASSIGN_OR_RETURN(Matcher matcher, Matcher::compile(operand.as_document(), context));
     return std::make_unique<MatchStage>(std::move(matcher));
   }

@@ -10,8 +10,6 @@ namespace {
 using Kind = ProjectionNode::Kind;
 using Mode = ProjectionTree::Mode;
 
-constexpr std::size_t max_path_count = 10'000;
-
 std::int64_t to_saturated_int32(ValueView number) {
   using Limits = std::numeric_limits<std::int32_t>;
   return std::clamp<std::int64_t>(number.to_int64(), Limits::min(), Limits::max());

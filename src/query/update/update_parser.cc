@@ -48,7 +48,8 @@ Status find_identifier(const MatchNode& node, std::optional<std::string_view>& i
   }
   if (node.kind == MatchKind::all_of || node.kind == MatchKind::any_of ||
       node.kind == MatchKind::none_of) {
-    for (const MatchNode& child : node.children) RETURN_IF_ERROR(find_identifier(child, identifier));
+    for (const MatchNode& child : node.children)
+      RETURN_IF_ERROR(find_identifier(child, identifier));
     return {};
   }
   const std::string_view name = document::split_path(node.path).head;
@@ -75,15 +76,17 @@ class UpdateParser {
     for (const auto& [name, arguments] : update) {
       const UpdateKind* kind = find_by_name(update_operators, name);
       if (kind == nullptr) {
-        return make_error(ErrorCode::failed_to_parse,
-                          "Unknown modifier: {}. Expected a valid update modifier or pipeline-style "
-                          "update specified as an array",
-                          name);
+        return make_error(
+            ErrorCode::failed_to_parse,
+            "Unknown modifier: {}. Expected a valid update modifier or pipeline-style "
+            "update specified as an array",
+            name);
       }
       const std::uint32_t operator_bit = 1U << static_cast<unsigned>(*kind);
       if (!arguments.is_document() || (seen_operators & operator_bit) != 0) {
         return make_error(ErrorCode::failed_to_parse,
-                          "Modifiers operate on fields: {} must appear once, with a document", name);
+                          "Modifiers operate on fields: {} must appear once, with a document",
+                          name);
       }
       seen_operators |= operator_bit;
       for (const Field& argument : arguments.as_document()) {
@@ -138,9 +141,9 @@ class UpdateParser {
       const auto [name, tail] = document::split_path(*remaining);
       remaining = tail;
       if (name.empty()) {
-        return make_error(ErrorCode::empty_field_name,
-                          "The update path '{}' contains an empty field name, which is not allowed.",
-                          path);
+        return make_error(
+            ErrorCode::empty_field_name,
+            "The update path '{}' contains an empty field name, which is not allowed.", path);
       }
       if (name != "$" && !is_element_selector(name)) continue;
       is_dynamic = true;
@@ -168,8 +171,9 @@ class UpdateParser {
 
   Status add_rename(std::string_view source, ValueView target_value) {
     ASSIGN_OR_RETURN(const bool is_source_dynamic, check_path(source));
- RETURN_IF_ERROR(add_leaf(source, {.kind = UpdateKind::rename_source, .path = source}));
-    if (!target_value.is_string() || target_value.as_string().find('\0') != std::string_view::npos) {
+    RETURN_IF_ERROR(add_leaf(source, {.kind = UpdateKind::rename_source, .path = source}));
+    if (!target_value.is_string() ||
+        target_value.as_string().find('\0') != std::string_view::npos) {
       return make_error(target_value.is_string() ? ErrorCode{9867600} : ErrorCode::bad_value,
                         "The 'to' field for $rename of '{}' must be a string without null bytes",
                         source);
@@ -202,11 +206,15 @@ class UpdateParser {
   Status add_leaf(std::string_view path, UpdateNode leaf);
 
   UpdateTree tree_;
+  std::size_t path_count_ = 0;
   std::map<std::string_view, ArrayFilter> filters_;
 };
 
 Status UpdateParser::add_leaf(std::string_view path, UpdateNode leaf) {
   constexpr std::size_t typical_child_count = 6;
+  if (++path_count_ > max_path_count) {
+    return make_error(ErrorCode::bad_value, "an update has at most {} paths", max_path_count);
+  }
   UpdateNode* node = &tree_.root;
   for (std::optional<std::string_view> remaining = path; remaining;) {
     const auto [name, tail] = document::split_path(*remaining);

@@ -1,0 +1,52 @@
+#include "query/index_specification.h"
+
+#include <gtest/gtest.h>
+
+#include "query/test_support.h"
+
+namespace waybill::query {
+namespace {
+
+IndexSpecification parse_index(const Json& json) { return IndexSpecification::parse(json).value(); }
+
+TEST(IndexSpecificationTest, NormalizesOptions) {
+  EXPECT_EQ(parse_index("{'name': 'a', 'key': {'a': 1}, 'unique': false, 'sparse': 1, 'ns': 'd.c'}")
+                .document,
+            document::make_document("{'v': 2, 'key': {'a': 1}, 'name': 'a', 'sparse': true}"));
+}
+
+TEST(IndexSpecificationTest, RefusesInvalidAndUnsupportedIndexes) {
+  for (const auto& [options, code] : std::initializer_list<std::pair<const char*, int>>{
+           {"'key': {'a': 0}", 67},
+           {"'key': {'a': 'text'}", 67},
+           {"'key': {'a': 1, 'b': 1}, 'expireAfterSeconds': 1", 67},
+           {"'key': {'a': 1}, 'partialFilterExpression': {'a': {'$ne': 1}}", 67},
+           {"'key': {'a': 1}, 'collation': {}", 238},
+           {"'key': {'a': 1}, 'unknown': 1", 197},
+       }) {
+    const Json specification(fmt::format("{{'name': 'i', {}}}", options));
+    EXPECT_EQ(IndexSpecification::parse(specification).error().code, ErrorCode{code}) << options;
+  }
+}
+
+TEST(IndexSpecificationTest, DetectsConflicts) {
+  const std::vector existing{make_id_index(), parse_index("{'name': 'a', 'key': {'a': 1}}")};
+  const auto check = [&](const Json& json) { return check_new_index(parse_index(json), existing); };
+  EXPECT_FALSE(*check("{'name': 'a', 'key': {'a': 1.0}}"));
+  EXPECT_TRUE(*check("{'name': 'b', 'key': {'a': 1}, 'unique': true}"));
+  EXPECT_EQ(check("{'name': 'b', 'key': {'a': 1}}").error().code,
+            ErrorCode::index_options_conflict);
+  EXPECT_EQ(check("{'name': 'a', 'key': {'b': 1}}").error().code,
+            ErrorCode::index_key_specs_conflict);
+}
+
+TEST(IndexSpecificationTest, RelatesIndexesToTheShardKey) {
+  const auto pattern = document::ShardKeyPattern::parse(Json("{'a': 1, 'b': 1}")).value();
+  const IndexSpecification unique = parse_index("{'name': 'u', 'key': {'a': 1}, 'unique': true}");
+  EXPECT_EQ(check_index_for_sharding(unique, pattern).error().code, ErrorCode::cannot_create_index);
+  EXPECT_FALSE(needs_index_entries(parse_index("{'name': 'a', 'key': {'a': 1}}"), pattern));
+  EXPECT_TRUE(needs_index_entries(make_id_index(), pattern));
+}
+
+}  // namespace
+}  // namespace waybill::query
