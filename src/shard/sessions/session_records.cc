@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "shard/conversions.h"
+#include "shard/sessions/packed_results.h"
 
 namespace waybill::shard {
 
@@ -44,6 +45,7 @@ MarkRecord merge_marks(MarkRecord local, MarkRecord incoming) {
   // The local time stays, so marks that travel back and forth still expire.
   const MarkRecord::State state = std::max(local.state(), incoming.state());
   if (state != MarkRecord::ACTIVE) return seal_mark(local, state);
+  merge_packed_results(*local.mutable_packed_results(), incoming.packed_results());
   if (incoming.has_first_result())
     local.mutable_first_result()->Swap(incoming.mutable_first_result());
   if (incoming.highest_record_id() > local.highest_record_id()) {

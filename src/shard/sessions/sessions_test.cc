@@ -96,7 +96,7 @@ TEST_F(SessionsTest, RecordsExpireBeforeTheirMark) {
   options_.mark_retention = 1h;
   restart_shard(0);
   messages::Statement statement = make_insert(0);
-  statement.set_index(1);
+  statement.set_index(5000);
   const messages::WriteRequest request = make_write(statement);
   ASSERT_EQ(send_write(0, request)->count(), 1);
   world_.run_for(29min);
@@ -116,7 +116,9 @@ TEST_F(SessionsTest, MultiWriteCountsEachDocumentOnceWhenHalfOfBatchMoves) {
 
   const std::string middle = make_id_key(2);
   move_range(0, {.min = middle});
-  EXPECT_EQ(send_multi_write(0, request, {.max = middle}) + send_multi_write(1, request, {.min = middle}), 10);
+  EXPECT_EQ(
+      send_multi_write(0, request, {.max = middle}) + send_multi_write(1, request, {.min = middle}),
+      10);
   for (std::int32_t id = 0; id < 10; ++id) EXPECT_EQ(*read_counter(id < 2 ? 0 : 1, id), 1) << id;
 }
 
@@ -142,6 +144,21 @@ TEST_F(SessionsTest, HigherAttemptVoidsLowerAndLearnsRecordedResult) {
   request.mutable_statements(0)->set_attempt(20);
   EXPECT_EQ(send_write(0, request)->count(), 1);
   EXPECT_EQ(locate_document(30).recorded_result().count(), 1);
+}
+
+TEST_F(SessionsTest, BatchIsAnsweredFromMarkAloneAfterItsHalvesAreJoined) {
+  const KeyInterval upper_half{.min = make_id_key(5)};
+  move_range(0, upper_half);
+  messages::WriteRequest request = make_write({});
+  const auto send_insert = [&](int shard, std::int32_t id) {
+    *request.mutable_statements(0) = make_insert(id);
+    request.mutable_statements(0)->set_index(id);
+    return send_write(shard, request)->count();
+  };
+  for (std::int32_t id = 0; id < 10; ++id) ASSERT_EQ(send_insert(id / 5, id), 1);
+  move_range(1, upper_half);
+  for (std::int32_t id = 0; id < 10; ++id) EXPECT_EQ(send_insert(0, id), 1) << id;
+  EXPECT_EQ(shards_[0]->count_keys("r"), 0);
 }
 
 TEST(MergeMarksTest, KeepsHigherNumberAndStricterState) {

@@ -1,6 +1,7 @@
 #include "shard/sessions/write_session.h"
 
 #include "shard/ownership/catalog.h"
+#include "shard/sessions/packed_results.h"
 
 namespace waybill::shard {
 namespace {
@@ -78,6 +79,7 @@ std::string WriteSession::make_interval_record_id(std::uint32_t statement_index,
 
 Result<std::optional<messages::StatementResult>> WriteSession::find_result(
     std::uint32_t statement_index) {
+  if (auto packed = find_packed_result(mark_.packed_results(), statement_index)) return packed;
   if (statement_index == 0 && mark_.has_first_result()) return mark_.first_result();
   const std::string record_id = make_record_id(statement_index);
   if (record_id > mark_.highest_record_id()) return std::nullopt;
@@ -90,6 +92,10 @@ Result<std::optional<messages::StatementResult>> WriteSession::find_result(
 
 void WriteSession::record_result(std::uint32_t statement_index, std::string_view min,
                                  std::string_view max, const messages::StatementResult& result) {
+  if (pack_result(*mark_.mutable_packed_results(), statement_index, result)) {
+    is_changed_ = true;
+    return;
+  }
   if (statement_index == 0 && result.ByteSizeLong() <= max_inline_result_bytes) {
     *mark_.mutable_first_result() = result;
     is_changed_ = true;
