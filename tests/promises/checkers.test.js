@@ -1,0 +1,166 @@
+// Each checker reports a history that breaks its promise, and accepts the nearest legal history.
+import assert from 'node:assert/strict';
+import { test } from 'node:test';
+import { checkHistory } from './checkers.js';
+import { keyCounts } from './history.js';
+
+const buildVersion = (events, key = 0) => ({
+  ...{ _id: key, key, events },
+  ...{ count: events.length, last: events.at(-1) },
+});
+const buildInsert = (event, fields) => ({ action: 'insert', event, existed: false, ...fields });
+const buildAppend = (event, fields) => ({ action: 'append', event, existed: true, ...fields });
+const buildRead = (events, fields) => ({
+  action: 'read',
+  documents: events ? [buildVersion(events)] : [],
+  ...fields,
+});
+const unknown = { outcome: 'unknown', existed: undefined };
+const refused = { outcome: 'refused', existed: undefined };
+const follower = { follower: true, causal: false };
+const causalFollower = { follower: true, causal: true };
+
+/** Completes `operations` with defaults; each runs alone unless it has its own times. */
+function listBrokenPromises(operations, routerCount = 0) {
+  const completed = operations.map((operation, index) => ({
+    ...{ command: operation.action, collection: 'churn', keys: [0], session: 0 },
+    ...{ start: 10 * index, end: (operation.start ?? 10 * index) + 5 },
+    ...{ outcome: 'completed', attempts: [{ router: 0 }] },
+    ...operation,
+  }));
+  const violations = checkHistory({ operations: completed, routerCount });
+  return [...new Set(violations.map(({ promise }) => promise))];
+}
+
+const removal = { action: 'remove', targets: [1], existed: true };
+const lookup = { action: 'lookup', command: 'lookup last', event: 1, documents: [] };
+const twoKeys = { keys: [0, 1], documents: [buildVersion([1, 3]), buildVersion([2, 3], 1)] };
+const count = { action: 'count', collection: 'permanent', keys: [] };
+const ranges = { action: 'ranges', keys: [] };
+
+/** Per promise and case: a history that breaks it, and a legal one. Each follows buildInsert(1). */
+const cases = {
+  saved_means_majority: {
+    'a lost write': [
+      [buildAppend(2), buildRead([1])],
+      [buildAppend(2, unknown), buildRead([1])],
+    ],
+    'a stale read': [
+      [buildAppend(2), buildRead([1]), buildRead([1, 2])],
+      [buildAppend(2, { end: 22 }), buildRead([1]), buildRead([1, 2])],
+    ],
+    'a rollback of a write that was read': [
+      [buildAppend(2, unknown), buildRead([1, 2]), buildRead([1])],
+      [buildAppend(2, unknown), buildRead([1]), buildRead([1, 2])],
+    ],
+    'reordered writes': [
+      [buildAppend(2), buildAppend(3), buildRead([1, 3, 2])],
+      [buildAppend(2, { end: 22 }), buildAppend(3), buildRead([1, 3, 2])],
+    ],
+    'a lost document': [
+      [buildRead(null)],
+      [buildRead([1]), { ...removal, ...unknown }, buildRead(null)],
+    ],
+    'a document that returns after its removal': [
+      [removal, buildRead([1])],
+      [buildRead([1]), removal, buildInsert(2), buildRead([2])],
+    ],
+    'a document that survives a drop': [
+      [{ action: 'drop' }, buildRead([1])],
+      [{ action: 'drop', ...unknown }, buildRead([1]), buildRead(null)],
+    ],
+    'a second insert under a unique index': [[buildInsert(2)], [buildInsert(2, { existed: true })]],
+    'a missing index entry': [
+      [lookup, buildAppend(2), buildRead([1, 2])],
+      [buildAppend(2), lookup, buildRead([1, 2])],
+    ],
+  },
+  single_owner: {
+    'a write applied twice': [
+      [buildAppend(2), buildRead([1, 2, 2])],
+      [buildAppend(2), buildRead([1, 2])],
+    ],
+    'a scan that returns an orphan': [
+      [buildRead(null, { documents: [buildVersion([1]), buildVersion([1])] })],
+      [buildRead([1])],
+    ],
+    'an updateOne that changes two documents': [false, true].map((multi) => [
+      buildInsert(2, { keys: [1] }),
+      buildAppend(3, { keys: [0, 1], multi }),
+      buildRead(null, twoKeys),
+    ]),
+    'a wrong count': [1, 0].map((excess) => [{ ...count, count: keyCounts.permanent + excess }]),
+    'a duplicate with another reply': ['b', 'a'].map((result) => [
+      buildAppend(2, { attempts: [{ result: 'a' }, { result, duplicate: true }] }),
+    ]),
+    'a gap between ranges': ['6', '5'].map((min) => [
+      {
+        ...ranges,
+        bounds: [
+          ['$minKey', '5'],
+          [min, '$maxKey'],
+        ],
+      },
+    ]),
+  },
+  idempotent_replay: {
+    'a doubled increment': [2, 1].map((value) => [
+      buildRead(null, { documents: [{ ...buildVersion([1]), count: value }] }),
+    ]),
+    'members that diverge': [
+      [1, 3],
+      [1, 2],
+    ].map((events) => [
+      ...[buildAppend(2, unknown), buildAppend(3, unknown)],
+      ...[buildRead([1, 2]), buildRead(events, follower)],
+    ]),
+    'a follower that ends with other documents': [null, [1]].map((events) =>
+      [[1], events, [1]].map((one, index) =>
+        buildRead(one, { final: true, follower: index === 1 }),
+      ),
+    ),
+  },
+  bounded_follower_reads: {
+    'a session that goes backward': [0, 1].map((session) => [
+      buildAppend(2, { session: 2 }),
+      buildRead([1, 2], causalFollower),
+      buildRead([1], { ...causalFollower, session }),
+    ]),
+    'a session that misses its own write': [causalFollower, follower].map((mode) => [
+      buildAppend(2),
+      buildRead([1], mode),
+    ]),
+    'a follower past the lag bound': [2300, 2100].map((start) => [
+      buildAppend(2),
+      buildRead([1], { ...follower, start }),
+    ]),
+    'a read of a write that was rolled back': [[1], [1, 2]].map((events) => [
+      ...[buildAppend(2, unknown), buildRead([1, 2], follower), buildRead(events)],
+    ]),
+  },
+  refuse_dont_guess: {
+    'a refused write that is applied': [refused, unknown].map((outcome) => [
+      buildAppend(2, outcome),
+      buildRead([1, 2]),
+    ]),
+    'an internal error that reaches a client': [13388, 262].map((code) => [
+      buildRead(null, { outcome: 'unknown', attempts: [{ router: 0, error: 'failed', code }] }),
+    ]),
+    'a timeout without the retry label': [[], ['RetryableWriteError']].map((labels) => [
+      buildAppend(2, { ...unknown, retryable: true, attempts: [{ code: 262, labels }] }),
+    ]),
+  },
+};
+
+for (const [promise, promiseCases] of Object.entries(cases)) {
+  for (const [name, [broken, legal]] of Object.entries(promiseCases)) {
+    test(`${promise} reports ${name}`, () => {
+      assert.ok(listBrokenPromises([buildInsert(1), ...broken]).includes(promise));
+      assert.deepEqual(listBrokenPromises([buildInsert(1), ...legal]), []);
+    });
+  }
+}
+
+test('a history without final scans fails', () => {
+  assert.deepEqual(listBrokenPromises([], 1), ['refuse_dont_guess']);
+});

@@ -1,0 +1,141 @@
+// Records and checks histories on a local cluster while its processes and disks fail.
+// PROMISE_ROUNDS=10 repeats the faults. A failed test keeps its history and prints the path.
+import assert from 'node:assert/strict';
+import { cp, mkdtemp, rename, rm } from 'node:fs/promises';
+import os from 'node:os';
+import path from 'node:path';
+import { test } from 'node:test';
+import { setTimeout as sleep } from 'node:timers/promises';
+import { startCluster } from '../harness/cluster.js';
+import { waitUntil } from '../harness/process.js';
+import { checkHistory, summarizeHistory } from './checkers.js';
+import { readHistory } from './history.js';
+import { Recorder } from './recorder.js';
+import { pickRandom } from './session.js';
+
+const roundCount = Number(process.env.PROMISE_ROUNDS ?? 1);
+const shardNames = ['shard0', 'shard1', 'shard2'];
+const maxFollowerLagMs = 500;
+/** Longer than the lease and the follower lag bound. */
+const outageMs = 1000;
+
+/** Runs `injectFaults` under the workload, then checks the history. */
+async function checkUnderFaults(context, injectFaults) {
+  const settings = {
+    log_window_bytes: '8MiB',
+    cache_bytes: '16MiB',
+    migration_chunk_bytes: '16KiB',
+    max_follower_lag_ms: maxFollowerLagMs,
+  };
+  const cluster = await startCluster({ shards: shardNames.length, routers: 3, settings });
+  context.after(() => cluster.destroy());
+  const directory = await mkdtemp(path.join(os.tmpdir(), 'waybill-history-'));
+  const historyFile = path.join(directory, 'history.jsonl');
+  context.diagnostic(`history: ${historyFile}`);
+  const recorder = new Recorder(cluster.uri, historyFile);
+  try {
+    await recorder.createCollections();
+    await injectFaults(cluster, recorder);
+    await cluster.waitUntilHealthy();
+    await recorder.recordFinalState();
+  } finally {
+    await recorder.close();
+  }
+  const history = await readHistory(historyFile);
+  context.diagnostic(JSON.stringify(summarizeHistory(history)));
+  assert.deepEqual(checkHistory(history, maxFollowerLagMs).slice(0, 5), []);
+  await rm(directory, { recursive: true });
+}
+
+/** Waits until each of `commands` has completed once more. */
+async function waitForCommands(recorder, ...commands) {
+  const getCount = (command) => recorder.completedCounts.get(command) ?? 0;
+  const counts = commands.map(getCount);
+  await waitUntil(`${commands} have completed`, () =>
+    commands.every((command, index) => getCount(command) > counts[index]),
+  );
+}
+
+async function restartNodes(cluster, nodes, runWhileDown = () => sleep(outageMs)) {
+  await cluster.killNodes(...nodes);
+  await runWhileDown();
+  await Promise.all(nodes.map((node) => cluster.startNode(node)));
+}
+
+async function pauseNode(cluster, node) {
+  cluster.pauseNode(node);
+  await sleep(outageMs).finally(() => cluster.resumeNode(node));
+}
+
+async function findFollower(cluster, replicaSet) {
+  return waitUntil(`${replicaSet} has a follower`, async () =>
+    (await cluster.getMembers(replicaSet)).find((node) => node.state === 'follower'),
+  );
+}
+
+/**
+ * Damages the primary's disk while it and one follower hold writes that the other follower lacks,
+ * then leaves only the damaged member and that other follower running for a while.
+ */
+async function damageDisk(cluster, replicaSet, isRestoredFromCopy) {
+  const victim = await cluster.waitForPrimary(replicaSet);
+  const copy = `${victim.data_directory}.old`;
+  if (isRestoredFromCopy) {
+    await cluster.killNodes(victim);
+    await cp(victim.data_directory, copy, { recursive: true });
+    await cluster.startNode(victim);
+    await cluster.waitUntilHealthy();
+  }
+  const members = await cluster.getMembers(replicaSet);
+  const [lagging, current] = members.filter(({ name }) => name !== victim.name);
+  await cluster.killNodes(lagging);
+  await sleep(outageMs);
+  await cluster.killNodes(current, ...members.filter(({ name }) => name === victim.name));
+  await rm(victim.data_directory, { recursive: true });
+  if (isRestoredFromCopy) await rename(copy, victim.data_directory);
+  await Promise.all([cluster.startNode(victim), cluster.startNode(lagging)]);
+  await sleep(outageMs);
+  await cluster.startNode(current);
+}
+
+const replicaSetFaults = [
+  async (cluster, name) => restartNodes(cluster, [await cluster.waitForPrimary(name)]),
+  async (cluster, name) => pauseNode(cluster, await cluster.waitForPrimary(name)),
+  async (cluster, name) => pauseNode(cluster, await findFollower(cluster, name)),
+  async (cluster, name) => restartNodes(cluster, await cluster.getMembers(name)),
+  (cluster, name) => damageDisk(cluster, name, false),
+  (cluster, name) => damageDisk(cluster, name, true),
+];
+
+test('the promises hold while nodes are killed, paused, wiped and restored', (context) =>
+  checkUnderFaults(context, async (cluster, recorder) => {
+    recorder.startWorkload(16);
+    recorder.startAdministration();
+    for (let round = 0; round < roundCount; round++) {
+      for (const injectFault of replicaSetFaults) {
+        for (const replicaSet of [pickRandom(shardNames), 'config']) {
+          // Each fault starts while a drop or a move is in flight.
+          await recorder.waitUntilSent(pickRandom(['drop', 'moveRange']));
+          await injectFault(cluster, replicaSet);
+          await cluster.waitUntilHealthy();
+        }
+        const router = await cluster.getRouter(pickRandom([0, 1, 2]));
+        await (Math.random() < 0.5 ? pauseNode(cluster, router) : restartNodes(cluster, [router]));
+      }
+      await waitForCommands(recorder, 'moveRange', 'drop', 'shardCollection');
+    }
+  }));
+
+test('routers serve through shard failovers while the config service is down', (context) =>
+  checkUnderFaults(context, async (cluster, recorder) => {
+    // Gives each router the map of each collection.
+    await recorder.scanCollections();
+    recorder.startWorkload(16);
+    await restartNodes(cluster, await cluster.getMembers('config'), async () => {
+      for (const name of shardNames) await cluster.killNodes(await cluster.waitForPrimary(name));
+      await recorder.writeToEveryShard();
+      await recorder.scanCollections();
+      await waitForCommands(recorder, 'insert', 'upsert', 'updateOne by _id', 'find by key');
+    });
+    await cluster.start();
+  }));

@@ -1,0 +1,86 @@
+// The format of a recorded history: one JSON object per line, a header first.
+import { createReadStream } from 'node:fs';
+import { createInterface } from 'node:readline';
+
+export const formatVersion = 1;
+export const databaseName = 'promise_check';
+/** Keys per value of the indexed field `group`, and per scan or multi-document write. */
+export const groupSize = 8;
+
+/**
+ * `permanent` never loses a document, so its counts are known. `churn` has deletes and few keys.
+ * `unique` has a new `_id` per insert, so only its unique index prevents two documents per key.
+ * `recreated` is dropped and sharded again, alternately by range and by hash.
+ * @type {Record<string, number>}
+ */
+export const keyCounts = { permanent: 1024, churn: 64, unique: 32, recreated: 32 };
+
+/**
+ * @typedef {object} Version A document as a client received it.
+ * @property {number} _id
+ * @property {number} key The shard key.
+ * @property {number[]} events One unique number per write. `events[0]` identifies the document.
+ * @property {number} count Incremented by each write.
+ * @property {number} last Set to its event by each write.
+ */
+
+/**
+ * @typedef {object} Attempt One request to one router.
+ * @property {number} router
+ * @property {string} [error] The message, if the request failed.
+ * @property {number} [code] Absent for a network error.
+ * @property {string[]} [labels]
+ * @property {boolean} [duplicate] Sent although an earlier attempt had succeeded.
+ * @property {string} [result] The reply's counts and document, to compare duplicates.
+ */
+
+/**
+ * @typedef {object} Operation One statement, with all its attempts.
+ * @property {string} action insert, upsert, append, remove, read, lookup, count, drop, duplicate,
+ *   ranges or administer.
+ * @property {string} command The form in which it was sent.
+ * @property {string} collection
+ * @property {number} session
+ * @property {number} start Milliseconds on the recorder's monotonic clock.
+ * @property {number} end
+ * @property {'completed' | 'refused' | 'unknown'} outcome
+ * @property {Attempt[]} attempts
+ * @property {number[]} keys The keys that the filter selects.
+ * @property {number} [event] The event that a write pushes, or that a lookup searches for.
+ * @property {number[]} [targets] A remove matches only documents whose first event is listed.
+ * @property {boolean} [multi] updateMany or deleteMany.
+ * @property {boolean} [retryable] Sent with a txnNumber.
+ * @property {boolean} [existed] Whether a single write found a document.
+ * @property {number} [count] The reply's count of documents.
+ * @property {Version[]} [documents]
+ * @property {boolean} [follower]
+ * @property {boolean} [causal]
+ * @property {boolean} [final] Sent after the faults and the workload ended.
+ * @property {string[][]} [bounds] The minimum and maximum of each range in config.chunks.
+ */
+
+/** @typedef {{formatVersion: number, startUnixMs: number, routerCount: number}} Header */
+/** @typedef {Header & {operations: Operation[]}} History */
+
+/**
+ * @param {string} file
+ * @returns {Promise<History>}
+ */
+export async function readHistory(file) {
+  const records = [];
+  for await (const line of createInterface({ input: createReadStream(file) })) {
+    records.push(JSON.parse(line));
+  }
+  const header = records.shift();
+  if (header?.formatVersion !== formatVersion) {
+    throw new Error(
+      `${file}: formatVersion is ${header?.formatVersion}, expected ${formatVersion}`,
+    );
+  }
+  return { ...header, operations: records };
+}
+
+/** @param {Operation} operation */
+export function pushesEvent(operation) {
+  return ['insert', 'upsert', 'append'].includes(operation.action);
+}

@@ -1,0 +1,199 @@
+// Runs the workload against a cluster and writes the history file.
+import { randomInt } from 'node:crypto';
+import { EventEmitter, once } from 'node:events';
+import { createWriteStream } from 'node:fs';
+import { finished } from 'node:stream/promises';
+import { setTimeout as sleep } from 'node:timers/promises';
+import { MongoClient } from 'mongodb';
+import { waitUntil } from '../harness/process.js';
+import { createShardedCollection } from '../harness/sharding.js';
+import {
+  changeLayout,
+  recreateCollection,
+  runAdministration,
+  secondaryIndexes,
+} from './administration.js';
+import { databaseName, formatVersion, keyCounts } from './history.js';
+import { RecordingSession } from './session.js';
+import { listKeys, Workload } from './workload.js';
+
+/** @typedef {import('./history.js').Operation} Operation */
+
+/**
+ * Returns one URI per host of `uri`.
+ * @param {string} uri
+ */
+function splitUri(uri) {
+  const match = /^(mongodb:\/\/(?:[^/]*@)?)([^/]+)(.*)$/.exec(uri);
+  if (!match) throw new Error('uri must have the form mongodb://[user:password@]host,.../');
+  return match[2].split(',').map((host) => match[1] + host + match[3]);
+}
+
+export class Recorder {
+  /** @type {Map<string, number>} Completed operations per command. */
+  completedCounts = new Map();
+  #workload = new Workload();
+  #sentCommands = new EventEmitter();
+  #sessionCount = 0;
+  #isStopping = false;
+  /** @type {Promise<void>[]} */
+  #loops = [];
+  #output;
+  #clients;
+
+  /**
+   * @param {string} uri Lists every router.
+   * @param {string} historyFile
+   */
+  constructor(uri, historyFile) {
+    this.uri = uri;
+    // The sessions retry by themselves, so that the history holds every attempt.
+    const options = { retryWrites: false, retryReads: false, minHeartbeatFrequencyMS: 100 };
+    const timeouts = {
+      socketTimeoutMS: 5000,
+      connectTimeoutMS: 5000,
+      serverSelectionTimeoutMS: 200,
+    };
+    this.#clients = splitUri(uri).map((one) => new MongoClient(one, { ...options, ...timeouts }));
+    this.#output = createWriteStream(historyFile);
+    const header = { formatVersion, startUnixMs: performance.timeOrigin };
+    this.#output.write(`${JSON.stringify({ ...header, routerCount: this.#clients.length })}\n`);
+  }
+
+  #startSession() {
+    const session = new RecordingSession(this.#sessionCount++, this.#clients, (operation) => {
+      this.#output.write(`${JSON.stringify(operation)}\n`);
+      this.#workload.observeOperation(operation);
+      const { command, outcome } = operation;
+      if (outcome !== 'completed') return;
+      this.completedCounts.set(command, (this.completedCounts.get(command) ?? 0) + 1);
+    });
+    session.onSend = (command) => this.#sentCommands.emit(command);
+    return session;
+  }
+
+  /** Replaces the database `promise_check`. The cluster must be healthy. */
+  async createCollections() {
+    const client = await new MongoClient(this.uri).connect();
+    try {
+      await client.db(databaseName).dropDatabase();
+      for (const [name, keyCount] of Object.entries(keyCounts)) {
+        const middles = [1, 2, 3, 4].map((part) => ({ key: Math.floor((keyCount * part) / 5) }));
+        const namespace = `${databaseName}.${name}`;
+        const collection = await createShardedCollection(client, namespace, { key: 1 }, middles);
+        await collection.createIndexes(secondaryIndexes);
+        if (name === 'unique') await collection.createIndex({ key: 1, group: 1 }, { unique: true });
+      }
+    } finally {
+      await client.close();
+    }
+    for (const routerClient of this.#clients) {
+      await waitUntil('a router accepts a connection', () =>
+        routerClient.connect().catch(() => null),
+      );
+    }
+    const session = this.#startSession();
+    const keys = listKeys(0, keyCounts.permanent);
+    await waitUntil('the collection permanent is loaded', async () => {
+      const operations = await this.#workload.insertDocuments(session, 'permanent', keys);
+      return operations.every(({ outcome }) => outcome === 'completed');
+    });
+  }
+
+  /**
+   * @param {number} meanPauseMs
+   * @param {(session: RecordingSession) => Promise<unknown>} runStep
+   */
+  #startLoop(meanPauseMs, runStep) {
+    const session = this.#startSession();
+    const runLoop = async () => {
+      while (!this.#isStopping) {
+        await runStep(session);
+        if (meanPauseMs > 0) await sleep(randomInt(2 * meanPauseMs));
+      }
+    };
+    this.#loops.push(runLoop());
+  }
+
+  startWorkload(sessionCount = 24, meanPauseMs = 10) {
+    for (let index = 0; index < sessionCount; index++) {
+      this.#startLoop(meanPauseMs, (session) => this.#workload.runRandomOperation(session));
+    }
+  }
+
+  startAdministration() {
+    for (const collection of Object.keys(keyCounts)) {
+      this.#startLoop(150, (session) => changeLayout(session, collection));
+    }
+    this.#startLoop(1500, recreateCollection);
+    this.#startLoop(3000, (session) =>
+      runAdministration(session, '', randomInt(2) ? { balancerStart: 1 } : { balancerStop: 1 }),
+    );
+  }
+
+  async stopLoops() {
+    this.#isStopping = true;
+    await Promise.all(this.#loops.splice(0));
+    this.#isStopping = false;
+  }
+
+  /**
+   * Scans every collection through every router, on primaries, on followers and on primaries again.
+   * Throws if a scan does not succeed within a minute.
+   * @param {Partial<Operation>} [fields] Added to each record.
+   */
+  async scanCollections(fields = {}) {
+    const session = this.#startSession();
+    for (const [collection, keyCount] of Object.entries(keyCounts)) {
+      const selection = { keys: listKeys(0, keyCount), form: 'full scan', filter: {} };
+      for (const follower of [false, true, true, false]) {
+        for (const router of this.#clients.keys()) {
+          const mode = { ...fields, follower, causal: true };
+          session.fixedRouter = router;
+          await waitUntil(
+            `router ${router} scans ${collection}, follower=${follower}`,
+            async () => {
+              const scan = this.#workload.readDocuments(session, collection, selection, mode);
+              return (await scan).outcome === 'completed';
+            },
+          );
+        }
+      }
+    }
+  }
+
+  /** Appends to all of `permanent` through every router. Throws if one fails for a minute. */
+  async writeToEveryShard() {
+    const selection = { keys: listKeys(0, keyCounts.permanent), form: 'full scan', filter: {} };
+    for (const router of this.#clients.keys()) {
+      const session = this.#startSession();
+      session.fixedRouter = router;
+      await waitUntil(`router ${router} writes to every shard`, async () => {
+        const [operation] = await this.#workload.appendEvent(session, 'permanent', selection, true);
+        return operation.outcome === 'completed';
+      });
+    }
+  }
+
+  /** Ends the workload and records the final state. Call it after the faults have ended. */
+  async recordFinalState() {
+    await this.stopLoops();
+    await this.writeToEveryShard();
+    await this.scanCollections({ final: true });
+  }
+
+  /**
+   * Returns 0 to 10 ms after the next administration command of this name is sent.
+   * @param {string} command
+   */
+  async waitUntilSent(command) {
+    await once(this.#sentCommands, command, { signal: AbortSignal.timeout(60_000) });
+    await sleep(randomInt(10));
+  }
+
+  async close() {
+    await this.stopLoops();
+    await finished(this.#output.end());
+    await Promise.allSettled(this.#clients.map((client) => client.close()));
+  }
+}

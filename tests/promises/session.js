@@ -1,0 +1,231 @@
+// One logical client session that uses every router and records each request and reply.
+import { randomInt } from 'node:crypto';
+import { setTimeout as sleep } from 'node:timers/promises';
+import { Long, MongoNetworkError, MongoServerError, MongoServerSelectionError } from 'mongodb';
+import { databaseName } from './history.js';
+
+/** @typedef {import('./history.js').Operation} Operation */
+/** @typedef {import('./history.js').Attempt} Attempt */
+/** @typedef {import('mongodb').Document} Document */
+/** @typedef {import('mongodb').MongoClient} MongoClient */
+/** @typedef {import('mongodb').ClientSession} ClientSession */
+/** @typedef {Pick<Operation, 'action' | 'command' | 'collection' | 'keys'> & Partial<Operation>} Request */
+
+const maxAttemptCount = 4;
+const duplicateKeyCode = 11000;
+/** The codes after which the manual leaves the effect of a write open. */
+const unknownOutcomeCodes = [175, 217, 225];
+
+/**
+ * @template T
+ * @param {T[]} values
+ */
+export function pickRandom(values) {
+  return values[randomInt(values.length)];
+}
+
+/** Mostly long enough for a failover; sometimes so short that a write is abandoned in flight. */
+function pickMaxTimeMs() {
+  return Math.random() < 0.05 ? randomInt(1, 20) : 2000;
+}
+
+/**
+ * Rethrows an error that comes from neither the server nor the network.
+ * @param {any} error
+ */
+function describeError(error) {
+  if (error instanceof MongoServerError) {
+    return { error: error.message, code: Number(error.code), labels: error.errorLabels };
+  }
+  if (error instanceof MongoNetworkError || error instanceof MongoServerSelectionError) {
+    return { error: `${error.name}: ${error.message}` };
+  }
+  throw error;
+}
+
+/** @param {Document} document */
+export function extractVersion({ _id, key, events, count, last }) {
+  return { _id, key, events, count, last };
+}
+
+/**
+ * Returns the outcome of statement `index` according to a reply with `ok: 1`.
+ * @param {Request} request
+ * @param {number} index
+ * @param {Document} reply
+ * @param {number} statementCount
+ * @returns {Partial<Operation>}
+ */
+function interpretReply(request, index, reply, statementCount) {
+  const error = reply.writeErrors?.find((/** @type {Document} */ entry) => entry.index === index);
+  if (error?.code === duplicateKeyCode && request.action === 'insert') {
+    return { outcome: 'completed', existed: true };
+  }
+  if (error) {
+    const isUnknown = request.multi || unknownOutcomeCodes.includes(error.code);
+    return { outcome: isUnknown ? 'unknown' : 'refused' };
+  }
+  if (reply.writeConcernError) return { outcome: 'unknown' };
+  if (request.action === 'insert') return { outcome: 'completed', existed: false };
+  if (reply.lastErrorObject) {
+    return {
+      outcome: 'completed',
+      existed: reply.lastErrorObject.n === 1 && !('upserted' in reply.lastErrorObject),
+      documents: reply.value ? [extractVersion(reply.value)] : [],
+    };
+  }
+  if (request.multi) return { outcome: 'completed', count: reply.n };
+  if (request.action === 'upsert') {
+    const isInserted = reply.upserted?.some((/** @type {Document} */ item) => item.index === index);
+    return { outcome: 'completed', existed: !isInserted };
+  }
+  return { outcome: 'completed', existed: statementCount === 1 ? reply.n > 0 : undefined };
+}
+
+export class RecordingSession {
+  /** @type {number | undefined} If set, each operation starts at this router. */
+  fixedRouter;
+  /** @type {(command: string) => void} Called before each read and administration command. */
+  onSend = () => {};
+  #transactionNumber = 0;
+  /** @type {{request: Request, command: Document} | undefined} An earlier write that took effect. */
+  #appliedWrite;
+
+  /**
+   * @param {number} id
+   * @param {MongoClient[]} clients One per router.
+   * @param {(operation: Operation) => void} record
+   */
+  constructor(id, clients, record) {
+    this.id = id;
+    this.clients = clients;
+    this.record = record;
+    // A driver session belongs to one client, so the sessions share their lsid and their times.
+    this.sessions = clients.map((client) => client.startSession({ causalConsistency: true }));
+    for (const session of this.sessions) {
+      session.serverSession.id = this.sessions[0].serverSession.id;
+    }
+  }
+
+  #pickRouter() {
+    return this.fixedRouter ?? randomInt(this.clients.length);
+  }
+
+  /**
+   * @template T
+   * @param {number} router
+   * @param {(client: MongoClient, session: ClientSession) => Promise<T>} send
+   * @returns {Promise<{attempt: Attempt, reply?: T}>}
+   */
+  async #sendAttempt(router, send) {
+    const session = this.sessions[router];
+    for (const { clusterTime, operationTime } of this.sessions) {
+      if (clusterTime) session.advanceClusterTime(clusterTime);
+      if (operationTime) session.advanceOperationTime(operationTime);
+    }
+    try {
+      return { attempt: { router }, reply: await send(this.clients[router], session) };
+    } catch (error) {
+      const attempt = { router, ...describeError(error) };
+      await sleep(10);
+      return { attempt };
+    }
+  }
+
+  /**
+   * @param {number} router
+   * @param {Document} command
+   */
+  async #sendWrite(router, command) {
+    const { attempt, reply } = await this.#sendAttempt(router, (client, session) =>
+      client.db(databaseName).command({ ...command, maxTimeMS: pickMaxTimeMs() }, { session }),
+    );
+    const error = reply?.writeErrors?.find(
+      (/** @type {Document} */ entry) => entry.code !== duplicateKeyCode,
+    );
+    if (error) Object.assign(attempt, { error: error.errmsg, code: error.code });
+    if (reply && !reply.writeErrors) {
+      const { n, upserted, lastErrorObject, value } = reply;
+      attempt.result = JSON.stringify([n, upserted, lastErrorObject, value?.events]);
+    }
+    return { attempt, reply };
+  }
+
+  /**
+   * Sends a write command with one statement per element of `requests`. A retryable one is retried
+   * through other routers, and sometimes repeated after its success or after the next write.
+   * @param {Request[]} requests
+   * @param {Document} command
+   */
+  async write(requests, command) {
+    const retryable = !requests[0].multi && Math.random() < 0.9;
+    if (retryable) command = { ...command, txnNumber: Long.fromNumber(++this.#transactionNumber) };
+    const start = performance.now();
+    let router = this.#pickRouter();
+    /** @type {Attempt[]} */
+    const attempts = [];
+    let reply;
+    do {
+      const response = await this.#sendWrite(router, command);
+      router = (router + 1) % this.clients.length;
+      attempts.push(response.attempt);
+      reply = response.reply;
+      if (unknownOutcomeCodes.includes(response.attempt.code ?? 0)) break;
+    } while (!reply && retryable && attempts.length < maxAttemptCount);
+    const end = performance.now();
+
+    const isRefused = attempts.every(
+      ({ code, labels }) => labels?.includes('NoWritesPerformed') || code === 462,
+    );
+    /** @type {Operation[]} */
+    const operations = requests.map((request, index) => ({
+      ...request,
+      ...{ session: this.id, start, end, attempts, retryable },
+      outcome: isRefused ? 'refused' : 'unknown',
+      ...(reply && interpretReply(request, index, reply, requests.length)),
+    }));
+    const appliedCount = reply?.writeErrors ? 0 : (reply?.lastErrorObject ?? reply)?.n;
+    const isApplied = retryable && appliedCount === requests.length;
+    if (isApplied && Math.random() < 0.1) {
+      await sleep(randomInt(100));
+      const { attempt } = await this.#sendWrite(router, command);
+      attempts.push({ ...attempt, duplicate: true });
+    }
+    operations.forEach(this.record);
+    if (Math.random() < 0.05) await this.#repeatAppliedWrite();
+    if (isApplied && Math.random() < 0.1) this.#appliedWrite = { request: requests[0], command };
+    return operations;
+  }
+
+  /** Sends a delayed duplicate. Whatever the reply, its events must not appear a second time. */
+  async #repeatAppliedWrite() {
+    if (!this.#appliedWrite) return;
+    const { request, command } = this.#appliedWrite;
+    const start = performance.now();
+    const { attempt } = await this.#sendWrite(this.#pickRouter(), command);
+    this.record({
+      ...{ ...request, action: 'duplicate', command: 'delayed duplicate', session: this.id },
+      ...{ start, end: performance.now(), attempts: [{ ...attempt, duplicate: true }] },
+      outcome: attempt.error ? 'refused' : 'completed',
+    });
+  }
+
+  /**
+   * Runs a read or an administration command once. `send` returns the fields to record.
+   * @param {Request} request
+   * @param {(client: MongoClient, session: ClientSession) => Promise<Partial<Operation>>} send
+   */
+  async run(request, send) {
+    this.onSend(request.command);
+    const start = performance.now();
+    const { attempt, reply } = await this.#sendAttempt(this.#pickRouter(), send);
+    /** @type {Operation} */
+    const operation = {
+      ...{ ...request, ...reply, session: this.id, start, end: performance.now() },
+      attempts: [attempt],
+      outcome: reply ? 'completed' : 'unknown',
+    };
+    this.record(operation);
+    return operation;
+  }
+}
