@@ -3,14 +3,18 @@
 #include <cstdint>
 
 #include "base/bytes.h"
+#include "base/time.h"
 
 namespace waybill::storage {
 
 struct Options {
   // The value cache, the write-back layers and the engine's caches together. Any value works.
   std::uint64_t cache_bytes = 256 * mebibyte;
-  // The store writes back after applying this much, overwrites included, which bounds replay at restart.
+  // The store writes back after applying this much, overwrites included, which bounds replay at
+  // restart.
   std::uint64_t max_replay_bytes = 512 * mebibyte;
+  // A removed range is written back at most this much later, so that its disk space is freed.
+  Duration range_removal_delay = 60s;
   // Entries per copy-on-write page of a write-back layer. At least 2.
   std::uint32_t layer_page_entries = 64;
   // Range removals that cached values are checked against; older values count as misses.

@@ -15,6 +15,7 @@
 #include "runtime/real/posix.h"
 #include "storage/block_read_monitor.h"
 #include "storage/nonblocking_file_system.h"
+#include "storage/space_reclaimer.h"
 
 namespace waybill::storage {
 namespace {
@@ -42,6 +43,9 @@ rocksdb::Options make_options(std::uint64_t cache_bytes) {
       rocksdb::NewLRUCache(std::max(cache_bytes, min_block_cache_bytes), 0, false, 0.9);
   table.filter_policy.reset(rocksdb::NewBloomFilterPolicy(10));
   table.cache_index_and_filter_blocks = true;
+  // A cache miss then reads 4 KiB of an index or a filter instead of all of it.
+  table.index_type = rocksdb::BlockBasedTableOptions::kTwoLevelIndexSearch;
+  table.partition_filters = true;
   table.checksum = rocksdb::kXXH3;
 
   static rocksdb::Env* const environment =
@@ -54,7 +58,14 @@ rocksdb::Options make_options(std::uint64_t cache_bytes) {
   options.compression = rocksdb::kLZ4Compression;
   // The memtable stays empty.
   options.write_buffer_size = 64 * kibibyte;
-  options.level_compaction_dynamic_level_bytes = true;
+  // Tiered compaction rewrites much less than leveled; see journal/storage_layout.md.
+  options.compaction_style = rocksdb::kCompactionStyleUniversal;
+  options.level0_file_num_compaction_trigger = 8;
+  options.compaction_options_universal.max_size_amplification_percent = 100;
+  options.compaction_options_universal.size_ratio = 20;
+  options.compaction_options_universal.min_merge_width = 4;
+  // Small merges must proceed beside one that rewrites everything.
+  options.max_background_compactions = 2;
   options.bytes_per_sync = mebibyte;
   options.avoid_unnecessary_blocking_io = true;
   // A small footprint for hosts with many nodes.
@@ -134,7 +145,7 @@ class RocksDbSnapshot final : public EngineSnapshot {
 
 class RocksDbEngine final : public Engine {
  public:
-  explicit RocksDbEngine(rocksdb::DB* database) : database_(database) {}
+  explicit RocksDbEngine(rocksdb::DB* database) : database_(database), reclaimer_(*database) {}
 
   // A batch is already sorted, so it becomes a table file without passing through a memtable.
   Status write(const EngineBatch& batch) override {
@@ -146,7 +157,9 @@ class RocksDbEngine final : public Engine {
     rocksdb::IngestExternalFileOptions options;
     options.move_files = true;
     options.write_global_seqno = false;
-    return convert_status(database_->IngestExternalFile({path}, options));
+    RETURN_IF_ERROR(convert_status(database_->IngestExternalFile({path}, options)));
+    reclaimer_.record_removals(batch.removed_ranges);
+    return {};
   }
 
   std::unique_ptr<EngineSnapshot> create_snapshot() override {
@@ -160,7 +173,10 @@ class RocksDbEngine final : public Engine {
         std::unique_ptr<rocksdb::Checkpoint>(checkpoint)->CreateCheckpoint(directory));
   }
 
-  void stop_background_work() override { rocksdb::CancelAllBackgroundWork(database_.get(), true); }
+  void stop_background_work() override {
+    reclaimer_.stop();
+    rocksdb::CancelAllBackgroundWork(database_.get(), true);
+  }
 
  private:
   Status write_table_file(const EngineBatch& batch, const std::string& path) {
@@ -182,15 +198,18 @@ class RocksDbEngine final : public Engine {
   void wait_for_compaction() {
     std::string file_count;
     std::uint64_t running_count = 0;
-    while (database_->GetProperty(rocksdb::DB::Properties::kNumFilesAtLevelPrefix + "0", &file_count) &&
+    while (database_->GetProperty(rocksdb::DB::Properties::kNumFilesAtLevelPrefix + "0",
+                                  &file_count) &&
            std::stoi(file_count) > max_level0_file_count &&
-           database_->GetIntProperty(rocksdb::DB::Properties::kNumRunningCompactions, &running_count) &&
+           database_->GetIntProperty(rocksdb::DB::Properties::kNumRunningCompactions,
+                                     &running_count) &&
            running_count > 0) {
       std::this_thread::sleep_for(10ms);
     }
   }
 
   std::unique_ptr<rocksdb::DB> database_;
+  SpaceReclaimer reclaimer_;
 };
 
 }  // namespace

@@ -85,6 +85,9 @@ void Store::apply(WriteBatch batch, const AppliedPosition& position) {
     if (auto* range = std::get_if<KeyRange>(&mutation)) {
       state_.active_.remove_range(*range);
       cache_.invalidate_range(std::move(*range));
+      write_back_deadline_ =
+          std::min(write_back_deadline_, runtime_.get_deadline_after(options_.range_removal_delay));
+      write_back_due_.notify_all();
       continue;
     }
     auto& [key, value, cache_policy] = std::get<WriteBatch::KeyMutation>(mutation);
@@ -181,7 +184,9 @@ bool Store::is_write_back_due() const {
 
 Task<> Store::run_write_back() {
   while (true) {
-    while (!is_write_back_due()) co_await write_back_due_.wait();
+    while (!is_write_back_due() && runtime_.get_monotonic_time() < write_back_deadline_) {
+      co_await write_back_due_.wait(write_back_deadline_);
+    }
     Status status = co_await write_active_layer();
     if (!status.ok()) co_return co_await stop_on_engine_error(std::move(status).error());
   }
@@ -192,6 +197,7 @@ Task<Status> Store::write_active_layer() {
   const std::uint64_t flush_number = requested_flush_count_;
   const AppliedPosition position = state_.position_;
   replay_bytes_ = 0;
+  write_back_deadline_ = no_deadline;
   state_.frozen_ = state_.active_.take_content();
 
   Layer layer = state_.frozen_;

@@ -113,6 +113,7 @@ class Store {
   AppliedPosition durable_position_;
   // Applied since the last write-back began.
   std::uint64_t replay_bytes_ = 0;
+  MonotonicTime write_back_deadline_ = no_deadline;
   std::uint64_t requested_flush_count_ = 0;
   std::uint64_t completed_flush_count_ = 0;
   bool was_reset_after_corruption_ = false;

@@ -242,6 +242,14 @@ class RocksDbStoreTest : public testing::Test {
     return *Store::open(runtime_, directory_ + "/" + name, make_rocksdb_engine_factory(), options);
   }
 
+  std::vector<std::string> list_tables(const std::string& name) {
+    const std::string engine_path = directory_ + "/" + name + "/engine-1/";
+    std::vector<std::string> paths = *get_file_system().list_directory(engine_path);
+    std::erase_if(paths, [](const std::string& path) { return !path.ends_with(".sst"); });
+    for (std::string& path : paths) path.insert(0, engine_path);
+    return paths;
+  }
+
   RealRuntime runtime_{{.log_level = LogLevel::off}};
   std::string directory_ = testing::TempDir() + "waybill-store-XXXXXX";
 };
@@ -287,6 +295,62 @@ TEST_F(RocksDbStoreTest, KeepsTheOldStateIfTheCheckpointIsEmpty) {
   stage_checkpoint(get_file_system(), {}, *store);
   EXPECT_EQ(runtime_.run_task(store->install_checkpoint()).error().code, ErrorCode::corruption);
   EXPECT_EQ(read_content(*store), (Model{{"key", "value"}}));
+}
+
+TEST_F(RocksDbStoreTest, AScanUnderARangeTombstoneReportsACorruptBlock) {
+  std::mt19937_64 random(1);
+  {
+    const auto store = open_store("store");
+    for (int index = 10'000; index < 20'000; ++index) {
+      put_value(*store, std::to_string(index), std::to_string(random()));
+    }
+    ASSERT_TRUE(runtime_.run_task(store->flush()).ok());
+  }
+  const auto table = *get_file_system().open_file(list_tables("store").at(0), OpenMode::read_write);
+  ASSERT_TRUE(table->write_at(*table->get_size() / 2, "damage").ok());
+
+  // One of these tombstones ends in the damaged block.
+  int failure_count = 0;
+  const auto store = *Store::open(runtime_, directory_ + "/store",
+                                  make_rocksdb_engine_factory("disable_auto_compactions=true"));
+  for (int end = 14'000; end < 17'000; end += 100) {
+    WriteBatch batch;
+    batch.remove_range({"10001", std::to_string(end)});
+    store->apply(std::move(batch), store->get_applied_position());
+    ASSERT_TRUE(runtime_.run_task(store->flush()).ok());
+    int key_count = 0;
+    const Status status = store->get_snapshot().visit_range(
+        {}, Direction::ascending, [&](auto /*key*/, auto /*value*/) { return ++key_count > 0; });
+    if (status.ok()) {
+      EXPECT_EQ(key_count, 20'001 - end);
+    } else {
+      EXPECT_EQ(status.error().code, ErrorCode::corruption);
+      ++failure_count;
+    }
+  }
+  EXPECT_GT(failure_count, 0);
+}
+
+TEST_F(RocksDbStoreTest, FreesTheDiskSpaceOfARemovedRangeWithoutFurtherWrites) {
+  std::mt19937_64 random(1);
+  const auto store = open_store("store", {.range_removal_delay = 1ms});
+  for (int index = 0; index < 100'000; ++index) {
+    put_value(*store, fmt::format("a{}", random()), std::to_string(random()));
+  }
+  put_value(*store, "b", "kept");
+  ASSERT_TRUE(runtime_.run_task(store->flush()).ok());
+  const std::string large_table = list_tables("store").at(0);
+
+  WriteBatch batch;
+  batch.remove_range(make_prefix_range("a"));
+  store->apply(std::move(batch), store->get_applied_position());
+  const auto wait_for_deletion = [](Runtime& runtime, std::string path) -> Task<bool> {
+    while (runtime.get_file_system().path_exists(path)) co_await sleep_for(runtime, 10ms);
+    co_return true;
+  };
+  EXPECT_TRUE(runtime_.run_task(run_with_deadline(
+      runtime_, wait_for_deletion(runtime_, large_table), runtime_.get_deadline_after(60s))));
+  EXPECT_EQ(read_content(*store), (Model{{"b", "kept"}}));
 }
 
 TEST_F(RocksDbStoreTest, OpensEmptyIfAFileIsTruncatedOrMissing) {
