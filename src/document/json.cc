@@ -47,7 +47,7 @@ std::string format_value(ValueView value) {
   if (value.payload().size() > max_payload_bytes) {
     return fmt::format("<{} of {} bytes>", get_type_name(value.type()), value.payload().size());
   }
-  const std::string json = to_json(DocumentView(Builder().append_value("", value).finish()));
+  std::string json = to_json(DocumentView(Builder().append_value("", value).finish()));
   if (!json.starts_with(prefix)) return json;
   return json.substr(prefix.size(), json.size() - prefix.size() - suffix.size());
 }

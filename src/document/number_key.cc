@@ -34,7 +34,7 @@ void append_double_form(std::string& key, double value, bool has_decimal_form) {
 void append_decimal_form(std::string& key, Decimal::Parts parts) {
   for (; parts.coefficient < min_normalized_coefficient; --parts.exponent) parts.coefficient *= 10;
   const std::uint64_t mask = parts.is_negative ? ~std::uint64_t{0} : 0;
-  const auto biased_exponent = static_cast<std::uint64_t>(parts.exponent + exponent_bias);
+  const auto biased_exponent = static_cast<std::uint16_t>(parts.exponent + exponent_bias);
   append_big_endian(key, static_cast<std::uint16_t>(mask ^ biased_exponent));
   append_big_endian(key, mask ^ static_cast<std::uint64_t>(parts.coefficient >> 64));
   append_big_endian(key, mask ^ static_cast<std::uint64_t>(parts.coefficient));

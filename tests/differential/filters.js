@@ -34,15 +34,14 @@ export function generateOperators(random, depth = 0) {
   const generateList = () => random.repeat(0, 4, () => generateValue(random));
   const allOperands = [
     () => random.repeat(0, 2, () => generateValue(random)),
-    () => random.repeat(1, 2, () => generateElementMatch(random)),
+    () => random.repeat(1, 2, () => generateElementMatch(random, depth + 1)),
   ];
   return random.callOne(
     () => ({ $gte: generateNumber(random), $lt: generateNumber(random) }),
     () => ({ ...generateOperators(random, depth + 1), ...generateOperators(random, depth + 1) }),
     () => ({ $in: generateList() }),
     () => ({ $nin: generateList() }),
-    // MongoDB's optimizer cannot parse its own rewrite of $all inside $elemMatch.
-    () => (depth > 0 ? generateComparison() : { $all: random.choose(allOperands)() }),
+    () => ({ $all: random.choose(allOperands)() }),
     () => ({ $exists: random.choose([true, false, 1, 0]) }),
     () => ({ $size: random.drawInteger(4) }),
     () => ({ $type: random.choose([random.choose(types), [random.choose(types), 'date']]) }),

@@ -23,13 +23,28 @@ const layouts = [
 ];
 
 /**
- * MongoDB counts $push with $sort, and arithmetic on NaN, as modifications even if no byte changes.
+ * MongoDB counts $push with $sort or $slice, and arithmetic on NaN, as modifications even if no byte changes.
  * @param {string} commandJson
  * @param {Buffer} documents
  */
 function canCountUnchangedDocuments(commandJson, documents) {
   const hasNaN = formatValue(decodeValue(4, documents)).includes('NaN');
-  return commandJson.includes('$sort') || (hasNaN && /\$inc|\$mul/.test(commandJson));
+  return /\$sort|\$slice/.test(commandJson) || (hasNaN && /\$inc|\$mul/.test(commandJson));
+}
+
+/**
+ * Keeps MongoDB's optimizer, which has faults of its own, out of the reference answers: a hidden
+ * index is enforced but never read, and no stage moves past $_internalInhibitOptimization.
+ * @param {Document} request
+ */
+function makeReferenceRequest(request) {
+  /** @type {{indexes?: Document[], pipeline?: Document[]}} */
+  const { indexes, pipeline } = request;
+  return {
+    ...request,
+    indexes: indexes?.map((index) => ({ ...index, hidden: true })),
+    pipeline: pipeline?.flatMap((stage) => [stage, { $_internalInhibitOptimization: {} }]),
+  };
 }
 
 export class Scenario {
@@ -58,6 +73,11 @@ export class Scenario {
       if (key) {
         await createShardedCollection(this.client, `${database}.${this.name}`, key, middles);
       }
+      if (key?.k === 1) {
+        // shardCollection has created this index on Waybill, and a generated one can conflict with it.
+        const request = { createIndexes: this.name, indexes: [{ key, name: 'k_1' }] };
+        await this.reference.runCommand(makeReferenceRequest(request));
+      }
       for (let step = 0; step < commandsPerScenario; step++) {
         let command = generateCommand(random);
         if (step % 100 === 0) command = generateInsert(random, 30);
@@ -79,14 +99,9 @@ export class Scenario {
    */
   async #checkCommand(step, { name, fields, ...tolerances }) {
     const request = { [name]: this.name, ...fields };
-    // MongoDB enforces a hidden index but never reads it, so its answers come from plain scans.
-    const indexes = fields.indexes?.map((/** @type {Document} */ index) => ({
-      ...index,
-      hidden: true,
-    }));
     const [actual, expected] = await Promise.all([
       this.subject.runCommand(request),
-      this.reference.runCommand({ ...request, indexes }),
+      this.reference.runCommand(makeReferenceRequest(request)),
     ]);
     if (!hasError(expected)) this.successCount++;
     /** @param {string | null} difference */

@@ -76,7 +76,11 @@ export function generateOperatorUpdate(random, positionalField) {
     const operand = random.drawChance(2)
       ? generateValue(random)
       : operandGenerators[operator](random);
-    update[operator] = { ...update[operator], [generateTarget()]: operand };
+    const target = generateTarget();
+    // In MongoDB, $rename can see an element that another operator has added as padding.
+    if (operator === '$rename' && /\.\d/.test(target))
+      return { update: { $rename: { [target]: operand } } };
+    update[operator] = { ...update[operator], [target]: operand };
   }
   return { update, ...(arrayFilters.size > 0 && { arrayFilters: [...arrayFilters.values()] }) };
 }

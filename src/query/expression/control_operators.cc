@@ -61,7 +61,8 @@ Result<Value> evaluate_if_null(const Expression& call, Scope& scope) {
 }
 
 // Evaluates the last child of `call` with `values` as its innermost variables.
-Result<Value> evaluate_body(const Expression& call, Scope& scope, std::span<const ValueView> values) {
+Result<Value> evaluate_body(const Expression& call, Scope& scope,
+                            std::span<const ValueView> values) {
   scope.variables.insert(scope.variables.end(), values.begin(), values.end());
   Result<Value> result = evaluate_value(call.children.back(), scope);
   scope.variables.resize(scope.variables.size() - values.size());
@@ -101,7 +102,7 @@ Result<Value> evaluate_map(const Expression& call, Scope& scope) {
 Result<Value> evaluate_filter(const Expression& call, Scope& scope) {
   ASSIGN_OR_RETURN(const Value input, evaluate_input(call, scope, 28651));
   if (input.view().is_nullish()) return Value::make_null();
-  if (input.view().as_document().empty()) return input;
+  if (input.view().as_document().empty()) return Value(input.view());
   ASSIGN_OR_RETURN(const Value limit, evaluate_value(call.children[1], scope));
   std::optional<std::int32_t> remaining_count =
       limit.view().is_nullish() ? std::numeric_limits<std::int32_t>::max() : to_exact_int32(limit);
@@ -141,7 +142,10 @@ constexpr auto operators = std::to_array<Operator>({
     define_operator("$not", compute_not, 1, 1),
     {.name = "$and", .control = evaluate_logical<false>, .max_count = Operator::any_count},
     {.name = "$or", .control = evaluate_logical<true>, .max_count = Operator::any_count},
-    {.name = "$ifNull", .control = evaluate_if_null, .min_count = 2, .max_count = Operator::any_count},
+    {.name = "$ifNull",
+     .control = evaluate_if_null,
+     .min_count = 2,
+     .max_count = Operator::any_count},
     {.name = "$cond",
      .control = evaluate_branches,
      .min_count = 3,

@@ -44,7 +44,8 @@ std::int64_t divide_down(std::int64_t dividend, std::int64_t divisor) {
 
 Result<absl::TimeZone> get_zone(const Arguments& arguments, std::size_t index) {
   if (!arguments.is_given(index)) return absl::UTCTimeZone();
-  if (!arguments[index].is_string()) return arguments.refuse(40517, "a string timezone", arguments[index]);
+  if (!arguments[index].is_string())
+    return arguments.refuse(40517, "a string timezone", arguments[index]);
   return parse_time_zone(arguments[index].as_string());
 }
 
@@ -57,7 +58,7 @@ Result<TimeUnit> get_unit(const Arguments& arguments, ValueView name) {
 Result<std::int64_t> get_date(const Arguments& arguments, ValueView value, int code) {
   const Result<std::int64_t> date = coerce_to_date(value);
   if (!date.ok()) return arguments.refuse(code, "a date", value);
-  if (*date > -max_date_ms && *date < max_date_ms) return date;
+  if (*date > -max_date_ms && *date < max_date_ms) return *date;
   return arguments.refuse(15, "a date within 300,000 years", value);
 }
 
@@ -70,7 +71,8 @@ Result<absl::CivilDay> get_first_day(const Arguments& arguments, TimeUnit unit, 
   if (!arguments[index].is_string()) return arguments.refuse(5439015, "a string", arguments[index]);
   const std::string name = absl::AsciiStrToLower(std::string(arguments[index].as_string()));
   for (std::size_t day = 0; day < names.size(); ++day) {
-    if (name == names[day] || name == names[day].substr(0, 3)) return reference_day + static_cast<int>(day);
+    if (name == names[day] || name == names[day].substr(0, 3))
+      return reference_day + static_cast<int>(day);
   }
   return arguments.refuse(5439016, "a day of the week", arguments[index]);
 }
@@ -124,15 +126,19 @@ Result<Value> compute_field(const Arguments& arguments) {
 // The arguments are date, format, timezone and onNull.
 Result<Value> compute_to_string(const Arguments& arguments) {
   const ValueView format = arguments[1];
-  if (!format.is_string() && !format.is_nullish()) return arguments.refuse(18533, "a string format", format);
+  if (!format.is_string() && !format.is_nullish())
+    return arguments.refuse(18533, "a string format", format);
   const bool has_null_zone = arguments.is_given(2) && arguments[2].is_nullish();
-  ASSIGN_OR_RETURN(const absl::TimeZone zone, has_null_zone ? absl::UTCTimeZone() : get_zone(arguments, 2));
-  if (arguments[0].is_nullish()) return Value(arguments.is_given(3) ? arguments[3] : document::null_value);
+  ASSIGN_OR_RETURN(const absl::TimeZone zone,
+                   has_null_zone ? absl::UTCTimeZone() : get_zone(arguments, 2));
+  if (arguments[0].is_nullish())
+    return Value(arguments.is_given(3) ? arguments[3] : document::null_value);
   if (has_null_zone || (arguments.is_given(1) && format.is_nullish())) return Value::make_null();
   ASSIGN_OR_RETURN(const std::int64_t date, coerce_to_date(arguments[0]));
-  
-  ASSIGN_OR_RETURN(const std::string text,
-                   LocalTime(date, zone).format_time(format.is_string() ? format.as_string() : iso_format));
+
+  ASSIGN_OR_RETURN(
+      const std::string text,
+      LocalTime(date, zone).format_time(format.is_string() ? format.as_string() : iso_format));
   return Value::make_string(text);
 }
 
@@ -210,14 +216,17 @@ constexpr auto operators = std::to_array<Operator>({
                           {{{"date", 18628}, {"format"}, {"timezone"}, {"onNull"}}}, 18629, 18534),
     define_named_operator("$dateAdd", compute_add<1>, add_parameters, 5166400, 5166401),
     define_named_operator("$dateSubtract", compute_add<-1>, add_parameters, 5166400, 5166401),
-    define_named_operator(
-        "$dateDiff", compute_difference,
-        {{{"startDate", 5166303}, {"endDate", 5166304}, {"unit", 5166305}, {"timezone"}, {"startOfWeek"}}},
-        5166301, 5166302),
+    define_named_operator("$dateDiff", compute_difference,
+                          {{{"startDate", 5166303},
+                            {"endDate", 5166304},
+                            {"unit", 5166305},
+                            {"timezone"},
+                            {"startOfWeek"}}},
+                          5166301, 5166302),
     define_named_operator(
         "$dateTrunc", compute_truncation,
-        {{{"date", 5439009}, {"unit", 5439010}, {"binSize"}, {"timezone"}, {"startOfWeek"}}}, 5439007,
-        5439008),
+        {{{"date", 5439009}, {"unit", 5439010}, {"binSize"}, {"timezone"}, {"startOfWeek"}}},
+        5439007, 5439008),
 });
 
 }  // namespace

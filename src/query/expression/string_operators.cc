@@ -77,8 +77,13 @@ Result<Value> compute_byte_substring(const Arguments& arguments) {
     return arguments.refuse(index == 1 ? 16034 : 16035, "a numeric index and length",
                             arguments[index]);
   }
-  const std::optional<std::int64_t> start = truncate_to_int64(arguments[1]);
-  const std::optional<std::int64_t> length = truncate_to_int64(arguments[2]);
+  // MongoDB treats a decimal outside the range of int64 as a negative number.
+  const auto to_integer = [](ValueView number) {
+    const std::optional<std::int64_t> integer = truncate_to_int64(number);
+    return number.type() == BsonType::decimal128 ? integer.value_or(-1) : integer;
+  };
+  const std::optional<std::int64_t> start = to_integer(arguments[1]);
+  const std::optional<std::int64_t> length = to_integer(arguments[2]);
   if (start.value_or(0) < 0) return arguments.refuse(50752, "a non-negative index", arguments[1]);
   if (!start || !length) return arguments.refuse(31109, "finite numbers", arguments[start ? 2 : 1]);
   const std::size_t offset = std::min(static_cast<std::size_t>(*start), text.size());

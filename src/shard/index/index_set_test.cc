@@ -177,7 +177,7 @@ TEST_P(IndexScanTest, FindsEveryMatchInOrder) {
                                          choose({"{}", generate_predicate()}));
     const std::string sort_json = choose({"{}", "{'a': 1}", "{'a': -1}", "{'b': 1}",
                                           "{'a': -1, 'b': 1}", "{'a.x': 1}", "{'a.y': -1}"});
-    SCOPED_TRACE(json + " sorted by " + sort_json);
+    SCOPED_TRACE(fmt::format("{} sorted by {}", json, sort_json));
     const std::string filter = make_document(json);
     const std::string sort = make_document(sort_json);
     const ScanPlan plan = indexes.plan_scan({DocumentView(filter), DocumentView(sort)}).value();
