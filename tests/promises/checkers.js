@@ -118,6 +118,12 @@ function* checkSingleOwner(index) {
     if (!documents.every(matchesFilter)) {
       yield { message: 'a returned document does not match the request', operation };
     }
+    const isSorted = documents.every(
+      ({ key }, rank) => rank === 0 || key <= documents[rank - 1].key,
+    );
+    if (operation.command.startsWith('sorted') && !isSorted) {
+      yield { message: 'a sorted reply is not in descending key order', operation };
+    }
     const results = new Set(operation.attempts.flatMap(({ result }) => result ?? []));
     if (results.size > 1) yield { message: 'a duplicate got a different reply', operation };
     if (operation.outcome !== 'completed') continue;
@@ -163,7 +169,8 @@ function mayPrecedeLoad(index, { follower, start }) {
  */
 function* checkIdempotentReplay(index) {
   for (const operation of index.operations) {
-    for (const { key, events, count, last } of operation.documents ?? []) {
+    for (const { key, events, count, last, isDamaged } of operation.documents ?? []) {
+      if (isDamaged) yield { message: `a constant field of key ${key} has changed`, operation };
       if (count !== events.length || last !== events.at(-1)) {
         yield { message: `count or last of key ${key} disagrees with its events`, operation };
       }

@@ -107,6 +107,9 @@ const cases = {
     'a doubled increment': [2, 1].map((value) => [
       buildRead(null, { documents: [{ ...buildVersion([1]), count: value }] }),
     ]),
+    'a damaged document': [true, false].map((isDamaged) => [
+      buildRead(null, { documents: [{ ...buildVersion([1]), isDamaged }] }),
+    ]),
     'members that diverge': [
       [1, 3],
       [1, 2],

@@ -19,8 +19,12 @@ const maxFollowerLagMs = 500;
 /** Longer than the lease and the follower lag bound. */
 const outageMs = 1000;
 
+function assertNoViolations(violations) {
+  assert.deepEqual(violations.slice(0, 5), []);
+}
+
 /** Runs `injectFaults` under the workload, then checks the history. */
-async function checkUnderFaults(context, injectFaults) {
+async function checkUnderFaults(context, injectFaults, assertViolations = assertNoViolations) {
   const settings = {
     log_window_bytes: '8MiB',
     cache_bytes: '16MiB',
@@ -43,7 +47,7 @@ async function checkUnderFaults(context, injectFaults) {
   }
   const history = await readHistory(historyFile);
   context.diagnostic(JSON.stringify(summarizeHistory(history)));
-  assert.deepEqual(checkHistory(history, maxFollowerLagMs).slice(0, 5), []);
+  assertViolations(checkHistory(history, maxFollowerLagMs));
   await rm(directory, { recursive: true });
 }
 
@@ -126,6 +130,27 @@ test('the promises hold while nodes are killed, paused, wiped and restored', (co
     }
   }));
 
+test('the promises hold while shards and members are replaced', (context) =>
+  checkUnderFaults(context, async (cluster, recorder) => {
+    const admin = (await cluster.connect()).db('admin');
+    recorder.startWorkload(16);
+    recorder.startAdministration();
+    await cluster.runCommand('add-shard');
+    for (const replicaSet of ['shard1', 'config']) {
+      await cluster.runCommand('step-down', replicaSet);
+      await cluster.runCommand('replace-member', (await cluster.waitForPrimary(replicaSet)).name);
+    }
+    await admin.command({ removeShard: 'shard0' });
+    await restartNodes(cluster, [await cluster.waitForPrimary('shard0')]);
+    await waitUntil('shard0 is removed', async () => {
+      await admin.command({ balancerStart: 1 });
+      return (await admin.command({ removeShard: 'shard0' })).state === 'completed';
+    });
+    await restartNodes(cluster, await cluster.getMembers('shard0'), () =>
+      recorder.writeToEveryShard(),
+    );
+  }));
+
 test('routers serve through shard failovers while the config service is down', (context) =>
   checkUnderFaults(context, async (cluster, recorder) => {
     // Gives each router the map of each collection.
@@ -139,3 +164,18 @@ test('routers serve through shard failovers while the config service is down', (
     });
     await cluster.start();
   }));
+
+test('the check reports the writes that are lost with two disks of one shard', (context) =>
+  checkUnderFaults(
+    context,
+    async (cluster, recorder) => {
+      await cluster.waitUntilHealthy();
+      const [lagging, ...victims] = await cluster.getMembers('shard0');
+      await cluster.killNodes(lagging);
+      await recorder.writeToEveryShard();
+      await cluster.killNodes(...victims);
+      for (const victim of victims) await rm(victim.data_directory, { recursive: true });
+      await cluster.start();
+    },
+    (violations) => assert.ok(violations.some(({ promise }) => promise === 'saved_means_majority')),
+  ));

@@ -22,6 +22,7 @@ export const keyCounts = { permanent: 1024, churn: 64, unique: 32, recreated: 32
  * @property {number[]} events One unique number per write. `events[0]` identifies the document.
  * @property {number} count Incremented by each write.
  * @property {number} last Set to its event by each write.
+ * @property {boolean} [isDamaged] Its field `first` or `padding` is not as inserted.
  */
 
 /**
@@ -78,6 +79,15 @@ export async function readHistory(file) {
     );
   }
   return { ...header, operations: records };
+}
+
+/**
+ * Returns the constant field of a document. It makes migrations take several messages and small log
+ * windows overflow. One document in eight is large enough for its updates to be logged as patches.
+ * @param {number} firstEvent
+ */
+export function buildPadding(firstEvent) {
+  return `${firstEvent} `.repeat(firstEvent % 8 === 0 ? 2500 : 200);
 }
 
 /** @param {Operation} operation */

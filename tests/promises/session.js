@@ -2,7 +2,7 @@
 import { randomInt } from 'node:crypto';
 import { setTimeout as sleep } from 'node:timers/promises';
 import { Long, MongoNetworkError, MongoServerError, MongoServerSelectionError } from 'mongodb';
-import { databaseName } from './history.js';
+import { buildPadding, databaseName } from './history.js';
 
 /** @typedef {import('./history.js').Operation} Operation */
 /** @typedef {import('./history.js').Attempt} Attempt */
@@ -44,8 +44,10 @@ function describeError(error) {
 }
 
 /** @param {Document} document */
-export function extractVersion({ _id, key, events, count, last }) {
-  return { _id, key, events, count, last };
+export function extractVersion({ _id, key, events, count, last, first, padding }) {
+  const isDamaged =
+    first !== events[0] || (padding !== undefined && padding !== buildPadding(first));
+  return { _id, key, events, count, last, ...(isDamaged && { isDamaged }) };
 }
 
 /**
@@ -160,6 +162,7 @@ export class RecordingSession {
   async write(requests, command) {
     const retryable = !requests[0].multi && Math.random() < 0.9;
     if (retryable) command = { ...command, txnNumber: Long.fromNumber(++this.#transactionNumber) };
+    command = { ...command, writeConcern: { w: pickRandom([1, 'majority']) } };
     const start = performance.now();
     let router = this.#pickRouter();
     /** @type {Attempt[]} */

@@ -1,6 +1,6 @@
 // The reads and writes that the recorder sends.
 import { randomInt } from 'node:crypto';
-import { databaseName, groupSize, keyCounts } from './history.js';
+import { buildPadding, databaseName, groupSize, keyCounts } from './history.js';
 import { extractVersion, pickRandom } from './session.js';
 
 /** @typedef {import('./session.js').RecordingSession} RecordingSession */
@@ -8,9 +8,9 @@ import { extractVersion, pickRandom } from './session.js';
 /** @typedef {import('./history.js').Operation} Operation */
 /** @typedef {import('mongodb').Document} Document */
 
-/** Makes migrations take several messages and makes small log windows overflow. */
-const padding = 'x'.repeat(2000);
 const readTimeoutMs = 2000;
+/** @type {import('mongodb').ReadConcernLevel[]} A causal session permits only the first two. */
+const readConcerns = ['local', 'majority', 'available', 'linearizable'];
 
 /**
  * @param {number} first
@@ -67,7 +67,7 @@ function buildConstantFields(collection, key, event) {
     _id: collection === 'unique' ? event : key,
     group: getGroup(key),
     first: event,
-    padding,
+    padding: buildPadding(event),
   };
 }
 
@@ -85,6 +85,9 @@ function buildReadOptions({ follower, causal }, session) {
   return {
     readPreference: follower ? /** @type {const} */ ('secondary') : undefined,
     session: causal ? session : undefined,
+    readConcern: {
+      level: pickRandom(follower || causal ? readConcerns.slice(0, 2) : readConcerns),
+    },
     maxTimeMS: readTimeoutMs,
   };
 }
@@ -188,7 +191,7 @@ export class Workload {
     const name = keys.length > 1 ? pickRandom(['find', 'sorted find', 'aggregate']) : 'find';
     const request = { action: 'read', command: `${name} by ${form}`, collection, keys, ...fields };
     const batchSize = Math.max(2, Math.ceil(keys.length / randomInt(1, 5)));
-    const projection = { padding: 0 };
+    const projection = keys.length > 1 ? { padding: 0 } : { group: 0 };
     return session.run(request, async (client, driverSession) => {
       const source = client.db(databaseName).collection(collection);
       const options = { ...buildReadOptions(fields, driverSession), batchSize };
