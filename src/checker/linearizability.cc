@@ -86,6 +86,7 @@ class Search {
 
   void classify_steps() {
     std::vector<Step*> sorted_steps;
+    sorted_steps.reserve(steps_.size());
     for (Step& step : steps_) sorted_steps.push_back(&step);
     std::ranges::stable_sort(sorted_steps, {}, &Step::earliest_time);
     for (Step* step : sorted_steps) {

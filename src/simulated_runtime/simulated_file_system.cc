@@ -109,7 +109,10 @@ Status SimulatedFileSystem::check_running() const {
 
 Status SimulatedFileSystem::begin_modification() {
   int& countdown = disk_.get_faults().operations_until_crash;
-  if (!is_halted_ && countdown > 0 && --countdown == 0) crash_process_();
+  if (!is_halted_ && countdown > 0) {
+    --countdown;
+    if (countdown == 0) crash_process_();
+  }
   return check_running();
 }
 

@@ -42,7 +42,10 @@ Selection select_id_interval(Key min, Key max) {
 }
 
 Selection select_depot_interval(std::int64_t min, std::int64_t max) {
-  return make_selection(fmt::sprintf("{'depot': {'$gte': %d, '$lt': %d}}", min, max),
+  // An equality on the shard key takes its own path on routers and shards.
+  return make_selection(max == min + 1
+                            ? fmt::sprintf("{'depot': %d}", min)
+                            : fmt::sprintf("{'depot': {'$gte': %d, '$lt': %d}}", min, max),
                         [&](Key key) { return min <= get_depot(key) && get_depot(key) < max; });
 }
 

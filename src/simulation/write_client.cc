@@ -37,12 +37,11 @@ std::string format_statement(Key key, Action action, Event event, const WriteOpt
     return fmt::sprintf(
         options.returns_document ? "'query': %s, 'remove': true" : "{'q': %s, 'limit': 1}", filter);
   }
-  return fmt::sprintf(options.returns_document
-                          ? "'query': %s, 'update': %s, 'upsert': %s, 'new': true"
-                          : "{'q': %s, 'u': %s, 'upsert': %s}",
-                      filter,
-                      is_upsert ? format_upsert_update(key, event) : format_append_update(event),
-                      is_upsert);
+  return fmt::sprintf(
+      options.returns_document ? "'query': %s, 'update': %s, 'upsert': %s, 'new': true"
+                               : "{'q': %s, 'u': %s, 'upsert': %s}",
+      filter, is_upsert ? format_upsert_update(key, event) : format_append_update(event),
+      is_upsert);
 }
 
 std::string format_write_command(const std::string& collection, Action action,
@@ -84,6 +83,7 @@ Task<checker::History> WriteClient::write_many(std::string collection, Selection
                                                Action action) {
   const Event event = action == Action::remove ? 0 : recorder_.allocate_event();
   std::vector<std::size_t> indexes;
+  indexes.reserve(selection.keys.size());
   for (const Key key : selection.keys) {
     indexes.push_back(begin_write(collection, key, action, event, true));
   }
@@ -101,14 +101,17 @@ Task<checker::History> WriteClient::write_many(std::string collection, Selection
   co_return copy_operations(indexes);
 }
 
-Task<checker::History> WriteClient::append_to_any(std::string collection, Selection selection, std::string sort) {
+Task<checker::History> WriteClient::append_to_any(std::string collection, Selection selection,
+                                                  std::string sort) {
   const Event event = recorder_.allocate_event();
   std::vector<std::size_t> indexes;
+  indexes.reserve(selection.keys.size());
   for (const Key key : selection.keys) {
     indexes.push_back(begin_write(collection, key, Action::append, event));
   }
   co_await send_command(
-      fmt::sprintf("{'findAndModify': '%s', 'query': %s, 'sort': %s, 'update': %s, 'new': true}", collection, selection.filter, sort, format_append_update(event)),
+      fmt::sprintf("{'findAndModify': '%s', 'query': %s, 'sort': %s, 'update': %s, 'new': true}",
+                   collection, selection.filter, sort, format_append_update(event)),
       true);
   const document::ValueView value = result_.get_reply().get("value");
   if (!result_.is_ok) end_writes(indexes);
@@ -131,6 +134,7 @@ Task<checker::History> WriteClient::drop_collection(std::string collection) {
 
 Task<checker::History> WriteClient::drop_database(std::vector<std::string> collections) {
   std::vector<std::size_t> indexes;
+  indexes.reserve(collections.size());
   for (const std::string& collection : collections) {
     indexes.push_back(begin_write(collection, 0, Action::drop, 0));
   }
