@@ -25,6 +25,8 @@ class ClusterSnapshot {
   // Lets the members drop the snapshot before it expires.
   Task<> release();
 
+  // The config service, then the shards.
+  std::vector<replication::ReplicaSetClient*> list_sets() const;
   HybridTime get_time() const { return time_; }
   const config::Catalog& get_catalog() const { return catalog_; }
   // Reads the first part of `range` on a shard that owns a range in the catalog.
@@ -43,7 +45,6 @@ class ClusterSnapshot {
   Task<Result<storage::ScanResult>> scan_set(replication::ReplicaSetClient& set,
                                              storage::KeyRange range);
   std::string find_unstable_collection() const;
-  std::vector<replication::ReplicaSetClient*> list_sets() const;
 
   ClusterAccess cluster_;
   std::map<ShardId, std::unique_ptr<replication::ReplicaSetClient>> shards_;

@@ -1,4 +1,4 @@
-// waybill backup, waybill restore
+// waybill backup, waybill restore, waybill compare-members
 
 #include <fmt/chrono.h>
 
@@ -6,6 +6,7 @@
 
 #include "backup/backup.h"
 #include "backup/backup_files.h"
+#include "backup/member_comparison.h"
 #include "backup/restore.h"
 #include "cli/commands.h"
 #include "cluster/local_cluster.h"
@@ -82,6 +83,23 @@ Status run_backup(const Arguments& arguments) {
     print_summary("Backed up", manifest);
     return {};
   });
+}
+
+Status compare_members(Administrator& administrator) {
+  ASSIGN_OR_RETURN(const auto digests,
+                   administrator.get_runtime().run_task(
+                       backup::compute_member_digests(get_access(administrator))));
+  for (const auto& [set_name, member_name, reply] : digests) {
+    fmt::print("{:<16} {}\n", member_name,
+               reply.ok()
+                   ? fmt::format("index {} digest {:016x}", reply->applied_index(), reply->digest())
+                   : reply.error().message);
+  }
+  return backup::check_member_digests(digests);
+}
+
+Status run_comparison(const Arguments& arguments) {
+  return run_on_cluster(arguments, compare_members);
 }
 
 // Returns the part of the backup that the arguments select, with its checksums verified.
@@ -189,6 +207,9 @@ void register_backup_commands(CLI::App& app, int& exit_code) {
   restore.add_option("--base-port", arguments->start.base_port, "First port of a new cluster")
       ->check(CLI::Range(1, 65'535));
   add_set_option(restore, arguments->start.assignments);
+
+  add_command(app, exit_code, arguments, "compare-members",
+              "Check that the members of each replica set hold identical data", run_comparison);
 }
 
 }  // namespace waybill::cli

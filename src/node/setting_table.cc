@@ -32,6 +32,9 @@ std::vector<Setting> list_replication_settings(replication::Options& options) {
       {"clock_drift_margin", &options.clock_drift_margin,
        "Largest relative difference between two members' clock rates that leases tolerate", 0.001,
        0.9},
+      {"use_leases", &options.use_leases,
+       "Serve primary reads under a lease; false confirms each with a quorum and relies on no "
+       "clock"},
       {"max_follower_lag_ms", &options.max_follower_lag, "A follower further behind refuses reads",
        1},
       {"log_window_bytes", Bytes{&options.log_window_bytes}, "Most log that a member retains",

@@ -9,6 +9,7 @@ namespace waybill::replication {
 namespace {
 
 constexpr Duration max_discovery_wait = 1s;
+constexpr Duration snapshot_timeout = 5s;
 constexpr std::size_t max_scan_entries = 16384;
 
 Status check_started(const ReplicaState& state) {
@@ -79,23 +80,39 @@ Task<Result<Empty>> serve_hold(SnapshotHolder& holder, const HoldSnapshotRequest
   co_return Empty();
 }
 
+Task<Result<storage::Snapshot>> wait_for_snapshot(Consensus& consensus, HybridTime time) {
+  const ReplicaState& state = consensus.get_state();
+  const SnapshotHolder& holder = consensus.get_applier().get_snapshot_holder();
+  while (true) {
+    CO_ASSIGN_OR_RETURN(const std::optional<storage::Snapshot> snapshot,
+                        holder.find_snapshot(time));
+    if (snapshot) co_return *snapshot;
+    const MonotonicTime deadline = state.runtime.get_deadline_after(snapshot_timeout);
+    CO_RETURN_IF_ERROR(co_await consensus.catch_up(get_successor(time), deadline));
+  }
+}
+
+Task<Result<DigestReply>> serve_digest(Consensus& consensus, const DigestRequest& request) {
+  CO_ASSIGN_OR_RETURN(const storage::Snapshot snapshot,
+                      co_await wait_for_snapshot(consensus, HybridTime{request.time()}));
+  const storage::KeyRange all_keys;
+  CO_ASSIGN_OR_RETURN(const std::uint64_t digest,
+                      co_await consensus.get_state().store.compute_digest(snapshot, all_keys));
+  DigestReply reply;
+  reply.set_applied_index(snapshot.get_position().index);
+  reply.set_digest(digest);
+  co_return reply;
+}
+
 Task<Result<ScanSnapshotReply>> serve_scan(Consensus& consensus,
                                            const ScanSnapshotRequest& request) {
-  ReplicaState& state = consensus.get_state();
-  const SnapshotHolder& holder = consensus.get_applier().get_snapshot_holder();
-  const HybridTime time{request.time()};
-  CO_ASSIGN_OR_RETURN(std::optional<storage::Snapshot> snapshot, holder.find_snapshot(time));
-  if (!snapshot) {
-    const MonotonicTime deadline = state.runtime.get_deadline_after(state.options.max_follower_lag);
-    CO_RETURN_IF_ERROR(co_await consensus.catch_up(get_successor(time), deadline));
-    CO_ASSIGN_OR_RETURN(snapshot, holder.find_snapshot(time));
-    if (!snapshot)
-      co_return state.make_refusal(ErrorCode::follower_lagging, "has not reached the time");
-  }
+  CO_ASSIGN_OR_RETURN(const storage::Snapshot snapshot,
+                      co_await wait_for_snapshot(consensus, HybridTime{request.time()}));
   storage::ScanRequest scan;
   scan.range = {request.begin(), request.end()};
   scan.max_entries = max_scan_entries;
-  CO_ASSIGN_OR_RETURN(storage::ScanResult result, co_await state.store.scan(*snapshot, scan));
+  CO_ASSIGN_OR_RETURN(storage::ScanResult result,
+                      co_await consensus.get_state().store.scan(snapshot, scan));
   ScanSnapshotReply reply;
   for (storage::KeyValue& entry : result.entries) {
     reply.add_keys(std::move(entry.key));
@@ -181,6 +198,7 @@ void register_handlers(rpc::Server& server, Replica& replica, Consensus& consens
   bind_handler(server, hold_snapshot_method, consensus.get_applier().get_snapshot_holder(),
                serve_hold);
   bind_handler(server, scan_snapshot_method, consensus, serve_scan);
+  bind_handler(server, compute_digest_method, consensus, serve_digest);
   bind_handler(server, pull_method, consensus, serve_pull);
   bind_handler(server, vote_method, consensus, serve_vote);
   bind_handler(server, announce_method, consensus, serve_announcement);

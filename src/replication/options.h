@@ -25,6 +25,9 @@ struct Options {
   // A lease is this fraction shorter than election_timeout. Safe while the rates of two members'
   // monotonic clocks differ by less.
   double clock_drift_margin = 0.1;
+  // False confirms every primary read with a quorum exchange. That removes the assumption about
+  // clock rates, and adds a round trip to each read. See journal/leases.md.
+  bool use_leases = true;
   // The primary of a set without requests for this long sends heartbeats only at this interval.
   Duration idle_heartbeat_interval = 1s;
   Duration max_follower_lag = 2s;

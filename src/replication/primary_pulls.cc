@@ -59,7 +59,7 @@ void Primary::record_pull(FollowerProgress& follower, const PullRequest& request
   }
   if (request.is_recovering()) return;
 
-  if (request.promise_ns() > 0) {
+  if (request.promise_ns() > 0 && options.use_leases) {
     const Duration promise = std::min(Duration(request.promise_ns()), options.election_timeout);
     const auto margin = std::chrono::duration_cast<Duration>(promise * options.clock_drift_margin);
     const MonotonicTime send_time = std::min(MonotonicTime(Duration(request.send_time_ns())), now);

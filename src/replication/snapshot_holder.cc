@@ -22,6 +22,8 @@ Status SnapshotHolder::hold_snapshot(HybridTime time, Duration duration) {
     return {};
   }
   if (!holds_.contains(time)) {
+    if (to_underlying(time) == UINT64_MAX)
+      return make_error(ErrorCode::bad_value, "no entry can follow time {}", time);
     if (!state_.is_started || state_.is_rebuilding) {
       return state_.make_refusal(ErrorCode::recovering, "is starting or rebuilding");
     }
