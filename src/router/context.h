@@ -8,6 +8,7 @@
 #include "query/query_context.h"
 #include "router/auth/login.h"
 #include "router/protocol/request.h"
+#include "router/read/memory_charge.h"
 #include "router/services.h"
 
 namespace waybill::router {
@@ -39,7 +40,8 @@ struct Context {
   Context(Services& router_services, ConnectionState& connection_state)
       : services(router_services),
         connection(connection_state),
-        start_time(services.runtime.get_monotonic_time()) {}
+        start_time(services.runtime.get_monotonic_time()),
+        query_memory(services.running_query_bytes, services.options.max_running_query_bytes) {}
 
   // Returns the deadline of work that starts at `now`: maxTimeMS bounds the whole command, and
   // request_timeout each step of a command without it.
@@ -62,6 +64,8 @@ struct Context {
   Services& services;
   ConnectionState& connection;
   const MonotonicTime start_time;
+  // The most that a sort or the blocking stages of this command have held.
+  MemoryCharge query_memory;
   Request request;
   // The handler appends its fields. They are discarded if it fails.
   document::Builder reply;

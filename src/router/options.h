@@ -48,6 +48,8 @@ struct Options {
   std::size_t default_batch_bytes = 4 * mebibyte;
   // Memory for one sort without an index, or for one blocking pipeline stage.
   std::size_t query_memory_bytes = 100 * mebibyte;
+  // The same for all running queries together. A query that would exceed it is refused as overload.
+  std::size_t max_running_query_bytes = gibibyte;
   // The count command without a filter reports the shards' running totals, and scans nothing, for
   // a collection of at least this many documents.
   std::int64_t min_estimated_count = 1'000'000;

@@ -183,6 +183,16 @@ TEST(RouterCursorTest, SortAboveTheMemoryLimitFails) {
             292);
 }
 
+TEST(RouterCursorTest, SortAboveTheSharedMemoryLimitIsRefusedAndReleasesItsCharge) {
+  ScriptedCluster cluster({.max_running_query_bytes = 400});
+  cluster.scan_documents = scan_unsorted;
+  EXPECT_EQ(get_number(cluster.run_command("{'find': 'parcels', 'sort': {'rank': 1}}"), "code"),
+            462);
+  const std::string reply =
+      cluster.run_command("{'find': 'parcels', 'sort': {'rank': 1}, 'limit': 1}");
+  EXPECT_THAT(get_ids(reply, "cursor.firstBatch"), ElementsAre(1));
+}
+
 TEST(RouterCursorTest, CursorLimitIsFreedByTheTimeout) {
   ScriptedCluster cluster({.max_cursor_count = 1, .cursor_timeout = 1min});
   const std::string command = "{'find': 'parcels', 'batchSize': 0}";

@@ -66,6 +66,7 @@ struct Services {
   std::size_t connection_count = 0;
   std::int64_t accepted_connection_count = 0;
   std::size_t running_command_count = 0;
+  std::size_t running_query_bytes = 0;
 };
 
 }  // namespace waybill::router

@@ -137,6 +137,7 @@ Task<Status> run_list_databases(Context& context) {
   CO_ASSIGN_OR_RETURN(const auto databases,
                       co_await measure_databases(context, catalog, is_name_only));
   std::vector<std::string> documents;
+  documents.reserve(databases.size());
   for (const auto& [name, sizes] : databases) {
     documents.push_back(describe_database(context.services, name, sizes, is_name_only));
   }

@@ -1,6 +1,8 @@
 #pragma once
 
+#include <map>
 #include <memory>
+#include <string>
 
 #include "base/result.h"
 #include "document/shard_key_pattern.h"

@@ -28,7 +28,7 @@ Task<Status> PipelineSource::fetch_documents(Context& context, std::size_t reque
     CO_RETURN_IF_ERROR(co_await run_in_background(context.services.runtime, Lane::bulk, process));
   }
   if (is_input_exhausted_) input_.reset();
-  co_return {};
+  co_return context.query_memory.raise_charge(get_buffered_bytes());
 }
 
 Status PipelineSource::process_documents(const std::vector<std::string>& documents,

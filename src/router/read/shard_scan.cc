@@ -238,7 +238,7 @@ Task<Status> ShardScan::sort_buffers(Context& context) {
                          "Sort exceeded memory limit of {} bytes; add an index or a limit",
                          context.services.options.query_memory_bytes);
   }
-  co_return {};
+  co_return context.query_memory.raise_charge(get_buffered_bytes());
 }
 
 void ShardScan::move_documents(std::size_t max_bytes, std::vector<std::string>& output) {

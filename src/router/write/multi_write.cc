@@ -45,6 +45,7 @@ Task<Status> MultiWrite::run_batches(CollectionView view) {
   add_parts(*view.table, selection.intervals, false);
   while (true) {
     std::vector<Task<bool>> batches;
+    batches.reserve(parts_.size());
     for (PendingPart& pending : parts_) batches.push_back(run_batch(*view.table, pending));
     const std::vector<bool> successes =
         co_await await_calls(context_.services.runtime, std::move(batches));
