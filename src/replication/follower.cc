@@ -35,19 +35,21 @@ Task<> Follower::run_sessions() {
     {
       TaskGroup session_tasks(runtime);
       session_tasks.spawn_inline(run_pulls(session_tasks, session_id, true));
-      while (state_.pull_session_id == session_id && runtime.get_monotonic_time() < reply_deadline_) {
+      while (state_.pull_session_id == session_id &&
+             runtime.get_monotonic_time() < reply_deadline_) {
         co_await state_.pull_session_ended.wait(reply_deadline_);
       }
     }
-    if (has_failed_) co_await announced_.wait(start_time + (1 << exponent) * heartbeat_interval / 2);
+    if (has_failed_)
+      co_await announced_.wait(start_time + (1 << exponent) * heartbeat_interval / 2);
   }
 }
 
 Task<> Follower::run_pulls(TaskGroup& session_tasks, std::uint64_t session_id, bool is_first) {
   const Options& options = state_.options;
   // The other pulls of the window are answered first, one per heartbeat.
-  const Duration pull_timeout =
-      (options.pull_window + 1) * std::max(options.idle_heartbeat_interval, options.election_timeout);
+  const Duration pull_timeout = (options.pull_window + 1) *
+                                std::max(options.idle_heartbeat_interval, options.election_timeout);
   while (state_.pull_session_id == session_id) {
     const PullRequest request = make_request(is_first);
     const MonotonicTime request_time = state_.runtime.get_monotonic_time();
@@ -143,7 +145,7 @@ void Follower::record_heartbeat(const PullReply& reply) {
 bool Follower::append_records(const PullReply& reply) {
   Log& log = state_.get_pull_log();
   const LogOutline& outline = log.get_outline();
-  // Entries at or before the base are committed, so they equal the primary's.
+  // Entries before the base are committed, so they equal the primary's.
   LogIndex index = reply.previous_index();
   if (index > outline.get_base_index() && !outline.contains({index, Term{reply.previous_term()}})) {
     return false;
@@ -152,9 +154,10 @@ bool Follower::append_records(const PullReply& reply) {
   RecordReader reader(reply.records(), 0, network_salt, index + 1);
   while (const std::optional<Record> record = reader.read_record()) {
     index = record->position.index;
-    if (index <= outline.get_base_index() || outline.contains(to_entry_id(record->position))) continue;
+    if (index < outline.get_base_index() || outline.contains(to_entry_id(record->position)))
+      continue;
     const bool is_conflict = index <= log.get_last_index();
-    if (is_conflict && !state_.staging_log && index <= state_.commit_index) {
+    if (index <= std::max(outline.get_base_index(), state_.staging_log ? 0 : state_.commit_index)) {
       state_.runtime.stop_on_fatal_error(fmt::format(
           "the log of primary {} lacks the committed entry {}, which trust-disk can cause; start "
           "this member with an empty data directory to adopt the primary's history",
@@ -203,7 +206,8 @@ Task<> Follower::run_recovery() {
   }
 
   // This member may have voted in this term before it lost its disk.
-  if (state_.ballot.get_voted_name().empty()) state_.ballot.set_vote(state_.get_term(), primary_.name);
+  if (state_.ballot.get_voted_name().empty())
+    state_.ballot.set_vote(state_.get_term(), primary_.name);
   co_await state_.ballot.wait_until_durable();
   // The log may need no further sync: a reply can show that it already matches.
   while (get_acknowledged_index() < *recovery_index) {

@@ -149,6 +149,23 @@ TEST_F(RecoveryTest, TrustDiskEndsTheWaitForALostMember) {
   EXPECT_TRUE(set_.check_commands().ok());
 }
 
+TEST_F(RecoveryTest, MemberWithCommandsThatTrustDiskGaveUpStopsInsteadOfDiverging) {
+  get_world().get_fabric().isolate_host(laggard_);
+  set_.write_commands(3);
+  set_.kill_member(holder_);
+  set_.wipe_disk(holder_);
+  get_world().get_fabric().isolate_host(primary_);
+  get_world().get_fabric().heal_host(laggard_);
+  set_.start_member(holder_);
+  get_world().run_for(2s);
+  ASSERT_TRUE(set_.call_member(holder_, trust_disk_method, Empty()).ok());
+  set_.write_commands(1);
+  get_world().get_fabric().heal_all();
+  get_world().run_for(5s);
+  EXPECT_THAT(set_.get_member(primary_).get_runtime().get_fatal_error().value_or(""),
+              HasSubstr("lacks the committed entry"));
+}
+
 TEST_F(RecoveryTest, FailedSyncStopsTheMemberWithoutAnAcknowledgement) {
   set_.kill_member(laggard_);
   set_.get_disk(holder_).get_faults().sync_failure_count = 1;
