@@ -23,7 +23,8 @@ std::string format_toml(const toml::table& table) {
 }
 
 // Returns the members of a set as the settings of `reader` list them.
-std::string format_members(const Layout& layout, std::string_view set_name, const NodeLayout& reader) {
+std::string format_members(const Layout& layout, std::string_view set_name,
+                           const NodeLayout& reader) {
   replication::ReplicaSet replica_set = layout.get_replica_set(set_name);
   auto& members = *replica_set.mutable_members();
   const auto self = std::ranges::find(members, reader.name, &replication::Member::name);
@@ -37,7 +38,7 @@ Result<NodeLayout> parse_node(const toml::node& value, const std::string& path) 
                   .set_name = fields["set"].value_or(""),
                   .port = fields["port"].value_or(std::uint16_t{0}),
                   .metrics_port = fields["metrics_port"].value_or(std::uint16_t{0}),
-.is_replacement = fields["is_replacement"].value_or(false)};
+                  .is_replacement = fields["is_replacement"].value_or(false)};
   if (!node.set_name.empty()) {
     node.role = node.set_name == node::config_set_name ? Role::config : Role::shard;
   }
@@ -179,6 +180,7 @@ Status Layout::add_setting(std::string_view assignment) {
 
 std::vector<NodeLayout> make_members(Role role, const std::string& set_name) {
   std::vector<NodeLayout> members;
+  members.reserve(members_per_set);
   for (std::uint32_t index = 0; index < members_per_set; ++index) {
     members.push_back({fmt::format("{}-{}", set_name, index), role, set_name});
   }
@@ -203,7 +205,8 @@ Status save_layout(FileSystem& file_system, const Layout& layout) {
     nodes.push_back(toml::table{{"name", node.name},
                                 {"set", node.set_name},
                                 {"port", node.port},
-                                {"metrics_port", node.metrics_port}, {"is_replacement", node.is_replacement}});
+                                {"metrics_port", node.metrics_port},
+                                {"is_replacement", node.is_replacement}});
   }
   toml::array unregistered_shards;
   for (const std::string& name : layout.unregistered_shards) unregistered_shards.push_back(name);
@@ -219,13 +222,12 @@ Status save_layout(FileSystem& file_system, const Layout& layout) {
 }
 
 std::string format_node_settings(const Layout& layout, const NodeLayout& node) {
-  toml::table table{
-      {"name", node.name},
-      {"cluster_id", layout.cluster_id},
-      {"listen", node.get_address()},
-      {"metrics_listen", node.get_metrics_address()},
-      {"config_members", format_members(layout, node::config_set_name, node)},
-      {"pid_file", layout.get_pid_path(node)}};
+  toml::table table{{"name", node.name},
+                    {"cluster_id", layout.cluster_id},
+                    {"listen", node.get_address()},
+                    {"metrics_listen", node.get_metrics_address()},
+                    {"config_members", format_members(layout, node::config_set_name, node)},
+                    {"pid_file", layout.get_pid_path(node)}};
   for (const auto& [name, value] : layout.settings) table.insert(name, value);
   if (node.role != Role::router) {
     table.insert("data_directory", layout.get_data_directory(node));

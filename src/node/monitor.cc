@@ -15,7 +15,7 @@ namespace {
 
 // Returns the token of "Bearer <token>", or the password of "Basic <base64 of user:password>".
 std::string extract_token(const std::string& authorization) {
-  const std::string argument = authorization.substr(authorization.find(' ') + 1);
+  std::string argument = authorization.substr(authorization.find(' ') + 1);
   if (authorization.starts_with("Bearer ")) return argument;
   std::string login;
   if (!authorization.starts_with("Basic ") || !absl::Base64Unescape(argument, &login)) return {};

@@ -1,0 +1,73 @@
+# A write-back cache over RocksDB
+
+## Problem
+
+Every write is applied on three members, and the starting measurements gave RocksDB 30 µs per
+read-modify-write: 18 µs of a 41 µs budget per operation. A read that leaves the loop thread costs two
+wake-ups more. The cache must also recover to exactly one applied index.
+
+## Design
+
+`Store::apply` changes memory only: a hash cache of values, and an ordered copy-on-write *layer* of
+unwritten changes. A full layer is written as one atomic batch together with its applied position, so
+repeated writes of a hot shipment reach RocksDB once. A snapshot is three reference counts: the active layer, the
+layer being written and a RocksDB snapshot.
+
+## Method
+
+`store_benchmark`: one member, 2,000-byte documents that LZ4 halves, Zipf keys, process CPU including
+compaction, divided by operations. A primary does 80% reads; a follower only the writes. Three runs each, on a
+32-core guest at a load of 5 to 90 from other work, so absolute values drift by up to 50% between rounds. The
+page cache held all files. "Plain" calls RocksDB directly on one thread that may block, which flatters it; its
+driver is in `store_benchmark.cc` at commit 274317c.
+
+## Options
+
+Follower, 170,000 documents, 3 GB cache, µs per write, the four variants at the same time:
+
+| Variant | Runs |
+|---|---|
+| Plain RocksDB | 24.4, 24.9, 27.6 |
+| First write-back cache (274317c): layers of 64 MiB into the memtable | 17.2, 15.6, 17.1 |
+| **Layers of 128 MiB as table files, inline key prefixes, hints** | **10.1, 14.3, 10.4** |
+| The same with uncompressed level 0 files | 11.3, 12.0, 13.9 |
+
+Primary, 1,700,000 documents (3.4 GB), 420 MiB cache, first write-back cache, µs per operation:
+
+| Variant | Runs |
+|---|---|
+| Plain RocksDB | 20.1, 23.6, 22.8 |
+| Write-back; a block cache miss goes to a background thread | 27.6, 34.0, 34.7 |
+| **Write-back; a block cache miss first tries `preadv2(RWF_NOWAIT)` on the loop** | **11.5, 17.5, 14.5** |
+
+- **The thread hop cancelled the whole gain** once the data exceeded the cache: the first version was slower than
+  plain RocksDB there. Reading the page cache without blocking halved its cost.
+- **Wrong guess: the ordered layer is cheap.** It stored pointers to records, so each of about 16 comparisons took
+  several cache misses, in a process that shares its CPU caches. It was 8% of all server CPU in the main job. With
+  32 key bytes inline in the pages, and a hint in the cache entry that skips the search for an overwrite, the
+  search and `memcmp` are 1.6%.
+- **The memtable only copied sorted data.** The write-back and flush threads took 14% of server CPU, and 3.3% once
+  layers became table files that RocksDB ingests. Each write-back is now durable, which also removed the separate
+  flush. The larger layer is part of this gain; I did not measure the two apart.
+- A Bloom filter for the memtable gained 10% in one run (21.5 to 19.2 µs) and went away with the memtable.
+- Not tried: sorting only at write-back. A scan would have to sort up to 60,000 keys first, on the loop.
+
+## Memory and data beyond the cache
+
+`cache_bytes` is split into layers (at most a quarter), RocksDB's block cache (a fifth) and values. In a real shard
+with 1,000,000 documents (2 GB) and `cache_bytes` of 200 MiB, the members' peak resident memory was 204 to 224 MiB. The
+main job there, one shard and one router, one run each:
+
+| Case | Server µs per operation |
+|---|---|
+| 170,000 documents, all cached | 79 |
+| 1,000,000 documents, files in the page cache | 106 |
+| The same, with the files dropped from the page cache every 3 s | 149 |
+
+## A RocksDB bug that the model test found
+
+The first run of `store_test` against RocksDB 7.8.3 returned a scan with keys missing and an OK status. When the merging
+iterator skips keys under a range tombstone, it drops the read error of a file and goes on without that file. The error
+was the `Incomplete` of a non-blocking read, which is routine here; a checksum mismatch takes the same path.
+`block_read_monitor.h` detects it from the block cache's counters. Avoiding range tombstones was no option, because a
+drop must be one atomic entry of any size.
