@@ -36,6 +36,7 @@ void draw_shard_options(ParameterSource& source, node::Settings& settings) {
   DRAW_PARAMETER(source, settings, shard.max_queued_requests, 1, 16384, 16384);
   DRAW_PARAMETER(source, settings, shard.max_concurrent_requests, 4, 32768, 32768);
   DRAW_PARAMETER(source, settings, shard.slice_documents, 1, 3, 256);
+  DRAW_PARAMETER(source, settings, shard.index_build_documents, 1, 3, 1024);
   DRAW_PARAMETER(source, settings, shard.slice_bytes, kibibyte, 512 * kibibyte);
   DRAW_PARAMETER(source, settings, shard.inline_scan_entries, 1, 64);
   DRAW_PARAMETER(source, settings, shard.scan_batch_entries, 2, 7, 16384);

@@ -39,7 +39,7 @@ function getPayloadSize(type, bytes, offset) {
 }
 
 /** @param {Buffer} bytes A document or an array. */
-function splitElements(bytes) {
+export function splitElements(bytes) {
   const elements = [];
   for (let offset = 4; bytes[offset] !== 0;) {
     const start = bytes.indexOf(0, offset + 1) + 1;

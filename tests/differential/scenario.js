@@ -3,7 +3,7 @@ import { BSON } from 'mongodb';
 import { createShardedCollection } from '../harness/sharding.js';
 import { generateCommand, generateIndex, generateInsert } from './commands.js';
 import { describeDifference, formatValue, hasError, hasUpserted } from './comparison.js';
-import { Connection, decodeValue } from './connection.js';
+import { Connection, decodeValue, splitElements } from './connection.js';
 import { Random } from './random.js';
 
 /** @typedef {import('mongodb').Document} Document */
@@ -23,13 +23,20 @@ const layouts = [
 ];
 
 /**
- * MongoDB counts $push with $sort or $slice, and arithmetic on NaN, as modifications even if no byte changes.
- * @param {string} commandJson
- * @param {Buffer} documents
+ * MongoDB counts some writes that change no byte, such as arithmetic on NaN, in nModified. True if
+ * that explains why Waybill's count is lower: it still includes every document that changed.
+ * @param {Map<string, any>[]} replies Waybill's and MongoDB's.
+ * @param {Buffer} oldState
+ * @param {Buffer} newState
  */
-function canCountUnchangedDocuments(commandJson, documents) {
-  const hasNaN = formatValue(decodeValue(4, documents)).includes('NaN');
-  return /\$sort|\$slice/.test(commandJson) || (hasNaN && /\$inc|\$mul/.test(commandJson));
+function hasCountedUnchangedDocuments(replies, oldState, newState) {
+  const [actual, expected] = replies.map((reply) =>
+    Number(reply.get('nModified')?.slice('int:'.length)),
+  );
+  if (!(actual < expected)) return false;
+  return (
+    actual >= splitElements(oldState).filter(({ payload }) => !newState.includes(payload)).length
+  );
 }
 
 /**
@@ -52,6 +59,8 @@ export class Scenario {
   differences = [];
   /** How many commands MongoDB answered without an error. */
   successCount = 0;
+  /** @type {Buffer} The reference's documents after the last write, as a BSON array. */
+  #state = Buffer.from(BSON.serialize({}));
 
   /**
    * @param {number} seed
@@ -115,9 +124,12 @@ export class Scenario {
     const [actualState, expectedState] = await Promise.all(
       [this.subject, this.reference].map((server) => server.readCollection(this.name)),
     );
-    const ignoresModifiedCount =
-      actual.get('nModified') !== expected.get('nModified') &&
-      canCountUnchangedDocuments(JSON.stringify(fields), expectedState);
+    const ignoresModifiedCount = hasCountedUnchangedDocuments(
+      [actual, expected],
+      this.#state,
+      expectedState,
+    );
+    this.#state = expectedState;
     const replyDifference = describeDifference(actual, expected, {
       ...tolerances,
       ignoresModifiedCount,

@@ -114,6 +114,10 @@ class UnwindStage final : public Stage {
       return emit_with_index(document, document::null_value);
     }
     if (value.as_document().empty() && options_.preserves_empty) {
+      // The empty array is removed, unless the index replaces it.
+      if (document::has_path_prefix(options_.index_path, options_.path)) {
+        return emit_with_index(document, document::null_value);
+      }
       return emit_with_index(DocumentView(replace_value(document, options_.path, {})),
                              document::null_value);
     }

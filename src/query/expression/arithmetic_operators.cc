@@ -1,3 +1,4 @@
+#include <algorithm>
 #include <cmath>
 
 #include "document/compare.h"
@@ -31,6 +32,13 @@ Result<Value> shift_date(ArithmeticOperation operation, std::int64_t date, std::
   return Value::make_date(result->view().as_int64());
 }
 
+// A result of int32 operands is an int32 if it fits, even if a partial result did not.
+Value narrow_result(const Arguments& arguments, Value result) {
+  const auto is_int32 = [](ValueView value) { return value.type() == BsonType::int32; };
+  if (!result.view().is_integer() || !std::ranges::all_of(arguments, is_int32)) return result;
+  return Value::make_integer(result.view().to_int64());
+}
+
 Result<Value> compute_add(const Arguments& arguments) {
   Value sum = Value::make_int32(0);
   for (const ValueView value : arguments) {
@@ -46,7 +54,7 @@ Result<Value> compute_add(const Arguments& arguments) {
     ASSIGN_OR_RETURN(const auto offset, round_to_milliseconds(is_date(value) ? sum.view() : value));
     ASSIGN_OR_RETURN(sum, shift_date(ArithmeticOperation::add, date, offset));
   }
-  return sum;
+  return narrow_result(arguments, std::move(sum));
 }
 
 Result<Value> compute_subtract(const Arguments& arguments) {
@@ -77,7 +85,7 @@ Result<Value> compute_multiply(const Arguments& arguments) {
     double_product *= value.to_double();
     if (product.view().type() == BsonType::float64) product = Value::make_double(double_product);
   }
-  return product;
+  return narrow_result(arguments, std::move(product));
 }
 
 // Checks the operands of $divide and $mod.

@@ -1,5 +1,6 @@
 #include <algorithm>
 
+#include "document/builder.h"
 #include "shard/administration/schema_changes.h"
 #include "shard/execution/document_writer.h"
 #include "shard/execution/match_batch.h"
@@ -17,6 +18,15 @@ bool is_building(const CollectionRecord& record, std::uint64_t index_id) {
   return std::ranges::count(record.building_index_ids(), index_id) > 0;
 }
 
+std::string copy_indexed_fields(std::span<const Index> indexes, document::DocumentView document) {
+  document::Builder copy;
+  for (const document::Field& field : document) {
+    const auto reads_field = [&](const Index& index) { return index.reads_field(field.name); };
+    if (std::ranges::any_of(indexes, reads_field)) copy.append_element_bytes(field.get_bytes());
+  }
+  return copy.finish();
+}
+
 class IndexBuild {
  public:
   IndexBuild(ShardContext& context, const routing::CollectionMetadata& metadata)
@@ -32,10 +42,13 @@ class IndexBuild {
     if (collection->record.building_index_ids().empty()) co_return Status();
 
     DocumentCursor cursor(collection->schema, collection->owned.get_intervals());
+    const MatchBatch::Reducer reduce = [schema = collection->schema](std::string_view document) {
+      return copy_indexed_fields(schema->indexes.get_indexes(), document::DocumentView(document));
+    };
     while (!cursor.is_complete()) {
-      MatchBatch batch;
+      MatchBatch batch(reduce);
       CO_RETURN_IF_ERROR(
-          co_await batch.read_batch(context_, cursor, context_.options.slice_documents));
+          co_await batch.read_batch(context_, cursor, context_.options.index_build_documents));
       // The previous entry has been committing during the read.
       CO_RETURN_IF_ERROR(co_await transaction_.wait_for_commit());
       const Transaction::Step fill = [&] { return stage_entries(batch); };

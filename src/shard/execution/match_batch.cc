@@ -7,7 +7,9 @@ Task<Status> MatchBatch::read_batch(ShardContext& context, DocumentCursor& curso
   scanned_matches_.clear();
   watch_.emplace(context.overlay, cursor.get_document_range());
   const DocumentCursor::Visitor collect = [&](std::string_view key, std::string_view document) {
-    scanned_matches_.emplace(key, storage::make_value(std::string(document)));
+    scanned_matches_.emplace_hint(
+        scanned_matches_.end(), key,
+        storage::make_value(reduce_ ? reduce_(document) : std::string(document)));
     return scanned_matches_.size() < max_matches;
   };
   filter_status_ = co_await cursor.read_batch(context, collect);

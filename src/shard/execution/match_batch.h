@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <optional>
 
 #include "shard/execution/document_cursor.h"
@@ -14,6 +15,12 @@ class MatchBatch {
   // Documents by document key.
   using Matches = Overlay::Changes;
 
+  // Returns what to keep of a scanned document. It may run on a background thread.
+  using Reducer = std::function<std::string(std::string_view document)>;
+
+  // Without `reduce`, keeps whole documents. Documents written since the scan are always whole.
+  explicit MatchBatch(Reducer reduce = {}) : reduce_(std::move(reduce)) {}
+
   // Reads the next batch of `cursor`, which must outlive this object.
   Task<Status> read_batch(ShardContext& context, DocumentCursor& cursor, std::size_t max_matches);
   bool is_read() const { return cursor_ != nullptr; }
@@ -21,6 +28,7 @@ class MatchBatch {
   Result<Matches> get_latest_matches() const;
 
  private:
+  Reducer reduce_;
   const DocumentCursor* cursor_ = nullptr;
   std::optional<Overlay::Watch> watch_;
   Matches scanned_matches_;

@@ -4,6 +4,7 @@
 
 #include "document/builder.h"
 #include "document/json.h"
+#include "document/path.h"
 #include "query/match/match_node.h"
 #include "query/path_values.h"
 
@@ -18,16 +19,20 @@ struct Index::Program {
   // These point into `specification`.
   std::vector<std::string_view> paths;
   query::MatchNode partial_filter;
+  // The top-level fields that the keys depend on.
+  std::vector<std::string> field_names{"_id"};
 };
 
 namespace {
 
-Result<std::string> encode_row(const query::IndexSpecification& index, std::span<const ValueView> row) {
+Result<std::string> encode_row(const query::IndexSpecification& index,
+                               std::span<const ValueView> row) {
   std::string key;
   for (std::size_t position = 0; position < row.size(); ++position) {
     const ValueView value = row[position];
     if (index.fields[position].is_hashed) {
-      const std::int64_t hash = document::hash_value(value.is_nullish() ? document::null_value : value);
+      const std::int64_t hash =
+          document::hash_value(value.is_nullish() ? document::null_value : value);
       document::append_key(key, document::Value::make_int64(hash));
     } else {
       document::append_key(key, value.is_missing() ? document::null_value : value,
@@ -35,8 +40,18 @@ Result<std::string> encode_row(const query::IndexSpecification& index, std::span
     }
   }
   if (key.size() <= document::max_key_bytes) return key;
-  return make_error(ErrorCode{17280}, "a key of index {} takes {} bytes; the limit is {}", index.name,
-                    key.size(), document::max_key_bytes);
+  return make_error(ErrorCode{17280}, "a key of index {} takes {} bytes; the limit is {}",
+                    index.name, key.size(), document::max_key_bytes);
+}
+
+void add_field_name(std::string_view path, std::vector<std::string>& names) {
+  const std::string_view name = document::split_path(path).head;
+  if (std::ranges::count(names, name) == 0) names.emplace_back(name);
+}
+
+void add_filter_field_names(const query::MatchNode& node, std::vector<std::string>& names) {
+  if (node.children.empty()) add_field_name(node.path, names);
+  for (const query::MatchNode& child : node.children) add_filter_field_names(child, names);
 }
 
 void complement_bytes(std::string& bytes) {
@@ -53,6 +68,9 @@ Result<Index> Index::compile(std::uint64_t id, query::IndexSpecification specifi
   }
   ASSIGN_OR_RETURN(program->partial_filter,
                    query::parse_filter(DocumentView(program->specification.partial_filter)));
+  for (const std::string_view path : program->paths) add_field_name(path, program->field_names);
+  for (const auto& field : pattern.get_fields()) add_field_name(field.path, program->field_names);
+  add_filter_field_names(program->partial_filter, program->field_names);
   Index index;
   index.id_ = id;
   index.is_unique_ = program->specification.is_unique || program->specification.name == "_id_";
@@ -60,7 +78,9 @@ Result<Index> Index::compile(std::uint64_t id, query::IndexSpecification specifi
   return index;
 }
 
-const query::IndexSpecification& Index::get_specification() const { return program_->specification; }
+const query::IndexSpecification& Index::get_specification() const {
+  return program_->specification;
+}
 
 const query::MatchNode& Index::get_partial_filter() const { return program_->partial_filter; }
 
@@ -70,13 +90,16 @@ Result<std::vector<std::string>> Index::get_keys(DocumentView document) const {
   ASSIGN_OR_RETURN(const bool is_included,
                    query::MatchEvaluator().match_document(program_->partial_filter, document));
   if (!is_included) return keys;
-  ASSIGN_OR_RETURN(const query::PathValues values, query::extract_path_values(document, program_->paths));
-  if (values.has_array && std::ranges::any_of(specification.fields, &query::IndexField::is_hashed)) {
+  ASSIGN_OR_RETURN(const query::PathValues values,
+                   query::extract_path_values(document, program_->paths));
+  if (values.has_array &&
+      std::ranges::any_of(specification.fields, &query::IndexField::is_hashed)) {
     return make_error(ErrorCode{16766}, "hashed indexes do not support array values");
   }
   std::size_t key_bytes = 0;
   const std::size_t field_count = specification.fields.size();
-  for (std::span<const ValueView> rows(values.cells); !rows.empty(); rows = rows.subspan(field_count)) {
+  for (std::span<const ValueView> rows(values.cells); !rows.empty();
+       rows = rows.subspan(field_count)) {
     const std::span<const ValueView> row = rows.first(field_count);
     if (specification.is_sparse && std::ranges::all_of(row, &ValueView::is_missing)) continue;
     ASSIGN_OR_RETURN(keys.emplace_back(), encode_row(specification, row));
@@ -89,12 +112,18 @@ Result<std::vector<std::string>> Index::get_keys(DocumentView document) const {
   if (!values.has_array || keys.empty()) return keys;
   std::ranges::sort(keys);
   keys.erase(std::unique(keys.begin(), keys.end()), keys.end());
-  ASSIGN_OR_RETURN(const std::string document_key, program_->pattern.extract_document_key(document));
+  ASSIGN_OR_RETURN(const std::string document_key,
+                   program_->pattern.extract_document_key(document));
   keys.emplace_back(multikey_marker_prefix).append(document_key);
   return keys;
 }
 
-Error Index::describe_duplicate(std::string_view collection_name, std::string_view index_key) const {
+bool Index::reads_field(std::string_view name) const {
+  return std::ranges::count(program_->field_names, name) != 0;
+}
+
+Error Index::describe_duplicate(std::string_view collection_name,
+                                std::string_view index_key) const {
   const query::IndexSpecification& specification = program_->specification;
   document::Builder details;
   details.append_document("keyPattern", specification.get_key_pattern()).begin_document("keyValue");
