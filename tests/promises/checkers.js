@@ -169,6 +169,9 @@ function mayPrecedeLoad(index, { follower, start }) {
  */
 function* checkIdempotentReplay(index) {
   for (const operation of index.operations) {
+    if (operation.action === 'compare' && operation.outcome !== 'completed') {
+      yield { message: `compare-members failed: ${operation.output}`, operation };
+    }
     for (const { key, events, count, last, isDamaged } of operation.documents ?? []) {
       if (isDamaged) yield { message: `a constant field of key ${key} has changed`, operation };
       if (count !== events.length || last !== events.at(-1)) {
@@ -218,7 +221,7 @@ function* checkBoundedFollowerReads(index) {
  * @param {Operation} operation
  * @param {import('./history.js').Attempt} attempt
  */
-function isDocumentedError({ action, collection, command, keys, retryable }, attempt) {
+function isDocumentedError({ action, collection, keys, retryable }, attempt) {
   const { code, labels, duplicate } = attempt;
   if (code === undefined) return true;
   if (code === 262 && retryable) return labels?.includes('RetryableWriteError');
@@ -227,7 +230,7 @@ function isDocumentedError({ action, collection, command, keys, retryable }, att
   if (code === 11000) return action === 'upsert' || (duplicate && collection === 'recreated');
   // A restarted router has lost its cursors.
   if (code === 43) return (action === 'read' || action === 'lookup') && keys.length > 1;
-  return retryableCodes.includes(code) || command === 'config.chunks';
+  return retryableCodes.includes(code);
 }
 
 /**
@@ -260,12 +263,45 @@ function* checkRefuseDontGuess(index) {
   }
 }
 
+/**
+ * If a backup holds a write, it holds what that session had written or read before. Each document
+ * of a backup is also checked as a primary read.
+ * @param {HistoryIndex} index
+ * @returns {Generator<Violation>}
+ */
+function* checkConsistentBackup(index) {
+  const operations = index.operations.filter(({ collection }) => collection === 'permanent');
+  for (const backup of operations.filter(({ command }) => command === 'restore')) {
+    const heldEvents = new Set(backup.documents?.flatMap(({ events }) => events));
+    /** @type {Map<number, number>} Per session, an event that it has seen and the backup lacks. */
+    const missingEvents = new Map();
+    for (const operation of operations) {
+      const { session, event = 0, outcome, causal, documents = [] } = operation;
+      const isWrite = pushesEvent(operation);
+      const missingEvent = missingEvents.get(session);
+      if (isWrite && missingEvent && heldEvents.has(event)) {
+        yield { message: `a backup holds event ${event} but not ${missingEvent}`, operation };
+        break;
+      }
+      if (outcome !== 'completed' || !(isWrite || causal)) continue;
+      const seenEvents = documents.map(({ last }) => last);
+      // The statements of one batch are not ordered among themselves.
+      if (isWrite && index.eventKeys.has(event) && !operation.command.includes('batch')) {
+        seenEvents.push(event);
+      }
+      const missing = seenEvents.find((one) => !heldEvents.has(one));
+      if (missing) missingEvents.set(session, missing);
+    }
+  }
+}
+
 const checkers = {
   saved_means_majority: checkSavedMeansMajority,
   single_owner: checkSingleOwner,
   idempotent_replay: checkIdempotentReplay,
   bounded_follower_reads: checkBoundedFollowerReads,
   refuse_dont_guess: checkRefuseDontGuess,
+  consistent_backup: checkConsistentBackup,
 };
 
 /**

@@ -107,6 +107,9 @@ const cases = {
     'a doubled increment': [2, 1].map((value) => [
       buildRead(null, { documents: [{ ...buildVersion([1]), count: value }] }),
     ]),
+    'members with different digests': ['unknown', 'completed'].map((outcome) => [
+      { action: 'compare', keys: [], outcome },
+    ]),
     'a damaged document': [true, false].map((isDamaged) => [
       buildRead(null, { documents: [{ ...buildVersion([1]), isDamaged }] }),
     ]),
@@ -140,6 +143,19 @@ const cases = {
     'a read of a write that was rolled back': [[1], [1, 2]].map((events) => [
       ...[buildAppend(2, unknown), buildRead([1, 2], follower), buildRead(events)],
     ]),
+  },
+  consistent_backup: {
+    'a write without an earlier one of its session': [0, 1].map((session) =>
+      [
+        buildInsert(2),
+        buildInsert(3, { keys: [1], session }),
+        { command: 'restore', start: 0, end: 100, documents: [buildVersion([3], 1)] },
+        { documents: [buildVersion([2]), buildVersion([3], 1)] },
+      ].map((operation) => ({
+        ...{ action: 'read', collection: 'permanent', keys: operation.event ? [0] : [0, 1] },
+        ...operation,
+      })),
+    ),
   },
   refuse_dont_guess: {
     'a refused write that is applied': [refused, unknown].map((outcome) => [

@@ -36,7 +36,7 @@ async function checkUnderFaults(context, injectFaults, assertViolations = assert
   const directory = await mkdtemp(path.join(os.tmpdir(), 'waybill-history-'));
   const historyFile = path.join(directory, 'history.jsonl');
   context.diagnostic(`history: ${historyFile}`);
-  const recorder = new Recorder(cluster.uri, historyFile);
+  const recorder = new Recorder(cluster.uri, historyFile, ['--directory', cluster.directory]);
   try {
     await recorder.createCollections();
     await injectFaults(cluster, recorder);

@@ -38,7 +38,7 @@ export const keyCounts = { permanent: 1024, churn: 64, unique: 32, recreated: 32
 /**
  * @typedef {object} Operation One statement, with all its attempts.
  * @property {string} action insert, upsert, append, remove, read, lookup, count, drop, duplicate,
- *   ranges or administer.
+ *   ranges, compare or administer.
  * @property {string} command The form in which it was sent.
  * @property {string} collection
  * @property {number} session
@@ -57,6 +57,7 @@ export const keyCounts = { permanent: 1024, churn: 64, unique: 32, recreated: 32
  * @property {boolean} [follower]
  * @property {boolean} [causal]
  * @property {boolean} [final] Sent after the faults and the workload ended.
+ * @property {string} [output] What a failed operator command printed.
  * @property {string[][]} [bounds] The minimum and maximum of each range in config.chunks.
  */
 

@@ -6,6 +6,7 @@ import { Recorder } from './recorder.js';
 const { values } = parseArgs({
   options: {
     uri: { type: 'string', default: process.env.WAYBILL_URI },
+    settings: { type: 'string' },
     output: { type: 'string' },
     seconds: { type: 'string', default: '60' },
     sessions: { type: 'string', default: '24' },
@@ -13,11 +14,14 @@ const { values } = parseArgs({
 });
 const [seconds, sessionCount] = [Number(values.seconds), Number(values.sessions)];
 if (!values.uri || !values.output || !(seconds > 0 && sessionCount > 0)) {
-  console.error('usage: record.js --uri URI --output FILE [--seconds 60] [--sessions 24]');
+  console.error(
+    'usage: record.js --uri URI --output FILE [--settings FILE] [--seconds 60] [--sessions 24]',
+  );
   process.exit(2);
 }
 
-const recorder = new Recorder(values.uri, values.output);
+const clusterArguments = values.settings ? ['--settings', values.settings] : undefined;
+const recorder = new Recorder(values.uri, values.output, clusterArguments);
 try {
   await recorder.createCollections();
   recorder.startWorkload(sessionCount);

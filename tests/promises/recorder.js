@@ -14,6 +14,7 @@ import {
   secondaryIndexes,
 } from './administration.js';
 import { databaseName, formatVersion, keyCounts } from './history.js';
+import { OperatorCommands } from './operator_commands.js';
 import { RecordingSession } from './session.js';
 import { listKeys, Workload } from './workload.js';
 
@@ -40,12 +41,15 @@ export class Recorder {
   #loops = [];
   #output;
   #clients;
+  #operatorCommands;
 
   /**
    * @param {string} uri Lists every router.
    * @param {string} historyFile
+   * @param {string[]} [clusterArguments] Enables backups and `waybill compare-members`.
    */
-  constructor(uri, historyFile) {
+  constructor(uri, historyFile, clusterArguments) {
+    this.#operatorCommands = clusterArguments && new OperatorCommands(clusterArguments);
     this.uri = uri;
     // The sessions retry by themselves, so that the history holds every attempt.
     const options = { retryWrites: false, retryReads: false, minHeartbeatFrequencyMS: 100 };
@@ -109,15 +113,30 @@ export class Recorder {
     const runLoop = async () => {
       while (!this.#isStopping) {
         await runStep(session);
-        if (meanPauseMs > 0) await sleep(randomInt(2 * meanPauseMs));
+        const resumeTime = performance.now() + randomInt(2 * meanPauseMs);
+        while (!this.#isStopping && performance.now() < resumeTime)
+          await sleep(Math.min(100, resumeTime - performance.now()));
       }
     };
-    this.#loops.push(runLoop());
+    const loop = runLoop();
+    // recordFinalState() rethrows the error.
+    loop.catch(() => {});
+    this.#loops.push(loop);
+    return session;
   }
 
   startWorkload(sessionCount = 24, meanPauseMs = 10) {
     for (let index = 0; index < sessionCount; index++) {
       this.#startLoop(meanPauseMs, (session) => this.#workload.runRandomOperation(session));
+    }
+    // Those sessions soon all wait for a failed node. These keep both sides of a partition busy.
+    for (const router of this.#clients.keys()) {
+      for (const isWrite of [true, false, false]) {
+        const runStep = (/** @type {RecordingSession} */ session) =>
+          this.#workload.runKeyedOperation(session, isWrite);
+        const session = this.#startLoop(isWrite ? 40 : meanPauseMs, runStep);
+        Object.assign(session, { fixedRouter: router, timeoutMs: 100 });
+      }
     }
   }
 
@@ -125,16 +144,13 @@ export class Recorder {
     for (const collection of Object.keys(keyCounts)) {
       this.#startLoop(150, (session) => changeLayout(session, collection));
     }
+    const operatorCommands = this.#operatorCommands;
+    if (operatorCommands)
+      this.#startLoop(10_000, (session) => operatorCommands.takeBackup(session));
     this.#startLoop(1500, recreateCollection);
     this.#startLoop(3000, (session) =>
       runAdministration(session, '', randomInt(2) ? { balancerStart: 1 } : { balancerStop: 1 }),
     );
-  }
-
-  async stopLoops() {
-    this.#isStopping = true;
-    await Promise.all(this.#loops.splice(0));
-    this.#isStopping = false;
   }
 
   /**
@@ -177,9 +193,12 @@ export class Recorder {
 
   /** Ends the workload and records the final state. Call it after the faults have ended. */
   async recordFinalState() {
-    await this.stopLoops();
+    this.#isStopping = true;
+    await Promise.all(this.#loops);
     await this.writeToEveryShard();
     await this.scanCollections({ final: true });
+    await this.#operatorCommands?.compareMembers(this.#startSession());
+    await this.#operatorCommands?.restoreBackups(this.#startSession());
   }
 
   /**
@@ -192,7 +211,9 @@ export class Recorder {
   }
 
   async close() {
-    await this.stopLoops();
+    this.#isStopping = true;
+    await Promise.allSettled(this.#loops);
+    await this.#operatorCommands?.deleteBackups();
     await finished(this.#output.end());
     await Promise.allSettled(this.#clients.map((client) => client.close()));
   }

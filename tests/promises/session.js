@@ -24,11 +24,6 @@ export function pickRandom(values) {
   return values[randomInt(values.length)];
 }
 
-/** Mostly long enough for a failover; sometimes so short that a write is abandoned in flight. */
-function pickMaxTimeMs() {
-  return Math.random() < 0.05 ? randomInt(1, 20) : 2000;
-}
-
 /**
  * Rethrows an error that comes from neither the server nor the network.
  * @param {any} error
@@ -37,7 +32,12 @@ function describeError(error) {
   if (error instanceof MongoServerError) {
     return { error: error.message, code: Number(error.code), labels: error.errorLabels };
   }
-  if (error instanceof MongoNetworkError || error instanceof MongoServerSelectionError) {
+  // The driver does not wrap the EPIPE of a write to a socket that the router has just closed.
+  if (
+    error.code === 'EPIPE' ||
+    error instanceof MongoNetworkError ||
+    error instanceof MongoServerSelectionError
+  ) {
     return { error: `${error.name}: ${error.message}` };
   }
   throw error;
@@ -87,6 +87,8 @@ function interpretReply(request, index, reply, statementCount) {
 export class RecordingSession {
   /** @type {number | undefined} If set, each operation starts at this router. */
   fixedRouter;
+  /** The maxTimeMS of requests; by default long enough for a failover. */
+  timeoutMs = 2000;
   /** @type {(command: string) => void} Called before each read and administration command. */
   onSend = () => {};
   #transactionNumber = 0;
@@ -139,8 +141,10 @@ export class RecordingSession {
    * @param {Document} command
    */
   async #sendWrite(router, command) {
+    // A very short timeout abandons the write in flight.
+    const maxTimeMS = Math.random() < 0.05 ? randomInt(1, 20) : this.timeoutMs;
     const { attempt, reply } = await this.#sendAttempt(router, (client, session) =>
-      client.db(databaseName).command({ ...command, maxTimeMS: pickMaxTimeMs() }, { session }),
+      client.db(databaseName).command({ ...command, maxTimeMS }, { session }),
     );
     const error = reply?.writeErrors?.find(
       (/** @type {Document} */ entry) => entry.code !== duplicateKeyCode,
@@ -224,9 +228,10 @@ export class RecordingSession {
     const { attempt, reply } = await this.#sendAttempt(this.#pickRouter(), send);
     /** @type {Operation} */
     const operation = {
-      ...{ ...request, ...reply, session: this.id, start, end: performance.now() },
+      ...{ ...request, session: this.id, start, end: performance.now() },
       attempts: [attempt],
       outcome: reply ? 'completed' : 'unknown',
+      ...reply,
     };
     this.record(operation);
     return operation;

@@ -8,7 +8,6 @@ import { extractVersion, pickRandom } from './session.js';
 /** @typedef {import('./history.js').Operation} Operation */
 /** @typedef {import('mongodb').Document} Document */
 
-const readTimeoutMs = 2000;
 /** @type {import('mongodb').ReadConcernLevel[]} A causal session permits only the first two. */
 const readConcerns = ['local', 'majority', 'available', 'linearizable'];
 
@@ -71,6 +70,15 @@ function buildConstantFields(collection, key, event) {
   };
 }
 
+/**
+ * Returns a key, skewed toward a few that are spread over the key space.
+ * @param {string} collection
+ */
+function pickKey(collection) {
+  const keyCount = keyCounts[collection];
+  return (Math.floor(keyCount * Math.random() ** 2) * 37) % keyCount;
+}
+
 function pickReadMode() {
   const value = Math.random();
   return { follower: value < 0.4, causal: value < 0.3 };
@@ -80,15 +88,16 @@ function pickReadMode() {
  * A primary read has no session, so that no afterClusterTime can hide a stale primary.
  * @param {Partial<Operation>} mode
  * @param {import('mongodb').ClientSession} session
+ * @param {number} maxTimeMS
  */
-function buildReadOptions({ follower, causal }, session) {
+function buildReadOptions({ follower, causal }, session, maxTimeMS) {
   return {
     readPreference: follower ? /** @type {const} */ ('secondary') : undefined,
     session: causal ? session : undefined,
     readConcern: {
       level: pickRandom(follower || causal ? readConcerns.slice(0, 2) : readConcerns),
     },
-    maxTimeMS: readTimeoutMs,
+    maxTimeMS,
   };
 }
 
@@ -194,7 +203,7 @@ export class Workload {
     const projection = keys.length > 1 ? { padding: 0 } : { group: 0 };
     return session.run(request, async (client, driverSession) => {
       const source = client.db(databaseName).collection(collection);
-      const options = { ...buildReadOptions(fields, driverSession), batchSize };
+      const options = { ...buildReadOptions(fields, driverSession, session.timeoutMs), batchSize };
       const cursor =
         name === 'aggregate'
           ? source.aggregate([{ $match: filter }, { $project: projection }], options)
@@ -227,7 +236,7 @@ export class Workload {
     const request = { action: 'count', command, collection, keys: [], ...mode };
     return session.run(request, async (client, driverSession) => {
       const source = client.db(databaseName).collection(collection);
-      const options = buildReadOptions(mode, driverSession);
+      const options = buildReadOptions(mode, driverSession, session.timeoutMs);
       if (command === 'count') return { count: await source.estimatedDocumentCount(options) };
       if (command === 'distinct')
         return { count: (await source.distinct('key', {}, options)).length };
@@ -236,14 +245,23 @@ export class Workload {
     });
   }
 
+  /**
+   * Reads or writes one key of `churn`, which involves one shard only.
+   * @param {RecordingSession} session
+   * @param {boolean} isWrite
+   */
+  runKeyedOperation(session, isWrite) {
+    const key = pickKey('churn');
+    return isWrite
+      ? this.upsertDocuments(session, 'churn', [key])
+      : this.readDocuments(session, 'churn', { keys: [key], form: 'key', filter: { key } });
+  }
+
   /** @param {RecordingSession} session */
   async runRandomOperation(session) {
     const collection = pickRandom(Object.keys(keyCounts));
-    // Skewed toward a few keys that are spread over the key space.
-    const keyCount = keyCounts[collection];
-    const pickKey = () => (Math.floor(keyCount * Math.random() ** 2) * 37) % keyCount;
-    const key = pickKey();
-    const batchKeys = [...new Set([key, pickKey(), pickKey(), pickKey()])];
+    const batchKeys = [...new Set(Array.from({ length: 4 }, () => pickKey(collection)))];
+    const [key] = batchKeys;
     const [single, group] = [selectKey(collection, key), selectGroup(key)];
     const isPermanent = collection === 'permanent';
     const hasStableIds = collection !== 'unique';
