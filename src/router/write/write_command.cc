@@ -62,6 +62,11 @@ Error make_batch_size_error(std::string_view field) {
                     max_statement_count, field);
 }
 
+Error make_sequence_error(const Request& request, const wire::DocumentSequence& sequence) {
+  return make_error(ErrorCode::failed_to_parse, "{} does not accept the document sequence '{}'",
+                    request.name, sequence.identifier);
+}
+
 // Reads the statements from the document sequence or the array called `field`.
 Status parse_statements(Request& request, std::string_view field, StatementParser parse_statement,
                         WriteCommand& command) {
@@ -70,10 +75,7 @@ Status parse_statements(Request& request, std::string_view field, StatementParse
     return parse_statement(document, command.statements.emplace_back());
   };
   for (wire::DocumentSequence sequence : request.sequences) {
-    if (sequence.identifier != field) {
-      return make_error(ErrorCode::failed_to_parse, "{} does not accept the document sequence '{}'",
-                        request.name, sequence.identifier);
-    }
+    if (sequence.identifier != field) return make_sequence_error(request, sequence);
     while (!sequence.documents.empty()) {
       RETURN_IF_ERROR(add_statement(DocumentView(wire::take_document(sequence.documents))));
     }
@@ -136,6 +138,7 @@ Result<WriteCommand> parse_delete(Request& request) {
 }
 
 Result<WriteCommand> parse_find_and_modify(Request& request) {
+  if (!request.sequences.empty()) return make_sequence_error(request, request.sequences.front());
   Arguments& arguments = request.arguments;
   WriteCommand command;
   WriteStatement& statement = command.statements.emplace_back();
