@@ -73,8 +73,8 @@ std::string format_append_update(checker::Event event) {
 }
 
 std::string format_upsert_update(Key key, checker::Event event) {
-  return fmt::sprintf("{%s, '$setOnInsert': {'tag': %d}}", format_append_operators(event),
-                      get_tag(key));
+  return fmt::sprintf("{%s, '$setOnInsert': {'depot': %d, 'tag': %d}}",
+                      format_append_operators(event), get_depot(key), get_tag(key));
 }
 
 checker::DocumentState parse_document_state(document::DocumentView document) {

@@ -78,7 +78,10 @@ RetryPolicy DataWorkload::draw_retry_policy() {
 }
 
 Task<History> DataWorkload::read_by_key(Client& client) {
-  const ReadOptions options = {.kind = draw_read_options().kind};
+  ReadOptions options = draw_read_options();
+  // As find or findOne without further options, which routers answer without a cursor.
+  options.batch_size = options.sort_direction = 0;
+  options.limit = random_.draw_below(2);
   const Selection selection = select_key(draw_key());
   return client.reads.read_documents(draw_collection(), selection, options);
 }
@@ -143,7 +146,9 @@ Task<History> DataWorkload::write_batch(Client& client) {
 }
 
 Task<History> DataWorkload::write_without_key(Client& client) {
-  return write_document(client, random_.draw_boolean(0.8) ? Action::append : Action::remove, true);
+  const Action action =
+      random_.choose_value({Action::append, Action::append, Action::upsert, Action::remove});
+  return write_document(client, action, true);
 }
 
 Task<History> DataWorkload::append_to_any(Client& client) {
@@ -216,7 +221,8 @@ ReadOptions DataWorkload::draw_read_options() {
           .batch_delay = random_.choose_value<Duration>({0s, 5ms, 100ms}),
           .sort_direction = random_.choose_value({0, 0, 1, -1}),
           .sort_field = random_.choose_value({"_id", "_id", "depot", "tag"}),
-          .limit = random_.choose_value<std::size_t>({0, 0, 0, 3})};
+          .limit = random_.choose_value<std::size_t>({0, 0, 0, 0, 1, 3}),
+          .uses_projection = random_.draw_boolean(0.2)};
 }
 
 WriteOptions DataWorkload::draw_write_options() {

@@ -71,12 +71,25 @@ void IndexWorkload::start() {
 Task<> IndexWorkload::run_session(Client& client) {
   while (true) {
     co_await sleep_for(cluster_.get_client_runtime(), random_.draw_duration(0s, 40ms));
-    if (random_.draw_boolean(0.1)) {
+    const std::uint64_t choice = random_.draw_below(50);
+    if (choice == 0) {
+      // An array in `stops` makes the re-keying of an unsharded collection fail.
+      co_await client.administration.shard_collection(label_collection, "{'stops': 1}");
+    } else if (choice < 3) {
+      // A unique index makes it fail halfway.
+      co_await client.session.run_command(
+          database_name,
+          fmt::sprintf("{'update': '%s', 'updates': [{'q': {}, 'u': {'$set': {'label': 8}}, "
+                       "'multi': true}]}",
+                       label_collection),
+          CommandKind::unrepeated);
+    } else if (choice < 8) {
       co_await client.administration.run_command(
           database_name,
           fmt::sprintf("{'createIndexes': '%s', 'indexes': [%s]}", label_collection, draw_index()));
     } else {
-      co_await client.session.run_command(database_name, draw_write(), CommandKind::retryable_write);
+      co_await client.session.run_command(database_name, draw_write(),
+                                          CommandKind::retryable_write);
     }
   }
 }
@@ -91,8 +104,7 @@ std::string IndexWorkload::draw_write() {
   const std::vector<std::string> updates = {
       fmt::sprintf("{'$set': {'label': %d}}", value),
       fmt::sprintf("{'$set': {'label': %d, 'stops': [%d, 9]}}", value, value),
-      fmt::sprintf("{'$addToSet': {'stops': %d}}", value),
-      "{'$unset': {'label': 1, 'stops': 1}}",
+      fmt::sprintf("{'$addToSet': {'stops': %d}}", value), "{'$unset': {'label': 1, 'stops': 1}}",
       fmt::sprintf("{'$set': {'expiry': %s}}", value < 3 ? past_date : future_date)};
   return fmt::sprintf("{'update': '%s', 'updates': [{'q': %s, 'u': %s, 'upsert': true}]}",
                       label_collection, filter, random_.choose_element(updates));

@@ -19,9 +19,10 @@ std::string format_query(const std::string& collection, const std::string& filte
                          const ReadOptions& options) {
   const std::string sort = fmt::sprintf("{'%s': %d}", options.sort_field, options.sort_direction);
   if (!options.uses_aggregation) {
-    return fmt::sprintf("{'find': '%s', 'filter': %s, 'limit': %d%s%s}", collection, filter,
-                        options.limit, options.sort_direction == 0 ? "" : ", 'sort': " + sort,
-                        format_batch_size(options, ", "));
+    return fmt::sprintf(
+        "{'find': '%s', 'filter': %s, 'limit': %d%s%s%s}", collection, filter, options.limit,
+        options.uses_projection ? ", 'projection': {'events': 1, 'event_count': 1}" : "",
+        options.sort_direction == 0 ? "" : ", 'sort': " + sort, format_batch_size(options, ", "));
   }
   return fmt::sprintf(
       "{'aggregate': '%s', 'pipeline': [{'$match': %s}, {'$group': {'_id': '$_id', "

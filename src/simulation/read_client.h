@@ -17,6 +17,7 @@ struct ReadOptions {
   std::string_view sort_field = "_id";
   // Zero: no limit. Not for aggregations.
   std::size_t limit = 0;
+  bool uses_projection = false;
   // Reads through $match and $group, which also counts each document's copies.
   bool uses_aggregation = false;
 };

@@ -11,7 +11,7 @@ struct WriteOptions {
   bool is_retryable = true;
   // Uses findAndModify. Not for inserts.
   bool returns_document = false;
-  // Uses select_id. Not for inserts and upserts.
+  // Uses select_id. Not for inserts.
   bool is_keyless = false;
   bool is_ordered = true;
   std::size_t padding_bytes = 0;
@@ -30,7 +30,8 @@ class WriteClient {
   Task<checker::History> write_many(std::string collection, Selection selection,
                                     checker::Action action);
   // findAndModify of the first selected document in the order of the JSON `sort`.
-  Task<checker::History> append_to_any(std::string collection, Selection selection, std::string sort = "{}");
+  Task<checker::History> append_to_any(std::string collection, Selection selection,
+                                       std::string sort = "{}");
   Task<checker::History> drop_collection(std::string collection);
   // `collections` are all that the workload uses.
   Task<checker::History> drop_database(std::vector<std::string> collections);
