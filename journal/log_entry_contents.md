@@ -39,5 +39,6 @@ but 80% of the operations are reads that copy the whole document either way.
 Both, by size: `min_patched_document_bytes`, 16 KiB by default. The threshold lies between the two measured sizes; I did
 not measure the crossover. Lower it where the network between members or the log window is the limit.
 
-Not measured: data larger than the cache. There a patch costs each follower a disk read, one after another, that a whole
-document does not, which is a further reason to log small documents whole.
+Not measured: data larger than the cache. There a patch costs each follower a disk read that a whole document does not,
+which is a further reason to log small documents whole. Followers prefetch the predecessors of consecutive entries, so
+that those reads overlap.

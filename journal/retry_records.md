@@ -21,10 +21,13 @@ Conditions as in `log_entry_contents.md`; shard CPU in µs per operation.
 |---|---|---|
 | Main mix | a separate record per write | 33.4, 35.2, 35.8 |
 | | the result inside the mark | 26.4, 29.8, 26.9 |
-@BATCH@
 
 The first difference is larger than one small key should cost, and I did not find out why. That variant always ran third
 in its round and the other one first, so part of it may be the order.
+
+Batches were measured later, on one shard of a host with a load average near 60, so only the ratio means anything. Batches
+of 30 updates took 1,477, 1,412 and 1,230 µs of shard CPU with a record per statement, and 1,132, 1,050 and 1,251 µs with
+packed results, in alternating runs. That is 20% less in the median, and no gain in the third pair.
 
 ## Multi-document statements
 

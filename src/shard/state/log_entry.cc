@@ -1,5 +1,7 @@
 #include "shard/state/log_entry.h"
 
+#include <optional>
+
 #include "base/bytes.h"
 
 namespace waybill::shard {
@@ -11,6 +13,27 @@ constexpr std::size_t header_bytes = 9;
 std::string_view get_value_bytes(const Mutation& mutation) {
   if (mutation.kind == MutationKind::patch) return mutation.patch;
   return mutation.value ? std::string_view(*mutation.value) : std::string_view();
+}
+
+struct MutationView {
+  MutationKind kind;
+  std::string_view key;
+  std::string_view value;
+};
+
+// Removes the first mutation from `bytes`. Returns nullopt if there is no well-formed one.
+std::optional<MutationView> consume_mutation(std::string_view& bytes) {
+  if (bytes.size() < header_bytes) return std::nullopt;
+  const auto kind = static_cast<MutationKind>(bytes[0]);
+  const std::size_t key_size = load_little_endian<std::uint32_t>(bytes.data() + 1);
+  const std::size_t value_size = load_little_endian<std::uint32_t>(bytes.data() + 5);
+  const std::size_t size = header_bytes + key_size + value_size;
+  const bool is_known = kind >= MutationKind::put && kind <= MutationKind::patch;
+  if (!is_known || key_size == 0 || size > bytes.size()) return std::nullopt;
+  const MutationView view{kind, bytes.substr(header_bytes, key_size),
+                          bytes.substr(size - value_size, value_size)};
+  bytes.remove_prefix(size);
+  return view;
 }
 
 }  // namespace
@@ -43,30 +66,31 @@ Result<std::vector<Mutation>> decode_payload(std::string_view payload) {
   payload.remove_prefix(1);
   std::vector<Mutation> mutations;
   mutations.reserve(2);
-  while (payload.size() >= header_bytes) {
-    const auto kind = static_cast<MutationKind>(payload[0]);
-    const std::size_t key_size = load_little_endian<std::uint32_t>(payload.data() + 1);
-    const std::size_t value_size = load_little_endian<std::uint32_t>(payload.data() + 5);
-    const std::size_t size = header_bytes + key_size + value_size;
-    const bool is_known = kind >= MutationKind::put && kind <= MutationKind::patch;
-    if (!is_known || key_size == 0 || size > payload.size()) break;
-
+  while (const std::optional<MutationView> view = consume_mutation(payload)) {
     Mutation& mutation = mutations.emplace_back();
-    mutation.kind = kind;
-    mutation.key = payload.substr(header_bytes, key_size);
-    const std::string_view value = payload.substr(size - value_size, value_size);
-    if (kind == MutationKind::patch) {
-      mutation.patch = value;
-    } else if (kind != MutationKind::remove) {
-      mutation.value = storage::make_value(std::string(value));
+    mutation.kind = view->kind;
+    mutation.key = view->key;
+    if (view->kind == MutationKind::patch) {
+      mutation.patch = view->value;
+    } else if (view->kind != MutationKind::remove) {
+      mutation.value = storage::make_value(std::string(view->value));
     }
-    payload.remove_prefix(size);
   }
   if (!payload.empty()) {
     return make_error(ErrorCode::corruption, "mutation {} of a shard log entry is malformed",
                       mutations.size());
   }
   return mutations;
+}
+
+std::vector<std::string> find_patched_keys(std::string_view payload) {
+  std::vector<std::string> keys;
+  if (!payload.starts_with(format_version)) return keys;
+  payload.remove_prefix(1);
+  while (const std::optional<MutationView> view = consume_mutation(payload)) {
+    if (view->kind == MutationKind::patch) keys.emplace_back(view->key);
+  }
+  return keys;
 }
 
 }  // namespace waybill::shard

@@ -46,4 +46,7 @@ void append_mutation(std::string& payload, const Mutation& mutation);
 // Fails with unsupported_format or corruption.
 Result<std::vector<Mutation>> decode_payload(std::string_view payload);
 
+// Returns the keys whose previous values are needed to apply `payload`.
+std::vector<std::string> find_patched_keys(std::string_view payload);
+
 }  // namespace waybill::shard

@@ -13,6 +13,7 @@
 namespace waybill::shard {
 namespace {
 
+constexpr std::size_t max_prefetch_count = 256;
 constexpr std::size_t catalog_chunk_entries = 4096;
 
 void add_to_batch(storage::WriteBatch& batch, Mutation mutation) {
@@ -27,12 +28,20 @@ void add_to_batch(storage::WriteBatch& batch, Mutation mutation) {
 
 void update_shard_key_cache(ShardContext& context, const Mutation& mutation) {
   const std::string_view key = mutation.key;
-  if (!key.starts_with(document_tag) || !mutation.value || mutation.kind == MutationKind::remove_range) return;
-  const Collection* collection = context.catalog.find_collection(split_key(document_tag, key).incarnation);
+  if (!key.starts_with(document_tag) || !mutation.value ||
+      mutation.kind == MutationKind::remove_range)
+    return;
+  const Collection* collection =
+      context.catalog.find_collection(split_key(document_tag, key).incarnation);
   // The layout that a re-keying is building has no entries yet.
   if (collection == nullptr || !key.starts_with(collection->schema->document_prefix)) return;
   if (collection->schema->pattern.includes_ranged_id()) return;
   context.shard_key_cache.observe_put(collection->schema->get_shard_key_prefix(key), key);
+}
+
+// apply_entry reads the key again, and reports any error.
+Task<> load_into_cache(storage::Store& store, std::string key) {
+  std::ignore = co_await store.get(key);
 }
 
 bool is_patch(const Mutation& mutation) { return mutation.kind == MutationKind::patch; }
@@ -50,7 +59,9 @@ Task<Status> resolve_patches(ShardContext& context, std::span<Mutation> mutation
         CO_ASSIGN_OR_RETURN(predecessor, co_await context.store.get(mutation.key));
       }
       WAYBILL_PROBE(context.runtime, "shard_patch_applied");
-      CO_ASSIGN_OR_RETURN(std::string value, apply_patch(predecessor ? std::string_view(*predecessor) : "", mutation.patch));
+      CO_ASSIGN_OR_RETURN(
+          std::string value,
+          apply_patch(predecessor ? std::string_view(*predecessor) : "", mutation.patch));
       mutation.value = storage::make_value(std::move(value));
     }
     values[mutation.key] = mutation.value;
@@ -103,6 +114,13 @@ Task<Status> StateMachine::apply_entry(const replication::Entry& entry) {
   context_.store.apply(std::move(batch),
                        {position.index, to_underlying(position.term), position.time});
   co_return Status();
+}
+
+void StateMachine::prefetch_entry(const replication::Entry& entry) {
+  for (std::string& key : find_patched_keys(entry.payload)) {
+    if (prefetches_.get_task_count() >= max_prefetch_count) return;
+    prefetches_.spawn_inline(load_into_cache(context_.store, std::move(key)));
+  }
 }
 
 void StateMachine::handle_step_up(replication::Term /*term*/) { listener_.start_primary_tasks(); }

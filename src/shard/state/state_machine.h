@@ -23,18 +23,20 @@ class StateMachine final : public replication::StateMachine {
     ~Listener() = default;
   };
 
-  // Neither argument is used before load_state.
-  StateMachine(ShardContext& context, Listener& listener)
-      : context_(context), listener_(listener) {}
+  // Neither `context` nor `listener` is used before load_state.
+  StateMachine(Runtime& runtime, ShardContext& context, Listener& listener)
+      : context_(context), listener_(listener), prefetches_(runtime) {}
 
   Task<Status> load_state() override;
   Task<Status> apply_entry(const replication::Entry& entry) override;
+  void prefetch_entry(const replication::Entry& entry) override;
   void handle_step_up(replication::Term term) override;
   void handle_step_down() override;
 
  private:
   ShardContext& context_;
   Listener& listener_;
+  TaskGroup prefetches_;
 };
 
 }  // namespace waybill::shard
