@@ -5,32 +5,22 @@
 namespace waybill::replication {
 namespace {
 
-// The marker's body is term:8 vote_hash:8 entry_index:8 entry_term:8. The vote file's body is
-// term:8 voted_name.
+// The marker's body is term:8 vote_hash:8 entry_index:8 entry_term:8.
 constexpr std::size_t marker_body_bytes = 32;
+// The vote file has two slots, overwritten in turn, so a torn write leaves the previous vote and a
+// sync changes no file system metadata. A slot's body is term:8 voted_name, padded with zeros.
+constexpr std::size_t slot_count = 2;
+constexpr std::size_t slot_bytes = direct_io_alignment;
 
 std::uint64_t hash_vote(const std::string& voted_name) {
   return voted_name.empty() ? 0 : compute_checksum(voted_name);
-}
-
-bool is_lost_file(const Error& error) {
-  return error.code == ErrorCode::not_found || error.code == ErrorCode::corruption;
-}
-
-Result<std::string> read_sealed_file(FileSystem& file_system, const std::string& path,
-                                     std::size_t min_body_bytes) {
-  ASSIGN_OR_RETURN(const std::string bytes, read_file(file_system, path));
-  ASSIGN_OR_RETURN(const std::string_view body, unseal_bytes(bytes));
-  if (body.size() < min_body_bytes) return make_error(ErrorCode::corruption, "{} is short", path);
-  return std::string(body);
 }
 
 }  // namespace
 
 Ballot::Ballot(Runtime& runtime, const Options& options)
     : runtime_(runtime),
-      vote_path_(options.directory + "/vote"),
-      marker_path_(options.marker_path),
+      options_(options),
       vote_changed_(runtime),
       vote_written_(runtime),
       tasks_(runtime) {}
@@ -58,24 +48,37 @@ Task<Status> Ballot::open(const LogOutline& log, LogIndex applied_index) {
 
 Status Ballot::read_files() {
   FileSystem& file_system = runtime_.get_file_system();
-  const Result<std::string> body = read_sealed_file(file_system, vote_path_, sizeof(Term));
-  if (body.ok()) {
-    durable_ = {load_little_endian<Term>(body->data()), body->substr(sizeof(Term))};
-    // A killed process may have renamed the file without syncing its directory.
-    RETURN_IF_ERROR(file_system.sync_directory(vote_path_.substr(0, vote_path_.rfind('/'))));
-  } else if (!is_lost_file(body.error())) {
-    return body.error();
+  const std::string path = options_.directory + "/vote";
+  // Creates the file, and syncs what a killed process left in the page cache.
+  RETURN_IF_ERROR(truncate_file(file_system, path, slot_count * slot_bytes));
+  RETURN_IF_ERROR(file_system.sync_directory(options_.directory));
+  ASSIGN_OR_RETURN(const std::string bytes, read_file(file_system, path));
+  for (std::size_t slot = 0; slot < slot_count; ++slot) {
+    const auto body = unseal_bytes(std::string_view(bytes).substr(slot * slot_bytes, slot_bytes));
+    if (!body.ok() && body.error().code != ErrorCode::corruption) return body.error();
+    if (!body.ok()) continue;
+    const std::string_view name = body->substr(sizeof(Term));
+    const Vote vote{load_little_endian<Term>(body->data()),
+                    std::string(name.substr(0, name.find('\0')))};
+    if (vote > durable_) {
+      durable_ = vote;
+      next_slot_ = (slot + 1) % slot_count;
+    }
   }
-  RETURN_IF_ERROR(file_system.create_directories(marker_path_.substr(0, marker_path_.rfind('/'))));
-  ASSIGN_OR_RETURN(marker_file_, file_system.open_file(marker_path_, OpenMode::read_write));
+  ASSIGN_OR_RETURN(vote_file_, SynchronousFile::open(file_system, path, options_.use_direct_io));
+
+  const std::string& marker_path = options_.marker_path;
+  RETURN_IF_ERROR(file_system.create_directories(marker_path.substr(0, marker_path.rfind('/'))));
+  ASSIGN_OR_RETURN(marker_file_, file_system.open_file(marker_path, OpenMode::read_write));
   return {};
 }
 
 Status Ballot::check_marker(const LogOutline& log, LogIndex applied_index) {
-  const Result<std::string> body =
-      read_sealed_file(runtime_.get_file_system(), marker_path_, marker_body_bytes);
-  if (!body.ok()) {
-    if (!is_lost_file(body.error())) return body.error();
+  ASSIGN_OR_RETURN(const std::string bytes,
+                   marker_file_->read_at(0, sealed_header_bytes + marker_body_bytes));
+  const Result<std::string_view> body = unseal_bytes(bytes);
+  if (!body.ok() && body.error().code != ErrorCode::corruption) return body.error();
+  if (!body.ok() || body->size() != marker_body_bytes) {
     return make_error(ErrorCode::recovering,
                       "there is no restart marker, as after a reboot or at the first start");
   }
@@ -131,21 +134,23 @@ void Ballot::write_marker() {
 }
 
 Task<> Ballot::run_writer() {
-  FileSystem& file_system = runtime_.get_file_system();
   while (true) {
     while (durable_ == current_) co_await vote_changed_.wait();
     const Vote vote = current_;
     std::string body;
     append_little_endian(body, vote.term);
-    body.append(vote.voted_name);
+    body.append(vote.voted_name).resize(slot_bytes - sealed_header_bytes);
+    AlignedBuffer buffer;
+    buffer.reset(slot_bytes).append(seal_bytes(body));
     const Status written = co_await run_in_background(runtime_, Lane::log, [&] {
-      return replace_file(file_system, vote_path_, seal_bytes(body));
+      return vote_file_->write_at(next_slot_ * slot_bytes, buffer.get_bytes());
     });
     if (!written.ok()) {
       runtime_.stop_on_fatal_error("cannot write the vote: " + written.error().message);
       co_return;
     }
     durable_ = vote;
+    next_slot_ = (next_slot_ + 1) % slot_count;
     write_marker();
     vote_written_.notify_all();
   }

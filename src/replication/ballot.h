@@ -1,9 +1,11 @@
 #pragma once
 
 #include <memory>
+#include <optional>
 #include <string>
 
 #include "replication/log/outline.h"
+#include "replication/log/segment.h"
 #include "replication/options.h"
 #include "runtime/file_system.h"
 #include "runtime/task_group.h"
@@ -27,7 +29,7 @@ class Ballot {
   Term get_term() const { return current_.term; }
   // Empty if this member has not voted in the term.
   const std::string& get_voted_name() const { return current_.voted_name; }
-  // Takes effect at once. Send nothing that depends on it before wait_until_durable returns.
+  // Takes effect at once. Nothing may rely on it before wait_until_durable returns.
   void set_vote(Term term, std::string voted_name);
   Task<> wait_until_durable();
 
@@ -43,7 +45,8 @@ class Ballot {
     Term term{};
     std::string voted_name;
 
-    bool operator==(const Vote&) const = default;
+    // A later vote compares greater.
+    auto operator<=>(const Vote&) const = default;
   };
 
   Status read_files();
@@ -52,8 +55,9 @@ class Ballot {
   Task<> run_writer();
 
   Runtime& runtime_;
-  std::string vote_path_;
-  std::string marker_path_;
+  const Options& options_;
+  std::optional<SynchronousFile> vote_file_;
+  std::size_t next_slot_ = 0;
   std::unique_ptr<File> marker_file_;
   Vote current_;
   Vote durable_;

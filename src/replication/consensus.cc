@@ -241,9 +241,9 @@ Task<std::optional<UnanimousVotes>> Consensus::run_election(Duration retry_delay
   request.set_is_transfer(is_transfer);
   enter_term(Term{request.term()}, state_.name);
   state_.role = Role::candidate;
-  co_await state_.ballot.wait_until_durable();
-  if (state_.role != Role::candidate) co_return std::nullopt;
+  // This member's vote is synced while the others sync theirs. It counts only afterwards.
   ElectionResult result = co_await collect_votes(state_, request, retry_delay);
+  co_await state_.ballot.wait_until_durable();
   observe_term(result.highest_term);
   if (!result.is_won || state_.role != Role::candidate) co_return std::nullopt;
   co_return std::move(result.unanimous_votes);

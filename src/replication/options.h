@@ -41,7 +41,7 @@ struct Options {
   bool prewrite_segments = true;
   // Writes the log with O_DIRECT and O_DSYNC in place of a write and fdatasync.
   bool use_direct_io = true;
-  // Applied entries kept in memory for lagging followers and for migrations.
+  // Applied entries kept in memory for lagging followers.
   std::uint64_t log_cache_bytes = 4 * mebibyte;
   // Replica::has_capacity is false while this many bytes are appended but not applied or not
   // synced.

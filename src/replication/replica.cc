@@ -70,13 +70,6 @@ Task<Status> Replica::wait_for_commit(LogPosition position, MonotonicTime deadli
   co_return std::move(primary).error();
 }
 
-Task<Result<LogPosition>> Replica::commit_entry(std::string payload, MonotonicTime deadline) {
-  CO_ASSIGN_OR_RETURN(const LogPosition position,
-                      append_entry(std::move(payload), Urgency::immediate));
-  CO_RETURN_IF_ERROR(co_await wait_for_commit(position, deadline));
-  co_return position;
-}
-
 Task<Status> Replica::wait_for_barrier(Term term, MonotonicTime deadline) {
   CO_ASSIGN_OR_RETURN(const auto primary, find_role(*consensus_, term));
   Status committed = co_await primary->wait_for_commit(get_last_position().index, deadline);
@@ -142,15 +135,6 @@ Task<Status> Replica::prepare_follower_read(HybridTime after_time, MonotonicTime
   co_return readable;
 }
 
-Task<Status> Replica::wait_for_time(HybridTime time, MonotonicTime deadline) {
-  if (is_serving() && get_applied_time() >= time) co_return Status();
-  co_return co_await consensus_->catch_up(time, deadline);
-}
-
-Task<Status> Replica::wait_until_current(MonotonicTime deadline) {
-  return consensus_->catch_up(HybridTime{}, deadline);
-}
-
 bool Replica::is_serving() const {
   const ReplicaState& state = consensus_->get_state();
   return state.is_started && !state.is_rebuilding && !state.ballot.is_recovering();
@@ -171,21 +155,6 @@ LogPosition Replica::get_last_position() const {
 
 Task<Status> Replica::wait_for_applied(LogIndex index, MonotonicTime deadline) {
   return consensus_->get_applier().wait_until_applied(index, deadline);
-}
-
-Task<Result<std::vector<Entry>>> Replica::read_applied_entries(LogIndex first_index,
-                                                               std::size_t max_bytes) {
-  std::vector<Entry> entries;
-  const ReplicaState& state = consensus_->get_state();
-  if (first_index > get_applied_index()) co_return entries;
-  if (state.is_rebuilding)
-    co_return make_error(ErrorCode::log_trimmed, "{} is rebuilding", state.name);
-  const std::shared_ptr<Log> log = state.log;
-  CO_ASSIGN_OR_RETURN(const std::vector<EntryPointer> shared_entries,
-                      co_await log->read_entries(first_index, get_applied_index(), max_bytes));
-  entries.reserve(shared_entries.size());
-  for (const EntryPointer& entry : shared_entries) entries.push_back(*entry);
-  co_return entries;
 }
 
 Task<Status> Replica::transfer_leadership(MonotonicTime deadline) {

@@ -2,7 +2,6 @@
 
 #include <memory>
 #include <string>
-#include <vector>
 
 #include "replication/administration.pb.h"
 #include "replication/options.h"
@@ -62,8 +61,6 @@ class Replica {
   // Suspends until the entry, which this member appended, is committed and applied here. Fails
   // with not_primary or timeout, both with outcome_unknown.
   Task<Status> wait_for_commit(LogPosition position, MonotonicTime deadline);
-  // append_entry with Urgency::immediate, then wait_for_commit.
-  Task<Result<LogPosition>> commit_entry(std::string payload, MonotonicTime deadline);
   // For an answer that observed uncommitted writes in `term` but appends nothing: suspends until
   // all entries so far are applied, then confirms leadership.
   Task<Status> wait_for_barrier(Term term, MonotonicTime deadline);
@@ -86,10 +83,6 @@ class Replica {
   // primary to advance an idle log. Refuses early if the primary does not answer.
   Task<Status> prepare_follower_read(HybridTime after_time, MonotonicTime deadline,
                                      Duration max_lag = {});
-  // In any role: suspends until get_applied_time() >= `time`, advancing an idle log.
-  Task<Status> wait_for_time(HybridTime time, MonotonicTime deadline);
-  // In any role: suspends until this member has applied all that was committed before the call.
-  Task<Status> wait_until_current(MonotonicTime deadline);
   // False while the member starts, recovers or rebuilds; its applied state must not be served then.
   bool is_serving() const;
 
@@ -100,10 +93,6 @@ class Replica {
   LogPosition get_last_position() const;
   // Suspends until get_applied_index() >= `index`. Fails with timeout.
   Task<Status> wait_for_applied(LogIndex index, MonotonicTime deadline);
-  // Returns consecutive applied entries of every kind from `first_index`: about `max_bytes`, and at
-  // least one unless first_index > get_applied_index(). Fails with log_trimmed.
-  Task<Result<std::vector<Entry>>> read_applied_entries(LogIndex first_index,
-                                                        std::size_t max_bytes);
 
   // Completes pending writes, then hands leadership to a follower. Succeeds at once on a follower.
   // Fails with operation_failed, and stays primary, if no follower can take over.

@@ -8,7 +8,6 @@ namespace {
 
 constexpr std::uint64_t format_version = 1;
 constexpr std::size_t checksum_bytes = 8;
-constexpr std::size_t seal_size = checksum_bytes + sizeof(format_version);
 
 // Fills in the checksum of the header or record that spans from `start` to the end of `output`.
 void store_checksum(std::string& output, std::size_t start, std::uint64_t salt) {
@@ -36,7 +35,7 @@ std::string seal_bytes(std::string_view body) {
 }
 
 Result<std::string_view> unseal_bytes(std::string_view bytes) {
-  if (bytes.size() < seal_size || !has_valid_checksum(bytes, 0)) {
+  if (bytes.size() < sealed_header_bytes || !has_valid_checksum(bytes, 0)) {
     return make_error(ErrorCode::corruption, "checksum mismatch");
   }
   const auto version = load_little_endian<std::uint64_t>(bytes.data() + checksum_bytes);
@@ -45,7 +44,7 @@ Result<std::string_view> unseal_bytes(std::string_view bytes) {
                       "the replication files have format version {}, but this release reads {}",
                       version, format_version);
   }
-  return bytes.substr(seal_size);
+  return bytes.substr(sealed_header_bytes);
 }
 
 std::string encode_segment_header(const SegmentHeader& header) {
@@ -60,7 +59,8 @@ Result<SegmentHeader> decode_segment_header(std::string_view bytes) {
   if (bytes.size() < segment_header_bytes) {
     return make_error(ErrorCode::corruption, "a segment has only {} bytes", bytes.size());
   }
-  ASSIGN_OR_RETURN(const std::string_view body, unseal_bytes(bytes.substr(0, segment_header_bytes)));
+  ASSIGN_OR_RETURN(const std::string_view body,
+                   unseal_bytes(bytes.substr(0, segment_header_bytes)));
   return SegmentHeader{
       load_little_endian<std::uint64_t>(body.data()),
       {load_little_endian<LogIndex>(body.data() + 8), load_little_endian<Term>(body.data() + 16)}};

@@ -18,6 +18,7 @@
 // its predecessor directly or starts at the next multiple of direct_io_alignment.
 namespace waybill::replication {
 
+inline constexpr std::size_t sealed_header_bytes = 16;
 inline constexpr std::size_t segment_header_bytes = 40;
 inline constexpr std::size_t record_header_bytes = 40;
 // The salt of records in a pull reply.
