@@ -218,14 +218,36 @@ function* checkBoundedFollowerReads(index) {
 }
 
 /**
+ * Returns true if an index of the operation's collection may have been dropped while it ran.
+ * @param {HistoryIndex} index
+ * @param {Operation} operation
+ */
+function overlapsIndexDrop(index, { collection, start, end, follower }) {
+  const earliest = start - (follower ? index.followerLagMs : 0);
+  return index.operations.some(
+    (one) =>
+      one.command === 'dropIndexes' &&
+      one.collection === collection &&
+      one.start < end &&
+      (one.end > earliest || one.outcome === 'unknown'),
+  );
+}
+
+/**
+ * @param {HistoryIndex} index
  * @param {Operation} operation
  * @param {import('./history.js').Attempt} attempt
  */
-function isDocumentedError({ action, collection, keys, retryable }, attempt) {
+function isDocumentedError(index, operation, attempt) {
+  const { action, collection, keys, retryable } = operation;
   const { code, labels, duplicate } = attempt;
   if (code === undefined) return true;
   if (code === 262 && retryable) return labels?.includes('RetryableWriteError');
-  if (code === 175) return collection === 'recreated';
+  if (code === 175)
+    return (
+      collection === 'recreated' ||
+      (/index/.test(attempt.error ?? '') && overlapsIndexDrop(index, operation))
+    );
   if (code === 225) return duplicate;
   if (code === 11000) return action === 'upsert' || (duplicate && collection === 'recreated');
   // A restarted router has lost its cursors.
@@ -249,7 +271,7 @@ function* checkRefuseDontGuess(index) {
       yield { message: `event ${event} was reported as not applied, but was read`, operation };
     }
     if (action === 'administer' || action === 'drop') continue;
-    const attempt = operation.attempts.find((one) => !isDocumentedError(operation, one));
+    const attempt = operation.attempts.find((one) => !isDocumentedError(index, operation, one));
     if (attempt)
       yield { message: `undocumented error ${attempt.code}: ${attempt.error}`, operation };
   }

@@ -165,6 +165,10 @@ const cases = {
     'an internal error that reaches a client': [13388, 262].map((code) => [
       buildRead(null, { outcome: 'unknown', attempts: [{ router: 0, error: 'failed', code }] }),
     ]),
+    'a scan that is killed without an index drop': [15, 25].map((end) => [
+      { action: 'administer', command: 'dropIndexes', keys: [], end },
+      buildRead(null, { outcome: 'unknown', attempts: [{ error: 'index dropped', code: 175 }] }),
+    ]),
     'a timeout without the retry label': [[], ['RetryableWriteError']].map((labels) => [
       buildAppend(2, { ...unknown, retryable: true, attempts: [{ code: 262, labels }] }),
     ]),

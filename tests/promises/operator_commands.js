@@ -11,6 +11,8 @@ import { listKeys } from './workload.js';
 /** @typedef {import('./history.js').Operation} Operation */
 
 const restoredCollections = ['permanent', 'churn'];
+/** A backup whose cut was lost in a restart waits a minute before it fails. */
+const backupTimeoutMs = 15_000;
 
 export class OperatorCommands {
   /** @type {{directory: string, operation: Operation}[]} */
@@ -29,7 +31,9 @@ export class OperatorCommands {
   #runCommand(session, action, ...argumentList) {
     return session.run({ action, command: argumentList[0], collection: '', keys: [] }, async () => {
       const command = startProcess(waybillBinary, [...argumentList, ...this.clusterArguments]);
-      const { exitCode, stdout, stderr } = await command.result;
+      const timeoutMs = action === 'compare' ? 120_000 : backupTimeoutMs;
+      const timer = setTimeout(() => command.child.kill('SIGKILL'), timeoutMs);
+      const { exitCode, stdout, stderr } = await command.result.finally(() => clearTimeout(timer));
       return exitCode === 0 ? {} : { outcome: 'unknown', output: stdout + stderr };
     });
   }
