@@ -17,6 +17,11 @@
 #include "storage/nonblocking_file_system.h"
 #include "storage/space_reclaimer.h"
 
+#ifdef __SANITIZE_THREAD__
+// Debian's RocksDB is not instrumented, so ThreadSanitizer cannot see its atomic operations.
+extern "C" const char* __tsan_default_suppressions() { return "race:rocksdb::\nmutex:rocksdb::\n"; }
+#endif
+
 namespace waybill::storage {
 namespace {
 
