@@ -9,6 +9,8 @@ import { findUnexplainedOperation, ObservedVersions } from './linearizability.js
 
 /** The tolerated difference between clock rates, by which the follower lag bound scales. */
 const clockDriftMargin = 0.1;
+/** How long a router keeps retrying a command without maxTimeMS. */
+const requestTimeoutMs = 10_000;
 /** Codes that drivers retry, overload, and an expired maxTimeMS. */
 const retryableCodes = [
   6, 7, 89, 91, 134, 189, 262, 9001, 10107, 11600, 11602, 13435, 13436, 462, 50,
@@ -229,7 +231,7 @@ function overlapsIndexDrop(index, { collection, start, end, follower }) {
       one.command === 'dropIndexes' &&
       one.collection === collection &&
       one.start < end &&
-      (one.end > earliest || one.outcome === 'unknown'),
+      one.end + (one.outcome === 'unknown' ? requestTimeoutMs : 0) > earliest,
   );
 }
 

@@ -8,8 +8,9 @@ import { test } from 'node:test';
 import { setTimeout as sleep } from 'node:timers/promises';
 import { startCluster } from '../harness/cluster.js';
 import { waitUntil } from '../harness/process.js';
+import { listRanges, moveRange } from '../harness/sharding.js';
 import { checkHistory, summarizeHistory } from './checkers.js';
-import { readHistory } from './history.js';
+import { databaseName, readHistory } from './history.js';
 import { Recorder } from './recorder.js';
 import { pickRandom } from './session.js';
 
@@ -155,8 +156,15 @@ test('routers serve through shard failovers while the config service is down', (
   checkUnderFaults(context, async (cluster, recorder) => {
     // Gives each router the map of each collection.
     await recorder.scanCollections();
-    recorder.startWorkload(16);
+    // Makes the maps of the other routers stale.
+    const client = await cluster.connect({ router: 0 });
+    const namespace = `${databaseName}.permanent`;
+    for (const range of await listRanges(client, namespace)) {
+      const toShard = pickRandom(shardNames.filter((name) => name !== range.shard));
+      await moveRange(client, namespace, range, toShard);
+    }
     await restartNodes(cluster, await cluster.getMembers('config'), async () => {
+      recorder.startWorkload(16);
       for (const name of shardNames) await cluster.killNodes(await cluster.waitForPrimary(name));
       await recorder.writeToEveryShard();
       await recorder.scanCollections();

@@ -1,0 +1,41 @@
+# An independent check of the promises
+
+## Problem
+
+The simulator and its checkers were written together with the protocol, so they can share its blind spots, and they never
+run RocksDB, epoll, TLS or a real driver. The check in `tests/promises` was written from the promises and the manual alone.
+
+## Options
+
+| Option | Result |
+|---|---|
+| Pairwise rules over the order of events in each list | Rejected on paper: deletes, drops and unknown outcomes each need special cases, and a missed case is a silent gap |
+| Search all orders per key, with the observed lists as the only possible states | Chosen. 153,154 operations are checked in 12 s on a 2-core machine. Follower reads fit the same search, with an earlier start and a predecessor in their session. |
+| Let the driver retry | Rejected: the history would lack the attempts, so "refused" could not be told from "unknown" |
+| Unconditional deletes | Rejected: one delete with an unknown outcome could explain any later lost document. Deletes name the documents that they may remove. |
+
+## What the runs found
+
+| Commit | Faults on separate machines | Operations | Violations |
+|---|---|---|---|
+| Before 933929f | Power loss, wiped and old disks, partitions, slow disks, one at a time | 164,430 | 0 |
+| 933929f | The same, overlapping, and clock jumps | 153,154 | 0 |
+| 9fd1203 | Corrupt and full disks, power loss, partitions, clock jumps, 18 backups | 244,639 | 0 |
+
+No history held a wrong answer. Two things contradicted the manual:
+
+- A member that met a corrupt block while it applied a log entry exited, but did not set the data aside at its next
+  start, and exited again. Only the logs of the third run showed it; clients were served by the other two members.
+- A scan whose index is dropped gets code 175, as in MongoDB. The manual gave that code only for dropped collections. The
+  checker now accepts it when a `dropIndexes` of that collection overlaps the scan.
+
+## Wrong guesses
+
+- **Sessions that pick routers at random are enough.** Once one router or shard is cut off, every session soon waits for
+  it, so little traffic reaches the old primary or a stale follower. Sessions with a fixed router and a 100 ms timeout
+  were added. Checking the second run against a lag bound of 1,000 ms in place of the cluster's 2,000 ms reports one
+  violation, so the history does reach stale followers, but rarely.
+- **An index look-up returns keys of one group only.** A whole-collection `updateMany` puts one event into every
+  document, and the recorder's first version reported that as a violation. A look-up now lists the keys of the write.
+- **A backup fails promptly when a whole set restarts.** One local run took about a minute longer for such a backup. The
+  recorder ends a backup after 15 s.
