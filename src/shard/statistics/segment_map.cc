@@ -11,9 +11,11 @@ void SegmentMap::add_size(std::string_view key, Size change) {
   if (key < segment.max) segment.size = segment.size + change;
 }
 
-void SegmentMap::insert_segment(const MeasuredInterval& measured) {
+void SegmentMap::insert_segment(const MeasuredInterval& measured, std::int64_t max_bytes) {
   remove_segments(measured.interval);
-  segments_[measured.interval.min] = {measured.interval.max, measured.size, measured.size.bytes};
+  // A segment within the limit is divided again when the limit falls with the shard's total.
+  const std::int64_t indivisible_bytes = measured.size.bytes > max_bytes ? measured.size.bytes : 0;
+  segments_[measured.interval.min] = {measured.interval.max, measured.size, indivisible_bytes};
 }
 
 void SegmentMap::remove_segments(const KeyInterval& interval) {

@@ -32,8 +32,8 @@ class SegmentMap {
  public:
   // Adds `change` to the segment of `key`, if there is one.
   void add_size(std::string_view key, Size change);
-  // Replaces the segments that overlap `measured`.
-  void insert_segment(const MeasuredInterval& measured);
+  // Replaces the segments that overlap `measured`. Above `max_bytes` it counts as indivisible.
+  void insert_segment(const MeasuredInterval& measured, std::int64_t max_bytes);
   void remove_segments(const KeyInterval& interval);
   void remove_unowned_segments(const IntervalSet& owned);
   // Joins adjacent segments that together hold at most `max_bytes`.

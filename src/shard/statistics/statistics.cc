@@ -152,7 +152,8 @@ Task<Status> Statistics::measure_segments(const Collection& collection, KeyInter
   CO_RETURN_IF_ERROR(pieces);
   if (measurement.is_void) co_return Status();
 
-  for (const MeasuredInterval& piece : *pieces) account.segments.insert_segment(piece);
+  const std::int64_t limit = get_segment_limit(account);
+  for (const MeasuredInterval& piece : *pieces) account.segments.insert_segment(piece, limit);
   for (const auto& [index, key, change] : measurement.changes) {
     if (index > snapshot_index && key < pieces->back().interval.max)
       account.segments.add_size(key, change);
