@@ -1,0 +1,52 @@
+# Moving a range through the log
+
+## Problem
+
+A 64 MB range should move at 150 MB/s or more when unthrottled, hold no request for more than 10 ms, and raise other
+ranges' p99 by at most 20%.
+
+## How the recipient learns of changes
+
+The design has it copy a snapshot and then read the donor's log. I replaced both:
+
+- The donor collects committed changes to the range in memory as it applies them, keeping the last value of each key. A
+  log window of a few megabytes cannot end the migration, a hot document is shipped once per chunk, and nothing rereads
+  entries of other ranges. The memory is capped, and a donor's failover aborts the migration in either design.
+- Changes are whole values, so each chunk of the copy can come from the current state. No snapshot is pinned.
+
+The last chunk and "prepared" are one log entry, and the recipient proposes the commit itself. The pause is then four
+commits: fence, prepared, the config service's decision, and the two shards' decisions in parallel.
+
+## Chunks
+
+`benchmarks/migration.js --rounds 1 --duration 7` on an otherwise idle 32-core host, commit 13f82dc, unthrottled: 2,000
+operations per second on the moving range and 20,000 on others. Three alternating runs. At that commit one chunk
+committed while the next was fetched.
+
+| | No move | 512 KiB chunks | 128 KiB chunks |
+|---|---|---|---|
+| Speed, median of each run, MB/s | | 157, 153, 127 | 96, 83, 72 |
+| Longest request to the range, ms | 3.6 to 7.5 | 8.9, 13.3, 11.9 | 5.5, 7.6, 8.7 |
+| Other ranges' read p99, ms | 0.96 to 1.52 | 2.24, 2.18, 2.40 | 2.98, 1.30, 1.58 |
+| Other ranges' write p99, ms | 3.0 to 3.7 | 7.2, 8.3, 8.2 | 6.2, 5.3, 8.0 |
+
+Neither size met all three targets. I had estimated 250 MB/s from the cost of copying bytes, but the speed followed the
+commit latency: about 3.4 ms per large chunk and 1.6 ms per small one. Large chunks also delay the requests behind them.
+
+So commit 63222af keeps four chunks of 256 KiB in flight and lets them share the clients' log syncs. A throttled copy,
+which is what the balancer runs, sends one small chunk per millisecond instead of a large one now and then.
+
+These two changes have not been timed on an idle host.
+
+## Ingesting SST files
+
+Not built, so not raced. The reference measurements put the export of 64 MB at 365 ms, which is 180 MB/s before any
+transfer, and about what the log achieves. The files would also have to reach a majority of the recipient and be ingested
+at one log position on each member, which is a second replication protocol. What it could save is the followers' work per
+document, and with it some of the effect on other ranges.
+
+## What the simulator found
+
+A step that stages a chunk is repeated if a read misses the cache. I read every input first and then moved the documents
+out of the chunk, assuming that a key read once stays readable within the step. It does not, so the repeated step stored
+empty documents: data loss in about 1% of seeds. Staging is now idempotent and relies on no such assumption.
