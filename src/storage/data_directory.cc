@@ -78,7 +78,7 @@ Result<OpenedEngine> DataDirectory::open_current_engine() {
   RETURN_IF_ERROR(remove_obsolete_generations());
   RETURN_IF_ERROR(file_system_.create_directories(get_engine_path()));
 
-  if (!file_system_.path_exists(get_damage_marker_path())) {
+  if (!file_system_.path_exists(get_damage_marker_path(generation_))) {
     Result<OpenedEngine> opened = open_engine(get_engine_path());
     if (opened.ok() || opened.error().code != ErrorCode::corruption) return opened;
   }
@@ -133,20 +133,20 @@ Status DataDirectory::remove_obsolete_generations() {
   return {};
 }
 
-Status DataDirectory::mark_damaged() {
-  return replace_file(file_system_, get_damage_marker_path(), "");
+Status DataDirectory::mark_damaged(std::uint64_t generation) const {
+  return replace_file(file_system_, get_damage_marker_path(generation), "");
 }
 
 std::string DataDirectory::get_engine_path() const {
   return fmt::format("{}/{}{}", path_, engine_prefix, generation_);
 }
 
-std::string DataDirectory::get_damage_marker_path() const {
-  return fmt::format("{}/damaged-{}", path_, generation_);
+std::string DataDirectory::get_damage_marker_path(std::uint64_t generation) const {
+  return fmt::format("{}/damaged-{}", path_, generation);
 }
 
 Result<OpenedEngine> DataDirectory::open_engine(const std::string& path) {
-  OpenedEngine opened;
+  OpenedEngine opened{.generation = generation_};
   ASSIGN_OR_RETURN(opened.engine, engine_factory_(path, engine_cache_bytes_));
   opened.snapshot = create_owning_snapshot(opened.engine);
   ASSIGN_OR_RETURN(const Value metadata, opened.snapshot->get({}, ReadMode::blocking));
@@ -160,7 +160,7 @@ Status DataDirectory::replace_corrupt_generation() {
   RETURN_IF_ERROR(file_system_.remove_path(path_ + "/corrupt"));
   RETURN_IF_ERROR(file_system_.rename_path(get_engine_path(), path_ + "/corrupt"));
   RETURN_IF_ERROR(file_system_.sync_directory(path_));
-  RETURN_IF_ERROR(file_system_.remove_path(get_damage_marker_path()));
+  RETURN_IF_ERROR(file_system_.remove_path(get_damage_marker_path(generation_)));
   ++generation_;
   return file_system_.create_directories(get_engine_path());
 }

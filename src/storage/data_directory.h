@@ -26,6 +26,7 @@ struct OpenedEngine {
   std::shared_ptr<Engine> engine;
   std::shared_ptr<const EngineSnapshot> snapshot;
   AppliedPosition position;
+  std::uint64_t generation = 0;
   bool was_reset_after_corruption = false;
 };
 
@@ -35,7 +36,7 @@ std::string encode_metadata(const AppliedPosition& position);
 // Returns a snapshot that keeps `engine` open.
 std::shared_ptr<const EngineSnapshot> create_owning_snapshot(const std::shared_ptr<Engine>& engine);
 
-// The files of a Store. Every method but get_staging_path blocks; none may run concurrently.
+// The files of a Store. Every method but get_staging_path blocks; most may not run concurrently.
 //
 //   engine-<generation>/   the highest generation is current, so a rename installs a checkpoint
 //   staging/               a checkpoint that is being received
@@ -56,12 +57,12 @@ class DataDirectory {
   // Makes the verified checkpoint the current generation. After a failure, either may be current.
   Result<OpenedEngine> install_verified_checkpoint();
   Status remove_obsolete_generations();
-  // Makes the next open_current_engine set the current generation aside.
-  Status mark_damaged();
+  // Makes the next open_current_engine set `generation` aside, if it is still current. Thread-safe.
+  Status mark_damaged(std::uint64_t generation) const;
 
  private:
   std::string get_engine_path() const;
-  std::string get_damage_marker_path() const;
+  std::string get_damage_marker_path(std::uint64_t generation) const;
   Result<OpenedEngine> open_engine(const std::string& path);
   Status replace_corrupt_generation();
 

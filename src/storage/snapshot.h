@@ -56,8 +56,8 @@ class Snapshot {
   Layer active_;
   Layer frozen_;
   std::shared_ptr<const EngineSnapshot> base_;
-  // Changes when a checkpoint replaces the engine.
-  std::uint64_t install_count_ = 0;
+  // Of the engine; rises when a checkpoint replaces it.
+  std::uint64_t generation_ = 0;
 };
 
 }  // namespace waybill::storage

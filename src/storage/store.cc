@@ -165,7 +165,7 @@ void Store::adopt_engine(OpenedEngine opened) {
   state_.base_ = std::move(opened.snapshot);
   state_.active_.take_content();
   state_.position_ = durable_position_ = opened.position;
-  ++state_.install_count_;
+  state_.generation_ = opened.generation;
   replay_bytes_ = 0;
   cache_.invalidate_range({});
   // A member that installs a checkpoint serves no new request, so few keys are pinned, if any.
@@ -188,7 +188,7 @@ Task<> Store::run_write_back() {
       co_await write_back_due_.wait(write_back_deadline_);
     }
     Status status = co_await write_active_layer();
-    if (!status.ok()) co_return co_await stop_on_engine_error(std::move(status).error());
+    if (!status.ok()) co_return stop_on_engine_error(status.error());
   }
 }
 
@@ -225,12 +225,10 @@ void Store::retire_frozen_layer(std::shared_ptr<const EngineSnapshot> base) {
   layer_written_.notify_all();
 }
 
-Task<> Store::stop_on_engine_error(Error error) {
-  if (error.code == ErrorCode::corruption) {
-    // If the marker cannot be written, the next process finds the damage again.
-    (void)co_await run_in_background(runtime_, Lane::storage,
-                                     [&] { return directory_.mark_damaged(); });
-  }
+void Store::stop_on_engine_error(const Error& error) {
+  // This blocks the loop, so that no caller can stop the node before the marker exists. If it
+  // cannot be written, the next process finds the damage again.
+  if (error.code == ErrorCode::corruption) (void)directory_.mark_damaged(state_.generation_);
   runtime_.stop_on_fatal_error("storage failed: " + error.to_string());
 }
 

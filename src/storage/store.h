@@ -98,7 +98,7 @@ class Store {
   Task<Status> load_pinned_keys(const Pin& pin);
   bool is_write_back_due() const;
   Task<> run_write_back();
-  Task<> stop_on_engine_error(Error error);
+  void stop_on_engine_error(const Error& error);
   Task<Status> write_active_layer();
   void retire_frozen_layer(std::shared_ptr<const EngineSnapshot> base);
 

@@ -139,14 +139,14 @@ Task<Status> Store::load_pinned_keys(const Pin& pin) {
   // Without the layers, whose pages a snapshot would make the next apply() copy.
   Snapshot snapshot;
   snapshot.base_ = state_.base_;
-  snapshot.install_count_ = state_.install_count_;
+  snapshot.generation_ = state_.generation_;
   Result<std::vector<Value>> values = co_await run_in_background(
       runtime_, Lane::read, [&] { return read_values(*snapshot.base_, keys); });
   if (!values.ok()) {
     report_read_error(snapshot, values.error());
     co_return std::move(values).error();
   }
-  const bool is_current = snapshot.install_count_ == state_.install_count_;
+  const bool is_current = snapshot.generation_ == state_.generation_;
   for (std::size_t index = 0; index < targets.size(); ++index) {
     // A write-back or an install during the read has already set a newer value.
     if (targets[index]->base_value) continue;
@@ -186,8 +186,8 @@ Task<Result<std::uint64_t>> Store::compute_digest(Snapshot snapshot, KeyRange ra
 
 void Store::report_read_error(const Snapshot& snapshot, const Error& error) {
   if (error.code != ErrorCode::corruption) return;
-  if (snapshot.install_count_ != state_.install_count_) return;
-  tasks_.spawn(stop_on_engine_error(error));
+  if (snapshot.generation_ != state_.generation_) return;
+  stop_on_engine_error(error);
 }
 
 }  // namespace waybill::storage

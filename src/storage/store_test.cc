@@ -220,6 +220,23 @@ TEST(StoreTest, StopsTheNodeWhenAFlushFails) {
   EXPECT_EQ(store->get_durable_index(), 0);
 }
 
+TEST(StoreTest, OpensEmptyAfterAReadReportedCorruption) {
+  World world(1);
+  {
+    SimulatedRuntime runtime(world, "host");
+    const auto store = open_memory_store(runtime, "/data");
+    put_value(*store, "key", "value");
+    ASSERT_TRUE(runtime.run_task(store->flush()).ok());
+    store->report_read_error(store->get_snapshot(), Error{ErrorCode::corruption});
+    EXPECT_TRUE(runtime.get_fatal_error());
+    runtime.lose_power();
+  }
+  SimulatedRuntime runtime(world, "host");
+  const auto store = open_memory_store(runtime, "/data");
+  EXPECT_TRUE(store->was_reset_after_corruption());
+  EXPECT_EQ(read_content(*store), Model());
+}
+
 TEST(StoreTest, RefusesAnUnknownFormatVersion) {
   World world(1);
   SimulatedRuntime runtime(world, "host");
