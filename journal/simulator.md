@@ -1,0 +1,75 @@
+# The simulator and its checkers
+
+## Problem
+
+The promises have to hold under interleavings that tests on real processes reach too rarely, and a
+failure has to be reproducible. 100,000 seeds had to be affordable, so a seed had to cost well under
+one CPU-second.
+
+## Decisions
+
+**Clients speak the wire protocol to real routers.** The error labels, retries and causal times that
+drivers depend on are then part of what is checked. A seed runs 8 to 23 nodes and completes
+about 1,300 document operations in 0.3 CPU-seconds (mean of 2,500 seeds, on a busy host).
+
+**Every write pushes a unique event, and the model's states are a trie of the lists that clients
+saw.** A general linearizability search is exponential in the number of writes with unknown outcome,
+and about 14% of the operations that are not refused end that way. With the trie, an observed write has exactly one
+possible position, all unobserved lists are one state, and unobserved deletes are interchangeable.
+The reductions could hide a violation, so a test compares the search with an exhaustive one on
+20,000 small histories.
+
+**A follower read is an ordinary read that may take effect up to the lag bound before it starts,**
+but not before its session's previous operation. One search then covers linearizability, the lag
+bound and session order. It also found a bug that separate checkers for primaries and followers
+would have accepted (the second in the table below).
+
+**Faults are triggered by messages as well as by time.** Each internal method is equally likely as a
+trigger, so a step that runs once per migration is hit as often as a pull.
+
+**One child process per seed.** A failed assertion or an endless loop then fails one seed and not
+the batch. A single seed runs in the calling process, for debuggers.
+
+## Bugs found
+
+The first 1,500 seeds had 26 failures, with these causes:
+
+| Bug | Symptom | Fix |
+|---|---|---|
+| The recipient moved a document out of a chunk in a step that ran again after a cache miss | A migration stored an empty document | The step is idempotent |
+| Followers applied an entry that the primary had committed but not applied | A follower read returned a write, and a later primary read did not | Followers are told the primary's applied index |
+| One copy of a duplicated request was refused as overload, and the other executed | A write reported as not applied was applied | A connection executes each call once |
+| A repeat found its twin's uncommitted retry record, then timed out | The same | The outcome is reported as unknown |
+| A router compared `afterClusterTime` with its own wall clock | A final error after another node's clock jumped | The router first learns the cluster's time |
+
+Before any of these, the first test of the simulated network hung. g++ 12.2 miscompiles a coroutine
+that has `co_await` in a condition and no local variable (GCC bug 106188); a source check now
+forbids the construct.
+
+## What passing seeds did not show
+
+After those fixes 8,000 seeds passed with every probe reached. That was weaker evidence than it
+looked: 3 of 25 deliberate bugs survived 600 seeds each.
+
+| Surviving bug | Gap | Change | First caught afterwards |
+|---|---|---|---|
+| The follower lag bound is not checked | Every session was busy, so `afterClusterTime` always refused a lagging follower before the bound mattered | Sessions restart at random | Seed 57 |
+| Reads ignore the fence | No fault kept a healthy donor from learning the decision | Partitions between a shard and the config service; delays by destination | Seed 1,240 |
+| A superseded keyless attempt runs | Two attempts nearly always picked the same document | `findAndModify` sorts by a field that changes | Seed 1,362 |
+
+On a later commit, e16240d, the same three were first caught at seeds 37, 474 and 41, and all 26 bugs
+were caught. The first failing seed is one sample and varies this much, so a run of a few hundred
+seeds says little about these mechanisms.
+
+Line coverage (gcov, 700 seeds, about 95% of the executable lines of replication, routing, shard,
+config and the router's read, write and dispatch code) showed more gaps: `findOne` by shard key,
+projections, upserts without the shard key, a re-keying that fails, and an `updateMany` that fails
+halfway. The workloads now send these. Most of the rest is input validation, users, backups and
+`trust-disk`.
+
+## Wrong guesses
+
+- A keyless update that answered "no match" for an existing document looked like a planner bug. It
+  was the empty document of the first bug above.
+- The check for leftover data failed on five seeds. All had a `removeShard`, and the failures ended
+  when the check skipped unregistered shards: a removed shard is excused from later drops.
