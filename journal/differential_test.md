@@ -1,0 +1,34 @@
+# The differential test and its reference
+
+## Problem
+
+MongoDB's answer is the right answer, but its manual leaves out most corner cases, and parts of its behavior are
+unspecified. A comparison of 1,000,000 commands is useful only if every difference that it prints is a real one.
+
+## The reference
+
+| Option | Result |
+|---|---|
+| Compare through the Node driver | It merges number types and reorders fields called `0` or `1`. When it copied documents it also replaced `_id: null`, which caused most of the first run's 1,518 differences in 20,000 commands. The test now reads raw BSON. |
+| MongoDB with the same indexes | Not used: indexes are created hidden, so constraints apply but answers come from scans. That makes the reference an independent check of Waybill's planner. |
+| MongoDB's optimized pipelines | 2 differences in 300,000 commands came from `$match` being moved before an `$addFields` or an `$unwind` whose output it reads, and others from a rewrite of `$all` that MongoDB could not parse again. The reference now has a barrier after each stage. |
+
+## What it found in Waybill
+
+No difference came from matching, sorting, shard targeting or index bounds. They were in:
+
+- which error is reported when a command has two (update before filter before projection; an operand before a conflict);
+- result types: `$mod` by a whole double, `$add` whose partial sum overflows an int32, the sign of a zero product;
+- the position of an `$elemMatch` projection among computed fields, and of `$unwind`'s index;
+- `$dateToString`'s default format, `$round` of huge decimals, `$pull` with `$not`, `$indexOfCP` of an empty string.
+
+The first run of 1,000,000 commands printed 6 differences of three kinds. Each kind appeared at most three times, so a
+run of 100,000 would probably have missed it.
+
+## Wrong guesses
+
+- That an upsert adds its filter's fields in sorted order. 7.0 uses a hash order, and the reported case from 8.3
+  expects the filter's order, which Waybill follows.
+- That `nModified` means "the bytes changed". MongoDB also counts `$inc` on NaN, `$push` with `$sort` and others. Listing
+  those cases in the test kept failing on new ones; it now accepts a lower count only if that count still includes every
+  document whose bytes changed.
