@@ -55,7 +55,7 @@ Primary, 1,700,000 documents (3.4 GB), 420 MiB cache, first write-back cache, µ
 ## Memory and data beyond the cache
 
 `cache_bytes` is split into layers (at most a quarter), RocksDB's block cache (a fifth) and values. In a real shard
-with 1,000,000 documents (2 GB) and `cache_bytes` of 200 MiB, the members' peak resident memory was 204 to 224 MiB. The
+with 1,000,000 documents (2 GB) and `cache_bytes` of 200 MiB, the members' peak resident memory was 204 to 224 MiB in three runs. The
 main job there, one shard and one router, one run each:
 
 | Case | Server µs per operation |
