@@ -44,16 +44,6 @@ Task<> load_into_cache(storage::Store& store, std::string key) {
   std::ignore = co_await store.get(key);
 }
 
-// On corruption, never completes: the Store marks itself damaged and then stops the node, which
-// rebuilds at its next start. Returning the error would stop the node before the mark is written.
-Task<Status> stop_on_corruption(ShardContext& context, Task<Status> operation) {
-  Status status = co_await operation;
-  if (status.ok() || status.error().code != ErrorCode::corruption) co_return status;
-  context.store.report_read_error(context.store.get_snapshot(), status.error());
-  co_await sleep_until(context.runtime, no_deadline);
-  co_return status;
-}
-
 bool is_patch(const Mutation& mutation) { return mutation.kind == MutationKind::patch; }
 
 // Computes the values of the patches among the mutations of the next entry.
@@ -100,7 +90,7 @@ Task<Status> StateMachine::load_state() {
   context_.shard_key_cache.clear();
   context_.runtime.get_hybrid_clock().observe_time(context_.store.get_applied_position().time);
 
-  co_return co_await stop_on_corruption(context_, load_catalog(context_));
+  co_return co_await load_catalog(context_);
 }
 
 Task<Status> StateMachine::apply_entry(const replication::Entry& entry) {
@@ -113,8 +103,11 @@ Task<Status> StateMachine::apply_entry(const replication::Entry& entry) {
   } else {
     CO_ASSIGN_OR_RETURN(mutations, decode_payload(entry.payload));
     if (std::ranges::any_of(*mutations, is_patch)) {
-      CO_RETURN_IF_ERROR(
-          co_await stop_on_corruption(context_, resolve_patches(context_, *mutations)));
+      const Status status = co_await resolve_patches(context_, *mutations);
+      // A predecessor that the patch does not name is damage too, so the member must rebuild.
+      if (!status.ok())
+        context_.store.report_read_error(context_.store.get_snapshot(), status.error());
+      CO_RETURN_IF_ERROR(status);
     }
   }
   CO_RETURN_IF_ERROR(context_.catalog.apply_mutations(*mutations));
