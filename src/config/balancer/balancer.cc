@@ -79,6 +79,7 @@ Task<Balancer::StatisticsByShard> Balancer::collect_statistics() {
 Task<> Balancer::run_round() {
   const StatisticsByShard statistics = co_await collect_statistics();
   std::vector<messages::CollectionReference> references;
+  references.reserve(context_.catalog.collections.size());
   for (const auto& [name, collection] : context_.catalog.collections) {
     references.push_back(collection.make_reference());
   }
