@@ -35,6 +35,7 @@ to each document 8 to 13%; both look like memory latency.
 | Change | Result |
 |---|---|
 | Prefetch records, keys and values 9, 6 and 3 entries ahead in the write buffer | Scan of 50,000: 30.1 ms before, 29.7 ms after, one run each. Dropped. |
+| RocksDB blocks of 16 KiB in place of 4 KiB | Scan of 200,000: 261 and 358 ms before, 198 and 239 ms after; group: 345 and 392 ms before, 246 and 245 ms after; index build unchanged. Not adopted: every point read that misses the cache would decompress four times as much, and that cost was not measured. |
 | Index builds copy only the indexed fields, and log 1,024 documents per entry in place of 256 | 9.6 to 14 µs per document at 50,000 before; 4.5 to 8 µs at 20,000 after. The sizes differ and the two changes were not timed apart, so this is weak evidence. Kept. |
 
 An index build still inserts each entry through the log and the write buffer of all three members, where MongoDB sorts
