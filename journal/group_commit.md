@@ -1,0 +1,46 @@
+# Few syncs and few messages per write
+
+## Problem
+
+One shard takes 2,500 writes per second at peak, so writes rarely arrive together. A sync costs about 70 µs of CPU on each
+of three members, and every message wakes a thread, against a budget of about 45 µs per operation.
+
+## Batching
+
+Counts from a simulated replica set: 25,000 Poisson arrivals at 2,500 per second, syncs of 150 to 300 µs, one-way latency of
+50 to 250 µs. Each row adds one change to the row above.
+
+| Variant | Syncs per write | Messages per write | p50 | p99 |
+|---|---|---|---|---|
+| Sync whatever has arrived | 2.41 | 3.22 | 0.93 ms | 1.33 ms |
+| Batches 1.5 ms apart while writers overlap | 0.80 | 1.06 | 1.58 ms | 2.41 ms |
+| **The slower follower gets a batch every 20 ms** | 0.55 | 0.57 | 1.63 ms | 2.50 ms |
+| Batches 3 ms apart | 0.29 | 0.31 | 2.37 ms | 3.93 ms |
+
+A pull is both the acknowledgement of one batch and the request for another, so a batch costs two messages per follower.
+Deferring a follower makes a commit wait for two particular disks. So a batch that is uncommitted after one interval goes
+to both followers, and deferral stops for 200 batches.
+
+## On real processes
+
+`benchmarks/replication.js --duration 3`: one shard, 12,500 operations/s open loop, median (range) of 3 alternating runs.
+Each row differs from the default by what it names. The 32-core host was shared, with a load average of 25 to 50.
+
+| Variant | Members' CPU, µs per operation | Syncs per write | Write p50, ms | Write p99, ms |
+|---|---|---|---|---|
+| **Default** | 56.7 (44.5-58.8) | 0.65 (0.58-0.66) | 2.8 (2.8-5.6) | 5.1 (4.1-29) |
+| No batching delay, no deferral | 54.3 (51.3-87.7) | 0.77 (0.71-1.39) | 6.6 (2.6-7.8) | 29 (4.2-39) |
+| No deferral | 61.2 (55.8-64.6) | 0.74 (0.70-0.74) | 2.8 (2.8-3.0) | 9.1 (6.8-15) |
+| Batches 3 ms apart | 44.0 (36.8-46.7) | 0.35 (0.30-0.39) | 3.9 (3.6-4.4) | 6.5 (5.5-11) |
+| Write and `fdatasync`, prewritten | 57.0 (55.7-58.2) | 0.65 (0.65-0.66) | 2.8 (2.6-2.9) | 13 (4.0-17) |
+| Direct I/O, growing files | 71.8 (58.3-80.1) | 0.70 (0.69-0.71) | 2.9 (2.9-3.3) | 6.6 (6.0-29) |
+| Write and `fdatasync`, growing files | 84.6 (63.8-86.0) | 0.71 (0.70-0.71) | 3.1 (2.9-3.4) | 5.8 (4.5-9.9) |
+
+- Prewritten segments save 15 to 28 µs per operation. Direct I/O saves nothing measurable beyond that. It stays on
+  because it keeps a gibibyte of log per member out of the page cache.
+- Deferral saved 12% of the syncs here, not the simulation's 31%. On a busy host, commits often take longer than one
+  interval, which suspends it.
+- The first two rows overlap in CPU: a starved process batches by itself. Two earlier rounds at load averages of 60 to 100
+  had median write latencies of 6 to 150 ms and separated no variant from another. This comparison deserves a quiet host.
+- 3 ms saves about a fifth of the members' CPU, but its p99 missed 5 ms in every run, so 1.5 ms is the default. Where 25 ms
+  is the limit, set `group_commit_interval_ms=3`.

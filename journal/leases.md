@@ -1,0 +1,42 @@
+# Leases, failover time and idle sets
+
+## Problem
+
+Reads must be linearizable, a failover may stall writes for 500 ms, and hundreds of idle replica sets must share two
+cores. Short timeouts serve the second aim and defeat the third.
+
+## Leases against a quorum exchange per read
+
+`benchmarks/replication.js --duration 3`: one shard, 12,500 operations/s, median (range) of 3 alternating runs on a shared
+host with a load average of 25 to 50.
+
+| Variant | Members' CPU, µs per operation | Read p99, ms |
+|---|---|---|
+| **Lease** | 56.7 (44.5-58.8) | 2.6 (2.1-27) |
+| Batched quorum exchange (`use_leases=false`) | 71.0 (65.8-71.6) | 7.6 (5.1-26) |
+
+The lease costs no message: the primary stamps each reply, and the follower echoes the stamp in its next pull. The switch
+is for hosts whose clock rates cannot be trusted.
+
+## Idle sets
+
+A 300 ms timeout needs a heartbeat every 75 ms: 53 messages per second and set. A set without requests instead announces
+one heartbeat per second, which is 4 messages, and lets its lease lapse. That alone would make its failover take 1.3 s. So
+a router's question "who is primary?", a pre-vote or a broken connection makes a follower demand a heartbeat within 150 ms.
+
+Idle heartbeats are too rare to prove a follower's lag, because a pull waits at the primary for up to two of them. A follower
+that cannot prove its lag therefore asks the primary for a confirmed commit index before it refuses a read.
+
+## Failover
+
+`benchmarks/failover.js --documents 50000`: the longest request to the affected shard in ms, median (range) of 3 runs, with
+no client error or retry. The host's load average was 40 to 80, which is why the first column is not near zero.
+
+| Election | Load | No fault | Kill | Pause | Step-down |
+|---|---|---|---|---|---|
+| The vote file is replaced by a rename; the candidate syncs, then the voters do | 50% of peak | 38 (28-47) | 411 (392-431) | 425 (425-440) | 29 (17-43) |
+| **The vote is overwritten in place; all sync at once** | 70% of peak | 66 (29-79) | 359 (339-430) | 368 (339-373) | 52 (44-57) |
+
+The change replaces four serial syncs, two of them of a directory, with one. The rows were not measured alternately or at
+one load, so they do not prove its gain. A step-down was no longer than the longest request without any fault, so this host
+could not show whether it takes under 20 ms. In the simulator it does.
