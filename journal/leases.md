@@ -30,13 +30,15 @@ that cannot prove its lag therefore asks the primary for a confirmed commit inde
 ## Failover
 
 `benchmarks/failover.js --documents 50000`: the longest request to the affected shard in ms, median (range) of 3 runs, with
-no client error or retry. The host's load average was 40 to 80, which is why the first column is not near zero.
+no client error or retry. The host was shared, which is why the "No fault" column is not near zero.
 
-| Election | Load | No fault | Kill | Pause | Step-down |
+| Election | Load; host's load average | No fault | Kill | Pause | Step-down |
 |---|---|---|---|---|---|
-| The vote file is replaced by a rename; the candidate syncs, then the voters do | 50% of peak | 38 (28-47) | 411 (392-431) | 425 (425-440) | 29 (17-43) |
-| **The vote is overwritten in place; all sync at once** | 70% of peak | 66 (29-79) | 359 (339-430) | 368 (339-373) | 52 (44-57) |
+| The vote file is replaced by a rename; the candidate syncs, then the voters do | 50% of peak; 60-80 | 38 (28-47) | 411 (392-431) | 425 (425-440) | 29 (17-43) |
+| **The vote is overwritten in place; all sync at once** | 70% of peak; 40-60 | 66 (29-79) | 359 (339-430) | 368 (339-373) | 52 (44-57) |
+| The same | 70% of peak; 15-25 | 14 (13-18) | 351 (342-352) | 347 (326-356) | 34 (9-40) |
 
 The change replaces four serial syncs, two of them of a directory, with one. The rows were not measured alternately or at
-one load, so they do not prove its gain. A step-down was no longer than the longest request without any fault, so this host
-could not show whether it takes under 20 ms. In the simulator it does.
+one load, so they do not prove its gain. A step-down met the 20 ms target in one run of the last three. In those runs the
+other shards' longest request was 28 ms (9-45), so this host does not show how much of the rest is the step-down itself. In
+the simulator it takes less than 20 ms.
