@@ -220,6 +220,22 @@ function* checkBoundedFollowerReads(index) {
 }
 
 /**
+ * Returns true if a connection to `router` failed while the operation ran. A cursor ends with its
+ * router, but survives migrations and failovers.
+ * @param {HistoryIndex} index
+ * @param {Operation} operation
+ * @param {number} router
+ */
+function overlapsRouterFailure(index, { start, end }, router) {
+  return index.operations.some(
+    (one) =>
+      one.start < end &&
+      one.end > start &&
+      one.attempts.some((attempt) => attempt.router === router && attempt.error && !attempt.code),
+  );
+}
+
+/**
  * Returns true if an index of the operation's collection may have been dropped while it ran.
  * @param {HistoryIndex} index
  * @param {Operation} operation
@@ -241,7 +257,7 @@ function overlapsIndexDrop(index, { collection, start, end, follower }) {
  * @param {import('./history.js').Attempt} attempt
  */
 function isDocumentedError(index, operation, attempt) {
-  const { action, collection, keys, retryable } = operation;
+  const { action, collection, retryable } = operation;
   const { code, labels, duplicate } = attempt;
   if (code === undefined) return true;
   if (code === 262 && retryable) return labels?.includes('RetryableWriteError');
@@ -252,8 +268,7 @@ function isDocumentedError(index, operation, attempt) {
     );
   if (code === 225) return duplicate;
   if (code === 11000) return action === 'upsert' || (duplicate && collection === 'recreated');
-  // A restarted router has lost its cursors.
-  if (code === 43) return (action === 'read' || action === 'lookup') && keys.length > 1;
+  if (code === 43) return overlapsRouterFailure(index, operation, attempt.router);
   return retryableCodes.includes(code);
 }
 

@@ -169,6 +169,10 @@ const cases = {
       { action: 'administer', command: 'dropIndexes', keys: [], end },
       buildRead(null, { outcome: 'unknown', attempts: [{ error: 'index dropped', code: 175 }] }),
     ]),
+    'a cursor that is lost while its router runs': [1, 0].map((router) => [
+      buildRead(null, { outcome: 'unknown', end: 25, attempts: [{ router, error: 'closed' }] }),
+      buildRead(null, { outcome: 'unknown', attempts: [{ router: 0, error: 'lost', code: 43 }] }),
+    ]),
     'a timeout without the retry label': [[], ['RetryableWriteError']].map((labels) => [
       buildAppend(2, { ...unknown, retryable: true, attempts: [{ code: 262, labels }] }),
     ]),
