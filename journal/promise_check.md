@@ -21,11 +21,13 @@ run RocksDB, epoll, TLS or a real driver. The check in `tests/promises` was writ
 | Before 933929f | Power loss, wiped and old disks, partitions, slow disks, one at a time | 164,430 | 0 |
 | 933929f | The same, overlapping, and clock jumps | 153,154 | 0 |
 | 9fd1203 | Corrupt and full disks, power loss, partitions, clock jumps, 18 backups | 244,639 | 0 |
+| 676c23e | All of these, one at a time (`docs/promise_check.md`) | 437,236 | 0 |
 
 No history held a wrong answer. Two things contradicted the manual:
 
 - A member that met a corrupt block while it applied a log entry exited, but did not set the data aside at its next
   start, and exited again. Only the logs of the third run showed it; clients were served by the other two members.
+  Fixed in a0b0bbb.
 - A scan whose index is dropped gets code 175, as in MongoDB. The manual gave that code only for dropped collections. The
   checker now accepts it when a `dropIndexes` of that collection overlaps the scan.
 
