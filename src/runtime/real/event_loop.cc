@@ -1,9 +1,11 @@
 #include "runtime/real/event_loop.h"
 
+#include <poll.h>
 #include <sys/timerfd.h>
 
 #include <algorithm>
 #include <ctime>
+#include <vector>
 
 namespace waybill {
 namespace {
@@ -47,6 +49,7 @@ void EventLoop::modify_descriptor(int descriptor, std::uint32_t events, Pollable
 
 void EventLoop::remove_descriptor(int descriptor, Pollable& owner) {
   control_descriptor(EPOLL_CTL_DEL, descriptor, 0, nullptr);
+  priority_owners_.erase(descriptor);
   for (epoll_event& event : pending_events_) {
     if (event.data.ptr == &owner) event.data.ptr = nullptr;
   }
@@ -83,8 +86,26 @@ void EventLoop::poll_events() {
   pacer_.record_poll(read_boot_clock(), event_count, is_paced && poll_time <= deadline);
 }
 
+void EventLoop::read_priority_descriptors() {
+  // One read takes at most the shared buffer, which is less than the replies to a full turn.
+  constexpr int max_round_count = 8;
+  std::vector<pollfd> descriptors;
+  for (const auto& [descriptor, owner] : priority_owners_)
+    descriptors.push_back({descriptor, POLLIN});
+  for (int round = 0; round < max_round_count && !descriptors.empty(); ++round) {
+    if (::poll(descriptors.data(), descriptors.size(), 0) <= 0) return;
+    std::erase_if(descriptors, [](const pollfd& entry) { return entry.revents != POLLIN; });
+    for (const pollfd& entry : descriptors) {
+      // An earlier handler may have closed it.
+      const auto owner = priority_owners_.find(entry.fd);
+      if (owner != priority_owners_.end()) owner->second->handle_events(EPOLLIN);
+    }
+  }
+}
+
 void EventLoop::run_turn() {
   poll_events();
+  const bool is_saturated = pending_events_.size() == events_.size();
   while (!pending_events_.empty()) {
     const epoll_event event = pending_events_.front();
     pending_events_ = pending_events_.subspan(1);
@@ -92,6 +113,7 @@ void EventLoop::run_turn() {
       static_cast<Pollable*>(event.data.ptr)->handle_events(event.events);
     }
   }
+  if (is_saturated) read_priority_descriptors();
   scheduler_.run_turn(read_boot_clock());
 
   IntrusiveList<Pollable> owners;

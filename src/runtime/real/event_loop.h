@@ -4,6 +4,7 @@
 
 #include <array>
 #include <cstdint>
+#include <map>
 #include <span>
 
 #include "runtime/real/poll_pacer.h"
@@ -33,6 +34,12 @@ class EventLoop {
 
   void add_descriptor(int descriptor, std::uint32_t events, Pollable& owner);
   void modify_descriptor(int descriptor, std::uint32_t events, Pollable& owner);
+  // Epoll serves ready descriptors in rotation. While more are ready than one turn takes, this
+  // added descriptor is still read in every turn, so that replies keep up with the requests that
+  // cause them.
+  void prioritize_descriptor(int descriptor, Pollable& owner) {
+    priority_owners_[descriptor] = &owner;
+  }
   // Also discards the owner's events that were polled but not yet dispatched.
   void remove_descriptor(int descriptor, Pollable& owner);
   void request_end_of_turn(Pollable& owner) {
@@ -47,6 +54,7 @@ class EventLoop {
   void arm_timer(MonotonicTime deadline, MonotonicTime now);
   // Waits for events or for the scheduler's next deadline, and fills pending_events_.
   void poll_events();
+  void read_priority_descriptors();
 
   Scheduler& scheduler_;
   PollPacer pacer_;
@@ -55,6 +63,7 @@ class EventLoop {
   MonotonicTime timer_deadline_ = no_deadline;
   std::array<epoll_event, 256> events_{};
   std::span<epoll_event> pending_events_;
+  std::map<int, Pollable*> priority_owners_;
   IntrusiveList<Pollable> end_of_turn_;
 };
 

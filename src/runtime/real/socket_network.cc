@@ -96,7 +96,7 @@ Result<std::unique_ptr<Listener>> SocketNetwork::listen(const std::string& addre
 }
 
 std::unique_ptr<Stream> SocketNetwork::connect(const std::string& address, Channel channel) {
-  return std::make_unique<SocketStream>(environment_, address, find_tls_context(channel));
+  return std::make_unique<SocketStream>(environment_, address, channel, find_tls_context(channel));
 }
 
 }  // namespace waybill

@@ -33,9 +33,10 @@ SocketStream::SocketStream(const SocketEnvironment& environment, FileDescriptor 
 }
 
 SocketStream::SocketStream(const SocketEnvironment& environment, std::string peer_address,
-                           const TlsContext* tls_context)
+                           Channel channel, const TlsContext* tls_context)
     : environment_(environment),
       peer_address_(std::move(peer_address)),
+      has_priority_(channel == Channel::internal),
       setup_tasks_(environment.runtime) {
   setup_tasks_.spawn_inline(run_connect(tls_context));
 }
@@ -172,6 +173,7 @@ void SocketStream::handle_events(std::uint32_t events) {
       return fail_stream(make_system_error("connect to", peer_address_, error_number));
     }
     was_connected_ = true;
+    if (has_priority_) environment_.loop.prioritize_descriptor(socket_.get(), *this);
     return request_flush();
   }
   if ((events & EPOLLOUT) != 0) request_flush();

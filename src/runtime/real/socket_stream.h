@@ -26,7 +26,7 @@ class SocketStream final : public Stream, Pollable {
   SocketStream(const SocketEnvironment& environment, FileDescriptor socket,
                std::string peer_address, const TlsContext* tls_context);
   // Starts to connect.
-  SocketStream(const SocketEnvironment& environment, std::string peer_address,
+  SocketStream(const SocketEnvironment& environment, std::string peer_address, Channel channel,
                const TlsContext* tls_context);
   ~SocketStream() override;
 
@@ -65,6 +65,8 @@ class SocketStream final : public Stream, Pollable {
   std::size_t sent_bytes_ = 0;
   std::uint32_t interest_ = 0;
   bool was_connected_ = false;
+  // An outgoing connection to another node, whose input finishes work that is in progress.
+  bool has_priority_ = false;
   // Input arrived while paused, so the socket is not polled for more.
   bool is_input_blocked_ = false;
   bool is_delivery_requested_ = false;
