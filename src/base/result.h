@@ -3,7 +3,6 @@
 #include <fmt/core.h>
 
 #include <concepts>
-#include <memory>
 #include <optional>
 #include <string>
 #include <type_traits>
@@ -34,28 +33,6 @@ Error make_error(ErrorCode code, fmt::format_string<Arguments...> format,
   return Error{code, fmt::format(format, std::forward<Arguments>(arguments)...)};
 }
 
-// An optional Error on the heap. It keeps a Status to one word, and so coroutine frames, which have
-// a slot for every temporary, to few cache lines.
-class ErrorBox {
- public:
-  ErrorBox() = default;
-  explicit ErrorBox(Error error) : error_(std::make_unique<Error>(std::move(error))) {}
-  ErrorBox(const ErrorBox& other)
-      : error_(other.error_ ? std::make_unique<Error>(*other.error_) : nullptr) {}
-  ErrorBox(ErrorBox&&) noexcept = default;
-  ErrorBox& operator=(const ErrorBox& other) { return *this = ErrorBox(other); }
-  ErrorBox& operator=(ErrorBox&&) noexcept = default;
-
-  bool has_error() const { return error_ != nullptr; }
-  Error& get_error() const {
-    CHECK(has_error());
-    return *error_;
-  }
-
- private:
-  std::unique_ptr<Error> error_;
-};
-
 // A value or an Error. Accessing the absent alternative aborts.
 template <typename T>
 class [[nodiscard]] Result {
@@ -77,8 +54,8 @@ class [[nodiscard]] Result {
   T* operator->() { return &value(); }
   const T* operator->() const { return &value(); }
 
-  Error& error() & { return std::get<1>(state_).get_error(); }
-  const Error& error() const& { return std::get<1>(state_).get_error(); }
+  Error& error() & { return std::get<1>(state_); }
+  const Error& error() const& { return std::get<1>(state_); }
   Error&& error() && { return std::move(error()); }
 
  private:
@@ -89,7 +66,7 @@ class [[nodiscard]] Result {
     return std::get_if<0>(&self.state_);
   }
 
-  std::variant<T, ErrorBox> state_;
+  std::variant<T, Error> state_;
 };
 
 // Success (default-constructed: `return {};`) or an Error.
@@ -99,14 +76,14 @@ class [[nodiscard]] Result<void> {
   Result() = default;
   Result(Error error) : error_(std::move(error)) {}
 
-  bool ok() const { return !error_.has_error(); }
+  bool ok() const { return !error_.has_value(); }
 
-  Error& error() & { return error_.get_error(); }
-  const Error& error() const& { return error_.get_error(); }
+  Error& error() & { return error_.value(); }
+  const Error& error() const& { return error_.value(); }
   Error&& error() && { return std::move(error()); }
 
  private:
-  ErrorBox error_;
+  std::optional<Error> error_;
 };
 
 using Status = Result<void>;
