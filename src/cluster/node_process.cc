@@ -103,7 +103,6 @@ Status run_node(node::Settings settings) {
   RealRuntime runtime({.node_name = settings.name,
                        .log_level = settings.log_level,
                        .read_thread_count = settings.read_thread_count,
-                       .poll_interval = settings.poll_interval,
                        .handles_termination_signals = true});
   raise_open_file_limit();
   RETURN_IF_ERROR(configure_security(runtime, settings));

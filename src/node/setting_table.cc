@@ -10,9 +10,6 @@ std::vector<Setting> list_process_settings(Settings& settings) {
       {"log_level", &settings.log_level, "debug, info, warning, error or off"},
       {"marker_directory", &settings.marker_directory,
        "Directory on tmpfs for the markers that tell a restart from a reboot"},
-      {"poll_interval_ms", &settings.poll_interval,
-       "Under concurrent traffic, input waits up to this long so that requests share a wake-up; 0 "
-       "disables it"},
       {"shutdown_timeout_ms", &settings.shutdown_timeout,
        "Longest wait of a stopping member for its leadership transfer, and for its flush"},
       {"cache_bytes", Bytes{&settings.storage.cache_bytes},

@@ -46,7 +46,6 @@ struct Settings {
   std::string pid_file;
   LogLevel log_level = LogLevel::info;
   std::uint32_t read_thread_count = 4;
-  Duration poll_interval = 500us;
 
   // The longest that a stopping member spends on handing over leadership, and then on a flush.
   Duration shutdown_timeout = 2s;

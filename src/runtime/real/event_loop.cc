@@ -23,9 +23,8 @@ MonotonicTime read_boot_clock() {
   return MonotonicTime(std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec));
 }
 
-EventLoop::EventLoop(Scheduler& scheduler, Duration poll_interval)
+EventLoop::EventLoop(Scheduler& scheduler)
     : scheduler_(scheduler),
-      pacer_(poll_interval),
       epoll_(::epoll_create1(EPOLL_CLOEXEC)),
       timer_(::timerfd_create(CLOCK_BOOTTIME, TFD_CLOEXEC | TFD_NONBLOCK)) {
   // Edge-triggered, so the expiration count never has to be read.
@@ -70,20 +69,13 @@ void EventLoop::poll_events() {
   const MonotonicTime deadline =
       end_of_turn_.empty() ? scheduler_.get_next_deadline() : MonotonicTime::min();
   const MonotonicTime now = read_boot_clock();
-  const MonotonicTime poll_time = pacer_.get_next_poll_time();
-  const bool is_paced = now < poll_time && now < deadline;
-  const bool should_block = !is_paced && now < deadline;
-  if (is_paced) {
-    const timespec wake_time = to_timespec(std::min(poll_time, deadline));
-    ::clock_nanosleep(CLOCK_BOOTTIME, TIMER_ABSTIME, &wake_time, nullptr);
-  }
+  const bool should_block = now < deadline;
   if (should_block) arm_timer(deadline, now);
   const int event_count =
       std::max(::epoll_wait(epoll_.get(), events_.data(), static_cast<int>(events_.size()),
                             should_block ? -1 : 0),
                0);
   pending_events_ = std::span(events_).first(event_count);
-  pacer_.record_poll(read_boot_clock(), event_count, is_paced && poll_time <= deadline);
 }
 
 void EventLoop::read_priority_descriptors() {

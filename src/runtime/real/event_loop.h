@@ -7,7 +7,6 @@
 #include <map>
 #include <span>
 
-#include "runtime/real/poll_pacer.h"
 #include "runtime/real/posix.h"
 #include "runtime/scheduler.h"
 
@@ -30,7 +29,7 @@ class Pollable : public ListHook<> {
 // Drives a Scheduler from epoll.
 class EventLoop {
  public:
-  EventLoop(Scheduler& scheduler, Duration poll_interval);
+  explicit EventLoop(Scheduler& scheduler);
 
   void add_descriptor(int descriptor, std::uint32_t events, Pollable& owner);
   void modify_descriptor(int descriptor, std::uint32_t events, Pollable& owner);
@@ -57,7 +56,6 @@ class EventLoop {
   void read_priority_descriptors();
 
   Scheduler& scheduler_;
-  PollPacer pacer_;
   FileDescriptor epoll_;
   FileDescriptor timer_;
   MonotonicTime timer_deadline_ = no_deadline;

@@ -57,7 +57,7 @@ void write_log_record(std::string_view node_name, LogLevel level, std::string_vi
 
 struct RealRuntime::Components {
   Components(Runtime& runtime, const RealRuntimeOptions& options)
-      : loop(runtime.get_scheduler(), options.poll_interval),
+      : loop(runtime.get_scheduler()),
         executor(runtime.get_scheduler(), loop, options.read_thread_count),
         network(runtime, loop) {
     if (options.handles_termination_signals) signal_watcher.emplace(runtime, loop);

@@ -16,8 +16,6 @@ struct RealRuntimeOptions {
   std::string node_name;
   LogLevel log_level = LogLevel::info;
   std::size_t read_thread_count = 4;
-  // See PollPacer.
-  Duration poll_interval{};
   // Enables wait_for_termination_signal. It blocks SIGINT and SIGTERM in the calling thread, so
   // construct the runtime before any other thread starts.
   bool handles_termination_signals = false;

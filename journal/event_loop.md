@@ -1,0 +1,38 @@
+# The event loop, the allocator and the compiler
+
+## Problem
+
+The `baseline` commit cost 66.9 µs per operation against a floor of 28.2. A profile on an 8-core machine put 20% of all
+server CPU in `sendto`, about 9% in context switches, 5.5% in page faults and 35% in the loop threads' own code. On
+separate machines at 3,750 operations per second per router, a router cost 80 µs per operation.
+
+## Options
+
+Every variant was built from the same commit and run in turn on a 32-core AMD EPYC virtual machine: 3 shards and 2
+routers on 12 cores, 500,000 documents, a move every 5 s, every answer checked. The first two columns are 7 s in a closed
+loop on 256 connections, the third 2 s on 16. Each cell lists rounds 1, 2 and 3. The host took CPU time from the machine
+in rounds 2 (342 s of waiting) and 3 (69 s), against 1 s in round 1, so only round 1 separates small differences.
+
+| Variant | µs per operation | Thousand operations/s | The same, 16 connections |
+|---|---|---|---|
+| **epoll, huge pages (chosen)** | 46.6, 58.3, 65.6 | 114, 88, 75 | 28.2, 5.8, 27.0 |
+| Boost.Asio `async_wait` behind the same interface (`296dd31`) | 49.8, 94.6, 51.1 | 102, 39, 101 | 27.1, 3.5, 25.8 |
+| Paced polling (`2023986`) | 47.0, 73.3, 57.8 | 96, 63, 85 | 11.1, 10.8, 10.0 |
+| Paced, a turn's sends in one `io_uring_enter` (`375f7aa`) | 49.4, 107.3, 49.1 | 95, 36, 94 | 11.1, 6.5, 10.9 |
+| Paced, without huge pages | 53.7, 80.6, 61.8 | 93, 64, 83 | 11.0, 11.4, 10.6 |
+| Paced, LTO | 48.4, 54.6, 56.8 | 96, 89, 88 | 11.3, 10.9, 10.4 |
+| Paced, LTO and PGO | 47.5, 45.8, 46.5 | 97, 100, 97 | 11.3, 11.3, 11.1 |
+
+## Decisions
+
+- **epoll stays.** Neither Asio nor io_uring was cheaper in the quiet round, and the other rounds are noise.
+- **Paced polling was a wrong guess, and was removed.** A busy loop slept 0.5 ms between polls so that several events
+  would share one wake-up. It saved no CPU, cut the throughput of 16 connections by 60%, and raised the median read at
+  40,000 operations per second from 0.4 to 1.6 ms. On separate machines, one run each, routers used 3.02 cores with it
+  and 2.99 without.
+- **Huge pages for large heaps stay.** They were 6% to 12% cheaper in all three rounds. jemalloc's own `thp:always` was
+  not tried, because it would also apply to small, idle nodes.
+- **LTO and PGO are off.** Neither gained in the quiet round. PGO had the lowest cost in the two disturbed rounds, which
+  may be timing; it is worth repeating on a steadier host.
+- **Boxing `Error` inside `Result`** (`b3a7d1f`) shrank `Status` to one word. The router's ratio of user to system time was
+  0.69 and 0.77 with it, and 0.71 and 0.76 without, so it was reverted.
