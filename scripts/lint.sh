@@ -11,6 +11,7 @@ python_tools=build/peers/python_tools
 
 git ls-files '*.cc' '*.h' | xargs clang-format-19 --dry-run --Werror
 scripts/check_sources.py
+tests/mutations/run.py --check
 git ls-files '*.sh' .ci/run | xargs shellcheck
 git ls-files '*.py' | xargs "$python_tools/bin/ruff" check --quiet
 git ls-files '*.py' | xargs "$python_tools/bin/ruff" format --quiet --check

@@ -55,7 +55,8 @@ class UpdateExecutor {
       const auto [name, tail] = document::split_path(*path);
       if (!value.is_document() && !(value.is_array() && document::parse_array_index(name))) {
         return make_error(ErrorCode::path_not_viable,
-                          "cannot use the part ({} of {}) to traverse the element", name, leaf.path);
+                          "cannot use the part ({} of {}) to traverse the element", name,
+                          leaf.path);
       }
       is_in_array = is_in_array || value.is_array();
       value = value.as_document().get(name);
@@ -224,7 +225,8 @@ class UpdateExecutor {
       ASSIGN_OR_RETURN(const bool creates_value, check_absent_field(child, index.has_value()));
       if (!index || !creates_value) continue;
       if (*index - size > max_padding_count) {
-        return make_error(ErrorCode{34}, "can't backfill more than {} elements", max_padding_count);
+        return make_error(ErrorCode::cannot_backfill_array, "can't backfill more than {} elements",
+                          max_padding_count);
       }
       for (; size < *index; ++size) output_.append_null("");
       RETURN_IF_ERROR(write_value(child, {}, true));

@@ -37,7 +37,8 @@ Status add_equality(SeedNode& root, const MatchNode& equality) {
   }
   if (!node->value.is_missing() || !node->children.empty()) {
     return make_error(ErrorCode::not_single_value_field,
-                      "cannot infer query fields to set, path '{}' is matched twice", equality.path);
+                      "cannot infer query fields to set, path '{}' is matched twice",
+                      equality.path);
   }
   node->value = equality.operand;
   return {};
@@ -62,14 +63,15 @@ void write_seed_fields(const SeedNode& node, document::Builder& output) {
 Result<std::string> build_upsert_seed(DocumentView filter, bool seeds_only_id) {
   ASSIGN_OR_RETURN(const MatchNode root, parse_filter_for_planning(filter));
   if (has_expression(root)) {
-    return make_error(ErrorCode{224}, "$expr is not allowed in the query predicate for an upsert");
+    return make_error(ErrorCode::query_feature_not_allowed,
+                      "$expr is not allowed in the query predicate for an upsert");
   }
   SeedNode seed;
   for (const MatchNode& predicate : get_conjuncts(root)) {
     if (predicate.kind != MatchKind::equal) continue;
     if (seeds_only_id && predicate.path != "_id") {
       if (!document::has_path_prefix(predicate.path, "_id")) continue;
-      return make_error(ErrorCode{111},
+      return make_error(ErrorCode::not_exact_value_field,
                         "field at '_id' must be exactly specified, field at sub-path '{}' found",
                         predicate.path);
     }
