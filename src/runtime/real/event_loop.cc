@@ -1,9 +1,13 @@
 #include "runtime/real/event_loop.h"
 
-#include <sys/timerfd.h>
+#include <sys/eventfd.h>
 
 #include <algorithm>
+#include <boost/asio/io_context.hpp>
+#include <boost/asio/posix/stream_descriptor.hpp>
+#include <boost/asio/steady_timer.hpp>
 #include <ctime>
+#include <unordered_map>
 
 namespace waybill {
 namespace {
@@ -21,76 +25,83 @@ MonotonicTime read_boot_clock() {
   return MonotonicTime(std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec));
 }
 
-EventLoop::EventLoop(Scheduler& scheduler, Duration poll_interval)
-    : scheduler_(scheduler),
-      pacer_(poll_interval),
-      epoll_(::epoll_create1(EPOLL_CLOEXEC)),
-      timer_(::timerfd_create(CLOCK_BOOTTIME, TFD_CLOEXEC | TFD_NONBLOCK)) {
-  // Edge-triggered, so the expiration count never has to be read.
-  control_descriptor(EPOLL_CTL_ADD, timer_.get(), EPOLLIN | EPOLLET, nullptr);
-}
+namespace asio = boost::asio;
 
-void EventLoop::control_descriptor(int operation, int descriptor, std::uint32_t events,
-                                   Pollable* owner) {
-  epoll_event event{.events = events, .data = {.ptr = owner}};
-  const int result = ::epoll_ctl(epoll_.get(), operation, descriptor, &event);
-  CHECK(result == 0, "{}", make_system_error("epoll_ctl", std::to_string(descriptor)).message);
+struct EventLoop::Registration {
+  Registration(asio::io_context& context, int number) : descriptor(context, number) {}
+  ~Registration() { descriptor.release(); }
+
+  asio::posix::basic_stream_descriptor<asio::io_context::executor_type> descriptor;
+  Pollable* owner = nullptr;
+  std::uint32_t interest = 0;
+  std::uint32_t armed = 0;
+};
+
+struct EventLoop::Reactor {
+  asio::io_context context{BOOST_ASIO_CONCURRENCY_HINT_UNSAFE};
+  asio::steady_timer timer{context};
+  std::unordered_map<int, std::shared_ptr<Registration>> registrations;
+};
+
+EventLoop::EventLoop(Scheduler& scheduler, Duration /*poll_interval*/)
+    : scheduler_(scheduler), reactor_(std::make_unique<Reactor>()) {}
+
+EventLoop::~EventLoop() = default;
+
+void EventLoop::arm_waits(const std::shared_ptr<Registration>& registration) {
+  for (const std::uint32_t event : {EPOLLIN, EPOLLOUT}) {
+    if ((registration->interest & ~registration->armed & event) == 0) continue;
+    registration->armed |= event;
+    registration->descriptor.async_wait(
+        event == EPOLLIN ? asio::posix::descriptor_base::wait_read
+                         : asio::posix::descriptor_base::wait_write,
+        [this, registration, event](const boost::system::error_code& error) {
+          registration->armed &= ~event;
+          if (error || (registration->interest & event) == 0) return;
+          if ((registration->interest & EPOLLET) != 0) {
+            eventfd_t count = 0;
+            ::eventfd_read(registration->descriptor.native_handle(), &count);
+          }
+          registration->owner->handle_events(event);
+          arm_waits(registration);
+        });
+  }
 }
 
 void EventLoop::add_descriptor(int descriptor, std::uint32_t events, Pollable& owner) {
-  control_descriptor(EPOLL_CTL_ADD, descriptor, events, &owner);
+  reactor_->registrations[descriptor] =
+      std::make_shared<Registration>(reactor_->context, descriptor);
+  modify_descriptor(descriptor, events, owner);
 }
 
 void EventLoop::modify_descriptor(int descriptor, std::uint32_t events, Pollable& owner) {
-  control_descriptor(EPOLL_CTL_MOD, descriptor, events, &owner);
+  const auto& registration = reactor_->registrations.at(descriptor);
+  registration->owner = &owner;
+  registration->interest = events;
+  arm_waits(registration);
 }
 
-void EventLoop::remove_descriptor(int descriptor, Pollable& owner) {
-  control_descriptor(EPOLL_CTL_DEL, descriptor, 0, nullptr);
-  for (epoll_event& event : pending_events_) {
-    if (event.data.ptr == &owner) event.data.ptr = nullptr;
-  }
-}
-
-void EventLoop::arm_timer(MonotonicTime deadline, MonotonicTime now) {
-  // The timer is only ever moved earlier. A timeout on each epoll_wait would reprogram the
-  // hardware timer twice per sleep, while a stale timer costs one empty turn.
-  if (timer_deadline_ <= now) timer_deadline_ = no_deadline;
-  if (deadline >= timer_deadline_) return;
-  const itimerspec setting{.it_value = to_timespec(deadline)};
-  const int result = ::timerfd_settime(timer_.get(), TFD_TIMER_ABSTIME, &setting, nullptr);
-  CHECK(result == 0, "{}", make_system_error("set", "timer").message);
-  timer_deadline_ = deadline;
-}
-
-void EventLoop::poll_events() {
-  const MonotonicTime deadline =
-      end_of_turn_.empty() ? scheduler_.get_next_deadline() : MonotonicTime::min();
-  const MonotonicTime now = read_boot_clock();
-  const MonotonicTime poll_time = pacer_.get_next_poll_time();
-  const bool is_paced = now < poll_time && now < deadline;
-  const bool should_block = !is_paced && now < deadline;
-  if (is_paced) {
-    const timespec wake_time = to_timespec(std::min(poll_time, deadline));
-    ::clock_nanosleep(CLOCK_BOOTTIME, TIMER_ABSTIME, &wake_time, nullptr);
-  }
-  if (should_block) arm_timer(deadline, now);
-  const int event_count =
-      std::max(::epoll_wait(epoll_.get(), events_.data(), static_cast<int>(events_.size()),
-                            should_block ? -1 : 0),
-               0);
-  pending_events_ = std::span(events_).first(event_count);
-  pacer_.record_poll(read_boot_clock(), event_count, is_paced && poll_time <= deadline);
+void EventLoop::remove_descriptor(int descriptor, Pollable& /*owner*/) {
+  const auto registration = reactor_->registrations.extract(descriptor).mapped();
+  registration->interest = 0;
+  registration->descriptor.release();
 }
 
 void EventLoop::run_turn() {
-  poll_events();
-  while (!pending_events_.empty()) {
-    const epoll_event event = pending_events_.front();
-    pending_events_ = pending_events_.subspan(1);
-    if (event.data.ptr != nullptr) {
-      static_cast<Pollable*>(event.data.ptr)->handle_events(event.events);
+  const MonotonicTime deadline = scheduler_.get_next_deadline();
+  const MonotonicTime now = read_boot_clock();
+  if (deadline > now && end_of_turn_.empty()) {
+    if (deadline < timer_deadline_) {
+      timer_deadline_ = deadline;
+      reactor_->timer.expires_after(deadline - now);
+      reactor_->timer.async_wait([this](const boost::system::error_code& error) {
+        if (!error) timer_deadline_ = no_deadline;
+      });
     }
+    reactor_->context.run_one();
+  }
+  // Bounded, so that continuous input does not delay the output of the turn.
+  for (int count = 0; count < 256 && reactor_->context.poll_one() > 0; ++count) {
   }
   scheduler_.run_turn(read_boot_clock());
 

@@ -4,6 +4,7 @@
 
 #include <array>
 #include <cstdint>
+#include <memory>
 #include <span>
 
 #include "runtime/real/poll_pacer.h"
@@ -26,10 +27,11 @@ class Pollable : public ListHook<> {
   ~Pollable() = default;
 };
 
-// Drives a Scheduler from epoll.
+// Drives a Scheduler from a Boost.Asio io_context.
 class EventLoop {
  public:
   EventLoop(Scheduler& scheduler, Duration poll_interval);
+  ~EventLoop();
 
   void add_descriptor(int descriptor, std::uint32_t events, Pollable& owner);
   void modify_descriptor(int descriptor, std::uint32_t events, Pollable& owner);
@@ -43,18 +45,14 @@ class EventLoop {
   void run_turn();
 
  private:
-  void control_descriptor(int operation, int descriptor, std::uint32_t events, Pollable* owner);
-  void arm_timer(MonotonicTime deadline, MonotonicTime now);
-  // Waits for events or for the scheduler's next deadline, and fills pending_events_.
-  void poll_events();
+  struct Registration;
+  struct Reactor;
+
+  void arm_waits(const std::shared_ptr<Registration>& registration);
 
   Scheduler& scheduler_;
-  PollPacer pacer_;
-  FileDescriptor epoll_;
-  FileDescriptor timer_;
+  std::unique_ptr<Reactor> reactor_;
   MonotonicTime timer_deadline_ = no_deadline;
-  std::array<epoll_event, 256> events_{};
-  std::span<epoll_event> pending_events_;
   IntrusiveList<Pollable> end_of_turn_;
 };
 
