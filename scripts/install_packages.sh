@@ -10,7 +10,7 @@ for group in "$@"; do
         libboost1.81-dev libbson-dev libbz2-dev libcli11-dev libfmt-dev libgmock-dev libgtest-dev
         libidn-dev libintelrdfpmath-dev libjemalloc-dev liblz4-dev libpcre2-dev libprotobuf-dev
         librapidcheck-dev librocksdb-dev libsnappy-dev libssl-dev libtomlplusplus-dev
-        libxxhash-dev libzstd-dev zlib1g-dev)
+        liburing-dev libxxhash-dev libzstd-dev zlib1g-dev)
       ;;
     test)
       packages+=(bzip2 ca-certificates chromium curl dpkg-dev file git procps python3)

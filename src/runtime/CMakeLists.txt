@@ -1,1 +1,1 @@
-waybill_library(runtime DEPENDS base LINKS external::openssl)
+waybill_library(runtime DEPENDS base LINKS external::openssl external::uring)

@@ -26,6 +26,7 @@ EventLoop::EventLoop(Scheduler& scheduler, Duration poll_interval)
       pacer_(poll_interval),
       epoll_(::epoll_create1(EPOLL_CLOEXEC)),
       timer_(::timerfd_create(CLOCK_BOOTTIME, TFD_CLOEXEC | TFD_NONBLOCK)) {
+  CHECK(io_uring_queue_init(256, &ring_, IORING_SETUP_COOP_TASKRUN) == 0);
   // Edge-triggered, so the expiration count never has to be read.
   control_descriptor(EPOLL_CTL_ADD, timer_.get(), EPOLLIN | EPOLLET, nullptr);
 }
@@ -83,6 +84,18 @@ void EventLoop::poll_events() {
   pacer_.record_poll(read_boot_clock(), event_count, is_paced && poll_time <= deadline);
 }
 
+void EventLoop::submit_sends() {
+  const unsigned count = io_uring_sq_ready(&ring_);
+  if (count == 0) return;
+  io_uring_submit_and_wait(&ring_, count);
+  for (unsigned index = 0; index < count; ++index) {
+    io_uring_cqe* completion = nullptr;
+    CHECK(io_uring_wait_cqe(&ring_, &completion) == 0);
+    static_cast<Pollable*>(io_uring_cqe_get_data(completion))->handle_send_result(completion->res);
+    io_uring_cqe_seen(&ring_, completion);
+  }
+}
+
 void EventLoop::run_turn() {
   poll_events();
   while (!pending_events_.empty()) {
@@ -96,6 +109,11 @@ void EventLoop::run_turn() {
 
   IntrusiveList<Pollable> owners;
   owners.swap(end_of_turn_);
+  for (Pollable& owner : owners) {
+    if (io_uring_sq_space_left(&ring_) == 0) submit_sends();
+    owner.queue_send(ring_);
+  }
+  submit_sends();
   while (!owners.empty()) {
     Pollable& owner = owners.front();
     owners.pop_front();

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <liburing.h>
 #include <sys/epoll.h>
 
 #include <array>
@@ -21,6 +22,9 @@ class Pollable : public ListHook<> {
   virtual void handle_events(std::uint32_t events) = 0;
   // Called once for any number of EventLoop::request_end_of_turn calls in a turn.
   virtual void handle_end_of_turn() {}
+  // May queue one send, whose result goes to handle_send_result before handle_end_of_turn.
+  virtual void queue_send(io_uring& /*ring*/) {}
+  virtual void handle_send_result(int /*result*/) {}
 
  protected:
   ~Pollable() = default;
@@ -47,9 +51,11 @@ class EventLoop {
   void arm_timer(MonotonicTime deadline, MonotonicTime now);
   // Waits for events or for the scheduler's next deadline, and fills pending_events_.
   void poll_events();
+  void submit_sends();
 
   Scheduler& scheduler_;
   PollPacer pacer_;
+  io_uring ring_{};
   FileDescriptor epoll_;
   FileDescriptor timer_;
   MonotonicTime timer_deadline_ = no_deadline;

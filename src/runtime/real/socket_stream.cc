@@ -183,6 +183,14 @@ void SocketStream::handle_events(std::uint32_t events) {
   if (events != EPOLLOUT || (tls_ && !tls_->is_established())) receive_input();
 }
 
+void SocketStream::queue_send(io_uring& ring) {
+  if (tls_ || !was_connected_ || !socket_.is_open() || get_unsent_bytes() == 0) return;
+  io_uring_sqe* submission = io_uring_get_sqe(&ring);
+  io_uring_prep_send(submission, socket_.get(), get_pending_output().data() + sent_bytes_,
+                     get_unsent_bytes(), MSG_NOSIGNAL | MSG_DONTWAIT);
+  io_uring_sqe_set_data(submission, static_cast<Pollable*>(this));
+}
+
 void SocketStream::handle_end_of_turn() {
   if (unreported_error_) return deliver_close(*std::exchange(unreported_error_, std::nullopt));
   if (!socket_.is_open() || !was_connected_) return;
@@ -190,7 +198,7 @@ void SocketStream::handle_end_of_turn() {
     is_input_blocked_ = false;
     if (!deliver_data({})) return;
   }
-  const bool had_output = get_unsent_bytes() > 0;
+  const bool had_output = !get_pending_output().empty();
   Status status = send_output();
   if (!status.ok()) return fail_stream(std::move(status).error());
   update_interest();

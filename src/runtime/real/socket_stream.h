@@ -41,6 +41,8 @@ class SocketStream final : public Stream, Pollable {
   void request_delivery() override;
   void handle_events(std::uint32_t events) override;
   void handle_end_of_turn() override;
+  void queue_send(io_uring& ring) override;
+  void handle_send_result(int result) override { sent_bytes_ += std::max(result, 0); }
 
   Task<> run_connect(const TlsContext* tls_context);
   Task<Status> start_connect(const TlsContext* tls_context);
