@@ -56,7 +56,7 @@ Result<StagePointer> parse_stage(std::span<const Field> stages, const QueryConte
 }  // namespace
 
 Error make_memory_error(std::string_view stage_name, std::size_t limit_bytes) {
-  return make_error(query_memory_limit_code,
+  return make_error(ErrorCode::query_memory_limit_exceeded,
                     "{} exceeded the memory limit of {} bytes; spilling to disk is not supported",
                     stage_name, limit_bytes);
 }

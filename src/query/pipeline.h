@@ -14,16 +14,13 @@ namespace waybill::query {
 
 inline constexpr std::size_t default_pipeline_memory_bytes = 100 * mebibyte;
 
-// QueryExceededMemoryLimitNoDiskUseAllowed.
-inline constexpr ErrorCode query_memory_limit_code{292};
-
 class Stage;
 
 // A running aggregation pipeline: documents are pushed in, and results are appended to `output`.
 class Pipeline {
  public:
   // `stages` is a BSON array. A stage that holds more than `memory_limit_bytes` fails with
-  // query_memory_limit_code.
+  // ErrorCode::query_memory_limit_exceeded.
   static Result<Pipeline> compile(DocumentView stages, const QueryContext& context = {},
                                   std::size_t memory_limit_bytes = default_pipeline_memory_bytes);
   Pipeline(Pipeline&&) noexcept;

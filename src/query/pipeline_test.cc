@@ -104,7 +104,7 @@ TEST(PipelineTest, EnforcesTheMemoryLimitAndRefusesUnsupportedStages) {
   for (const char* stages :
        {"[{'$sort': {'kg': 1}}]", "[{'$group': {'_id': null, 'all': {'$push': '$$ROOT'}}}]"}) {
     EXPECT_EQ(run_stages(Json(stages), make_shipments(), 400).error().code,
-              query_memory_limit_code);
+              ErrorCode::query_memory_limit_exceeded);
   }
   EXPECT_TRUE(
       run_stages(Json("[{'$sort': {'kg': 1}}, {'$limit': 1}]"), make_shipments(), 400).ok());

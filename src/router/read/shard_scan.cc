@@ -10,7 +10,6 @@
 namespace waybill::router {
 namespace {
 
-constexpr ErrorCode sort_memory_limit_code{292};
 constexpr std::size_t max_keys_per_request = 256;
 // A larger buffer is sorted on a background thread.
 constexpr std::size_t max_inline_sort_count = 4096;
@@ -234,7 +233,7 @@ Task<Status> ShardScan::sort_buffers(Context& context) {
     stream.needs_sort = !stream.is_complete;
   }
   if (get_buffered_bytes() > context.services.options.query_memory_bytes) {
-    co_return make_error(sort_memory_limit_code,
+    co_return make_error(ErrorCode::query_memory_limit_exceeded,
                          "Sort exceeded memory limit of {} bytes; add an index or a limit",
                          context.services.options.query_memory_bytes);
   }
