@@ -87,8 +87,7 @@ std::optional<std::string> find_duplication(const Operation& operation,
 bool is_permitted_error(std::int32_t code) {
   // A lost cursor, an expired maxTimeMS, a dropped collection, and an expired retry record.
   constexpr std::array final_codes = {43, 50, 175, 217, 225};
-  return code == 0 || is_retryable_code(code) ||
-         std::ranges::count(final_codes, code) > 0;
+  return code == 0 || is_retryable_code(code) || std::ranges::count(final_codes, code) > 0;
 }
 
 std::optional<std::string> find_guess(const Operations& operations) {
@@ -152,11 +151,11 @@ Violations check_idempotent_replay(const std::vector<ReplicaDigest>& digests) {
         *first_digests.try_emplace({digest.replica_set, digest.applied_index}, &digest)
              .first->second;
     if (first.digest != digest.digest && diverged_sets.insert(digest.replica_set).second) {
-      violations.push_back({"idempotent_replay",
-                            fmt::format("at applied_index={}, {} has digest {:016x} and {} has "
-                                        "digest {:016x}",
-                                        digest.applied_index, first.source, first.digest,
-                                        digest.source, digest.digest)});
+      violations.push_back(
+          {"idempotent_replay", fmt::format("at applied_index={}, {} has digest {:016x} and {} has "
+                                            "digest {:016x}",
+                                            digest.applied_index, first.source, first.digest,
+                                            digest.source, digest.digest)});
     }
   }
   return violations;
@@ -184,10 +183,9 @@ Violations check_refuse_dont_guess(const History& history) {
 
 Violations check_history(const History& history, Duration max_follower_lag) {
   Violations violations;
-  for (const Violations& found :
-       {check_single_owner(history), check_refuse_dont_guess(history),
-        check_saved_means_majority(history),
-        check_bounded_follower_reads(history, max_follower_lag)}) {
+  for (const Violations& found : {check_single_owner(history), check_refuse_dont_guess(history),
+                                  check_saved_means_majority(history),
+                                  check_bounded_follower_reads(history, max_follower_lag)}) {
     violations.insert(violations.end(), found.begin(), found.end());
   }
   return violations;

@@ -30,8 +30,8 @@ class Administrator {
   // Makes the set's primary hand its leadership to a follower.
   Status step_down(const replication::ReplicaSet& replica_set);
   // Adds the running member `added`, waits until it has caught up, and removes `removed_name`.
-  Status replace_member(const replication::ReplicaSet& replica_set,
-                        const std::string& removed_name, const replication::Member& added);
+  Status replace_member(const replication::ReplicaSet& replica_set, const std::string& removed_name,
+                        const replication::Member& added);
 
  private:
   explicit Administrator(const node::Settings& settings);

@@ -78,8 +78,8 @@ class Builder {
   // Returns the number of bytes in the buffer, including those that preceded the document.
   std::size_t size() const { return size_; }
   void reserve(std::size_t byte_count) {
- if (byte_count > buffer_.size()) buffer_.resize(byte_count);
- }
+    if (byte_count > buffer_.size()) buffer_.resize(byte_count);
+  }
   // Terminates the document and returns the buffer. Requires that no nested value is open.
   std::string finish();
 
@@ -98,7 +98,8 @@ class Builder {
   char* append_header(std::string_view name, BsonType type, std::size_t payload_size);
   // Returns `byte_count` new writable bytes at the end of the document.
   char* extend_buffer(std::size_t byte_count) {
-    if (size_ + byte_count > buffer_.size()) [[unlikely]] grow_buffer(byte_count);
+    if (size_ + byte_count > buffer_.size()) [[unlikely]]
+      grow_buffer(byte_count);
     size_ += byte_count;
     return buffer_.data() + size_ - byte_count;
   }

@@ -141,7 +141,8 @@ Decimal Decimal::get_square_root() const {
 
 Decimal Decimal::raise_to_power(Decimal exponent) const {
   // As in MongoDB, adding a zero with the least exponent pads the result to 34 digits.
-  return DecimalLibrary::apply_operation(bid128_pow, *this, exponent) + Decimal(Parts{false, 0, -exponent_bias});
+  return DecimalLibrary::apply_operation(bid128_pow, *this, exponent) +
+         Decimal(Parts{false, 0, -exponent_bias});
 }
 
 Decimal Decimal::quantize(int exponent, Rounding rounding) const {

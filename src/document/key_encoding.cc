@@ -110,7 +110,8 @@ class KeyDecoder {
   Value consume_container(BsonType type, int depth) {
     Builder builder(std::string(), type);
     has_failed_ = has_failed_ || depth > max_bson_depth;
-    for (TypeRank rank = consume_rank(); rank != TypeRank{} && !has_failed_; rank = consume_rank()) {
+    for (TypeRank rank = consume_rank(); rank != TypeRank{} && !has_failed_;
+         rank = consume_rank()) {
       const std::string name = type == BsonType::document ? consume_text() : std::string();
       builder.append_value(name, consume_payload(rank, depth + 1));
     }
@@ -182,7 +183,9 @@ class KeyDecoder {
 }  // namespace
 
 void append_escaped_text(std::string& key, std::string_view text) {
-  const auto needs_escape = [](char byte) { return static_cast<std::uint8_t>(byte) <= escape_byte; };
+  const auto needs_escape = [](char byte) {
+    return static_cast<std::uint8_t>(byte) <= escape_byte;
+  };
   for (const auto* position = text.begin();;) {
     const auto* special = std::find_if(position, text.end(), needs_escape);
     key.append(position, static_cast<std::size_t>(special - position));

@@ -21,7 +21,8 @@ enum class Direction : std::uint8_t { ascending, descending };
 void append_key(std::string& key, ValueView value, Direction direction = Direction::ascending);
 std::string encode_key(ValueView value);
 
-// Appends the bytes that follow the TypeRank in the encoding of every string that starts with `text`.
+// Appends the bytes that follow the TypeRank in the encoding of every string that starts with
+// `text`.
 void append_escaped_text(std::string& key, std::string_view text);
 
 // Decodes the ascending encoding at the start of `key` and removes it from `key`. The result equals

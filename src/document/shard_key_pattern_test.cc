@@ -36,7 +36,8 @@ TEST(ShardKeyPatternTest, BoundsRoundTrip) {
                            "{'a': {'$numberLong': '4611686018427387905'}, 'b': 'x'}",
                            "{'a': {'$maxKey': 1}, 'b': {'$maxKey': 1}}"}) {
     const std::string bound = make_document(json);
-    EXPECT_EQ(pattern.decode_bound(pattern.encode_bound(DocumentView(bound)).value()).value(), bound);
+    EXPECT_EQ(pattern.decode_bound(pattern.encode_bound(DocumentView(bound)).value()).value(),
+              bound);
   }
   EXPECT_EQ(pattern.decode_bound(pattern.get_even_hash_bounds(4).at(1)).value(),
             make_document("{'a': {'$numberLong': '0'}, 'b': {'$minKey': 1}}"));

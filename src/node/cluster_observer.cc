@@ -46,8 +46,8 @@ Task<std::string> ClusterObserver::describe_members() {
   document::Builder builder;
   builder.append_string("cluster_id", client_.get_identity().cluster_id);
   if (!shards.ok()) {
-    builder.append_string("error", "the config service did not list the shards: " +
-                                       shards.error().message);
+    builder.append_string("error",
+                          "the config service did not list the shards: " + shards.error().message);
   }
   builder.begin_array("nodes");
   for (const MemberReport& report : reports) {

@@ -42,8 +42,8 @@ Status claim_data_directory(FileSystem& file_system, const std::string& director
                       directory, get_first_line(content), get_first_line(format_line));
   }
   return make_error(ErrorCode::invalid_options, "data_directory {} belongs to {}, not to {}",
-                    directory,
-                    get_first_line(std::string_view(content).substr(format_line.size())), owner);
+                    directory, get_first_line(std::string_view(content).substr(format_line.size())),
+                    owner);
 }
 
 }  // namespace waybill::node

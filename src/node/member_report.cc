@@ -18,7 +18,7 @@ Task<MemberReport> query_member(rpc::Client& client, std::string set_name, rpc::
 }
 
 bool adopt_newest_members(replication::ReplicaSet& replica_set,
-                            const std::vector<MemberReport>& reports) {
+                          const std::vector<MemberReport>& reports) {
   const replication::ReplicaSet* newest = &replica_set;
   for (const MemberReport& report : reports) {
     if (report.set_name == replica_set.name() && report.status.ok() &&

@@ -72,8 +72,10 @@ TEST(SettingsTest, EveryDefaultIsAValidValue) {
 TEST(SettingsTest, ValidationNamesEachMissingSetting) {
   Settings settings{.role = Role::shard};
   const std::pair<std::string, std::string> required[] = {
-      {"name", "a"},           {"cluster_id", "c"},      {"listen", "1"}, {"config_members", "c=h:2"},
-      {"data_directory", "d"}, {"marker_directory", "m"}, {"shard", "s"},  {"members", "a=h:1"}};
+      {"name", "a"},           {"cluster_id", "c"},
+      {"listen", "1"},         {"config_members", "c=h:2"},
+      {"data_directory", "d"}, {"marker_directory", "m"},
+      {"shard", "s"},          {"members", "a=h:1"}};
   for (const auto& [name, value] : required) {
     EXPECT_THAT(get_message(validate_settings(settings)), HasSubstr("'" + name + "'"));
     ASSERT_TRUE(apply_setting(settings, name, value).ok());

@@ -22,7 +22,8 @@ Result<std::string> format_toml_value(const toml::node& value) {
                       "expected a string, a number, a boolean or a non-empty array of strings");
   }
   std::vector<std::string> elements;
-  for (const toml::node& element : *value.as_array()) elements.push_back(element.as_string()->get());
+  for (const toml::node& element : *value.as_array())
+    elements.push_back(element.as_string()->get());
   return boost::join(elements, ",");
 }
 

@@ -132,7 +132,8 @@ Value NumberSum::get_state() const {
   state.append_int64("", static_cast<std::int64_t>(integer_sum_ >> 64));
   state.append_int64("", static_cast<std::int64_t>(integer_sum_));
   state.append_value("", decimal_sum_.to_value());
-  for (const double term : {double_sum_, double_error_, special_sum_}) state.append_double("", term);
+  for (const double term : {double_sum_, double_error_, special_sum_})
+    state.append_double("", term);
   return Value::make_array(state.finish());
 }
 
@@ -147,7 +148,8 @@ bool NumberSum::merge_state(ValueView state) {
   const auto& [type, count, high_word, low_word, decimal, sum, error, special] = parts;
   type_ = get_wider_type(type_, static_cast<BsonType>(type.to_int64()));
   term_count_ += count.to_int64();
-  integer_sum_ += Int128{high_word.to_int64()} << 64 | static_cast<std::uint64_t>(low_word.to_int64());
+  integer_sum_ +=
+      Int128{high_word.to_int64()} << 64 | static_cast<std::uint64_t>(low_word.to_int64());
   decimal_sum_ = decimal_sum_ + Decimal::from_number(decimal);
   for (const ValueView term : {sum, error, special}) add_double(term.to_double());
   return true;

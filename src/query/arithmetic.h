@@ -16,7 +16,8 @@ enum class ArithmeticOperation : std::uint8_t { add, subtract, multiply };
 BsonType get_wider_type(BsonType left, BsonType right);
 
 // Returns nothing if the result overflows an int64.
-std::optional<Value> compute_exactly(ArithmeticOperation operation, ValueView left, ValueView right);
+std::optional<Value> compute_exactly(ArithmeticOperation operation, ValueView left,
+                                     ValueView right);
 // Returns a double if the result overflows an int64.
 Value compute_widening(ArithmeticOperation operation, ValueView left, ValueView right);
 

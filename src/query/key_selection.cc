@@ -23,7 +23,8 @@ ValueView get_equality_operand(ValueView condition) {
 
 ValueView find_equality(DocumentView filter, std::string_view path) {
   for (const auto& [name, value] : filter) {
-    if (name == path && !get_equality_operand(value).is_missing()) return get_equality_operand(value);
+    if (name == path && !get_equality_operand(value).is_missing())
+      return get_equality_operand(value);
     if (name != "$and" || !value.is_array()) continue;
     for (const auto& [index, clause] : value.as_document()) {
       if (!clause.is_document()) continue;
@@ -75,7 +76,8 @@ KeySelection select_conjunction(const MatchNode& filter,
     for (const MatchNode& predicate : conjuncts) {
       if (predicate.path != fields[index].path) continue;
       const std::optional<ValueBounds> exact = ValueBounds::find_exact(predicate);
-      bounds[index] = bounds[index].intersect(exact ? *exact : ValueBounds::find_superset(predicate));
+      bounds[index] =
+          bounds[index].intersect(exact ? *exact : ValueBounds::find_superset(predicate));
       if (exact && !fields[index].is_hashed) ++exact_counts[index];
     }
     if (fields[index].is_hashed) bounds[index] = bounds[index].hash_values();

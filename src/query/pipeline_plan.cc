@@ -45,7 +45,8 @@ void divide_stages(std::span<const Field> stages, PipelinePlan& plan) {
       const bool is_group = first.name == "$group";
       shard_stages.push_back({is_group ? partial_group_stage : partial_sample_stage, first.value});
       first.name = is_group ? merge_groups_stage : merge_samples_stage;
-    } else if (const auto count = get_needed_count(std::span(router_stages).subspan(is_sort ? 1 : 0))) {
+    } else if (const auto count =
+                   get_needed_count(std::span(router_stages).subspan(is_sort ? 1 : 0))) {
       limit = Value::make_int64(*count);
       if (is_sort) shard_stages.push_back(first);
       shard_stages.push_back({"$limit", limit});
@@ -102,10 +103,11 @@ Result<PipelinePlan> plan_distinct(DocumentView filter, std::string_view path) {
   static const std::string add_key = document::make_document("{'key': {'value': '$_id'}}");
   const Value path_value = Value::make_string(path);
   const Value key_name = Value::make_string("key");
-  return plan_stages(std::array{
-      Field{"$match", filter.as_value()}, Field{distinct_values_stage, path_value},
-      Field{"$group", DocumentView(group).as_value()}, Field{"$set", DocumentView(add_key).as_value()},
-      Field{"$sort", DocumentView(sort).as_value()}, Field{"$unset", key_name}});
+  return plan_stages(
+      std::array{Field{"$match", filter.as_value()}, Field{distinct_values_stage, path_value},
+                 Field{"$group", DocumentView(group).as_value()},
+                 Field{"$set", DocumentView(add_key).as_value()},
+                 Field{"$sort", DocumentView(sort).as_value()}, Field{"$unset", key_name}});
 }
 
 }  // namespace waybill::query

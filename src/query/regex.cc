@@ -45,7 +45,8 @@ int charge_step(pcre2_callout_block* block, void* argument) {
   constexpr std::size_t bytes_per_step = 16;
   auto& budget = *static_cast<WorkBudget*>(argument);
   const std::size_t position = block->current_position;
-  const std::size_t distance = position > budget.last_position ? position - budget.last_position : 0;
+  const std::size_t distance =
+      position > budget.last_position ? position - budget.last_position : 0;
   budget.last_position = position;
   budget.remaining_steps -= static_cast<std::int64_t>(1 + distance / bytes_per_step);
   return budget.remaining_steps < 0 ? PCRE2_ERROR_MATCHLIMIT : 0;
@@ -91,8 +92,8 @@ Result<bool> Regex::matches(std::string_view subject) const {
   const std::uint64_t step_limit = max_regex_base_steps + max_regex_steps_per_byte * subject.size();
   program_->budget = {.remaining_steps = static_cast<std::int64_t>(step_limit)};
   const int result =
-      pcre2_match(program_->code.get(), reinterpret_cast<PCRE2_SPTR>(subject.data()), subject.size(),
-                  0, 0, program_->match_data.get(), program_->match_context.get());
+      pcre2_match(program_->code.get(), reinterpret_cast<PCRE2_SPTR>(subject.data()),
+                  subject.size(), 0, 0, program_->match_data.get(), program_->match_context.get());
   if (result >= 0) return true;
   if (result >= PCRE2_ERROR_UTF8_ERR21) return false;
   return make_error(ErrorCode{51156},

@@ -11,7 +11,8 @@
 namespace waybill::query {
 
 inline constexpr std::size_t max_regex_pattern_bytes = 32764;
-// The most steps that one match may take: this many, plus max_regex_steps_per_byte per subject byte.
+// The most steps that one match may take: this many, plus max_regex_steps_per_byte per subject
+// byte.
 inline constexpr std::uint64_t max_regex_base_steps = 200'000;
 inline constexpr std::uint64_t max_regex_steps_per_byte = 8;
 

@@ -15,7 +15,8 @@ FollowerPointer choose_successor(ReplicaState& state, const Primary& primary) {
   const MonotonicTime now = state.runtime.get_monotonic_time();
   FollowerPointer successor;
   for (const FollowerPointer& follower : primary.get_followers()) {
-    if (!follower->is_voter || !is_healthy(*follower, now) || follower->durable_index == 0) continue;
+    if (!follower->is_voter || !is_healthy(*follower, now) || follower->durable_index == 0)
+      continue;
     if (!successor || follower->durable_index > successor->durable_index) successor = follower;
   }
   return successor;
@@ -122,7 +123,8 @@ Task<Status> change_members(ReplicaState& state, std::shared_ptr<Primary> primar
       CO_RETURN_IF_ERROR(co_await primary->wait_for_commit(last_change->position.index, deadline));
       continue;
     }
-    CO_ASSIGN_OR_RETURN(const std::optional<ReplicaSet> next, plan_next_step(state.members, request));
+    CO_ASSIGN_OR_RETURN(const std::optional<ReplicaSet> next,
+                        plan_next_step(state.members, request));
     if (!next) co_return co_await primary->confirm_leadership(deadline);
     if (!is_voter(*next, state.name)) {
       // The successor removes this member when the client repeats the request.
@@ -135,7 +137,8 @@ Task<Status> change_members(ReplicaState& state, std::shared_ptr<Primary> primar
     const MonotonicTime attempt_deadline =
         std::min(deadline, state.runtime.get_deadline_after(state.options.election_timeout));
     bool is_notified = true;
-    while (is_notified && primary->is_serving() && !can_adopt(state, *primary, *next, commit_index)) {
+    while (is_notified && primary->is_serving() &&
+           !can_adopt(state, *primary, *next, commit_index)) {
       is_notified = co_await primary->get_progress_condition().wait(attempt_deadline);
     }
     if (is_notified && primary->is_serving() && state.members.version() == version) {

@@ -31,8 +31,9 @@ CheckpointCopy::CheckpointCopy(Runtime& runtime, const Options& options, rpc::Cl
       source_(std::move(source)),
       directory_(std::move(directory)),
       checkpoint_id_(runtime.generate_random()),
-      transferred_bytes_(runtime.get_metrics().get_counter(
-          "waybill_rebuild_transferred_bytes_total", "Checkpoint bytes received from other members")) {}
+      transferred_bytes_(
+          runtime.get_metrics().get_counter("waybill_rebuild_transferred_bytes_total",
+                                            "Checkpoint bytes received from other members")) {}
 
 Task<Result<LogPosition>> CheckpointCopy::request_checkpoint(const std::string& member_name) {
   CheckpointRequest request;
@@ -53,7 +54,8 @@ Task<Result<LogPosition>> CheckpointCopy::request_checkpoint(const std::string& 
   for (const CheckpointFile& file : manifest_.files()) {
     if (file.name().empty() || file.name().starts_with('.') ||
         file.name().find('/') != std::string::npos) {
-      co_return make_error(ErrorCode::protocol_error, "invalid checkpoint file name '{}'", file.name());
+      co_return make_error(ErrorCode::protocol_error, "invalid checkpoint file name '{}'",
+                           file.name());
     }
     total_bytes_ += file.size();
   }
@@ -142,11 +144,13 @@ Task<Status> CheckpointCopy::copy_chunk(ChunkRequest request) {
   }));
 
   CO_ASSIGN_OR_RETURN(const ChunkReply reply, co_await fetch_chunk(request));
-  const bool is_reused = request.has_local_checksum() && request.local_checksum() == reply.checksum();
+  const bool is_reused =
+      request.has_local_checksum() && request.local_checksum() == reply.checksum();
   if (is_reused) WAYBILL_PROBE(runtime_, "rebuild_chunk_reused");
   CO_RETURN_IF_ERROR(co_await run_in_background(runtime_, Lane::bulk, [&]() -> Status {
     if (!is_reused) {
-      if (reply.data().size() != request.size() || compute_checksum(reply.data()) != reply.checksum()) {
+      if (reply.data().size() != request.size() ||
+          compute_checksum(reply.data()) != reply.checksum()) {
         return make_error(ErrorCode::corruption, "the chunk at offset {} of {} arrived damaged",
                           request.offset(), path);
       }
@@ -166,7 +170,8 @@ Task<Result<ChunkReply>> CheckpointCopy::fetch_chunk(const ChunkRequest& request
   for (int attempt = 1;; ++attempt) {
     const MonotonicTime deadline = runtime_.get_deadline_after(get_call_timeout(options_));
     Result<ChunkReply> reply = co_await client_.call(read_chunk_method, source_, request, deadline);
-    if (reply.ok() || !is_transient(reply.error()) || attempt == max_chunk_attempts) co_return reply;
+    if (reply.ok() || !is_transient(reply.error()) || attempt == max_chunk_attempts)
+      co_return reply;
     co_await sleep_for(runtime_, options_.get_heartbeat_interval());
   }
 }

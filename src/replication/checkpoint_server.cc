@@ -114,14 +114,16 @@ Task<> CheckpointServer::run_session(std::uint64_t checkpoint_id) {
   Session& session = sessions_.at(checkpoint_id);
   session.checkpoint = co_await state_.store.create_checkpoint();
   session.last_use_time = runtime.get_monotonic_time();
-  session.pin_deadline = session.last_use_time + pin_duration_factor * state_.options.election_timeout;
+  session.pin_deadline =
+      session.last_use_time + pin_duration_factor * state_.options.election_timeout;
   sessions_changed_.notify_all();
   while (!session.is_released && runtime.get_monotonic_time() < session.last_use_time + timeout) {
     co_await sessions_changed_.wait(session.last_use_time + timeout);
   }
   session.is_released = true;
   if (session.checkpoint->ok()) {
-    const Status removed = co_await state_.store.remove_checkpoint((*session.checkpoint)->directory);
+    const Status removed =
+        co_await state_.store.remove_checkpoint((*session.checkpoint)->directory);
     if (!removed.ok()) {
       WAYBILL_LOG(runtime, warning, "checkpoint_removal_failed", "{}", removed.error().message);
     }

@@ -33,7 +33,8 @@ Tally count_votes(const ReplicaState& state, const std::vector<Voter>& voters) {
     }
     if (!reply.is_recovering()) ++trusted_count;
     // A repeated grant could be for a term that this member won and then forgot.
-    if (reply.is_new_term()) tally.result.unanimous_votes.emplace(voter.peer.name, reply.process_id());
+    if (reply.is_new_term())
+      tally.result.unanimous_votes.emplace(voter.peer.name, reply.process_id());
   }
   const bool is_unanimous = tally.result.unanimous_votes.size() == voters.size();
   if (!is_unanimous) tally.result.unanimous_votes.clear();
@@ -56,13 +57,15 @@ Task<ElectionResult> collect_votes(ReplicaState& state, VoteRequest request, Dur
   Condition reply_arrived(runtime);
   TaskGroup calls(runtime);
   for (Voter& voter : voters) {
-    calls.spawn_inline(task_internal::store_result(
-        state.client.call(vote_method, voter.peer, request, deadline), voter.reply, &reply_arrived));
+    calls.spawn_inline(
+        task_internal::store_result(state.client.call(vote_method, voter.peer, request, deadline),
+                                    voter.reply, &reply_arrived));
   }
   while (true) {
     Tally tally = count_votes(state, voters);
     const MonotonicTime now = runtime.get_monotonic_time();
-    if (tally.result.is_won || tally.is_complete || now >= deadline) co_return std::move(tally.result);
+    if (tally.result.is_won || tally.is_complete || now >= deadline)
+      co_return std::move(tally.result);
     if (tally.has_refusal) deadline = std::min(deadline, now + retry_delay);
     co_await reply_arrived.wait(deadline);
   }

@@ -13,7 +13,11 @@ constexpr std::size_t max_sample_count = 4096;
 }  // namespace
 
 Freshness::Freshness(ReplicaState& state, Applier& applier)
-    : state_(state), applier_(applier), start_time_(state.runtime.get_monotonic_time()), request_finished_(state.runtime), tasks_(state.runtime) {}
+    : state_(state),
+      applier_(applier),
+      start_time_(state.runtime.get_monotonic_time()),
+      request_finished_(state.runtime),
+      tasks_(state.runtime) {}
 
 void Freshness::add_sample(MonotonicTime request_time, LogIndex commit_index) {
   drop_applied_samples();
@@ -50,7 +54,8 @@ Task<Status> Freshness::catch_up(HybridTime time, MonotonicTime deadline) {
   if (tasks_.get_task_count() == 0) tasks_.spawn(run_requests());
   while (finished_request_count_ < request_count) {
     const bool is_notified = co_await request_finished_.wait(deadline);
-    if (!is_notified) co_return make_error(ErrorCode::timeout, "the primary did not answer in time");
+    if (!is_notified)
+      co_return make_error(ErrorCode::timeout, "the primary did not answer in time");
   }
   if (!last_result_.ok()) co_return last_result_.error();
   co_return co_await applier_.wait_until_applied(*last_result_, deadline);

@@ -17,7 +17,7 @@ using FollowerPointer = std::shared_ptr<FollowerProgress>;
 // `own_value`; each voting follower has its `field`.
 template <typename Value>
 Value find_quorum_value(const std::vector<FollowerPointer>& followers, Value own_value,
-                        Value FollowerProgress::*field) {
+                        Value FollowerProgress::* field) {
   std::array<Value, max_member_count> values{own_value};
   std::size_t count = 1;
   for (const FollowerPointer& follower : followers) {

@@ -73,16 +73,18 @@ Task<Status> Rebuild::stage_checkpoint() {
   FileSystem& file_system = state_.runtime.get_file_system();
   const std::string log_name = staging_log_name;
   const std::string directory = state_.options.directory + "/" + log_name;
-  CO_RETURN_IF_ERROR(co_await run_in_background(state_.runtime, Lane::log,
-                                                [&] { return file_system.remove_path(directory); }));
+  CO_RETURN_IF_ERROR(co_await run_in_background(
+      state_.runtime, Lane::log, [&] { return file_system.remove_path(directory); }));
   CO_ASSIGN_OR_RETURN(std::shared_ptr<Log> log, co_await state_.open_log(log_name, position));
-  // The swap discards the old log. That is safe only if none of its entries continue the checkpoint.
+  // The swap discards the old log. That is safe only if none of its entries continue the
+  // checkpoint.
   if (position.index <= state_.commit_index ||
       state_.log->get_outline().contains(to_entry_id(position))) {
-    co_return make_error(ErrorCode::cancelled,
-                         "the log already reaches the checkpoint's index {}; if that persists after "
-                         "trust-disk, start this member with an empty data directory",
-                         position.index);
+    co_return make_error(
+        ErrorCode::cancelled,
+        "the log already reaches the checkpoint's index {}; if that persists after "
+        "trust-disk, start this member with an empty data directory",
+        position.index);
   }
   set_staging_log(std::move(log));
   co_return co_await copy_->copy_files();

@@ -83,7 +83,8 @@ class ShardFixture : public testing::Test {
 
   static std::string make_id_key(std::int32_t id) {
     return document::encode_key(
-        document::DocumentView(document::make_document(fmt::format("{{'_id': {}}}", id))).get("_id"));
+        document::DocumentView(document::make_document(fmt::format("{{'_id': {}}}", id)))
+            .get("_id"));
   }
 
   void restart_shard(int shard) {
@@ -128,7 +129,8 @@ class ShardFixture : public testing::Test {
   // Sends `request` under the current version.
   Result<messages::StatementResult> send_write(int shard, messages::WriteRequest request) {
     *request.mutable_header() = make_header();
-    ASSIGN_OR_RETURN(const auto reply, call_shard(shard, messages::shard_methods::write_documents, request));
+    ASSIGN_OR_RETURN(const auto reply,
+                     call_shard(shard, messages::shard_methods::write_documents, request));
     return reply.results(0);
   }
 
@@ -158,7 +160,8 @@ class ShardFixture : public testing::Test {
     messages::GetRequest request;
     *request.mutable_header() = make_header();
     request.add_keys(make_id_key(id));
-    ASSIGN_OR_RETURN(const auto reply, call_shard(shard, messages::shard_methods::get_documents, request));
+    ASSIGN_OR_RETURN(const auto reply,
+                     call_shard(shard, messages::shard_methods::get_documents, request));
     if (reply.documents(0).empty()) return -1;
     return document::DocumentView(reply.documents(0)).get("n").to_int64();
   }

@@ -64,18 +64,20 @@ Task<CommandResult> AdministrationClient::run_command(std::string database, std:
 
 Task<std::optional<CollectionLayout>> AdministrationClient::read_layout(std::string collection) {
   const ReadOptions options;
-  const CursorResult collections = co_await read_cursor(
-      session_, runtime_, "config",
-      fmt::sprintf("{'find': 'collections', 'filter': {'_id': '%s.%s'}}", database_name, collection),
-      options);
+  const CursorResult collections =
+      co_await read_cursor(session_, runtime_, "config",
+                           fmt::sprintf("{'find': 'collections', 'filter': {'_id': '%s.%s'}}",
+                                        database_name, collection),
+                           options);
   if (collections.documents.empty()) co_return std::nullopt;
   const DocumentView description(collections.documents.front());
-  const std::string filter = document::Builder().append_value("uuid", description.get("uuid")).finish();
-  const CursorResult chunks = co_await read_cursor(
-      session_, runtime_, "config",
-      fmt::sprintf("{'find': 'chunks', 'filter': %s, 'sort': {'min': 1}}",
-                   document::to_json(DocumentView(filter))),
-      options);
+  const std::string filter =
+      document::Builder().append_value("uuid", description.get("uuid")).finish();
+  const CursorResult chunks =
+      co_await read_cursor(session_, runtime_, "config",
+                           fmt::sprintf("{'find': 'chunks', 'filter': %s, 'sort': {'min': 1}}",
+                                        document::to_json(DocumentView(filter))),
+                           options);
   if (!chunks.is_complete || chunks.documents.empty()) co_return std::nullopt;
 
   CollectionLayout layout;
@@ -92,8 +94,8 @@ Task<std::optional<CollectionLayout>> AdministrationClient::read_layout(std::str
 Task<CommandResult> AdministrationClient::run_on_collection(const char* command,
                                                             std::string collection,
                                                             std::string arguments) {
-  return run_command("admin",
-                     fmt::sprintf("{'%s': '%s.%s', %s}", command, database_name, collection, arguments));
+  return run_command(
+      "admin", fmt::sprintf("{'%s': '%s.%s', %s}", command, database_name, collection, arguments));
 }
 
 }  // namespace waybill::simulation

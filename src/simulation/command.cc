@@ -114,12 +114,14 @@ void register_command(CLI::App& parent, int& exit_code) {
       ->capture_default_str();
   command.add_option("--jobs", runner.job_count, "Seeds to run at once; default: one per core")
       ->check(CLI::Range(1, 400));
-  command.add_option("--max-failures", runner.max_failure_count, "Stop after this many failed seeds")
+  command
+      .add_option("--max-failures", runner.max_failure_count, "Stop after this many failed seeds")
       ->check(CLI::PositiveNumber)
       ->capture_default_str();
-  command.add_option("--log", arguments->log_level,
-                     "Print the parameters and logs of one seed: warning shows faults, info "
-                     "administration commands, debug every command and internal message")
+  command
+      .add_option("--log", arguments->log_level,
+                  "Print the parameters and logs of one seed: warning shows faults, info "
+                  "administration commands, debug every command and internal message")
       ->check(CLI::IsMember({"debug", "info", "warning", "error", "off"}));
   command.add_option("--history", arguments->history_path, "Write one seed's history to this file");
   command.add_option("--disable", arguments->disabled_names, "Commands and faults to omit")

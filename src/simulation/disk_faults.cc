@@ -68,8 +68,8 @@ Task<> FaultInjector::corrupt_disk(Process& target) {
   if (!files.empty()) {
     const auto& [path, used_bytes] = random_.choose_element(files);
     const std::uint64_t offset = random_.draw_below(used_bytes);
-    WAYBILL_LOG(runtime_, warning, "byte_corrupted", "path={} offset={} used_bytes={}", path, offset,
-                used_bytes);
+    WAYBILL_LOG(runtime_, warning, "byte_corrupted", "path={} offset={} used_bytes={}", path,
+                offset, used_bytes);
     target.get_host().disk.corrupt_byte(path, offset);
   }
   co_await wait_for_fault_duration();

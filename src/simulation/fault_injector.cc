@@ -24,7 +24,7 @@ FaultInjector::FaultInjector(Cluster& cluster, Recorder& recorder, ParameterSour
                        {"one_way_partition", 6, &FaultInjector::block_one_direction},
                        {"partition", 3, &FaultInjector::partition_cluster},
                        {"set_separation", 10, &FaultInjector::separate_replica_sets},
-{"degraded_network", 3, &FaultInjector::degrade_network},
+                       {"degraded_network", 3, &FaultInjector::degrade_network},
                        {"method_disturbance", 15, &FaultInjector::disturb_one_method},
                        {"disk_crash", 5, &FaultInjector::crash_in_disk_operation},
                        {"slow_disk", 5, &FaultInjector::slow_down_disk},

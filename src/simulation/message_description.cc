@@ -25,7 +25,8 @@ std::string describe_bytes(std::string_view bytes) {
     return document::format_value(document::DocumentView(bytes).as_value());
   }
   if (const std::optional<std::string> fields = describe_fields(bytes)) return "{" + *fields + "}";
-  return "0x" + to_hex(bytes.substr(0, max_shown_bytes)) + (bytes.size() > max_shown_bytes ? "..." : "");
+  return "0x" + to_hex(bytes.substr(0, max_shown_bytes)) +
+         (bytes.size() > max_shown_bytes ? "..." : "");
 }
 
 std::optional<std::string> describe_value(google::protobuf::io::CodedInputStream& input,
@@ -34,7 +35,8 @@ std::optional<std::string> describe_value(google::protobuf::io::CodedInputStream
   std::uint32_t narrow = 0;
   std::string bytes;
   if (type == WireType::varint && input.ReadVarint64(&wide)) return std::to_string(wide);
-  if (type == WireType::fixed64 && input.ReadLittleEndian64(&wide)) return fmt::format("{:#x}", wide);
+  if (type == WireType::fixed64 && input.ReadLittleEndian64(&wide))
+    return fmt::format("{:#x}", wide);
   if (type == WireType::fixed32 && input.ReadLittleEndian32(&narrow)) return std::to_string(narrow);
   if (type == WireType::length_delimited && input.ReadVarint32(&narrow) &&
       input.ReadString(&bytes, static_cast<int>(narrow))) {

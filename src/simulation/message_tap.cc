@@ -46,7 +46,8 @@ bool MessageRule::apply_action(const Segment& segment, std::string_view frame_by
   return action_ == MessageAction::observe || action_ == MessageAction::duplicate;
 }
 
-MessageTap::MessageTap(simulated_runtime::World& world) : world_(world), fabric_(world.get_fabric()) {
+MessageTap::MessageTap(simulated_runtime::World& world)
+    : world_(world), fabric_(world.get_fabric()) {
   fabric_.set_interceptor([this](Segment& segment) { filter_segment(segment); });
 }
 
@@ -54,7 +55,8 @@ void MessageTap::filter_segment(Segment& segment) {
   if (segment.connection->channel != Channel::internal) return;
   for (std::size_t offset = 0; offset < segment.bytes.size();) {
     const std::string_view remaining = std::string_view(segment.bytes).substr(offset);
-    const std::optional<rpc::Frame> frame = rpc::parse_frame(remaining, rpc::max_body_bytes).value();
+    const std::optional<rpc::Frame> frame =
+        rpc::parse_frame(remaining, rpc::max_body_bytes).value();
     CHECK(frame.has_value(), "an internal segment ends inside a frame");
     const std::size_t size = frame->get_size();
     bool is_delivered = true;

@@ -100,9 +100,9 @@ Task<> FaultInjector::disturb_one_method(Process& target) {
       random_.choose_value({MessageAction::drop, MessageAction::delay, MessageAction::duplicate});
   const auto max_match_count = random_.choose_value<std::size_t>({1, 3, 100});
   WAYBILL_LOG(runtime_, warning, "messages_disturbed",
-              "method={} is_reply={} source={} destination={} action={} max_match_count={}", *pattern.method_id,
-              pattern.direction == MessageDirection::reply, pattern.source, pattern.destination, get_action_name(action),
-              max_match_count);
+              "method={} is_reply={} source={} destination={} action={} max_match_count={}",
+              *pattern.method_id, pattern.direction == MessageDirection::reply, pattern.source,
+              pattern.destination, get_action_name(action), max_match_count);
   MessageRule rule(cluster_.get_message_tap(), std::move(pattern), action, max_match_count);
   co_await sleep_for(runtime_, random_.draw_duration(100ms, 3s));
   rule.release();

@@ -33,8 +33,9 @@ class Recorder {
   void add_digest(checker::ReplicaDigest digest) { digests_.push_back(std::move(digest)); }
   // For a failure that needs no history to be detected.
   void add_violation(std::string checker, std::string_view description) {
-    violations_.push_back({std::move(checker), fmt::format("at {:.6f} s: {}",
-                                                           to_seconds(world_.get_time()), description)});
+    violations_.push_back(
+        {std::move(checker),
+         fmt::format("at {:.6f} s: {}", to_seconds(world_.get_time()), description)});
   }
 
   const checker::History& get_history() const { return history_; }

@@ -84,7 +84,9 @@ Task<bool> RecoveryCheck::write_every_key() {
   co_return true;
 }
 
-Task<bool> RecoveryCheck::read_from_followers() { return read_every_key(CommandKind::follower_read); }
+Task<bool> RecoveryCheck::read_from_followers() {
+  return read_every_key(CommandKind::follower_read);
+}
 
 Task<bool> RecoveryCheck::finish_migrations() {
   messages::ConfigureBalancerRequest request;

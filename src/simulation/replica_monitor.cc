@@ -33,10 +33,12 @@ void ReplicaMonitor::sample_member(Process& member) {
   if (member.is_primary()) {
     const std::uint64_t term = member.get_status().term();
     const std::string& primary =
-        primary_by_term_.try_emplace({member.get_set_name(), term}, member.get_name()).first->second;
+        primary_by_term_.try_emplace({member.get_set_name(), term}, member.get_name())
+            .first->second;
     if (primary != member.get_name()) {
-      recorder_.add_violation("single_primary", fmt::format("{} and {} were both primary in term {}",
-                                                            primary, member.get_name(), term));
+      recorder_.add_violation(
+          "single_primary",
+          fmt::format("{} and {} were both primary in term {}", primary, member.get_name(), term));
     }
   }
   const storage::Snapshot snapshot = member.get_node().get_store()->get_snapshot();

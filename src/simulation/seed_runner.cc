@@ -66,7 +66,8 @@ std::string encode_result(const SimulationReport& report) {
 }
 
 void add_result(const MemoryFile& file, SeedTotals& totals) {
-  const std::size_t size = sizeof(SeedSummary) + totals.probe_seed_counts.size() * sizeof(std::uint64_t);
+  const std::size_t size =
+      sizeof(SeedSummary) + totals.probe_seed_counts.size() * sizeof(std::uint64_t);
   const std::string bytes = file.read_prefix(size);
   if (bytes.size() != size) return;
   const auto summary = std::bit_cast<SeedSummary>(

@@ -55,7 +55,8 @@ bool is_last(const std::optional<Value>& /*kept*/, ValueView /*value*/) { return
 
 template <int replacing_order>
 bool is_more_extreme(const std::optional<Value>& kept, ValueView value) {
-  return !value.is_nullish() && (!kept || document::compare_values(value, *kept) == replacing_order);
+  return !value.is_nullish() &&
+         (!kept || document::compare_values(value, *kept) == replacing_order);
 }
 
 // $push with a vector, $addToSet with a set.
@@ -111,7 +112,8 @@ class DeviationAccumulator final : public Accumulator {
   }
   Value get_result() const override {
     const double divisor = is_sample ? count_ - 1 : count_;
-    return divisor > 0 ? Value::make_double(std::sqrt(squared_distance_ / divisor)) : Value::make_null();
+    return divisor > 0 ? Value::make_double(std::sqrt(squared_distance_ / divisor))
+                       : Value::make_null();
   }
   Value get_state() const override {
     document::Builder state = document::Builder::make_array();

@@ -33,7 +33,8 @@ class GroupStage final : public Stage {
 
   Status push(DocumentView document) override {
     Value storage;
-    ASSIGN_OR_RETURN(const ValueView key, evaluate_expression(specification_.key, document, storage));
+    ASSIGN_OR_RETURN(const ValueView key,
+                     evaluate_expression(specification_.key, document, storage));
     Group& group = find_group(key.is_missing() ? document::null_value : key);
     for (std::size_t index = 0; index < group.accumulators.size(); ++index) {
       const GroupField& field = specification_.fields[index];
@@ -44,7 +45,8 @@ class GroupStage final : public Stage {
                                                    : accumulator.add_value(value));
       memory_bytes_ += accumulator.get_memory_bytes();
     }
-    return memory_bytes_ <= memory_limit_bytes_ ? Status() : make_memory_error("$group", memory_limit_bytes_);
+    return memory_bytes_ <= memory_limit_bytes_ ? Status()
+                                                : make_memory_error("$group", memory_limit_bytes_);
   }
 
   Status flush() override {
@@ -86,7 +88,8 @@ class GroupStage final : public Stage {
     Group& group = groups_.emplace_back(Group{Value(key)});
     memory_bytes_ += sizeof(Group) + sizeof(*entry) + encoded_key_.size() + key.payload().size();
     for (const GroupField& field : specification_.fields) {
-      memory_bytes_ += group.accumulators.emplace_back(field.make_accumulator())->get_memory_bytes();
+      memory_bytes_ +=
+          group.accumulators.emplace_back(field.make_accumulator())->get_memory_bytes();
     }
     return group;
   }
@@ -117,7 +120,8 @@ Result<GroupField> parse_group_field(const Field& field, const QueryContext& con
   }
   GroupField result{std::string(name), find_accumulator(accumulator_name)};
   if (result.make_accumulator == nullptr) {
-    return make_error(ErrorCode{15952}, "unknown or unsupported group operator '{}'", accumulator_name);
+    return make_error(ErrorCode{15952}, "unknown or unsupported group operator '{}'",
+                      accumulator_name);
   }
   if (accumulator_name != "$count") {
     ASSIGN_OR_RETURN(result.input, parse_expression(operand, context));

@@ -83,7 +83,8 @@ class SortStage final : public OrderingStage {
 
 class SampleStage final : public OrderingStage {
  public:
-  SampleStage(std::string_view name, std::int64_t size, std::uint64_t seed, std::size_t memory_limit_bytes)
+  SampleStage(std::string_view name, std::int64_t size, std::uint64_t seed,
+              std::size_t memory_limit_bytes)
       : OrderingStage(size, memory_limit_bytes),
         is_partial_(name == partial_sample_stage),
         is_merge_(name == merge_samples_stage),
@@ -92,15 +93,18 @@ class SampleStage final : public OrderingStage {
   Status push(DocumentView document) override {
     if (is_merge_) {
       const ValueView sampled = document.get("document");
-      if (!sampled.is_document()) return make_error(ErrorCode::bad_value, "malformed partial sample");
+      if (!sampled.is_document())
+        return make_error(ErrorCode::bad_value, "malformed partial sample");
       return add_entry(document::encode_key(document.get("rank")), sampled.as_document());
     }
     // Batches can share a seed, so the rank also depends on the document.
     random_state_ = compute_checksum(document.get_first_field().value.payload(), random_state_);
     const Value rank = Value::make_double(draw_fraction(random_state_));
     if (!is_partial_) return add_entry(document::encode_key(rank), document);
-    const std::string ranked =
-        document::Builder().append_value("rank", rank).append_document("document", document).finish();
+    const std::string ranked = document::Builder()
+                                   .append_value("rank", rank)
+                                   .append_document("document", document)
+                                   .finish();
     return add_entry(document::encode_key(rank), DocumentView(ranked));
   }
 
@@ -113,11 +117,14 @@ class SampleStage final : public OrderingStage {
 Result<std::int64_t> parse_sample_size(ValueView operand) {
   if (!operand.is_document()) return make_error(ErrorCode{28745}, "$sample requires an object");
   for (const auto& [name, size] : operand.as_document()) {
-    if (name != "size") return make_error(ErrorCode{28748}, "unrecognized option to $sample: {}", name);
-    if (!size.is_number()) return make_error(ErrorCode{28746}, "the size of $sample must be a number");
+    if (name != "size")
+      return make_error(ErrorCode{28748}, "unrecognized option to $sample: {}", name);
+    if (!size.is_number())
+      return make_error(ErrorCode{28746}, "the size of $sample must be a number");
     if (size.to_int64() < 0) return make_error(ErrorCode{28747}, "the size of $sample is negative");
   }
-  if (operand.as_document().empty()) return make_error(ErrorCode{28749}, "$sample must specify a size");
+  if (operand.as_document().empty())
+    return make_error(ErrorCode{28749}, "$sample must specify a size");
   return operand.as_document().get("size").to_int64();
 }
 
@@ -134,7 +141,8 @@ Result<StagePointer> parse_ordering_stage(const Field& stage, const QueryContext
     return make_error(ErrorCode{15973}, "the $sort key specification must be an object");
   }
   ASSIGN_OR_RETURN(Sort sort, Sort::compile(stage.value.as_document()));
-  if (sort.empty()) return make_error(ErrorCode{15976}, "$sort stage must have at least one sort key");
+  if (sort.empty())
+    return make_error(ErrorCode{15976}, "$sort stage must have at least one sort key");
   return std::make_unique<SortStage>(std::move(sort), needed_count, memory_limit_bytes);
 }
 

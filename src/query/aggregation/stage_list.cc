@@ -39,7 +39,11 @@ Status expand_sort_by_count(ValueView operand, document::Builder& stages) {
     return make_error(ErrorCode{code}, "$sortByCount requires a $-prefixed path or an expression");
   }
   append_counting_group(stages, operand, "count");
-  stages.begin_document("").begin_document("$sort").append_int32("count", -1).end_nested().end_nested();
+  stages.begin_document("")
+      .begin_document("$sort")
+      .append_int32("count", -1)
+      .end_nested()
+      .end_nested();
   return {};
 }
 
@@ -58,7 +62,8 @@ Result<std::vector<Field>> get_stage_fields(DocumentView stages) {
     fields.push_back(stage.as_document().get_first_field());
   }
   if (fields.size() <= max_stage_count) return fields;
-  return make_error(ErrorCode::failed_to_parse, "a pipeline has at most {} stages", max_stage_count);
+  return make_error(ErrorCode::failed_to_parse, "a pipeline has at most {} stages",
+                    max_stage_count);
 }
 
 Result<std::string> expand_stage_aliases(DocumentView stages) {

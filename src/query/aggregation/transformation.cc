@@ -10,7 +10,8 @@ namespace {
 Result<Transformation> parse_projection_stage(DocumentView specification, ProjectionSyntax syntax,
                                               const QueryContext& context) {
   ASSIGN_OR_RETURN(ProjectionTree tree, parse_projection(specification, syntax, context));
-  return [tree = std::move(tree)](DocumentView document) { return apply_projection(tree, document); };
+  return
+      [tree = std::move(tree)](DocumentView document) { return apply_projection(tree, document); };
 }
 
 Result<Transformation> parse_unset(ValueView paths, const QueryContext& context) {
@@ -26,14 +27,17 @@ Result<Transformation> parse_unset(ValueView paths, const QueryContext& context)
     RETURN_IF_ERROR(validate_field_path(path.as_string()));
     exclusion.append_boolean(path.as_string(), false);
   }
-  return parse_projection_stage(DocumentView(exclusion.finish()), ProjectionSyntax::project_stage, context);
+  return parse_projection_stage(DocumentView(exclusion.finish()), ProjectionSyntax::project_stage,
+                                context);
 }
 
 Result<ValueView> get_new_root(ValueView operand) {
-  if (!operand.is_document()) return make_error(ErrorCode{40229}, "$replaceRoot requires an object");
+  if (!operand.is_document())
+    return make_error(ErrorCode{40229}, "$replaceRoot requires an object");
   for (const Field& field : operand.as_document()) {
     if (field.name == "newRoot") continue;
-    return make_error(ErrorCode{40415}, "BSON field '$replaceRoot.{}' is an unknown field.", field.name);
+    return make_error(ErrorCode{40415}, "BSON field '$replaceRoot.{}' is an unknown field.",
+                      field.name);
   }
   if (!operand.as_document().empty()) return operand.as_document().get("newRoot");
   return make_error(ErrorCode{40414}, "BSON field '$replaceRoot.newRoot' is missing but required");
@@ -67,7 +71,8 @@ Result<Transformation> parse_transformation(const Field& stage, const QueryConte
   }
   const bool is_project = name == "$project";
   if (!operand.is_document()) {
-    return make_error(ErrorCode{is_project ? 15969 : 40272}, "{} specification must be an object", name);
+    return make_error(ErrorCode{is_project ? 15969 : 40272}, "{} specification must be an object",
+                      name);
   }
   if (is_project && operand.as_document().empty()) {
     return make_error(ErrorCode{51272}, "projection specification must have at least one field");

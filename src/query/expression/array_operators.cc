@@ -32,7 +32,8 @@ Result<Value> build_array(auto&& elements) {
 }
 
 // `type_code` is the code for a non-number; the next code is that for any other number.
-Result<std::int64_t> get_int32_argument(const Arguments& arguments, std::size_t index, int type_code) {
+Result<std::int64_t> get_int32_argument(const Arguments& arguments, std::size_t index,
+                                        int type_code) {
   if (const auto integer = to_exact_int32(arguments[index])) return *integer;
   return arguments.refuse(arguments[index].is_number() ? type_code + 1 : type_code,
                           "a 32-bit integer", arguments[index]);
@@ -71,9 +72,9 @@ Result<Value> compute_concatenation(const Arguments& arguments) {
 
 Result<Value> compute_in(const Arguments& arguments) {
   if (!arguments[1].is_array()) return arguments.refuse(40081, "an array", arguments[1]);
-  return Value::make_boolean(std::ranges::any_of(arguments[1].as_document(), [&](const Field& field) {
-    return document::are_values_equal(field.value, arguments[0]);
-  }));
+  return Value::make_boolean(std::ranges::any_of(
+      arguments[1].as_document(),
+      [&](const Field& field) { return document::are_values_equal(field.value, arguments[0]); }));
 }
 
 Result<Value> compute_index_of(const Arguments& arguments) {

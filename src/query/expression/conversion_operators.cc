@@ -28,7 +28,8 @@ std::optional<Number> parse_number(std::string_view text) {
 
 std::optional<std::int64_t> convert_to_integer(ValueView value) {
   if (value.is_boolean()) return value.as_boolean() ? 1 : 0;
-  return value.is_string() ? parse_number<std::int64_t>(value.as_string()) : truncate_to_int64(value);
+  return value.is_string() ? parse_number<std::int64_t>(value.as_string())
+                           : truncate_to_int64(value);
 }
 
 std::optional<double> convert_to_double(ValueView value) {
@@ -37,9 +38,9 @@ std::optional<double> convert_to_double(ValueView value) {
   if (value.type() == BsonType::date) return static_cast<double>(value.as_date());
   if (!value.is_number()) return std::nullopt;
   const double number = value.to_double();
-  const bool is_out_of_range =
-      value.type() == BsonType::decimal128 && Decimal::from_number(value).is_finite() &&
-      value.is_truthy() && !std::isnormal(number);
+  const bool is_out_of_range = value.type() == BsonType::decimal128 &&
+                               Decimal::from_number(value).is_finite() && value.is_truthy() &&
+                               !std::isnormal(number);
   return is_out_of_range ? std::nullopt : std::optional(number);
 }
 
@@ -52,8 +53,9 @@ std::optional<Decimal> convert_to_decimal(ValueView value) {
 
 // Accepts ISO 8601 dates, with an optional time and offset.
 std::optional<std::int64_t> parse_date(std::string_view text) {
-  for (const char* format : {"%Y-%m-%dT%H:%M:%E*S%Ez", "%Y-%m-%dT%H:%M:%E*S", "%Y-%m-%d %H:%M:%E*S%Ez",
-                             "%Y-%m-%d %H:%M:%E*S", "%Y-%m-%dT%H:%M%Ez", "%Y-%m-%dT%H:%M", "%Y-%m-%d"}) {
+  for (const char* format :
+       {"%Y-%m-%dT%H:%M:%E*S%Ez", "%Y-%m-%dT%H:%M:%E*S", "%Y-%m-%d %H:%M:%E*S%Ez",
+        "%Y-%m-%d %H:%M:%E*S", "%Y-%m-%dT%H:%M%Ez", "%Y-%m-%dT%H:%M", "%Y-%m-%d"}) {
     absl::Time time;
     if (text.find('-') == 4 && absl::ParseTime(format, std::string(text), &time, nullptr)) {
       return absl::ToUnixMillis(time);
@@ -119,7 +121,8 @@ std::optional<Value> convert_value(ValueView value, BsonType type) {
     case BsonType::object_id:
       return value.type() == type ? Value(value) : convert_to_object_id(value);
     case BsonType::string:
-      return value.is_string() ? Value(value) : wrap_result(convert_to_string(value), Value::make_string);
+      return value.is_string() ? Value(value)
+                               : wrap_result(convert_to_string(value), Value::make_string);
     default:
       return std::nullopt;
   }

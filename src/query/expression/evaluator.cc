@@ -37,8 +37,9 @@ Result<Value> evaluate_container(const Expression& expression, Scope& scope) {
   Value storage;
   for (const Expression& child : expression.children) {
     ASSIGN_OR_RETURN(const ValueView value, evaluate_view(child, scope, storage));
-    builder.append_value(child.field_name,
-                         value.is_missing() && type == BsonType::array ? document::null_value : value);
+    builder.append_value(child.field_name, value.is_missing() && type == BsonType::array
+                                               ? document::null_value
+                                               : value);
     RETURN_IF_ERROR(check_value_size(builder.size()));
   }
   return finish_container(builder, type);
@@ -79,8 +80,9 @@ Result<ValueView> evaluate_view(const Expression& expression, Scope& scope, Valu
       storage = Value::make_double(draw_fraction(expression.random_state));
       return storage.view();
     default:
-      ASSIGN_OR_RETURN(storage, expression.kind == Kind::call ? evaluate_call(expression, scope)
-                                                              : evaluate_container(expression, scope));
+      ASSIGN_OR_RETURN(storage, expression.kind == Kind::call
+                                    ? evaluate_call(expression, scope)
+                                    : evaluate_container(expression, scope));
       return storage.view();
   }
 }

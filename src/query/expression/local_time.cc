@@ -23,7 +23,8 @@ std::optional<int> parse_offset_seconds(std::string_view text) {
 bool is_zone_name(std::string_view name) {
   return !name.empty() && absl::ascii_isupper(static_cast<unsigned char>(name.front())) &&
          std::ranges::all_of(name, [](unsigned char byte) {
-           return absl::ascii_isalnum(byte) || byte == '/' || byte == '_' || byte == '-' || byte == '+';
+           return absl::ascii_isalnum(byte) || byte == '/' || byte == '_' || byte == '-' ||
+                  byte == '+';
          });
 }
 
@@ -99,18 +100,21 @@ Result<std::string> LocalTime::format_time(std::string_view format) const {
     if (specifier == '%') {
       text.push_back('%');
     } else if (specifier == 'z' || specifier == 'b' || specifier == 'B') {
-      text += absl::FormatTime(std::string{'%', specifier}, absl::FromCivil(civil_time_, zone_), zone_);
+      text +=
+          absl::FormatTime(std::string{'%', specifier}, absl::FromCivil(civil_time_, zone_), zone_);
     } else if (const std::optional<std::int64_t> field = get_field(specifier)) {
       const bool is_year = specifier == 'Y' || specifier == 'G';
       if (is_year && (*field < 0 || *field > 9999)) {
-        return make_error(ErrorCode{18537}, "cannot format the year {}: it is not in [0, 9999]", *field);
+        return make_error(ErrorCode{18537}, "cannot format the year {}: it is not in [0, 9999]",
+                          *field);
       }
       int width = is_year ? 4 : 2;
       if (specifier == 'L' || specifier == 'j') width = 3;
       if (specifier == 'w' || specifier == 'u' || specifier == 'Z') width = 1;
       text += fmt::format("{:0{}}", *field, width);
     } else {
-      return make_error(ErrorCode{18536}, "Invalid format character '%{}' in format string", specifier);
+      return make_error(ErrorCode{18536}, "Invalid format character '%{}' in format string",
+                        specifier);
     }
   }
   return text;

@@ -22,7 +22,8 @@ class LocalTime {
   int get_millisecond() const { return millisecond_; }
   absl::TimeZone get_zone() const { return zone_; }
 
-  // Returns the numeric field of a $dateToString specifier, such as 'Y', 'j' or 'V', if there is one.
+  // Returns the numeric field of a $dateToString specifier, such as 'Y', 'j' or 'V', if there is
+  // one.
   std::optional<std::int64_t> get_field(char specifier) const;
   // Formats as $dateToString does.
   Result<std::string> format_time(std::string_view format) const;

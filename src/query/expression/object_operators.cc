@@ -89,8 +89,10 @@ Result<Value> compute_array_to_object(const Arguments& arguments) {
 }
 
 Result<Value> compute_get_field(const Arguments& arguments) {
-  if (!arguments[0].is_string()) return arguments.refuse(5654602, "a string as field", arguments[0]);
-  if (arguments[1].is_document()) return Value(arguments[1].as_document().get(arguments[0].as_string()));
+  if (!arguments[0].is_string())
+    return arguments.refuse(5654602, "a string as field", arguments[0]);
+  if (arguments[1].is_document())
+    return Value(arguments[1].as_document().get(arguments[0].as_string()));
   return arguments[1].is_nullish() && !arguments[1].is_missing() ? Value::make_null() : Value();
 }
 

@@ -73,8 +73,9 @@ MatchNode simplify_parent(MatchNode parent) {
   if (parent.children.size() == 1 && parent.kind != MatchKind::none_of) {
     return std::move(parent.children.front());
   }
-  std::ranges::stable_sort(parent.children, {},
-                           [](const MatchNode& child) { return std::pair(child.kind, child.path); });
+  std::ranges::stable_sort(parent.children, {}, [](const MatchNode& child) {
+    return std::pair(child.kind, child.path);
+  });
   return parent;
 }
 

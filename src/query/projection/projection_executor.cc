@@ -12,8 +12,9 @@ using Kind = ProjectionNode::Kind;
 using Mode = ProjectionTree::Mode;
 
 bool has_kind(const ProjectionNode& node, Kind kind) {
-  return node.kind == kind ||
-         std::ranges::any_of(node.children, [&](const auto& child) { return has_kind(child, kind); });
+  return node.kind == kind || std::ranges::any_of(node.children, [&](const auto& child) {
+           return has_kind(child, kind);
+         });
 }
 
 class ProjectionExecutor {
@@ -25,7 +26,8 @@ class ProjectionExecutor {
     if (mode_ != Mode::inclusion) output_.reserve(document_.bytes().size());
     RETURN_IF_ERROR(write_fields(root, document_));
     std::string result = output_.finish();
-    if (root.has_computed_fields) RETURN_IF_ERROR(document::validate_stored_depth(DocumentView(result)));
+    if (root.has_computed_fields)
+      RETURN_IF_ERROR(document::validate_stored_depth(DocumentView(result)));
     return result;
   }
 
@@ -62,7 +64,8 @@ class ProjectionExecutor {
   Status write_value(const ProjectionNode& node, ValueView value) {
     if (node.kind == Kind::computed) {
       Value storage;
-      ASSIGN_OR_RETURN(const ValueView result, evaluate_expression(*node.expression, document_, storage));
+      ASSIGN_OR_RETURN(const ValueView result,
+                       evaluate_expression(*node.expression, document_, storage));
       return check_value_size(output_.append_value(node.name, result).size());
     }
     if (node.kind == Kind::element_match) return write_element_match(node, value);
@@ -71,7 +74,8 @@ class ProjectionExecutor {
     }
     if (node.kind == Kind::nested) return write_nested(node, value);
     if (node.kind == Kind::slice && value.is_array() && nested_array_depth_ == 0) {
-      output_.append_value(node.name, slice_array(value.as_document(), node.slice_start, node.slice_count));
+      output_.append_value(node.name,
+                           slice_array(value.as_document(), node.slice_start, node.slice_count));
     } else if (node.kind != Kind::selected || mode_ == Mode::inclusion) {
       output_.append_value(node.name, value);
     }
@@ -91,7 +95,8 @@ class ProjectionExecutor {
       output_.end_nested();
     } else if (value.is_document() || node.has_computed_fields) {
       output_.begin_document(node.name);
-      RETURN_IF_ERROR(write_fields(node, value.is_document() ? value.as_document() : DocumentView()));
+      RETURN_IF_ERROR(
+          write_fields(node, value.is_document() ? value.as_document() : DocumentView()));
       output_.end_nested();
     } else if (mode_ != Mode::inclusion) {
       output_.append_value(node.name, value);
@@ -103,8 +108,8 @@ class ProjectionExecutor {
     MatchEvaluator evaluator;
     ASSIGN_OR_RETURN(const bool is_match, evaluator.match_field_value(*node.condition, array));
     if (!is_match || !array.is_array()) return {};
-    output_.append_value(node.name,
-                         slice_array(array.as_document(), evaluator.get_matched_index().value_or(0), 1));
+    output_.append_value(
+        node.name, slice_array(array.as_document(), evaluator.get_matched_index().value_or(0), 1));
     return {};
   }
 

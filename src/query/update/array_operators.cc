@@ -71,9 +71,10 @@ Status check_push_operand(ValueView operand) {
                       document::format_value(integer));
   }
   if (is_valid_push_sort(clauses.sort)) return {};
-  return make_error(ErrorCode::bad_value,
-                    "The $sort is invalid: use 1/-1 to sort the whole element, or {{field:1/-1}} to "
-                    "sort embedded fields");
+  return make_error(
+      ErrorCode::bad_value,
+      "The $sort is invalid: use 1/-1 to sort the whole element, or {{field:1/-1}} to "
+      "sort embedded fields");
 }
 
 bool has_leading_each(ValueView operand) {
@@ -92,7 +93,8 @@ Status check_add_to_set_operand(ValueView operand) {
 
 // True if the condition of $pull is a filter on the fields of each element.
 bool is_document_condition(ValueView operand) {
-  return operand.is_document() && (!has_value_operators(operand.as_document()) || operand.as_document().get_first_field().name == "$not");
+  return operand.is_document() && (!has_value_operators(operand.as_document()) ||
+                                   operand.as_document().get_first_field().name == "$not");
 }
 
 Status prepare_pull(UpdateNode& leaf) {
@@ -215,9 +217,10 @@ Status prepare_array_operator(UpdateNode& leaf) {
 Status apply_array_operator(const UpdateNode& leaf, std::string_view name, ValueView current,
                             document::Builder& output) {
   if (!current.is_missing() && !current.is_array()) {
-    return make_error(leaf.kind == UpdateKind::pop ? ErrorCode::type_mismatch : ErrorCode::bad_value,
-                      "The field '{}' must be an array but is of type {}", leaf.path,
-                      document::get_type_name(current.type()));
+    return make_error(
+        leaf.kind == UpdateKind::pop ? ErrorCode::type_mismatch : ErrorCode::bad_value,
+        "The field '{}' must be an array but is of type {}", leaf.path,
+        document::get_type_name(current.type()));
   }
   Elements elements;
   append_elements(elements, current);

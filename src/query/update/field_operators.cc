@@ -43,8 +43,9 @@ Result<Value> apply_arithmetic(const UpdateNode& leaf, ValueView current) {
                       "Cannot apply {} to a value of non-numeric type: the field '{}' has type {}",
                       operator_name, leaf.path, document::get_type_name(current.type()));
   }
-  std::optional<Value> result = compute_exactly(
-      is_increment ? ArithmeticOperation::add : ArithmeticOperation::multiply, leaf.operand, current);
+  std::optional<Value> result =
+      compute_exactly(is_increment ? ArithmeticOperation::add : ArithmeticOperation::multiply,
+                      leaf.operand, current);
   if (!result) {
     return make_error(ErrorCode::bad_value,
                       "Failed to apply {} to the value {} of the field '{}': integer overflow",
@@ -52,15 +53,17 @@ Result<Value> apply_arithmetic(const UpdateNode& leaf, ValueView current) {
   }
   // An equal result of the same type, such as 0.0 for -0.0, is not a modification.
   const bool is_unchanged = result->view().type() == current.type() && !current.is_integer() &&
-                            !document::is_nan(current) && document::are_values_equal(*result, current);
+                            !document::is_nan(current) &&
+                            document::are_values_equal(*result, current);
   return is_unchanged ? Value(current) : *std::move(result);
 }
 
 Result<Value> apply_bitwise(const UpdateNode& leaf, ValueView current) {
   if (!current.is_missing() && !current.is_integer()) {
-    return make_error(ErrorCode::bad_value,
-                      "Cannot apply $bit to a value of non-integral type: the field '{}' has type {}",
-                      leaf.path, document::get_type_name(current.type()));
+    return make_error(
+        ErrorCode::bad_value,
+        "Cannot apply $bit to a value of non-integral type: the field '{}' has type {}", leaf.path,
+        document::get_type_name(current.type()));
   }
   std::int64_t bits = current.is_missing() ? 0 : current.to_int64();
   BsonType type = current.type();
@@ -104,8 +107,8 @@ Status apply_operator(const UpdateNode& leaf, std::string_view name, ValueView c
     case UpdateKind::minimum:
     case UpdateKind::maximum: {
       const int replacing_order = leaf.kind == UpdateKind::minimum ? -1 : 1;
-      const bool replaces =
-          current.is_missing() || document::compare_values(leaf.operand, current) == replacing_order;
+      const bool replaces = current.is_missing() ||
+                            document::compare_values(leaf.operand, current) == replacing_order;
       output.append_value(name, replaces ? leaf.operand : current);
       return {};
     }

@@ -18,7 +18,8 @@ class EntryCache {
   std::uint64_t get_bytes() const { return end_offset_ - begin_offset_; }
   // Counts only cached entries. Requires `index` to be at most the last index.
   std::uint64_t get_bytes_after(LogIndex index) const {
-    return index < first_index_ ? get_bytes() : end_offset_ - slots_[index - first_index_].end_offset;
+    return index < first_index_ ? get_bytes()
+                                : end_offset_ - slots_[index - first_index_].end_offset;
   }
 
   void append_entry(EntryPointer entry) {

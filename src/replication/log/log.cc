@@ -97,9 +97,9 @@ Task<Result<std::vector<EntryPointer>>> Log::read_entries(LogIndex first_index, 
     const SegmentSlice slice = segment.get_slice(directory_, first_index, max_bytes);
     last_index = std::min(last_index, durable_index_);
     FileSystem& file_system = runtime_.get_file_system();
-    Result<std::vector<EntryPointer>> entries = co_await run_in_background(runtime_, Lane::read, [&] {
-      return read_slice(file_system, slice, first_index, last_index, max_bytes);
-    });
+    Result<std::vector<EntryPointer>> entries = co_await run_in_background(
+        runtime_, Lane::read,
+        [&] { return read_slice(file_system, slice, first_index, last_index, max_bytes); });
     if (entries.ok() || first_index > outline_.get_base_index()) co_return entries;
   }
   co_return make_error(ErrorCode::log_trimmed, "index {} is before the log's first index {}",
@@ -223,7 +223,8 @@ Task<Status> Log::open_segment() {
   const std::optional<SegmentPool::SpareFile> spare = pool_ ? pool_->take_spare() : std::nullopt;
   // After a restart, a small growing segment bridges the time until a spare file is ready.
   open_capacity_bytes_ = get_next_segment_bytes();
-  if (!open_file_) open_capacity_bytes_ = std::min(open_capacity_bytes_, options_.min_segment_bytes);
+  if (!open_file_)
+    open_capacity_bytes_ = std::min(open_capacity_bytes_, options_.min_segment_bytes);
   if (spare) open_capacity_bytes_ = segment.file_bytes = spare->size;
 
   FileSystem& file_system = runtime_.get_file_system();
@@ -278,8 +279,8 @@ Task<Status> Log::write_batch() {
     segment.add_record(record_offset, get_record_size(*entry));
     record_offset = segment.end_offset;
   }
-  durable_index_ = truncation_index_ ? std::min(segment.last_index, *truncation_index_ - 1)
-                                     : segment.last_index;
+  durable_index_ =
+      truncation_index_ ? std::min(segment.last_index, *truncation_index_ - 1) : segment.last_index;
   evict_entries();
   if (needs_segment && pool_) pool_->request_spare(get_next_segment_bytes());
   handle_sync_(needs_segment);

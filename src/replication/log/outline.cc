@@ -9,7 +9,8 @@ std::optional<Term> LogOutline::find_term(LogIndex index) const {
   return std::ranges::lower_bound(term_ends_, index, {}, &EntryId::index)->term;
 }
 
-std::optional<LogIndex> LogOutline::find_last_match(std::span<const EntryId> other_term_ends) const {
+std::optional<LogIndex> LogOutline::find_last_match(
+    std::span<const EntryId> other_term_ends) const {
   // The entries of one term start at the same index in every log.
   for (auto own = term_ends_.rbegin(); own != term_ends_.rend(); ++own) {
     const auto other = std::ranges::find(other_term_ends, own->term, &EntryId::term);
@@ -24,7 +25,8 @@ void LogOutline::append_record(const Record& record) {
   const EntryId id = to_entry_id(record.position);
   const EntryId last = get_last_id();
   CHECK(id.index == last.index + 1 && id.term >= last.term,
-        "index={} term={} cannot follow index={} term={}", id.index, id.term, last.index, last.term);
+        "index={} term={} cannot follow index={} term={}", id.index, id.term, last.index,
+        last.term);
   if (id.term == last.term) {
     term_ends_.back() = id;
   } else {
@@ -39,13 +41,15 @@ void LogOutline::truncate_from(LogIndex index) {
   const auto kept = std::ranges::lower_bound(term_ends_, index - 1, {}, &EntryId::index);
   kept->index = index - 1;
   term_ends_.erase(kept + 1, term_ends_.end());
-  std::erase_if(memberships_, [index](const Entry& entry) { return entry.position.index >= index; });
+  std::erase_if(memberships_,
+                [index](const Entry& entry) { return entry.position.index >= index; });
 }
 
 void LogOutline::trim_through(LogIndex index) {
   base_index_ = index;
   std::erase_if(term_ends_, [index](const EntryId& end) { return end.index < index; });
-  std::erase_if(memberships_, [index](const Entry& entry) { return entry.position.index <= index; });
+  std::erase_if(memberships_,
+                [index](const Entry& entry) { return entry.position.index <= index; });
 }
 
 }  // namespace waybill::replication

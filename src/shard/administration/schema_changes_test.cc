@@ -39,7 +39,8 @@ class SchemaChangesTest : public ShardFixture {
     return call_shard(0, methods::rekey_collection, request).value();
   }
 
-  messages::ScanReply scan_documents(int shard, std::string_view filter, const KeyInterval& interval = {}) {
+  messages::ScanReply scan_documents(int shard, std::string_view filter,
+                                     const KeyInterval& interval = {}) {
     messages::ScanRequest request;
     *request.mutable_header() = make_header();
     *request.add_intervals() = encode_interval(interval);
@@ -51,7 +52,8 @@ class SchemaChangesTest : public ShardFixture {
 
 TEST_F(SchemaChangesTest, IndexIsBuiltMaintainedMigratedAndDropped) {
   insert_documents(10);
-  ASSERT_EQ(add_index("{'key': {'n': 1}, 'name': 'n_1'}").state(), OperationProgress::STATE_SUCCEEDED);
+  ASSERT_EQ(add_index("{'key': {'n': 1}, 'name': 'n_1'}").state(),
+            OperationProgress::STATE_SUCCEEDED);
   ASSERT_EQ(send_write(0, make_write(make_increment(7)))->count(), 1);
   move_range(0, {.min = make_id_key(5)});
   const messages::ScanReply reply = scan_documents(1, "{'n': 1}");
@@ -80,9 +82,14 @@ TEST_F(SchemaChangesTest, UniqueIndexRefusesDuplicateUntilItsKeyIsFree) {
 }
 
 TEST_F(SchemaChangesTest, TimeToLiveDeletesOnlyExpiredDocuments) {
-  ASSERT_FALSE(add_index("{'key': {'at': 1}, 'name': 'at_1', 'expireAfterSeconds': 60}").has_error());
-  ASSERT_TRUE(send_write(0, make_write(make_insert(0, "'n': 0, 'at': {'$date': '1980-01-01T00:00:00Z'}"))).ok());
-  ASSERT_TRUE(send_write(0, make_write(make_insert(1, "'n': 0, 'at': {'$date': '2999-01-01T00:00:00Z'}"))).ok());
+  ASSERT_FALSE(
+      add_index("{'key': {'at': 1}, 'name': 'at_1', 'expireAfterSeconds': 60}").has_error());
+  ASSERT_TRUE(
+      send_write(0, make_write(make_insert(0, "'n': 0, 'at': {'$date': '1980-01-01T00:00:00Z'}")))
+          .ok());
+  ASSERT_TRUE(
+      send_write(0, make_write(make_insert(1, "'n': 0, 'at': {'$date': '2999-01-01T00:00:00Z'}")))
+          .ok());
   world_.run_for(2min);
   EXPECT_EQ(*read_counter(0, 0), -1);
   EXPECT_EQ(*read_counter(0, 1), 0);

@@ -68,7 +68,8 @@ Task<Status> DocumentCursor::read_batch(ShardContext& context, const Visitor& vi
 }
 
 bool DocumentCursor::is_prefix_lookup() const {
-  if (plan_.index != nullptr || intervals_.size() != 1 || schema_->pattern.includes_ranged_id()) return false;
+  if (plan_.index != nullptr || intervals_.size() != 1 || schema_->pattern.includes_ranged_id())
+    return false;
   const KeyInterval& interval = intervals_.front();
   return !interval.min.empty() && remaining_.contains(interval) &&
          interval == document::make_prefix_interval(interval.min);
@@ -87,7 +88,8 @@ Status DocumentCursor::read_single_document(ShardContext& context, Batch& batch)
       key = found_key;
       return ++key_count < 2;
     };
-    const Status status = batch.snapshot.visit_range(range, storage::Direction::ascending, note_key, batch.mode);
+    const Status status =
+        batch.snapshot.visit_range(range, storage::Direction::ascending, note_key, batch.mode);
     if (!status.ok() || key_count > 1) return {};
     is_complete_ = key_count == 0;
     if (is_complete_ || schema_->get_shard_key_prefix(key) != range.begin) return {};
@@ -98,7 +100,8 @@ Status DocumentCursor::read_single_document(ShardContext& context, Batch& batch)
   if (*document) {
     WAYBILL_PROBE(context.runtime, "shard_key_cache_used");
     ++examined_key_count_;
-    RETURN_IF_ERROR(visit_document(batch, std::string_view(key).substr(prefix_.size()), **document));
+    RETURN_IF_ERROR(
+        visit_document(batch, std::string_view(key).substr(prefix_.size()), **document));
   }
   is_complete_ = true;
   return {};

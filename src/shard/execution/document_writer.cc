@@ -74,7 +74,8 @@ void stage_value(Transaction& transaction, const Schema& schema, DocumentChange 
   std::string storage_key = schema.make_document_key(change.key);
   if (change.old_document && change.new_document &&
       change.old_document->size() >= transaction.get_context().options.min_patched_document_bytes) {
-    transaction.put_as_patch(std::move(storage_key), *change.old_document, std::move(change.new_document));
+    transaction.put_as_patch(std::move(storage_key), *change.old_document,
+                             std::move(change.new_document));
   } else if (change.new_document) {
     transaction.put(std::move(storage_key), std::move(change.new_document), put_kind);
   } else {

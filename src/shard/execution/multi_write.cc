@@ -95,7 +95,8 @@ class MultiWrite {
       StatementResult result;
       const std::string piece_max = piece.max;
       if (!matches.ok()) result = make_failed_result(matches.error());
-      const Status status = matches.ok() ? apply_piece(collection, *matches, piece, result) : Status();
+      const Status status =
+          matches.ok() ? apply_piece(collection, *matches, piece, result) : Status();
       if (!piece.empty()) session.record_interval_result(statement_.index(), piece, result);
       RETURN_IF_ERROR(status);
       add_result(total, result);

@@ -16,7 +16,9 @@ using query::ValueBounds;
 
 std::string get_null_key() { return document::encode_key(document::null_value); }
 
-std::string_view get_first_component(std::string_view path) { return document::split_path(path).head; }
+std::string_view get_first_component(std::string_view path) {
+  return document::split_path(path).head;
+}
 
 // In an array, such a component can be an index and a field name, but keys hold only one reading.
 bool has_numeric_component(std::string_view path) {
@@ -35,8 +37,10 @@ ValueBounds get_predicate_bounds(const MatchNode& predicate) {
   }
   // A range from MinKey or to MaxKey also matches an array as a whole, which is not a key.
   const document::BsonType type = predicate.operand.type();
-  const bool is_extreme = type == document::BsonType::min_key || type == document::BsonType::max_key;
-  return is_extreme && predicate.kind != MatchKind::equal ? bounds : ValueBounds::find_superset(predicate);
+  const bool is_extreme =
+      type == document::BsonType::min_key || type == document::BsonType::max_key;
+  return is_extreme && predicate.kind != MatchKind::equal ? bounds
+                                                          : ValueBounds::find_superset(predicate);
 }
 
 // Converts bounds on values into bounds on the keys of `field`.
@@ -68,16 +72,19 @@ bool implies_existence(const MatchNode& predicate) {
 bool implies(const MatchNode& premise, const MatchNode& conclusion) {
   const auto is_implied = [&](const MatchNode& child) { return implies(premise, child); };
   const auto is_implying = [&](const MatchNode& child) { return implies(child, conclusion); };
-  if (conclusion.kind == MatchKind::all_of) return std::ranges::all_of(conclusion.children, is_implied);
+  if (conclusion.kind == MatchKind::all_of)
+    return std::ranges::all_of(conclusion.children, is_implied);
   if (premise.kind == MatchKind::any_of) return std::ranges::all_of(premise.children, is_implying);
-  if (conclusion.kind == MatchKind::any_of && std::ranges::any_of(conclusion.children, is_implied)) {
+  if (conclusion.kind == MatchKind::any_of &&
+      std::ranges::any_of(conclusion.children, is_implied)) {
     return true;
   }
   if (premise.kind == MatchKind::all_of) return std::ranges::any_of(premise.children, is_implying);
   if (premise.path != conclusion.path) return false;
   if (conclusion.kind == MatchKind::exists) return implies_existence(premise);
   if (conclusion.kind == MatchKind::type) {
-    return premise.kind == MatchKind::type && premise.operands->integers == conclusion.operands->integers;
+    return premise.kind == MatchKind::type &&
+           premise.operands->integers == conclusion.operands->integers;
   }
   const std::optional<ValueBounds> values = ValueBounds::find_exact(premise);
   const std::optional<ValueBounds> allowed = ValueBounds::find_exact(conclusion);
@@ -104,7 +111,8 @@ void IndexPlanner::add_constraints(const MatchNode& node, const std::string& pre
 }
 
 // Without arrays, all predicates on a path apply to one value, so their bounds intersect.
-IndexPlanner::KeyBounds IndexPlanner::get_single_key_bounds(std::span<const IndexField> fields) const {
+IndexPlanner::KeyBounds IndexPlanner::get_single_key_bounds(
+    std::span<const IndexField> fields) const {
   std::vector<ValueBounds> bounds(fields.size());
   std::vector<std::size_t> exact_counts(fields.size());
   for (std::size_t index = 0; index < fields.size(); ++index) {
@@ -129,13 +137,15 @@ IndexPlanner::KeyBounds IndexPlanner::get_single_key_bounds(std::span<const Inde
 
 // With arrays, different elements can satisfy different predicates. So each field uses only one
 // predicate, and of the fields that can share an array only the first is bounded.
-std::vector<ValueBounds> IndexPlanner::get_multikey_bounds(std::span<const IndexField> fields) const {
+std::vector<ValueBounds> IndexPlanner::get_multikey_bounds(
+    std::span<const IndexField> fields) const {
   std::vector<ValueBounds> bounds(fields.size());
   for (std::size_t index = 0; index < fields.size(); ++index) {
     const std::string& path = fields[index].path;
-    const bool can_share_array = std::ranges::any_of(fields.first(index), [&](const IndexField& other) {
-      return get_first_component(other.path) == get_first_component(path);
-    });
+    const bool can_share_array =
+        std::ranges::any_of(fields.first(index), [&](const IndexField& other) {
+          return get_first_component(other.path) == get_first_component(path);
+        });
     if (can_share_array || has_numeric_component(path)) break;
     for (const Constraint& constraint : constraints_) {
       if (constraint.path != path || bounds[index].are_points()) continue;
@@ -149,12 +159,13 @@ std::vector<ValueBounds> IndexPlanner::get_multikey_bounds(std::span<const Index
 
 // Returns the position of the index field at which the sort's fields start, if all fields before it
 // have one value. A document's first entry there has its sort key, even with arrays.
-std::optional<std::size_t> IndexPlanner::find_sort_start(const query::IndexSpecification& index,
-                                                         std::span<const ValueBounds> bounds) const {
+std::optional<std::size_t> IndexPlanner::find_sort_start(
+    const query::IndexSpecification& index, std::span<const ValueBounds> bounds) const {
   const auto sort_fields = sort_.get_fields();
   if (sort_fields.empty()) return std::nullopt;
   const auto start = static_cast<std::size_t>(
-      std::ranges::find(index.fields, sort_fields.front().path, &IndexField::path) - index.fields.begin());
+      std::ranges::find(index.fields, sort_fields.front().path, &IndexField::path) -
+      index.fields.begin());
   if (start + sort_fields.size() > index.fields.size()) return std::nullopt;
   const bool is_reversed = index.fields[start].direction != sort_fields.front().direction;
   for (std::size_t offset = 0; offset < sort_fields.size(); ++offset) {
@@ -183,9 +194,10 @@ ScoredPlan IndexPlanner::plan_key_scan(const document::ShardKeyPattern& pattern)
   if (!pattern.includes_ranged_id()) fields.push_back({"_id"});
   const query::CompoundBounds bounds = get_single_key_bounds(fields).bounds;
   const std::optional<Direction> direction = sort_.get_scan_direction(pattern);
-  return {{.direction = direction.value_or(Direction::ascending), .is_sorted = direction.has_value()},
-          {bounds.point_field_count == fields.size(), get_selectivity(bounds),
-           !sort_.empty() && direction}};
+  return {
+      {.direction = direction.value_or(Direction::ascending), .is_sorted = direction.has_value()},
+      {bounds.point_field_count == fields.size(), get_selectivity(bounds),
+       !sort_.empty() && direction}};
 }
 
 // Plans an $or whose every branch bounds the index.
@@ -199,7 +211,8 @@ std::optional<ScoredPlan> IndexPlanner::plan_union(const Index& index) const {
       result.score.selectivity = std::min(result.score.selectivity, branch.score.selectivity);
       if (result.score.selectivity == 0) break;
       std::ranges::move(branch.plan.intervals, std::back_inserter(result.plan.intervals));
-      std::ranges::move(branch.plan.multikey_intervals, std::back_inserter(result.plan.multikey_intervals));
+      std::ranges::move(branch.plan.multikey_intervals,
+                        std::back_inserter(result.plan.multikey_intervals));
     }
     if (result.score.selectivity == 0) continue;
     document::normalize_intervals(result.plan.intervals);
@@ -218,8 +231,8 @@ ScoredPlan IndexPlanner::plan_index_scan(const Index& index) const {
     std::vector<ValueBounds> multikey = get_multikey_bounds(specification.fields);
     const std::optional<std::size_t> sort_start = find_sort_start(specification, multikey);
     if (sort_start) multikey.resize(*sort_start);
-    const bool is_reversed =
-        sort_start && specification.fields[*sort_start].direction != sort_.get_fields().front().direction;
+    const bool is_reversed = sort_start && specification.fields[*sort_start].direction !=
+                                               sort_.get_fields().front().direction;
     result = ScoredPlan{
         {.index = &index,
          .intervals = exclude_markers(single_key.bounds.intervals),

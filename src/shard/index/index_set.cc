@@ -31,8 +31,10 @@ bool is_usable(const Index& index, const PlanRequest& request) {
 
 Result<IndexSet> IndexSet::compile(const routing::CollectionMetadata& metadata) {
   IndexSet set;
-  ASSIGN_OR_RETURN(set.pattern_, document::ShardKeyPattern::parse(DocumentView(metadata.shard_key())));
-  const auto add_index = [&set](std::uint64_t id, const IndexSpecification& specification) -> Status {
+  ASSIGN_OR_RETURN(set.pattern_,
+                   document::ShardKeyPattern::parse(DocumentView(metadata.shard_key())));
+  const auto add_index = [&set](std::uint64_t id,
+                                const IndexSpecification& specification) -> Status {
     set.specifications_.push_back(specification);
     if (!query::needs_index_entries(specification, set.pattern_)) return {};
     ASSIGN_OR_RETURN(set.indexes_.emplace_back(), Index::compile(id, specification, set.pattern_));
@@ -50,14 +52,16 @@ Result<IndexSet> IndexSet::compile(const routing::CollectionMetadata& metadata) 
 
 Result<const Index*> IndexSet::resolve_hint(const PlanRequest& request) const {
   if (get_natural_direction(request.hint).is_number()) return nullptr;
-  if (const std::optional<std::size_t> position = query::find_index(request.hint, specifications_)) {
+  if (const std::optional<std::size_t> position =
+          query::find_index(request.hint, specifications_)) {
     const auto index = std::ranges::find_if(indexes_, [&](const Index& candidate) {
       return candidate.get_specification().name == specifications_[*position].name;
     });
     if (index == indexes_.end()) return nullptr;
     if (is_usable(*index, request)) return &*index;
   }
-  return make_error(ErrorCode::bad_value, "hint provided does not correspond to an existing index: {}",
+  return make_error(ErrorCode::bad_value,
+                    "hint provided does not correspond to an existing index: {}",
                     document::format_value(request.hint));
 }
 
@@ -68,8 +72,9 @@ Result<ScanPlan> IndexSet::plan_scan(const PlanRequest& request) const {
                                             ? request.hint.as_document()
                                             : request.sort));
   const bool needs_filter = !indexes_.empty() || request.explain;
-  ASSIGN_OR_RETURN(const query::MatchNode filter,
-                   query::parse_filter_for_planning(needs_filter ? request.filter : DocumentView()));
+  ASSIGN_OR_RETURN(
+      const query::MatchNode filter,
+      query::parse_filter_for_planning(needs_filter ? request.filter : DocumentView()));
   const IndexPlanner planner(filter, sort);
   ScoredPlan best = planner.plan_key_scan(pattern_);
   const bool has_key_bounds = best.score.selectivity > 0 || best.score.provides_sort;
@@ -98,10 +103,13 @@ std::string IndexSet::explain_plan(const ScanPlan& plan, bool has_key_bounds) co
   if (!plan.is_sorted) stage.append_string("stage", "SORT").begin_document("inputStage");
   const bool uses_index = plan.index != nullptr || has_key_bounds;
   if (uses_index) {
-    const IndexSpecification index =
-        plan.index != nullptr ? plan.index->get_specification() : query::make_shard_key_index(pattern_);
-    stage.append_string("stage", "FETCH").begin_document("inputStage").append_string("stage", "IXSCAN");
-    stage.append_document("keyPattern", index.get_key_pattern()).append_string("indexName", index.name);
+    const IndexSpecification index = plan.index != nullptr ? plan.index->get_specification()
+                                                           : query::make_shard_key_index(pattern_);
+    stage.append_string("stage", "FETCH")
+        .begin_document("inputStage")
+        .append_string("stage", "IXSCAN");
+    stage.append_document("keyPattern", index.get_key_pattern())
+        .append_string("indexName", index.name);
   } else {
     stage.append_string("stage", "COLLSCAN");
   }

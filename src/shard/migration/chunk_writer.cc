@@ -9,8 +9,9 @@ ChunkWriter::ChunkWriter(messages::FetchChunkReply& chunk)
     : holds_changes_(chunk.holds_changes()), donor_time_ms_(chunk.logged_time_ms()) {
   items_.reserve(chunk.items_size());
   for (messages::TransferredItem& item : *chunk.mutable_items()) {
-    items_.push_back({std::move(*item.mutable_key()),
-                      item.is_removed() ? nullptr : storage::make_value(std::move(*item.mutable_value()))});
+    items_.push_back(
+        {std::move(*item.mutable_key()),
+         item.is_removed() ? nullptr : storage::make_value(std::move(*item.mutable_value()))});
   }
 }
 
@@ -24,8 +25,10 @@ Status ChunkWriter::stage_items(Transaction& transaction, const Schema& schema) 
   return result;
 }
 
-Status ChunkWriter::stage_item(Transaction& transaction, const Schema& schema, const Item& item) const {
-  if (item.key.starts_with(schema.document_prefix)) return stage_document(transaction, schema, item);
+Status ChunkWriter::stage_item(Transaction& transaction, const Schema& schema,
+                               const Item& item) const {
+  if (item.key.starts_with(schema.document_prefix))
+    return stage_document(transaction, schema, item);
   if (item.value && item.key.starts_with(mark_tag)) return stage_mark(transaction, item);
   if (item.value && item.key.starts_with(record_tag)) return stage_record(transaction, item);
   return make_error(ErrorCode::protocol_error, "the donor sent the key 0x{}, which is not in {}",
@@ -49,7 +52,8 @@ Status ChunkWriter::stage_record(Transaction& transaction, const Item& item) {
   return {};
 }
 
-Status ChunkWriter::stage_document(Transaction& transaction, const Schema& schema, const Item& item) const {
+Status ChunkWriter::stage_document(Transaction& transaction, const Schema& schema,
+                                   const Item& item) const {
   DocumentChange change{.key = std::string_view(item.key).substr(schema.document_prefix.size()),
                         .new_document = item.value};
   // Only changes replace documents, and only index entries depend on the replaced ones.

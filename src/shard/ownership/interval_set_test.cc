@@ -25,7 +25,8 @@ RC_GTEST_PROP(IntervalSetTest, AgreesWithBitset, ()) {
     RC_ASSERT(set.overlaps(interval) == (expected & keys).any());
 
     const bool is_addition = *rc::gen::arbitrary<bool>();
-    const IntervalSet::Edit edit = is_addition ? set.plan_addition(interval) : set.plan_removal(interval);
+    const IntervalSet::Edit edit =
+        is_addition ? set.plan_addition(interval) : set.plan_removal(interval);
     for (const std::string& removed : edit.removed_mins) set.remove_stored(removed);
     for (const KeyInterval& inserted : edit.inserted) set.insert_stored(inserted.min, inserted.max);
     expected = is_addition ? expected | keys : expected & ~keys;

@@ -21,7 +21,8 @@ struct Schema {
   }
   // Returns the part of a document's storage key that ends with its shard key.
   std::string_view get_shard_key_prefix(std::string_view storage_key) const {
-    const std::string_view shard_key = pattern.get_shard_key(storage_key.substr(document_prefix.size()));
+    const std::string_view shard_key =
+        pattern.get_shard_key(storage_key.substr(document_prefix.size()));
     return storage_key.substr(0, document_prefix.size() + shard_key.size());
   }
   std::string make_index_prefix(std::uint64_t index_id) const;

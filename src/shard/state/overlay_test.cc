@@ -6,7 +6,8 @@ namespace waybill::shard {
 namespace {
 
 void append_put(Overlay& overlay, replication::LogIndex index, std::string key, std::string value) {
-  overlay.stage_mutation({MutationKind::put, std::move(key), storage::make_value(std::move(value))});
+  overlay.stage_mutation(
+      {MutationKind::put, std::move(key), storage::make_value(std::move(value))});
   overlay.seal_entry(index);
 }
 

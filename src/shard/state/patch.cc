@@ -43,7 +43,8 @@ class BlockIndex {
 std::size_t count_common_bytes(std::string_view left, std::string_view right) {
   const std::size_t size = std::min(left.size(), right.size());
   std::size_t count = 0;
-  while (count + 8 <= size && std::memcmp(left.data() + count, right.data() + count, 8) == 0) count += 8;
+  while (count + 8 <= size && std::memcmp(left.data() + count, right.data() + count, 8) == 0)
+    count += 8;
   while (count < size && left[count] == right[count]) ++count;
   return count;
 }
@@ -65,13 +66,15 @@ std::string compute_patch(std::string_view predecessor, std::string_view success
   std::size_t literal_start = 0;
   for (std::size_t position = 0; position + block_bytes <= successor.size();) {
     std::size_t offset = index.find_candidate(successor.data() + position);
-    const std::size_t size = count_common_bytes(predecessor.substr(offset), successor.substr(position));
+    const std::size_t size =
+        count_common_bytes(predecessor.substr(offset), successor.substr(position));
     if (size < block_bytes) {
       ++position;
       continue;
     }
     const std::size_t end = position + size;
-    while (position > literal_start && offset > 0 && successor[position - 1] == predecessor[offset - 1]) {
+    while (position > literal_start && offset > 0 &&
+           successor[position - 1] == predecessor[offset - 1]) {
       --position;
       --offset;
     }
@@ -96,13 +99,16 @@ Result<std::string> apply_patch(std::string_view predecessor, std::string_view p
     const std::size_t literal_size = load_little_endian<std::uint32_t>(patch.data());
     const std::size_t copy_offset = load_little_endian<std::uint32_t>(patch.data() + 4);
     const std::size_t copy_size = load_little_endian<std::uint32_t>(patch.data() + 8);
-    if (instruction_bytes + literal_size > patch.size() || copy_offset + copy_size > predecessor.size()) break;
+    if (instruction_bytes + literal_size > patch.size() ||
+        copy_offset + copy_size > predecessor.size())
+      break;
     successor.append(patch.substr(instruction_bytes, literal_size));
     successor.append(predecessor.substr(copy_offset, copy_size));
     patch.remove_prefix(instruction_bytes + literal_size);
   }
   if (!patch.empty()) {
-    return make_error(ErrorCode::corruption, "the last {} bytes of a patch are malformed", patch.size());
+    return make_error(ErrorCode::corruption, "the last {} bytes of a patch are malformed",
+                      patch.size());
   }
   return successor;
 }

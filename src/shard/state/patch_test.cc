@@ -20,7 +20,8 @@ std::string make_events(int first, int count) {
   return events;
 }
 
-RC_GTEST_PROP(PatchTest, RoundTrips, (const std::string& kept, const std::string& removed, const std::string& added)) {
+RC_GTEST_PROP(PatchTest, RoundTrips,
+              (const std::string& kept, const std::string& removed, const std::string& added)) {
   const std::string predecessor = removed + kept + kept;
   const std::string successor = kept + added + kept;
   RC_ASSERT(apply_patch(predecessor, compute_patch(predecessor, successor)).value() == successor);

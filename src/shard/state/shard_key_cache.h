@@ -24,7 +24,8 @@ class ShardKeyCache {
   const std::string* find_document_key(std::string_view shard_key) const {
     if (empty()) return nullptr;
     const Slot& slot = slots_[get_slot_index(shard_key)];
-    const bool is_match = slot.shard_key_size == shard_key.size() && slot.document_key.starts_with(shard_key);
+    const bool is_match =
+        slot.shard_key_size == shard_key.size() && slot.document_key.starts_with(shard_key);
     return is_match ? &slot.document_key : nullptr;
   }
 

@@ -9,7 +9,8 @@ namespace methods = messages::shard_methods;
 class StatisticsTest : public ShardFixture {
  protected:
   messages::CollectionStatistics get_statistics(int shard) {
-    return call_shard(shard, methods::get_statistics, messages::StatisticsRequest())->collections(0);
+    return call_shard(shard, methods::get_statistics, messages::StatisticsRequest())
+        ->collections(0);
   }
 
   const std::uint64_t document_bytes_ = make_insert(0).document().size();
@@ -49,7 +50,8 @@ TEST_F(StatisticsTest, SplitKeysDivideIntervalEvenly) {
 
 TEST(LoadSampleTest, SamplesUniformlyWithinCapacity) {
   LoadSample sample;
-  for (int index = 0; index < 4096; ++index) sample.add_operation(index < 1024 ? "early" : "late", 64);
+  for (int index = 0; index < 4096; ++index)
+    sample.add_operation(index < 1024 ? "early" : "late", 64);
   EXPECT_EQ(sample.get_operation_count(), 4096);
   EXPECT_EQ(sample.get_keys().size(), 64);
   EXPECT_EQ(std::ranges::count(sample.get_keys(), "early"), 16);

@@ -106,7 +106,8 @@ TEST_F(CollectionScenario, SessionTimeFromFastWallClockIsAcceptedByIdleRouter) {
   Client& client = connect_client(0);
   const Operation write = run_task(write_key(client, moved_key));
   client.session.select_router(1);
-  EXPECT_TRUE(contains_event(run_task(read_key(client, moved_key, CommandKind::follower_read)), write));
+  EXPECT_TRUE(
+      contains_event(run_task(read_key(client, moved_key, CommandKind::follower_read)), write));
 }
 
 TEST_F(CollectionScenario, Bug15FollowerServesRecreatedCollectionWithEqualVersion) {
@@ -115,7 +116,8 @@ TEST_F(CollectionScenario, Bug15FollowerServesRecreatedCollectionWithEqualVersio
   recreate_collection("shard0");
   const Operation write = save_event(0, moved_key);
   wait_for_convergence();
-  const Operation read = run_task(read_key(connect_client(1), moved_key, CommandKind::follower_read));
+  const Operation read =
+      run_task(read_key(connect_client(1), moved_key, CommandKind::follower_read));
   ASSERT_TRUE(read.document.has_value());
   EXPECT_THAT(read.document->events, testing::ElementsAre(write.event));
 }

@@ -18,7 +18,8 @@ TEST_F(MigrationScenario, Interleaving01FenceIsRolledBackWithItsDonor) {
   }
   const std::uint64_t fence_index = donor.get_status().last_index() + 1;
   fence_request.release();
-  wait_until("the fence is appended", [&] { return donor.get_status().last_index() >= fence_index; });
+  wait_until("the fence is appended",
+             [&] { return donor.get_status().last_index() >= fence_index; });
   donor.kill();
 
   const Operation write = save_event(1, moved_key);
@@ -38,8 +39,8 @@ TEST_F(MigrationScenario, Interleaving02RangeMovesBackAfterDelete) {
 
 TEST_F(MigrationScenario, Interleaving03FenceRequestArrivesAfterAbort) {
   MessageRule& fence_request = delay_fence_request();
-  const auto& decision = intercept_replies(shard_methods::finish_migration.id,
-                                           MessageAction::observe, "shard0");
+  const auto& decision =
+      intercept_replies(shard_methods::finish_migration.id, MessageAction::observe, "shard0");
   start_task(move_range(moved_min, "shard2"));
   wait_for_match(fence_request);
   for (Process* member : cluster_.get_members("shard2")) member->kill();
@@ -77,7 +78,8 @@ TEST_F(AllRangesScenario, Interleaving04ShardGainsTwoRangesAndFirstDecisionIsLat
 }
 
 TEST_F(MigrationScenario, Interleaving05SupersededWriteReachesRecipient) {
-  const auto& requests = intercept_requests(shard_methods::write_documents.id, MessageAction::observe);
+  const auto& requests =
+      intercept_requests(shard_methods::write_documents.id, MessageAction::observe);
   Client& client = connect_client(1);
   const Operation write = run_task(write_key(client, moved_key));
   ASSERT_EQ(run_task(write_key(client, resident_key)).outcome, Outcome::completed);
@@ -95,8 +97,8 @@ TEST_F(MigrationScenario, Interleaving05SupersededWriteReachesRecipient) {
 }
 
 TEST_F(MigrationScenario, Interleaving08HalfOfUnansweredUpdateManyMoves) {
-  MessageRule& reply =
-      intercept_replies(shard_methods::write_documents.id, MessageAction::drop, "shard0", "router-1");
+  MessageRule& reply = intercept_replies(shard_methods::write_documents.id, MessageAction::drop,
+                                         "shard0", "router-1");
   Client& client = connect_client(1);
   const auto update =
       start_task(client.writes.write_many(collection, select_id_interval(0, 12), Action::append));
@@ -117,7 +119,8 @@ TEST_F(MigrationScenario, Bug16ConfigFailsOverDuringCommit) {
   wait_for_match(fence_request);
   const std::uint64_t last_index = config_primary.get_status().last_index();
   fence_request.release();
-  wait_until("config logs the move", [&] { return config_primary.get_status().durable_index() > last_index; });
+  wait_until("config logs the move",
+             [&] { return config_primary.get_status().durable_index() > last_index; });
   config_primary.lose_power();
   finish_task(move);
 
@@ -180,7 +183,8 @@ TEST_F(MigrationScenario, Bug22WriteIsUncommittedWhenFenceArrives) {
   MessageRule& fence_request = delay_fence_request();
   const auto move = start_task(move_range(moved_min, "shard2"));
   wait_for_match(fence_request);
-  MessageRule& entries = intercept_replies(replication::pull_method.id, MessageAction::delay, "shard0");
+  MessageRule& entries =
+      intercept_replies(replication::pull_method.id, MessageAction::delay, "shard0");
   const std::uint64_t last_index = donor.get_status().last_index();
   const auto write = start_task(write_key(connect_client(1), moved_key));
   wait_until("the write is appended", [&] { return donor.get_status().last_index() > last_index; });
@@ -193,9 +197,10 @@ TEST_F(MigrationScenario, Bug22WriteIsUncommittedWhenFenceArrives) {
 }
 
 TEST_F(MigrationScenario, Bug23RangeMovesBetweenShardsOfOneUpdateMany) {
-  MessageRule& request =
-      intercept_requests(shard_methods::write_documents.id, MessageAction::delay, "router-1", "shard1");
-  const auto update = start_task(connect_client(1).writes.write_many(collection, select_all(), Action::append));
+  MessageRule& request = intercept_requests(shard_methods::write_documents.id, MessageAction::delay,
+                                            "router-1", "shard1");
+  const auto update =
+      start_task(connect_client(1).writes.write_many(collection, select_all(), Action::append));
   wait_for_match(request);
   ASSERT_TRUE(run_task(move_range(moved_min, "shard1")).is_ok);
   ASSERT_TRUE(run_task(move_range(12, "shard0")).is_ok);
@@ -204,8 +209,8 @@ TEST_F(MigrationScenario, Bug23RangeMovesBetweenShardsOfOneUpdateMany) {
 }
 
 TEST_F(MigrationScenario, Bug24RangeMovesBetweenShardsOfOneScan) {
-  MessageRule& request =
-      intercept_requests(shard_methods::scan_documents.id, MessageAction::delay, "router-1", "shard1");
+  MessageRule& request = intercept_requests(shard_methods::scan_documents.id, MessageAction::delay,
+                                            "router-1", "shard1");
   const auto scan = start_task(scan_collection(connect_client(1)));
   wait_for_match(request);
   ASSERT_TRUE(run_task(move_range(12, "shard0")).is_ok);

@@ -339,7 +339,8 @@ TEST_F(ReplicationScenario, Bug13RefusalFollowsAttemptThatCommitted) {
 
 // Otherwise one copy could be refused as not applied, and the other applied.
 TEST_F(ReplicationScenario, DuplicatedRequestIsExecutedOnce) {
-  MessageRule& duplicate = intercept_requests(shard_methods::write_documents.id, MessageAction::duplicate);
+  MessageRule& duplicate =
+      intercept_requests(shard_methods::write_documents.id, MessageAction::duplicate);
   const MessageRule& replies = observe_write_replies(*primary_);
   save_event(1, moved_key);
   duplicate.release();

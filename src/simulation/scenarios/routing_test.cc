@@ -18,7 +18,8 @@ TEST_F(ConfigOutageScenario, ReadsAndWritesContinueAcrossShardFailover) {
     for (const std::size_t router_index : {0, 1, 2}) {
       EXPECT_EQ(count_applications(save_event(router_index, resident_key)), 1);
       EXPECT_EQ(count_applications(save_event(router_index, moved_key)), 1);
-      EXPECT_EQ(count_documents(run_task(scan_collection(connect_client(router_index)))), key_count);
+      EXPECT_EQ(count_documents(run_task(scan_collection(connect_client(router_index)))),
+                key_count);
     }
   }
 }
@@ -44,17 +45,17 @@ TEST_F(ConfigOutageScenario, Bug14RestartedShardMeetsStaleRouter) {
 class RefreshScenario : public Scenario {
  protected:
   RefreshScenario()
-      : Scenario([](node::Settings& settings) {
-          settings.router.routing.use_carried_deltas = false;
-        }) {}
+      : Scenario(
+            [](node::Settings& settings) { settings.router.routing.use_carried_deltas = false; }) {}
 
   MessageRule& count_refreshes() {
     return intercept_requests(config_methods::get_routing.id, MessageAction::observe, "router-1");
   }
 
   MessageRule& delay_first_refresh_reply() {
-    return intercept_messages({config_methods::get_routing.id, MessageDirection::reply, "", "router-1"},
-                              MessageAction::delay, 1);
+    return intercept_messages(
+        {config_methods::get_routing.id, MessageDirection::reply, "", "router-1"},
+        MessageAction::delay, 1);
   }
 };
 
@@ -78,9 +79,9 @@ TEST_F(RefreshScenario, Bug31RequestArrivesDuringOlderRefresh) {
   };
   // The first reply makes the router forget its table; the second is the delayed one.
   ASSERT_EQ(run_task(read_key(connect_client(1), moved_key)).existed, false);
-  MessageRule& reply = intercept_messages(
-      {config_methods::get_routing.id, MessageDirection::reply, "", "router-1", reports_no_collection},
-      MessageAction::delay);
+  MessageRule& reply = intercept_messages({config_methods::get_routing.id, MessageDirection::reply,
+                                           "", "router-1", reports_no_collection},
+                                          MessageAction::delay);
   start_task(read_key(connect_client(1), moved_key));
   wait_for_match(reply);
   const Operation write = save_event(0, moved_key);
@@ -107,7 +108,8 @@ TEST_F(RefreshScenario, Bug33SplitAndMergeRefuseNoRequest) {
   AdministrationClient& administration = connect_client(0).administration;
   ASSERT_TRUE(run_task(administration.split_range(collection, "{'_id': 9}")).is_ok);
   ASSERT_TRUE(
-      run_task(administration.merge_ranges(collection, "{'_id': {'$minKey': 1}}", "{'_id': 9}")).is_ok);
+      run_task(administration.merge_ranges(collection, "{'_id': {'$minKey': 1}}", "{'_id': 9}"))
+          .is_ok);
   const MessageRule& refreshes = count_refreshes();
   save_event(1, moved_key);
   EXPECT_EQ(count_documents(run_task(scan_collection(connect_client(1)))), key_count);

@@ -25,7 +25,8 @@ Scenario::Scenario(const std::function<void(node::Settings&)>& adjust_settings)
 
 void Scenario::SetUp() {
   ASSERT_TRUE(
-      run_task(cluster_.register_shards(cluster_.get_client_runtime().get_deadline_after(30s))).ok());
+      run_task(cluster_.register_shards(cluster_.get_client_runtime().get_deadline_after(30s)))
+          .ok());
   recreate_collection("shard0");
   Client& client = connect_client(0);
   for (const Key key : {moved_min, Key{12}}) {
@@ -74,13 +75,15 @@ Client& Scenario::connect_client(std::size_t router_index, RetryPolicy policy) {
 
 Task<Operation> Scenario::write_key(Client& client, Key key, Action action, WriteOptions options) {
   const std::vector<Key> keys = {key};
-  const History operations = co_await client.writes.write_documents(collection, keys, action, options);
+  const History operations =
+      co_await client.writes.write_documents(collection, keys, action, options);
   co_return operations.front();
 }
 
 Task<Operation> Scenario::read_key(Client& client, Key key, CommandKind kind) {
   const ReadOptions options = {.kind = kind};
-  const History operations = co_await client.reads.read_documents(collection, select_key(key), options);
+  const History operations =
+      co_await client.reads.read_documents(collection, select_key(key), options);
   co_return operations.front();
 }
 
@@ -107,7 +110,8 @@ bool Scenario::contains_event(const Operation& read, const Operation& write) {
 }
 
 std::ptrdiff_t Scenario::count_documents(const History& reads) {
-  return std::ranges::count_if(reads, [](const Operation& read) { return read.document.has_value(); });
+  return std::ranges::count_if(reads,
+                               [](const Operation& read) { return read.document.has_value(); });
 }
 
 Scenario::LostReply Scenario::lose_write_reply(Key key, Action action) {
@@ -147,7 +151,8 @@ void Scenario::recreate_collection(const std::string& shard, const std::string& 
 
 MessageRule& Scenario::intercept_messages(MessagePattern pattern, MessageAction action,
                                           std::size_t max_match_count) {
-  return rules_.emplace_back(cluster_.get_message_tap(), std::move(pattern), action, max_match_count);
+  return rules_.emplace_back(cluster_.get_message_tap(), std::move(pattern), action,
+                             max_match_count);
 }
 
 MessageRule& Scenario::intercept_requests(Method method, MessageAction action, std::string source,
@@ -167,13 +172,16 @@ MessageRule& Scenario::delay_fence_request() {
     messages::FetchChunkRequest request;
     return request.ParseFromString(message.body) && request.requires_fence();
   };
-  return intercept_messages({.method_id = shard_methods::fetch_chunk.id, .predicate = requires_fence},
-                            MessageAction::delay);
+  return intercept_messages(
+      {.method_id = shard_methods::fetch_chunk.id, .predicate = requires_fence},
+      MessageAction::delay);
 }
 
 std::vector<MessageRule*> Scenario::delay_decision(const std::string& destination) {
-  return {&intercept_requests(shard_methods::finish_migration.id, MessageAction::delay, "", destination),
-          &intercept_replies(config_methods::decide_migration.id, MessageAction::delay, "", destination)};
+  return {&intercept_requests(shard_methods::finish_migration.id, MessageAction::delay, "",
+                              destination),
+          &intercept_replies(config_methods::decide_migration.id, MessageAction::delay, "",
+                             destination)};
 }
 
 bool Scenario::has_error(const MessageRule& rule, ErrorCode code) {
