@@ -82,7 +82,9 @@ def check_tree(source_root: Path) -> Iterator[str]:
         for path in sorted((source_root / name).rglob("*")):
             if path.suffix not in {".cc", ".h", ".proto"}:
                 continue
-            is_test = re.search(r"test|fixture|_benchmark|_fuzzer", str(path.relative_to(source_root)))
+            is_test = re.search(
+                r"test|fixture|_benchmark|_fuzzer", str(path.relative_to(source_root))
+            )
             roots = {name} | (test_dependencies[name] if is_test else set())
             text = path.read_text()
             yield from check_includes(path, text, collect_reachable(roots, dependencies))
