@@ -197,7 +197,7 @@ CommandService::ChangeReply CommandService::move_range(const messages::MoveRange
         return plan_move(catalog_, collection,
                          {.interval = resolve_interval(collection.get_table(), request),
                           .recipient = ShardId{recipient->id()},
-                          .reason = "requested by a client"});
+                          .reason = std::string(client_move_reason)});
       });
 }
 

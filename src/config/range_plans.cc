@@ -64,6 +64,23 @@ Status require_no_migration(const Catalog& catalog, const Collection& collection
   return {};
 }
 
+// If both requests waited, each would move the interval away before the other saw its goal reached.
+Status require_no_competing_move(const Catalog& catalog, const Collection& collection,
+                                 const Move& move) {
+  for (const auto& [id, migration] : catalog.migrations) {
+    const messages::ShardRecord& recipient = migration.description().recipient();
+    if (migration.state() == MigrationRecord::UNDECIDED &&
+        migration.start_reason() == client_move_reason &&
+        ShardId{recipient.id()} != move.recipient &&
+        is_migrating(migration, collection, move.interval)) {
+      return make_error(ErrorCode::conflicting_operation_in_progress,
+                        "another request is moving {} to shard {}",
+                        format_interval(collection, move.interval), recipient.name());
+    }
+  }
+  return {};
+}
+
 CatalogChange start_migration(const Catalog& catalog, const Collection& collection,
                               const Move& move, ShardId donor) {
   CatalogChange change;
@@ -166,6 +183,7 @@ Plan plan_merge(const Catalog& catalog, const Collection& collection, const KeyI
 
 Plan plan_move(const Catalog& catalog, const Collection& collection, const Move& move) {
   ASSIGN_OR_RETURN(const ShardId donor, find_sole_owner(collection, move.interval));
+  RETURN_IF_ERROR(require_no_competing_move(catalog, collection, move));
   RETURN_IF_ERROR(require_no_migration(catalog, collection, move.interval));
   if (donor == move.recipient) return CatalogChange();
   const auto recipient = catalog.shards.find(move.recipient);

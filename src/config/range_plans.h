@@ -25,7 +25,11 @@ struct Move {
   std::uint64_t max_bytes_per_second = 0;
 };
 
-// Goal: the recipient owns the interval, and both shards have logged that.
+// The Move::reason of moveRange and moveChunk.
+inline constexpr std::string_view client_move_reason = "requested by a client";
+
+// Goal: the recipient owns the interval, and both shards have logged that. Fails while a client's
+// migration of the interval to another recipient is undecided.
 Plan plan_move(const Catalog& catalog, const Collection& collection, const Move& move);
 
 // Goal: the migration is decided, as proposed unless it already was.

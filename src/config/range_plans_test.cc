@@ -58,6 +58,17 @@ TEST_F(RangePlansTest, ShardJoinsAMigrationOnlyAfterLoggingItsLastDecision) {
   EXPECT_EQ(plan_move_to({"m", "t"}, 3)->migrations_size(), 1);
 }
 
+TEST_F(RangePlansTest, RefusesAClientMoveThatCompetesWithAnother) {
+  commit_plan(plan_split(get_collection(), Keys{"c", "m"}));
+  const auto plan_client_move = [&](std::uint32_t recipient) {
+    return plan_move(catalog_, get_collection(),
+                     {{"c", "m"}, ShardId{recipient}, std::string(client_move_reason)});
+  };
+  commit_plan(plan_client_move(2));
+  EXPECT_TRUE(is_deferral(plan_client_move(2)));
+  EXPECT_EQ(plan_client_move(3).error().code, ErrorCode::conflicting_operation_in_progress);
+}
+
 TEST_F(RangePlansTest, DeltaFromEveryEarlierVersionYieldsTheCurrentTable) {
   std::mt19937 random(1);
   const auto draw_key = [&] { return std::string(1, static_cast<char>('a' + random() % 26)); };
