@@ -2,6 +2,7 @@
 
 #include "replication/replica.h"
 #include "runtime/runtime.h"
+#include "runtime/semaphore.h"
 #include "shard/options.h"
 #include "storage/store.h"
 
@@ -24,6 +25,8 @@ struct ShardContext {
   ShardKeyCache& shard_key_cache;
   Admission& admission;
   Statistics& statistics;
+  // Scan requests on Lane::bulk: one that runs and one that is next.
+  Semaphore scan_permits{runtime, 2};
 };
 
 }  // namespace waybill::shard

@@ -42,7 +42,8 @@ void DocumentCursor::set_position(std::string position) {
   (is_ascending() ? remaining_.min : remaining_.max) = std::move(position);
 }
 
-Task<Status> DocumentCursor::read_batch(ShardContext& context, const Visitor& visitor) {
+Task<Status> DocumentCursor::read_batch(ShardContext& context, const Visitor& visitor,
+                                        MonotonicTime deadline) {
   remaining_before_batch_ = remaining_;
   Batch batch{.snapshot = context.store.get_snapshot(),
               .visitor = visitor,
@@ -59,6 +60,13 @@ Task<Status> DocumentCursor::read_batch(ShardContext& context, const Visitor& vi
     status = co_await run_in_background(context.runtime, Lane::read, read);
   }
   if (status.ok() && !is_complete_ && !batch.is_ended) {
+    Semaphore::Permit permit;
+    if (deadline != no_deadline) {
+      permit = co_await context.scan_permits.acquire(deadline);
+      if (!permit)
+        co_return make_error(ErrorCode::overloaded,
+                             "a scan waited for other scans until its deadline");
+    }
     // On its own lane, so that long scans never delay the cache misses of point reads.
     batch.max_entries = context.options.scan_batch_entries;
     status = co_await run_in_background(context.runtime, Lane::bulk, read);

@@ -39,8 +39,10 @@ class DocumentCursor {
   void omit_documents() { needs_documents_ = false; }
 
   // Reads one batch from the state that is applied when the task starts. A small batch of cached
-  // data is read without suspending.
-  Task<Status> read_batch(ShardContext& context, const Visitor& visitor);
+  // data is read without suspending. A large one fails with `overloaded` if other scans keep it
+  // from starting before `deadline`.
+  Task<Status> read_batch(ShardContext& context, const Visitor& visitor,
+                          MonotonicTime deadline = no_deadline);
   // True if the last batch would have visited this document, had its state held it.
   Result<bool> is_in_last_batch(std::string_view key, std::string_view document) const;
 

@@ -69,7 +69,7 @@ Task<Result<messages::ScanReply>> scan_documents(ShardContext& context,
     return output.add_match(key, document);
   };
   // The batch's snapshot is the state that admit_request checked: nothing has suspended since.
-  CO_RETURN_IF_ERROR(co_await cursor.read_batch(context, visitor));
+  CO_RETURN_IF_ERROR(co_await cursor.read_batch(context, visitor, deadline));
   CO_RETURN_IF_ERROR(co_await authority.confirm());
   if (!first_key.empty())
     context.statistics.record_operation(cursor.get_schema()->incarnation, first_key);
