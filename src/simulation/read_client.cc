@@ -164,9 +164,10 @@ checker::Operation& ReadClient::end_read(std::size_t index, const CursorResult& 
   }
   if (operation.document) {
     operation.existed = true;
-  } else if (result.is_complete) {
-    if (is_within_limit(operation.key, result, options)) operation.existed = false;
+  } else if (result.is_complete && is_within_limit(operation.key, result, options)) {
+    operation.existed = false;
   } else {
+    // Also a key beyond the limit: its shard may not have answered, so the session has not read it.
     operation.outcome = Outcome::refused;
     operation.error_code = result.error_code;
   }

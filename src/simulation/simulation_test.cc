@@ -30,11 +30,13 @@ INSTANTIATE_TEST_SUITE_P(Fixed, SimulationSeed, testing::Range<std::uint64_t>(1,
 // Every seed that has failed on some commit. A change to the code changes what a seed does, so a
 // bug that a seed finds also needs a scenario, a unit test or an entry in tests/mutations.
 constexpr auto once_failed_seeds = std::to_array<std::uint64_t>(
-    {69,   105,  117,  137,  163,  169,  189,  225,  245,  246,  266,  307,  314,  321,  330,
-     331,  333,  339,  344,  349,  390,  445,  452,  484,  493,  496,  511,  527,  532,  533,
-     537,  558,  575,  585,  591,  593,  602,  619,  626,  636,  649,  659,  663,  679,  699,
-     749,  765,  829,  855,  856,  873,  875,  919,  979,  1027, 1084, 1125, 1144, 1160, 1172,
-     1199, 1227, 1241, 1307, 1356, 1433, 1436, 1457, 1473, 1474, 1485, 1489, 1653});
+    {69,   105,     117,     137,     163,     169,     189,     225,    245,  246,  266,  307,
+     314,  321,     330,     331,     333,     339,     344,     349,    390,  445,  452,  484,
+     493,  496,     511,     527,     532,     533,     537,     558,    575,  585,  591,  593,
+     602,  619,     626,     636,     649,     659,     663,     679,    699,  749,  765,  829,
+     855,  856,     873,     875,     919,     979,     1027,    1084,   1125, 1144, 1160, 1172,
+     1199, 1227,    1241,    1307,    1356,    1433,    1436,    1457,   1473, 1474, 1485, 1489,
+     1653, 1023812, 1030002, 1047220, 1060743, 1061266, 1069838, 1098126});
 
 INSTANTIATE_TEST_SUITE_P(OnceFailed, SimulationSeed, testing::ValuesIn(once_failed_seeds),
                          testing::PrintToStringParamName());
