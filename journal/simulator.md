@@ -73,3 +73,13 @@ halfway. The workloads now send these. Most of the rest is input validation, use
   was the empty document of the first bug above.
 - The check for leftover data failed on five seeds. All had a `removeShard`, and the failures ended
   when the check skipped unregistered shards: a removed shard is excused from later drops.
+
+## The first 100,000 seeds
+
+About 12,000 seeds had passed in smaller runs. Seeds 1000001 to 1100008 on `ccf1d6f` then gave seven failures, of three kinds.
+
+| Seeds | Cause | Change |
+|---|---|---|
+| 1023812, 1030002, 1060743, 1069838, 1098126 | `moveRange` requests for one range named different recipients. Each pursued the goal "my recipient owns it", and the other started its next migration before the first saw that, for up to 1,900 moves. | A client's move that meets another's undecided migration fails with code 117. |
+| 1047220 | During a slow disk, scans queued on the bulk lane, and the routers' retries added more. The shard ran them all, long after their deadlines, so for 30 s after the fault every new scan expired in the queue. | Scan requests wait for a permit, which they stop doing at their deadline. Multi-document and keyless writes still queue without one. |
+| 1061266 | The recorder was wrong. A `find` with `limit: 1` was answered before one shard replied, yet was recorded as a read of that shard's keys, and the checker required a later follower read to be newer. | A key beyond the limit is not recorded as read. |

@@ -162,6 +162,7 @@ NetworkFloor measure_network(const Options& options) {
   }
   const double end_us = read_clock_us(CLOCK_MONOTONIC) + options.duration_seconds * 1e6;
   std::vector<std::jthread> threads;
+  threads.reserve(threads.size() + proxies.size());
   for (Loop& loop : proxies) threads.emplace_back(&Loop::run_until, &loop, end_us);
   for (Loop& loop : servers) threads.emplace_back(&Loop::run_until, &loop, end_us);
   for (Loop& loop : clients) {

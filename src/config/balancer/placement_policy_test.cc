@@ -41,8 +41,9 @@ class PlacementPolicyTest : public testing::Test {
       loads.push_back(loads_[bucket]);
     }
     statistics.set_operations_per_second(std::reduce(loads.begin(), loads.end()));
+    if (statistics.operations_per_second() == 0) return statistics;
     std::discrete_distribution<std::size_t> distribution(loads.begin(), loads.end());
-    for (int count = 0; count < 256 && statistics.operations_per_second() > 0; ++count) {
+    for (int count = 0; count < 256; ++count) {
       statistics.add_sampled_keys(make_key(buckets[distribution(random_)]));
     }
     std::ranges::sort(*statistics.mutable_sampled_keys());

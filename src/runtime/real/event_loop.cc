@@ -82,6 +82,7 @@ void EventLoop::read_priority_descriptors() {
   // One read takes at most the shared buffer, which is less than the replies to a full turn.
   constexpr int max_round_count = 8;
   std::vector<pollfd> descriptors;
+  descriptors.reserve(priority_owners_.size());
   for (const auto& [descriptor, owner] : priority_owners_)
     descriptors.push_back({descriptor, POLLIN});
   for (int round = 0; round < max_round_count && !descriptors.empty(); ++round) {
