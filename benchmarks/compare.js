@@ -49,7 +49,8 @@ const generatorCpus = options['generator-cpus'].split(',').flatMap((interval) =>
 function printUsage() {
   console.log(`Usage: benchmarks/compare.js [options]
 
---systems lists waybill (the working tree), mongodb, git revisions, and absolute paths of binaries.
+--systems lists waybill (the working tree), secure (the same with TLS and authentication), mongodb,
+git revisions, and absolute paths of binaries.
 --workloads lists main, latency (main, then open loop at shares of its throughput), wide (every
 variant) and variants: ${Object.keys(variants).join(', ')}.
 
@@ -76,7 +77,7 @@ async function buildTarget(sourceDirectory, target) {
  * @param {string} system
  */
 async function prepareSystem(system) {
-  if (system === 'waybill') return waybillBinary;
+  if (system === 'waybill' || system === 'secure') return waybillBinary;
   if (path.isAbsolute(system)) return system;
   if (system === 'mongodb') {
     await runProcess(path.join(repositoryRoot, 'scripts/install_peers.sh'), ['mongodb']);
@@ -93,27 +94,31 @@ async function prepareSystem(system) {
   return buildTarget(directory, 'waybill');
 }
 
-/** @param {string | undefined} binary */
-function makeCluster(binary) {
+/**
+ * @param {string} system
+ * @param {string | undefined} binary
+ */
+function makeCluster(system, binary) {
   const cacheGibibytes = Number(options['cache-gib']);
   const layout = {
     shards: Number(options.shards),
     routers: Number(options.routers),
     cpus: options['server-cpus'],
   };
+  const settings = { cache_bytes: cacheGibibytes * 2 ** 30 };
   return binary
-    ? new Cluster({ ...layout, binary, settings: { cache_bytes: cacheGibibytes * 2 ** 30 } })
+    ? new Cluster({ ...layout, binary, settings, isSecure: system === 'secure' })
     : new MongodbCluster({ ...layout, members: 3, cacheGibibytes });
 }
 
 /**
- * Runs the workloads on a new cluster and yields one result for each.
- * @param {string | undefined} binary
+ * Creates `cluster`, runs the workloads on it and yields one result for each.
+ * @param {Cluster | MongodbCluster} cluster
  * @param {string[]} workloads
  * @param {number} round
  */
-async function* runWorkloads(binary, workloads, round) {
-  const cluster = await makeCluster(binary).create();
+async function* runWorkloads(cluster, workloads, round) {
+  await cluster.create();
   const { documents, ranges, connections, warmup, duration } = options;
   /**
    * @param {string} workload
@@ -216,7 +221,7 @@ async function compareSystems() {
   for (let round = 0; round < Number(options.rounds); round++) {
     if (floorProgram) floors.push(await measureFloor(floorProgram));
     for (const [system, binary] of binaries) {
-      for await (const result of runWorkloads(binary, workloads, round)) {
+      for await (const result of runWorkloads(makeCluster(system, binary), workloads, round)) {
         const { workload, report, failure } = result;
         const outcome =
           failure ??

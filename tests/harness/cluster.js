@@ -1,4 +1,5 @@
 // A Waybill cluster of real processes, managed through `waybill cluster`.
+import { existsSync, readFileSync } from 'node:fs';
 import { mkdtemp, rm } from 'node:fs/promises';
 import os from 'node:os';
 import path from 'node:path';
@@ -25,6 +26,7 @@ import { killProcesses, runProcess, waitUntil, waybillBinary } from './process.j
  * @property {number} [routers]
  * @property {Record<string, string | number | boolean>} [settings] Passed with --set.
  * @property {string[]} [extraArguments] Passed to `waybill cluster start`.
+ * @property {boolean} [isSecure] Generates credentials. Every URI then uses TLS and logs in as root.
  * @property {string} [binary]
  * @property {string} [cpus] A taskset CPU list for every node.
  */
@@ -103,16 +105,40 @@ export class Cluster extends TemporaryCluster {
     return runProcess(binary, command, { cpus });
   }
 
+  /** @param {string} [name] A file of the credentials directory. */
+  getCredentialsPath(name = '') {
+    return path.join(this.directory, 'credentials', name);
+  }
+
+  /** @param {string} uri */
+  #addLogin(uri) {
+    if (!this.options.isSecure) return uri;
+    const hosts = uri.split('/')[2];
+    const password = readFileSync(this.getCredentialsPath('root-password'), 'utf8').trim();
+    const authorityFile = this.getCredentialsPath('authority.pem');
+    return `mongodb://root:${password}@${hosts}/?tls=true&tlsCAFile=${authorityFile}`;
+  }
+
+  /** @param {number} routerIndex */
+  getRouterUri(routerIndex) {
+    return this.#addLogin(super.getRouterUri(routerIndex));
+  }
+
   /** Starts the cluster, or restarts it on its existing data. */
   async start() {
-    const { shards, routers, settings, extraArguments } = this.options;
+    const { shards, routers, extraArguments, isSecure, binary = waybillBinary } = this.options;
+    const settings = { ...this.options.settings };
+    if (isSecure && !existsSync(this.getCredentialsPath())) {
+      await runProcess(binary, ['generate-credentials', '--directory', this.getCredentialsPath()]);
+      settings.credentials_directory = this.getCredentialsPath();
+    }
     const output = await this.runCommand(
       'start',
       ...['--shards', shards, '--routers', routers, '--base-port', this.basePort],
       ...Object.entries(settings).flatMap(([name, value]) => ['--set', `${name}=${value}`]),
       ...extraArguments,
     );
-    this.uri = output.slice(output.lastIndexOf('mongodb://')).trim();
+    this.uri = this.#addLogin(output.slice(output.lastIndexOf('mongodb://')).trim());
   }
 
   /** With WAYBILL_KEEP_DATA set, keeps the data and the logs and prints their directory. */
