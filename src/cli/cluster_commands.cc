@@ -163,9 +163,15 @@ Status replace_member(const Arguments& arguments) {
     return make_error(ErrorCode::invalid_options, "--with must be name=host:port, got '{}'",
                       arguments.replacement);
   }
-  return run_on_replica_set(arguments, [&](Administrator& administrator, const auto& replica_set) {
-    return administrator.replace_member(replica_set, arguments.name, added->members(0));
-  });
+  ASSIGN_OR_RETURN(const auto administrator, connect_by_settings(arguments));
+  auto replica_set = administrator->find_replica_set(arguments.name);
+  if (!replica_set.ok()) {
+    // An interrupted run may have removed the member already.
+    auto changed_set = administrator->find_replica_set(added->members(0).name());
+    if (changed_set.ok()) replica_set = std::move(changed_set);
+  }
+  RETURN_IF_ERROR(replica_set);
+  return administrator->replace_member(*replica_set, arguments.name, added->members(0));
 }
 
 class ClusterCommands {

@@ -4,6 +4,7 @@
 
 #include "cluster/node_process.h"
 #include "messages/config_methods.h"
+#include "replication/membership.h"
 #include "replication/methods.h"
 
 namespace waybill::cluster {
@@ -12,9 +13,9 @@ namespace {
 constexpr Duration operation_timeout = 30s;
 constexpr Duration progress_interval = 5s;
 
-Result<rpc::Peer> find_member(const replication::ReplicaSet& replica_set, const std::string& name) {
-  const auto member = std::ranges::find(replica_set.members(), name, &replication::Member::name);
-  if (member != replica_set.members().end()) return rpc::Peer{name, member->address()};
+Result<rpc::Peer> find_peer(const replication::ReplicaSet& replica_set, const std::string& name) {
+  const replication::Member* member = replication::find_member(replica_set, name);
+  if (member != nullptr) return rpc::Peer{name, member->address()};
   return make_error(ErrorCode::node_not_found, "'{}' is not a member of {}", name,
                     replica_set.name());
 }
@@ -56,7 +57,8 @@ Result<replication::ReplicaSet> Administrator::find_replica_set(const std::strin
   }
   node::adopt_reported_members(replica_sets, query_members(replica_sets));
   for (replication::ReplicaSet& replica_set : replica_sets) {
-    if (replica_set.name() == name || find_member(replica_set, name).ok()) return replica_set;
+    if (replica_set.name() == name || replication::find_member(replica_set, name) != nullptr)
+      return replica_set;
   }
   RETURN_IF_ERROR(shards);
   return make_error(ErrorCode::node_not_found, "the cluster has no replica set or member '{}'",
@@ -74,7 +76,7 @@ Status Administrator::register_shard(const replication::ReplicaSet& shard) {
 
 Status Administrator::trust_disk(const replication::ReplicaSet& replica_set,
                                  const std::string& member_name) {
-  ASSIGN_OR_RETURN(const rpc::Peer member, find_member(replica_set, member_name));
+  ASSIGN_OR_RETURN(const rpc::Peer member, find_peer(replica_set, member_name));
   return discard_value(
       runtime_.run_task(client_.call(replication::trust_disk_method, member, replication::Empty(),
                                      runtime_.get_deadline_after(operation_timeout))));
@@ -90,7 +92,10 @@ Status Administrator::step_down(const replication::ReplicaSet& replica_set) {
 Status Administrator::replace_member(const replication::ReplicaSet& replica_set,
                                      const std::string& removed_name,
                                      const replication::Member& added) {
-  RETURN_IF_ERROR(find_member(replica_set, removed_name));
+  // After an interruption the set may have finished, while the config service has yet to learn it.
+  if (!replication::is_voter(replica_set, added.name())) {
+    RETURN_IF_ERROR(find_peer(replica_set, removed_name));
+  }
   replication::ReplicaSet newcomer;
   *newcomer.add_members() = added;
   replication::ChangeMembersRequest request;

@@ -38,7 +38,8 @@ Result<NodeLayout> parse_node(const toml::node& value, const std::string& path) 
                   .set_name = fields["set"].value_or(""),
                   .port = fields["port"].value_or(std::uint16_t{0}),
                   .metrics_port = fields["metrics_port"].value_or(std::uint16_t{0}),
-                  .is_replacement = fields["is_replacement"].value_or(false)};
+                  .is_replacement = fields["is_replacement"].value_or(false),
+                  .replaced_name = fields["replaces"].value_or("")};
   if (!node.set_name.empty()) {
     node.role = node.set_name == node::config_set_name ? Role::config : Role::shard;
   }
@@ -206,7 +207,8 @@ Status save_layout(FileSystem& file_system, const Layout& layout) {
                                 {"set", node.set_name},
                                 {"port", node.port},
                                 {"metrics_port", node.metrics_port},
-                                {"is_replacement", node.is_replacement}});
+                                {"is_replacement", node.is_replacement},
+                                {"replaces", node.replaced_name}});
   }
   toml::array unregistered_shards;
   for (const std::string& name : layout.unregistered_shards) unregistered_shards.push_back(name);

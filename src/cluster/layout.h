@@ -24,6 +24,8 @@ struct NodeLayout {
   std::uint16_t metrics_port = 0;
   // It joined a running set, so its own settings do not list it among the first members.
   bool is_replacement = false;
+  // The member that it replaces, until that replacement has finished.
+  std::string replaced_name;
 };
 
 // A cluster whose nodes all run on this host, under one directory:

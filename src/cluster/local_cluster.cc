@@ -66,6 +66,25 @@ void warn_about_ignored_options(const Layout& layout, const StartOptions& option
   }
 }
 
+// Returns the node of an interrupted replacement of `removed`, or else adds a node to `layout`.
+Result<NodeLayout> find_or_add_replacement(Layout& layout, const NodeLayout& removed) {
+  for (const NodeLayout& node : layout.nodes) {
+    if (node.set_name != removed.set_name || node.replaced_name.empty()) continue;
+    if (node.replaced_name == removed.name) return node;
+    return make_error(ErrorCode::illegal_operation,
+                      "the replacement of {0} by {1} is unfinished; run 'replace-member {0}' first",
+                      node.replaced_name, node.name);
+  }
+  // The port makes the name unique for the cluster's lifetime.
+  const NodeLayout added{.name = fmt::format("{}-{}", removed.set_name, layout.next_port),
+                         .role = removed.role,
+                         .set_name = removed.set_name,
+                         .is_replacement = true,
+                         .replaced_name = removed.name};
+  ASSIGN_OR_RETURN(const auto nodes, layout.add_nodes({added}));
+  return nodes.front();
+}
+
 }  // namespace
 
 Result<LocalCluster> LocalCluster::open(const std::string& directory) {
@@ -215,17 +234,12 @@ Result<NodeLayout> LocalCluster::replace_member(const std::string& name) {
   if (removed.role == Role::router) {
     return make_error(ErrorCode::illegal_operation, "{} is a router, not a member", name);
   }
-  const replication::ReplicaSet replica_set = layout_.get_replica_set(removed.set_name);
-  // The port makes the name unique for the cluster's lifetime.
-  NodeLayout added{fmt::format("{}-{}", removed.set_name, layout_.next_port), removed.role,
-                   removed.set_name};
-  added.is_replacement = true;
-  ASSIGN_OR_RETURN(const auto started, layout_.add_nodes({added}));
-  added = started.front();
-  RETURN_IF_ERROR(check_host(get_runtime(), layout_, started));
+  ASSIGN_OR_RETURN(const NodeLayout added, find_or_add_replacement(layout_, removed));
+  RETURN_IF_ERROR(check_host(get_runtime(), layout_, {added}));
   RETURN_IF_ERROR(save_layout(get_runtime().get_file_system(), layout_));
-  RETURN_IF_ERROR(start_nodes(get_runtime(), layout_, started));
+  RETURN_IF_ERROR(start_nodes(get_runtime(), layout_, {added}));
 
+  const replication::ReplicaSet replica_set = layout_.get_replica_set(removed.set_name);
   replication::Member member;
   member.set_name(added.name);
   member.set_address(added.get_address());
@@ -233,6 +247,7 @@ Result<NodeLayout> LocalCluster::replace_member(const std::string& name) {
   RETURN_IF_ERROR(stop_nodes(layout_, {removed}, SIGTERM));
   RETURN_IF_ERROR(get_runtime().get_file_system().remove_path(layout_.get_data_directory(removed)));
   std::erase_if(layout_.nodes, [&](const NodeLayout& node) { return node.name == name; });
+  std::ranges::find(layout_.nodes, added.name, &NodeLayout::name)->replaced_name.clear();
   RETURN_IF_ERROR(save_layout(get_runtime().get_file_system(), layout_));
   return added;
 }

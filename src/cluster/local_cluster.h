@@ -46,7 +46,8 @@ class LocalCluster {
 
   // Starts a new shard, and returns it.
   Result<replication::ReplicaSet> add_shard(bool should_register);
-  // Replaces a member with a new one on new ports, and returns that one.
+  // Replaces a member with a new one on new ports, and returns that one. Resumes an interrupted
+  // replacement of the same member.
   Result<NodeLayout> replace_member(const std::string& name);
 
  private:
