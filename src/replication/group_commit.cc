@@ -4,8 +4,9 @@ namespace waybill::replication {
 namespace {
 
 constexpr int delayed_batches_per_overlap = 4;
-// Keeps the share of batches that wait for a slow member well below one percent.
 constexpr int undeferred_batches_per_suspension = 200;
+// Each commit moves the typical latency by this fraction, so that no outlier can dominate it.
+constexpr int latency_step_divisor = 16;
 // Beyond this size, a larger batch saves nothing.
 constexpr std::uint64_t max_deferred_bytes = 512 * kibibyte;
 
@@ -16,6 +17,9 @@ GroupCommit::GroupCommit(ReplicaState& state, std::function<void()> handle_relea
       handle_release_(std::move(handle_release)),
       released_{state.log->get_last_index()},
       deferred_(released_),
+      watched_commit_(released_),
+      watched_sync_(released_),
+      typical_latency_(state.options.group_commit_interval / 2),
       batch_changed_(state.runtime) {}
 
 void GroupCommit::schedule_release(bool is_urgent) {
@@ -29,6 +33,10 @@ void GroupCommit::schedule_release(bool is_urgent) {
 
 void GroupCommit::suspend_deferral() {
   remaining_undeferred_batches_ = undeferred_batches_per_suspension;
+  release_to_deferred_follower();
+}
+
+void GroupCommit::release_to_deferred_follower() {
   if (std::exchange(deferred_, released_).index != released_.index) handle_release_();
 }
 
@@ -40,21 +48,43 @@ bool GroupCommit::is_batch_complete() const {
 
 bool GroupCommit::should_defer() const {
   return !is_urgent_ && remaining_delayed_batches_ > 0 && remaining_undeferred_batches_ == 0 &&
+         !is_late(watched_sync_, state_.log->get_durable_index()) &&
+         !is_late(watched_commit_, state_.commit_index) &&
          released_.time < deferred_.time + state_.options.deferred_follower_interval &&
          state_.log->get_cache().get_bytes_after(deferred_.index) < max_deferred_bytes;
 }
 
-void GroupCommit::check_commit_latency() {
-  if (state_.commit_index >= watched_.index) watched_ = released_;
-  if (state_.commit_index < watched_.index &&
-      state_.runtime.get_monotonic_time() >= watched_.time + state_.options.group_commit_interval) {
-    suspend_deferral();
+MonotonicTime GroupCommit::get_late_time(const Release& batch) const {
+  return batch.time + std::max(state_.options.group_commit_interval, 2 * typical_latency_);
+}
+
+bool GroupCommit::is_late(const Release& batch, LogIndex reached_index) const {
+  return reached_index < batch.index && state_.runtime.get_monotonic_time() >= get_late_time(batch);
+}
+
+void GroupCommit::observe_progress() {
+  if (state_.log->get_durable_index() >= watched_sync_.index) watched_sync_ = released_;
+  if (state_.commit_index < watched_commit_.index) return;
+  if (std::exchange(is_latency_pending_, false)) {
+    const Duration latency = state_.runtime.get_monotonic_time() - watched_commit_.time;
+    const Duration step = typical_latency_ / latency_step_divisor + 1us;
+    typical_latency_ += latency > typical_latency_ ? step : -step;
   }
+  watched_commit_ = released_;
+  is_latency_pending_ = state_.commit_index < released_.index;
+}
+
+Task<> GroupCommit::wait_for_change(MonotonicTime deadline) {
+  if (deferred_.index < released_.index && state_.commit_index < watched_commit_.index) {
+    deadline = std::min(deadline, get_late_time(watched_commit_));
+  }
+  co_await batch_changed_.wait(deadline);
+  if (is_late(watched_commit_, state_.commit_index)) release_to_deferred_follower();
 }
 
 void GroupCommit::release_batch() {
-  check_commit_latency();
   released_ = {state_.log->get_last_index(), state_.runtime.get_monotonic_time()};
+  observe_progress();
   if (should_defer()) {
     WAYBILL_PROBE(state_.runtime, "follower_deferred");
   } else {
@@ -70,15 +100,9 @@ Task<> GroupCommit::run_loop() {
   Runtime& runtime = state_.runtime;
   while (true) {
     const MonotonicTime due_time = released_.time + state_.options.group_commit_interval;
-    while (count_waiting_entries() == 0) {
-      // The last batch may need the deferred follower, and no further batch would notice.
-      const bool is_at_risk =
-          deferred_.index < released_.index && state_.commit_index < released_.index;
-      co_await batch_changed_.wait(is_at_risk ? due_time : no_deadline);
-      check_commit_latency();
-    }
+    while (count_waiting_entries() == 0) co_await wait_for_change(no_deadline);
     while (!is_batch_complete() && runtime.get_monotonic_time() < due_time) {
-      co_await batch_changed_.wait(due_time);
+      co_await wait_for_change(due_time);
     }
     co_await wait_for_end_of_turn(runtime);
     if (state_.role != Role::primary) co_return;

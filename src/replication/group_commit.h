@@ -11,8 +11,9 @@ namespace waybill::replication {
 // A batch costs a sync on each member and two messages per follower, whatever its size. So while
 // writers overlap, batches are spaced by group_commit_interval; a lone writer never waits. A commit
 // needs only one follower, so meanwhile the slower one is deferred: it gets several batches at
-// once. When a batch is still uncommitted after one interval, deferral stops for a while, and the
-// two fastest of the three members decide the latency again.
+// once. A batch is late after one interval and twice the median commit latency. While a commit or
+// the primary's own sync is late, nothing is deferred, so the two fastest members decide the
+// latency.
 class GroupCommit {
  public:
   // `handle_release` runs after either index has risen.
@@ -20,6 +21,8 @@ class GroupCommit {
 
   // Call after each append.
   void schedule_release(bool is_urgent);
+  // Call after the commit index or the primary's durable index may have risen.
+  void observe_progress();
   // Releases everything to the deferred follower, now and for the next batches.
   void suspend_deferral();
   LogIndex get_released_index() const { return released_.index; }
@@ -36,15 +39,23 @@ class GroupCommit {
   LogIndex count_waiting_entries() const { return state_.log->get_last_index() - released_.index; }
   bool is_batch_complete() const;
   bool should_defer() const;
-  void check_commit_latency();
+  MonotonicTime get_late_time(const Release& batch) const;
+  bool is_late(const Release& batch, LogIndex reached_index) const;
+  // Also ends the deferral of a batch whose commit becomes late.
+  Task<> wait_for_change(MonotonicTime deadline);
+  void release_to_deferred_follower();
   void release_batch();
 
   ReplicaState& state_;
   std::function<void()> handle_release_;
   Release released_;
   Release deferred_;
-  // The batch whose commit latency is being checked.
-  Release watched_;
+  // The batches whose commit, and whose sync on the primary, are being timed.
+  Release watched_commit_;
+  Release watched_sync_;
+  bool is_latency_pending_ = false;
+  // An estimate of the median time from a release to its commit.
+  Duration typical_latency_;
   bool is_urgent_ = false;
   // Batches that will still be delayed, unless writers overlap again.
   int remaining_delayed_batches_ = 0;

@@ -58,6 +58,15 @@ TEST_F(GroupCommitTest, ConcurrentWritersCostLittleMoreThanTwoSyncsPerInterval) 
   EXPECT_TRUE(set_.check_commands().ok());
 }
 
+TEST_F(GroupCommitTest, FollowerIsDeferredWhenEveryCommitTakesLongerThanTheInterval) {
+  for (const char* name : {"a", "b", "c"})
+    set_.get_world().get_host(name).job_latency = {1200us, 1400us};
+  run_writes(2500);
+  const std::uint64_t initial_count = count_syncs();
+  run_writes(5000);
+  EXPECT_LT(count_syncs() - initial_count, 1s / Options().group_commit_interval * 23 / 10);
+}
+
 TEST_F(GroupCommitTest, AnyDiskThatStallsDelaysWritesByAboutOneInterval) {
   for (const char* name : {"a", "b", "c"}) {
     run_writes(5000);

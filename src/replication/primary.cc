@@ -104,6 +104,7 @@ void Primary::advance_commit() {
                                            &FollowerProgress::durable_index);
   // An entry of an earlier term can be replaced even when a majority holds it.
   if (index >= first_index_) state_.advance_commit_index(index);
+  group_commit_.observe_progress();
   progress_changed_.notify_all();
 }
 
