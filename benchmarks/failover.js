@@ -1,76 +1,108 @@
 #!/usr/bin/env node
-// Measures the longest request while a shard's primary is killed, paused or asked to step down,
-// under checked open-loop load at a share of the cluster's measured peak.
+// Measures the longest request while a shard's primary is killed, paused, cut off or asked to step
+// down, under checked open-loop load at a share of the cluster's measured peak.
+import { mkdtemp, rm } from 'node:fs/promises';
 import { setTimeout as sleep } from 'node:timers/promises';
 import { parseArgs } from 'node:util';
-import { startBench } from '../tests/harness/bench.js';
-import { startCluster } from '../tests/harness/cluster.js';
-import { FigureTable, getReport, parseSettings } from './measurement.js';
+import { Cluster } from '../tests/harness/cluster.js';
+import { enterPrivateNetwork, isolateNode, startIsolatableNode } from './isolation.js';
+import {
+  FigureTable,
+  clusterFlags,
+  getReport,
+  measurePeak,
+  startLoad,
+  startMeasuredCluster,
+} from './measurement.js';
 
 const options = parseArgs({
   options: {
+    ...clusterFlags,
+    // cut-off requires root. MongoDB supports none and step-down.
+    faults: { type: 'string', default: 'none,kill,pause,cut-off,step-down' },
     'load-share': { type: 'string', default: '0.7' },
-    documents: { type: 'string', default: '100000' },
     connections: { type: 'string', default: '1024' },
     rounds: { type: 'string', default: '3' },
-    'server-cpus': { type: 'string' },
-    set: { type: 'string', multiple: true, default: [] },
+    duration: { type: 'string', default: '3' },
   },
 }).values;
+const faultNames = options.faults.split(',');
+const hasCutOff = faultNames.includes('cut-off');
 const failedShard = 'shard0';
-const cluster = await startCluster({
-  shards: 3,
-  routers: 2,
-  cpus: options['server-cpus'],
-  settings: parseSettings(options.set),
-});
+
+if (hasCutOff) await enterPrivateNetwork();
+const markerDirectory = await mkdtemp('/dev/shm/waybill-failover-');
+const cluster = await startMeasuredCluster(options, { marker_directory: markerDirectory });
+
+/** @typedef {import('../tests/harness/cluster.js').NodeStatus} NodeStatus */
+/** @typedef {() => Promise<() => unknown>} Injector Returns a function that undoes the fault. */
 
 /**
- * Each injects a fault into the primary, and returns a function that undoes it.
- * @type {Record<string, (primary: import('../tests/harness/cluster.js').NodeStatus) => Promise<() => unknown>>}
+ * @param {Cluster} waybill
+ * @param {NodeStatus} member
  */
-const faults = {
-  'No fault': async () => () => {},
-  Kill: async (primary) => {
-    await cluster.killNodes(primary);
-    return () => cluster.startNode(primary);
-  },
-  Pause: async (primary) => {
-    cluster.pauseNode(primary);
-    return () => cluster.resumeNode(primary);
-  },
-  'Step-down': async () => {
-    await cluster.runCommand('step-down', failedShard);
-    return () => {};
-  },
-};
+function startMember(waybill, member) {
+  return hasCutOff ? startIsolatableNode(waybill, member) : waybill.startNode(member);
+}
+
+/**
+ * Waits until the cluster is ready for the fault `name`.
+ * @param {string} name
+ * @returns {Promise<Injector>}
+ */
+async function prepareFault(name) {
+  /** @type {Record<string, Injector>} */
+  const injectors = {
+    none: async () => () => {},
+    'step-down': async () => {
+      await cluster.stepDownPrimary(failedShard);
+      return () => {};
+    },
+  };
+  if (cluster instanceof Cluster) {
+    await cluster.waitUntilHealthy();
+    const primary = await cluster.waitForPrimary(failedShard);
+    injectors.kill = async () => {
+      await cluster.killNodes(primary);
+      return () => startMember(cluster, primary);
+    };
+    injectors.pause = async () => {
+      cluster.pauseNode(primary);
+      return () => cluster.resumeNode(primary);
+    };
+    injectors['cut-off'] = () => isolateNode(primary);
+  }
+  if (!injectors[name]) {
+    throw new Error(`--faults has "${name}"; expected one of ${Object.keys(injectors)}`);
+  }
+  return injectors[name];
+}
 
 try {
-  const data = { uri: cluster.uri, documents: options.documents, 'stop-balancer': true };
-  const peak = (await getReport(startBench({ ...data, connections: 256, warmup: 1, duration: 4 })))
-    .operations_per_second;
+  if (hasCutOff && cluster instanceof Cluster) {
+    for (const member of await cluster.getMembers(failedShard)) {
+      await cluster.killNodes(member);
+      await startMember(cluster, member);
+    }
+    await cluster.waitUntilHealthy();
+  }
+  const peak = await measurePeak(cluster, options);
   const rate = Math.round(peak * Number(options['load-share']));
   const table = new FigureTable();
   for (let round = 0; round < Number(options.rounds); round++) {
-    for (const [name, injectFault] of Object.entries(faults)) {
-      await cluster.waitUntilHealthy();
-      const primary = await cluster.waitForPrimary(failedShard);
-      const bench = startBench({
-        ...data,
-        'skip-load': true,
-        connections: options.connections,
-        rate,
-        warmup: 1,
-        duration: 3,
-      });
+    for (const name of faultNames) {
+      const injectFault = await prepareFault(name);
+      const { connections, duration } = options;
+      const flags = { 'skip-load': true, connections, rate, warmup: 1, duration };
+      const bench = startLoad(cluster, options, flags);
       await bench.waitUntilRunning();
       await sleep(2000);
-      const undoFault = await injectFault(primary);
+      const undoFault = await injectFault();
       const report = await getReport(bench).finally(undoFault);
       const { [failedShard]: failedStall, ...otherStalls } = report.max_stall_us;
       table.addFigures(name, {
         'Longest request, that shard, ms': failedStall / 1000,
-        'Longest request, other shards, ms': Math.max(...Object.values(otherStalls)) / 1000,
+        'Other shards, ms': Math.max(...Object.values(otherStalls)) / 1000,
         'Client retries': report.totals.retries,
         'Client errors': report.totals.errors,
       });
@@ -80,4 +112,5 @@ try {
   console.log(table.formatMarkdown());
 } finally {
   await cluster.destroy();
+  await rm(markerDirectory, { recursive: true });
 }

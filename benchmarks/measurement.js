@@ -1,5 +1,71 @@
-// Shared by the benchmarks that measure one Waybill cluster under checked load.
+// Shared by the benchmarks that measure one cluster under checked load.
+import { startBench } from '../tests/harness/bench.js';
+import { startCluster } from '../tests/harness/cluster.js';
+import { MongodbCluster } from '../tests/harness/mongodb_cluster.js';
 import { formatRange } from './results.js';
+
+/** The parseArgs options that describe a cluster and its load generator. */
+export const clusterFlags = /** @type {const} */ ({
+  system: { type: 'string', default: 'waybill' },
+  shards: { type: 'string', default: '3' },
+  routers: { type: 'string', default: '2' },
+  documents: { type: 'string', default: '500000' },
+  'server-cpus': { type: 'string' },
+  'generator-cpus': { type: 'string' },
+  'generator-threads': { type: 'string', default: '4' },
+  set: { type: 'string', multiple: true },
+});
+
+/**
+ * @typedef {ReturnType<typeof import('node:util').parseArgs<{options: typeof clusterFlags}>>['values']} ClusterFlagValues
+ * @typedef {Parameters<typeof startBench>[0]} BenchFlags
+ */
+
+/**
+ * @param {ClusterFlagValues} options
+ * @param {Record<string, string>} [settings] Waybill's settings, which --set overrides.
+ */
+export function startMeasuredCluster(options, settings = {}) {
+  const layout = {
+    shards: Number(options.shards),
+    routers: Number(options.routers),
+    cpus: options['server-cpus'],
+  };
+  if (options.system === 'mongodb') {
+    return new MongodbCluster({ ...layout, members: 3, cacheGibibytes: 3 }).create();
+  }
+  if (options.system !== 'waybill') {
+    throw new Error(`--system is "${options.system}"; expected waybill or mongodb`);
+  }
+  return startCluster({
+    ...layout,
+    settings: { ...settings, ...parseSettings(options.set ?? []) },
+  });
+}
+
+/**
+ * Starts `waybill bench` on `cluster` with the balancer stopped.
+ * @param {{uri: string}} cluster
+ * @param {ClusterFlagValues} options
+ * @param {BenchFlags} flags
+ */
+export function startLoad(cluster, options, flags) {
+  const { documents, 'generator-threads': threads, 'generator-cpus': cpus } = options;
+  const commonFlags = { uri: cluster.uri, documents, threads, 'stop-balancer': true };
+  return startBench({ ...commonFlags, ...flags }, { cpus });
+}
+
+/**
+ * Loads the documents, and returns the operations per second of a closed loop.
+ * @param {{uri: string}} cluster
+ * @param {ClusterFlagValues} options
+ * @param {BenchFlags} [flags]
+ * @returns {Promise<number>}
+ */
+export async function measurePeak(cluster, options, flags) {
+  const bench = startLoad(cluster, options, { connections: 256, warmup: 2, duration: 5, ...flags });
+  return (await getReport(bench)).operations_per_second;
+}
 
 /**
  * Returns the report of a `waybill bench` run. Throws unless every check held.

@@ -2,49 +2,34 @@
 // Measures the speed of a migration, its longest request, and its effect on other ranges.
 //
 // One collection is a single range that moves back and forth between two shards. A second one stays
-// on both. Each is under checked open-loop load, in alternating periods with and without moves.
+// on all shards. Each is under checked open-loop load, in alternating periods with and without moves.
 import { setTimeout as sleep } from 'node:timers/promises';
 import { parseArgs } from 'node:util';
-import { startBench } from '../tests/harness/bench.js';
-import { startCluster } from '../tests/harness/cluster.js';
 import { listRanges, listShardNames, moveRange } from '../tests/harness/sharding.js';
+import { clusterFlags, getReport, startLoad, startMeasuredCluster } from './measurement.js';
 import { formatRange } from './results.js';
 
 const options = parseArgs({
   options: {
+    ...clusterFlags,
     'range-mib': { type: 'string', default: '64' },
     'moving-rate': { type: 'string', default: '2000' },
-    'other-rate': { type: 'string', default: '20000' },
-    'pause-ms': { type: 'string', default: '1500' },
+    // Ravelo's peak of 12,500 operations/s on each of three shards.
+    'other-rate': { type: 'string', default: '37500' },
+    // A pause between moves dilutes their effect on the percentiles.
+    'pause-ms': { type: 'string', default: '0' },
     duration: { type: 'string', default: '10' },
     rounds: { type: 'string', default: '3' },
-    set: { type: 'string', multiple: true, default: [] },
   },
 }).values;
 const documentBytes = 2048;
 const movingNamespace = 'ravelo.moving';
 const rangeBytes = Number(options['range-mib']) * 2 ** 20;
-const moving = { collection: 'moving', documents: rangeBytes / documentBytes, ranges: 1 };
-const other = { collection: 'other', documents: 50_000, ranges: 4 };
+const mix = 'read=80,update=20';
+const moving = { mix, collection: 'moving', documents: rangeBytes / documentBytes, ranges: 1 };
+const other = { mix, collection: 'other', ranges: 12 };
 
-const cluster = await startCluster({
-  shards: 2,
-  routers: 2,
-  settings: Object.fromEntries(options.set.map((setting) => setting.split('='))),
-});
-
-/** @param {Record<string, string | number | boolean>} flags */
-function startLoad(flags) {
-  const mix = 'read=80,update=20';
-  return startBench({ uri: cluster.uri, 'stop-balancer': true, threads: 2, mix, ...flags });
-}
-
-/** @param {ReturnType<typeof startBench>} bench */
-async function getReport(bench) {
-  const { exitCode, stderr, report } = await bench.result;
-  if (exitCode !== 0) throw new Error(`waybill bench exited with code ${exitCode}\n${stderr}`);
-  return report;
-}
+const cluster = await startMeasuredCluster(options);
 
 /**
  * Moves the range repeatedly for `durationMs`, and returns the speed of each move in MB/s.
@@ -58,7 +43,10 @@ async function runMoves(client, durationMs) {
     const [range] = await listRanges(client, movingNamespace);
     const startTime = performance.now();
     await moveRange(client, movingNamespace, range, shards[range.shard === shards[0] ? 1 : 0]);
-    speeds.push(rangeBytes / 1000 / (performance.now() - startTime));
+    // A move that outlasts the workload competes with the final verification.
+    if (speeds.length === 0 || performance.now() < endTime) {
+      speeds.push(rangeBytes / 1000 / (performance.now() - startTime));
+    }
     await sleep(Number(options['pause-ms']));
   }
   return speeds;
@@ -70,14 +58,21 @@ async function runMoves(client, durationMs) {
  * @param {boolean} hasMoves
  */
 async function measurePeriod(client, hasMoves) {
-  const period = { 'skip-load': true, warmup: 1, duration: options.duration };
+  // Both generators first read the documents, and must not do so during the other's measurement.
+  const startTime = Date.now() + 1000 + Math.ceil(Number(options.documents) / 200);
+  const { duration } = options;
+  const period = { 'skip-load': true, 'start-unix-ms': startTime, warmup: 1, duration };
   const benches = [
-    startLoad({ ...moving, ...period, rate: options['moving-rate'] }),
-    startLoad({ ...other, ...period, rate: options['other-rate'], connections: 256 }),
+    startLoad(cluster, options, { ...moving, ...period, threads: 1, rate: options['moving-rate'] }),
+    startLoad(cluster, options, {
+      ...other,
+      ...period,
+      rate: options['other-rate'],
+      connections: 256,
+    }),
   ];
-  await Promise.all(benches.map((bench) => bench.waitUntilRunning()));
-  await sleep(1000);
-  const speeds = hasMoves ? await runMoves(client, (Number(options.duration) - 1) * 1000) : [];
+  await sleep(startTime + 1000 - Date.now());
+  const speeds = hasMoves ? await runMoves(client, Number(options.duration) * 1000) : [];
   const [movingRange, otherRanges] = (await Promise.all(benches.map(getReport))).map(
     (report) => report.latencies,
   );
@@ -92,7 +87,8 @@ async function measurePeriod(client, hasMoves) {
 
 try {
   const client = await cluster.connect();
-  for (const data of [moving, other]) await getReport(startLoad({ ...data, duration: 1 }));
+  for (const data of [moving, other])
+    await getReport(startLoad(cluster, options, { ...data, duration: 1 }));
   /** @type {Record<string, number[][]>} */
   const figures = {};
   for (let period = 0; period < 2 * Number(options.rounds); period++) {

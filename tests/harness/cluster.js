@@ -161,6 +161,10 @@ export class Cluster extends TemporaryCluster {
     return (await this.getNodes()).map((node) => node.pid).filter((pid) => pid > 0);
   }
 
+  async getRouterPids() {
+    return (await this.getNodes()).filter((node) => node.role === 'router').map((node) => node.pid);
+  }
+
   /** @param {number} routerIndex */
   async getRouter(routerIndex) {
     return (await this.getNodes()).filter((node) => node.role === 'router')[routerIndex];
@@ -185,6 +189,17 @@ export class Cluster extends TemporaryCluster {
     return waitUntil('every node is a primary, a follower or a running router', async () =>
       (await this.getNodes()).every((node) => healthyStates.includes(node.state)),
     );
+  }
+
+  /** @param {string} replicaSet A shard's name, or "config". */
+  async stepDownPrimary(replicaSet) {
+    await this.runCommand('step-down', replicaSet);
+  }
+
+  /** Returns how many elections the running members have won. */
+  async countElections() {
+    const members = (await this.getNodes()).filter((node) => node.role !== 'router');
+    return this.sumMetric(members, 'waybill_elections_total');
   }
 
   /** @param {NodeStatus[]} nodes */

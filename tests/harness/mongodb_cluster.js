@@ -111,8 +111,43 @@ export class MongodbCluster extends TemporaryCluster {
     this.uri = `mongodb://${ports.map((port) => `127.0.0.1:${port}`)}/`;
   }
 
+  /**
+   * Returns the members of a shard, as replSetGetStatus describes them, and their term.
+   * @param {string} shard
+   */
+  #getShardStatus(shard) {
+    const setIndex = 1 + Number(shard.replace('shard', ''));
+    const port = this.basePort + this.options.routers + 3 * setIndex;
+    return runAdminCommand(port, { replSetGetStatus: 1 });
+  }
+
+  /** @param {string} shard */
+  async stepDownPrimary(shard) {
+    const primary = await waitUntil(`${shard} has a primary`, async () =>
+      (await this.#getShardStatus(shard)).members.find(
+        (/** @type {{stateStr: string}} */ member) => member.stateStr === 'PRIMARY',
+      ),
+    );
+    const command = { replSetStepDown: 5, secondaryCatchUpPeriodSecs: 4 };
+    await runAdminCommand(Number(primary.name.split(':')[1]), command);
+  }
+
+  /** Returns a count that rises with each election in a shard. */
+  async countElections() {
+    let termSum = 0;
+    for (let index = 0; index < this.options.shards; index++) {
+      termSum += Number((await this.#getShardStatus(`shard${index}`)).term);
+    }
+    return termSum;
+  }
+
   async getPids() {
     return this.#pids;
+  }
+
+  /** The routers start last. */
+  async getRouterPids() {
+    return this.#pids.slice(-this.options.routers);
   }
 
   async destroyNodes() {
