@@ -47,10 +47,11 @@ bool is_granted(const RoleGrant& grant, Privilege privilege, std::string_view da
   if (role == nullptr) return false;
   const bool includes_privilege = (role->privilege_mask & make_mask(privilege)) != 0;
   if (!role->is_global) return includes_privilege && grant.database() == database;
-  // The config database describes the cluster, and its shard key bounds are users' data.
+  // The config database describes the cluster, and its shard key bounds are users' data. The only
+  // write that it accepts switches a collection's balancing.
   if (database == "config") {
     return (role->privilege_mask & make_mask(cluster_admin)) != 0 &&
-           (includes_privilege || privilege == read);
+           (includes_privilege || privilege == read || privilege == write);
   }
   return includes_privilege;
 }

@@ -164,6 +164,16 @@ test("a user cannot reach another database's data or names indirectly", async ()
   );
 });
 
+test('clusterAdmin can switch the balancing of a collection, and write nothing else', async () => {
+  const client = await connectAsNewUser('operator', [{ role: 'clusterAdmin', db: 'admin' }]);
+  await client.db('admin').command({ shardCollection: 'tracking.balanced', key: { _id: 1 } });
+  const collections = client.db('config').collection('collections');
+  const filter = { _id: 'tracking.balanced' };
+  await collections.updateOne(filter, { $set: { noBalance: true } });
+  assert.equal((await collections.findOne(filter)).noBalance, true);
+  await assert.rejects(collections.deleteOne(filter), { code: 73 });
+});
+
 test('a wrong password and an unknown user get the same error', async () => {
   const refusal = { code: 18, message: 'Authentication failed.' };
   await assert.rejects(connect('root', { password: 'wrong' }), refusal);
