@@ -2,6 +2,7 @@
 
 #include "backup/backup_files.h"
 #include "backup/cluster_snapshot.h"
+#include "config/index_plans.h"
 #include "runtime/executor.h"
 #include "shard/ownership/schema.h"
 
@@ -51,12 +52,8 @@ Task<Status> copy_ranges(BackupJob job, ShardId shard, std::vector<OwnedRange> r
 Status plan_collection(BackupJob job, const config::Collection& collection, Manifest& manifest,
                        std::vector<Task<Status>>& copies) {
   CollectionBackup& backup = *manifest.add_collections();
-  routing::CollectionMetadata& metadata = *backup.mutable_metadata() = collection.record.metadata();
-  if (collection.record.state() == config::CollectionRecord::INDEXING) {
-    const auto unbuilt_count = static_cast<int>(collection.record.building_index_count());
-    metadata.mutable_indexes()->DeleteSubrange(metadata.indexes_size() - unbuilt_count,
-                                               unbuilt_count);
-  }
+  const routing::CollectionMetadata& metadata = *backup.mutable_metadata() =
+      config::get_built_metadata(collection);
   backup.set_is_balancing_disabled(collection.record.is_balancing_disabled());
 
   ASSIGN_OR_RETURN(const auto schema, shard::Schema::compile(metadata));

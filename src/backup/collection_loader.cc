@@ -44,14 +44,6 @@ Task<Status> CollectionLoader::refresh_routing() {
   co_return Status();
 }
 
-messages::CollectionReference CollectionLoader::make_reference() const {
-  messages::CollectionReference reference;
-  reference.set_name(name_);
-  reference.set_incarnation(to_underlying(table_->get_incarnation()));
-  reference.set_key_version(table_->get_metadata().key_version());
-  return reference;
-}
-
 CollectionLoader::Session CollectionLoader::create_session() const {
   Runtime& runtime = cluster_.runtime;
   return {fmt::format("restore-{:x}-{:x}", runtime.generate_random(), runtime.generate_random())};

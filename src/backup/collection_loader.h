@@ -6,6 +6,7 @@
 
 #include "backup/job.h"
 #include "document/shard_key_pattern.h"
+#include "messages/collection_metadata.h"
 #include "messages/config.pb.h"
 #include "messages/shard.pb.h"
 #include "routing/routing_table.h"
@@ -28,7 +29,9 @@ class CollectionLoader {
   // call.
   Task<Status> refresh_routing();
   // These require a successful refresh_routing.
-  messages::CollectionReference make_reference() const;
+  messages::CollectionReference make_reference() const {
+    return messages::make_reference(table_->get_metadata());
+  }
   const std::vector<std::string>& get_available_shard_names() const {
     return available_shard_names_;
   }

@@ -44,14 +44,16 @@ const Operation* find_primary_violation(Operations operations) {
   return find_unlinearizable_operation(operations, 0ns);
 }
 
-std::string describe_unlinearizable(const Operation& culprit, Operations operations) {
+std::string describe_unlinearizable(const Operation& violating_operation, Operations operations) {
   constexpr std::size_t max_context_count = 12;
   std::erase_if(operations, [&](const Operation* operation) {
-    return operation == &culprit || operation->start_time > culprit.end_time ||
+    return operation == &violating_operation ||
+           operation->start_time > violating_operation.end_time ||
            (operation->action == Action::read && operation->outcome != Outcome::completed);
   });
   std::ranges::stable_sort(operations, {}, &Operation::end_time);
-  std::string text = "no order of operations explains\n    " + format_operation(culprit) +
+  std::string text = "no order of operations explains\n    " +
+                     format_operation(violating_operation) +
                      "\n  after these operations on the document:";
   const std::size_t context_count = std::min(max_context_count, operations.size());
   for (const Operation* operation : std::span(operations).last(context_count)) {
@@ -90,7 +92,7 @@ bool is_permitted_error(std::int32_t code) {
   return code == 0 || is_retryable_code(code) || std::ranges::count(final_codes, code) > 0;
 }
 
-std::optional<std::string> find_guess(const Operations& operations) {
+std::optional<std::string> find_invalid_refusal(const Operations& operations) {
   const std::map<Event, const Operation*> writes = index_writes(operations);
   for (const Operation* operation : operations) {
     if (!is_permitted_error(operation->error_code)) {
@@ -119,8 +121,9 @@ bool is_retryable_code(std::int32_t error_code) {
 Violations check_saved_means_majority(const History& history) {
   Violations violations;
   for (const auto& [id, operations] : group_by_document(history)) {
-    if (const Operation* culprit = find_primary_violation(operations)) {
-      violations.push_back({"saved_means_majority", describe_unlinearizable(*culprit, operations)});
+    if (const Operation* violating_operation = find_primary_violation(operations)) {
+      violations.push_back(
+          {"saved_means_majority", describe_unlinearizable(*violating_operation, operations)});
     }
   }
   return violations;
@@ -164,10 +167,11 @@ Violations check_idempotent_replay(const std::vector<ReplicaDigest>& digests) {
 Violations check_bounded_follower_reads(const History& history, Duration max_follower_lag) {
   Violations violations;
   for (const auto& [id, operations] : group_by_document(history)) {
-    const Operation* culprit = find_unlinearizable_operation(operations, max_follower_lag);
-    if (culprit != nullptr && find_primary_violation(operations) == nullptr) {
+    const Operation* violating_operation =
+        find_unlinearizable_operation(operations, max_follower_lag);
+    if (violating_operation != nullptr && find_primary_violation(operations) == nullptr) {
       violations.push_back(
-          {"bounded_follower_reads", describe_unlinearizable(*culprit, operations)});
+          {"bounded_follower_reads", describe_unlinearizable(*violating_operation, operations)});
     }
   }
   return violations;
@@ -176,7 +180,8 @@ Violations check_bounded_follower_reads(const History& history, Duration max_fol
 Violations check_refuse_dont_guess(const History& history) {
   Violations violations;
   for (const auto& [id, operations] : group_by_document(history)) {
-    if (auto guess = find_guess(operations)) violations.push_back({"refuse_dont_guess", *guess});
+    if (auto anomaly = find_invalid_refusal(operations))
+      violations.push_back({"refuse_dont_guess", *anomaly});
   }
   return violations;
 }

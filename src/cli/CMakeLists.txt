@@ -1,4 +1,5 @@
-waybill_library(cli DEPENDS base runtime document security checker backup node cluster bench simulation)
+waybill_library(cli DEPENDS base runtime document security router checker backup node cluster bench
+  simulation)
 
 add_executable(waybill main.cc)
 target_link_libraries(waybill PRIVATE waybill_cli)

@@ -8,8 +8,10 @@
 #include "backup/backup_files.h"
 #include "backup/member_comparison.h"
 #include "backup/restore.h"
+#include "cli/cluster_target.h"
 #include "cli/commands.h"
-#include "cluster/local_cluster.h"
+#include "document/value.h"
+#include "router/protocol/namespace_name.h"
 
 namespace waybill::cli {
 namespace {
@@ -18,8 +20,7 @@ using cluster::Administrator;
 using cluster::LocalCluster;
 
 struct Arguments {
-  std::string directory;
-  std::vector<std::string> settings_files;
+  ClusterTarget target;
   std::string backup_directory;
   std::string collection;
   std::string new_name;
@@ -57,23 +58,8 @@ backup::ClusterAccess get_access(Administrator& administrator) {
           administrator.get_observer().get_config_client()};
 }
 
-Status run_on_cluster(const Arguments& arguments,
-                      const std::function<Status(Administrator&)>& action) {
-  if (!arguments.directory.empty()) {
-    ASSIGN_OR_RETURN(LocalCluster cluster, LocalCluster::open(arguments.directory));
-    return action(cluster.get_administrator());
-  }
-  if (arguments.settings_files.empty()) {
-    return make_error(ErrorCode::invalid_options, "--directory or --settings is required");
-  }
-  ASSIGN_OR_RETURN(const node::Settings settings,
-                   load_settings(node::Role::router, arguments.settings_files));
-  ASSIGN_OR_RETURN(const auto administrator, Administrator::connect(settings));
-  return action(*administrator);
-}
-
 Status run_backup(const Arguments& arguments) {
-  return run_on_cluster(arguments, [&](Administrator& administrator) -> Status {
+  return run_on_cluster(arguments.target, [&](Administrator& administrator) -> Status {
     backup::Progress progress;
     ASSIGN_OR_RETURN(
         const backup::Manifest manifest,
@@ -99,13 +85,18 @@ Status compare_members(Administrator& administrator) {
 }
 
 Status run_comparison(const Arguments& arguments) {
-  return run_on_cluster(arguments, compare_members);
+  return run_on_cluster(arguments.target, compare_members);
 }
 
 // Returns the part of the backup that the arguments select, with its checksums verified.
 Result<backup::Manifest> open_backup(RealRuntime& runtime, const Arguments& arguments) {
   ASSIGN_OR_RETURN(backup::Manifest manifest,
                    backup::read_manifest(runtime.get_file_system(), arguments.backup_directory));
+  if (!arguments.new_name.empty()) {
+    RETURN_IF_ERROR(
+        router::parse_collection_name(document::Value::make_string(arguments.new_name)));
+    RETURN_IF_ERROR(router::check_collection_is_writable(arguments.new_name));
+  }
   if (!arguments.collection.empty()) {
     ASSIGN_OR_RETURN(manifest,
                      backup::select_collection(manifest, arguments.collection, arguments.new_name));
@@ -137,11 +128,12 @@ Status run_restore(const Arguments& arguments) {
     return {};
   };
   cluster::StartOptions start = arguments.start;
-  if (!arguments.directory.empty()) {
-    const auto layout = cluster::load_layout(runtime.get_file_system(), arguments.directory);
+  if (!arguments.target.directory.empty()) {
+    const auto layout = cluster::load_layout(runtime.get_file_system(), arguments.target.directory);
     if (!layout.ok() && layout.error().code == ErrorCode::not_found) {
       start.shard_count = start.shard_count.value_or(std::max(manifest.shard_count(), 1U));
-      ASSIGN_OR_RETURN(LocalCluster cluster, LocalCluster::start(arguments.directory, start));
+      ASSIGN_OR_RETURN(LocalCluster cluster,
+                       LocalCluster::start(arguments.target.directory, start));
       RETURN_IF_ERROR(restore(cluster.get_administrator()));
       fmt::print("{}\n", cluster.get_layout().get_uri());
       return {};
@@ -152,7 +144,7 @@ Status run_restore(const Arguments& arguments) {
         ErrorCode::invalid_options,
         "--shards, --routers, --base-port and --set need a --directory without a cluster");
   }
-  return run_on_cluster(arguments, restore);
+  return run_on_cluster(arguments.target, restore);
 }
 
 CLI::App& add_command(CLI::App& app, int& exit_code, const std::shared_ptr<Arguments>& arguments,
@@ -160,16 +152,7 @@ CLI::App& add_command(CLI::App& app, int& exit_code, const std::shared_ptr<Argum
                       Status (*action)(const Arguments&)) {
   CLI::App& command = *app.add_subcommand(name, description);
   set_action(command, exit_code, [arguments, action] { return action(*arguments); });
-  CLI::Option* directory =
-      command.add_option("--directory", arguments->directory, "A cluster on this host")
-          ->type_name("DIRECTORY");
-  command
-      .add_option("--settings", arguments->settings_files,
-                  "A cluster on any hosts: a file with its cluster_id, config_members and "
-                  "credentials_directory")
-      ->type_name("FILE")
-      ->allow_extra_args(false)
-      ->excludes(directory);
+  add_target_options(command, arguments->target);
   return command;
 }
 
@@ -198,15 +181,8 @@ void register_backup_commands(CLI::App& app, int& exit_code) {
       ->needs(collection);
   restore.add_flag("--verify-only", arguments->is_verification,
                    "Check the checksums and list the collections; needs no cluster");
-  restore
-      .add_option("--shards", arguments->start.shard_count,
-                  "Shards of a new cluster; the default is the backup's")
-      ->check(CLI::Range(1, 10'000));
-  restore.add_option("--routers", arguments->start.router_count, "Routers of a new cluster")
-      ->check(CLI::Range(1, 30'000));
-  restore.add_option("--base-port", arguments->start.base_port, "First port of a new cluster")
-      ->check(CLI::Range(1, 65'535));
-  add_set_option(restore, arguments->start.assignments);
+  add_start_options(restore, arguments->start);
+  restore.get_option("--shards")->default_str("as in the backup");
 
   add_command(app, exit_code, arguments, "compare-members",
               "Check that the members of each replica set hold identical data", run_comparison);

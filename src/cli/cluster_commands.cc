@@ -3,9 +3,9 @@
 #include <iostream>
 #include <memory>
 
+#include "cli/cluster_target.h"
 #include "cli/commands.h"
 #include "cli/router_status.h"
-#include "cluster/local_cluster.h"
 #include "cluster/status_table.h"
 #include "document/json.h"
 #include "node/setting_parser.h"
@@ -18,8 +18,7 @@ using cluster::LocalCluster;
 
 // The options of all cluster subcommands; only one subcommand runs.
 struct Arguments {
-  std::string directory;
-  std::vector<std::string> settings_files;
+  ClusterTarget target;
   std::string uri;
   cluster::StartOptions start;
   std::string name;
@@ -39,22 +38,17 @@ Status confirm_action(const Arguments& arguments, std::string_view warning) {
   return make_error(ErrorCode::cancelled, "cancelled; --yes skips the question");
 }
 
-Result<std::unique_ptr<Administrator>> connect_by_settings(const Arguments& arguments) {
-  ASSIGN_OR_RETURN(const node::Settings settings,
-                   load_settings(node::Role::router, arguments.settings_files));
-  return Administrator::connect(settings);
-}
-
 // Runs `action` on the replica set that is named arguments.name or has a member of that name.
 Status run_on_replica_set(
     const Arguments& arguments,
     const std::function<Status(Administrator&, const replication::ReplicaSet&)>& action) {
-  if (arguments.directory.empty()) {
-    ASSIGN_OR_RETURN(const auto administrator, connect_by_settings(arguments));
-    ASSIGN_OR_RETURN(const auto replica_set, administrator->find_replica_set(arguments.name));
-    return action(*administrator, replica_set);
+  if (arguments.target.directory.empty()) {
+    return run_on_cluster(arguments.target, [&](Administrator& administrator) -> Status {
+      ASSIGN_OR_RETURN(const auto replica_set, administrator.find_replica_set(arguments.name));
+      return action(administrator, replica_set);
+    });
   }
-  ASSIGN_OR_RETURN(LocalCluster cluster, LocalCluster::open(arguments.directory));
+  ASSIGN_OR_RETURN(LocalCluster cluster, LocalCluster::open(arguments.target.directory));
   const auto node = cluster.get_layout().find_node(arguments.name);
   const std::string set_name = node.ok() ? node->set_name : arguments.name;
   const replication::ReplicaSet replica_set = cluster.get_layout().get_replica_set(set_name);
@@ -67,7 +61,7 @@ Status run_on_replica_set(
 
 Status start_cluster(const Arguments& arguments) {
   ASSIGN_OR_RETURN(const LocalCluster cluster,
-                   LocalCluster::start(arguments.directory, arguments.start));
+                   LocalCluster::start(arguments.target.directory, arguments.start));
   const cluster::Layout& layout = cluster.get_layout();
   fmt::print("{} nodes are running; their logs are in {}/logs.\n{}\n", layout.nodes.size(),
              layout.directory, layout.get_uri());
@@ -75,17 +69,17 @@ Status start_cluster(const Arguments& arguments) {
 }
 
 Status stop_cluster(const Arguments& arguments) {
-  ASSIGN_OR_RETURN(LocalCluster cluster, LocalCluster::open(arguments.directory));
+  ASSIGN_OR_RETURN(LocalCluster cluster, LocalCluster::open(arguments.target.directory));
   return cluster.stop();
 }
 
 Status restart_cluster(const Arguments& arguments) {
-  ASSIGN_OR_RETURN(LocalCluster cluster, LocalCluster::open(arguments.directory));
+  ASSIGN_OR_RETURN(LocalCluster cluster, LocalCluster::open(arguments.target.directory));
   return cluster.restart_nodes(arguments.start.assignments);
 }
 
 Status destroy_cluster(const Arguments& arguments) {
-  ASSIGN_OR_RETURN(LocalCluster cluster, LocalCluster::open(arguments.directory));
+  ASSIGN_OR_RETURN(LocalCluster cluster, LocalCluster::open(arguments.target.directory));
   RETURN_IF_ERROR(confirm_action(
       arguments,
       fmt::format("This deletes all data of the cluster in {}.", cluster.get_layout().directory)));
@@ -93,17 +87,17 @@ Status destroy_cluster(const Arguments& arguments) {
 }
 
 Status start_node(const Arguments& arguments) {
-  ASSIGN_OR_RETURN(LocalCluster cluster, LocalCluster::open(arguments.directory));
+  ASSIGN_OR_RETURN(LocalCluster cluster, LocalCluster::open(arguments.target.directory));
   return cluster.start_node(arguments.name);
 }
 
 Status stop_node(const Arguments& arguments) {
-  ASSIGN_OR_RETURN(LocalCluster cluster, LocalCluster::open(arguments.directory));
+  ASSIGN_OR_RETURN(LocalCluster cluster, LocalCluster::open(arguments.target.directory));
   return cluster.stop_node(arguments.name);
 }
 
 Status add_shard(const Arguments& arguments) {
-  ASSIGN_OR_RETURN(LocalCluster cluster, LocalCluster::open(arguments.directory));
+  ASSIGN_OR_RETURN(LocalCluster cluster, LocalCluster::open(arguments.target.directory));
   ASSIGN_OR_RETURN(const auto shard, cluster.add_shard(!arguments.skips_registration));
   std::vector<std::string> addresses;
   for (const auto& member : shard.members()) addresses.push_back(member.address());
@@ -112,18 +106,22 @@ Status add_shard(const Arguments& arguments) {
 }
 
 Result<std::string> fetch_status(const Arguments& arguments) {
-  if (!arguments.directory.empty()) {
-    ASSIGN_OR_RETURN(LocalCluster cluster, LocalCluster::open(arguments.directory));
+  if (!arguments.target.directory.empty()) {
+    ASSIGN_OR_RETURN(LocalCluster cluster, LocalCluster::open(arguments.target.directory));
     return cluster.describe_nodes();
   }
   if (!arguments.uri.empty()) return fetch_router_status(arguments.uri);
-  if (arguments.settings_files.empty()) {
+  if (arguments.target.settings_files.empty()) {
     const char* uri = std::getenv("WAYBILL_URI");  // NOLINT(concurrency-mt-unsafe)
     if (uri != nullptr) return fetch_router_status(uri);
     return make_error(ErrorCode::invalid_options, "--directory, --settings or --uri is required");
   }
-  ASSIGN_OR_RETURN(const auto administrator, connect_by_settings(arguments));
-  return administrator->get_runtime().run_task(administrator->get_observer().describe_members());
+  std::string status;
+  RETURN_IF_ERROR(run_on_cluster(arguments.target, [&](Administrator& administrator) {
+    status = administrator.get_runtime().run_task(administrator.get_observer().describe_members());
+    return Status();
+  }));
+  return status;
 }
 
 Status print_status(const Arguments& arguments) {
@@ -152,8 +150,8 @@ Status step_down(const Arguments& arguments) {
 }
 
 Status replace_member(const Arguments& arguments) {
-  if (!arguments.directory.empty()) {
-    ASSIGN_OR_RETURN(LocalCluster cluster, LocalCluster::open(arguments.directory));
+  if (!arguments.target.directory.empty()) {
+    ASSIGN_OR_RETURN(LocalCluster cluster, LocalCluster::open(arguments.target.directory));
     ASSIGN_OR_RETURN(const cluster::NodeLayout added, cluster.replace_member(arguments.name));
     fmt::print("{}\n", added.name);
     return {};
@@ -163,15 +161,16 @@ Status replace_member(const Arguments& arguments) {
     return make_error(ErrorCode::invalid_options, "--with must be name=host:port, got '{}'",
                       arguments.replacement);
   }
-  ASSIGN_OR_RETURN(const auto administrator, connect_by_settings(arguments));
-  auto replica_set = administrator->find_replica_set(arguments.name);
-  if (!replica_set.ok()) {
-    // An interrupted run may have removed the member already.
-    auto changed_set = administrator->find_replica_set(added->members(0).name());
-    if (changed_set.ok()) replica_set = std::move(changed_set);
-  }
-  RETURN_IF_ERROR(replica_set);
-  return administrator->replace_member(*replica_set, arguments.name, added->members(0));
+  return run_on_cluster(arguments.target, [&](Administrator& administrator) -> Status {
+    auto replica_set = administrator.find_replica_set(arguments.name);
+    if (!replica_set.ok()) {
+      // An interrupted run may have removed the member already.
+      auto changed_set = administrator.find_replica_set(added->members(0).name());
+      if (changed_set.ok()) replica_set = std::move(changed_set);
+    }
+    RETURN_IF_ERROR(replica_set);
+    return administrator.replace_member(*replica_set, arguments.name, added->members(0));
+  });
 }
 
 class ClusterCommands {
@@ -181,19 +180,7 @@ class ClusterCommands {
   void register_local_commands() {
     CLI::App& start = add_local_command(
         "start", "Create or restart a cluster on this host, and print its URI", start_cluster);
-    using Defaults = cluster::StartOptions;
-    start.add_option("--shards", arguments_->start.shard_count, "Shards, of three members each")
-        ->check(CLI::Range(1, 10'000))
-        ->default_str(std::to_string(Defaults::default_shard_count));
-    start.add_option("--routers", arguments_->start.router_count, "Routers")
-        ->check(CLI::Range(1, 30'000))
-        ->default_str(std::to_string(Defaults::default_router_count));
-    start
-        .add_option("--base-port", arguments_->start.base_port,
-                    "First of two consecutive ports per node; routers come first")
-        ->check(CLI::Range(1, 65'535))
-        ->default_str(std::to_string(Defaults::default_base_port));
-    add_set_option(start, arguments_->start.assignments);
+    add_start_options(start, arguments_->start);
 
     add_local_command("stop", "Stop every node and keep the data", stop_cluster);
     add_set_option(add_local_command("restart", "Restart the nodes one at a time, without downtime",
@@ -211,26 +198,26 @@ class ClusterCommands {
 
   void register_remote_commands() {
     CLI::App& status = add_command("status", "Show the state of every node", print_status);
-    add_target_options(status).add_option(
-        "--uri", arguments_->uri,
-        "A cluster on any hosts: its mongodb:// URI; the default is $WAYBILL_URI");
-    status.get_option_group("cluster")->require_option(0, 1);
+    add_target_options(status, arguments_->target)
+        .add_option("--uri", arguments_->uri,
+                    "A cluster on any hosts: its mongodb:// URI; the default is $WAYBILL_URI");
+
     status.add_flag("--json", arguments_->is_json, "Print one JSON object");
 
     CLI::App& trust = add_command(
         "trust-disk", "Let a recovering member vote, at the risk of losing writes", trust_disk);
-    add_target_options(trust);
+    add_target_options(trust, arguments_->target);
     add_name(trust, "The member");
     add_yes_flag(trust);
 
     CLI::App& transfer =
         add_command("step-down", "Make a primary hand its leadership to a follower", step_down);
-    add_target_options(transfer);
+    add_target_options(transfer, arguments_->target);
     add_name(transfer, "A shard, or 'config'");
 
     CLI::App& replace = add_command(
         "replace-member", "Replace a member with a new one at a new address", replace_member);
-    CLI::App& target = add_target_options(replace);
+    CLI::App& target = add_target_options(replace, arguments_->target);
     add_name(replace, "The member to remove");
     replace
         .add_option("--with", arguments_->replacement,
@@ -252,26 +239,8 @@ class ClusterCommands {
   CLI::App& add_local_command(const std::string& name, const std::string& description,
                               Action action) {
     CLI::App& command = add_command(name, description, action);
-    add_directory(command)->required();
+    add_directory_option(command, arguments_->target)->required();
     return command;
-  }
-
-  CLI::Option* add_directory(CLI::App& command) {
-    return command.add_option("--directory", arguments_->directory, "A cluster on this host")
-        ->type_name("DIRECTORY")
-        ->check([](const std::string& path) { return path.empty() ? "the path is empty" : ""; });
-  }
-
-  CLI::App& add_target_options(CLI::App& command) {
-    CLI::App& group = *command.add_option_group("cluster", "Which cluster");
-    add_directory(group);
-    group
-        .add_option("--settings", arguments_->settings_files,
-                    "A cluster on any hosts: a file with its cluster_id, config_members and "
-                    "credentials_directory")
-        ->type_name("FILE")
-        ->allow_extra_args(false);
-    return *group.require_option(1);
   }
 
   void add_name(CLI::App& command, const std::string& description) {

@@ -4,6 +4,7 @@
 
 #include "cluster/node_process.h"
 #include "messages/config_methods.h"
+#include "messages/shard_record.h"
 #include "replication/membership.h"
 #include "replication/methods.h"
 
@@ -53,7 +54,7 @@ Result<replication::ReplicaSet> Administrator::find_replica_set(const std::strin
   std::vector replica_sets{observer_.get_config_client().get_replica_set()};
   if (shards.ok()) {
     std::ranges::transform(shards->shards(), std::back_inserter(replica_sets),
-                           node::to_replica_set);
+                           messages::make_replica_set);
   }
   node::adopt_reported_members(replica_sets, query_members(replica_sets));
   for (replication::ReplicaSet& replica_set : replica_sets) {
@@ -96,15 +97,15 @@ Status Administrator::replace_member(const replication::ReplicaSet& replica_set,
   if (!replication::is_voter(replica_set, added.name())) {
     RETURN_IF_ERROR(find_peer(replica_set, removed_name));
   }
-  replication::ReplicaSet newcomer;
-  *newcomer.add_members() = added;
+  replication::ReplicaSet added_set;
+  *added_set.add_members() = added;
   replication::ChangeMembersRequest request;
   *request.mutable_added() = added;
   request.set_removed_name(removed_name);
   request.set_timeout_ms(to_milliseconds(progress_interval));
   replication::ReplicaSetClient members(runtime_, client_, replica_set);
   while (true) {
-    const node::MemberReport report = query_members({newcomer}).front();
+    const node::MemberReport report = query_members({added_set}).front();
     if (!report.status.ok()) {
       return make_error(ErrorCode::unavailable, "the new member {} must be running at {}: {}",
                         added.name(), added.address(), report.status.error().message);

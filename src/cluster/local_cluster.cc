@@ -234,7 +234,7 @@ Result<NodeLayout> LocalCluster::replace_member(const std::string& name) {
   if (removed.role == Role::router) {
     return make_error(ErrorCode::illegal_operation, "{} is a router, not a member", name);
   }
-  ASSIGN_OR_RETURN(const NodeLayout added, find_or_add_replacement(layout_, removed));
+  ASSIGN_OR_RETURN(NodeLayout added, find_or_add_replacement(layout_, removed));
   RETURN_IF_ERROR(check_host(get_runtime(), layout_, {added}));
   RETURN_IF_ERROR(save_layout(get_runtime().get_file_system(), layout_));
   RETURN_IF_ERROR(start_nodes(get_runtime(), layout_, {added}));

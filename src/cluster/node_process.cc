@@ -34,7 +34,7 @@ Status require_loopback(std::string_view setting_name, const std::string& addres
                     setting_name, address);
 }
 
-// A marker that survived a reboot, or that another user wrote, could vouch for an old disk.
+// A marker that survived a reboot, or that another user wrote, could validate an old disk.
 Status prepare_marker_directory(FileSystem& file_system, const std::string& path) {
   const bool is_new = !file_system.path_exists(path);
   RETURN_IF_ERROR(file_system.create_directories(path));

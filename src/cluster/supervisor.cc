@@ -166,20 +166,21 @@ Status wait_until_serving(Administrator& administrator, const Layout& layout,
     return std::ranges::count(members, replica_set.name(), &NodeLayout::set_name) == 0;
   });
 
-  std::string obstacle;
+  std::string wait_reason;
   std::vector<NodeLayout> exited;
   const auto is_serving_or_failed = [&] {
     exited = select_stopped_nodes(layout, nodes);
-    obstacle = remove_sets_with_primary(administrator, replica_sets);
-    if (obstacle.empty()) remove_ready_nodes(administrator.get_runtime(), routers);
-    if (obstacle.empty() && !routers.empty()) obstacle = routers.front().name + " is not ready";
-    return obstacle.empty() || !exited.empty();
+    wait_reason = remove_sets_with_primary(administrator, replica_sets);
+    if (wait_reason.empty()) remove_ready_nodes(administrator.get_runtime(), routers);
+    if (wait_reason.empty() && !routers.empty())
+      wait_reason = routers.front().name + " is not ready";
+    return wait_reason.empty() || !exited.empty();
   };
   wait_until(is_serving_or_failed, start_timeout);
   if (!exited.empty()) return describe_exit(layout, exited.front());
-  if (!obstacle.empty()) {
+  if (!wait_reason.empty()) {
     return make_error(ErrorCode::timeout, "the nodes are running, but after {} s {}",
-                      to_seconds(start_timeout), obstacle);
+                      to_seconds(start_timeout), wait_reason);
   }
   const auto are_members_ready = [&] {
     remove_ready_nodes(administrator.get_runtime(), members);

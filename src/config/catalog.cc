@@ -6,14 +6,6 @@
 
 namespace waybill::config {
 
-messages::CollectionReference Collection::make_reference() const {
-  messages::CollectionReference reference;
-  reference.set_name(get_name());
-  reference.set_incarnation(record.metadata().incarnation());
-  reference.set_key_version(record.metadata().key_version());
-  return reference;
-}
-
 document::ShardKeyPattern Collection::parse_shard_key() const {
   return document::ShardKeyPattern::parse(document::DocumentView(record.metadata().shard_key()))
       .value();
@@ -109,10 +101,6 @@ std::vector<ShardId> Catalog::get_available_shards() const {
     if (!shard.is_draining()) available.push_back(id);
   }
   return available;
-}
-
-std::string_view get_database_name(std::string_view collection_name) {
-  return collection_name.substr(0, collection_name.find('.'));
 }
 
 }  // namespace waybill::config

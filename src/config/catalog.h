@@ -10,6 +10,7 @@
 #include "config/catalog.pb.h"
 #include "config/range_map.h"
 #include "document/shard_key_pattern.h"
+#include "messages/collection_metadata.h"
 #include "messages/config.pb.h"
 
 namespace waybill::config {
@@ -22,7 +23,9 @@ struct Collection {
   const routing::RoutingTable& get_table() const { return ranges.get_table(); }
   bool is_active() const { return record.state() == CollectionRecord::ACTIVE; }
   bool is_visible() const { return record.state() != CollectionRecord::CREATING; }
-  messages::CollectionReference make_reference() const;
+  messages::CollectionReference make_reference() const {
+    return messages::make_reference(record.metadata());
+  }
   document::ShardKeyPattern parse_shard_key() const;
   // Returns an encoded bound as JSON, for messages.
   std::string format_bound(std::string_view bound) const;
@@ -59,8 +62,5 @@ struct Catalog {
   std::map<MigrationId, MigrationRecord> migrations;
   std::map<std::string, messages::UserRecord, std::less<>> users;
 };
-
-// Returns the part of "<database>.<collection>" before the first dot.
-std::string_view get_database_name(std::string_view collection_name);
 
 }  // namespace waybill::config

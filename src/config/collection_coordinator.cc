@@ -29,7 +29,7 @@ messages::CreateIncarnationRequest make_creation_request(const Collection& colle
   return request;
 }
 
-// A removed shard is excused: its last migration handed over its session marks.
+// A removed shard is skipped: its last migration handed over its session marks.
 std::vector<ShardId> get_named_shards(const Catalog& catalog, const Collection& collection) {
   std::vector<ShardId> shards;
   for (const std::uint32_t id : collection.record.named_shard_ids()) {

@@ -16,10 +16,9 @@ using document::ShardKeyPattern;
 using routing::CollectionMetadata;
 
 constexpr std::size_t default_hashed_ranges_per_shard = 2;
-constexpr std::size_t max_initial_range_count = 1'000'000;
 
 Status validate_name(std::string_view name) {
-  const std::size_t database_size = get_database_name(name).size();
+  const std::size_t database_size = messages::get_database_part(name).size();
   if (database_size == 0 || database_size + 1 >= name.size() ||
       name.find('\0') != std::string_view::npos) {
     return make_error(ErrorCode::invalid_namespace, "invalid collection name '{}'", name);
@@ -57,8 +56,9 @@ Plan start_incarnation(const Catalog& catalog, CollectionMetadata metadata,
                        std::vector<std::string> split_keys, HybridTime now) {
   RETURN_IF_ERROR(validate_name(metadata.name()));
   CatalogChange change;
-  ASSIGN_OR_RETURN(const ShardId primary_shard,
-                   assign_primary_shard(catalog, get_database_name(metadata.name()), change));
+  ASSIGN_OR_RETURN(
+      const ShardId primary_shard,
+      assign_primary_shard(catalog, messages::get_database_part(metadata.name()), change));
   std::vector<ShardId> owners = catalog.get_available_shards();
   std::ranges::rotate(owners, std::ranges::find(owners, primary_shard));
   owners.resize(std::min(owners.size(), split_keys.size() + 1));
@@ -94,9 +94,9 @@ Plan start_sharded_incarnation(const Catalog& catalog, const ShardKeyPattern& pa
   metadata.set_name(request.name());
   RETURN_IF_ERROR(set_shard_key(pattern, request.is_unique(), metadata));
   std::size_t range_count = request.initial_range_count();
-  if (range_count > max_initial_range_count) {
+  if (range_count > messages::max_initial_range_count) {
     return make_error(ErrorCode::invalid_options, "numInitialChunks is {}, but the limit is {}",
-                      range_count, max_initial_range_count);
+                      range_count, messages::max_initial_range_count);
   }
   if (range_count == 0) {
     range_count = default_hashed_ranges_per_shard * catalog.get_available_shards().size();
@@ -178,7 +178,7 @@ Plan plan_database_drop(const Catalog& catalog, const messages::DropDatabaseRequ
   bool is_dropping = false;
   bool has_later_collection = false;
   for (const auto& [name, collection] : catalog.collections) {
-    if (get_database_name(name) != request.name()) continue;
+    if (messages::get_database_part(name) != request.name()) continue;
     if (collection.get_incarnation() > IncarnationId{request.last_incarnation()}) {
       has_later_collection = true;
     } else if (collection.record.state() == CollectionRecord::DROPPING ||

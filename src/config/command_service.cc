@@ -33,10 +33,6 @@ KeyInterval resolve_interval(const routing::RoutingTable& table,
           request.has_max() ? request.max() : std::string(range.max)};
 }
 
-std::uint32_t count_built_indexes(const Collection& collection) {
-  return collection.record.metadata().indexes_size() - collection.record.building_index_count() + 1;
-}
-
 }  // namespace
 
 CommandService::CommandService(const Context& context, rpc::Server& server,
@@ -108,8 +104,6 @@ CommandService::ChangeReply CommandService::change_collection(const std::string&
       const routing::RoutingTable& table = catalog_.collections.at(name).get_table();
       reply.set_incarnation(to_underlying(table.get_incarnation()));
       reply.set_routing_version(to_underlying(table.get_version()));
-    } else if (plan.ok()) {
-      reply.set_was_changed(true);
     }
     return plan;
   }));
@@ -123,18 +117,6 @@ CommandService::ChangeReply CommandService::change_referenced(
     ASSIGN_OR_RETURN(const Collection* collection, catalog_.resolve_collection(reference));
     return planner(*collection);
   });
-}
-
-template <typename Planner>
-CommandService::IndexReply CommandService::change_indexes(
-    const messages::CollectionReference& reference, Planner planner) {
-  messages::IndexChangeReply reply;
-  CO_RETURN_IF_ERROR(co_await change_referenced(reference, [&](const Collection& collection) {
-    reply.set_index_count_after(count_built_indexes(collection));
-    if (reply.index_count_before() == 0) reply.set_index_count_before(reply.index_count_after());
-    return planner(collection);
-  }));
-  co_return reply;
 }
 
 CommandService::ChangeReply CommandService::create_collection(
@@ -153,17 +135,17 @@ CommandService::ChangeReply CommandService::shard_collection(
   });
 }
 
-CommandService::IndexReply CommandService::create_indexes(
+CommandService::ChangeReply CommandService::create_indexes(
     const messages::CreateIndexesRequest& request) {
   std::uint64_t operation_id = 0;
-  co_return co_await change_indexes(request.collection(), [&](const Collection& collection) {
+  co_return co_await change_referenced(request.collection(), [&](const Collection& collection) {
     return plan_index_creation(catalog_, collection, request, operation_id);
   });
 }
 
-CommandService::IndexReply CommandService::drop_indexes(
+CommandService::ChangeReply CommandService::drop_indexes(
     const messages::DropIndexesRequest& request) {
-  co_return co_await change_indexes(request.collection(), [&](const Collection& collection) {
+  co_return co_await change_referenced(request.collection(), [&](const Collection& collection) {
     return plan_index_removal(catalog_, collection, request);
   });
 }

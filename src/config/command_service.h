@@ -17,7 +17,6 @@ class CommandService {
 
  private:
   using ChangeReply = Task<Result<messages::CollectionChangeReply>>;
-  using IndexReply = Task<Result<messages::IndexChangeReply>>;
 
   // Registers a member coroutine, behind the limit on waiting requests.
   template <typename Request, typename Reply>
@@ -40,13 +39,11 @@ class CommandService {
   // The same for `planner(const Collection&)`, while `reference` is current.
   template <typename Planner>
   ChangeReply change_referenced(const messages::CollectionReference& reference, Planner planner);
-  template <typename Planner>
-  IndexReply change_indexes(const messages::CollectionReference& reference, Planner planner);
 
   ChangeReply create_collection(const messages::CreateCollectionRequest& request);
   ChangeReply shard_collection(const messages::ShardCollectionRequest& request);
-  IndexReply create_indexes(const messages::CreateIndexesRequest& request);
-  IndexReply drop_indexes(const messages::DropIndexesRequest& request);
+  ChangeReply create_indexes(const messages::CreateIndexesRequest& request);
+  ChangeReply drop_indexes(const messages::DropIndexesRequest& request);
   ChangeReply split_ranges(const messages::SplitRangesRequest& request);
   ChangeReply merge_ranges(const messages::MergeRangesRequest& request);
   ChangeReply move_range(const messages::MoveRangeRequest& request);

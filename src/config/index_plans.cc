@@ -14,18 +14,9 @@ using document::DocumentView;
 using query::IndexSpecification;
 using routing::CollectionMetadata;
 
-// Returns the index _id_, followed by the secondary indexes.
-std::vector<IndexSpecification> parse_indexes(const CollectionMetadata& metadata) {
-  std::vector<IndexSpecification> indexes{query::make_id_index()};
-  for (const routing::IndexDefinition& index : metadata.indexes()) {
-    indexes.push_back(IndexSpecification::parse(DocumentView(index.specification())).value());
-  }
-  return indexes;
-}
-
 // Adds those of `indexes` that are new, under the next index version. Returns their number.
 Result<int> add_indexes(std::vector<IndexSpecification> indexes, CollectionMetadata& metadata) {
-  std::vector<IndexSpecification> existing = parse_indexes(metadata);
+  ASSIGN_OR_RETURN(auto existing, messages::parse_indexes(metadata));
   const std::uint64_t index_version = metadata.index_version() + 1;
   int added_count = 0;
   for (IndexSpecification& index : indexes) {
@@ -119,7 +110,7 @@ CatalogChange finish_index_change(const Collection& collection,
 
 Status prepare_indexes_for_sharding(const document::ShardKeyPattern& pattern,
                                     CollectionMetadata& metadata) {
-  const std::vector<IndexSpecification> existing = parse_indexes(metadata);
+  ASSIGN_OR_RETURN(const auto existing, messages::parse_indexes(metadata));
   for (const IndexSpecification& index : std::span(existing).subspan(1)) {
     if (const Status status = query::check_index_for_sharding(index, pattern); !status.ok()) {
       return make_error(ErrorCode::invalid_options, "cannot shard collection {}: {}",

@@ -85,7 +85,7 @@ Task<Result<messages::ListCollectionsReply>> ReadService::list_collections(
   messages::ListCollectionsReply reply;
   reply.set_last_incarnation(catalog.cluster.last_incarnation());
   for (const auto& [name, collection] : catalog.collections) {
-    if (is_selected(get_database_name(name)) &&
+    if (is_selected(messages::get_database_part(name)) &&
         (request.name().empty() || request.name() == name)) {
       add_summary(collection, reply);
     }

@@ -29,7 +29,7 @@ Task<Status> SessionMarks::collect_marks(std::string collection, IncarnationId i
       record.set_transaction_number(next->second.transaction_number);
       record.set_write_time_ms(next->second.write_time_ms);
     }
-    co_await context_.commit_until_done([&]() -> Plan { return stamp_change(change); });
+    co_await context_.commit_until_done([&]() -> Plan { return add_cluster_record(change); });
   }
   co_return Status();
 }
@@ -128,7 +128,7 @@ Plan SessionMarks::plan_absent_write(const messages::AbsentWriteRequest& request
   mark.set_write_time_ms(context_.log.get_logged_time_ms());
   mark.set_is_absent_write(true);
   *change.add_marks() = std::move(mark);
-  return stamp_change(std::move(change));
+  return add_cluster_record(std::move(change));
 }
 
 Task<> SessionMarks::run_expiry() {
@@ -161,7 +161,7 @@ Task<Status> SessionMarks::remove_expired_marks() {
     co_await context_.commit_until_done([&]() -> Plan {
       // A drop may have raised one of these marks since the snapshot.
       is_snapshot_current = context_.catalog.cluster.marks_version() == expected_version;
-      return is_snapshot_current ? stamp_change(change) : CatalogChange();
+      return is_snapshot_current ? add_cluster_record(change) : CatalogChange();
     });
     if (!is_snapshot_current) break;
     has_logged_time = true;
@@ -170,7 +170,7 @@ Task<Status> SessionMarks::remove_expired_marks() {
   co_return Status();
 }
 
-CatalogChange SessionMarks::stamp_change(CatalogChange change) const {
+CatalogChange SessionMarks::add_cluster_record(CatalogChange change) const {
   ClusterRecord& cluster = edit_cluster(context_.catalog, change);
   cluster.set_logged_time_ms(context_.log.get_logged_time_ms());
   cluster.set_marks_version(cluster.marks_version() + 1);

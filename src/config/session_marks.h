@@ -42,7 +42,7 @@ class SessionMarks {
   Plan plan_absent_write(const messages::AbsentWriteRequest& request,
                          messages::AbsentWriteReply& reply) const;
   // Adds the cluster record, with the logged time and the next marks_version, to `change`.
-  CatalogChange stamp_change(CatalogChange change) const;
+  CatalogChange add_cluster_record(CatalogChange change) const;
 
   const Context& context_;
 };

@@ -1,1 +1,1 @@
-waybill_library(messages DEPENDS base rpc replication routing)
+waybill_library(messages DEPENDS base rpc query replication routing)

@@ -17,8 +17,8 @@ inline constexpr rpc::Method<ShardCollectionRequest, CollectionChangeReply> shar
 inline constexpr rpc::Method<DropCollectionRequest, ConfigAcknowledgement> drop_collection{312};
 inline constexpr rpc::Method<DropDatabaseRequest, ConfigAcknowledgement> drop_database{313};
 inline constexpr rpc::Method<EnableShardingRequest, ConfigAcknowledgement> enable_sharding{314};
-inline constexpr rpc::Method<CreateIndexesRequest, IndexChangeReply> create_indexes{315};
-inline constexpr rpc::Method<DropIndexesRequest, IndexChangeReply> drop_indexes{316};
+inline constexpr rpc::Method<CreateIndexesRequest, CollectionChangeReply> create_indexes{315};
+inline constexpr rpc::Method<DropIndexesRequest, CollectionChangeReply> drop_indexes{316};
 inline constexpr rpc::Method<AbsentWriteRequest, AbsentWriteReply> record_absent_write{317};
 
 inline constexpr rpc::Method<SplitRangesRequest, CollectionChangeReply> split_ranges{320};

@@ -1,19 +1,9 @@
 #include "node/cluster_observer.h"
 
 #include "messages/config_methods.h"
+#include "messages/shard_record.h"
 
 namespace waybill::node {
-
-replication::ReplicaSet to_replica_set(const messages::ShardRecord& shard) {
-  replication::ReplicaSet replica_set;
-  replica_set.set_name(shard.name());
-  for (const messages::ShardMember& record : shard.members()) {
-    replication::Member& member = *replica_set.add_members();
-    member.set_name(record.name());
-    member.set_address(record.address());
-  }
-  return replica_set;
-}
 
 ClusterObserver::ClusterObserver(Runtime& runtime, rpc::Client& client,
                                  replication::ReplicaSet config_set)
@@ -33,7 +23,8 @@ Task<std::string> ClusterObserver::describe_members() {
   const auto shards = co_await list_shards();
   std::vector<replication::ReplicaSet> replica_sets;
   replica_sets.push_back(config_client_.get_replica_set());
-  for (const auto& shard : known_shards_.shards()) replica_sets.push_back(to_replica_set(shard));
+  for (const auto& shard : known_shards_.shards())
+    replica_sets.push_back(messages::make_replica_set(shard));
   std::vector<MemberReport> reports = co_await query_members(
       runtime_, client_, replica_sets, runtime_.get_deadline_after(status_timeout));
 

@@ -12,8 +12,6 @@ namespace waybill::node {
 // How long a status request waits for a node before it reports the node as unreachable.
 inline constexpr Duration status_timeout = 500ms;
 
-replication::ReplicaSet to_replica_set(const messages::ShardRecord& shard);
-
 // Reads the state of a whole cluster, starting from the addresses of its config service.
 class ClusterObserver {
  public:

@@ -47,10 +47,7 @@ class Node {
   // A router that has reached the config service, or a primary or follower.
   bool is_ready() const;
 
-  // Each is null unless the role has it.
-  router::Router* get_router() { return router_.get(); }
-  shard::ShardServer* get_shard_server() { return shard_server_.get(); }
-  config::ConfigServer* get_config_server() { return config_server_.get(); }
+  // Each is null for a router.
   storage::Store* get_store() { return store_.get(); }
   replication::Replica* get_replica() { return replica_; }
 

@@ -33,8 +33,6 @@ class Router {
   // Takes at most quiesce_period plus drain_timeout.
   Task<> shut_down();
 
-  Services& get_services() { return *services_; }
-
  private:
   void accept_connection(std::unique_ptr<Stream> stream);
   // Suspends until no connection is open, for at most `timeout`.

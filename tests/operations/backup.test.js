@@ -168,6 +168,7 @@ describe('backup and restore', () => {
       );
     const expected = await findAll(sourceClient, 'scans');
     assert.match((await restoreScans()).stderr, /tracking.scans exists/);
+    assert.match((await restoreScans('--as', 'config.scans')).stderr, /reserved collection/);
     assert.equal((await restoreScans('--as', 'tracking.copy')).exitCode, 0);
     assert.deepEqual(await findAll(sourceClient, 'copy'), expected);
 

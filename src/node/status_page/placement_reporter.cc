@@ -7,6 +7,7 @@
 #include "document/shard_key_pattern.h"
 #include "messages/config_methods.h"
 #include "messages/shard_methods.h"
+#include "messages/shard_record.h"
 
 namespace waybill::node {
 namespace {
@@ -32,7 +33,7 @@ struct Column {
 };
 
 Task<ShardLoad> fetch_load(Runtime& runtime, rpc::Client& client, messages::ShardRecord shard) {
-  replication::ReplicaSetClient members(runtime, client, to_replica_set(shard));
+  replication::ReplicaSetClient members(runtime, client, messages::make_replica_set(shard));
   const messages::StatisticsRequest request;
   auto statistics = co_await members.call_primary(messages::shard_methods::get_statistics, request,
                                                   runtime.get_deadline_after(status_timeout));

@@ -27,15 +27,4 @@ std::string describe_shard(const messages::ShardRecord& shard) {
   return builder.finish();
 }
 
-Result<std::vector<query::IndexSpecification>> list_index_specifications(
-    const routing::CollectionMetadata& metadata) {
-  std::vector<query::IndexSpecification> indexes{query::make_id_index()};
-  for (const routing::IndexDefinition& definition : metadata.indexes()) {
-    ASSIGN_OR_RETURN(auto index, query::IndexSpecification::parse(
-                                     document::DocumentView(definition.specification())));
-    indexes.push_back(std::move(index));
-  }
-  return indexes;
-}
-
 }  // namespace waybill::router

@@ -5,7 +5,6 @@
 #include <vector>
 
 #include "messages/config.pb.h"
-#include "query/index_specification.h"
 #include "router/services.h"
 
 // MongoDB's representation of catalog records.
@@ -22,9 +21,6 @@ inline std::uint64_t make_version_timestamp(RoutingVersion version) {
 // Returns the document of listShards and config.shards.
 std::string describe_shard(const messages::ShardRecord& shard);
 
-// Returns the indexes that listIndexes shows: `_id_` first.
-Result<std::vector<query::IndexSpecification>> list_index_specifications(
-    const routing::CollectionMetadata& metadata);
 inline std::int64_t count_indexes(const routing::CollectionMetadata& metadata) {
   return metadata.indexes_size() + 1;
 }

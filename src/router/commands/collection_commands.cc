@@ -1,5 +1,6 @@
 #include <map>
 
+#include "messages/collection_metadata.h"
 #include "query/index_specification.h"
 #include "router/auth/auth.h"
 #include "router/catalog/catalog_documents.h"
@@ -25,7 +26,7 @@ Result<std::vector<std::string>> filter_documents(Context& context, DocumentView
 std::string describe_collection(const Services& services,
                                 const routing::CollectionMetadata& metadata, bool is_name_only) {
   document::Builder builder;
-  builder.append_string("name", get_collection_part(metadata.name()))
+  builder.append_string("name", messages::get_collection_part(metadata.name()))
       .append_string("type", "collection");
   if (is_name_only) return builder.finish();
   return builder.append_document("options", {})
@@ -44,9 +45,10 @@ Task<Result<std::map<std::string, ShardSizes>>> measure_databases(
   std::map<std::string, ShardSizes> databases;
   for (const messages::CollectionSummary& collection : catalog.collections()) {
     const std::string& name = collection.metadata().name();
-    if (!auth::authorize(context, security::Privilege::list, get_database_part(name)).ok())
+    if (!auth::authorize(context, security::Privilege::list, messages::get_database_part(name))
+             .ok())
       continue;
-    ShardSizes& database = databases[std::string(get_database_part(name))];
+    ShardSizes& database = databases[std::string(messages::get_database_part(name))];
     if (is_name_only) continue;
     CO_ASSIGN_OR_RETURN(const ShardSizes sizes, co_await measure_collection(context, name));
     for (const auto& [shard, size] : sizes) database[shard] += size;

@@ -2,6 +2,7 @@
 
 #include "router/commands/command_table.h"
 #include "router/commands/handlers.h"
+#include "security/scram.h"
 
 namespace waybill::router {
 
@@ -27,7 +28,7 @@ Task<Status> run_get_parameter(Context& context) {
           .append_string("version", "7.0")
           .end_nested()
           .begin_array("authenticationMechanisms")
-          .append_string("", "SCRAM-SHA-256")
+          .append_string("", security::scram_mechanism)
           .end_nested()
           .append_boolean("enableTestCommands", context.services.options.enable_test_commands)
           .append_integer("cursorTimeoutMillis",

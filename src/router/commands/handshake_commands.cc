@@ -4,6 +4,7 @@
 #include "document/value.h"
 #include "router/commands/handlers.h"
 #include "router/write/write_command.h"
+#include "security/scram.h"
 
 namespace waybill::router {
 namespace {
@@ -73,7 +74,9 @@ Task<Status> run_hello(Context& context) {
       .append_int32("minWireVersion", 0)
       .append_int32("maxWireVersion", max_wire_version);
   if (!arguments.get_value("saslSupportedMechs").is_missing()) {
-    reply.begin_array("saslSupportedMechs").append_string("", "SCRAM-SHA-256").end_nested();
+    reply.begin_array("saslSupportedMechs")
+        .append_string("", security::scram_mechanism)
+        .end_nested();
   }
   co_return {};
 }

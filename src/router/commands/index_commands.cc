@@ -1,6 +1,7 @@
 #include <algorithm>
 
 #include "document/json.h"
+#include "messages/collection_metadata.h"
 #include "router/catalog/catalog_documents.h"
 #include "router/commands/handlers.h"
 #include "router/dispatch/config_calls.h"
@@ -47,7 +48,7 @@ Result<Specifications> parse_new_indexes(Arguments& arguments) {
 // Adds those of `indexes` that the collection lacks to `request`.
 Status select_new_indexes(const routing::CollectionMetadata& metadata,
                           const Specifications& indexes, messages::CreateIndexesRequest& request) {
-  ASSIGN_OR_RETURN(Specifications existing, list_index_specifications(metadata));
+  ASSIGN_OR_RETURN(Specifications existing, messages::parse_indexes(metadata));
   ASSIGN_OR_RETURN(const auto pattern,
                    document::ShardKeyPattern::parse(DocumentView(metadata.shard_key())));
   for (const query::IndexSpecification& index : indexes) {
@@ -95,7 +96,7 @@ Status select_dropped_index(const routing::CollectionMetadata& metadata,
 
 Status select_dropped_indexes(const routing::CollectionMetadata& metadata, ValueView selector,
                               messages::DropIndexesRequest& request) {
-  ASSIGN_OR_RETURN(const Specifications indexes, list_index_specifications(metadata));
+  ASSIGN_OR_RETURN(const Specifications indexes, messages::parse_indexes(metadata));
   if (selector.is_string() && selector.as_string() == "*") {
     for (const query::IndexSpecification& index : indexes) {
       const auto definition =
@@ -128,10 +129,10 @@ Task<Status> run_create_indexes(Context& context) {
     }
     if (!metadata.ok()) co_return std::move(metadata).error();
     messages::CreateIndexesRequest request;
-    *request.mutable_collection() = make_reference(*metadata);
+    *request.mutable_collection() = messages::make_reference(*metadata);
     CO_RETURN_IF_ERROR(select_new_indexes(*metadata, indexes, request));
     if (!request.indexes().empty()) {
-      Result<messages::IndexChangeReply> reply =
+      Result<messages::CollectionChangeReply> reply =
           co_await call_config(context, methods::create_indexes, request);
       if (!reply.ok() && reply.error().code == ErrorCode::stale_routing) continue;
       CO_RETURN_IF_ERROR(std::move(reply));
@@ -154,9 +155,9 @@ Task<Status> run_drop_indexes(Context& context) {
     CO_ASSIGN_OR_RETURN(const routing::CollectionMetadata metadata,
                         co_await read_metadata(context));
     messages::DropIndexesRequest request;
-    *request.mutable_collection() = make_reference(metadata);
+    *request.mutable_collection() = messages::make_reference(metadata);
     CO_RETURN_IF_ERROR(select_dropped_indexes(metadata, selector, request));
-    Result<messages::IndexChangeReply> reply =
+    Result<messages::CollectionChangeReply> reply =
         co_await call_config(context, methods::drop_indexes, request);
     if (!reply.ok() && reply.error().code == ErrorCode::stale_routing) continue;
     CO_RETURN_IF_ERROR(std::move(reply));
@@ -169,7 +170,7 @@ Task<Status> run_list_indexes(Context& context) {
   CO_ASSIGN_OR_RETURN(const CursorOptions options, read_cursor_options(context.request.arguments));
   CO_RETURN_IF_ERROR(context.request.arguments.finish());
   CO_ASSIGN_OR_RETURN(const routing::CollectionMetadata metadata, co_await read_metadata(context));
-  CO_ASSIGN_OR_RETURN(Specifications indexes, list_index_specifications(metadata));
+  CO_ASSIGN_OR_RETURN(Specifications indexes, messages::parse_indexes(metadata));
   std::vector<std::string> documents;
   for (query::IndexSpecification& index : indexes) documents.push_back(std::move(index.document));
   auto cursor = std::make_unique<Cursor>(std::move(documents));

@@ -1,6 +1,7 @@
 #include <algorithm>
 
 #include "document/json.h"
+#include "messages/collection_metadata.h"
 #include "router/catalog/catalog_documents.h"
 #include "router/commands/handlers.h"
 #include "router/dispatch/config_calls.h"
@@ -11,8 +12,6 @@ namespace {
 
 namespace methods = messages::config_methods;
 using document::ShardKeyPattern;
-
-constexpr std::int64_t max_initial_range_count = 1'000'000;
 
 Error make_not_sharded_error(std::string_view name) {
   return make_error(ErrorCode::namespace_not_sharded, "Collection {} is not sharded.", name);
@@ -34,7 +33,7 @@ Task<Status> change_ranges(Context& context,
     CO_ASSIGN_OR_RETURN(const CollectionView view, co_await revalidate_collection(context, name));
     if (!view.exists()) co_return make_not_sharded_error(name);
     Request request;
-    *request.mutable_collection() = make_reference(view.table->get_metadata());
+    *request.mutable_collection() = messages::make_reference(view.table->get_metadata());
     CO_RETURN_IF_ERROR(encode_request(arguments, *view.pattern, request));
     Result<messages::CollectionChangeReply> reply = co_await call_config(context, method, request);
     if (!reply.ok() && reply.error().code == ErrorCode::stale_routing) continue;
@@ -191,9 +190,9 @@ Task<Status> run_shard_collection(Context& context) {
   arguments.refuse_fields({"presplitHashedZones", "timeseries"});
   arguments.refuse_collation();
   CO_RETURN_IF_ERROR(arguments.finish());
-  if (range_count > max_initial_range_count) {
+  if (range_count > messages::max_initial_range_count) {
     co_return make_error(ErrorCode::invalid_options, "numInitialChunks={} exceeds {}", range_count,
-                         max_initial_range_count);
+                         messages::max_initial_range_count);
   }
   request.set_initial_range_count(range_count);
   CO_ASSIGN_OR_RETURN(const ShardKeyPattern pattern, ShardKeyPattern::parse(key));

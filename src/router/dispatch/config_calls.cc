@@ -48,14 +48,6 @@ Task<Result<messages::ListShardsReply>> list_shards(Context& context) {
   co_return reply;
 }
 
-messages::CollectionReference make_reference(const routing::CollectionMetadata& metadata) {
-  messages::CollectionReference reference;
-  reference.set_name(metadata.name());
-  reference.set_incarnation(metadata.incarnation());
-  reference.set_key_version(metadata.key_version());
-  return reference;
-}
-
 Error make_namespace_not_found_error(std::string_view name) {
   return make_error(ErrorCode::namespace_not_found, "ns does not exist: {}", name);
 }

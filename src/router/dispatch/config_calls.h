@@ -56,8 +56,6 @@ Task<Result<messages::ListCollectionsReply>> list_collections(Context& context,
 // Lists the shards linearizably, and updates the router's ShardDirectory.
 Task<Result<messages::ListShardsReply>> list_shards(Context& context);
 
-messages::CollectionReference make_reference(const routing::CollectionMetadata& metadata);
-
 Error make_namespace_not_found_error(std::string_view name);
 
 }  // namespace waybill::router

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "messages/collection_metadata.h"
+
 namespace waybill::router {
 namespace {
 
@@ -55,12 +57,13 @@ Result<std::string> parse_collection_name(document::ValueView name) {
   RETURN_IF_ERROR(check_name_is_string(name));
   const std::string_view text = name.as_string();
   const bool has_collection = text.find('.') != std::string_view::npos;
-  return join_name(get_database_part(text), has_collection ? get_collection_part(text) : "");
+  return join_name(messages::get_database_part(text),
+                   has_collection ? messages::get_collection_part(text) : "");
 }
 
 Status check_collection_is_writable(std::string_view name) {
   if (is_config_collection(name) || name.starts_with("local.") ||
-      get_collection_part(name).starts_with("system.")) {
+      messages::get_collection_part(name).starts_with("system.")) {
     return make_error(ErrorCode::invalid_namespace, "cannot write to the reserved collection '{}'",
                       name);
   }

@@ -8,17 +8,8 @@
 
 namespace waybill::router {
 
-// A collection's name is "<database>.<collection>".
 inline constexpr std::size_t max_database_name_bytes = 63;
 inline constexpr std::size_t max_collection_name_bytes = 255;
-
-inline std::string_view get_database_part(std::string_view name) {
-  return name.substr(0, name.find('.'));
-}
-
-inline std::string_view get_collection_part(std::string_view name) {
-  return name.substr(name.find('.') + 1);
-}
 
 // The collections of the config database are views of the catalog, computed by the router.
 inline bool is_config_collection(std::string_view name) { return name.starts_with("config."); }

@@ -14,16 +14,16 @@ constexpr std::size_t max_pieces_per_scan = 16;
 }  // namespace
 
 void Statistics::record_operation(IncarnationId incarnation, std::string_view key) {
-  const auto account = accounts_.find(incarnation);
-  if (account == accounts_.end()) return;
-  account->second.current_load.add_operation(key, context_.options.load_sample_count);
+  const auto usage = usages_.find(incarnation);
+  if (usage == usages_.end()) return;
+  usage->second.current_load.add_operation(key, context_.options.load_sample_count);
 }
 
 void Statistics::record_size_change(IncarnationId incarnation, std::string_view key, Size change) {
-  const auto account = accounts_.find(incarnation);
-  if (account == accounts_.end() || change == Size()) return;
-  account->second.segments.add_size(key, change);
-  account->second.is_changed = true;
+  const auto usage = usages_.find(incarnation);
+  if (usage == usages_.end() || change == Size()) return;
+  usage->second.segments.add_size(key, change);
+  usage->second.is_changed = true;
   if (measurement_ && measurement_->incarnation == incarnation &&
       measurement_->interval.contains(key)) {
     const replication::LogIndex next_index = context_.replica.get_last_position().index + 1;
@@ -32,14 +32,14 @@ void Statistics::record_size_change(IncarnationId incarnation, std::string_view 
 }
 
 void Statistics::discard_segments(IncarnationId incarnation, const KeyInterval& interval) {
-  const auto account = accounts_.find(incarnation);
-  if (account == accounts_.end()) return;
-  account->second.segments.remove_segments(interval);
+  const auto usage = usages_.find(incarnation);
+  if (usage == usages_.end()) return;
+  usage->second.segments.remove_segments(interval);
   if (measurement_ && measurement_->interval.overlaps(interval)) measurement_->is_void = true;
 }
 
 void Statistics::clear() {
-  accounts_.clear();
+  usages_.clear();
   measurement_.reset();
   refreshed_.notify_all();
 }
@@ -49,8 +49,8 @@ Task<> Statistics::run_maintenance() {
   tasks.spawn(run_measurements());
   while (true) {
     co_await sleep_for(context_.runtime, context_.options.statistics_interval);
-    for (auto& [incarnation, account] : accounts_) {
-      account.last_load = std::exchange(account.current_load, {});
+    for (auto& [incarnation, usage] : usages_) {
+      usage.last_load = std::exchange(usage.current_load, {});
     }
     refresh_requested_.notify_all();
   }
@@ -63,13 +63,13 @@ Task<> Statistics::run_measurements() {
   while (true) {
     const bool is_checkpoint_due = runtime.get_monotonic_time() >= checkpoint_time;
     if (is_checkpoint_due) checkpoint_time = runtime.get_deadline_after(checkpoint_interval);
-    std::erase_if(accounts_,
+    std::erase_if(usages_,
                   [&](const auto& entry) { return context_.catalog.is_dropped(entry.first); });
     std::vector<IncarnationId> incarnations;
     for (const auto& entry : context_.catalog.get_collections())
       incarnations.push_back(entry.first);
     for (const IncarnationId incarnation : incarnations) {
-      Status status = co_await maintain_account(incarnation);
+      Status status = co_await update_usage(incarnation);
       if (status.ok() && is_checkpoint_due) status = co_await log_checkpoint(incarnation);
       if (!status.ok())
         WAYBILL_LOG(runtime, debug, "measurement_stopped", "{}", status.error().to_string());
@@ -79,53 +79,53 @@ Task<> Statistics::run_measurements() {
   }
 }
 
-Task<Status> Statistics::open_account(IncarnationId incarnation, std::uint64_t key_version) {
+Task<Status> Statistics::load_usage(IncarnationId incarnation, std::uint64_t key_version) {
   const std::string key = make_key(segment_tag, incarnation);
   CO_ASSIGN_OR_RETURN(const storage::Value checkpoint, co_await context_.store.get(key));
-  Account& account = accounts_[incarnation] = Account();
-  account.key_version = key_version;
+  CollectionUsage& usage = usages_[incarnation] = CollectionUsage();
+  usage.key_version = key_version;
   if (!checkpoint) co_return Status();
   CO_ASSIGN_OR_RETURN(const auto statistics,
                       parse_record<messages::CollectionStatistics>(*checkpoint));
   // The bounds in a checkpoint from before a re-keying are not shard keys.
-  if (statistics.shard_version() >= key_version) account.segments.import_segments(statistics);
+  if (statistics.shard_version() >= key_version) usage.segments.import_segments(statistics);
   co_return Status();
 }
 
-std::int64_t Statistics::get_segment_limit(const Account& account) const {
+std::int64_t Statistics::get_segment_limit(const CollectionUsage& usage) const {
   const Options& options = context_.options;
-  const std::uint64_t share = account.segments.get_total().bytes / options.target_segment_count;
+  const std::uint64_t share = usage.segments.get_total().bytes / options.target_segment_count;
   return static_cast<std::int64_t>(
       std::max(options.min_segment_bytes, std::min(share, options.max_segment_bytes)));
 }
 
-Task<Status> Statistics::maintain_account(IncarnationId incarnation) {
+Task<Status> Statistics::update_usage(IncarnationId incarnation) {
   // Correcting inherited sizes is not urgent, so each round scans only this much for it.
   std::int64_t inherited_budget = static_cast<std::int64_t>(context_.options.max_segment_bytes);
   while (const Collection* collection = context_.catalog.find_collection(incarnation)) {
-    if (find_account(*collection) == nullptr) {
-      CO_RETURN_IF_ERROR(co_await open_account(incarnation, collection->schema->key_version));
+    if (find_usage(*collection) == nullptr) {
+      CO_RETURN_IF_ERROR(co_await load_usage(incarnation, collection->schema->key_version));
       continue;
     }
-    Account& account = accounts_.at(incarnation);
+    CollectionUsage& usage = usages_.at(incarnation);
     std::optional<KeyInterval> interval;
     if (!is_complete(*collection)) {
-      account.is_changed = true;
-      account.segments.remove_unowned_segments(collection->owned);
-      interval = account.segments.find_unmeasured(collection->owned);
-      if (!interval) account.complete_version = collection->record.shard_version();
+      usage.is_changed = true;
+      usage.segments.remove_unowned_segments(collection->owned);
+      interval = usage.segments.find_unmeasured(collection->owned);
+      if (!interval) usage.complete_version = collection->record.shard_version();
       refreshed_.notify_all();
     }
-    if (!account.is_changed) break;
-    account.needs_checkpoint = true;
-    const std::int64_t limit = get_segment_limit(account);
-    if (!interval) interval = account.segments.find_oversized(limit);
+    if (!usage.is_changed) break;
+    usage.needs_checkpoint = true;
+    const std::int64_t limit = get_segment_limit(usage);
+    if (!interval) interval = usage.segments.find_oversized(limit);
     if (!interval) {
-      interval = account.segments.find_inherited();
-      account.is_changed = interval.has_value();
+      interval = usage.segments.find_inherited();
+      usage.is_changed = interval.has_value();
       inherited_budget -= limit;
       if (!interval || inherited_budget + limit <= 0) {
-        account.segments.merge_segments(limit / 2);
+        usage.segments.merge_segments(limit / 2);
         break;
       }
     }
@@ -137,7 +137,7 @@ Task<Status> Statistics::maintain_account(IncarnationId incarnation) {
 Task<Status> Statistics::measure_segments(const Collection& collection, KeyInterval interval) {
   const std::shared_ptr<const Schema> schema = collection.schema;
   const std::uint64_t shard_version = collection.record.shard_version();
-  Account& account = accounts_.at(schema->incarnation);
+  CollectionUsage& usage = usages_.at(schema->incarnation);
   measurement_ = Measurement{schema->incarnation, interval};
   // Changes staged before now are not in measurement_, so the snapshot must hold them.
   Status status = co_await context_.replica.wait_for_applied(
@@ -146,19 +146,19 @@ Task<Status> Statistics::measure_segments(const Collection& collection, KeyInter
   const Collection* current = context_.catalog.find_collection(schema->incarnation);
   measurement_->is_void |= current == nullptr || current->record.shard_version() != shard_version;
   const Result<std::vector<MeasuredInterval>> pieces = co_await measure_interval(
-      context_, schema, interval, get_segment_limit(account) / 2, max_pieces_per_scan);
+      context_, schema, interval, get_segment_limit(usage) / 2, max_pieces_per_scan);
   const Measurement measurement = *std::exchange(measurement_, std::nullopt);
   CO_RETURN_IF_ERROR(status);
   CO_RETURN_IF_ERROR(pieces);
   if (measurement.is_void) co_return Status();
 
-  const std::int64_t limit = get_segment_limit(account);
-  for (const MeasuredInterval& piece : *pieces) account.segments.insert_segment(piece, limit);
+  const std::int64_t limit = get_segment_limit(usage);
+  for (const MeasuredInterval& piece : *pieces) usage.segments.insert_segment(piece, limit);
   for (const auto& [index, key, change] : measurement.changes) {
     if (index > snapshot_index && key < pieces->back().interval.max)
-      account.segments.add_size(key, change);
+      usage.segments.add_size(key, change);
   }
-  if (pieces->back().interval.max != interval.max) account.complete_version.reset();
+  if (pieces->back().interval.max != interval.max) usage.complete_version.reset();
   co_return Status();
 }
 
@@ -167,11 +167,11 @@ Task<Status> Statistics::log_checkpoint(IncarnationId incarnation) {
   const Transaction::Step step = [&]() -> Status {
     const Collection* collection = context_.catalog.find_collection(incarnation);
     if (collection == nullptr || !is_complete(*collection)) return {};
-    Account& account = accounts_.at(incarnation);
-    if (!std::exchange(account.needs_checkpoint, false)) return {};
+    CollectionUsage& usage = usages_.at(incarnation);
+    if (!std::exchange(usage.needs_checkpoint, false)) return {};
     messages::CollectionStatistics checkpoint;
     checkpoint.set_shard_version(collection->record.shard_version());
-    account.segments.export_segments(checkpoint);
+    usage.segments.export_segments(checkpoint);
     transaction.put(make_key(segment_tag, incarnation), checkpoint.SerializeAsString(),
                     MutationKind::put_uncached);
     return {};
@@ -179,16 +179,16 @@ Task<Status> Statistics::log_checkpoint(IncarnationId incarnation) {
   co_return co_await transaction.run_step(step);
 }
 
-const Statistics::Account* Statistics::find_account(const Collection& collection) const {
-  const auto found = accounts_.find(collection.schema->incarnation);
-  if (found == accounts_.end() || found->second.key_version != collection.schema->key_version)
+const Statistics::CollectionUsage* Statistics::find_usage(const Collection& collection) const {
+  const auto found = usages_.find(collection.schema->incarnation);
+  if (found == usages_.end() || found->second.key_version != collection.schema->key_version)
     return nullptr;
   return &found->second;
 }
 
 bool Statistics::is_complete(const Collection& collection) const {
-  const Account* account = find_account(collection);
-  return account != nullptr && account->complete_version == collection.record.shard_version();
+  const CollectionUsage* usage = find_usage(collection);
+  return usage != nullptr && usage->complete_version == collection.record.shard_version();
 }
 
 }  // namespace waybill::shard

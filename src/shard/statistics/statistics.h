@@ -12,7 +12,7 @@
 
 namespace waybill::shard {
 
-// The primary's account of the size and load of its collections. Nothing that a client reads or
+// The primary's record of the size and load of its collections. Nothing that a client reads or
 // writes depends on it, so it lives in memory, and the log holds only periodic checkpoints.
 class Statistics {
  public:
@@ -36,7 +36,7 @@ class Statistics {
       const messages::CollectionSizeRequest& request);
 
  private:
-  struct Account {
+  struct CollectionUsage {
     std::uint64_t key_version = 0;
     SegmentMap segments;
     // The shard version under which every owned key was last found measured.
@@ -62,20 +62,20 @@ class Statistics {
   };
 
   Task<> run_measurements();
-  Task<Status> maintain_account(IncarnationId incarnation);
-  Task<Status> open_account(IncarnationId incarnation, std::uint64_t key_version);
+  Task<Status> update_usage(IncarnationId incarnation);
+  Task<Status> load_usage(IncarnationId incarnation, std::uint64_t key_version);
   Task<Status> measure_segments(const Collection& collection, KeyInterval interval);
   Task<Status> log_checkpoint(IncarnationId incarnation);
-  std::int64_t get_segment_limit(const Account& account) const;
-  const Account* find_account(const Collection& collection) const;
+  std::int64_t get_segment_limit(const CollectionUsage& usage) const;
+  const CollectionUsage* find_usage(const Collection& collection) const;
   bool is_complete(const Collection& collection) const;
   // Waits briefly until every owned key is measured.
   Task<> wait_until_complete();
   messages::CollectionStatistics describe_collection(const Collection& collection);
 
   ShardContext& context_;
-  // Only run_measurements adds and erases accounts.
-  std::map<IncarnationId, Account> accounts_;
+  // Only run_measurements adds and erases elements.
+  std::map<IncarnationId, CollectionUsage> usages_;
   std::optional<Measurement> measurement_;
   Condition refresh_requested_;
   Condition refreshed_;

@@ -24,17 +24,17 @@ messages::CollectionStatistics Statistics::describe_collection(const Collection&
   statistics.set_incarnation(to_underlying(collection.schema->incarnation));
   statistics.set_shard_version(collection.record.shard_version());
   statistics.set_is_size_complete(is_complete(collection));
-  if (find_account(collection) == nullptr) return statistics;
+  if (find_usage(collection) == nullptr) return statistics;
 
-  Account& account = accounts_.at(collection.schema->incarnation);
-  if (!statistics.is_size_complete()) account.segments.remove_unowned_segments(collection.owned);
-  const Size total = account.segments.get_total();
+  CollectionUsage& usage = usages_.at(collection.schema->incarnation);
+  if (!statistics.is_size_complete()) usage.segments.remove_unowned_segments(collection.owned);
+  const Size total = usage.segments.get_total();
   statistics.set_document_bytes(total.bytes);
   statistics.set_document_count(total.count);
-  account.segments.export_segments(statistics);
+  usage.segments.export_segments(statistics);
 
   // The load of a range that has since moved away is left out.
-  const LoadSample& load = account.last_load;
+  const LoadSample& load = usage.last_load;
   for (const std::string& key : load.get_keys()) {
     if (!collection.owned.contains(key)) continue;
     statistics.add_sampled_keys(std::string(collection.schema->pattern.get_shard_key(key)));

@@ -1,0 +1,30 @@
+#pragma once
+
+#include <string_view>
+#include <vector>
+
+#include "messages/config.pb.h"
+#include "query/index_specification.h"
+#include "routing/routing.pb.h"
+
+namespace waybill::messages {
+
+// A collection's name is "<database>.<collection>".
+inline std::string_view get_database_part(std::string_view name) {
+  return name.substr(0, name.find('.'));
+}
+
+inline std::string_view get_collection_part(std::string_view name) {
+  return name.substr(name.find('.') + 1);
+}
+
+// The most ranges that shardCollection creates.
+inline constexpr std::uint32_t max_initial_range_count = 1'000'000;
+
+CollectionReference make_reference(const routing::CollectionMetadata& metadata);
+
+// Returns the index `_id_`, followed by the secondary indexes.
+Result<std::vector<query::IndexSpecification>> parse_indexes(
+    const routing::CollectionMetadata& metadata);
+
+}  // namespace waybill::messages
