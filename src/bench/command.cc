@@ -145,6 +145,9 @@ void register_command(CLI::App& parent, int& exit_code) {
   command
       .add_option("--output", options->output_path, "Write the report with histograms to a file")
       ->group("Results");
+  OptionGroup(command, "Results")
+      .add_number("--report-interval", options->report_interval_seconds, 0, 86'400,
+                  "Also report latencies and stalls per this many seconds; 0 reports only totals");
   command.add_option("--merge", options->merge_paths, "Combine files from --output; run nothing")
       ->check(CLI::ExistingFile)
       ->group("Results");

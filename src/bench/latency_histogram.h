@@ -17,7 +17,6 @@ class LatencyHistogram {
   void add_histogram(const LatencyHistogram& other);
 
   std::uint64_t get_count() const { return count_; }
-  std::uint64_t get_max_us() const { return max_us_; }
   // Returns the upper bound of the bucket that holds the quantile, or 0 if there is no sample.
   std::uint64_t get_quantile_us(double quantile) const;
 

@@ -81,6 +81,7 @@ struct Options {
   std::uint64_t generator_count = 1;
   std::int64_t start_unix_ms = 0;
   std::vector<int> server_pids;
+  std::int64_t report_interval_seconds = 0;
   std::string output_path;
   std::vector<std::string> merge_paths;
 

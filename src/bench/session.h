@@ -33,8 +33,6 @@ class Session {
   Task<Result<document::DocumentView>> run_command(Kind kind, std::string_view database,
                                                    wire::DocumentSequence sequence = {});
 
-  // Follower reads wait for this time, the greatest operationTime that the session has seen.
-  std::uint64_t get_operation_time() const { return operation_time_; }
   // Makes this session causally later than `other`.
   void advance_time(const Session& other);
   RetryCounts take_retry_counts() { return std::exchange(retry_counts_, {}); }

@@ -31,7 +31,6 @@ Task<> Worker::run_clients(Phase phase) {
         combine_bits(options_.seed, options_.get_shipment_number(workload_.imported_count)),
         first_connection_));
     next_scheduled_time_ = workload_.start_time;
-    max_stall_us_by_shard_.resize(workload_.layout.shards.size());
     for (ShipmentClient& client : clients_) {
       client.seed_traffic(random_());
       tasks.spawn(send_operations(client));
@@ -132,14 +131,27 @@ void Worker::record_sample(const Sample& sample, const ShipmentClient& client,
     ++second.operation_count;
     document_count_ += static_cast<std::int64_t>(client.get_target_count());
   }
+  Interval& interval = get_interval(second_index);
+  (is_write(sample.operation) ? interval.write_latencies : interval.read_latencies)
+      .record_latency(latency_us);
   if (const auto position = client.get_position(); position && workload_.has_positions()) {
-    record_stall(sample, *position, to_microseconds(now - sample.send_time));
+    record_stall(sample, *position, to_microseconds(now - sample.send_time), interval);
   }
 }
 
+Worker::Interval& Worker::get_interval(std::size_t second_index) {
+  const std::size_t index =
+      options_.report_interval_seconds == 0 ? 0 : second_index / options_.report_interval_seconds;
+  while (index >= intervals_.size()) {
+    intervals_.emplace_back().max_stall_us_by_shard.resize(workload_.layout.shards.size());
+  }
+  return intervals_[index];
+}
+
 // Stalls exclude the wait for a connection, which a stall on another shard can cause.
-void Worker::record_stall(const Sample& sample, std::uint64_t position, std::int64_t stall_us) {
-  std::int64_t& max_stall_us = max_stall_us_by_shard_[workload_.find_shard(position)];
+void Worker::record_stall(const Sample& sample, std::uint64_t position, std::int64_t stall_us,
+                          Interval& interval) {
+  std::int64_t& max_stall_us = interval.max_stall_us_by_shard[workload_.find_shard(position)];
   max_stall_us = std::max(max_stall_us, stall_us);
   if (options_.move_interval_ms == 0) return;
   if (sample.move_epoch % 2 == 0 && sample.move_epoch == workload_.move_epoch) {
@@ -159,15 +171,24 @@ Report Worker::make_report() {
   };
   for (std::size_t index = 0; index < operation_count; ++index) {
     add_latencies(operation_names[index], latencies_[index]);
-    add_latencies(is_write(static_cast<Operation>(index)) ? "all_writes" : "all_reads",
-                  latencies_[index]);
   }
   add_latencies("keys_in_moving_range", moving_range_latencies_);
   add_latencies("keys_outside_moving_range", other_range_latencies_);
   add_latencies("keys_between_moves", between_moves_latencies_);
-  for (std::size_t shard = 0; shard < max_stall_us_by_shard_.size(); ++shard) {
-    if (max_stall_us_by_shard_[shard] == 0) continue;
-    report.max_stall_us[workload_.layout.shards[shard]] = max_stall_us_by_shard_[shard];
+  const auto add_interval = [&](const Interval& interval, const std::string& suffix) {
+    add_latencies("all_reads" + suffix, interval.read_latencies);
+    add_latencies("all_writes" + suffix, interval.write_latencies);
+    for (std::size_t shard = 0; shard < interval.max_stall_us_by_shard.size(); ++shard) {
+      if (interval.max_stall_us_by_shard[shard] == 0) continue;
+      std::int64_t& max_stall_us = report.max_stall_us[workload_.layout.shards[shard] + suffix];
+      max_stall_us = std::max(max_stall_us, interval.max_stall_us_by_shard[shard]);
+    }
+  };
+  for (std::size_t index = 0; index < intervals_.size(); ++index) {
+    add_interval(intervals_[index], "");
+    if (options_.report_interval_seconds == 0) continue;
+    add_interval(intervals_[index],
+                 fmt::format("_from_{:04}s", index * options_.report_interval_seconds));
   }
   for (std::size_t index = 0; index < seconds_.size(); ++index) {
     report.totals["operations"] += seconds_[index].operation_count;

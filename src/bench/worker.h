@@ -47,13 +47,21 @@ class Worker {
     std::int64_t max_latency_us = 0;
   };
 
+  struct Interval {
+    LatencyHistogram read_latencies;
+    LatencyHistogram write_latencies;
+    std::vector<std::int64_t> max_stall_us_by_shard;
+  };
+
   Task<> run_clients(Phase phase);
   Task<> connect_clients();
   Task<> process_batches(ShipmentClient& client, Phase phase);
   Task<> send_operations(ShipmentClient& client);
   MonotonicTime take_scheduled_time();
   void record_sample(const Sample& sample, const ShipmentClient& client, const Status& status);
-  void record_stall(const Sample& sample, std::uint64_t position, std::int64_t stall_us);
+  void record_stall(const Sample& sample, std::uint64_t position, std::int64_t stall_us,
+                    Interval& interval);
+  Interval& get_interval(std::size_t second_index);
 
   Workload& workload_;
   const Options& options_;
@@ -72,7 +80,8 @@ class Worker {
   LatencyHistogram moving_range_latencies_;
   LatencyHistogram other_range_latencies_;
   LatencyHistogram between_moves_latencies_;
-  std::vector<std::int64_t> max_stall_us_by_shard_;
+  // One element covers the whole run unless report_interval_seconds is set.
+  std::vector<Interval> intervals_;
   std::vector<Second> seconds_;
 };
 

@@ -78,7 +78,7 @@ class Policy {
     std::erase_if(shards, [](const ShardReport* report) { return !report->is_load_settled; });
     for (auto donor = shards.rbegin(); donor != shards.rend(); ++donor) {
       if ((*donor)->is_available && (*donor)->sustained_load > get_load_limit(**donor, 1)) {
-        relieve_shard(**donor, shards);
+        offload_shard(**donor, shards);
       }
     }
   }
@@ -116,7 +116,7 @@ class Policy {
   }
 
   // Spreads over several recipients at once, because the next decision must wait for new rates.
-  void relieve_shard(ShardReport& donor, const std::vector<ShardReport*>& recipients) {
+  void offload_shard(ShardReport& donor, const std::vector<ShardReport*>& recipients) {
     KeyProfile profile(*donor.statistics, KeyProfile::Resolution::sampled_keys);
     const double target = get_load_target(donor);
     double donor_load = get_load(&donor);
