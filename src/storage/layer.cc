@@ -11,6 +11,7 @@ namespace {
 
 // The control blocks, string headers and page slot of one record.
 constexpr std::size_t record_overhead_bytes = 208;
+constexpr std::size_t prefetch_distance = 4;
 
 std::size_t get_record_bytes(const std::string& key, const Value& value) {
   return record_overhead_bytes + key.size() + (value ? value->capacity() : 0);
@@ -40,13 +41,18 @@ class Layer::Cursor {
     } else if (++first_.offset == pages_[first_.page].page->size()) {
       first_ = {first_.page + 1, 0};
     }
+    if (is_ascending_) prefetch_records();
+  }
+
+  bool is_before(std::string_view key, std::string_view other) const {
+    return is_ascending_ ? key < other : key > other;
   }
 
   // Visits the values that come before `limit`, or all if it is nullopt. Returns false if the
   // visitor ended the iteration.
   bool visit_until(std::optional<std::string_view> limit, const Visitor& visitor) {
     for (const Record* record = get_record(); record != nullptr; record = get_record()) {
-      if (limit && (is_ascending_ ? record->key >= *limit : record->key <= *limit)) break;
+      if (limit && !is_before(record->key, *limit)) break;
       if (record->value && !visitor(record->key, *record->value)) return false;
       advance();
     }
@@ -54,6 +60,31 @@ class Layer::Cursor {
   }
 
  private:
+  // A value is three pointers away from its slot, so each step loads one level for a later record.
+  void prefetch_records() const {
+    if (const Record* record = find_later_record(3 * prefetch_distance)) __builtin_prefetch(record);
+    if (const Record* record = find_later_record(2 * prefetch_distance)) {
+      __builtin_prefetch(record->key.data());
+      __builtin_prefetch(record->value.get());
+    }
+    if (const Record* record = find_later_record(prefetch_distance); record && record->value) {
+      prefetch_value(record->value->data());
+    }
+  }
+
+  // Returns null beyond the range or the next page.
+  const Record* find_later_record(std::size_t distance) const {
+    Position position{first_.page, first_.offset + distance};
+    if (position >= last_) return nullptr;
+    const Page* page = pages_[position.page].page.get();
+    if (position.offset >= page->size()) {
+      position = {position.page + 1, position.offset - page->size()};
+      if (position >= last_) return nullptr;
+      page = pages_[position.page].page.get();
+    }
+    return position.offset < page->size() ? (*page)[position.offset].record.get() : nullptr;
+  }
+
   Position get_previous(Position position) const {
     if (position.offset > 0) return {position.page, position.offset - 1};
     return {position.page - 1, pages_[position.page - 1].page->size() - 1};
@@ -140,10 +171,13 @@ Status Layer::visit_merged(const KeyRange& range, Direction direction, const Sou
                            const Visitor& visitor) const {
   if (!root_) return older(range, visitor);
   Cursor cursor(*this, range, direction);
+  if (cursor.get_record() == nullptr && root_->removed_ranges.empty()) return older(range, visitor);
   bool is_continuing = true;
+  const Record* record = cursor.get_record();
   const auto merge_entry = [&](std::string_view key, std::string_view value) {
+    if (record == nullptr || cursor.is_before(key, record->key)) return is_continuing = visitor(key, value);
     is_continuing = cursor.visit_until(key, visitor);
-    const Record* record = cursor.get_record();
+    record = cursor.get_record();
     const bool is_overridden = record != nullptr && record->key == key;
     if (is_continuing && !is_overridden) is_continuing = visitor(key, value);
     return is_continuing;

@@ -8,7 +8,7 @@
 namespace waybill::storage {
 
 struct Options {
-  // The value cache, the write-back layers and the engine's caches together. Any value works.
+  // The value cache, the scan cache, the write-back layers and the engine's caches together. Any value works.
   std::uint64_t cache_bytes = 256 * mebibyte;
   // The store writes back after applying this much, overwrites included, which bounds replay at
   // restart.
@@ -19,6 +19,10 @@ struct Options {
   std::uint32_t layer_page_entries = 64;
   // Range removals that cached values are checked against; older values count as misses.
   std::uint32_t tracked_range_removals = 256;
+  // The keys and values of one segment of the scan cache, unless one entry is larger.
+  std::uint32_t scan_segment_bytes = 256 * kibibyte;
+  // A scan that reads fewer entries from the engine, and less than a segment, is not cached.
+  std::uint32_t min_cached_scan_entries = 256;
 };
 
 }  // namespace waybill::storage

@@ -9,14 +9,15 @@ Result<Value> Snapshot::get(std::string_view key, ReadMode mode) const {
 }
 
 Status Snapshot::visit_range(const KeyRange& range, Direction direction, const Visitor& visitor,
-                             ReadMode mode) const {
+                             ReadMode mode, CachePolicy policy) const {
   // The empty key holds the store's metadata.
   if (range.begin.empty()) {
-    return visit_range({std::string(1, '\0'), range.end}, direction, visitor, mode);
+    return visit_range({std::string(1, '\0'), range.end}, direction, visitor, mode, policy);
   }
   if (range.is_empty()) return {};
   const auto visit_base = [&](const KeyRange& part, const Visitor& next) {
-    return base_->visit_range(part, direction, mode, next);
+    if (direction == Direction::descending) return base_->visit_range(part, direction, mode, next);
+    return scan_cache_->visit_range({*base_, base_version_, part, mode, policy}, next);
   };
   const auto visit_frozen = [&](const KeyRange& part, const Visitor& next) {
     return frozen_.visit_merged(part, direction, std::cref(visit_base), next);

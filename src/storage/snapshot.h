@@ -9,6 +9,7 @@
 #include "base/bytes.h"
 #include "storage/engine.h"
 #include "storage/layer.h"
+#include "storage/scan_cache.h"
 
 namespace waybill::storage {
 
@@ -43,8 +44,10 @@ class Snapshot {
   const AppliedPosition& get_position() const { return position_; }
 
   Result<Value> get(std::string_view key, ReadMode mode = ReadMode::blocking) const;
+  // With CachePolicy::keep, a long ascending scan leaves its range in the scan cache.
   Status visit_range(const KeyRange& range, Direction direction, const Visitor& visitor,
-                     ReadMode mode = ReadMode::blocking) const;
+                     ReadMode mode = ReadMode::blocking,
+                     CachePolicy policy = CachePolicy::bypass) const;
   // Returns a hash of the keys and values in `range`, equal for equal content on any engine.
   Result<std::uint64_t> compute_digest(const KeyRange& range = {}) const;
 
@@ -56,6 +59,8 @@ class Snapshot {
   Layer active_;
   Layer frozen_;
   std::shared_ptr<const EngineSnapshot> base_;
+  ScanCache* scan_cache_ = nullptr;
+  ScanCache::Version base_version_{};
   // Of the engine; rises when a checkpoint replaces it.
   std::uint64_t generation_ = 0;
 };

@@ -8,8 +8,8 @@
 namespace waybill::storage {
 namespace {
 
-// Shares of cache_bytes: the layers take up to twice their limit, the engine a fifth, and the value
-// cache the rest. See journal/storage_cache.md.
+// Shares of cache_bytes: the layers take up to twice their limit, the engine a tenth, and the value
+// cache the rest, of which it lends up to a quarter of cache_bytes to the scan cache. See journal/storage_cache.md.
 constexpr std::uint64_t layers_per_limit = 2;
 constexpr std::uint64_t max_layer_bytes = 128 * mebibyte;
 
@@ -17,7 +17,9 @@ std::uint64_t get_layer_limit_bytes(const Options& options) {
   return std::clamp<std::uint64_t>(options.cache_bytes / 8, 1, max_layer_bytes);
 }
 
-std::uint64_t get_engine_cache_bytes(const Options& options) { return options.cache_bytes / 5; }
+std::uint64_t get_engine_cache_bytes(const Options& options) { return options.cache_bytes / 10; }
+
+std::uint64_t get_scan_cache_bytes(const Options& options) { return options.cache_bytes / 4; }
 
 std::uint64_t get_value_cache_bytes(const Options& options) {
   const std::uint64_t reserved_bytes =
@@ -31,11 +33,12 @@ Counter& get_read_counter(Runtime& runtime, std::string_view source) {
                                            fmt::format("source=\"{}\"", source));
 }
 
-Status write_layer(Engine& engine, const Layer& layer, const AppliedPosition& position) {
+Result<ScanCache::Version> write_layer(Engine& engine, ScanCache& scan_cache, const Layer& layer, const AppliedPosition& position) {
   EngineBatch batch = layer.to_engine_batch();
   const std::string metadata = encode_metadata(position);
   batch.entries.insert(batch.entries.begin(), {{}, &metadata});
-  return engine.write(batch);
+  RETURN_IF_ERROR(engine.write(batch));
+  return scan_cache.invalidate_batch(batch);
 }
 
 }  // namespace
@@ -61,6 +64,7 @@ Store::Store(Runtime& runtime, DataDirectory directory, const Options& options)
       directory_(std::move(directory)),
       options_(options),
       layer_limit_bytes_(get_layer_limit_bytes(options)),
+      scan_cache_(get_scan_cache_bytes(options), options),
       cache_(get_value_cache_bytes(options), options.tracked_range_removals),
       engine_mutex_(runtime),
       write_back_due_(runtime),
@@ -72,7 +76,10 @@ Store::Store(Runtime& runtime, DataDirectory directory, const Options& options)
                                                        "Bytes written back to the engine.")),
       cached_bytes_(runtime.get_metrics().get_gauge("waybill_storage_cached_bytes",
                                                     "Memory that the value cache uses.")),
+      scan_cache_bytes_(runtime.get_metrics().get_gauge("waybill_storage_scan_cache_bytes",
+                                                    "Memory that the scan cache uses.")),
       tasks_(runtime) {
+  state_.scan_cache_ = &scan_cache_;
   state_.active_ = Layer(options.layer_page_entries);
 }
 
@@ -104,6 +111,13 @@ void Store::apply(WriteBatch batch, const AppliedPosition& position) {
   state_.position_ = position;
   cached_bytes_.set_value(double(cache_.get_byte_count()));
   if (is_write_back_due()) write_back_due_.notify_all();
+}
+
+void Store::trim_value_cache() {
+  const std::uint64_t scan_bytes = scan_cache_.get_byte_count();
+  cache_.set_capacity(get_value_cache_bytes(options_) - std::min(get_value_cache_bytes(options_), scan_bytes));
+  cached_bytes_.set_value(double(cache_.get_byte_count()));
+  scan_cache_bytes_.set_value(double(scan_bytes));
 }
 
 bool Store::is_overloaded() const {
@@ -163,11 +177,13 @@ Task<Status> Store::install_checkpoint() {
 void Store::adopt_engine(OpenedEngine opened) {
   engine_ = std::move(opened.engine);
   state_.base_ = std::move(opened.snapshot);
+  state_.base_version_ = scan_cache_.invalidate_all();
   state_.active_.take_content();
   state_.position_ = durable_position_ = opened.position;
   state_.generation_ = opened.generation;
   replay_bytes_ = 0;
   cache_.invalidate_range({});
+  trim_value_cache();
   // A member that installs a checkpoint serves no new request, so few keys are pinned, if any.
   for (auto& [key, pinned] : pinned_keys_) {
     Result<Value> value = state_.get(key);
@@ -202,26 +218,29 @@ Task<Status> Store::write_active_layer() {
 
   Layer layer = state_.frozen_;
   std::shared_ptr<const EngineSnapshot> base;
+  ScanCache::Version version{};
   CO_RETURN_IF_ERROR(co_await run_in_background(runtime_, Lane::storage, [&]() -> Status {
-    RETURN_IF_ERROR(write_layer(*engine_, layer, position));
+    ASSIGN_OR_RETURN(version, write_layer(*engine_, scan_cache_, layer, position));
     base = create_owning_snapshot(engine_);
     return {};
   }));
   durable_position_ = position;
   completed_flush_count_ = flush_number;
   written_bytes_.increment(layer.get_byte_count());
-  retire_frozen_layer(std::move(base));
+  retire_frozen_layer(std::move(base), version);
   // Freeing the records takes milliseconds.
   co_await run_in_background(runtime_, Lane::storage, [&] { layer = Layer(); });
   co_return Status();
 }
 
-void Store::retire_frozen_layer(std::shared_ptr<const EngineSnapshot> base) {
+void Store::retire_frozen_layer(std::shared_ptr<const EngineSnapshot> base, ScanCache::Version version) {
   for (auto& [key, pinned] : pinned_keys_) {
     if (auto value = state_.frozen_.find(key)) pinned.base_value = std::move(value);
   }
   state_.frozen_ = Layer();
   state_.base_ = std::move(base);
+  state_.base_version_ = version;
+  trim_value_cache();
   layer_written_.notify_all();
 }
 

@@ -65,6 +65,9 @@ class Store {
   Task<Result<Value>> get(Snapshot snapshot, std::string key);
   Task<Result<ScanResult>> scan(Snapshot snapshot, ScanRequest request);
   Task<Result<std::uint64_t>> compute_digest(Snapshot snapshot, KeyRange range);
+  // Evicts values to make up for the scan cache's growth. Call it after a scan with
+  // CachePolicy::keep.
+  void trim_value_cache();
   // Stops the node if `error`, from a direct read of `snapshot`, shows that the data is corrupt.
   void report_read_error(const Snapshot& snapshot, const Error& error);
 
@@ -100,13 +103,14 @@ class Store {
   Task<> run_write_back();
   void stop_on_engine_error(const Error& error);
   Task<Status> write_active_layer();
-  void retire_frozen_layer(std::shared_ptr<const EngineSnapshot> base);
+  void retire_frozen_layer(std::shared_ptr<const EngineSnapshot> base, ScanCache::Version version);
 
   Runtime& runtime_;
   DataDirectory directory_;
   Options options_;
   std::uint64_t layer_limit_bytes_;
   std::shared_ptr<Engine> engine_;
+  ScanCache scan_cache_;
   Snapshot state_;
   ValueCache cache_;
   PinnedKeys pinned_keys_;
@@ -126,6 +130,7 @@ class Store {
   Counter& disk_reads_;
   Counter& written_bytes_;
   Gauge& cached_bytes_;
+  Gauge& scan_cache_bytes_;
   TaskGroup tasks_;
 };
 

@@ -44,7 +44,9 @@ class ModelChecker {
     return {.cache_bytes = 1ULL << (8 + random_() % 12),
             .max_replay_bytes = 1ULL << (10 + random_() % 10),
             .layer_page_entries = std::uint32_t(2 + random_() % 8),
-            .tracked_range_removals = std::uint32_t(random_() % 8)};
+            .tracked_range_removals = std::uint32_t(random_() % 8),
+            .scan_segment_bytes = 1U << (4 + random_() % 6),
+            .min_cached_scan_entries = std::uint32_t(random_() % 4)};
   }
 
   Task<> run_workload(Runtime& runtime, Store& store, int batch_count) {
@@ -54,6 +56,7 @@ class ModelChecker {
       apply_random_batch(store);
       readers.spawn_inline(check_get(store));
       if (random_() % 4 == 0) readers.spawn_inline(check_scan(store));
+      readers.spawn_inline(check_cached_scan(runtime, store));
       readers.spawn_inline(check_pin(runtime, store));
       if (random_() % 4 == 0) co_await sleep_for(runtime, 100us);
     }
@@ -132,6 +135,30 @@ class ModelChecker {
       is_complete = result->is_complete;
       request.range = result->remaining_range;
     }
+    EXPECT_EQ(actual, expected);
+  }
+
+  // The snapshot may be several write-backs old when it is read.
+  Task<> check_cached_scan(Runtime& runtime, Store& store) {
+    const Snapshot snapshot = store.get_snapshot();
+    const KeyRange range = random_() % 4 == 0 ? KeyRange() : draw_range();
+    const std::size_t limit = 1 + random_() % 100;
+    Entries expected;
+    for (const auto& entry : get_model()) {
+      if (range.contains(entry.first) && expected.size() < limit) expected.emplace_back(entry);
+    }
+    if (random_() % 2 == 0) co_await sleep_for(runtime, 1ms * (random_() % 20));
+    Entries actual;
+    const auto add_entry = [&](std::string_view key, std::string_view value) {
+      actual.emplace_back(key, value);
+      return actual.size() < limit;
+    };
+    const auto mode = ReadMode(random_() % 2);
+    const Status status =
+        snapshot.visit_range(range, Direction::ascending, add_entry, mode, CachePolicy::keep);
+    store.trim_value_cache();
+    // A memory_only scan may fail after a prefix.
+    if (!status.ok() && mode == ReadMode::memory_only) expected.resize(std::min(expected.size(), actual.size()));
     EXPECT_EQ(actual, expected);
   }
 

@@ -30,6 +30,10 @@ class ValueCache {
   void invalidate_key(std::string_view key);
   void invalidate_range(KeyRange range);
 
+  void set_capacity(std::uint64_t capacity_bytes) {
+    capacity_bytes_ = capacity_bytes;
+    evict_entries(0);
+  }
   std::uint64_t get_byte_count() const { return byte_count_; }
 
  private:

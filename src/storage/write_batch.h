@@ -10,11 +10,6 @@
 
 namespace waybill::storage {
 
-enum class CachePolicy : std::uint8_t {
-  keep,    // The key is likely to be read by Store::get soon.
-  bypass,  // Index entries, migrated documents and other keys that would only evict useful ones.
-};
-
 // Mutations that take effect atomically, in the order in which they were added.
 class WriteBatch {
  public:

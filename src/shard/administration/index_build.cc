@@ -42,13 +42,14 @@ class IndexBuild {
     if (collection->record.building_index_ids().empty()) co_return Status();
 
     DocumentCursor cursor(collection->schema, collection->owned.get_intervals());
+    cursor.bypass_scan_cache();
     const MatchBatch::Reducer reduce = [schema = collection->schema](std::string_view document) {
       return copy_indexed_fields(schema->indexes.get_indexes(), document::DocumentView(document));
     };
     while (!cursor.is_complete()) {
       MatchBatch batch(reduce);
       CO_RETURN_IF_ERROR(
-          co_await batch.read_batch(context_, cursor, context_.options.index_build_documents));
+          co_await batch.read_batch(context_, cursor, context_.options.index_build_documents, no_deadline));
       // The previous entry has been committing during the read.
       CO_RETURN_IF_ERROR(co_await transaction_.wait_for_commit());
       const Transaction::Step fill = [&] { return stage_entries(batch); };

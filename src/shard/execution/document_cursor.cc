@@ -45,7 +45,7 @@ void DocumentCursor::set_position(std::string position) {
 Task<Status> DocumentCursor::read_batch(ShardContext& context, const Visitor& visitor,
                                         MonotonicTime deadline) {
   remaining_before_batch_ = remaining_;
-  Batch batch{.snapshot = context.store.get_snapshot(),
+  Batch batch{.store = context.store, .snapshot = context.store.get_snapshot(),
               .visitor = visitor,
               .max_bytes = context.options.scan_batch_bytes,
               .max_entries = context.options.inline_scan_entries};
@@ -71,6 +71,7 @@ Task<Status> DocumentCursor::read_batch(ShardContext& context, const Visitor& vi
     batch.max_entries = context.options.scan_batch_entries;
     status = co_await run_in_background(context.runtime, Lane::bulk, read);
   }
+  context.store.trim_value_cache();
   if (!status.ok()) context.store.report_read_error(batch.snapshot, status.error());
   co_return status;
 }
@@ -168,7 +169,7 @@ Status DocumentCursor::read_interval(Batch& batch, const KeyInterval& interval) 
   const auto direction =
       is_ascending() ? storage::Direction::ascending : storage::Direction::descending;
   RETURN_IF_ERROR(batch.snapshot.visit_range(make_interval_range(prefix_, interval), direction,
-                                             visit, batch.mode));
+                                             visit, batch.mode, cache_policy_));
   return status;
 }
 
@@ -183,7 +184,7 @@ Status DocumentCursor::visit_index_entry(Batch& batch, std::string_view key,
     return {};
   }
   ASSIGN_OR_RETURN(const storage::Value document,
-                   batch.snapshot.get(schema_->make_document_key(document_key), batch.mode));
+                   fetch_document(batch, document_key));
   if (!document) {
     return make_error(ErrorCode::internal_error, "index {} of {} names the absent document 0x{}",
                       plan_.index->get_id(), schema_->name, to_hex(document_key));
@@ -194,6 +195,15 @@ Status DocumentCursor::visit_index_entry(Batch& batch, std::string_view key,
     if (first != key) return {};
   }
   return visit_document(batch, document_key, *document);
+}
+
+Result<storage::Value> DocumentCursor::fetch_document(Batch& batch, std::string_view key) const {
+  const std::string storage_key = schema_->make_document_key(key);
+  if (batch.mode == storage::ReadMode::blocking) return batch.snapshot.get(storage_key);
+  // The batch has not suspended, so the store's current state is the snapshot's.
+  std::optional<storage::Value> document = batch.store.get_cached(storage_key);
+  if (!document) return Error{ErrorCode::unavailable};
+  return *std::move(document);
 }
 
 Status DocumentCursor::visit_document(Batch& batch, std::string_view key,

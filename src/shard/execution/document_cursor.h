@@ -38,11 +38,13 @@ class DocumentCursor {
   // Lets the cursor pass zero bytes for a document if the index proves that it matches.
   void omit_documents() { needs_documents_ = false; }
 
+  // For a scan that is not going to be repeated.
+  void bypass_scan_cache() { cache_policy_ = storage::CachePolicy::bypass; }
+
   // Reads one batch from the state that is applied when the task starts. A small batch of cached
   // data is read without suspending. A large one fails with `overloaded` if other scans keep it
-  // from starting before `deadline`.
-  Task<Status> read_batch(ShardContext& context, const Visitor& visitor,
-                          MonotonicTime deadline = no_deadline);
+  // from starting before `deadline`; background work passes no_deadline and does not wait for them.
+  Task<Status> read_batch(ShardContext& context, const Visitor& visitor, MonotonicTime deadline);
   // True if the last batch would have visited this document, had its state held it.
   Result<bool> is_in_last_batch(std::string_view key, std::string_view document) const;
 
@@ -51,6 +53,7 @@ class DocumentCursor {
 
  private:
   struct Batch {
+    storage::Store& store;
     storage::Snapshot snapshot;
     const Visitor& visitor;
     std::size_t max_bytes;
@@ -70,6 +73,7 @@ class DocumentCursor {
   Status read_interval(Batch& batch, const KeyInterval& interval);
   Result<bool> has_multikey_marker(const Batch& batch) const;
   Status visit_index_entry(Batch& batch, std::string_view key, std::string_view value);
+  Result<storage::Value> fetch_document(Batch& batch, std::string_view key) const;
   Status visit_document(Batch& batch, std::string_view key, std::string_view document);
   Result<std::optional<std::string>> find_first_entry(std::string_view key,
                                                       std::string_view document) const;
@@ -79,6 +83,7 @@ class DocumentCursor {
   query::Matcher matcher_;
   ScanPlan plan_;
   bool needs_documents_ = true;
+  storage::CachePolicy cache_policy_ = storage::CachePolicy::keep;
   // Of the storage keys that are scanned: those of documents, or of the index's entries.
   std::string prefix_;
   // The scanned keys, without prefix_, that are unread now and that were before the last batch.

@@ -29,7 +29,7 @@ class FirstMatchSearch {
   Result<std::optional<Match>> evaluate(Transaction& transaction, const Collection& collection,
                                         const KeyAccess& access);
   // Must start with no suspension after `evaluate`.
-  Task<Status> read_batch(ShardContext& context);
+  Task<Status> read_batch(ShardContext& context, MonotonicTime deadline);
 
  private:
   Status restart_search(const Collection& collection, const KeyAccess& access);

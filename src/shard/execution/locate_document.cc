@@ -43,7 +43,7 @@ Task<Result<messages::LocateReply>> locate_document(ShardContext& context,
   };
   CO_RETURN_IF_ERROR(co_await command.run_step(access, step));
   while (!reply) {
-    CO_RETURN_IF_ERROR(co_await search.read_batch(context));
+    CO_RETURN_IF_ERROR(co_await search.read_batch(context, command.get_deadline()));
     CO_RETURN_IF_ERROR(co_await command.run_step(access, step));
   }
   CO_RETURN_IF_ERROR(co_await command.wait_for_commit());

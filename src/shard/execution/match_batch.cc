@@ -3,7 +3,7 @@
 namespace waybill::shard {
 
 Task<Status> MatchBatch::read_batch(ShardContext& context, DocumentCursor& cursor,
-                                    std::size_t max_matches) {
+                                    std::size_t max_matches, MonotonicTime deadline) {
   scanned_matches_.clear();
   watch_.emplace(context.overlay, cursor.get_document_range());
   const DocumentCursor::Visitor collect = [&](std::string_view key, std::string_view document) {
@@ -12,7 +12,7 @@ Task<Status> MatchBatch::read_batch(ShardContext& context, DocumentCursor& curso
         storage::make_value(reduce_ ? reduce_(document) : std::string(document)));
     return scanned_matches_.size() < max_matches;
   };
-  filter_status_ = co_await cursor.read_batch(context, collect);
+  filter_status_ = co_await cursor.read_batch(context, collect, deadline);
   if (!filter_status_.ok() && is_internal_code(filter_status_.error().code))
     co_return filter_status_;
   cursor_ = &cursor;

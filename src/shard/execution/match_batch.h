@@ -21,8 +21,9 @@ class MatchBatch {
   // Without `reduce`, keeps whole documents. Documents written since the scan are always whole.
   explicit MatchBatch(Reducer reduce = {}) : reduce_(std::move(reduce)) {}
 
-  // Reads the next batch of `cursor`, which must outlive this object.
-  Task<Status> read_batch(ShardContext& context, DocumentCursor& cursor, std::size_t max_matches);
+  // Reads the next batch of `cursor`, which must outlive this object. See
+  // DocumentCursor::read_batch for `deadline`.
+  Task<Status> read_batch(ShardContext& context, DocumentCursor& cursor, std::size_t max_matches, MonotonicTime deadline);
   bool is_read() const { return cursor_ != nullptr; }
   // Requires is_read(). Also returns the error of a filter that failed on a scanned document.
   Result<Matches> get_latest_matches() const;

@@ -19,6 +19,7 @@ class WriteCommand {
                const messages::WriteIdentity& identity, std::string_view let_variables);
 
   Transaction& get_transaction() { return transaction_; }
+  MonotonicTime get_deadline() const { return deadline_; }
   const query::QueryContext& get_query_context() const { return query_context_; }
 
   // Checks version, ownership and the session's mark, runs `step` and appends what it staged, with

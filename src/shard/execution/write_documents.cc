@@ -151,7 +151,7 @@ class StatementBatch {
     while (true) {
       CO_RETURN_IF_ERROR(co_await command_.run_step(access, step));
       if (reply_.results_size() > result_count) co_return Status();
-      CO_RETURN_IF_ERROR(co_await search->read_batch(context_));
+      CO_RETURN_IF_ERROR(co_await search->read_batch(context_, command_.get_deadline()));
     }
   }
 

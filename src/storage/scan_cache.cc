@@ -1,0 +1,258 @@
+#include "storage/scan_cache.h"
+
+#include <algorithm>
+#include <string>
+#include <utility>
+
+#include "base/identifiers.h"
+
+namespace waybill::storage {
+namespace {
+
+// A full cache replaces a segment for one in this many that scans offer. A scan larger than the
+// cache then copies little and does not evict everything, which it would do under plain LRU.
+constexpr std::uint64_t full_admission_period = 16;
+// A segment's list node, map node and control block.
+constexpr std::size_t segment_overhead_bytes = 320;
+constexpr std::size_t prefetch_distance = 6;
+
+}  // namespace
+
+class ScanCache::Segment {
+ public:
+  explicit Segment(std::string begin) : range_{std::move(begin), {}} {}
+
+  const KeyRange& get_range() const { return range_; }
+  std::size_t get_entry_count() const { return entries_.size(); }
+  std::size_t get_allocated_bytes() const {
+    return segment_overhead_bytes + range_.begin.size() + range_.end.size() + keys_.capacity() +
+           values_.capacity() + entries_.capacity() * sizeof(Entry);
+  }
+
+  void reserve_values(std::size_t byte_count) { values_.reserve(byte_count); }
+  void append_entry(std::string_view key, std::string_view value) {
+    entries_.push_back({std::uint32_t(keys_.size()), std::uint32_t(key.size()),
+                        std::uint32_t(values_.size()), std::uint32_t(value.size())});
+    keys_.append(key);
+    values_.insert(values_.end(), value.begin(), value.end());
+  }
+  // Requires an entry.
+  std::string get_key_after_last_entry() const {
+    return std::string(get_key(entries_.back())) + '\0';
+  }
+  void finish_range(std::string end) {
+    range_.end = std::move(end);
+    keys_.shrink_to_fit();
+    entries_.shrink_to_fit();
+    if (values_.size() < values_.capacity() / 8 * 7) values_.shrink_to_fit();
+  }
+
+  // Returns false if the visitor ended the iteration.
+  bool visit_entries(const KeyRange& range, const Visitor& visitor) const {
+    const auto is_before = [&](const Entry& entry) { return get_key(entry) < range.begin; };
+    const auto is_below_end = [&](const Entry& entry) {
+      return range.is_below_end(get_key(entry));
+    };
+    const auto first = std::partition_point(entries_.begin(), entries_.end(), is_before);
+    const auto last = std::partition_point(first, entries_.end(), is_below_end);
+    for (auto entry = first; entry != last; ++entry) {
+      if (std::cmp_greater(last - entry, prefetch_distance)) {
+        prefetch_value(values_.data() + entry[prefetch_distance].value_offset);
+      }
+      if (!visitor(get_key(*entry), {values_.data() + entry->value_offset, entry->value_size})) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  bool is_changed_by(const EngineBatch& batch) const {
+    const auto entry =
+        std::ranges::lower_bound(batch.entries, range_.begin, {}, &EngineBatch::Entry::key);
+    if (entry != batch.entries.end() && range_.is_below_end(entry->key)) return true;
+    return std::ranges::any_of(batch.removed_ranges, [&](const KeyRange& removed) {
+      return range_.is_below_end(removed.begin) && removed.is_below_end(range_.begin);
+    });
+  }
+
+ private:
+  struct Entry {
+    std::uint32_t key_offset;
+    std::uint32_t key_size;
+    std::uint32_t value_offset;
+    std::uint32_t value_size;
+  };
+
+  std::string_view get_key(const Entry& entry) const {
+    return {keys_.data() + entry.key_offset, entry.key_size};
+  }
+
+  KeyRange range_;
+  std::vector<Entry> entries_;
+  std::string keys_;
+  std::vector<char> values_;
+};
+
+// Reads a range that no segment covers from the engine, and copies it into segments.
+class ScanCache::Loader {
+ public:
+  // A short scan adds a segment only if `follows_segment`: each gap between segments costs a seek.
+  Loader(ScanCache& cache, const Request& request, bool follows_segment)
+      : cache_(cache),
+        request_(request),
+        min_entry_count_(follows_segment ? 0 : cache.min_scan_entries_) {}
+
+  // Returns false if the visitor ended the iteration.
+  Result<bool> visit_range(const KeyRange& range, const Visitor& visitor) {
+    bool is_continuing = true;
+    const auto visit = [&](std::string_view key, std::string_view value) {
+      if (is_copying_) copy_entry(key, value);
+      return is_continuing = visitor(key, value);
+    };
+    // On the loop thread, only the continuation of a cached scan is likely to be long.
+    is_copying_ = request_.policy == CachePolicy::keep &&
+                  (request_.mode == ReadMode::blocking || min_entry_count_ == 0);
+    if (is_copying_) begin_segment(range.begin);
+    const Status status =
+        request_.base.visit_range(range, Direction::ascending, request_.mode, std::cref(visit));
+    if (segment_ && entry_count_ >= min_entry_count_) {
+      if (status.ok() && is_continuing) {
+        finish_segment(range.end);
+      } else if (segment_->get_entry_count() > 0) {
+        finish_segment(segment_->get_key_after_last_entry());
+      }
+    }
+    RETURN_IF_ERROR(Status(status));
+    return is_continuing;
+  }
+
+ private:
+  void begin_segment(std::string_view begin) {
+    segment_bytes_ = 0;
+    if (!cache_.admit_segment(request_.version)) return;
+    segment_ = std::make_shared<Segment>(std::string(begin));
+    segment_->reserve_values(cache_.segment_bytes_);
+  }
+
+  void copy_entry(std::string_view key, std::string_view value) {
+    const std::size_t entry_bytes = key.size() + value.size();
+    if (segment_bytes_ > 0 && segment_bytes_ + entry_bytes > cache_.segment_bytes_) {
+      if (segment_) finish_segment(std::string(key));
+      begin_segment(key);
+    }
+    segment_bytes_ += entry_bytes;
+    ++entry_count_;
+    if (segment_) segment_->append_entry(key, value);
+  }
+
+  void finish_segment(std::string end) {
+    segment_->finish_range(std::move(end));
+    cache_.insert_segment(std::exchange(segment_, nullptr), request_.version);
+    min_entry_count_ = 0;
+  }
+
+  ScanCache& cache_;
+  const Request& request_;
+  std::size_t min_entry_count_;
+  bool is_copying_ = false;
+  // Null while the entries of a segment that was not admitted pass.
+  std::shared_ptr<Segment> segment_;
+  std::size_t segment_bytes_ = 0;
+  std::size_t entry_count_ = 0;
+};
+
+ScanCache::ScanCache(std::uint64_t capacity_bytes, const Options& options)
+    : capacity_bytes_(capacity_bytes),
+      segment_bytes_(options.scan_segment_bytes),
+      min_scan_entries_(options.min_cached_scan_entries) {}
+
+ScanCache::~ScanCache() = default;
+
+Status ScanCache::visit_range(const Request& request, const Visitor& visitor) {
+  KeyRange rest = request.range;
+  while (!rest.is_empty()) {
+    const auto [segment, follows_segment] = find_segment(rest.begin, request.version);
+    if (segment && segment->get_range().begin <= rest.begin) {
+      const std::string& end = segment->get_range().end;
+      if (!segment->visit_entries(rest, visitor) || end.empty()) return {};
+      rest.begin = end;
+      continue;
+    }
+    const bool is_last = !segment || !rest.is_below_end(segment->get_range().begin);
+    const KeyRange gap{std::move(rest.begin), is_last ? rest.end : segment->get_range().begin};
+    Loader loader(*this, request, follows_segment);
+    ASSIGN_OR_RETURN(const bool is_continuing, loader.visit_range(gap, visitor));
+    if (!is_continuing || is_last) return {};
+    rest.begin = gap.end;
+  }
+  return {};
+}
+
+ScanCache::Version ScanCache::invalidate_batch(const EngineBatch& batch) {
+  Slots removed;
+  const std::scoped_lock lock(mutex_);
+  for (auto next = slots_.begin(); next != slots_.end();) {
+    const auto slot = next++;
+    if (slot->last_read_version < version_ || slot->segment->is_changed_by(batch)) {
+      remove_slot(slot, removed);
+    }
+  }
+  return version_ = Version{to_underlying(version_) + 1};
+}
+
+ScanCache::Version ScanCache::invalidate_all() {
+  return invalidate_batch({.removed_ranges = {KeyRange()}});
+}
+
+ScanCache::Lookup ScanCache::find_segment(std::string_view key, Version version) {
+  const std::scoped_lock lock(mutex_);
+  Lookup lookup;
+  auto found = slots_by_key_.upper_bound(key);
+  if (found != slots_by_key_.begin()) {
+    const KeyRange& previous = std::prev(found)->second->segment->get_range();
+    lookup.follows_segment = previous.end == key;
+    if (previous.is_below_end(key)) --found;
+  }
+  // A scan of an older state reads the rest of its range from the engine.
+  if (found == slots_by_key_.end() || found->second->first_version > version) return lookup;
+  lookup.segment = found->second->segment;
+  if (found->first <= key) {
+    found->second->last_read_version = version_;
+    slots_.splice(slots_.end(), slots_, found->second);
+  }
+  return lookup;
+}
+
+bool ScanCache::admit_segment(Version version) {
+  const std::scoped_lock lock(mutex_);
+  if (version != version_) return false;
+  return get_byte_count() + segment_bytes_ <= capacity_bytes_ ||
+         ++full_admission_count_ % full_admission_period == 0;
+}
+
+void ScanCache::insert_segment(std::shared_ptr<const Segment> segment, Version version) {
+  const KeyRange& range = segment->get_range();
+  const std::size_t byte_count = segment->get_allocated_bytes();
+  Slots removed;
+  const std::scoped_lock lock(mutex_);
+  if (version != version_ || byte_count > capacity_bytes_) return;
+  // A concurrent scan may have copied part of the range.
+  const auto next = slots_by_key_.upper_bound(range.begin);
+  if (next != slots_by_key_.end() && range.is_below_end(next->first)) return;
+  if (next != slots_by_key_.begin() &&
+      std::prev(next)->second->segment->get_range().is_below_end(range.begin)) {
+    return;
+  }
+  while (get_byte_count() + byte_count > capacity_bytes_) remove_slot(slots_.begin(), removed);
+  slots_.push_back({std::move(segment), version, version});
+  slots_by_key_.emplace(range.begin, std::prev(slots_.end()));
+  byte_count_ += byte_count;
+}
+
+void ScanCache::remove_slot(Slots::iterator slot, Slots& removed) {
+  byte_count_ -= slot->segment->get_allocated_bytes();
+  slots_by_key_.erase(slot->segment->get_range().begin);
+  removed.splice(removed.end(), slots_, slot);
+}
+
+}  // namespace waybill::storage
