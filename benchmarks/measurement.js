@@ -1,4 +1,5 @@
 // Shared by the benchmarks that measure one cluster under checked load.
+import { readFileSync } from 'node:fs';
 import { startBench } from '../tests/harness/bench.js';
 import { startCluster } from '../tests/harness/cluster.js';
 import { MongodbCluster } from '../tests/harness/mongodb_cluster.js';
@@ -23,7 +24,8 @@ export const clusterFlags = /** @type {const} */ ({
 
 /**
  * @param {ClusterFlagValues} options
- * @param {Record<string, string>} [settings] Waybill's settings, which --set overrides.
+ * @param {Record<string, string>} [settings] Waybill's settings, which --set overrides. MongoDB takes
+ *   only cache_bytes, as a number of bytes.
  */
 export function startMeasuredCluster(options, settings = {}) {
   const layout = {
@@ -32,7 +34,8 @@ export function startMeasuredCluster(options, settings = {}) {
     cpus: options['server-cpus'],
   };
   if (options.system === 'mongodb') {
-    return new MongodbCluster({ ...layout, members: 3, cacheGibibytes: 3 }).create();
+    const cacheGibibytes = Number(settings.cache_bytes ?? 3 * 2 ** 30) / 2 ** 30;
+    return new MongodbCluster({ ...layout, members: 3, cacheGibibytes }).create();
   }
   if (options.system !== 'waybill') {
     throw new Error(`--system is "${options.system}"; expected waybill or mongodb`);
@@ -84,6 +87,19 @@ export async function getReport(bench) {
  */
 export function parseSettings(assignments) {
   return Object.fromEntries(assignments.map((assignment) => assignment.split('=')));
+}
+
+/**
+ * Returns the user and kernel time of `pids` together.
+ * @param {number[]} pids
+ */
+export function readCpuMs(pids) {
+  const msPerClockTick = 10;
+  const ticks = pids.map((pid) => {
+    const fields = readFileSync(`/proc/${pid}/stat`, 'utf8').split(') ')[1].split(' ');
+    return Number(fields[11]) + Number(fields[12]);
+  });
+  return ticks.reduce((sum, count) => sum + count) * msPerClockTick;
 }
 
 /** Collects repeated measurements, and formats their medians and ranges as a Markdown table. */

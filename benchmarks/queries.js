@@ -4,12 +4,12 @@
 // Usage: benchmarks/queries.js [--sizes 20000,200000] [--rounds 3] [--seconds 2]
 //                              [--systems waybill,mongodb] [--server-cpus LIST]
 import assert from 'node:assert/strict';
-import { readFileSync } from 'node:fs';
 import { setTimeout as sleep } from 'node:timers/promises';
 import { parseArgs } from 'node:util';
 import { Cluster } from '../tests/harness/cluster.js';
 import { MongodbCluster } from '../tests/harness/mongodb_cluster.js';
 import { createShardedCollection } from '../tests/harness/sharding.js';
+import { readCpuMs } from './measurement.js';
 import { formatRange, getMedian } from './results.js';
 
 /** @typedef {import('mongodb').Collection<any>} Collection */
@@ -26,8 +26,8 @@ const { values: options } = parseArgs({
 const shardCount = 3;
 const depotCount = 50;
 const shipmentsPerCustomer = 10;
+const indexedFields = ['customer', 'depot', 'recipient.name'];
 const importBatchSize = 1000;
-const msPerClockTick = 10;
 
 /**
  * Returns a shipment of about 2 KB. A customer's shipments are spread over all shards.
@@ -86,6 +86,13 @@ const queries = {
     const depot = `depot-${sequence % depotCount}`;
     assert.equal(await collection.countDocuments({ depot }), size / depotCount);
   },
+  'Sum of 2% by index': async (collection, size, sequence) => {
+    const depotNumber = sequence % depotCount;
+    const group = { _id: null, weight: { $sum: '$weight' } };
+    const pipeline = [{ $match: { depot: `depot-${depotNumber}` } }, { $group: group }];
+    const [{ weight }] = await collection.aggregate(pipeline).toArray();
+    assert.equal(weight, (size / depotCount) * (depotNumber + (1000 - depotCount) / 2));
+  },
   'Count of 50% by scan': async (collection, size) => {
     assert.equal(await collection.countDocuments({ weight: { $lt: 500 } }), size / 2);
   },
@@ -98,15 +105,6 @@ const queries = {
     );
   },
 };
-
-/** @param {number[]} pids */
-function readCpuMs(pids) {
-  const ticks = pids.map((pid) => {
-    const fields = readFileSync(`/proc/${pid}/stat`, 'utf8').split(') ')[1].split(' ');
-    return Number(fields[11]) + Number(fields[12]);
-  });
-  return ticks.reduce((sum, count) => sum + count) * msPerClockTick;
-}
 
 /**
  * Returns a function that measures the CPU time of `pids` during a job, less their idle usage.
@@ -142,8 +140,10 @@ async function* measureJobs(cluster, size) {
   const measureWrite = (/** @type {() => Promise<unknown>} */ write) =>
     measureCpu(() => write().then(() => sleep(3000)));
   yield ['Import', await measureWrite(() => importShipments(collection, size))];
-  yield ['Index build', await measureWrite(() => collection.createIndex({ customer: 1 }))];
-  await collection.createIndex({ depot: 1 });
+  const buildIndexes = async () => {
+    for (const field of indexedFields) await collection.createIndex({ [field]: 1 });
+  };
+  yield ['Index build', (await measureWrite(buildIndexes)) / indexedFields.length];
   for (const [name, runQuery] of Object.entries(queries)) {
     let count = 0;
     const repeatQuery = async (/** @type {number} */ durationMs) => {

@@ -222,8 +222,17 @@ class DocumentView {
 
   // Returns the value of the first field called `name`, or a missing value.
   ValueView get(std::string_view name) const {
-    for (const Field& field : *this) {
-      if (field.name == name) return field.value;
+    // One pass over each name compares it and finds its end.
+    for (const char* element = bytes_.data() + 4; *element != 0;) {
+      const auto type = static_cast<BsonType>(*element++);
+      std::size_t size = 0;
+      while (size < name.size() && element[size] == name[size] && element[size] != 0) ++size;
+      const bool is_match = size == name.size() && element[size] == 0;
+      while (element[size] != 0) ++size;
+      const char* payload = element + size + 1;
+      const std::size_t payload_size = get_payload_size(type, payload);
+      if (is_match) return ValueView(type, {payload, payload_size});
+      element = payload + payload_size;
     }
     return {};
   }

@@ -33,7 +33,7 @@ struct Options {
   std::uint32_t slice_documents = 256;
   std::uint64_t slice_bytes = 512 * kibibyte;
   // The most documents whose entries an index build stages without suspending.
-  std::uint32_t index_build_documents = 1024;
+  std::uint32_t index_build_documents = 2048;
   // A scan reads this many entries on the loop thread before it moves to a background thread.
   std::uint32_t inline_scan_entries = 64;
   // One batch of a scan ends after reading either amount.

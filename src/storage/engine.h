@@ -25,7 +25,8 @@ enum class ReadMode : std::uint8_t {
 class EngineSnapshot {
  public:
   virtual ~EngineSnapshot() = default;
-  virtual Result<Value> get(std::string_view key, ReadMode mode) const = 0;
+  // CachePolicy::bypass is for a caller that caches the value itself.
+  virtual Result<Value> get(std::string_view key, ReadMode mode, CachePolicy policy) const = 0;
   // On failure, the keys visited so far are a prefix of the complete sequence.
   virtual Status visit_range(const KeyRange& range, Direction direction, ReadMode mode,
                              const Visitor& visitor) const = 0;

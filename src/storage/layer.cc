@@ -10,7 +10,7 @@ namespace waybill::storage {
 namespace {
 
 // The control blocks, string headers and page slot of one record.
-constexpr std::size_t record_overhead_bytes = 208;
+constexpr std::size_t record_overhead_bytes = 240;
 constexpr std::size_t prefetch_distance = 4;
 
 std::size_t get_record_bytes(const std::string& key, const Value& value) {

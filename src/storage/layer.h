@@ -57,7 +57,7 @@ class Layer {
   };
   // A key's first bytes, zero-padded, as big-endian words. Most comparisons end here, in
   // contiguous memory, without a cache miss on the key itself.
-  using Prefix = std::array<std::uint64_t, 4>;
+  using Prefix = std::array<std::uint64_t, 6>;
   struct Slot {
     Prefix prefix;
     std::shared_ptr<Record> record;

@@ -50,7 +50,7 @@ class MemorySnapshot final : public EngineSnapshot {
  public:
   explicit MemorySnapshot(std::shared_ptr<const Table> table) : table_(std::move(table)) {}
 
-  Result<Value> get(std::string_view key, ReadMode mode) const override {
+  Result<Value> get(std::string_view key, ReadMode mode, CachePolicy /*policy*/) const override {
     RETURN_IF_ERROR(check_residency(key, mode, 2));
     const auto entry = table_->find(key);
     return entry == table_->end() ? Value() : entry->second;

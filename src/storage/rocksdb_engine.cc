@@ -1,6 +1,5 @@
 #include "storage/rocksdb_engine.h"
 
-#include <rocksdb/cache.h>
 #include <rocksdb/convenience.h>
 #include <rocksdb/db.h>
 #include <rocksdb/filter_policy.h>
@@ -13,6 +12,7 @@
 
 #include "base/bytes.h"
 #include "runtime/real/posix.h"
+#include "storage/block_cache.h"
 #include "storage/block_read_monitor.h"
 #include "storage/nonblocking_file_system.h"
 #include "storage/space_reclaimer.h"
@@ -27,6 +27,8 @@ namespace {
 
 // Bounds the time that a memory_only scan spends on removed keys.
 constexpr std::uint64_t max_inline_skipped_keys = 1000;
+// The rest of a longer scan would only evict other blocks; ScanCache serves repeated scans.
+constexpr std::size_t max_block_cached_scan_entries = 128;
 
 // A write waits for compaction above this many level 0 files, each of which every read consults.
 constexpr int max_level0_file_count = 16;
@@ -43,9 +45,8 @@ Status convert_status(const rocksdb::Status& status) {
 
 rocksdb::Options make_options(std::uint64_t cache_bytes) {
   rocksdb::BlockBasedTableOptions table;
-  // Index and filter blocks have priority, because the value cache holds the hot documents.
-  table.block_cache =
-      rocksdb::NewLRUCache(std::max(cache_bytes, min_block_cache_bytes), 0, false, 0.9);
+  table.block_cache = make_block_cache(std::max(cache_bytes, min_block_cache_bytes));
+  table.block_size = 16 * kibibyte;
   table.filter_policy.reset(rocksdb::NewBloomFilterPolicy(10));
   table.cache_index_and_filter_blocks = true;
   // A cache miss then reads 4 KiB of an index or a filter instead of all of it.
@@ -99,7 +100,8 @@ class RocksDbSnapshot final : public EngineSnapshot {
       : database_(database), snapshot_(database.GetSnapshot()) {}
   ~RocksDbSnapshot() override { database_.ReleaseSnapshot(snapshot_); }
 
-  Result<Value> get(std::string_view key, ReadMode mode) const override {
+  Result<Value> get(std::string_view key, ReadMode mode, CachePolicy policy) const override {
+    const TransientBlockScope block_scope(policy == CachePolicy::bypass);
     const NonblockingReadScope scope(mode == ReadMode::memory_only);
     rocksdb::PinnableSlice value;
     const rocksdb::Status status =
@@ -125,10 +127,11 @@ class RocksDbSnapshot final : public EngineSnapshot {
     const std::unique_ptr<rocksdb::Iterator> iterator(database_.NewIterator(options));
     std::int64_t failure_count = get_failed_block_read_count();
     is_ascending ? iterator->Seek(lower_bound) : iterator->SeekToLast();
-    while (failure_count == get_failed_block_read_count() && iterator->Valid()) {
+    for (std::size_t entry_count = 1; failure_count == get_failed_block_read_count() && iterator->Valid(); ++entry_count) {
       if (!visitor(iterator->key().ToStringView(), iterator->value().ToStringView())) return {};
       // The visitor may have read too.
       failure_count = get_failed_block_read_count();
+      const TransientBlockScope block_scope(entry_count > max_block_cached_scan_entries);
       is_ascending ? iterator->Next() : iterator->Prev();
     }
     RETURN_IF_ERROR(convert_status(iterator->status()));

@@ -5,7 +5,7 @@ namespace waybill::storage {
 Result<Value> Snapshot::get(std::string_view key, ReadMode mode) const {
   if (auto value = active_.find(key)) return *std::move(value);
   if (auto value = frozen_.find(key)) return *std::move(value);
-  return base_->get(key, mode);
+  return base_->get(key, mode, CachePolicy::keep);
 }
 
 Status Snapshot::visit_range(const KeyRange& range, Direction direction, const Visitor& visitor,

@@ -67,7 +67,7 @@ Result<std::vector<Value>> read_values(const EngineSnapshot& snapshot,
   std::vector<Value> values;
   values.reserve(keys.size());
   for (const std::string_view key : keys) {
-    ASSIGN_OR_RETURN(values.emplace_back(), snapshot.get(key, ReadMode::blocking));
+    ASSIGN_OR_RETURN(values.emplace_back(), snapshot.get(key, ReadMode::blocking, CachePolicy::bypass));
   }
   return values;
 }
@@ -82,7 +82,7 @@ std::optional<Value> Store::get_cached(std::string_view key) {
   }
   value = find_in_layers(key);
   if (!value) {
-    Result<Value> stored = state_.base_->get(key, ReadMode::memory_only);
+    Result<Value> stored = state_.base_->get(key, ReadMode::memory_only, CachePolicy::bypass);
     if (!stored.ok()) return std::nullopt;
     value = *std::move(stored);
   }

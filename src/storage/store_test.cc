@@ -76,7 +76,7 @@ class ModelChecker {
   // Half of the keys differ only after the prefix that a layer compares first.
   std::string draw_key() {
     const std::uint64_t number = random_() % 100;
-    return std::string(number % 2 == 0 ? 1 : 31, 'k') + std::to_string(number);
+    return std::string(number % 2 == 0 ? 1 : 47, 'k') + std::to_string(number);
   }
   KeyRange draw_range() { return {draw_key(), draw_key()}; }
 

@@ -43,6 +43,7 @@ Layer::Hint& ValueCache::put(std::string_view key, Value value) {
     entry->key.assign(key.begin(), key.end());
     get_table(hash).insert(std::move(owner));
     eviction_queue_.push_back(*entry);
+    ++get_entry_count(key);
   } else {
     byte_count_ -= get_entry_bytes(key, entry->value);
   }
@@ -53,6 +54,7 @@ Layer::Hint& ValueCache::put(std::string_view key, Value value) {
 }
 
 void ValueCache::invalidate_key(std::string_view key) {
+  if (get_entry_count(key) == 0) return;
   if (Entry* entry = find_entry({key, compute_checksum(key)})) erase_entry(*entry);
 }
 
@@ -78,6 +80,7 @@ bool ValueCache::is_invalidated(const Entry& entry) const {
 
 void ValueCache::erase_entry(Entry& entry) {
   byte_count_ -= get_entry_bytes(entry.get_key(), entry.value);
+  --get_entry_count(entry.get_key());
   Table& table = get_table(entry.hash);
   table.erase(table.find(HashedKey{entry.get_key(), entry.hash}));
 }

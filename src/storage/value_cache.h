@@ -70,6 +70,9 @@ class ValueCache {
   using Table = absl::flat_hash_set<EntryPointer, Hash, Equal>;
 
   Table& get_table(std::uint64_t hash) { return tables_[hash >> 56]; }
+  std::size_t& get_entry_count(std::string_view key) {
+    return entry_counts_[key.empty() ? 0 : static_cast<std::uint8_t>(key.front())];
+  }
   Entry* find_entry(const HashedKey& key);
   bool is_invalidated(const Entry& entry) const;
   void erase_entry(Entry& entry);
@@ -82,6 +85,9 @@ class ValueCache {
   std::uint64_t epoch_ = 0;
   std::deque<KeyRange> invalidated_ranges_;
   IntrusiveList<Entry> eviction_queue_;
+  // By the first byte of the key. Kinds of keys that are never cached, such as index entries, then
+  // cost no table lookup when they are written.
+  std::array<std::size_t, 256> entry_counts_{};
   // Partitioned so that no rehash stalls the loop.
   std::array<Table, 256> tables_;
 };

@@ -1,6 +1,6 @@
 #include <algorithm>
+#include <functional>
 
-#include "document/builder.h"
 #include "shard/administration/schema_changes.h"
 #include "shard/execution/document_writer.h"
 #include "shard/execution/match_batch.h"
@@ -18,14 +18,64 @@ bool is_building(const CollectionRecord& record, std::uint64_t index_id) {
   return std::ranges::count(record.building_index_ids(), index_id) > 0;
 }
 
-std::string copy_indexed_fields(std::span<const Index> indexes, document::DocumentView document) {
-  document::Builder copy;
-  for (const document::Field& field : document) {
-    const auto reads_field = [&](const Index& index) { return index.reads_field(field.name); };
-    if (std::ranges::any_of(indexes, reads_field)) copy.append_element_bytes(field.get_bytes());
-  }
-  return copy.finish();
+std::vector<Index> get_building_indexes(const Collection& collection) {
+  std::vector<Index> indexes;
+  std::ranges::copy_if(
+      collection.schema->indexes.get_indexes(), std::back_inserter(indexes),
+      [&](const Index& index) { return is_building(collection.record, index.get_id()); });
+  return indexes;
 }
+
+// Computes the entries of scanned documents during the scan, so that the loop only stages them.
+class EntryCollector {
+ public:
+  EntryCollector(const Schema& schema, std::span<const Index> indexes)
+      : schema_(schema), indexes_(indexes) {}
+
+  // Returns false and adds nothing if the document needs the checks of stage_index_entries.
+  bool add_document(std::string_view key, std::string_view document) {
+    const std::size_t old_count = entries_.size();
+    for (const Index& index : indexes_) {
+      const Result<std::vector<std::string>> index_keys =
+          index.get_keys(document::DocumentView(document));
+      if (index.is_unique() || !index_keys.ok() ||
+          entries_.size() - old_count + index_keys->size() > max_entries_per_document) {
+        entries_.resize(old_count);
+        return false;
+      }
+      for (const std::string& index_key : *index_keys) {
+        entries_.push_back({make_index_entry_key(schema_, index, {index_key, key}), key.size()});
+      }
+    }
+    return true;
+  }
+
+  // Stages and forgets the entries of the documents that have not changed since `batch` was read.
+  void stage_entries(Transaction& transaction, const MatchBatch& batch) {
+    storage::Value value;
+    std::size_t value_key_size = 0;
+    for (auto& [key, document_key_size] : entries_) {
+      if (batch.is_changed(std::string_view(key).substr(key.size() - document_key_size))) continue;
+      if (std::exchange(value_key_size, document_key_size) != document_key_size) {
+        value = make_index_entry_value(document_key_size);
+      }
+      transaction.put(std::move(key), value, MutationKind::put_uncached);
+    }
+    entries_.clear();
+  }
+
+ private:
+  struct Entry {
+    std::string key;
+    std::size_t document_key_size = 0;
+  };
+  // So many entries cannot exceed the limit on the bytes of a document's entries.
+  static constexpr std::size_t max_entries_per_document = 256;
+
+  const Schema& schema_;
+  std::span<const Index> indexes_;
+  std::vector<Entry> entries_;
+};
 
 class IndexBuild {
  public:
@@ -43,16 +93,16 @@ class IndexBuild {
 
     DocumentCursor cursor(collection->schema, collection->owned.get_intervals());
     cursor.bypass_scan_cache();
-    const MatchBatch::Reducer reduce = [schema = collection->schema](std::string_view document) {
-      return copy_indexed_fields(schema->indexes.get_indexes(), document::DocumentView(document));
-    };
+    const std::vector<Index> indexes = get_building_indexes(*collection);
+    EntryCollector collector(*cursor.get_schema(), indexes);
+    const MatchBatch::Consumer consume = std::bind_front(&EntryCollector::add_document, &collector);
     while (!cursor.is_complete()) {
-      MatchBatch batch(reduce);
+      MatchBatch batch(consume);
       CO_RETURN_IF_ERROR(
           co_await batch.read_batch(context_, cursor, context_.options.index_build_documents, no_deadline));
       // The previous entry has been committing during the read.
       CO_RETURN_IF_ERROR(co_await transaction_.wait_for_commit());
-      const Transaction::Step fill = [&] { return stage_entries(batch); };
+      const Transaction::Step fill = [&] { return stage_entries(indexes, batch, collector); };
       CO_RETURN_IF_ERROR(co_await transaction_.run_step(fill));
     }
     const Transaction::Step finish = [this] { return stage_completion(); };
@@ -97,14 +147,11 @@ class IndexBuild {
     return {};
   }
 
-  Status stage_entries(const MatchBatch& batch) {
+  Status stage_entries(std::span<const Index> indexes, const MatchBatch& batch, EntryCollector& collector) {
     ASSIGN_OR_RETURN(const Collection* collection, find_collection());
     const Schema& schema = *collection->schema;
-    std::vector<Index> indexes;
-    std::ranges::copy_if(
-        schema.indexes.get_indexes(), std::back_inserter(indexes),
-        [&](const Index& index) { return is_building(collection->record, index.get_id()); });
     ASSIGN_OR_RETURN(const MatchBatch::Matches documents, batch.get_latest_matches());
+    collector.stage_entries(transaction_, batch);
     for (const auto& [key, document] : documents) {
       RETURN_IF_ERROR(transaction_.defer_missing(stage_index_entries(
           transaction_, schema, indexes, {key, nullptr, document}, &collection->owned)));

@@ -157,14 +157,17 @@ Status DocumentCursor::read_interval(Batch& batch, const KeyInterval& interval) 
     status = plan_.index != nullptr ? visit_index_entry(batch, key, value)
                                     : visit_document(batch, key, value);
     if (!status.ok()) return false;
+    ++examined_key_count_;
+    batch.is_ended |= batch.byte_count >= batch.max_bytes;
+    const bool is_continuing = ++batch.entry_count < batch.max_entries && !batch.is_ended;
+    // Only a memory_only read resumes after an error, so only it needs each position.
+    if (is_continuing && batch.mode == storage::ReadMode::blocking) return true;
     if (is_ascending()) {
       remaining_.min.assign(key).push_back('\0');
     } else {
       remaining_.max.assign(key);
     }
-    ++examined_key_count_;
-    batch.is_ended |= batch.byte_count >= batch.max_bytes;
-    return ++batch.entry_count < batch.max_entries && !batch.is_ended;
+    return is_continuing;
   };
   const auto direction =
       is_ascending() ? storage::Direction::ascending : storage::Direction::descending;

@@ -53,7 +53,7 @@ Status plan_entries(Transaction& transaction, const Schema& schema, const Index&
     ASSIGN_OR_RETURN(new_keys, index.get_keys(DocumentView(*change.new_document)));
   }
   const auto make_entry_key = [&](const std::string& index_key) {
-    return schema.make_index_prefix(index.get_id()).append(index_key).append(change.key);
+    return make_index_entry_key(schema, index, {index_key, change.key});
   };
   for (const std::string& key : old_keys) {
     if (!std::ranges::binary_search(new_keys, key))
@@ -94,6 +94,20 @@ IndexEntry parse_index_entry(std::string_view key, std::string_view value) {
   return {key.substr(0, index_key_size), key.substr(index_key_size)};
 }
 
+std::string make_index_entry_key(const Schema& schema, const Index& index, const IndexEntry& entry) {
+  std::string key;
+  key.reserve(schema.indexes_prefix.size() + sizeof(index.get_id()) + entry.index_key.size() +
+              entry.document_key.size());
+  schema.append_index_prefix(key, index.get_id());
+  return std::move(key.append(entry.index_key).append(entry.document_key));
+}
+
+storage::Value make_index_entry_value(std::size_t document_key_size) {
+  std::string value;
+  append_little_endian(value, static_cast<KeyLength>(document_key_size));
+  return storage::make_value(std::move(value));
+}
+
 Status stage_index_entries(Transaction& transaction, const Schema& schema,
                            std::span<const Index> indexes, const DocumentChange& change,
                            const IntervalSet* unique_scope) {
@@ -109,10 +123,10 @@ Status stage_index_entries(Transaction& transaction, const Schema& schema,
                       document::max_document_bytes);
   }
   for (std::string& key : changes.removed_keys) transaction.remove(std::move(key));
+  if (changes.added_keys.empty()) return {};
+  const storage::Value value = make_index_entry_value(change.key.size());
   for (std::string& key : changes.added_keys) {
-    std::string key_length;
-    append_little_endian(key_length, static_cast<KeyLength>(change.key.size()));
-    transaction.put(std::move(key), std::move(key_length), MutationKind::put_uncached);
+    transaction.put(std::move(key), value, MutationKind::put_uncached);
   }
   return {};
 }

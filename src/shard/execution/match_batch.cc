@@ -6,11 +6,13 @@ Task<Status> MatchBatch::read_batch(ShardContext& context, DocumentCursor& curso
                                     std::size_t max_matches, MonotonicTime deadline) {
   scanned_matches_.clear();
   watch_.emplace(context.overlay, cursor.get_document_range());
+  std::size_t match_count = 0;
   const DocumentCursor::Visitor collect = [&](std::string_view key, std::string_view document) {
-    scanned_matches_.emplace_hint(
-        scanned_matches_.end(), key,
-        storage::make_value(reduce_ ? reduce_(document) : std::string(document)));
-    return scanned_matches_.size() < max_matches;
+    if (!consume_ || !consume_(key, document)) {
+      scanned_matches_.emplace_hint(scanned_matches_.end(), key,
+                                    storage::make_value(std::string(document)));
+    }
+    return ++match_count < max_matches;
   };
   filter_status_ = co_await cursor.read_batch(context, collect, deadline);
   if (!filter_status_.ok() && is_internal_code(filter_status_.error().code))
@@ -31,6 +33,11 @@ Result<MatchBatch::Matches> MatchBatch::get_latest_matches() const {
     if (is_match) matches.emplace(std::move(key), document);
   }
   return matches;
+}
+
+bool MatchBatch::is_changed(std::string_view key) const {
+  const Overlay::Changes& changes = watch_->get_changes();
+  return !changes.empty() && changes.contains(cursor_->get_schema()->make_document_key(key));
 }
 
 }  // namespace waybill::shard

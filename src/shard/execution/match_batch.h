@@ -15,11 +15,11 @@ class MatchBatch {
   // Documents by document key.
   using Matches = Overlay::Changes;
 
-  // Returns what to keep of a scanned document. It may run on a background thread.
-  using Reducer = std::function<std::string(std::string_view document)>;
+  // Receives each scanned match, possibly on a background thread. If it returns true, the batch
+  // does not keep the document; what the caller derived from it is valid unless is_changed(key).
+  using Consumer = std::function<bool(std::string_view key, std::string_view document)>;
 
-  // Without `reduce`, keeps whole documents. Documents written since the scan are always whole.
-  explicit MatchBatch(Reducer reduce = {}) : reduce_(std::move(reduce)) {}
+  explicit MatchBatch(Consumer consume = {}) : consume_(std::move(consume)) {}
 
   // Reads the next batch of `cursor`, which must outlive this object. See
   // DocumentCursor::read_batch for `deadline`.
@@ -27,9 +27,11 @@ class MatchBatch {
   bool is_read() const { return cursor_ != nullptr; }
   // Requires is_read(). Also returns the error of a filter that failed on a scanned document.
   Result<Matches> get_latest_matches() const;
+  // True if the document may differ from the scanned one. Requires is_read().
+  bool is_changed(std::string_view key) const;
 
  private:
-  Reducer reduce_;
+  Consumer consume_;
   const DocumentCursor* cursor_ = nullptr;
   std::optional<Overlay::Watch> watch_;
   Matches scanned_matches_;

@@ -4,7 +4,6 @@
 
 #include "document/builder.h"
 #include "document/json.h"
-#include "document/path.h"
 #include "query/match/match_node.h"
 #include "query/path_values.h"
 
@@ -19,8 +18,6 @@ struct Index::Program {
   // These point into `specification`.
   std::vector<std::string_view> paths;
   query::MatchNode partial_filter;
-  // The top-level fields that the keys depend on.
-  std::vector<std::string> field_names{"_id"};
 };
 
 namespace {
@@ -44,16 +41,6 @@ Result<std::string> encode_row(const query::IndexSpecification& index,
                     index.name, key.size(), document::max_key_bytes);
 }
 
-void add_field_name(std::string_view path, std::vector<std::string>& names) {
-  const std::string_view name = document::split_path(path).head;
-  if (std::ranges::count(names, name) == 0) names.emplace_back(name);
-}
-
-void add_filter_field_names(const query::MatchNode& node, std::vector<std::string>& names) {
-  if (node.children.empty()) add_field_name(node.path, names);
-  for (const query::MatchNode& child : node.children) add_filter_field_names(child, names);
-}
-
 void complement_bytes(std::string& bytes) {
   for (char& byte : bytes) byte = static_cast<char>(~byte);
 }
@@ -68,9 +55,6 @@ Result<Index> Index::compile(std::uint64_t id, query::IndexSpecification specifi
   }
   ASSIGN_OR_RETURN(program->partial_filter,
                    query::parse_filter(DocumentView(program->specification.partial_filter)));
-  for (const std::string_view path : program->paths) add_field_name(path, program->field_names);
-  for (const auto& field : pattern.get_fields()) add_field_name(field.path, program->field_names);
-  add_filter_field_names(program->partial_filter, program->field_names);
   Index index;
   index.id_ = id;
   index.is_unique_ = program->specification.is_unique || program->specification.name == "_id_";
@@ -116,10 +100,6 @@ Result<std::vector<std::string>> Index::get_keys(DocumentView document) const {
                    program_->pattern.extract_document_key(document));
   keys.emplace_back(multikey_marker_prefix).append(document_key);
   return keys;
-}
-
-bool Index::reads_field(std::string_view name) const {
-  return std::ranges::count(program_->field_names, name) != 0;
 }
 
 Error Index::describe_duplicate(std::string_view collection_name,

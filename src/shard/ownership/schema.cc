@@ -16,9 +16,13 @@ Result<std::shared_ptr<const Schema>> Schema::compile(const routing::CollectionM
   return schema;
 }
 
+void Schema::append_index_prefix(std::string& key, std::uint64_t index_id) const {
+  append_big_endian(key.append(indexes_prefix), index_id);
+}
+
 std::string Schema::make_index_prefix(std::uint64_t index_id) const {
-  std::string prefix = indexes_prefix;
-  append_big_endian(prefix, index_id);
+  std::string prefix;
+  append_index_prefix(prefix, index_id);
   return prefix;
 }
 

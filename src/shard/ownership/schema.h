@@ -25,6 +25,7 @@ struct Schema {
         pattern.get_shard_key(storage_key.substr(document_prefix.size()));
     return storage_key.substr(0, document_prefix.size() + shard_key.size());
   }
+  void append_index_prefix(std::string& key, std::uint64_t index_id) const;
   std::string make_index_prefix(std::uint64_t index_id) const;
 
   IncarnationId incarnation{};

@@ -66,6 +66,7 @@ Result<std::vector<Mutation>> decode_payload(std::string_view payload) {
   payload.remove_prefix(1);
   std::vector<Mutation> mutations;
   mutations.reserve(2);
+  storage::Value last_value;
   while (const std::optional<MutationView> view = consume_mutation(payload)) {
     Mutation& mutation = mutations.emplace_back();
     mutation.kind = view->kind;
@@ -73,7 +74,9 @@ Result<std::vector<Mutation>> decode_payload(std::string_view payload) {
     if (view->kind == MutationKind::patch) {
       mutation.patch = view->value;
     } else if (view->kind != MutationKind::remove) {
-      mutation.value = storage::make_value(std::string(view->value));
+      // The entries of an index build have equal values, so they share one.
+      if (!last_value || *last_value != view->value) last_value = storage::make_value(std::string(view->value));
+      mutation.value = last_value;
     }
   }
   if (!payload.empty()) {
