@@ -51,7 +51,7 @@ function readResidentBytes(pid) {
 async function waitUntilIdle(pids) {
   const maxIdleCores = 0.5;
   const intervalMs = 5000;
-  for (let cores = Infinity; cores > maxIdleCores; ) {
+  for (let cores = Infinity; cores > maxIdleCores;) {
     const startCpuMs = readCpuMs(pids);
     await sleep(intervalMs);
     cores = (readCpuMs(pids) - startCpuMs) / intervalMs;

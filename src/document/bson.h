@@ -92,7 +92,6 @@ class ValueView {
   // Also for an array, whose field names are its indexes.
   DocumentView as_document() const;
   std::string_view as_binary() const { return payload_.substr(5); }
-  std::uint8_t get_binary_subtype() const { return static_cast<std::uint8_t>(payload_[4]); }
   std::string_view get_regex_pattern() const { return payload_.data(); }
   std::string_view get_regex_options() const {
     return payload_.data() + get_regex_pattern().size() + 1;

@@ -22,7 +22,6 @@ class Matcher {
   Result<bool> matches(DocumentView document) const;
   // Returns the array index that the positional operator `$` stands for in a matching document.
   Result<std::optional<std::uint32_t>> find_matched_index(DocumentView document) const;
-  bool matches_everything() const { return program_ == nullptr; }
 
  private:
   std::shared_ptr<const MatchProgram> program_;

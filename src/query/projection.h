@@ -20,7 +20,6 @@ class Projection {
                                     const QueryContext& context = {});
 
   Result<std::string> apply(DocumentView document) const;
-  bool is_identity() const { return program_ == nullptr; }
 
  private:
   std::shared_ptr<const ProjectionProgram> program_;

@@ -111,7 +111,8 @@ Status DataDirectory::verify_staged_checkpoint() {
   RETURN_IF_ERROR(file_system_.rename_path(get_staging_path(), path));
   RETURN_IF_ERROR(file_system_.sync_directory(path_));
   ASSIGN_OR_RETURN(const OpenedEngine opened, open_engine(path));
-  ASSIGN_OR_RETURN(const Value metadata, opened.snapshot->get({}, ReadMode::blocking, CachePolicy::bypass));
+  ASSIGN_OR_RETURN(const Value metadata,
+                   opened.snapshot->get({}, ReadMode::blocking, CachePolicy::bypass));
   if (!metadata) return make_error(ErrorCode::corruption, "checkpoint {} has no metadata", path);
   return {};
 }
@@ -149,7 +150,8 @@ Result<OpenedEngine> DataDirectory::open_engine(const std::string& path) {
   OpenedEngine opened{.generation = generation_};
   ASSIGN_OR_RETURN(opened.engine, engine_factory_(path, engine_cache_bytes_));
   opened.snapshot = create_owning_snapshot(opened.engine);
-  ASSIGN_OR_RETURN(const Value metadata, opened.snapshot->get({}, ReadMode::blocking, CachePolicy::bypass));
+  ASSIGN_OR_RETURN(const Value metadata,
+                   opened.snapshot->get({}, ReadMode::blocking, CachePolicy::bypass));
   if (metadata) {
     ASSIGN_OR_RETURN(opened.position, decode_metadata(*metadata, path));
   }

@@ -175,7 +175,8 @@ Status Layer::visit_merged(const KeyRange& range, Direction direction, const Sou
   bool is_continuing = true;
   const Record* record = cursor.get_record();
   const auto merge_entry = [&](std::string_view key, std::string_view value) {
-    if (record == nullptr || cursor.is_before(key, record->key)) return is_continuing = visitor(key, value);
+    if (record == nullptr || cursor.is_before(key, record->key))
+      return is_continuing = visitor(key, value);
     is_continuing = cursor.visit_until(key, visitor);
     record = cursor.get_record();
     const bool is_overridden = record != nullptr && record->key == key;

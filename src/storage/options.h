@@ -8,7 +8,8 @@
 namespace waybill::storage {
 
 struct Options {
-  // The value cache, the scan cache, the write-back layers and the engine's caches together. Any value works.
+  // The value cache, the scan cache, the write-back layers and the engine's caches together. Any
+  // value works.
   std::uint64_t cache_bytes = 256 * mebibyte;
   // The store writes back after applying this much, overwrites included, which bounds replay at
   // restart.

@@ -127,7 +127,8 @@ class RocksDbSnapshot final : public EngineSnapshot {
     const std::unique_ptr<rocksdb::Iterator> iterator(database_.NewIterator(options));
     std::int64_t failure_count = get_failed_block_read_count();
     is_ascending ? iterator->Seek(lower_bound) : iterator->SeekToLast();
-    for (std::size_t entry_count = 1; failure_count == get_failed_block_read_count() && iterator->Valid(); ++entry_count) {
+    for (std::size_t entry_count = 1;
+         failure_count == get_failed_block_read_count() && iterator->Valid(); ++entry_count) {
       if (!visitor(iterator->key().ToStringView(), iterator->value().ToStringView())) return {};
       // The visitor may have read too.
       failure_count = get_failed_block_read_count();

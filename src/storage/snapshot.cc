@@ -3,6 +3,7 @@
 namespace waybill::storage {
 
 Result<Value> Snapshot::get(std::string_view key, ReadMode mode) const {
+  if (auto value = cached_values_.find(key)) return *std::move(value);
   if (auto value = active_.find(key)) return *std::move(value);
   if (auto value = frozen_.find(key)) return *std::move(value);
   return base_->get(key, mode, CachePolicy::keep);

@@ -10,6 +10,7 @@
 #include "storage/engine.h"
 #include "storage/layer.h"
 #include "storage/scan_cache.h"
+#include "storage/value_cache.h"
 
 namespace waybill::storage {
 
@@ -59,6 +60,7 @@ class Snapshot {
   Layer active_;
   Layer frozen_;
   std::shared_ptr<const EngineSnapshot> base_;
+  ValueCache::View cached_values_;
   ScanCache* scan_cache_ = nullptr;
   ScanCache::Version base_version_{};
   // Of the engine; rises when a checkpoint replaces it.

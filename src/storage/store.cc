@@ -9,7 +9,8 @@ namespace waybill::storage {
 namespace {
 
 // Shares of cache_bytes: the layers take up to twice their limit, the engine a tenth, and the value
-// cache the rest, of which it lends up to a quarter of cache_bytes to the scan cache. See journal/storage_cache.md.
+// cache the rest, of which it lends up to a quarter of cache_bytes to the scan cache. See
+// journal/storage_cache.md.
 constexpr std::uint64_t layers_per_limit = 2;
 constexpr std::uint64_t max_layer_bytes = 128 * mebibyte;
 
@@ -33,7 +34,8 @@ Counter& get_read_counter(Runtime& runtime, std::string_view source) {
                                            fmt::format("source=\"{}\"", source));
 }
 
-Result<ScanCache::Version> write_layer(Engine& engine, ScanCache& scan_cache, const Layer& layer, const AppliedPosition& position) {
+Result<ScanCache::Version> write_layer(Engine& engine, ScanCache& scan_cache, const Layer& layer,
+                                       const AppliedPosition& position) {
   EngineBatch batch = layer.to_engine_batch();
   const std::string metadata = encode_metadata(position);
   batch.entries.insert(batch.entries.begin(), {{}, &metadata});
@@ -77,7 +79,7 @@ Store::Store(Runtime& runtime, DataDirectory directory, const Options& options)
       cached_bytes_(runtime.get_metrics().get_gauge("waybill_storage_cached_bytes",
                                                     "Memory that the value cache uses.")),
       scan_cache_bytes_(runtime.get_metrics().get_gauge("waybill_storage_scan_cache_bytes",
-                                                    "Memory that the scan cache uses.")),
+                                                        "Memory that the scan cache uses.")),
       tasks_(runtime) {
   state_.scan_cache_ = &scan_cache_;
   state_.active_ = Layer(options.layer_page_entries);
@@ -115,7 +117,8 @@ void Store::apply(WriteBatch batch, const AppliedPosition& position) {
 
 void Store::trim_value_cache() {
   const std::uint64_t scan_bytes = scan_cache_.get_byte_count();
-  cache_.set_capacity(get_value_cache_bytes(options_) - std::min(get_value_cache_bytes(options_), scan_bytes));
+  cache_.set_capacity(get_value_cache_bytes(options_) -
+                      std::min(get_value_cache_bytes(options_), scan_bytes));
   cached_bytes_.set_value(double(cache_.get_byte_count()));
   scan_cache_bytes_.set_value(double(scan_bytes));
 }
@@ -233,7 +236,8 @@ Task<Status> Store::write_active_layer() {
   co_return Status();
 }
 
-void Store::retire_frozen_layer(std::shared_ptr<const EngineSnapshot> base, ScanCache::Version version) {
+void Store::retire_frozen_layer(std::shared_ptr<const EngineSnapshot> base,
+                                ScanCache::Version version) {
   for (auto& [key, pinned] : pinned_keys_) {
     if (auto value = state_.frozen_.find(key)) pinned.base_value = std::move(value);
   }

@@ -59,7 +59,7 @@ class Store {
   // Loads `keys`, so that the caller can then read them all from one state without suspending.
   Task<Result<Pin>> pin_keys(std::vector<std::string> keys);
 
-  Snapshot get_snapshot() const { return state_; }
+  Snapshot get_snapshot() const;
   // These read `snapshot`, and suspend only for disk I/O or a large scan. An error means that the
   // node is stopping or that an install removed the snapshot's files.
   Task<Result<Value>> get(Snapshot snapshot, std::string key);

@@ -67,7 +67,8 @@ Result<std::vector<Value>> read_values(const EngineSnapshot& snapshot,
   std::vector<Value> values;
   values.reserve(keys.size());
   for (const std::string_view key : keys) {
-    ASSIGN_OR_RETURN(values.emplace_back(), snapshot.get(key, ReadMode::blocking, CachePolicy::bypass));
+    ASSIGN_OR_RETURN(values.emplace_back(),
+                     snapshot.get(key, ReadMode::blocking, CachePolicy::bypass));
   }
   return values;
 }
@@ -154,6 +155,12 @@ Task<Status> Store::load_pinned_keys(const Pin& pin) {
     targets[index]->base_value = std::move((*values)[index]);
   }
   co_return Status();
+}
+
+Snapshot Store::get_snapshot() const {
+  Snapshot snapshot = state_;
+  snapshot.cached_values_ = cache_.create_view();
+  return snapshot;
 }
 
 Task<Result<Value>> Store::get(Snapshot snapshot, std::string key) {

@@ -5,6 +5,7 @@
 #include <map>
 #include <random>
 
+#include "runtime/executor.h"
 #include "runtime/real/real_runtime.h"
 #include "simulated_runtime/simulated_runtime.h"
 #include "storage/memory_engine.h"
@@ -57,6 +58,7 @@ class ModelChecker {
       readers.spawn_inline(check_get(store));
       if (random_() % 4 == 0) readers.spawn_inline(check_scan(store));
       readers.spawn_inline(check_cached_scan(runtime, store));
+      readers.spawn_inline(check_snapshot_get(runtime, store));
       readers.spawn_inline(check_pin(runtime, store));
       if (random_() % 4 == 0) co_await sleep_for(runtime, 100us);
     }
@@ -138,6 +140,16 @@ class ModelChecker {
     EXPECT_EQ(actual, expected);
   }
 
+  Task<> check_snapshot_get(Runtime& runtime, Store& store) {
+    const Snapshot snapshot = store.get_snapshot();
+    const std::string key = draw_key();
+    const std::optional<std::string> expected = find_value(get_model(), key);
+    co_await sleep_for(runtime, 100us * (random_() % 20));
+    const Result<Value> value =
+        co_await run_in_background(runtime, Lane::read, [&] { return snapshot.get(key); });
+    EXPECT_EQ(to_optional(*value), expected) << key;
+  }
+
   // The snapshot may be several write-backs old when it is read.
   Task<> check_cached_scan(Runtime& runtime, Store& store) {
     const Snapshot snapshot = store.get_snapshot();
@@ -158,7 +170,8 @@ class ModelChecker {
         snapshot.visit_range(range, Direction::ascending, add_entry, mode, CachePolicy::keep);
     store.trim_value_cache();
     // A memory_only scan may fail after a prefix.
-    if (!status.ok() && mode == ReadMode::memory_only) expected.resize(std::min(expected.size(), actual.size()));
+    if (!status.ok() && mode == ReadMode::memory_only)
+      expected.resize(std::min(expected.size(), actual.size()));
     EXPECT_EQ(actual, expected);
   }
 

@@ -8,7 +8,7 @@ namespace waybill::storage {
 namespace {
 
 // The entry, its table slot, the value's control block and the allocator's rounding of these.
-constexpr std::size_t entry_overhead_bytes = 192;
+constexpr std::size_t entry_overhead_bytes = 208;
 // Bounds the work of one eviction when nearly every entry was referenced.
 constexpr std::size_t max_second_chances = 64;
 
@@ -20,14 +20,39 @@ std::size_t get_entry_bytes(std::string_view key, const Value& value) {
 
 }  // namespace
 
-std::optional<Value> ValueCache::find(std::string_view key) {
-  Entry* entry = find_entry({key, compute_checksum(key)});
-  if (entry == nullptr) return std::nullopt;
-  if (entry->epoch != epoch_ && is_invalidated(*entry)) {
-    erase_entry(*entry);
+std::optional<Value> ValueCache::View::find(std::string_view key) const {
+  if (cache_ == nullptr) return std::nullopt;
+  const std::uint64_t hash = compute_checksum(key);
+  const Table& table = cache_->get_table(hash);
+  const std::scoped_lock lock(table.mutex);
+  const Entry* entry = table.find_entry({key, hash});
+  if (entry == nullptr || entry->put_number > put_count_ || invalidations_->cover_entry(*entry)) {
     return std::nullopt;
   }
-  entry->epoch = epoch_;
+  return entry->value;
+}
+
+ValueCache::View ValueCache::create_view() const {
+  View view;
+  view.cache_ = this;
+  view.put_count_ = put_count_;
+  view.invalidations_ = invalidations_;
+  return view;
+}
+
+std::optional<Value> ValueCache::find(std::string_view key) {
+  const std::uint64_t hash = compute_checksum(key);
+  const Table& table = get_table(hash);
+  Entry* entry = table.find_entry({key, hash});
+  if (entry == nullptr) return std::nullopt;
+  if (entry->epoch != invalidations_->epoch) {
+    if (invalidations_->cover_entry(*entry)) {
+      erase_entry(*entry);
+      return std::nullopt;
+    }
+    const std::scoped_lock lock(table.mutex);
+    entry->epoch = invalidations_->epoch;
+  }
   entry->was_referenced = true;
   return entry->value;
 }
@@ -35,46 +60,51 @@ std::optional<Value> ValueCache::find(std::string_view key) {
 Layer::Hint& ValueCache::put(std::string_view key, Value value) {
   evict_entries(get_entry_bytes(key, value));
   const std::uint64_t hash = compute_checksum(key);
-  Entry* entry = find_entry({key, hash});
+  Table& table = get_table(hash);
+  Entry* entry = table.find_entry({key, hash});
+  const std::scoped_lock lock(table.mutex);
   if (entry == nullptr) {
     auto owner = std::make_unique<Entry>();
     entry = owner.get();
     entry->hash = hash;
     entry->key.assign(key.begin(), key.end());
-    get_table(hash).insert(std::move(owner));
+    table.entries.insert(std::move(owner));
     eviction_queue_.push_back(*entry);
     ++get_entry_count(key);
   } else {
     byte_count_ -= get_entry_bytes(key, entry->value);
   }
   byte_count_ += get_entry_bytes(key, value);
-  entry->value = std::move(value);
-  entry->epoch = epoch_;
+  entry->value.swap(value);
+  entry->epoch = invalidations_->epoch;
+  entry->put_number = ++put_count_;
   return entry->hint;
 }
 
 void ValueCache::invalidate_key(std::string_view key) {
   if (get_entry_count(key) == 0) return;
-  if (Entry* entry = find_entry({key, compute_checksum(key)})) erase_entry(*entry);
+  const std::uint64_t hash = compute_checksum(key);
+  if (Entry* entry = get_table(hash).find_entry({key, hash})) erase_entry(*entry);
 }
 
 void ValueCache::invalidate_range(KeyRange range) {
-  ++epoch_;
-  invalidated_ranges_.push_back(std::move(range));
-  if (invalidated_ranges_.size() > tracked_range_removals_) invalidated_ranges_.pop_front();
+  auto changed = std::make_shared<Invalidations>(*invalidations_);
+  ++changed->epoch;
+  changed->ranges.push_back(std::move(range));
+  if (changed->ranges.size() > tracked_range_removals_) changed->ranges.pop_front();
+  invalidations_ = std::move(changed);
 }
 
-ValueCache::Entry* ValueCache::find_entry(const HashedKey& key) {
-  Table& table = get_table(key.hash);
-  const auto slot = table.find(key);
-  return slot == table.end() ? nullptr : slot->get();
+ValueCache::Entry* ValueCache::Table::find_entry(const HashedKey& key) const {
+  const auto slot = entries.find(key);
+  return slot == entries.end() ? nullptr : slot->get();
 }
 
-bool ValueCache::is_invalidated(const Entry& entry) const {
-  const std::uint64_t unchecked_count = epoch_ - entry.epoch;
-  if (unchecked_count > invalidated_ranges_.size()) return true;
-  return std::any_of(invalidated_ranges_.end() - std::ptrdiff_t(unchecked_count),
-                     invalidated_ranges_.end(),
+bool ValueCache::Invalidations::cover_entry(const Entry& entry) const {
+  if (entry.epoch >= epoch) return false;
+  const std::uint64_t unchecked_count = epoch - entry.epoch;
+  if (unchecked_count > ranges.size()) return true;
+  return std::any_of(ranges.end() - std::ptrdiff_t(unchecked_count), ranges.end(),
                      [&](const KeyRange& range) { return range.contains(entry.get_key()); });
 }
 
@@ -82,7 +112,9 @@ void ValueCache::erase_entry(Entry& entry) {
   byte_count_ -= get_entry_bytes(entry.get_key(), entry.value);
   --get_entry_count(entry.get_key());
   Table& table = get_table(entry.hash);
-  table.erase(table.find(HashedKey{entry.get_key(), entry.hash}));
+  const auto slot = table.entries.find(HashedKey{entry.get_key(), entry.hash});
+  const std::scoped_lock lock(table.mutex);
+  table.entries.erase(slot);
 }
 
 void ValueCache::evict_entries(std::uint64_t required_bytes) {

@@ -7,6 +7,7 @@
 #include <cstdint>
 #include <deque>
 #include <memory>
+#include <mutex>
 #include <optional>
 #include <string>
 #include <string_view>
@@ -17,9 +18,26 @@
 namespace waybill::storage {
 
 // Current values by key, absent keys included, with CLOCK eviction. Every operation takes
-// amortized constant time, also the removal of a range.
+// amortized constant time, also the removal of a range. Only View is for other threads.
 class ValueCache {
+  struct Invalidations;
+
  public:
+  // Finds the values that were current when the view was created and are still cached. Any thread
+  // may use it while the cache lives. It does not affect eviction.
+  class View {
+   public:
+    // Returns nullopt on a miss. A default-constructed view always misses.
+    std::optional<Value> find(std::string_view key) const;
+
+   private:
+    friend class ValueCache;
+
+    const ValueCache* cache_ = nullptr;
+    std::uint64_t put_count_ = 0;
+    std::shared_ptr<const Invalidations> invalidations_;
+  };
+
   ValueCache(std::uint64_t capacity_bytes, std::size_t tracked_range_removals)
       : capacity_bytes_(capacity_bytes), tracked_range_removals_(tracked_range_removals) {}
 
@@ -29,6 +47,8 @@ class ValueCache {
   Layer::Hint& put(std::string_view key, Value value);
   void invalidate_key(std::string_view key);
   void invalidate_range(KeyRange range);
+
+  View create_view() const;
 
   void set_capacity(std::uint64_t capacity_bytes) {
     capacity_bytes_ = capacity_bytes;
@@ -50,6 +70,8 @@ class ValueCache {
     Layer::Hint hint;
     // The entry is unaffected by the first `epoch` range invalidations.
     std::uint64_t epoch = 0;
+    // The cache's put_count_ after `value` was stored.
+    std::uint64_t put_number = 0;
     bool was_referenced = false;
   };
   using EntryPointer = std::unique_ptr<Entry>;
@@ -67,28 +89,42 @@ class ValueCache {
       return left->key == right->key;
     }
   };
-  using Table = absl::flat_hash_set<EntryPointer, Hash, Equal>;
+  struct Table {
+    Entry* find_entry(const HashedKey& key) const;
+
+    // The loop thread holds it to change the set, or an entry's value, epoch or put_number. A View
+    // holds it to read them.
+    mutable std::mutex mutex;
+    absl::flat_hash_set<EntryPointer, Hash, Equal> entries;
+  };
+  struct Invalidations {
+    // True if the entry may be in a range that was invalidated after its epoch.
+    bool cover_entry(const Entry& entry) const;
+
+    // The number of range invalidations so far, and the most recent ones.
+    std::uint64_t epoch = 0;
+    std::deque<KeyRange> ranges;
+  };
 
   Table& get_table(std::uint64_t hash) { return tables_[hash >> 56]; }
+  const Table& get_table(std::uint64_t hash) const { return tables_[hash >> 56]; }
   std::size_t& get_entry_count(std::string_view key) {
     return entry_counts_[key.empty() ? 0 : static_cast<std::uint8_t>(key.front())];
   }
-  Entry* find_entry(const HashedKey& key);
-  bool is_invalidated(const Entry& entry) const;
   void erase_entry(Entry& entry);
   void evict_entries(std::uint64_t required_bytes);
 
   std::uint64_t capacity_bytes_;
   std::size_t tracked_range_removals_;
   std::uint64_t byte_count_ = 0;
-  // The number of range invalidations so far, and the most recent ones.
-  std::uint64_t epoch_ = 0;
-  std::deque<KeyRange> invalidated_ranges_;
+  std::uint64_t put_count_ = 0;
+  // Immutable, because views share it.
+  std::shared_ptr<const Invalidations> invalidations_ = std::make_shared<Invalidations>();
   IntrusiveList<Entry> eviction_queue_;
   // By the first byte of the key. Kinds of keys that are never cached, such as index entries, then
   // cost no table lookup when they are written.
   std::array<std::size_t, 256> entry_counts_{};
-  // Partitioned so that no rehash stalls the loop.
+  // Partitioned so that no rehash stalls the loop, and a View rarely holds the mutex that it needs.
   std::array<Table, 256> tables_;
 };
 

@@ -44,8 +44,9 @@ Result<Value> compute_add(const Arguments& arguments) {
   for (const ValueView value : arguments) {
     if (value.is_nullish()) return Value::make_null();
     if (!value.is_number() && !is_date(value))
-      return arguments.refuse(14, "numbers or dates", value);
-    if (is_date(value) && is_date(sum)) return arguments.refuse(16612, "at most one date", value);
+      return arguments.make_argument_error(14, "numbers or dates", value);
+    if (is_date(value) && is_date(sum))
+      return arguments.make_argument_error(16612, "at most one date", value);
     if (!is_date(value) && !is_date(sum)) {
       sum = compute_widening(ArithmeticOperation::add, sum, value);
       continue;
@@ -65,8 +66,8 @@ Result<Value> compute_subtract(const Arguments& arguments) {
     return compute_widening(ArithmeticOperation::subtract, left, right);
   }
   if (!is_date(left) || (!is_date(right) && !right.is_number())) {
-    return arguments.refuse(14, "numbers or dates",
-                            left.is_number() || is_date(left) ? right : left);
+    return arguments.make_argument_error(14, "numbers or dates",
+                                         left.is_number() || is_date(left) ? right : left);
   }
   ASSIGN_OR_RETURN(const std::int64_t offset,
                    is_date(right) ? right.as_date() : round_to_milliseconds(right));
@@ -80,7 +81,7 @@ Result<Value> compute_multiply(const Arguments& arguments) {
   double double_product = 1;
   for (const ValueView value : arguments) {
     if (value.is_nullish()) return Value::make_null();
-    if (!value.is_number()) return arguments.refuse(14, "numbers", value);
+    if (!value.is_number()) return arguments.make_argument_error(14, "numbers", value);
     product = compute_widening(ArithmeticOperation::multiply, product, value);
     double_product *= value.to_double();
     if (product.view().type() == BsonType::float64) product = Value::make_double(double_product);
@@ -91,10 +92,10 @@ Result<Value> compute_multiply(const Arguments& arguments) {
 // Checks the operands of $divide and $mod.
 Status check_division(const Arguments& arguments, int type_code, int zero_code) {
   for (const ValueView value : arguments) {
-    if (!value.is_number()) return arguments.refuse(type_code, "numbers", value);
+    if (!value.is_number()) return arguments.make_argument_error(type_code, "numbers", value);
   }
   if (arguments[1].is_truthy()) return {};
-  return arguments.refuse(zero_code, "a divisor other than zero", arguments[1]);
+  return arguments.make_argument_error(zero_code, "a divisor other than zero", arguments[1]);
 }
 
 Result<Value> compute_divide(const Arguments& arguments) {
@@ -128,7 +129,8 @@ Result<Value> compute_modulo(const Arguments& arguments) {
 template <Result<Value> (*compute)(const Arguments&)>
 Result<Value> compute_on_number(const Arguments& arguments) {
   if (arguments[0].is_nullish()) return Value::make_null();
-  if (!arguments[0].is_number()) return arguments.refuse(28765, "a number", arguments[0]);
+  if (!arguments[0].is_number())
+    return arguments.make_argument_error(28765, "a number", arguments[0]);
   return compute(arguments);
 }
 
@@ -137,7 +139,7 @@ Result<Value> compute_absolute(const Arguments& arguments) {
   if (is_decimal(number)) return Decimal::from_number(number).get_absolute().to_value();
   if (!number.is_integer()) return Value::make_double(std::abs(number.as_double()));
   if (number.to_int64() == std::numeric_limits<std::int64_t>::min()) {
-    return arguments.refuse(28680, "a number above the minimum long", number);
+    return arguments.make_argument_error(28680, "a number above the minimum long", number);
   }
   return make_integer_of_type(number.type(), std::abs(number.to_int64()));
 }
@@ -153,7 +155,8 @@ Result<Value> compute_integer_bound(const Arguments& arguments) {
 
 Result<Value> compute_square_root(const Arguments& arguments) {
   const ValueView number = arguments[0];
-  if (number.to_double() < 0) return arguments.refuse(28714, "a non-negative number", number);
+  if (number.to_double() < 0)
+    return arguments.make_argument_error(28714, "a non-negative number", number);
   if (is_decimal(number)) return Decimal::from_number(number).get_square_root().to_value();
   return Value::make_double(std::sqrt(number.to_double()));
 }
@@ -161,20 +164,21 @@ Result<Value> compute_square_root(const Arguments& arguments) {
 Result<int> get_rounding_precision(const Arguments& arguments) {
   if (arguments.size() == 1) return 0;
   if (!arguments[1].is_number())
-    return arguments.refuse(16004, "a numeric precision", arguments[1]);
+    return arguments.make_argument_error(16004, "a numeric precision", arguments[1]);
   if (!is_decimal(arguments[1]) && !truncate_to_int64(arguments[1]))
-    return arguments.refuse(31109, "a finite precision", arguments[1]);
+    return arguments.make_argument_error(31109, "a finite precision", arguments[1]);
   const std::optional<std::int32_t> precision = to_exact_int32(arguments[1]);
-  if (!precision) return arguments.refuse(51082, "an integral precision", arguments[1]);
+  if (!precision)
+    return arguments.make_argument_error(51082, "an integral precision", arguments[1]);
   if (*precision >= -20 && *precision <= 100) return *precision;
-  return arguments.refuse(51083, "a precision in [-20, 100]", arguments[1]);
+  return arguments.make_argument_error(51083, "a precision in [-20, 100]", arguments[1]);
 }
 
 template <Decimal::Rounding rounding>
 Result<Value> compute_rounded(const Arguments& arguments) {
   const ValueView number = arguments[0];
   if (!number.is_number() && !number.is_nullish())
-    return arguments.refuse(51081, "a number", number);
+    return arguments.make_argument_error(51081, "a number", number);
   if (arguments.has_nullish()) return Value::make_null();
   ASSIGN_OR_RETURN(const int precision, get_rounding_precision(arguments));
   if (number.is_integer() && precision >= 0) return Value(number);
@@ -187,7 +191,7 @@ Result<Value> compute_rounded(const Arguments& arguments) {
   if (is_decimal(number)) return rounded.to_value();
   if (!number.is_integer()) return Value::make_double(rounded.to_double());
   if (const auto integer = rounded.to_int64()) return make_integer_of_type(number.type(), *integer);
-  return arguments.refuse(51080, "a result in the range of a long", number);
+  return arguments.make_argument_error(51080, "a result in the range of a long", number);
 }
 
 std::optional<std::int64_t> raise_integer(std::int64_t base, std::int64_t exponent) {
@@ -205,10 +209,11 @@ Result<Value> compute_power(const Arguments& arguments) {
   if (arguments.has_nullish()) return Value::make_null();
   const ValueView base = arguments[0];
   const ValueView exponent = arguments[1];
-  if (!base.is_number()) return arguments.refuse(28762, "a numeric base", base);
-  if (!exponent.is_number()) return arguments.refuse(28763, "a numeric exponent", exponent);
+  if (!base.is_number()) return arguments.make_argument_error(28762, "a numeric base", base);
+  if (!exponent.is_number())
+    return arguments.make_argument_error(28763, "a numeric exponent", exponent);
   if (base.to_double() == 0 && exponent.to_double() < 0) {
-    return arguments.refuse(28764, "a non-negative exponent for the base 0", exponent);
+    return arguments.make_argument_error(28764, "a non-negative exponent for the base 0", exponent);
   }
   const BsonType type = get_wider_type(base.type(), exponent.type());
   if (type == BsonType::decimal128) {

@@ -35,12 +35,13 @@ Result<Value> build_array(auto&& elements) {
 Result<std::int64_t> get_int32_argument(const Arguments& arguments, std::size_t index,
                                         int type_code) {
   if (const auto integer = to_exact_int32(arguments[index])) return *integer;
-  return arguments.refuse(arguments[index].is_number() ? type_code + 1 : type_code,
-                          "a 32-bit integer", arguments[index]);
+  return arguments.make_argument_error(arguments[index].is_number() ? type_code + 1 : type_code,
+                                       "a 32-bit integer", arguments[index]);
 }
 
 Result<Value> compute_size(const Arguments& arguments) {
-  if (!arguments[0].is_array()) return arguments.refuse(17124, "an array", arguments[0]);
+  if (!arguments[0].is_array())
+    return arguments.make_argument_error(17124, "an array", arguments[0]);
   return Value::make_int32(static_cast<std::int32_t>(arguments[0].as_document().count_fields()));
 }
 
@@ -52,7 +53,8 @@ Result<Value> compute_is_array(const Arguments& arguments) {
 template <std::int64_t default_index>
 Result<Value> compute_element(const Arguments& arguments) {
   if (arguments.has_nullish()) return Value::make_null();
-  if (!arguments[0].is_array()) return arguments.refuse(28689, "an array", arguments[0]);
+  if (!arguments[0].is_array())
+    return arguments.make_argument_error(28689, "an array", arguments[0]);
   const DocumentView array = arguments[0].as_document();
   ASSIGN_OR_RETURN(std::int64_t index,
                    arguments.size() == 1 ? default_index : get_int32_argument(arguments, 1, 28690));
@@ -64,14 +66,15 @@ Result<Value> compute_concatenation(const Arguments& arguments) {
   document::Builder result = document::Builder::make_array();
   for (const ValueView array : arguments) {
     if (array.is_nullish()) return Value::make_null();
-    if (!array.is_array()) return arguments.refuse(28664, "arrays", array);
+    if (!array.is_array()) return arguments.make_argument_error(28664, "arrays", array);
     RETURN_IF_ERROR(check_value_size(result.append_fields(array.as_document()).size()));
   }
   return Value::make_array(result.finish());
 }
 
 Result<Value> compute_in(const Arguments& arguments) {
-  if (!arguments[1].is_array()) return arguments.refuse(40081, "an array", arguments[1]);
+  if (!arguments[1].is_array())
+    return arguments.make_argument_error(40081, "an array", arguments[1]);
   return Value::make_boolean(std::ranges::any_of(
       arguments[1].as_document(),
       [&](const Field& field) { return document::are_values_equal(field.value, arguments[0]); }));
@@ -79,7 +82,8 @@ Result<Value> compute_in(const Arguments& arguments) {
 
 Result<Value> compute_index_of(const Arguments& arguments) {
   if (arguments[0].is_nullish()) return Value::make_null();
-  if (!arguments[0].is_array()) return arguments.refuse(40090, "an array", arguments[0]);
+  if (!arguments[0].is_array())
+    return arguments.make_argument_error(40090, "an array", arguments[0]);
   ASSIGN_OR_RETURN(const auto range, get_search_range(arguments));
   const std::vector<ValueView> elements = get_elements(arguments[0]);
   for (std::size_t index = range.first; index < std::min(range.second, elements.size()); ++index) {
@@ -92,7 +96,8 @@ Result<Value> compute_index_of(const Arguments& arguments) {
 
 Result<Value> compute_slice(const Arguments& arguments) {
   if (arguments[0].is_nullish() || arguments[1].is_nullish()) return Value::make_null();
-  if (!arguments[0].is_array()) return arguments.refuse(28724, "an array", arguments[0]);
+  if (!arguments[0].is_array())
+    return arguments.make_argument_error(28724, "an array", arguments[0]);
   ASSIGN_OR_RETURN(std::int64_t start, get_int32_argument(arguments, 1, 28725));
   std::int64_t count = std::abs(start);
   if (arguments.size() == 2) {
@@ -100,14 +105,15 @@ Result<Value> compute_slice(const Arguments& arguments) {
   } else {
     if (arguments[2].is_nullish()) return Value::make_null();
     ASSIGN_OR_RETURN(count, get_int32_argument(arguments, 2, 28727));
-    if (count <= 0) return arguments.refuse(28729, "a positive count", arguments[2]);
+    if (count <= 0) return arguments.make_argument_error(28729, "a positive count", arguments[2]);
   }
   return slice_array(arguments[0].as_document(), start, count);
 }
 
 Result<Value> compute_reverse(const Arguments& arguments) {
   if (arguments.has_nullish()) return Value::make_null();
-  if (!arguments[0].is_array()) return arguments.refuse(34435, "an array", arguments[0]);
+  if (!arguments[0].is_array())
+    return arguments.make_argument_error(34435, "an array", arguments[0]);
   const std::vector<ValueView> elements = get_elements(arguments[0]);
   return build_array(std::vector(elements.rbegin(), elements.rend()));
 }
@@ -117,7 +123,8 @@ Result<Value> compute_range(const Arguments& arguments) {
   ASSIGN_OR_RETURN(const std::int64_t end, get_int32_argument(arguments, 1, 34445));
   ASSIGN_OR_RETURN(const std::int64_t step,
                    arguments.size() == 2 ? 1 : get_int32_argument(arguments, 2, 34447));
-  if (step == 0) return arguments.refuse(34449, "a step other than zero", arguments[2]);
+  if (step == 0)
+    return arguments.make_argument_error(34449, "a step other than zero", arguments[2]);
   constexpr std::int64_t element_bytes = 16;
   const std::int64_t count = std::max<std::int64_t>(0, (end - start) / step);
   RETURN_IF_ERROR(check_value_size(static_cast<std::size_t>(count * element_bytes)));
@@ -131,7 +138,7 @@ Result<Value> compute_range(const Arguments& arguments) {
 template <bool requires_all>
 Result<Value> compute_elements_true(const Arguments& arguments) {
   if (!arguments[0].is_array()) {
-    return arguments.refuse(requires_all ? 17040 : 17041, "an array", arguments[0]);
+    return arguments.make_argument_error(requires_all ? 17040 : 17041, "an array", arguments[0]);
   }
   const std::vector<ValueView> elements = get_elements(arguments[0]);
   return Value::make_boolean(requires_all ? std::ranges::all_of(elements, &ValueView::is_truthy)
@@ -142,7 +149,7 @@ Result<Value> compute_union(const Arguments& arguments) {
   ValueSet result;
   for (const ValueView array : arguments) {
     if (array.is_nullish()) return Value::make_null();
-    if (!array.is_array()) return arguments.refuse(17043, "arrays", array);
+    if (!array.is_array()) return arguments.make_argument_error(17043, "arrays", array);
     result.merge(get_element_set(array));
   }
   return build_array(result);
@@ -152,7 +159,7 @@ Result<Value> compute_intersection(const Arguments& arguments) {
   std::optional<ValueSet> result;
   for (const ValueView array : arguments) {
     if (array.is_nullish()) return Value::make_null();
-    if (!array.is_array()) return arguments.refuse(17047, "arrays", array);
+    if (!array.is_array()) return arguments.make_argument_error(17047, "arrays", array);
     const ValueSet members = get_element_set(array);
     if (!result) result = members;
     std::erase_if(*result, [&](ValueView value) { return !members.contains(value); });
@@ -162,8 +169,8 @@ Result<Value> compute_intersection(const Arguments& arguments) {
 
 Result<Value> compute_difference(const Arguments& arguments) {
   if (arguments.has_nullish()) return Value::make_null();
-  if (!arguments[0].is_array()) return arguments.refuse(17048, "arrays", arguments[0]);
-  if (!arguments[1].is_array()) return arguments.refuse(17049, "arrays", arguments[1]);
+  if (!arguments[0].is_array()) return arguments.make_argument_error(17048, "arrays", arguments[0]);
+  if (!arguments[1].is_array()) return arguments.make_argument_error(17049, "arrays", arguments[1]);
   ValueSet excluded = get_element_set(arguments[1]);
   std::vector<ValueView> result;
   for (const Field& element : arguments[0].as_document()) {
@@ -178,14 +185,14 @@ bool is_subset(ValueView subset, ValueView superset) {
 }
 
 Result<Value> compute_is_subset(const Arguments& arguments) {
-  if (!arguments[0].is_array()) return arguments.refuse(17046, "arrays", arguments[0]);
-  if (!arguments[1].is_array()) return arguments.refuse(17042, "arrays", arguments[1]);
+  if (!arguments[0].is_array()) return arguments.make_argument_error(17046, "arrays", arguments[0]);
+  if (!arguments[1].is_array()) return arguments.make_argument_error(17042, "arrays", arguments[1]);
   return Value::make_boolean(is_subset(arguments[0], arguments[1]));
 }
 
 Result<Value> compute_set_equality(const Arguments& arguments) {
   for (const ValueView array : arguments) {
-    if (!array.is_array()) return arguments.refuse(17044, "arrays", array);
+    if (!array.is_array()) return arguments.make_argument_error(17044, "arrays", array);
     if (!is_subset(array, arguments[0]) || !is_subset(arguments[0], array)) {
       return Value::make_boolean(false);
     }
@@ -236,7 +243,8 @@ Result<std::pair<std::size_t, std::size_t>> get_search_range(const Arguments& ar
   for (std::size_t index = 2; index < arguments.size(); ++index) {
     const std::optional<std::int32_t> bound = to_exact_int32(arguments[index]);
     if (bound.value_or(-1) < 0) {
-      return arguments.refuse(bound ? 40097 : 40096, "a non-negative integer", arguments[index]);
+      return arguments.make_argument_error(bound ? 40097 : 40096, "a non-negative integer",
+                                           arguments[index]);
     }
     range[index - 2] = static_cast<std::size_t>(*bound);
   }

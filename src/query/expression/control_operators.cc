@@ -85,7 +85,7 @@ Result<Value> evaluate_let(const Expression& call, Scope& scope) {
 Result<Value> evaluate_input(const Expression& call, Scope& scope, int code) {
   ASSIGN_OR_RETURN(Value input, evaluate_value(call.children.front(), scope));
   if (input.view().is_array() || input.view().is_nullish()) return input;
-  return Arguments(call, {}).refuse(code, "an array as input", input);
+  return Arguments(call, {}).make_argument_error(code, "an array as input", input);
 }
 
 Result<Value> evaluate_map(const Expression& call, Scope& scope) {
@@ -107,7 +107,8 @@ Result<Value> evaluate_filter(const Expression& call, Scope& scope) {
   std::optional<std::int32_t> remaining_count =
       limit.view().is_nullish() ? std::numeric_limits<std::int32_t>::max() : to_exact_int32(limit);
   if (remaining_count.value_or(0) <= 0) {
-    return Arguments(call, {}).refuse(remaining_count ? 327392 : 327391, "a positive limit", limit);
+    return Arguments(call, {}).make_argument_error(remaining_count ? 327392 : 327391,
+                                                   "a positive limit", limit);
   }
   document::Builder results = document::Builder::make_array();
   for (const Field& element : input.view().as_document()) {

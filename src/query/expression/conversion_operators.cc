@@ -144,7 +144,8 @@ Result<Value> compute_conversion(const Arguments& arguments) {
 Result<Value> compute_convert(const Arguments& arguments) {
   const std::optional<BsonType> type = parse_type_operand(arguments[1]);
   if (!type && !arguments[1].is_nullish()) {
-    return arguments.refuse(arguments[1].is_string() ? 2 : 9, "a type as 'to'", arguments[1]);
+    return arguments.make_argument_error(arguments[1].is_string() ? 2 : 9, "a type as 'to'",
+                                         arguments[1]);
   }
   if (arguments[0].is_nullish() && arguments.is_given(3)) return Value(arguments[3]);
   if (!type) return Value::make_null();

@@ -45,21 +45,21 @@ std::int64_t divide_down(std::int64_t dividend, std::int64_t divisor) {
 Result<absl::TimeZone> get_zone(const Arguments& arguments, std::size_t index) {
   if (!arguments.is_given(index)) return absl::UTCTimeZone();
   if (!arguments[index].is_string())
-    return arguments.refuse(40517, "a string timezone", arguments[index]);
+    return arguments.make_argument_error(40517, "a string timezone", arguments[index]);
   return parse_time_zone(arguments[index].as_string());
 }
 
 Result<TimeUnit> get_unit(const Arguments& arguments, ValueView name) {
-  if (!name.is_string()) return arguments.refuse(5439013, "a string as unit", name);
+  if (!name.is_string()) return arguments.make_argument_error(5439013, "a string as unit", name);
   if (const TimeUnit* unit = find_by_name(time_units, name.as_string())) return *unit;
-  return arguments.refuse(9, "a time unit", name);
+  return arguments.make_argument_error(9, "a time unit", name);
 }
 
 Result<std::int64_t> get_date(const Arguments& arguments, ValueView value, int code) {
   const Result<std::int64_t> date = coerce_to_date(value);
-  if (!date.ok()) return arguments.refuse(code, "a date", value);
+  if (!date.ok()) return arguments.make_argument_error(code, "a date", value);
   if (*date > -max_date_ms && *date < max_date_ms) return *date;
-  return arguments.refuse(15, "a date within 300,000 years", value);
+  return arguments.make_argument_error(15, "a date within 300,000 years", value);
 }
 
 // Returns the day from which bins of `unit` are counted; for weeks, the next start of a week.
@@ -68,13 +68,14 @@ Result<absl::CivilDay> get_first_day(const Arguments& arguments, TimeUnit unit, 
       {"saturday", "sunday", "monday", "tuesday", "wednesday", "thursday", "friday"});
   if (!unit.is_week()) return reference_day;
   if (!arguments.is_given(index)) return reference_day + 1;
-  if (!arguments[index].is_string()) return arguments.refuse(5439015, "a string", arguments[index]);
+  if (!arguments[index].is_string())
+    return arguments.make_argument_error(5439015, "a string", arguments[index]);
   const std::string name = absl::AsciiStrToLower(std::string(arguments[index].as_string()));
   for (std::size_t day = 0; day < names.size(); ++day) {
     if (name == names[day] || name == names[day].substr(0, 3))
       return reference_day + static_cast<int>(day);
   }
-  return arguments.refuse(5439016, "a day of the week", arguments[index]);
+  return arguments.make_argument_error(5439016, "a day of the week", arguments[index]);
 }
 
 // Returns the number of whole units from the start of `first_day` to `unix_ms`.
@@ -127,7 +128,7 @@ Result<Value> compute_field(const Arguments& arguments) {
 Result<Value> compute_to_string(const Arguments& arguments) {
   const ValueView format = arguments[1];
   if (!format.is_string() && !format.is_nullish())
-    return arguments.refuse(18533, "a string format", format);
+    return arguments.make_argument_error(18533, "a string format", format);
   const bool has_null_zone = arguments.is_given(2) && arguments[2].is_nullish();
   ASSIGN_OR_RETURN(const absl::TimeZone zone,
                    has_null_zone ? absl::UTCTimeZone() : get_zone(arguments, 2));
@@ -150,9 +151,9 @@ Result<Value> compute_add(const Arguments& arguments) {
   ASSIGN_OR_RETURN(const std::int64_t date, get_date(arguments, arguments[0], 5166403));
   ASSIGN_OR_RETURN(const TimeUnit unit, get_unit(arguments, arguments[1]));
   const std::optional<std::int64_t> amount = arguments[2].to_exact_int64();
-  if (!amount) return arguments.refuse(5166405, "an integer amount", arguments[2]);
+  if (!amount) return arguments.make_argument_error(5166405, "an integer amount", arguments[2]);
   const std::optional<std::int64_t> count = scale_amount(*amount, unit);
-  if (!count) return arguments.refuse(5976500, "a smaller amount", arguments[2]);
+  if (!count) return arguments.make_argument_error(5976500, "a smaller amount", arguments[2]);
   return Value::make_date(add_base_units(date, zone, unit.base, sign * *count));
 }
 
@@ -178,7 +179,8 @@ Result<Value> compute_truncation(const Arguments& arguments) {
   const auto bin_size = arguments.is_given(2) ? arguments[2].to_exact_int64() : 1;
   const std::optional<std::int64_t> base_count = scale_amount(bin_size.value_or(0), unit);
   if (base_count.value_or(0) <= 0) {
-    return arguments.refuse(bin_size ? 5439018 : 5439017, "a positive binSize", arguments[2]);
+    return arguments.make_argument_error(bin_size ? 5439018 : 5439017, "a positive binSize",
+                                         arguments[2]);
   }
   const std::int64_t bin_index = count_units(date, zone, {unit.base, *base_count}, first_day);
   const std::int64_t origin = LocalTime(date, zone).convert_to_unix_ms(first_day);

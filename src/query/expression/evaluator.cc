@@ -115,7 +115,8 @@ bool Arguments::has_nullish() const {
   return false;
 }
 
-Error Arguments::refuse(int code, std::string_view requirement, ValueView value) const {
+Error Arguments::make_argument_error(int code, std::string_view requirement,
+                                     ValueView value) const {
   return make_error(ErrorCode{code}, "{} requires {}, found {}", get_operator_name(), requirement,
                     document::format_value(value));
 }

@@ -46,7 +46,8 @@ Result<Value> compute_merge(const Arguments& arguments) {
 
 Result<Value> compute_object_to_array(const Arguments& arguments) {
   if (arguments.has_nullish()) return Value::make_null();
-  if (!arguments[0].is_document()) return arguments.refuse(40390, "a document", arguments[0]);
+  if (!arguments[0].is_document())
+    return arguments.make_argument_error(40390, "a document", arguments[0]);
   document::Builder pairs = document::Builder::make_array();
   for (const auto& [name, value] : arguments[0].as_document()) {
     pairs.begin_document("").append_string("k", name).append_value("v", value).end_nested();
@@ -59,28 +60,34 @@ Result<Value> compute_object_to_array(const Arguments& arguments) {
 Result<Field> get_pair(const Arguments& arguments, ValueView pair) {
   const DocumentView parts = pair.as_document();
   const bool is_array = pair.is_array();
-  if (parts.count_fields() != 2) return arguments.refuse(is_array ? 40397 : 40392, "pairs", pair);
+  if (parts.count_fields() != 2)
+    return arguments.make_argument_error(is_array ? 40397 : 40392, "pairs", pair);
   const ValueView name = parts.get(is_array ? "0" : "k");
   const ValueView value = parts.get(is_array ? "1" : "v");
-  if (name.is_missing() || value.is_missing()) return arguments.refuse(40393, "'k' and 'v'", pair);
-  if (!name.is_string()) return arguments.refuse(is_array ? 40395 : 40394, "string keys", name);
+  if (name.is_missing() || value.is_missing())
+    return arguments.make_argument_error(40393, "'k' and 'v'", pair);
+  if (!name.is_string())
+    return arguments.make_argument_error(is_array ? 40395 : 40394, "string keys", name);
   if (!is_field_name(name)) {
-    return arguments.refuse(is_array ? 4940400 : 4940401, "keys without null bytes", name);
+    return arguments.make_argument_error(is_array ? 4940400 : 4940401, "keys without null bytes",
+                                         name);
   }
   return Field{name.as_string(), value};
 }
 
 Result<Value> compute_array_to_object(const Arguments& arguments) {
   if (arguments.has_nullish()) return Value::make_null();
-  if (!arguments[0].is_array()) return arguments.refuse(40386, "an array", arguments[0]);
+  if (!arguments[0].is_array())
+    return arguments.make_argument_error(40386, "an array", arguments[0]);
   const ValueView first = arguments[0].as_document().get_first_field().value;
   FieldList fields;
   for (const auto& [index, pair] : arguments[0].as_document()) {
     if (!pair.is_container() && pair.type() == first.type()) {
-      return arguments.refuse(40398, "arrays or documents as elements", pair);
+      return arguments.make_argument_error(40398, "arrays or documents as elements", pair);
     }
     if (pair.type() != first.type()) {
-      return arguments.refuse(first.is_array() ? 40396 : 40391, "elements of one form", pair);
+      return arguments.make_argument_error(first.is_array() ? 40396 : 40391, "elements of one form",
+                                           pair);
     }
     ASSIGN_OR_RETURN(const Field field, get_pair(arguments, pair));
     fields.set_field(field);
@@ -90,7 +97,7 @@ Result<Value> compute_array_to_object(const Arguments& arguments) {
 
 Result<Value> compute_get_field(const Arguments& arguments) {
   if (!arguments[0].is_string())
-    return arguments.refuse(5654602, "a string as field", arguments[0]);
+    return arguments.make_argument_error(5654602, "a string as field", arguments[0]);
   if (arguments[1].is_document())
     return Value(arguments[1].as_document().get(arguments[0].as_string()));
   return arguments[1].is_nullish() && !arguments[1].is_missing() ? Value::make_null() : Value();
@@ -98,9 +105,11 @@ Result<Value> compute_get_field(const Arguments& arguments) {
 
 // $setField, or without a value $unsetField.
 Result<Value> compute_set_field(const Arguments& arguments) {
-  if (!is_field_name(arguments[0])) return arguments.refuse(4161107, "a field name", arguments[0]);
+  if (!is_field_name(arguments[0]))
+    return arguments.make_argument_error(4161107, "a field name", arguments[0]);
   if (arguments[1].is_nullish()) return Value::make_null();
-  if (!arguments[1].is_document()) return arguments.refuse(4161105, "a document", arguments[1]);
+  if (!arguments[1].is_document())
+    return arguments.make_argument_error(4161105, "a document", arguments[1]);
   FieldList fields;
   fields.set_fields(arguments[1].as_document());
   fields.set_field({arguments[0].as_string(), arguments.is_given(2) ? arguments[2] : ValueView()});
@@ -109,7 +118,8 @@ Result<Value> compute_set_field(const Arguments& arguments) {
 
 Result<Value> compute_bson_size(const Arguments& arguments) {
   if (arguments.has_nullish()) return Value::make_null();
-  if (!arguments[0].is_document()) return arguments.refuse(31393, "a document", arguments[0]);
+  if (!arguments[0].is_document())
+    return arguments.make_argument_error(31393, "a document", arguments[0]);
   return Value::make_int32(static_cast<std::int32_t>(arguments[0].payload().size()));
 }
 

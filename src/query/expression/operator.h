@@ -48,7 +48,7 @@ class Arguments {
   bool has_nullish() const;
 
   // Returns "<operator> requires <requirement>, found <value>" with MongoDB's numeric `code`.
-  Error refuse(int code, std::string_view requirement, ValueView value) const;
+  Error make_argument_error(int code, std::string_view requirement, ValueView value) const;
 
  private:
   const Expression& call_;

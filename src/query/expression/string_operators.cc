@@ -40,7 +40,7 @@ Result<Value> compute_concatenation(const Arguments& arguments) {
   std::string text;
   for (const ValueView value : arguments) {
     if (value.is_nullish()) return Value::make_null();
-    if (!value.is_string()) return arguments.refuse(16702, "strings", value);
+    if (!value.is_string()) return arguments.make_argument_error(16702, "strings", value);
     RETURN_IF_ERROR(check_value_size(text.append(value.as_string()).size()));
   }
   return Value::make_string(text);
@@ -63,7 +63,7 @@ Result<Value> compute_caseless_order(const Arguments& arguments) {
 template <bool counts_bytes>
 Result<Value> compute_length(const Arguments& arguments) {
   if (!arguments[0].is_string()) {
-    return arguments.refuse(counts_bytes ? 34473 : 34471, "a string", arguments[0]);
+    return arguments.make_argument_error(counts_bytes ? 34473 : 34471, "a string", arguments[0]);
   }
   const std::string_view text = arguments[0].as_string();
   return Value::make_int32(counts_bytes ? static_cast<std::int32_t>(text.size())
@@ -74,8 +74,8 @@ Result<Value> compute_byte_substring(const Arguments& arguments) {
   ASSIGN_OR_RETURN(const std::string text, coerce_to_string(arguments[0]));
   for (const std::size_t index : {1U, 2U}) {
     if (arguments[index].is_number()) continue;
-    return arguments.refuse(index == 1 ? 16034 : 16035, "a numeric index and length",
-                            arguments[index]);
+    return arguments.make_argument_error(index == 1 ? 16034 : 16035, "a numeric index and length",
+                                         arguments[index]);
   }
   // MongoDB treats a decimal outside the range of int64 as a negative number.
   const auto to_integer = [](ValueView number) {
@@ -84,13 +84,15 @@ Result<Value> compute_byte_substring(const Arguments& arguments) {
   };
   const std::optional<std::int64_t> start = to_integer(arguments[1]);
   const std::optional<std::int64_t> length = to_integer(arguments[2]);
-  if (start.value_or(0) < 0) return arguments.refuse(50752, "a non-negative index", arguments[1]);
-  if (!start || !length) return arguments.refuse(31109, "finite numbers", arguments[start ? 2 : 1]);
+  if (start.value_or(0) < 0)
+    return arguments.make_argument_error(50752, "a non-negative index", arguments[1]);
+  if (!start || !length)
+    return arguments.make_argument_error(31109, "finite numbers", arguments[start ? 2 : 1]);
   const std::size_t offset = std::min(static_cast<std::size_t>(*start), text.size());
   const std::string result = text.substr(offset, static_cast<std::size_t>(*length));
   if (is_continuation_byte(text[offset]) || is_continuation_byte(text[offset + result.size()])) {
-    return arguments.refuse(is_continuation_byte(text[offset]) ? 28656 : 28657,
-                            "a range of whole UTF-8 characters", arguments[0]);
+    return arguments.make_argument_error(is_continuation_byte(text[offset]) ? 28656 : 28657,
+                                         "a range of whole UTF-8 characters", arguments[0]);
   }
   return Value::make_string(result);
 }
@@ -100,11 +102,14 @@ Result<Value> compute_code_point_substring(const Arguments& arguments) {
   const std::optional<std::int32_t> start = to_exact_int32(arguments[1]);
   const std::optional<std::int32_t> length = to_exact_int32(arguments[2]);
   if (!start)
-    return arguments.refuse(arguments[1].is_number() ? 34451 : 34450, "an integer", arguments[1]);
+    return arguments.make_argument_error(arguments[1].is_number() ? 34451 : 34450, "an integer",
+                                         arguments[1]);
   if (!length)
-    return arguments.refuse(arguments[2].is_number() ? 34453 : 34452, "an integer", arguments[2]);
-  if (*length < 0) return arguments.refuse(34454, "a non-negative length", arguments[2]);
-  if (*start < 0) return arguments.refuse(34455, "a non-negative index", arguments[1]);
+    return arguments.make_argument_error(arguments[2].is_number() ? 34453 : 34452, "an integer",
+                                         arguments[2]);
+  if (*length < 0)
+    return arguments.make_argument_error(34454, "a non-negative length", arguments[2]);
+  if (*start < 0) return arguments.make_argument_error(34455, "a non-negative index", arguments[1]);
   const std::string rest = text.substr(find_code_point(text, static_cast<std::size_t>(*start)));
   return Value::make_string(
       rest.substr(0, find_code_point(rest, static_cast<std::size_t>(*length))));
@@ -116,7 +121,8 @@ Result<Value> compute_index_of(const Arguments& arguments) {
   for (const int index : {0, 1}) {
     const ValueView value = arguments[static_cast<std::size_t>(index)];
     if (!value.is_string())
-      return arguments.refuse((counts_bytes ? 40091 : 40093) + index, "strings", value);
+      return arguments.make_argument_error((counts_bytes ? 40091 : 40093) + index, "strings",
+                                           value);
   }
   ASSIGN_OR_RETURN(auto range, get_search_range(arguments));
   const std::string_view text = arguments[0].as_string();
@@ -135,11 +141,14 @@ Result<Value> compute_index_of(const Arguments& arguments) {
 
 Result<Value> compute_split(const Arguments& arguments) {
   if (arguments.has_nullish()) return Value::make_null();
-  if (!arguments[0].is_string()) return arguments.refuse(40085, "a string", arguments[0]);
-  if (!arguments[1].is_string()) return arguments.refuse(40086, "a string separator", arguments[1]);
+  if (!arguments[0].is_string())
+    return arguments.make_argument_error(40085, "a string", arguments[0]);
+  if (!arguments[1].is_string())
+    return arguments.make_argument_error(40086, "a string separator", arguments[1]);
   const std::string_view text = arguments[0].as_string();
   const std::string_view separator = arguments[1].as_string();
-  if (separator.empty()) return arguments.refuse(40087, "a non-empty separator", arguments[1]);
+  if (separator.empty())
+    return arguments.make_argument_error(40087, "a non-empty separator", arguments[1]);
   document::Builder parts = document::Builder::make_array();
   for (std::size_t start = 0; start <= text.size();) {
     const std::size_t end = std::min(find_text(text, separator, start), text.size());
@@ -156,10 +165,11 @@ Result<Value> compute_trim(const Arguments& arguments) {
   constexpr std::string_view whitespace =
       "\0 \t\n\v\f\r\u00A0\u1680\u2000\u2001\u2002\u2003\u2004\u2005\u2006\u2007\u2008\u2009\u200A"sv;
   if (arguments[0].is_nullish()) return Value::make_null();
-  if (!arguments[0].is_string()) return arguments.refuse(50699, "a string", arguments[0]);
+  if (!arguments[0].is_string())
+    return arguments.make_argument_error(50699, "a string", arguments[0]);
   if (arguments.has_nullish()) return Value::make_null();
   if (arguments.is_given(1) && !arguments[1].is_string()) {
-    return arguments.refuse(50700, "a string as chars", arguments[1]);
+    return arguments.make_argument_error(50700, "a string as chars", arguments[1]);
   }
   std::set<std::string_view> trimmed;
   for (auto rest = arguments.is_given(1) ? arguments[1].as_string() : whitespace; !rest.empty();) {
@@ -182,7 +192,8 @@ template <bool replaces_all>
 Result<Value> compute_replace(const Arguments& arguments) {
   int code = 51746;
   for (const ValueView value : arguments) {
-    if (!value.is_string() && !value.is_nullish()) return arguments.refuse(code, "strings", value);
+    if (!value.is_string() && !value.is_nullish())
+      return arguments.make_argument_error(code, "strings", value);
     --code;
   }
   if (arguments.has_nullish()) return Value::make_null();
@@ -205,16 +216,18 @@ Result<Value> compute_regex_match(const Arguments& arguments) {
   const ValueView options = arguments[2];
   const bool is_literal = regex.type() == BsonType::regex;
   if (!is_literal && !regex.is_string() && !regex.is_nullish()) {
-    return arguments.refuse(51105, "a string or a regex as regex", regex);
+    return arguments.make_argument_error(51105, "a string or a regex as regex", regex);
   }
   if (!options.is_string() && !options.is_nullish())
-    return arguments.refuse(51106, "string options", options);
+    return arguments.make_argument_error(51106, "string options", options);
   std::string_view letters = is_literal ? regex.get_regex_options() : "";
   if (options.is_string()) {
-    if (!letters.empty()) return arguments.refuse(51107, "options in only one place", options);
+    if (!letters.empty())
+      return arguments.make_argument_error(51107, "options in only one place", options);
     letters = options.as_string();
   }
-  if (!input.is_string() && !input.is_nullish()) return arguments.refuse(51104, "a string", input);
+  if (!input.is_string() && !input.is_nullish())
+    return arguments.make_argument_error(51104, "a string", input);
   if (input.is_nullish() || regex.is_nullish()) return Value::make_boolean(false);
   ASSIGN_OR_RETURN(
       const Regex compiled,

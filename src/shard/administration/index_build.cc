@@ -98,8 +98,8 @@ class IndexBuild {
     const MatchBatch::Consumer consume = std::bind_front(&EntryCollector::add_document, &collector);
     while (!cursor.is_complete()) {
       MatchBatch batch(consume);
-      CO_RETURN_IF_ERROR(
-          co_await batch.read_batch(context_, cursor, context_.options.index_build_documents, no_deadline));
+      CO_RETURN_IF_ERROR(co_await batch.read_batch(
+          context_, cursor, context_.options.index_build_documents, no_deadline));
       // The previous entry has been committing during the read.
       CO_RETURN_IF_ERROR(co_await transaction_.wait_for_commit());
       const Transaction::Step fill = [&] { return stage_entries(indexes, batch, collector); };
@@ -147,7 +147,8 @@ class IndexBuild {
     return {};
   }
 
-  Status stage_entries(std::span<const Index> indexes, const MatchBatch& batch, EntryCollector& collector) {
+  Status stage_entries(std::span<const Index> indexes, const MatchBatch& batch,
+                       EntryCollector& collector) {
     ASSIGN_OR_RETURN(const Collection* collection, find_collection());
     const Schema& schema = *collection->schema;
     ASSIGN_OR_RETURN(const MatchBatch::Matches documents, batch.get_latest_matches());

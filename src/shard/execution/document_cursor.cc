@@ -45,7 +45,8 @@ void DocumentCursor::set_position(std::string position) {
 Task<Status> DocumentCursor::read_batch(ShardContext& context, const Visitor& visitor,
                                         MonotonicTime deadline) {
   remaining_before_batch_ = remaining_;
-  Batch batch{.store = context.store, .snapshot = context.store.get_snapshot(),
+  Batch batch{.store = context.store,
+              .snapshot = context.store.get_snapshot(),
               .visitor = visitor,
               .max_bytes = context.options.scan_batch_bytes,
               .max_entries = context.options.inline_scan_entries};
@@ -186,8 +187,7 @@ Status DocumentCursor::visit_index_entry(Batch& batch, std::string_view key,
     batch.is_ended = !should_continue;
     return {};
   }
-  ASSIGN_OR_RETURN(const storage::Value document,
-                   fetch_document(batch, document_key));
+  ASSIGN_OR_RETURN(const storage::Value document, fetch_document(batch, document_key));
   if (!document) {
     return make_error(ErrorCode::internal_error, "index {} of {} names the absent document 0x{}",
                       plan_.index->get_id(), schema_->name, to_hex(document_key));

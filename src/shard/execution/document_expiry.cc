@@ -43,7 +43,8 @@ Task<Status> run_pass(ShardContext& context, const ExpiryPass& pass) {
                                            std::move(matcher), plan_request));
   while (!cursor.is_complete()) {
     MatchBatch batch;
-    CO_RETURN_IF_ERROR(co_await batch.read_batch(context, cursor, context.options.slice_documents, no_deadline));
+    CO_RETURN_IF_ERROR(
+        co_await batch.read_batch(context, cursor, context.options.slice_documents, no_deadline));
     Transaction transaction(context);
     const Transaction::Step step = [&] {
       return delete_matches(transaction, pass, batch, shard_version);

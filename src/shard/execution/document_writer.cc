@@ -94,7 +94,8 @@ IndexEntry parse_index_entry(std::string_view key, std::string_view value) {
   return {key.substr(0, index_key_size), key.substr(index_key_size)};
 }
 
-std::string make_index_entry_key(const Schema& schema, const Index& index, const IndexEntry& entry) {
+std::string make_index_entry_key(const Schema& schema, const Index& index,
+                                 const IndexEntry& entry) {
   std::string key;
   key.reserve(schema.indexes_prefix.size() + sizeof(index.get_id()) + entry.index_key.size() +
               entry.document_key.size());

@@ -66,7 +66,8 @@ Result<std::optional<FirstMatchSearch::Match>> FirstMatchSearch::evaluate(
 Task<Status> FirstMatchSearch::read_batch(ShardContext& context, MonotonicTime deadline) {
   return batch_.read_batch(context, *cursor_,
                            cursor_->get_plan().is_sorted ? sorted_batch_matches
-                                                         : std::numeric_limits<std::size_t>::max(), deadline);
+                                                         : std::numeric_limits<std::size_t>::max(),
+                           deadline);
 }
 
 }  // namespace waybill::shard

@@ -23,11 +23,12 @@ class MatchBatch {
 
   // Reads the next batch of `cursor`, which must outlive this object. See
   // DocumentCursor::read_batch for `deadline`.
-  Task<Status> read_batch(ShardContext& context, DocumentCursor& cursor, std::size_t max_matches, MonotonicTime deadline);
-  bool is_read() const { return cursor_ != nullptr; }
-  // Requires is_read(). Also returns the error of a filter that failed on a scanned document.
+  Task<Status> read_batch(ShardContext& context, DocumentCursor& cursor, std::size_t max_matches,
+                          MonotonicTime deadline);
+  // These two require a batch. This one also returns the error of a filter that failed on a scanned
+  // document.
   Result<Matches> get_latest_matches() const;
-  // True if the document may differ from the scanned one. Requires is_read().
+  // True if the document may differ from the scanned one.
   bool is_changed(std::string_view key) const;
 
  private:

@@ -42,7 +42,8 @@ class MultiWrite {
       if (result_) co_return *std::move(result_);
       const std::size_t max_matches = is_in_key_order() ? context_.options.slice_documents
                                                         : std::numeric_limits<std::size_t>::max();
-      CO_RETURN_IF_ERROR(co_await batch_.read_batch(context_, *cursor_, max_matches, command_.get_deadline()));
+      CO_RETURN_IF_ERROR(
+          co_await batch_.read_batch(context_, *cursor_, max_matches, command_.get_deadline()));
     }
   }
 

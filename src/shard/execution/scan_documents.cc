@@ -66,7 +66,7 @@ Task<Result<messages::ScanReply>> scan_documents(ShardContext& context,
   std::string first_key;
   const DocumentCursor::Visitor visitor = [&](std::string_view key, std::string_view document) {
     if (first_key.empty()) first_key = key;
-    return output.add_match(key, document);
+    return output.add_match(document);
   };
   // The batch's snapshot is the state that admit_request checked: nothing has suspended since.
   CO_RETURN_IF_ERROR(co_await cursor.read_batch(context, visitor, deadline));

@@ -18,7 +18,7 @@ std::size_t lower_limit(std::size_t limit, std::size_t requested) {
 Result<ScanOutput> ScanOutput::compile(const messages::ScanRequest& request,
                                        const query::QueryContext& context, const Options& options,
                                        bool is_sorted) {
-  ScanOutput output(request);
+  ScanOutput output;
   output.is_sorted_ = is_sorted;
   output.max_bytes_ = options.scan_batch_bytes;
   if (!request.stages().empty()) {
@@ -37,13 +37,13 @@ Result<ScanOutput> ScanOutput::compile(const messages::ScanRequest& request,
   return output;
 }
 
-Result<bool> ScanOutput::add_match(std::string_view key, std::string_view document) {
+Result<bool> ScanOutput::add_match(std::string_view document) {
   if (pipeline_) return push_to_pipeline(document);
   ASSIGN_OR_RETURN(std::string sort_key, sort_.get_sort_key(DocumentView(document)));
-  if (!is_sorted_) return add_unsorted_match(std::move(sort_key), key, document);
+  if (!is_sorted_) return add_unsorted_match(std::move(sort_key), document);
   ASSIGN_OR_RETURN(std::string projected, projection_.apply(DocumentView(document)));
   byte_count_ += projected.size();
-  add_row(std::move(sort_key), key, std::move(projected));
+  add_row(std::move(sort_key), std::move(projected));
   return byte_count_ < max_bytes_ && std::cmp_less(reply_.documents_size(), max_documents_);
 }
 
@@ -57,28 +57,26 @@ Result<bool> ScanOutput::push_to_pipeline(std::string_view document) {
   return byte_count_ + pipeline_->get_memory_bytes() < max_bytes_ && !pipeline_->is_saturated();
 }
 
-Result<bool> ScanOutput::add_unsorted_match(std::string sort_key, std::string_view key,
-                                            std::string_view document) {
+Result<bool> ScanOutput::add_unsorted_match(std::string sort_key, std::string_view document) {
   if (unsorted_rows_.size() == max_documents_) {
     const auto last = std::prev(unsorted_rows_.end());
     if (sort_key >= last->first) return true;
-    byte_count_ -= last->second.document.size();
+    byte_count_ -= last->second.size();
     unsorted_rows_.erase(last);
   }
   ASSIGN_OR_RETURN(std::string projected, projection_.apply(DocumentView(document)));
   byte_count_ += projected.size();
-  unsorted_rows_.emplace(std::move(sort_key), Row{std::string(key), std::move(projected)});
+  unsorted_rows_.emplace(std::move(sort_key), std::move(projected));
   return byte_count_ < max_bytes_;
 }
 
-void ScanOutput::add_row(std::string sort_key, std::string_view key, std::string document) {
+void ScanOutput::add_row(std::string sort_key, std::string document) {
   reply_.add_documents(std::move(document));
   if (!sort_.empty()) reply_.add_sort_keys(std::move(sort_key));
-  if (request_->return_keys()) reply_.add_keys(key.data(), key.size());
 }
 
 Result<messages::ScanReply> ScanOutput::take_reply() {
-  for (auto& [sort_key, row] : unsorted_rows_) add_row(sort_key, row.key, std::move(row.document));
+  for (auto& [sort_key, document] : unsorted_rows_) add_row(sort_key, std::move(document));
   if (pipeline_) {
     std::vector<std::string> results;
     RETURN_IF_ERROR(pipeline_->finish(results));

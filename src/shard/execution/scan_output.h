@@ -24,24 +24,17 @@ class ScanOutput {
   // False if only the number of matches matters.
   bool needs_documents() const { return !pipeline_ || pipeline_->reads_fields(); }
   // Returns false once the batch is full.
-  Result<bool> add_match(std::string_view key, std::string_view document);
+  Result<bool> add_match(std::string_view document);
   // Ends the batch.
   Result<messages::ScanReply> take_reply();
 
  private:
-  struct Row {
-    std::string key;
-    std::string document;
-  };
-
-  explicit ScanOutput(const messages::ScanRequest& request) : request_(&request) {}
+  ScanOutput() = default;
 
   Result<bool> push_to_pipeline(std::string_view document);
-  Result<bool> add_unsorted_match(std::string sort_key, std::string_view key,
-                                  std::string_view document);
-  void add_row(std::string sort_key, std::string_view key, std::string document);
+  Result<bool> add_unsorted_match(std::string sort_key, std::string_view document);
+  void add_row(std::string sort_key, std::string document);
 
-  const messages::ScanRequest* request_;
   query::Projection projection_;
   query::Sort sort_;
   std::optional<query::Pipeline> pipeline_;
@@ -51,8 +44,8 @@ class ScanOutput {
 
   std::size_t byte_count_ = 0;
   messages::ScanReply reply_;
-  // By sort key, if matches do not arrive in that order.
-  std::multimap<std::string, Row> unsorted_rows_;
+  // Documents by sort key, if matches do not arrive in that order.
+  std::multimap<std::string, std::string> unsorted_rows_;
 };
 
 }  // namespace waybill::shard

@@ -22,6 +22,10 @@ struct Index::Program {
 
 namespace {
 
+// MongoDB's codes.
+constexpr ErrorCode index_key_too_large{17280};
+constexpr ErrorCode array_in_hashed_index{16766};
+
 Result<std::string> encode_row(const query::IndexSpecification& index,
                                std::span<const ValueView> row) {
   std::string key;
@@ -37,7 +41,7 @@ Result<std::string> encode_row(const query::IndexSpecification& index,
     }
   }
   if (key.size() <= document::max_key_bytes) return key;
-  return make_error(ErrorCode{17280}, "a key of index {} takes {} bytes; the limit is {}",
+  return make_error(index_key_too_large, "a key of index {} takes {} bytes; the limit is {}",
                     index.name, key.size(), document::max_key_bytes);
 }
 
@@ -78,7 +82,7 @@ Result<std::vector<std::string>> Index::get_keys(DocumentView document) const {
                    query::extract_path_values(document, program_->paths));
   if (values.has_array &&
       std::ranges::any_of(specification.fields, &query::IndexField::is_hashed)) {
-    return make_error(ErrorCode{16766}, "hashed indexes do not support array values");
+    return make_error(array_in_hashed_index, "hashed indexes do not support array values");
   }
   std::size_t key_bytes = 0;
   const std::size_t field_count = specification.fields.size();

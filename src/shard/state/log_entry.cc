@@ -75,7 +75,8 @@ Result<std::vector<Mutation>> decode_payload(std::string_view payload) {
       mutation.patch = view->value;
     } else if (view->kind != MutationKind::remove) {
       // The entries of an index build have equal values, so they share one.
-      if (!last_value || *last_value != view->value) last_value = storage::make_value(std::string(view->value));
+      if (!last_value || *last_value != view->value)
+        last_value = storage::make_value(std::string(view->value));
       mutation.value = last_value;
     }
   }
