@@ -50,7 +50,7 @@ function printUsage() {
   console.log(`Usage: benchmarks/compare.js [options]
 
 --systems lists waybill (the working tree), secure (the same with TLS and authentication), mongodb,
-git revisions, and absolute paths of binaries.
+git revisions, and absolute paths of binaries. A Waybill system may end in +SETTING=VALUE, repeated.
 --workloads lists main, latency (main, then open loop at shares of its throughput), wide (every
 variant) and variants: ${Object.keys(variants).join(', ')}.
 
@@ -105,9 +105,13 @@ function makeCluster(system, binary) {
     routers: Number(options.routers),
     cpus: options['server-cpus'],
   };
-  const settings = { cache_bytes: cacheGibibytes * 2 ** 30 };
+  const [name, ...assignments] = system.split('+');
+  const settings = {
+    cache_bytes: cacheGibibytes * 2 ** 30,
+    ...Object.fromEntries(assignments.map((assignment) => assignment.split('='))),
+  };
   return binary
-    ? new Cluster({ ...layout, binary, settings, isSecure: system === 'secure' })
+    ? new Cluster({ ...layout, binary, settings, isSecure: name === 'secure' })
     : new MongodbCluster({ ...layout, members: 3, cacheGibibytes });
 }
 
@@ -213,7 +217,7 @@ async function compareSystems() {
   /** @type {Map<string, string | undefined>} */
   const binaries = new Map();
   for (const system of options.systems.split(','))
-    binaries.set(system, await prepareSystem(system));
+    binaries.set(system, await prepareSystem(system.split('+')[0]));
 
   /** @type {import('./results.js').Run[]} */
   const runs = [];

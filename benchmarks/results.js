@@ -52,6 +52,8 @@ export function formatTable(runs) {
     'CPU µs/operation': (report) => report.server_cpu_us_per_operation,
     'Read p99 ms': (report) => report.latencies.all_reads?.p99_us / 1000,
     'Write p99 ms': (report) => report.latencies.all_writes?.p99_us / 1000,
+    'Read p99.9 ms': (report) => report.latencies.all_reads?.p999_us / 1000,
+    'Write p99.9 ms': (report) => report.latencies.all_writes?.p999_us / 1000,
     Errors: (report) => report.totals.errors,
   };
   const header = [
