@@ -34,8 +34,9 @@ struct Options {
   std::uint64_t slice_bytes = 512 * kibibyte;
   // The most documents whose entries an index build stages without suspending.
   std::uint32_t index_build_documents = 2048;
-  // A scan reads this many entries on the loop thread before it moves to a background thread.
-  std::uint32_t inline_scan_entries = 64;
+  // A scan reads this many entries on the loop thread before it moves to a background thread. It
+  // exceeds a cursor's default first batch of 101 documents.
+  std::uint32_t inline_scan_entries = 128;
   // One batch of a scan ends after reading either amount.
   std::uint32_t scan_batch_entries = 16384;
   std::uint64_t scan_batch_bytes = 4 * mebibyte;

@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "base/bytes.h"
+#include "storage/prefetch.h"
 
 namespace waybill::storage {
 namespace {
@@ -62,10 +63,10 @@ class Layer::Cursor {
  private:
   // A value is three pointers away from its slot, so each step loads one level for a later record.
   void prefetch_records() const {
-    if (const Record* record = find_later_record(3 * prefetch_distance)) __builtin_prefetch(record);
+    if (const Record* record = find_later_record(3 * prefetch_distance)) prefetch_line(record);
     if (const Record* record = find_later_record(2 * prefetch_distance)) {
-      __builtin_prefetch(record->key.data());
-      __builtin_prefetch(record->value.get());
+      prefetch_line(record->key.data());
+      prefetch_line(record->value.get());
     }
     if (const Record* record = find_later_record(prefetch_distance); record && record->value) {
       prefetch_value(record->value->data());

@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "base/identifiers.h"
+#include "storage/prefetch.h"
 
 namespace waybill::storage {
 namespace {

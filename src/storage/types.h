@@ -44,14 +44,6 @@ enum class CachePolicy : std::uint8_t {
 // Receives bytes that are valid only during the call. Returns false to end the iteration.
 using Visitor = std::function<bool(std::string_view key, std::string_view value)>;
 
-// Starts to load the first fields of a value that a Visitor will receive soon.
-inline void prefetch_value(const char* bytes) {
-  constexpr std::size_t cache_line_bytes = 64;
-  __builtin_prefetch(bytes);
-  __builtin_prefetch(bytes + cache_line_bytes);
-  __builtin_prefetch(bytes + 2 * cache_line_bytes);
-}
-
 // The last log entry whose effects a state contains. All zero for an empty store.
 struct AppliedPosition {
   std::uint64_t index = 0;
