@@ -7,6 +7,7 @@
 #include <cmath>
 
 #include "document/builder.h"
+#include "document/testing/input_decoder.h"
 #include "document/validation.h"
 #include "query/expression/operator.h"
 #include "query/index_specification.h"
@@ -32,82 +33,16 @@ constexpr const char* other_words =
     "name unique sparse hashed partialFilterExpression expireAfterSeconds k v i int string date "
     "decimal year week day hour mon +05:30 Europe/Warsaw %Y%j%V%z ^a (a+)+$ 2024-02-29 1e3";
 
-std::vector<std::string_view> list_words() {
-  std::vector<std::string_view> words;
-  for (const auto word : absl::StrSplit(other_words, ' '))
-    words.emplace_back(word.data(), word.size());
+document::testing::Vocabulary make_vocabulary() {
+  std::vector<std::string> words = absl::StrSplit(other_words, ' ');
   for (const Operator& definition : list_operators()) {
-    words.push_back(definition.name);
+    words.emplace_back(definition.name);
     for (const Parameter& parameter : definition.parameters) {
-      if (std::ranges::count(words, parameter.name) == 0) words.push_back(parameter.name);
+      if (std::ranges::count(words, parameter.name) == 0) words.emplace_back(parameter.name);
     }
   }
-  return words;
+  return {absl::StrSplit(common_words, ' '), std::move(words)};
 }
-
-class InputDecoder {
- public:
-  explicit InputDecoder(std::string_view input) : input_(input) {}
-
-  std::uint8_t consume_byte() { return static_cast<std::uint8_t>(consume_bytes(1)[0]); }
-
-  std::string consume_container(BsonType type, int depth = 0) {
-    document::Builder builder(std::string(), type);
-    for (int count = depth > 12 ? 0 : consume_byte() % 6; count > 0; --count) {
-      const std::string name = type == BsonType::array ? std::string() : consume_word();
-      builder.append_value(name.substr(0, name.find('\0')), consume_value(depth));
-    }
-    return builder.finish();
-  }
-
- private:
-  // Pads with zeros at the end of the input.
-  std::string consume_bytes(std::size_t count) {
-    std::string bytes(input_.substr(0, count));
-    input_.remove_prefix(bytes.size());
-    bytes.resize(count);
-    return bytes;
-  }
-
-  std::string consume_word() {
-    static const std::vector<std::string> common = absl::StrSplit(common_words, ' ');
-    static const std::vector<std::string_view> words = list_words();
-    const std::size_t selector = consume_byte();
-    if (selector < 96) return common[selector % common.size()];
-    if (selector >= 240) return consume_bytes(selector - 240);
-    return std::string(words[(selector % 2 * 256 + consume_byte()) % words.size()]);
-  }
-
-  Value consume_value(int depth) {
-    constexpr auto fixed_types = std::to_array<BsonType>(
-        {BsonType::int32, BsonType::int64, BsonType::float64, BsonType::decimal128, BsonType::date,
-         BsonType::timestamp, BsonType::object_id, BsonType::null, BsonType::undefined,
-         BsonType::min_key, BsonType::max_key});
-    switch (const std::uint8_t selector = consume_byte(); selector % 8) {
-      case 0:
-        return Value::make_int32(selector / 8 - 3);
-      case 1:
-      case 2:
-        return Value::make_document(consume_container(BsonType::document, depth + 1));
-      case 3:
-        return Value::make_array(consume_container(BsonType::array, depth + 1));
-      case 4:
-        return Value::make_string(consume_word());
-      case 5:
-        return Value::make_boolean(selector >= 128);
-      case 6: {
-        const std::string pattern = consume_word();
-        return {BsonType::regex, pattern.substr(0, pattern.find('\0')) + std::string(2, '\0')};
-      }
-      default: {
-        const BsonType type = fixed_types[selector / 8U % fixed_types.size()];
-        return {type, consume_bytes(document::get_payload_size(type, ""))};
-      }
-    }
-  }
-
-  std::string_view input_;
-};
 
 void check_result(const Result<std::string>& result) {
   CHECK(!result.ok() || document::validate_document(*result).ok());
@@ -150,7 +85,8 @@ std::vector<std::string> run_stages(std::string_view stages,
 }
 
 void check_input(std::string_view input) {
-  InputDecoder decoder(input);
+  static const document::testing::Vocabulary vocabulary = make_vocabulary();
+  document::testing::InputDecoder decoder(input, vocabulary);
   const std::uint8_t mode = decoder.consume_byte();
   const std::string first = decoder.consume_container(BsonType::document);
   const std::string stored = document::move_id_first(

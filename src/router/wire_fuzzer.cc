@@ -1,38 +1,72 @@
-// Sends arbitrary bytes to a router, as they are and as the fields of a command, and checks that
-// the router still answers afterwards.
+// Sends arbitrary bytes to a router: as they are, as the encoded fields of a command, and decoded
+// into a well-formed command. Checks that the router still answers afterwards.
+
+#include <absl/strings/str_split.h>
 
 #include "document/builder.h"
+#include "document/testing/input_decoder.h"
 #include "router/commands/command_table.h"
+#include "router/context.h"
 #include "router/testing/scripted_cluster.h"
 #include "runtime/buffered_stream.h"
 
 namespace waybill::router {
 namespace {
 
-// The first byte selects the command, and the others are the encoded elements that follow its name.
-std::string make_command_frame(std::string_view input) {
-  const Command& command =
-      get_commands()[static_cast<std::uint8_t>(input.front()) % get_commands().size()];
+constexpr const char* common_words = "_id a q u filter documents updates deletes limit pipeline";
+constexpr const char* other_words =
+    "lsid id txnNumber $clusterTime clusterTime $readPreference mode secondary nearest "
+    "primaryPreferred tags maxStalenessSeconds readConcern level linearizable afterClusterTime "
+    "writeConcern w majority maxTimeMS apiVersion projection sort skip hint batchSize singleBatch "
+    "let collation locale simple cursor explain verbosity queryPlanner query update remove new "
+    "fields upsert multi ordered arrayFilters key collection cursors indexes index name unique * "
+    "scale nameOnly middle middles find count aggregate bounds min max to toShard shard1 hashed "
+    "numInitialChunks mechanism SCRAM-SHA-256 payload pwd roles role db read client application "
+    "topologyVersion processId maxAwaitTimeMS parcels test.parcels $set $inc $in $gt $or $match "
+    "$group $sort $limit $collStats storageStats $shardedDataDistribution";
+
+// `selector` chooses the command, and `elements` are the encoded fields that follow its name.
+std::string make_command_frame(std::uint8_t selector, std::string_view elements,
+                               ValueView target = {}) {
+  const Command& command = get_commands()[selector % get_commands().size()];
   const bool is_admin = command.has_trait(CommandTrait::admin_only);
   std::string header;
   wire::begin_message(header, 1, 0);
-  std::string frame = document::Builder(std::move(header))
-                          .append_string(command.name, is_admin ? "test.parcels" : "parcels")
-                          .append_string("$db", is_admin ? "admin" : "test")
-                          .append_element_bytes(input.substr(1))
+  document::Builder body(std::move(header));
+  if (target.is_missing()) {
+    body.append_string(command.name, is_admin ? "test.parcels" : "parcels");
+  } else {
+    body.append_value(command.name, target);
+  }
+  std::string frame = body.append_string("$db", is_admin ? "admin" : "test")
+                          .append_element_bytes(elements)
                           .finish();
   wire::finish_frame(frame, 0);
   return frame;
+}
+
+std::string decode_command_frame(std::string_view input) {
+  static const document::testing::Vocabulary vocabulary{absl::StrSplit(common_words, ' '),
+                                                        absl::StrSplit(other_words, ' ')};
+  document::testing::InputDecoder decoder(input, vocabulary);
+  const std::uint8_t selector = decoder.consume_byte();
+  const std::string fields = decoder.consume_container(BsonType::document);
+  const std::string targets = decoder.consume_container(BsonType::array);
+  return make_command_frame(selector, DocumentView(fields).get_element_bytes(),
+                            DocumentView(targets).get_first_field().value);
 }
 
 void run_case(std::string_view input) {
   if (input.empty()) return;
   testing::ScriptedCluster cluster({.request_timeout = 20ms});
   Network& network = cluster.runtime.get_network();
-  BufferedStream raw(cluster.runtime, network.connect(cluster.router_address, Channel::client));
-  BufferedStream framed(cluster.runtime, network.connect(cluster.router_address, Channel::client));
-  raw.write(input);
-  framed.write(make_command_frame(input));
+  std::deque<BufferedStream> streams;
+  for (const std::string& bytes :
+       {std::string(input), make_command_frame(input.front(), input.substr(1)),
+        decode_command_frame(input)}) {
+    streams.emplace_back(cluster.runtime, network.connect(cluster.router_address, Channel::client))
+        .write(bytes);
+  }
   cluster.world.run_for(50ms);
   const std::string reply = cluster.run_command("{'ping': 1}");
   CHECK(document::DocumentView(reply).get("ok").is_truthy());
