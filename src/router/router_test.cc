@@ -53,6 +53,32 @@ TEST(RouterWriteTest, RefusedWriteIsLabelledAsNotPerformed) {
   EXPECT_THAT(get_labels(reply), ElementsAre("RetryableWriteError", "NoWritesPerformed"));
 }
 
+TEST(RouterWriteTest, DroppedShardKeyFromAConfigFollowerDoesNotRefuseAnInsert) {
+  ScriptedCluster cluster;
+  int follower_reply_count = 0;
+  cluster.get_routing =
+      [&, get_current = cluster.get_routing](
+          const routing::RoutingRequest& request) -> Result<routing::RoutingReply> {
+    if (request.is_linearizable() && follower_reply_count < 2) return routing::RoutingReply();
+    routing::RoutingReply reply = *get_current(request);
+    routing::RoutingDelta map;
+    EXPECT_TRUE(map.ParseFromString(reply.delta()));
+    if (request.is_linearizable()) {
+      map.set_incarnation(2);
+      map.mutable_metadata()->set_incarnation(2);
+    } else {
+      ++follower_reply_count;
+      map.mutable_metadata()->set_shard_key(make_document("{'tags': 1}"));
+    }
+    reply.set_delta(map.SerializeAsString());
+    return reply;
+  };
+  const std::string reply =
+      cluster.run_command("{'insert': 'parcels', 'documents': [{'_id': 1, 'tags': [1]}]}");
+  EXPECT_EQ(get_number(reply, "n"), 1);
+  EXPECT_EQ(follower_reply_count, 2);
+}
+
 TEST(RouterWriteTest, UnknownOutcomeStaysUnknownAfterLaterRefusals) {
   ScriptedCluster cluster({.request_timeout = 200ms});
   int attempt_count = 0;

@@ -54,7 +54,9 @@ class WriteExecutor {
   Dispatcher dispatcher_;
   std::size_t first_pending_index_ = 0;
   bool needs_revalidation_ = false;
-  bool is_table_revalidated_ = false;
+  // The result of the last revalidation. After one that found no collection, a config follower may
+  // still supply the dropped incarnation's table.
+  CollectionView revalidated_view_;
 };
 
 Task<Status> WriteExecutor::run_rounds() {
@@ -73,9 +75,8 @@ Task<Status> WriteExecutor::run_rounds() {
     } else if (!batches.empty()) {
       co_await send_batches(batches);
     } else if (needs_revalidation_) {
-      CO_RETURN_IF_ERROR(
-          co_await revalidate_collection(context_, context_.request.collection_name));
-      is_table_revalidated_ = true;
+      CO_ASSIGN_OR_RETURN(revalidated_view_, co_await revalidate_collection(
+                                                 context_, context_.request.collection_name));
     } else if (!command_.statements[first_pending_index_].result) {
       CO_RETURN_IF_ERROR(co_await run_alone(view));
     }
@@ -109,8 +110,8 @@ Result<ShardBatches> WriteExecutor::plan_round(const CollectionView& view) {
       if (statement.is_in_doubt) return make_doubt_error();
       if (command_.is_ordered && !batches.empty()) break;
       // The error may come from the shard key of a stale table, which no shard would check.
-      needs_revalidation_ =
-          target.error().code == ErrorCode::shard_key_not_found && !is_table_revalidated_;
+      needs_revalidation_ = target.error().code == ErrorCode::shard_key_not_found &&
+                            !view.has_same_keys(revalidated_view_);
       if (needs_revalidation_) break;
       statement.result = make_failed_result(target.error());
       if (command_.is_ordered) break;
