@@ -83,3 +83,8 @@ About 12,000 seeds had passed in smaller runs. Seeds 1000001 to 1100008 on `ccf1
 | 1023812, 1030002, 1060743, 1069838, 1098126 | `moveRange` requests for one range named different recipients. Each pursued the goal "my recipient owns it", and the other started its next migration before the first saw that, for up to 1,900 moves. | A client's move that meets another's undecided migration fails with code 117. |
 | 1047220 | During a slow disk, scans queued on the bulk lane, and the routers' retries added more. The shard ran them all, long after their deadlines, so for 30 s after the fault every new scan expired in the queue. | Scan requests wait for a permit, which they stop doing at their deadline. Multi-document and keyless writes still queue without one. |
 | 1061266 | The recorder was wrong. A `find` with `limit: 1` was answered before one shard replied, yet was recorded as a read of that shard's keys, and the checker required a later follower read to be newer. | A key beyond the limit is not recorded as read. |
+
+The recorder's change was reviewed separately. With either recorder, seed 1061266 has the same trace hash, and only the
+old one reports a violation. The dropped records held no observation. They only forced the session's next follower read
+of that key to be as new as their start, which the promise does not require of a key that was not read. The four
+deliberate bugs about follower reads are caught at the same first seeds (1, 37, 59 and 516) with both recorders.

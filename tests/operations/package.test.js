@@ -1,13 +1,13 @@
 // The Debian package, unpacked outside the checkout.
 import assert from 'node:assert/strict';
-import { mkdtemp, readdir, rm } from 'node:fs/promises';
+import { mkdtemp, readdir, readFile, rm } from 'node:fs/promises';
 import os from 'node:os';
 import path from 'node:path';
 import { test } from 'node:test';
 import { startCluster } from '../harness/cluster.js';
 import { runProcess, waybillBinary } from '../harness/process.js';
 
-test('the packaged binary runs the main job and accepts the example settings', async (context) => {
+test('the packaged binary runs the main job and accepts the units and example settings', async (context) => {
   const root = await mkdtemp(path.join(os.tmpdir(), 'waybill-package-'));
   context.after(() => rm(root, { recursive: true }));
   const configuration = path.join(path.dirname(waybillBinary), 'CPackConfig.cmake');
@@ -25,10 +25,17 @@ test('the packaged binary runs the main job and accepts the example settings', a
   const examples = path.join(root, 'usr/share/waybill/examples');
   const names = { config: 'config-0', router: 'router-0', shard: 'shard0-0' };
   for (const [role, name] of Object.entries(names)) {
+    const unit = await readFile(`${root}/usr/lib/systemd/system/waybill-${role}@.service`, 'utf8');
+    const commandLine = unit
+      .match(/^ExecStart=waybill (.*)$/m)[1]
+      .replaceAll('/etc/waybill', examples)
+      .replaceAll('%i', name)
+      .replaceAll(/%[St]/g, root);
     await runProcess(binary, [
-      ...[role, '--check', '--name', name, '--credentials-directory', credentials],
-      ...['--settings', `${examples}/cluster.toml`, '--settings', `${examples}/${name}.toml`],
-      ...['--set', `data_directory=${root}/data`],
+      ...commandLine.split(' '),
+      '--check',
+      '--credentials-directory',
+      credentials,
     ]);
   }
 
