@@ -2,6 +2,7 @@
 
 #include <pcre2.h>
 
+#include <algorithm>
 #include <array>
 
 namespace waybill::query {
@@ -89,7 +90,8 @@ Result<Regex> Regex::compile(std::string_view pattern, std::string_view options)
 }
 
 Result<bool> Regex::matches(std::string_view subject) const {
-  const std::uint64_t step_limit = max_regex_base_steps + max_regex_steps_per_byte * subject.size();
+  const std::uint64_t step_limit =
+      std::min(max_regex_steps, max_regex_base_steps + max_regex_steps_per_byte * subject.size());
   program_->budget = {.remaining_steps = static_cast<std::int64_t>(step_limit)};
   const int result =
       pcre2_match(program_->code.get(), reinterpret_cast<PCRE2_SPTR>(subject.data()),

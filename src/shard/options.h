@@ -32,14 +32,17 @@ struct Options {
   // One slice of work on the loop thread, and one log entry, end at either limit.
   std::uint32_t slice_documents = 256;
   std::uint64_t slice_bytes = 512 * kibibyte;
+  // A slice also ends after this time, because an expression can take long on each document.
+  Duration slice_duration = 5ms;
   // The most documents whose entries an index build stages without suspending.
   std::uint32_t index_build_documents = 2048;
   // A scan reads this many entries on the loop thread before it moves to a background thread. It
   // exceeds a cursor's default first batch of 101 documents.
   std::uint32_t inline_scan_entries = 128;
-  // One batch of a scan ends after reading either amount.
+  // One batch of a scan ends at any of these limits.
   std::uint32_t scan_batch_entries = 16384;
   std::uint64_t scan_batch_bytes = 4 * mebibyte;
+  Duration scan_batch_duration = 500ms;
 
   std::uint32_t migration_chunk_items = 1024;
   std::uint64_t migration_chunk_bytes = 256 * kibibyte;

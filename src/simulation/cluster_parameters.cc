@@ -40,6 +40,8 @@ void draw_shard_options(ParameterSource& source, node::Settings& settings) {
   DRAW_PARAMETER(source, settings, shard.slice_documents, 1, 3, 256);
   DRAW_PARAMETER(source, settings, shard.index_build_documents, 1, 3, 1024);
   DRAW_PARAMETER(source, settings, shard.slice_bytes, kibibyte, 512 * kibibyte);
+  // Simulated work takes no time, so only zero ends a slice.
+  DRAW_PARAMETER(source, settings, shard.slice_duration, 0ms, 5ms, 5ms, 5ms);
   DRAW_PARAMETER(source, settings, shard.inline_scan_entries, 1, 64);
   DRAW_PARAMETER(source, settings, shard.scan_batch_entries, 2, 7, 16384);
   DRAW_PARAMETER(source, settings, shard.migration_chunk_items, 2, 8, 1024);

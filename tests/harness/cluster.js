@@ -17,6 +17,7 @@ import { killProcesses, runProcess, waitUntil, waybillBinary } from './process.j
  * @property {number} port
  * @property {number} metrics_port
  * @property {string} data_directory
+ * @property {number} [term]
  * @property {number} [applied_index]
  */
 
@@ -27,6 +28,7 @@ import { killProcesses, runProcess, waitUntil, waybillBinary } from './process.j
  * @property {Record<string, string | number | boolean>} [settings] Passed with --set.
  * @property {string[]} [extraArguments] Passed to `waybill cluster start`.
  * @property {boolean} [isSecure] Generates credentials. Every URI then uses TLS and logs in as root.
+ * @property {string[]} [resourceLimits] Options of prlimit, which apply to every node.
  * @property {string} [binary]
  * @property {string} [cpus] A taskset CPU list for every node.
  */
@@ -100,8 +102,10 @@ export class Cluster extends TemporaryCluster {
    * @param {(string | number)[]} argumentList
    */
   runCommand(subcommand, ...argumentList) {
-    const { binary = waybillBinary, cpus } = this.options;
+    const { binary = waybillBinary, cpus, resourceLimits } = this.options;
     const command = ['cluster', subcommand, '--directory', this.directory, ...argumentList];
+    if (resourceLimits)
+      return runProcess('prlimit', [...resourceLimits, binary, ...command], { cpus });
     return runProcess(binary, command, { cpus });
   }
 

@@ -1,27 +1,24 @@
-// The limits of docs/limits.md on real processes, and clients that are slow or silent.
+// The limits of docs/limits.md on requests, and clients that read no replies.
 import assert from 'node:assert/strict';
 import { once } from 'node:events';
 import net from 'node:net';
-import { after, before, test } from 'node:test';
+import { beforeEach, test } from 'node:test';
 import { BSON } from 'mongodb';
-import { startCluster } from '../harness/cluster.js';
 import { waitUntil } from '../harness/process.js';
 import { createShardedCollection } from '../harness/sharding.js';
 import { encodeFrame, encodeInt32, encodeMessage, encodeSequence } from '../harness/wire.js';
 import { opMsg, sendRawMessage } from '../harness/wire.js';
+import { mebibyte, useCappedCluster } from './capped_cluster.js';
 
-const mebibyte = 1024 * 1024;
-
-let cluster;
+const cluster = useCappedCluster({
+  settings: { max_client_buffer_bytes: 64 * mebibyte, query_memory_bytes: 8 * mebibyte },
+});
 let client;
 let database;
-before(async () => {
-  const settings = { max_client_buffer_bytes: 64 * mebibyte, query_memory_bytes: 8 * mebibyte };
-  cluster = await startCluster({ shards: 2, routers: 2, settings });
+beforeEach(async () => {
   client = await cluster.connect({ router: 0 });
   database = client.db('limits');
 });
-after(() => cluster?.destroy());
 
 /** Inserts without the driver's own checks, and returns the reply. */
 async function insertRaw(collection, documents) {
@@ -53,7 +50,24 @@ test('stores a document of 16 MiB and refuses a larger one', async () => {
   assert.deepEqual(await database.collection('large').findOne({ _id: 1 }), largest);
   const tooLarge = BSON.serialize(makeDocument(2, 16 * mebibyte + 1));
   assert.equal(getCode(await insertRaw('large', [tooLarge])), 2);
-  await assert.rejects(database.collection('large').updateOne({ _id: 1 }, { $set: { a: 1 } }));
+  await assert.rejects(database.collection('large').updateOne({ _id: 1 }, { $set: { a: 1 } }), {
+    code: 17419,
+  });
+});
+
+test('accepts a message of 48,000,000 bytes, and closes the connection for a larger one', async () => {
+  const body = BSON.serialize({ insert: 'messages', $db: 'limits' });
+  const encodeInsert = (...documents) =>
+    encodeMessage(body, encodeSequence('documents', ...documents));
+  const documents = [1, 2].map((_id) => BSON.serialize(makeDocument(_id, 16_000_000)));
+  const remainingBytes = 48_000_000 - encodeInsert(...documents).length;
+  const sendWithLastDocument = (byteCount) =>
+    sendRawMessage(
+      cluster.basePort,
+      encodeInsert(...documents, BSON.serialize(makeDocument(3, byteCount))),
+    );
+  assert.equal(await sendWithLastDocument(remainingBytes + 1), null);
+  assert.equal(BSON.deserialize(await sendWithLastDocument(remainingBytes)).n, 3);
 });
 
 test('limits nesting, keys, batches and names', async () => {
@@ -64,6 +78,7 @@ test('limits nesting, keys, batches and names', async () => {
   assert.match((await insertOne({ _id: 'x'.repeat(17_000) })).writeErrors[0].errmsg, /16384/);
   assert.equal(getCode(await insertRaw('small', Array(100_001).fill(BSON.serialize({})))), 16);
   assert.equal(getCode(await insertRaw('x'.repeat(255), [BSON.serialize({})])), 73);
+  await assert.rejects(client.db('x'.repeat(64)).collection('small').findOne(), { code: 73 });
   assert.equal((await insertRaw('small', Array(100_000).fill(BSON.serialize({})))).n, 100_000);
 });
 

@@ -123,6 +123,12 @@ test('without a login only the handshake works', async () => {
   assert.deepEqual(await getPermittedCommands(await connect()), [...openCommands].sort());
 });
 
+test('a message above 16 KiB closes a connection that has not logged in', async () => {
+  const ping = { ping: 1, comment: 'x'.repeat(17_000) };
+  await assert.rejects((await connect()).db('admin').command(ping), { name: 'MongoNetworkError' });
+  assert.equal((await root.db('admin').command(ping)).ok, 1);
+});
+
 test('each role permits exactly its commands', async () => {
   const common = [...openCommands, ...sessionCommands];
   const reader = [...common, ...listCommands, ...readCommands];

@@ -78,7 +78,8 @@ class InputDecoder {
       }
       default: {
         const BsonType type = fixed_types[selector / 8U % fixed_types.size()];
-        return {type, consume_bytes(get_payload_size(type, ""))};
+        static constexpr std::array<char, 16> zeros{};
+        return {type, consume_bytes(get_payload_size(type, zeros.data()))};
       }
     }
   }

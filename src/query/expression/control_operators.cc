@@ -127,7 +127,7 @@ Result<Value> evaluate_reduce(const Expression& call, Scope& scope) {
   for (const Field& element : input.view().as_document()) {
     ASSIGN_OR_RETURN(value, evaluate_body(call, scope, std::array{value.view(), element.value}));
     // Each iteration can copy the accumulated value, so its size counts as work.
-    scope.step_count += value.view().payload().size() / 256;
+    scope.step_count += value.view().payload().size() / kibibyte;
   }
   return value;
 }

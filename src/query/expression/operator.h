@@ -16,7 +16,8 @@ namespace waybill::query {
 // The largest value that an expression may build.
 inline constexpr std::size_t max_value_bytes = 64 * mebibyte;
 // The most operators that one evaluation may call, counting each iteration of $map and its kind.
-inline constexpr std::size_t max_evaluation_steps = 10'000'000;
+// A write evaluates on the loop thread, so this many must take far less than an election timeout.
+inline constexpr std::size_t max_evaluation_steps = 1'000'000;
 
 // The state of one evaluation.
 struct Scope {

@@ -12,19 +12,41 @@
 namespace waybill::router {
 namespace {
 
-// More documents than this are evaluated on a background thread.
-constexpr std::size_t max_inline_document_count = 1024;
+// Collects results, which expressions can make much larger than the documents that they come from.
+class BoundedOutput {
+ public:
+  explicit BoundedOutput(const std::vector<std::string>& input) {
+    for (const std::string& document : input) limit_bytes_ += document.size();
+  }
+
+  Status add_document(std::string document) {
+    byte_count_ += documents_.emplace_back(std::move(document)).size();
+    if (byte_count_ <= limit_bytes_) return {};
+    return make_error(ErrorCode::query_memory_limit_exceeded, "the result exceeds {} bytes",
+                      limit_bytes_);
+  }
+
+  std::vector<std::string> take_documents() { return std::move(documents_); }
+
+ private:
+  std::vector<std::string> documents_;
+  std::size_t byte_count_ = 0;
+  std::size_t limit_bytes_ = query::default_pipeline_memory_bytes;
+};
 
 Result<std::vector<std::string>> run_stages(DocumentView stages,
                                             const query::QueryContext& query_context,
                                             const std::vector<std::string>& documents) {
   ASSIGN_OR_RETURN(query::Pipeline pipeline, query::Pipeline::compile(stages, query_context));
-  std::vector<std::string> output;
-  for (const std::string& document : documents) {
-    RETURN_IF_ERROR(pipeline.push(DocumentView(document), output));
+  BoundedOutput output(documents);
+  for (std::size_t index = 0; index <= documents.size(); ++index) {
+    std::vector<std::string> results;
+    RETURN_IF_ERROR(index < documents.size()
+                        ? pipeline.push(DocumentView(documents[index]), results)
+                        : pipeline.finish(results));
+    for (std::string& result : results) RETURN_IF_ERROR(output.add_document(std::move(result)));
   }
-  RETURN_IF_ERROR(pipeline.finish(output));
-  return output;
+  return output.take_documents();
 }
 
 }  // namespace
@@ -49,12 +71,13 @@ Result<std::vector<std::string>> evaluate_scan(const messages::ScanRequest& scan
   std::ranges::sort(order);
   if (scan.limit() > 0 && order.size() > scan.limit()) order.resize(scan.limit());
 
-  std::vector<std::string> output;
+  BoundedOutput output(documents);
   for (const auto& [sort_key, index] : order) {
-    ASSIGN_OR_RETURN(output.emplace_back(), projection.apply(DocumentView(documents[index])));
+    ASSIGN_OR_RETURN(std::string projected, projection.apply(DocumentView(documents[index])));
+    RETURN_IF_ERROR(output.add_document(std::move(projected)));
   }
-  if (scan.stages().empty()) return output;
-  return run_stages(DocumentView(scan.stages()), query_context, output);
+  if (scan.stages().empty()) return output.take_documents();
+  return run_stages(DocumentView(scan.stages()), query_context, output.take_documents());
 }
 
 Task<Status> LocalScan::fetch_documents(Context& context, std::size_t /*requested_count*/,
@@ -62,13 +85,8 @@ Task<Status> LocalScan::fetch_documents(Context& context, std::size_t /*requeste
   const query::QueryContext query_context =
       context.make_query_context(DocumentView(scan_.let_variables()));
   const auto evaluate = [&] { return evaluate_scan(scan_, query_context, std::move(documents_)); };
-  std::vector<std::string> documents;
-  if (documents_.size() <= max_inline_document_count) {
-    CO_ASSIGN_OR_RETURN(documents, evaluate());
-  } else {
-    CO_ASSIGN_OR_RETURN(documents,
-                        co_await run_in_background(context.services.runtime, Lane::bulk, evaluate));
-  }
+  CO_ASSIGN_OR_RETURN(std::vector<std::string> documents,
+                      co_await run_in_background(context.services.runtime, Lane::bulk, evaluate));
   is_exhausted_ = true;
   std::ranges::move(documents, std::back_inserter(output));
   co_return {};

@@ -49,7 +49,9 @@ Task<Status> DocumentCursor::read_batch(ShardContext& context, const Visitor& vi
               .snapshot = context.store.get_snapshot(),
               .visitor = visitor,
               .max_bytes = context.options.scan_batch_bytes,
-              .max_entries = context.options.inline_scan_entries};
+              .max_entries = context.options.inline_scan_entries,
+              .runtime = context.runtime,
+              .end_time = context.runtime.get_deadline_after(context.options.slice_duration)};
   if (is_prefix_lookup()) {
     CO_RETURN_IF_ERROR(read_single_document(context, batch));
     if (is_complete_) co_return Status();
@@ -70,11 +72,22 @@ Task<Status> DocumentCursor::read_batch(ShardContext& context, const Visitor& vi
     }
     // On its own lane, so that long scans never delay the cache misses of point reads.
     batch.max_entries = context.options.scan_batch_entries;
+    batch.end_time = context.runtime.get_deadline_after(context.options.scan_batch_duration);
     status = co_await run_in_background(context.runtime, Lane::bulk, read);
   }
   context.store.trim_value_cache();
   if (!status.ok()) context.store.report_read_error(batch.snapshot, status.error());
   co_return status;
+}
+
+bool DocumentCursor::Batch::count_entry() {
+  // Reading the clock for every entry would slow a long scan measurably.
+  constexpr std::size_t background_entries_per_check = 16;
+  ++entry_count;
+  const bool is_check_due =
+      mode == storage::ReadMode::memory_only || entry_count % background_entries_per_check == 0;
+  if (is_check_due && runtime.get_monotonic_time() >= end_time) max_entries = entry_count;
+  return entry_count < max_entries;
 }
 
 bool DocumentCursor::is_prefix_lookup() const {
@@ -160,7 +173,7 @@ Status DocumentCursor::read_interval(Batch& batch, const KeyInterval& interval) 
     if (!status.ok()) return false;
     ++examined_key_count_;
     batch.is_ended |= batch.byte_count >= batch.max_bytes;
-    const bool is_continuing = ++batch.entry_count < batch.max_entries && !batch.is_ended;
+    const bool is_continuing = batch.count_entry() && !batch.is_ended;
     // Only a memory_only read resumes after an error, so only it needs each position.
     if (is_continuing && batch.mode == storage::ReadMode::blocking) return true;
     if (is_ascending()) {

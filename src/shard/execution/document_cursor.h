@@ -58,12 +58,17 @@ class DocumentCursor {
     const Visitor& visitor;
     std::size_t max_bytes;
     std::size_t max_entries = 0;
+    Runtime& runtime;
+    MonotonicTime end_time;
     storage::ReadMode mode = storage::ReadMode::memory_only;
     std::size_t entry_count = 0;
     std::size_t byte_count = 0;
     // Unknown until the index's markers have been read.
     std::optional<bool> is_multikey;
     bool is_ended = false;
+
+    // Counts an entry. Returns false at max_entries, which it lowers once `end_time` has passed.
+    bool count_entry();
   };
 
   bool is_ascending() const { return plan_.direction == document::Direction::ascending; }

@@ -30,16 +30,20 @@ std::vector<std::string> make_storage_keys(const Schema& schema, const KeyAccess
   return keys;
 }
 
-Status add_documents(Runtime& runtime, const messages::GetRequest& request,
+Status add_documents(ShardContext& context, const messages::GetRequest& request,
                      const Documents& documents, messages::GetReply& reply) {
   query::Matcher matcher;
   query::Projection projection;
+  MonotonicTime end_time = no_deadline;
   if (!request.filter().empty() || !request.projection().empty()) {
-    const query::QueryContext context = make_query_context(runtime, request.let_variables());
+    if (documents.size() > 1)
+      end_time = context.runtime.get_deadline_after(context.options.slice_duration);
+    const query::QueryContext query_context =
+        make_query_context(context.runtime, request.let_variables());
     const DocumentView filter(request.filter());
-    ASSIGN_OR_RETURN(matcher, query::Matcher::compile(filter, context));
+    ASSIGN_OR_RETURN(matcher, query::Matcher::compile(filter, query_context));
     ASSIGN_OR_RETURN(projection, query::Projection::compile(DocumentView(request.projection()),
-                                                            filter, context));
+                                                            filter, query_context));
   }
   std::size_t reply_bytes = 0;
   for (const storage::Value& document : documents) {
@@ -51,6 +55,7 @@ Status add_documents(Runtime& runtime, const messages::GetRequest& request,
       ASSIGN_OR_RETURN(answer, projection.apply(DocumentView(*document)));
     }
     reply_bytes += answer.size();
+    if (end_time != no_deadline && context.runtime.get_monotonic_time() >= end_time) break;
   }
   return {};
 }
@@ -84,7 +89,7 @@ Task<Result<messages::GetReply>> get_documents(ShardContext& context,
   messages::GetReply reply;
   reply.set_operation_time(to_underlying(context.replica.get_applied_time()));
   CO_RETURN_IF_ERROR(co_await authority.confirm());
-  CO_RETURN_IF_ERROR(add_documents(context.runtime, request, documents, reply));
+  CO_RETURN_IF_ERROR(add_documents(context, request, documents, reply));
   co_return reply;
 }
 

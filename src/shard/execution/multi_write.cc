@@ -75,6 +75,7 @@ class MultiWrite {
 
   Result<StatementResult> apply_batch(const Collection& collection, WriteSession& session,
                                       const std::vector<KeyInterval>& intervals) {
+    end_time_.reset();
     const KeyInterval hull = get_hull(intervals);
     ASSIGN_OR_RETURN(const WriteSession::IntervalResults earlier,
                      session.find_interval_results(statement_.index(), hull));
@@ -122,10 +123,13 @@ class MultiWrite {
     for (auto match = matches.lower_bound(piece.min); match != matches.end(); ++match) {
       const auto& [key, document] = *match;
       if (!piece.contains(key)) break;
-      if (transaction_.get_staged_bytes() >= context_.options.slice_bytes) {
+      if (transaction_.get_staged_bytes() >= context_.options.slice_bytes ||
+          (end_time_ && context_.runtime.get_monotonic_time() >= *end_time_)) {
         piece.max = key;
         break;
       }
+      if (!end_time_)
+        end_time_ = context_.runtime.get_deadline_after(context_.options.slice_duration);
       CompiledStatement::Outcome outcome =
           compiled_.apply_to_match(transaction_, collection, key, document);
       if (outcome.ok()) {
@@ -150,6 +154,8 @@ class MultiWrite {
   MatchBatch batch_;
   std::optional<Error> planning_error_;
   std::optional<StatementResult> result_;
+  // Set at the first match of a step, which is therefore always written.
+  std::optional<MonotonicTime> end_time_;
 };
 
 }  // namespace

@@ -90,9 +90,14 @@ class StatementBatch {
       access.keys.push_back(request_.statements(end).key());
     }
     const auto step = [&](const Collection& collection, WriteSession& session) -> Status {
+      Runtime& runtime = context_.runtime;
+      const MonotonicTime end_time =
+          access.keys.size() > 1 ? runtime.get_deadline_after(context_.options.slice_duration)
+                                 : no_deadline;
       while (reply_.results_size() < end && !is_finished() &&
              transaction_.get_staged_bytes() < context_.options.slice_bytes) {
         RETURN_IF_ERROR(execute_keyed(collection, session));
+        if (end_time != no_deadline && runtime.get_monotonic_time() >= end_time) break;
       }
       return {};
     };

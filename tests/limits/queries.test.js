@@ -1,0 +1,134 @@
+// The limits of docs/limits.md on the work and the memory of queries.
+import assert from 'node:assert/strict';
+import { test } from 'node:test';
+import { BSONRegExp } from 'mongodb';
+import { mebibyte, useCappedCluster } from './capped_cluster.js';
+
+const cluster = useCappedCluster({ shards: 1, routers: 1 });
+
+const makeList = (length, makeElement) => Array.from({ length }, (_, index) => makeElement(index));
+const makeFields = (count, value) => Object.fromEntries(makeList(count, (i) => [`f${i}`, value]));
+const repeat = (count, initialValue, body) => ({
+  $reduce: { input: { $range: [0, count] }, initialValue, in: body },
+});
+/** An expression of about 1,000 × `count` steps. */
+const makeSlowExpression = (count) => repeat(count, 0, repeat(1000, 0, '$$value'));
+/** An expression whose value is a string of 2 ** `exponent` bytes. */
+const makeLargeExpression = (exponent) =>
+  repeat(exponent, 'x', { $concat: ['$$value', '$$value'] });
+
+async function createCollection(name, documents) {
+  const collection = (await cluster.connect()).db('limits').collection(name);
+  await collection.insertMany(documents);
+  return collection;
+}
+
+test('limits the size of pipelines, paths and regular expressions', async () => {
+  const parcels = await createCollection('sizes', [{ _id: 1 }]);
+  await assert.rejects(parcels.aggregate(Array(1001).fill({ $skip: 0 })).next(), { code: 9 });
+  await assert.rejects(parcels.updateOne({}, { $set: makeFields(10_001, 1) }), { code: 2 });
+  await assert.rejects(parcels.findOne({}, { projection: makeFields(10_001, 1) }), { code: 2 });
+  await assert.rejects(parcels.findOne({ a: new BSONRegExp('a'.repeat(32_765)) }), { code: 2 });
+  await assert.rejects(parcels.findOne({ a: new BSONRegExp('a'.repeat(30_000)) }), { code: 51091 });
+});
+
+test('limits the work of a regular expression', async () => {
+  const parcels = await createCollection('texts', [
+    { _id: 1, text: 'x'.repeat(100) },
+    { _id: 2, text: `${'x'.repeat(15 * mebibyte)}end` },
+  ]);
+  for (const _id of [1, 2]) {
+    await assert.rejects(parcels.findOne({ _id, text: /(x+)+[yz]/ }), { code: 51156 });
+  }
+  assert.equal(await parcels.countDocuments({ text: /end$/ }), 1);
+});
+
+test('limits the steps and the values of an expression', async () => {
+  const parcels = await createCollection('expressions', [{ _id: 1 }]);
+  const evaluate = (value) => parcels.aggregate([{ $project: { value } }]).next();
+  assert.equal((await evaluate(makeSlowExpression(900))).value, 0);
+  await assert.rejects(evaluate(makeSlowExpression(1100)), { code: 96 });
+  await assert.rejects(evaluate(makeLargeExpression(25)), { code: 10334 });
+  await assert.rejects(evaluate(makeLargeExpression(40)), { code: 146 });
+  await assert.rejects(evaluate({ $range: [0, 2e9] }), { code: 146 });
+});
+
+test('slow expressions on many documents do not block a primary', async () => {
+  const count = 256;
+  const ids = makeList(count, (index) => index);
+  const parcels = await createCollection(
+    'slow',
+    ids.map((_id) => ({ _id })),
+  );
+  const slow = makeSlowExpression(400);
+  assert.equal(await parcels.findOne({ $expr: slow }), null);
+  assert.equal(await parcels.findOne({ _id: { $in: ids }, $expr: slow }), null);
+  assert.equal((await parcels.updateMany({}, [{ $set: { a: slow } }])).modifiedCount, count);
+  const update = [{ $set: { b: slow } }];
+  const statements = ids.map((_id) => ({ updateOne: { filter: { _id }, update } }));
+  assert.equal((await parcels.bulkWrite(statements)).modifiedCount, count);
+});
+
+test("slow stages on the router end at the command's maxTimeMS", async () => {
+  const parcels = await createCollection(
+    'stages',
+    makeList(3000, (_id) => ({ _id })),
+  );
+  const stages = [
+    { $sort: { _id: 1 } },
+    { $skip: 1 },
+    { $match: { $expr: makeSlowExpression(900) } },
+  ];
+  await assert.rejects(parcels.aggregate(stages, { maxTimeMS: 1000 }).next(), { code: 50 });
+});
+
+test('results that are much larger than their documents are streamed or refused', async () => {
+  const parcels = await createCollection(
+    'enlarged',
+    makeList(1000, (_id) => ({ _id })),
+  );
+  const enlarge = { $set: { text: makeLargeExpression(23) } };
+  for (const stages of [[enlarge], [{ $sort: { _id: 1 } }, enlarge]]) {
+    const cursor = parcels.aggregate(stages, { batchSize: 1000 });
+    assert.equal((await cursor.next()).text.length, 8 * mebibyte);
+    await cursor.close();
+  }
+  for (const stage of [
+    { $group: { _id: '$_id', all: { $first: '$text' } } },
+    { $sort: { text: 1 } },
+  ]) {
+    const stages = [{ $limit: 1000 }, enlarge, stage];
+    await assert.rejects(parcels.aggregate(stages).next(), { code: 292 });
+  }
+  const client = await cluster.connect();
+  await client
+    .db('admin')
+    .command({ shardCollection: 'limits.hashed', key: { _id: 'hashed' }, numInitialChunks: 1000 });
+  const ranges = client.db('config').collection('chunks');
+  await assert.rejects(ranges.find({}, { projection: enlarge.$set }).next(), { code: 292 });
+});
+
+test('limits what $unwind makes of one document', async () => {
+  const document = { list: makeList(5000, (index) => index), text: 'x'.repeat(400_000) };
+  const parcels = await createCollection('unwound', [document]);
+  const unwind = { $unwind: '$list' };
+  await assert.rejects(parcels.aggregate([unwind]).next(), { code: 292 });
+  await assert.rejects(parcels.aggregate([unwind, { $count: 'count' }]).next(), { code: 146 });
+});
+
+test('limits the result of distinct', async () => {
+  const documents = makeList(20, (index) => ({ text: `${index}`.repeat(mebibyte) }));
+  await assert.rejects((await createCollection('distinct', documents)).distinct('text'), {
+    code: 17217,
+  });
+});
+
+test('limits indexes and their keys', async () => {
+  const parcels = await createCollection('indexed', [{ _id: 1 }]);
+  await assert.rejects(parcels.createIndex(makeFields(33, 1)), { code: 67 });
+  await parcels.createIndexes(makeList(63, (index) => ({ key: { [`f${index}`]: 1, text: 1 } })));
+  await assert.rejects(parcels.createIndex({ other: 1 }), { code: 67 });
+  await assert.rejects(parcels.insertOne({ text: 'x'.repeat(17_000) }), { code: 17280 });
+  const document = { f0: makeList(500_000, (index) => index), text: 'x'.repeat(15_000) };
+  await assert.rejects(parcels.insertOne(document), { code: 146 });
+});
