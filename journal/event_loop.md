@@ -32,7 +32,15 @@ in rounds 2 (342 s of waiting) and 3 (69 s), against 1 s in round 1, so only rou
   and 2.99 without.
 - **Huge pages for large heaps stay.** They were 6% to 12% cheaper in all three rounds. jemalloc's own `thp:always` was
   not tried, because it would also apply to small, idle nodes.
-- **LTO and PGO are off.** Neither gained in the quiet round. PGO had the lowest cost in the two disturbed rounds, which
-  may be timing; it is worth repeating on a steadier host.
+- **LTO and PGO are off.** Neither gained in the quiet round. PGO had the lowest cost in the two disturbed rounds, so I
+  repeated it on `6257eed`, on a shared host, three alternating runs each. Saturated, it gained nothing: 63.2 µs (55.1-66.5)
+  against 62.1 (56.4-70.2). At 3,750 operations per second per router, where every request finds cold CPU caches, it
+  gained 3% to 7%: 171, 173 and 175 µs against 185, 181 and 181. That does not pay for a second build and a training run.
 - **Boxing `Error` inside `Result`** (`b3a7d1f`) shrank `Status` to one word. The router's ratio of user to system time was
   0.69 and 0.77 with it, and 0.71 and 0.76 without, so it was reverted.
+- **Software prefetching in the value cache gained under 1%, and was dropped.** A lookup is five dependent cache misses, and
+  `find_entry` is the largest user-mode symbol (3.4%). I prefetched the table slot, the document, and the keys of a
+  follower's next entries. The first measurement showed nothing because g++ 12 had deleted the prefetches. With them in
+  the binary, the shards' user time was 1.82 and 1.76 times the routers', against 1.84 and 1.84.
+- **Larger thread caches in jemalloc** cut the allocator's share of server CPU from 4.7% to 3.1%, in one profile each. By
+  default it trims a cache after every 64 KiB allocated, which is 30 documents. A longer interval alone gave 4.0%.

@@ -18,8 +18,8 @@ Counts from a simulated replica set: 25,000 Poisson arrivals at 2,500 per second
 | Batches 3 ms apart | 0.29 | 0.31 | 2.37 ms | 3.93 ms |
 
 A pull is both the acknowledgement of one batch and the request for another, so a batch costs two messages per follower.
-Deferring a follower makes a commit wait for two particular disks. So a batch that is uncommitted after one interval goes
-to both followers, and deferral stops for 200 batches.
+Deferring a follower makes a commit wait for two particular disks. At first, a batch that was uncommitted after one
+interval went to both followers, and deferral stopped for 200 batches.
 
 ## On real processes
 
@@ -44,3 +44,15 @@ Each row differs from the default by what it names. The 32-core host was shared,
   had median write latencies of 6 to 150 ms and separated no variant from another. This comparison deserves a quiet host.
 - 3 ms saves about a fifth of the members' CPU, but its p99 missed 5 ms in every run, so 1.5 ms is the default. Where 25 ms
   is the limit, set `group_commit_interval_ms=3`.
+
+## Deferral that never happened
+
+At saturation, all three members of a shard synced about 700 times per second, so nothing was deferred. One late batch in
+200 suspends deferral for good, and with a round trip of 2 ms every batch is late. A batch costs each member about 235 µs
+of CPU in syncs and wake-ups, a quarter of all server CPU at 100,000 operations per second.
+
+Now a batch is late after twice the median commit latency, and only that batch goes to both followers. A slow follower
+needs no suspension, because the other one acknowledges first and takes its role. A slow disk on the primary needs both
+followers for every batch, so nothing is deferred while the primary's own sync is late. The followers together then synced
+1.14 times as often as the primary, instead of twice. Three alternating runs with 4 routers on a shared host gave 51.1 µs per
+operation (47.9-52.2) against 53.8 (50.1-54.9).
