@@ -48,14 +48,6 @@ inline KeyInterval get_hull(std::span<const KeyInterval> intervals) {
   return {intervals.front().min, intervals.back().max};
 }
 
-inline messages::WriteError encode_write_error(Error error) {
-  messages::WriteError message;
-  message.set_code(to_underlying(error.code));
-  message.set_message(std::move(error.message));
-  message.set_details(std::move(error.detail));
-  return message;
-}
-
 // Parses a stored value.
 template <typename Message>
 Result<Message> parse_record(std::string_view bytes) {

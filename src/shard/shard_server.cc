@@ -1,5 +1,6 @@
 #include "shard/shard_server.h"
 
+#include "base/scoped_count.h"
 #include "messages/shard_methods.h"
 #include "shard/administration/incarnations.h"
 #include "shard/administration/schema_changes.h"
@@ -9,7 +10,6 @@
 #include "shard/migration/donor.h"
 #include "shard/migration/recipient.h"
 #include "shard/ownership/admission.h"
-#include "shard/scoped_count.h"
 #include "shard/sessions/session_expiry.h"
 #include "shard/state/shard_key_cache.h"
 #include "shard/state/state_machine.h"

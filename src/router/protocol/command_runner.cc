@@ -1,5 +1,6 @@
 #include "router/protocol/command_runner.h"
 
+#include "base/scoped_count.h"
 #include "document/json.h"
 #include "router/auth/auth.h"
 #include "router/commands/command_table.h"
@@ -65,22 +66,6 @@ Status admit_command(const wire::Message& message, Context& context, const Comma
   RETURN_IF_ERROR(resolve_target(*command, request));
   return check_capacity(*command, context);
 }
-
-// Counts a command as running for the lifetime of this object.
-class RunningCommand {
- public:
-  RunningCommand(Services& services, const Command& command)
-      : count_(services.running_command_count),
-        weight_(command.has_trait(CommandTrait::handshake) ? 0 : 1) {
-    count_ += weight_;
-  }
-  RunningCommand(const RunningCommand&) = delete;
-  ~RunningCommand() { count_ -= weight_; }
-
- private:
-  std::size_t& count_;
-  std::size_t weight_;
-};
 
 void begin_reply(Context& context, const wire::Message& message, std::int32_t reply_id) {
   std::string frame;
@@ -183,7 +168,8 @@ Task<CommandOutcome> run_command(Services& services, ConnectionState& connection
     if (fault && fault->closes_connection) co_return CommandOutcome{.should_close = true};
   }
   if (status.ok()) {
-    const RunningCommand running_command(services, *command);
+    const ScopedCount running(services.running_command_count,
+                              command->has_trait(CommandTrait::handshake) ? 0 : 1);
     status = co_await command->handler(context);
   }
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "document/value.h"
+#include "messages/write_error.h"
 #include "router/write/statement_encoding.h"
 
 namespace waybill::router {
@@ -64,7 +65,7 @@ Task<Status> KeylessAttempt::run_attempt() {
   encode_statement(command_, index_, message);
   message.set_attempt(attempt_);
   if (const Status target = set_target(intervals, message); !target.ok()) {
-    statement_.result = make_failed_result(target.error());
+    statement_.result = messages::make_failed_result(target.error());
     co_return {};
   }
   const ShardId shard = view_.table->find_owner(message.key());
@@ -132,7 +133,7 @@ bool KeylessAttempt::accept_location(Result<messages::LocateReply> reply) {
       dispatcher_.record_failure(std::move(reply).error());
     } else {
       // Such as a hint that names no index.
-      statement_.result = make_failed_result(error);
+      statement_.result = messages::make_failed_result(error);
     }
     return false;
   }

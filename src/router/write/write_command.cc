@@ -166,11 +166,4 @@ Result<WriteCommand> parse_find_and_modify(Request& request) {
   return command;
 }
 
-messages::StatementResult make_failed_result(const Error& error) {
-  messages::StatementResult result;
-  result.mutable_error()->set_code(to_underlying(error.code));
-  result.mutable_error()->set_message(error.message);
-  return result;
-}
-
 }  // namespace waybill::router

@@ -51,9 +51,6 @@ Result<WriteCommand> parse_update(Request& request);
 Result<WriteCommand> parse_delete(Request& request);
 Result<WriteCommand> parse_find_and_modify(Request& request);
 
-// Returns the result of a statement that failed without being applied.
-messages::StatementResult make_failed_result(const Error& error);
-
 inline constexpr std::size_t max_statement_count = 100'000;
 
 }  // namespace waybill::router

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "messages/write_error.h"
 #include "query/matcher.h"
 #include "query/projection.h"
 #include "query/sort.h"
@@ -113,7 +114,7 @@ Result<ShardBatches> WriteExecutor::plan_round(const CollectionView& view) {
       needs_revalidation_ = target.error().code == ErrorCode::shard_key_not_found &&
                             !view.has_same_keys(revalidated_view_);
       if (needs_revalidation_) break;
-      statement.result = make_failed_result(target.error());
+      statement.result = messages::make_failed_result(target.error());
       if (command_.is_ordered) break;
       continue;
     }
@@ -211,7 +212,7 @@ Task<Status> WriteExecutor::run_alone(const CollectionView& view) {
                         "Cannot use retryable writes with multi=true or limit=0");
   }
   if (!syntax.ok()) {
-    statement.result = make_failed_result(syntax.error());
+    statement.result = messages::make_failed_result(syntax.error());
     co_return {};
   }
   if (!statement.is_multi) {
@@ -251,7 +252,7 @@ Task<Status> WriteExecutor::handle_absent_collection() {
     WriteStatement& statement = command_.statements[first_pending_index_];
     const Status syntax = check_syntax(statement);
     statement.result =
-        syntax.ok() ? messages::StatementResult() : make_failed_result(syntax.error());
+        syntax.ok() ? messages::StatementResult() : messages::make_failed_result(syntax.error());
   }
   co_return {};
 }

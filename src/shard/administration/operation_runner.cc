@@ -1,5 +1,6 @@
 #include "shard/administration/operation_runner.h"
 
+#include "messages/write_error.h"
 #include "shard/conversions.h"
 
 namespace waybill::shard {
@@ -10,7 +11,7 @@ OperationProgress describe_outcome(const Status& outcome) {
   OperationProgress progress;
   progress.set_state(outcome.ok() ? OperationProgress::STATE_SUCCEEDED
                                   : OperationProgress::STATE_FAILED);
-  if (!outcome.ok()) *progress.mutable_error() = encode_write_error(outcome.error());
+  if (!outcome.ok()) *progress.mutable_error() = messages::encode_write_error(outcome.error());
   return progress;
 }
 

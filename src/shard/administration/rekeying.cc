@@ -1,3 +1,4 @@
+#include "messages/write_error.h"
 #include "shard/administration/schema_changes.h"
 #include "shard/execution/document_writer.h"
 #include "shard/ownership/catalog_changes.h"
@@ -118,7 +119,7 @@ class Rekeying {
       context_.catalog.block_requests(incarnation_);
     } else {
       record.set_failed_rekey_id(request_.operation_id());
-      *record.mutable_rekey_error() = encode_write_error(outcome.error());
+      *record.mutable_rekey_error() = messages::encode_write_error(outcome.error());
     }
     remove_layout(outcome.ok() ? *old_schema_ : *new_schema_);
     stage_collection(transaction_, incarnation_, record);

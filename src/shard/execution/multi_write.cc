@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <limits>
 
+#include "messages/write_error.h"
 #include "shard/execution/compiled_statement.h"
 #include "shard/execution/match_batch.h"
 
@@ -37,7 +38,7 @@ class MultiWrite {
     };
     while (true) {
       Status status = co_await command_.run_step(access, step);
-      if (planning_error_) co_return make_failed_result(*std::move(planning_error_));
+      if (planning_error_) co_return messages::make_failed_result(*std::move(planning_error_));
       CO_RETURN_IF_ERROR(std::move(status));
       if (result_) co_return *std::move(result_);
       const std::size_t max_matches = is_in_key_order() ? context_.options.slice_documents
@@ -96,7 +97,7 @@ class MultiWrite {
       if (total.has_error()) break;
       StatementResult result;
       const std::string piece_max = piece.max;
-      if (!matches.ok()) result = make_failed_result(matches.error());
+      if (!matches.ok()) result = messages::make_failed_result(matches.error());
       const Status status =
           matches.ok() ? apply_piece(collection, *matches, piece, result) : Status();
       if (!piece.empty()) session.record_interval_result(statement_.index(), piece, result);
@@ -135,7 +136,7 @@ class MultiWrite {
       if (outcome.ok()) {
         add_result(result, *outcome);
       } else if (command_.is_statement_error(outcome.error())) {
-        add_result(result, make_failed_result(std::move(outcome).error()));
+        add_result(result, messages::make_failed_result(std::move(outcome).error()));
         piece.max = get_next_key(key);
       } else {
         piece.max = key;
@@ -164,7 +165,7 @@ Task<Result<StatementResult>> execute_multi_write(WriteCommand& command,
                                                   const messages::Statement& statement) {
   Result<CompiledStatement> compiled =
       CompiledStatement::compile(statement, command.get_query_context());
-  if (!compiled.ok()) co_return make_failed_result(std::move(compiled).error());
+  if (!compiled.ok()) co_return messages::make_failed_result(std::move(compiled).error());
   MultiWrite write(command, statement, *compiled);
   co_return co_await write.execute();
 }

@@ -45,10 +45,4 @@ class WriteCommand {
   Transaction transaction_;
 };
 
-inline messages::StatementResult make_failed_result(Error error) {
-  messages::StatementResult result;
-  *result.mutable_error() = encode_write_error(std::move(error));
-  return result;
-}
-
 }  // namespace waybill::shard

@@ -1,3 +1,4 @@
+#include "messages/write_error.h"
 #include "shard/execution/compiled_statement.h"
 #include "shard/execution/first_match_search.h"
 #include "shard/execution/multi_write.h"
@@ -176,7 +177,8 @@ class StatementBatch {
       return std::move(outcome).error();
     const std::uint32_t index = get_statement().index();
     StatementResult& result = *reply_.add_results();
-    result = outcome.ok() ? *std::move(outcome) : make_failed_result(std::move(outcome).error());
+    result = outcome.ok() ? *std::move(outcome)
+                          : messages::make_failed_result(std::move(outcome).error());
     if (!result.is_attempt_void()) session.record_result(index, min, max, result);
     return {};
   }

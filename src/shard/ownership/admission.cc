@@ -2,8 +2,8 @@
 
 #include <algorithm>
 
+#include "base/scoped_count.h"
 #include "routing/routing_delta.h"
-#include "shard/scoped_count.h"
 
 namespace waybill::shard {
 namespace {
