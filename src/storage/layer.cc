@@ -14,7 +14,7 @@ namespace {
 constexpr std::size_t record_overhead_bytes = 240;
 constexpr std::size_t prefetch_distance = 4;
 
-std::size_t get_record_bytes(const std::string& key, const Value& value) {
+std::size_t get_record_bytes(std::string_view key, const Value& value) {
   return record_overhead_bytes + key.size() + (value ? value->capacity() : 0);
 }
 
@@ -53,8 +53,8 @@ class Layer::Cursor {
   // visitor ended the iteration.
   bool visit_until(std::optional<std::string_view> limit, const Visitor& visitor) {
     for (const Record* record = get_record(); record != nullptr; record = get_record()) {
-      if (limit && !is_before(record->key, *limit)) break;
-      if (record->value && !visitor(record->key, *record->value)) return false;
+      if (limit && !is_before(record->get_key(), *limit)) break;
+      if (record->value && !visitor(record->get_key(), *record->value)) return false;
       advance();
     }
     return true;
@@ -63,9 +63,11 @@ class Layer::Cursor {
  private:
   // A value is three pointers away from its slot, so each step loads one level for a later record.
   void prefetch_records() const {
-    if (const Record* record = find_later_record(3 * prefetch_distance)) prefetch_line(record);
+    if (const Record* record = find_later_record(3 * prefetch_distance)) {
+      prefetch_line(record);
+      prefetch_line(&record->value);
+    }
     if (const Record* record = find_later_record(2 * prefetch_distance)) {
-      prefetch_line(record->key.data());
       prefetch_line(record->value.get());
     }
     if (const Record* record = find_later_record(prefetch_distance); record && record->value) {
@@ -97,7 +99,7 @@ class Layer::Cursor {
   Position last_;
 };
 
-Layer::Hint Layer::put(std::string key, Value value, Hint hint) {
+Layer::Hint Layer::put(std::string_view key, Value value, Hint hint) {
   auto& pages = get_mutable_root().pages;
   byte_count_ += get_record_bytes(key, value);
   if (hint.generation == generation_) {
@@ -106,9 +108,10 @@ Layer::Hint Layer::put(std::string key, Value value, Hint hint) {
     return hint;
   }
 
-  Position position = find_lower_bound(key);
   Slot slot{make_prefix(key), std::make_shared<Record>()};
-  *slot.record = {std::move(key), std::move(value)};
+  Position position = find_lower_bound(key, slot.prefix);
+  slot.record->key.assign(key.begin(), key.end());
+  slot.record->value = std::move(value);
   hint = {slot.record.get(), generation_};
   if (position.page == pages.size()) {
     if (pages.empty()) pages.push_back({{}, std::make_shared<Page>()});
@@ -118,8 +121,8 @@ Layer::Hint Layer::put(std::string key, Value value, Hint hint) {
   Page& page = get_mutable_page(position.page);
   const auto target = page.begin() + std::ptrdiff_t(position.offset);
   if (target != page.end() && target->prefix == slot.prefix &&
-      target->record->key == slot.record->key) {
-    byte_count_ -= get_record_bytes(target->record->key, target->record->value);
+      target->record->get_key() == slot.record->get_key()) {
+    byte_count_ -= get_record_bytes(target->record->get_key(), target->record->value);
     *target = std::move(slot);
   } else {
     page.insert(target, std::move(slot));
@@ -145,8 +148,8 @@ void Layer::remove_range(const KeyRange& range) {
   for (std::size_t index = first.page; first < last && Position{index, 0} < last; ++index) {
     Page& page = get_mutable_page(index);
     std::erase_if(page, [&](const Slot& slot) {
-      if (!range.contains(slot.record->key)) return false;
-      byte_count_ -= get_record_bytes(slot.record->key, slot.record->value);
+      if (!range.contains(slot.record->get_key())) return false;
+      byte_count_ -= get_record_bytes(slot.record->get_key(), slot.record->value);
       return true;
     });
     if (!page.empty()) root.pages[index].last_prefix = page.back().prefix;
@@ -159,10 +162,11 @@ void Layer::remove_range(const KeyRange& range) {
 
 std::optional<Value> Layer::find(std::string_view key) const {
   if (!root_) return std::nullopt;
-  const Position position = find_lower_bound(key);
+  const Prefix prefix = make_prefix(key);
+  const Position position = find_lower_bound(key, prefix);
   if (position.page < root_->pages.size()) {
     const Slot& slot = (*root_->pages[position.page].page)[position.offset];
-    if (slot.prefix == make_prefix(key) && slot.record->key == key) return slot.record->value;
+    if (slot.prefix == prefix && slot.record->get_key() == key) return slot.record->value;
   }
   if (is_in_removed_range(key)) return Value();
   return std::nullopt;
@@ -176,11 +180,11 @@ Status Layer::visit_merged(const KeyRange& range, Direction direction, const Sou
   bool is_continuing = true;
   const Record* record = cursor.get_record();
   const auto merge_entry = [&](std::string_view key, std::string_view value) {
-    if (record == nullptr || cursor.is_before(key, record->key))
+    if (record == nullptr || cursor.is_before(key, record->get_key()))
       return is_continuing = visitor(key, value);
     is_continuing = cursor.visit_until(key, visitor);
     record = cursor.get_record();
-    const bool is_overridden = record != nullptr && record->key == key;
+    const bool is_overridden = record != nullptr && record->get_key() == key;
     if (is_continuing && !is_overridden) is_continuing = visitor(key, value);
     return is_continuing;
   };
@@ -201,7 +205,7 @@ EngineBatch Layer::to_engine_batch() const {
   batch.removed_ranges = root_->removed_ranges;
   for (const PageReference& reference : root_->pages) {
     for (const auto& [prefix, record] : *reference.page) {
-      batch.entries.push_back({record->key, record->value.get()});
+      batch.entries.push_back({record->get_key(), record->value.get()});
     }
   }
   return batch;
@@ -214,18 +218,17 @@ Layer::Prefix Layer::make_prefix(std::string_view key) {
   return prefix;
 }
 
-Layer::Position Layer::find_lower_bound(std::string_view key) const {
-  const Prefix prefix = make_prefix(key);
+Layer::Position Layer::find_lower_bound(std::string_view key, const Prefix& prefix) const {
   const auto& pages = root_->pages;
   const auto reference = std::ranges::partition_point(pages, [&](const PageReference& candidate) {
     const auto order = candidate.last_prefix <=> prefix;
-    return std::is_eq(order) ? candidate.page->back().record->key < key : std::is_lt(order);
+    return std::is_eq(order) ? candidate.page->back().record->get_key() < key : std::is_lt(order);
   });
   if (reference == pages.end()) return {pages.size(), 0};
   const Page& page = *reference->page;
   const auto slot = std::ranges::partition_point(page, [&](const Slot& candidate) {
     const auto order = candidate.prefix <=> prefix;
-    return std::is_eq(order) ? candidate.record->key < key : std::is_lt(order);
+    return std::is_eq(order) ? candidate.record->get_key() < key : std::is_lt(order);
   });
   return {std::size_t(reference - pages.begin()), std::size_t(slot - page.begin())};
 }

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/inlined_vector.h>
+
 #include <array>
 #include <cstddef>
 #include <cstdint>
@@ -32,7 +34,7 @@ class Layer {
   explicit Layer(std::size_t page_entries = 64) : page_entries_(page_entries) {}
 
   // A null `value` removes the key. `hint` is empty or the result of the key's last put().
-  Hint put(std::string key, Value value, Hint hint);
+  Hint put(std::string_view key, Value value, Hint hint);
   // Returns the content as a layer that must not be changed, and leaves this one empty.
   Layer take_content();
   // Requires a non-empty range.end.
@@ -52,7 +54,9 @@ class Layer {
 
  private:
   struct Record {
-    std::string key;
+    std::string_view get_key() const { return {key.data(), key.size()}; }
+
+    absl::InlinedVector<char, 56> key;
     Value value;
   };
   // A key's first bytes, zero-padded, as big-endian words. Most comparisons end here, in
@@ -83,8 +87,9 @@ class Layer {
   class Cursor;
 
   static Prefix make_prefix(std::string_view key);
-  // These three require a root.
-  Position find_lower_bound(std::string_view key) const;
+  // These require a root.
+  Position find_lower_bound(std::string_view key) const { return find_lower_bound(key, make_prefix(key)); }
+  Position find_lower_bound(std::string_view key, const Prefix& prefix) const;
   bool is_in_removed_range(std::string_view key) const;
   // Returns the parts of `range` outside the removed ranges, in ascending order.
   std::vector<KeyRange> subtract_removed_ranges(const KeyRange& range) const;

@@ -49,9 +49,10 @@ rocksdb::Options make_options(std::uint64_t cache_bytes) {
   table.block_size = 16 * kibibyte;
   table.filter_policy.reset(rocksdb::NewBloomFilterPolicy(10));
   table.cache_index_and_filter_blocks = true;
-  // A cache miss then reads 4 KiB of an index or a filter instead of all of it.
+  // Every lookup consults a filter of each sorted run, so filters are whole and stay in the cache.
+  table.metadata_cache_options.unpartitioned_pinning = rocksdb::PinningTier::kAll;
+  // A cache miss then reads 4 KiB of an index instead of all of it.
   table.index_type = rocksdb::BlockBasedTableOptions::kTwoLevelIndexSearch;
-  table.partition_filters = true;
   table.checksum = rocksdb::kXXH3;
 
   static rocksdb::Env* const environment =

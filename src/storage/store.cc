@@ -8,9 +8,8 @@
 namespace waybill::storage {
 namespace {
 
-// Shares of cache_bytes: the layers take up to twice their limit, the engine a tenth, and the value
-// cache the rest, of which it lends up to a quarter of cache_bytes to the scan cache. See
-// journal/storage_cache.md.
+// Shares of cache_bytes: the engine takes a tenth, the layers up to twice their limit, the scan
+// cache up to a quarter, and the value cache whatever they leave. See journal/storage_cache.md.
 constexpr std::uint64_t layers_per_limit = 2;
 constexpr std::uint64_t max_layer_bytes = 128 * mebibyte;
 
@@ -21,12 +20,6 @@ std::uint64_t get_layer_limit_bytes(const Options& options) {
 std::uint64_t get_engine_cache_bytes(const Options& options) { return options.cache_bytes / 10; }
 
 std::uint64_t get_scan_cache_bytes(const Options& options) { return options.cache_bytes / 4; }
-
-std::uint64_t get_value_cache_bytes(const Options& options) {
-  const std::uint64_t reserved_bytes =
-      get_engine_cache_bytes(options) + layers_per_limit * get_layer_limit_bytes(options);
-  return options.cache_bytes - std::min(options.cache_bytes, reserved_bytes);
-}
 
 Counter& get_read_counter(Runtime& runtime, std::string_view source) {
   return runtime.get_metrics().get_counter("waybill_storage_reads_total",
@@ -67,7 +60,7 @@ Store::Store(Runtime& runtime, DataDirectory directory, const Options& options)
       options_(options),
       layer_limit_bytes_(get_layer_limit_bytes(options)),
       scan_cache_(get_scan_cache_bytes(options), options),
-      cache_(get_value_cache_bytes(options), options.tracked_range_removals),
+      cache_(options.cache_bytes, options.tracked_range_removals),
       engine_mutex_(runtime),
       write_back_due_(runtime),
       layer_written_(runtime),
@@ -104,21 +97,23 @@ void Store::apply(WriteBatch batch, const AppliedPosition& position) {
     replay_bytes_ += key.size() + (value ? value->size() : 0);
     if (cache_policy == CachePolicy::keep) {
       Layer::Hint& hint = cache_.put(key, value);
-      hint = state_.active_.put(std::move(key), std::move(value), hint);
+      hint = state_.active_.put(key, std::move(value), hint);
     } else {
       cache_.invalidate_key(key);
-      state_.active_.put(std::move(key), std::move(value), {});
+      state_.active_.put(key, std::move(value), {});
     }
   }
   state_.position_ = position;
-  cached_bytes_.set_value(double(cache_.get_byte_count()));
+  resize_value_cache();
   if (is_write_back_due()) write_back_due_.notify_all();
 }
 
-void Store::trim_value_cache() {
+void Store::resize_value_cache() {
   const std::uint64_t scan_bytes = scan_cache_.get_byte_count();
-  cache_.set_capacity(get_value_cache_bytes(options_) -
-                      std::min(get_value_cache_bytes(options_), scan_bytes));
+  const std::uint64_t used_bytes = get_engine_cache_bytes(options_) + scan_bytes +
+                                   state_.active_.get_byte_count() +
+                                   state_.frozen_.get_byte_count();
+  cache_.set_capacity(options_.cache_bytes - std::min(options_.cache_bytes, used_bytes));
   cached_bytes_.set_value(double(cache_.get_byte_count()));
   scan_cache_bytes_.set_value(double(scan_bytes));
 }
@@ -186,7 +181,7 @@ void Store::adopt_engine(OpenedEngine opened) {
   state_.generation_ = opened.generation;
   replay_bytes_ = 0;
   cache_.invalidate_range({});
-  trim_value_cache();
+  resize_value_cache();
   // A member that installs a checkpoint serves no new request, so few keys are pinned, if any.
   for (auto& [key, pinned] : pinned_keys_) {
     Result<Value> value = state_.get(key);
@@ -244,7 +239,7 @@ void Store::retire_frozen_layer(std::shared_ptr<const EngineSnapshot> base,
   state_.frozen_ = Layer();
   state_.base_ = std::move(base);
   state_.base_version_ = version;
-  trim_value_cache();
+  resize_value_cache();
   layer_written_.notify_all();
 }
 

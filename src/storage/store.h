@@ -65,9 +65,9 @@ class Store {
   Task<Result<Value>> get(Snapshot snapshot, std::string key);
   Task<Result<ScanResult>> scan(Snapshot snapshot, ScanRequest request);
   Task<Result<std::uint64_t>> compute_digest(Snapshot snapshot, KeyRange range);
-  // Evicts values to make up for the scan cache's growth. Call it after a scan with
+  // Gives the value cache the memory that the layers and the scan cache do not use. Call it after a scan with
   // CachePolicy::keep.
-  void trim_value_cache();
+  void resize_value_cache();
   // Stops the node if `error`, from a direct read of `snapshot`, shows that the data is corrupt.
   void report_read_error(const Snapshot& snapshot, const Error& error);
 
@@ -114,6 +114,9 @@ class Store {
   Snapshot state_;
   ValueCache cache_;
   PinnedKeys pinned_keys_;
+  // The last key that get_cached could not read without the disk, until a load begins. Its caller
+  // pins it next, which would otherwise repeat the engine's lookup.
+  std::string uncached_key_;
   AppliedPosition durable_position_;
   // Applied since the last write-back began.
   std::uint64_t replay_bytes_ = 0;

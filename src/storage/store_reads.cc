@@ -83,8 +83,12 @@ std::optional<Value> Store::get_cached(std::string_view key) {
   }
   value = find_in_layers(key);
   if (!value) {
+    if (key == uncached_key_) return std::nullopt;
     Result<Value> stored = state_.base_->get(key, ReadMode::memory_only, CachePolicy::bypass);
-    if (!stored.ok()) return std::nullopt;
+    if (!stored.ok()) {
+      uncached_key_ = key;
+      return std::nullopt;
+    }
     value = *std::move(stored);
   }
   cache_misses_.increment();
@@ -136,6 +140,7 @@ Task<Status> Store::load_pinned_keys(const Pin& pin) {
   }
   if (keys.empty()) co_return Status();
 
+  uncached_key_.clear();
   disk_reads_.increment(keys.size());
   // Without the layers, whose pages a snapshot would make the next apply() copy.
   Snapshot snapshot;

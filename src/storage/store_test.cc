@@ -168,7 +168,7 @@ class ModelChecker {
     const auto mode = ReadMode(random_() % 2);
     const Status status =
         snapshot.visit_range(range, Direction::ascending, add_entry, mode, CachePolicy::keep);
-    store.trim_value_cache();
+    store.resize_value_cache();
     // A memory_only scan may fail after a prefix.
     if (!status.ok() && mode == ReadMode::memory_only)
       expected.resize(std::min(expected.size(), actual.size()));

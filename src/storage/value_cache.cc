@@ -11,6 +11,16 @@ namespace {
 constexpr std::size_t entry_overhead_bytes = 208;
 // Bounds the work of one eviction when nearly every entry was referenced.
 constexpr std::size_t max_second_chances = 64;
+constexpr std::uint8_t max_use_count = 3;
+// Entries on probation are evicted first while they take more than this part of the capacity.
+constexpr std::uint64_t probation_divisor = 10;
+constexpr std::uint64_t cache_bytes_per_eviction_record = 2 * kibibyte;
+
+void record_use(std::uint8_t& use_count) {
+  if (use_count < max_use_count) ++use_count;
+}
+
+std::uint16_t get_fingerprint(std::uint64_t hash) { return std::uint16_t(hash >> 40) | 1U; }
 
 std::size_t get_entry_bytes(std::string_view key, const Value& value) {
   // Size classes are up to 25% apart, so an allocation wastes an eighth on average.
@@ -53,7 +63,7 @@ std::optional<Value> ValueCache::find(std::string_view key) {
     const std::scoped_lock lock(table.mutex);
     entry->epoch = invalidations_->epoch;
   }
-  entry->was_referenced = true;
+  record_use(entry->use_count);
   return entry->value;
 }
 
@@ -69,13 +79,15 @@ Layer::Hint& ValueCache::put(std::string_view key, Value value) {
     entry->hash = hash;
     entry->key.assign(key.begin(), key.end());
     table.entries.insert(std::move(owner));
-    eviction_queue_.push_back(*entry);
+    entry->is_on_probation =
+        eviction_records_.empty() || get_eviction_record(hash) != get_fingerprint(hash);
+    (entry->is_on_probation ? probation_queue_ : main_queue_).push_back(*entry);
     ++get_entry_count(key);
   } else {
-    byte_count_ -= get_entry_bytes(key, entry->value);
+    subtract_entry_bytes(*entry);
   }
-  byte_count_ += get_entry_bytes(key, value);
   entry->value.swap(value);
+  add_entry_bytes(*entry);
   entry->epoch = invalidations_->epoch;
   entry->put_number = ++put_count_;
   return entry->hint;
@@ -108,8 +120,28 @@ bool ValueCache::Invalidations::cover_entry(const Entry& entry) const {
                      [&](const KeyRange& range) { return range.contains(entry.get_key()); });
 }
 
+void ValueCache::add_entry_bytes(const Entry& entry) {
+  const std::size_t entry_bytes = get_entry_bytes(entry.get_key(), entry.value);
+  byte_count_ += entry_bytes;
+  if (entry.is_on_probation) probation_bytes_ += entry_bytes;
+}
+
+void ValueCache::subtract_entry_bytes(const Entry& entry) {
+  const std::size_t entry_bytes = get_entry_bytes(entry.get_key(), entry.value);
+  byte_count_ -= entry_bytes;
+  if (entry.is_on_probation) probation_bytes_ -= entry_bytes;
+}
+
+std::uint16_t& ValueCache::get_eviction_record(std::uint64_t hash) {
+  // About one record for each entry of a full cache.
+  if (eviction_records_.empty()) {
+    eviction_records_.resize(1 + capacity_bytes_ / cache_bytes_per_eviction_record);
+  }
+  return eviction_records_[hash % eviction_records_.size()];
+}
+
 void ValueCache::erase_entry(Entry& entry) {
-  byte_count_ -= get_entry_bytes(entry.get_key(), entry.value);
+  subtract_entry_bytes(entry);
   --get_entry_count(entry.get_key());
   Table& table = get_table(entry.hash);
   const auto slot = table.entries.find(HashedKey{entry.get_key(), entry.hash});
@@ -120,14 +152,20 @@ void ValueCache::erase_entry(Entry& entry) {
 void ValueCache::evict_entries(std::uint64_t required_bytes) {
   std::size_t second_chance_count = 0;
   while (byte_count_ > 0 && byte_count_ + required_bytes > capacity_bytes_) {
-    Entry& entry = eviction_queue_.front();
-    if (entry.was_referenced && second_chance_count++ < max_second_chances) {
-      entry.was_referenced = false;
-      eviction_queue_.pop_front();
-      eviction_queue_.push_back(entry);
-    } else {
+    const bool is_probation_full =
+        main_queue_.empty() || probation_bytes_ > capacity_bytes_ / probation_divisor;
+    Entry& entry = (is_probation_full ? probation_queue_ : main_queue_).front();
+    if (entry.use_count == 0 || second_chance_count++ >= max_second_chances) {
+      if (entry.is_on_probation) get_eviction_record(entry.hash) = get_fingerprint(entry.hash);
       erase_entry(entry);
+      continue;
     }
+    --entry.use_count;
+    subtract_entry_bytes(entry);
+    entry.is_on_probation = false;
+    add_entry_bytes(entry);
+    entry.unlink();
+    main_queue_.push_back(entry);
   }
 }
 

@@ -11,14 +11,16 @@
 #include <optional>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "runtime/scheduler.h"
 #include "storage/layer.h"
 
 namespace waybill::storage {
 
-// Current values by key, absent keys included, with CLOCK eviction. Every operation takes
-// amortized constant time, also the removal of a range. Only View is for other threads.
+// Current values by key, absent keys included, with S3-FIFO eviction: a new entry stays
+// only if it is used again while it is on probation, or soon after its eviction from there. Every
+// operation takes amortized constant time, also the removal of a range. Only View is for other threads.
 class ValueCache {
   struct Invalidations;
 
@@ -72,7 +74,9 @@ class ValueCache {
     std::uint64_t epoch = 0;
     // The cache's put_count_ after `value` was stored.
     std::uint64_t put_number = 0;
-    bool was_referenced = false;
+    // Uses since the entry was stored, less its passes through a queue; saturates.
+    std::uint8_t use_count = 0;
+    bool is_on_probation = false;
   };
   using EntryPointer = std::unique_ptr<Entry>;
   struct Hash {
@@ -111,6 +115,9 @@ class ValueCache {
   std::size_t& get_entry_count(std::string_view key) {
     return entry_counts_[key.empty() ? 0 : static_cast<std::uint8_t>(key.front())];
   }
+  void add_entry_bytes(const Entry& entry);
+  void subtract_entry_bytes(const Entry& entry);
+  std::uint16_t& get_eviction_record(std::uint64_t hash);
   void erase_entry(Entry& entry);
   void evict_entries(std::uint64_t required_bytes);
 
@@ -120,7 +127,11 @@ class ValueCache {
   std::uint64_t put_count_ = 0;
   // Immutable, because views share it.
   std::shared_ptr<const Invalidations> invalidations_ = std::make_shared<Invalidations>();
-  IntrusiveList<Entry> eviction_queue_;
+  std::uint64_t probation_bytes_ = 0;
+  IntrusiveList<Entry> probation_queue_;
+  IntrusiveList<Entry> main_queue_;
+  // Fingerprints of keys that were evicted on probation, by hash. Empty until the first of them.
+  std::vector<std::uint16_t> eviction_records_;
   // By the first byte of the key. Kinds of keys that are never cached, such as index entries, then
   // cost no table lookup when they are written.
   std::array<std::size_t, 256> entry_counts_{};

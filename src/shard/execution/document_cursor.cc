@@ -75,7 +75,7 @@ Task<Status> DocumentCursor::read_batch(ShardContext& context, const Visitor& vi
     batch.end_time = context.runtime.get_deadline_after(context.options.scan_batch_duration);
     status = co_await run_in_background(context.runtime, Lane::bulk, read);
   }
-  context.store.trim_value_cache();
+  context.store.resize_value_cache();
   if (!status.ok()) context.store.report_read_error(batch.snapshot, status.error());
   co_return status;
 }
