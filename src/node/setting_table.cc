@@ -43,6 +43,10 @@ std::vector<Setting> list_replication_settings(replication::Options& options) {
        "Least time between two log syncs under concurrent writes", 0, 1000},
       {"group_commit_entries", &options.group_commit_entries,
        "Entries that start a log sync before group_commit_interval_ms has passed", 1},
+      {"slow_disk_timeout_ms", &options.slow_disk_timeout,
+       "A primary whose disk is this far behind both followers transfers its leadership; 0 "
+       "disables that",
+       0, 60'000},
       {"deferred_follower_interval_ms", &options.deferred_follower_interval,
        "How often the follower that commits do not need gets entries under concurrent writes; 0 "
        "sends it every batch",

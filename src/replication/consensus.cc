@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "replication/disk_monitor.h"
 #include "replication/log_trimmer.h"
 #include "runtime/executor.h"
 
@@ -269,6 +270,7 @@ Task<> Consensus::run_primary(UnanimousVotes unanimous_votes) {
     state_.primary_name = state_.name;
     state_.role_changed.notify_all();
     state_machine_.handle_step_up(term);
+    tasks_.spawn(run_disk_monitor(state_, primary_));
     while (primary_->is_active()) co_await state_.role_changed.wait();
     state_machine_.handle_step_down();
   }

@@ -182,6 +182,21 @@ TEST_F(ElectionTest, OneSlowDiskDoesNotDelayWrites) {
   }
 }
 
+TEST_F(ElectionTest, OnlyThePrimarysSlowDiskCausesATransfer) {
+  get_world().run_for(5s);
+  const auto write_with_slow_disk = [&](const std::string& name) {
+    const auto latency = std::exchange(get_world().get_host(name).job_latency, {400ms, 401ms});
+    set_.write_commands(4);
+    get_world().run_for(2s);
+    get_world().get_host(name).job_latency = latency;
+  };
+  write_with_slow_disk(followers_.front());
+  EXPECT_EQ(set_.find_primary(), primary_);
+  write_with_slow_disk(primary_);
+  set_.write_commands(4);
+  EXPECT_NE(set_.find_primary(), primary_);
+}
+
 TEST_F(ElectionTest, ClientReportsAnUnreachableSetBeforeItsDeadline) {
   for (const char* name : {"a", "b", "c"}) get_world().get_fabric().isolate_host(name);
   const Status written = set_.get_client_runtime().run_task(set_.write_command("x"));

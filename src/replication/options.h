@@ -31,6 +31,9 @@ struct Options {
   // The primary of a set without requests for this long sends heartbeats only at this interval.
   Duration idle_heartbeat_interval = 1s;
   Duration max_follower_lag = 2s;
+  // A primary transfers its leadership when its disk is this far behind both followers. Zero
+  // disables that.
+  Duration slow_disk_timeout = 150ms;
 
   // Most log bytes to retain, beyond those that the Store has not made durable.
   std::uint64_t log_window_bytes = gibibyte;
