@@ -35,7 +35,9 @@ in rounds 2 (342 s of waiting) and 3 (69 s), against 1 s in round 1, so only rou
 - **LTO and PGO are off.** Neither gained in the quiet round. PGO had the lowest cost in the two disturbed rounds, so I
   repeated it on `6257eed`, on a shared host, three alternating runs each. Saturated, it gained nothing: 63.2 µs (55.1-66.5)
   against 62.1 (56.4-70.2). At 3,750 operations per second per router, where every request finds cold CPU caches, it
-  gained 3% to 7%: 171, 173 and 175 µs against 185, 181 and 181. That does not pay for a second build and a training run.
+  gained 3% to 7%: 171, 173 and 175 µs against 185, 181 and 181. On separate machines at that load, routers cost 57.4, 58.9 and 60.9 µs against
+  64.6, 65.4 and 61.9, and all nodes 124, 148 and 133 against 142, 140 and 140. So `scripts/build_optimized.sh` offers it,
+  and the default build stays a single pass.
 - **Boxing `Error` inside `Result`** (`b3a7d1f`) shrank `Status` to one word. The router's ratio of user to system time was
   0.69 and 0.77 with it, and 0.71 and 0.76 without, so it was reverted.
 - **Software prefetching in the value cache gained under 1%, and was dropped.** A lookup is five dependent cache misses, and
