@@ -1,10 +1,19 @@
 #include "cli/allocator.h"
 
 #include <jemalloc/jemalloc.h>
+#include <pthread.h>
 #include <sys/mman.h>
+
+#include <algorithm>
+#include <atomic>
+#include <condition_variable>
+#include <mutex>
+#include <thread>
+#include <utility>
 
 #include "base/bytes.h"
 #include "base/check.h"
+#include "runtime/real/deferred_call.h"
 
 // One arena: memory that one thread frees is then reusable by all, and one hook covers the heap.
 const char* malloc_conf = "narenas:1,oversize_threshold:0";
@@ -14,26 +23,100 @@ namespace {
 
 // jemalloc grows its mappings geometrically, so one of this size implies a heap of about 150 MiB.
 constexpr std::size_t min_huge_mapping_bytes = 32 * mebibyte;
+constexpr std::size_t huge_page_bytes = 2 * mebibyte;
+// The start of a mapping is used before it can be prefaulted, so it keeps small pages.
+constexpr std::size_t small_page_prefix_bytes = 2 * huge_page_bytes;
+constexpr std::size_t prefault_distance_bytes = 8 * huge_page_bytes;
+// Much longer than a write-back cycle, whose memory would otherwise be purged and faulted again.
+constexpr ssize_t large_heap_decay_ms = 600'000;
 
-// jemalloc keeps a pointer to the hooks for the life of the process.
+// Touches the huge pages just beyond the used part of the newest mapping. One such fault takes up to
+// 10 ms in a virtual machine, which the event loop must not spend. See journal/migration_stalls.md.
+class Prefaulter {
+ public:
+  // Returns true for the first mapping.
+  bool set_mapping(char* begin, char* end) {
+    const std::lock_guard lock(mutex_);
+    next_ = target_ = begin + small_page_prefix_bytes;
+    end_ = end;
+    return std::exchange(begin_, begin) == nullptr;
+  }
+
+  void observe_use(char* used_end) {
+    const std::lock_guard lock(mutex_);
+    if (std::less()(used_end, begin_) || std::less()(end_, used_end)) return;
+    const std::size_t distance = std::min<std::size_t>(prefault_distance_bytes, end_ - used_end);
+    target_ = std::max(target_, used_end + distance);
+    if (next_ < target_) target_raised_.notify_one();
+  }
+
+  // Never returns.
+  void run_loop() {
+    ::pthread_setname_np(::pthread_self(), "prefault");
+    ssize_t decay_ms = large_heap_decay_ms;
+    CHECK(mallctl("arena.0.dirty_decay_ms", nullptr, nullptr, &decay_ms, sizeof(decay_ms)) == 0);
+    while (true) touch_next_page();
+  }
+
+ private:
+  void touch_next_page() {
+    std::unique_lock lock(mutex_);
+    target_raised_.wait(lock, [this] { return next_ < target_; });
+    char& byte = *next_;
+    next_ += std::min<std::size_t>(huge_page_bytes, end_ - next_);
+    lock.unlock();
+    // A write fault that changes nothing, even if the page is in use. jemalloc never unmaps it.
+    std::atomic_ref(byte).fetch_or(0, std::memory_order_relaxed);
+  }
+
+  std::mutex mutex_;
+  std::condition_variable target_raised_;
+  char* begin_ = nullptr;
+  char* next_ = nullptr;
+  char* target_ = nullptr;
+  char* end_ = nullptr;
+};
+
+// jemalloc and the prefault thread use these for the life of the process.
 extent_hooks_t* default_hooks = nullptr;
 extent_hooks_t huge_page_hooks;
+Prefaulter* prefaulter = nullptr;
 
 void* allocate_extent(extent_hooks_t* /*hooks*/, void* address, std::size_t size,
                       std::size_t alignment, bool* zero, bool* commit, unsigned arena) {
+  const bool is_huge = size >= min_huge_mapping_bytes && !*commit;
+  // commit_extent relies on accessible mappings, which is also why nothing is decommitted.
+  *commit = true;
   void* extent = default_hooks->alloc(default_hooks, address, size, alignment, zero, commit, arena);
-  if (extent != nullptr && size >= min_huge_mapping_bytes) ::madvise(extent, size, MADV_HUGEPAGE);
+  if (extent == nullptr || !is_huge) return extent;
+  char* begin = static_cast<char*>(extent);
+  ::madvise(begin + small_page_prefix_bytes, size - small_page_prefix_bytes, MADV_HUGEPAGE);
+  if (prefaulter->set_mapping(begin, begin + size)) {
+    deferred_call = [] { std::thread(&Prefaulter::run_loop, prefaulter).detach(); };
+  }
+  // Makes jemalloc call commit_extent before it first uses each part.
+  *commit = false;
   return extent;
+}
+
+// Returns false, which means success.
+bool commit_extent(extent_hooks_t* /*hooks*/, void* address, std::size_t /*size*/,
+                   std::size_t offset, std::size_t length, unsigned /*arena*/) {
+  prefaulter->observe_use(static_cast<char*>(address) + offset + length);
+  return false;
 }
 
 }  // namespace
 
 void configure_allocator() {
+  prefaulter = new Prefaulter();
   constexpr const char* name = "arena.0.extent_hooks";
   std::size_t size = sizeof(extent_hooks_t*);
   CHECK(mallctl(name, static_cast<void*>(&default_hooks), &size, nullptr, 0) == 0);
   huge_page_hooks = *default_hooks;
   huge_page_hooks.alloc = allocate_extent;
+  huge_page_hooks.commit = commit_extent;
+  huge_page_hooks.decommit = nullptr;
   extent_hooks_t* hooks = &huge_page_hooks;
   CHECK(mallctl(name, nullptr, nullptr, static_cast<void*>(&hooks), size) == 0);
 }

@@ -7,6 +7,8 @@
 #include <ctime>
 #include <vector>
 
+#include "runtime/real/deferred_call.h"
+
 namespace waybill {
 namespace {
 
@@ -108,6 +110,7 @@ void EventLoop::run_turn() {
   }
   if (is_saturated) read_priority_descriptors();
   scheduler_.run_turn(read_boot_clock());
+  run_deferred_call();
 
   IntrusiveList<Pollable> owners;
   owners.swap(end_of_turn_);
