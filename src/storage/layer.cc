@@ -146,6 +146,10 @@ void Layer::remove_range(const KeyRange& range) {
   const Position first = find_lower_bound(range.begin);
   const Position last = find_lower_bound(range.end);
   for (std::size_t index = first.page; first < last && Position{index, 0} < last; ++index) {
+    if (first.page < index && index < last.page) {
+      root.removed_pages.push_back(std::move(root.pages[index].page));
+      continue;
+    }
     Page& page = get_mutable_page(index);
     std::erase_if(page, [&](const Slot& slot) {
       if (!range.contains(slot.record->get_key())) return false;
@@ -154,7 +158,7 @@ void Layer::remove_range(const KeyRange& range) {
     });
     if (!page.empty()) root.pages[index].last_prefix = page.back().prefix;
   }
-  std::erase_if(root.pages, [](const PageReference& reference) { return reference.page->empty(); });
+  std::erase_if(root.pages, [](const PageReference& reference) { return !reference.page || reference.page->empty(); });
   ++generation_;
   byte_count_ += record_overhead_bytes + range.begin.size() + range.end.size();
   add_removed_range(range);

@@ -76,6 +76,9 @@ class Layer {
     std::vector<PageReference> pages;
     // Sorted, disjoint, and older than every record.
     std::vector<KeyRange> removed_ranges;
+    // Pages within removed ranges. Freeing them takes milliseconds, so they stay, and count as
+    // memory, until the layer is destroyed.
+    std::vector<std::shared_ptr<Page>> removed_pages;
   };
   // A record's location. One past the last record is {pages.size(), 0}.
   struct Position {
