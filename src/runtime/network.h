@@ -43,6 +43,10 @@ class Stream {
     request_flush();
     return output_;
   }
+  // Frees the output buffer if it is empty.
+  void release_output_buffer() {
+    if (output_.empty()) output_.shrink_to_fit();
+  }
   void write(std::string_view bytes) { get_output_buffer().append(bytes); }
 
   // While paused, handle_data is not called. Resuming passes the unconsumed input again. Neither

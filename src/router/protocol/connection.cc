@@ -104,7 +104,7 @@ Task<> Connection::wait_until_sent() {
 void Connection::finish_request() {
   services_.buffer_budget.set_charge(*this, 0);
   frame_.clear();
-  if (frame_.capacity() > small_buffer_bytes) frame_.shrink_to_fit();
+  frame_.shrink_to_fit();
   if (std::exchange(has_paused_stream_, false) && !state_.is_closed) stream_->resume_reading();
 }
 
@@ -143,6 +143,8 @@ void Connection::handle_close(const Error& /*error*/) {
 }
 
 void Connection::handle_drain() {
+  // With thousands of connections, a buffer that is kept has left the CPU's caches by its next use.
+  stream_->release_output_buffer();
   if (is_awaiting_drain_) state_.changed.notify_one();
 }
 
