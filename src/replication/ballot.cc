@@ -31,14 +31,14 @@ Task<Status> Ballot::open(const LogOutline& log, LogIndex applied_index) {
   durable_entry_ = log.get_last_id();
   tasks_.spawn(run_writer());
 
-  const Status vouched = check_marker(log, applied_index);
-  if (vouched.ok()) {
-    WAYBILL_PROBE(runtime_, "restart_vouched_by_marker");
+  const Status marker_status = check_marker(log, applied_index);
+  if (marker_status.ok()) {
+    WAYBILL_PROBE(runtime_, "restart_validated_by_marker");
     end_recovery();
-  } else if (vouched.error().code == ErrorCode::unsupported_format) {
-    co_return vouched;
+  } else if (marker_status.error().code == ErrorCode::unsupported_format) {
+    co_return marker_status;
   } else {
-    recovery_reason_ = vouched.error().message;
+    recovery_reason_ = marker_status.error().message;
     WAYBILL_LOG(runtime_, info, "recovery_started", "{}", recovery_reason_);
   }
   // The vote file may be older than the log, or lost.

@@ -22,7 +22,7 @@ class Ballot {
  public:
   Ballot(Runtime& runtime, const Options& options);
 
-  // Loads the term and vote, and ends the recovering state if the marker vouches for them and for
+  // Loads the term and vote, and ends the recovering state if the marker covers them and
   // `log`, all of which is durable. Entries through `applied_index` need not be in the log.
   Task<Status> open(const LogOutline& log, LogIndex applied_index);
 
@@ -34,7 +34,7 @@ class Ballot {
   Task<> wait_until_durable();
 
   bool is_recovering() const { return is_recovering_; }
-  // Why the marker did not vouch for the disk.
+  // Why the marker did not validate the disk.
   const std::string& get_recovery_reason() const { return recovery_reason_; }
   void end_recovery();
   // Call whenever the log's durable entry changes, before acknowledging or truncating it.

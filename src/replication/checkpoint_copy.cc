@@ -31,6 +31,7 @@ CheckpointCopy::CheckpointCopy(Runtime& runtime, const Options& options, rpc::Cl
       source_(std::move(source)),
       directory_(std::move(directory)),
       checkpoint_id_(runtime.generate_random()),
+      rate_limiter_(runtime, options.rebuild_bytes_per_second),
       transferred_bytes_(
           runtime.get_metrics().get_counter("waybill_rebuild_transferred_bytes_total",
                                             "Checkpoint bytes received from other members")) {}
@@ -162,7 +163,7 @@ Task<Status> CheckpointCopy::copy_chunk(ChunkRequest request) {
   }));
   copied_bytes_ += request.size();
   transferred_bytes_.increment(reply.data().size());
-  co_await throttle_transfer(reply.data().size());
+  co_await rate_limiter_.wait_after_transfer(reply.data().size());
   co_return Status();
 }
 
@@ -174,13 +175,6 @@ Task<Result<ChunkReply>> CheckpointCopy::fetch_chunk(const ChunkRequest& request
       co_return reply;
     co_await sleep_for(runtime_, options_.get_heartbeat_interval());
   }
-}
-
-Task<> CheckpointCopy::throttle_transfer(std::uint64_t byte_count) {
-  if (options_.rebuild_bytes_per_second == 0 || byte_count == 0) co_return;
-  const Duration cost(Duration(1s).count() * byte_count / options_.rebuild_bytes_per_second);
-  next_transfer_time_ = std::max(next_transfer_time_, runtime_.get_monotonic_time() - cost) + cost;
-  co_await sleep_until(runtime_, next_transfer_time_);
 }
 
 }  // namespace waybill::replication

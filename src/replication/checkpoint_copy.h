@@ -7,6 +7,7 @@
 #include "replication/entry.h"
 #include "replication/options.h"
 #include "replication/protocol.h"
+#include "replication/rate_limiter.h"
 #include "rpc/client.h"
 #include "runtime/file_system.h"
 #include "runtime/task_group.h"
@@ -43,7 +44,6 @@ class CheckpointCopy {
   Task<Status> run_worker();
   Task<Status> copy_chunk(ChunkRequest request);
   Task<Result<ChunkReply>> fetch_chunk(const ChunkRequest& request);
-  Task<> throttle_transfer(std::uint64_t byte_count);
 
   Runtime& runtime_;
   const Options& options_;
@@ -56,7 +56,7 @@ class CheckpointCopy {
   // The next chunk that no worker has taken.
   std::size_t next_file_index_ = 0;
   std::uint64_t next_offset_ = 0;
-  MonotonicTime next_transfer_time_{};
+  RateLimiter rate_limiter_;
   std::uint64_t copied_bytes_ = 0;
   std::uint64_t total_bytes_ = 0;
   Counter& transferred_bytes_;

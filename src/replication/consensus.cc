@@ -205,9 +205,9 @@ Task<> Consensus::run_roles() {
     const Duration min_delay = (1 << exponent) * state_.options.election_timeout / 12;
     const Duration retry_delay = runtime.generate_random_duration(min_delay, 2 * min_delay);
 
-    std::optional<UnanimousVotes> victory = co_await run_election(retry_delay);
-    if (victory) {
-      co_await run_primary(*std::move(victory));
+    std::optional<UnanimousVotes> unanimous_votes = co_await run_election(retry_delay);
+    if (unanimous_votes) {
+      co_await run_primary(*std::move(unanimous_votes));
       failure_count = 0;
       continue;
     }
@@ -228,7 +228,7 @@ Task<std::optional<UnanimousVotes>> Consensus::run_election(Duration retry_delay
     VoteRequest pre_vote = make_vote_request(state_);
     pre_vote.set_is_pre_vote(true);
     const ElectionResult result = co_await collect_votes(state_, pre_vote, retry_delay);
-    silent_names_ = result.silent_names;
+    unreachable_names_ = result.unreachable_names;
     observe_term(result.highest_term);
     // A later contact_deadline means that a primary or another candidate was heard meanwhile.
     if (!result.is_won || state_.get_term() != term ||

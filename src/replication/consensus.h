@@ -64,7 +64,7 @@ class Consensus {
   // The primary of this term has asked this member to succeed it.
   std::optional<Term> take_over_term_;
   // The voters that did not answer the last election.
-  std::vector<std::string> silent_names_;
+  std::vector<std::string> unreachable_names_;
   Counter& won_elections_;
   TaskGroup tasks_;
 };

@@ -10,37 +10,37 @@ struct Voter {
   std::optional<Result<VoteReply>> reply;
 };
 
-struct Tally {
+struct VoteCount {
   ElectionResult result;
   bool has_refusal = false;
   bool is_complete = true;
 };
 
-Tally count_votes(const ReplicaState& state, const std::vector<Voter>& voters) {
-  Tally tally;
+VoteCount count_votes(const ReplicaState& state, const std::vector<Voter>& voters) {
+  VoteCount count;
   std::size_t trusted_count = state.ballot.is_recovering() ? 0 : 1;
   for (const Voter& voter : voters) {
-    if (!voter.reply) tally.is_complete = false;
+    if (!voter.reply) count.is_complete = false;
     if (!voter.reply || !voter.reply->ok()) {
-      tally.result.silent_names.push_back(voter.peer.name);
+      count.result.unreachable_names.push_back(voter.peer.name);
       continue;
     }
     const VoteReply& reply = **voter.reply;
-    tally.result.highest_term = std::max(tally.result.highest_term, Term{reply.term()});
+    count.result.highest_term = std::max(count.result.highest_term, Term{reply.term()});
     if (!reply.is_granted()) {
-      tally.has_refusal = true;
+      count.has_refusal = true;
       continue;
     }
     if (!reply.is_recovering()) ++trusted_count;
     // A repeated grant could be for a term that this member won and then forgot.
     if (reply.is_new_term())
-      tally.result.unanimous_votes.emplace(voter.peer.name, reply.process_id());
+      count.result.unanimous_votes.emplace(voter.peer.name, reply.process_id());
   }
-  const bool is_unanimous = tally.result.unanimous_votes.size() == voters.size();
-  if (!is_unanimous) tally.result.unanimous_votes.clear();
+  const bool is_unanimous = count.result.unanimous_votes.size() == voters.size();
+  if (!is_unanimous) count.result.unanimous_votes.clear();
   const bool has_quorum = !state.ballot.is_recovering() && trusted_count > (voters.size() + 1) / 2;
-  tally.result.is_won = is_unanimous || has_quorum;
-  return tally;
+  count.result.is_won = is_unanimous || has_quorum;
+  return count;
 }
 
 }  // namespace
@@ -62,11 +62,11 @@ Task<ElectionResult> collect_votes(ReplicaState& state, VoteRequest request, Dur
                                     voter.reply, &reply_arrived));
   }
   while (true) {
-    Tally tally = count_votes(state, voters);
+    VoteCount count = count_votes(state, voters);
     const MonotonicTime now = runtime.get_monotonic_time();
-    if (tally.result.is_won || tally.is_complete || now >= deadline)
-      co_return std::move(tally.result);
-    if (tally.has_refusal) deadline = std::min(deadline, now + retry_delay);
+    if (count.result.is_won || count.is_complete || now >= deadline)
+      co_return std::move(count.result);
+    if (count.has_refusal) deadline = std::min(deadline, now + retry_delay);
     co_await reply_arrived.wait(deadline);
   }
 }

@@ -14,7 +14,7 @@ struct ElectionResult {
   UnanimousVotes unanimous_votes;
   Term highest_term{};
   // The voters that did not answer.
-  std::vector<std::string> silent_names;
+  std::vector<std::string> unreachable_names;
 };
 
 // Asks the other voters for their votes in `request`, counting this member's own vote as granted.

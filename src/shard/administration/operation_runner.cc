@@ -24,7 +24,6 @@ void OperationRunner::start_operation(std::uint64_t id, Task<Status> operation) 
 void OperationRunner::stop_operation() {
   tasks_.cancel_all();
   id_ = 0;
-  processed_bytes_ = 0;
   outcome_.reset();
   finished_.notify_all();
 }
@@ -49,7 +48,6 @@ Task<Result<OperationProgress>> OperationRunner::poll_operation(std::uint64_t id
     co_return make_error(ErrorCode::cancelled, "operation {} is not running on this member", id);
   }
   OperationProgress progress = outcome_ ? describe_outcome(*outcome_) : OperationProgress();
-  progress.set_processed_bytes(processed_bytes_);
   co_return progress;
 }
 

@@ -20,7 +20,6 @@ class OperationRunner {
   // Cancels the current operation and starts `operation`.
   void start_operation(std::uint64_t id, Task<Status> operation);
   void stop_operation();
-  void add_processed_bytes(std::uint64_t byte_count) { processed_bytes_ += byte_count; }
 
   // Waits up to `wait_ms` for operation `id`. An operation that ends with an internal code, such
   // as not_primary, has no outcome: it is forgotten, so that the next poll starts it again.
@@ -31,7 +30,6 @@ class OperationRunner {
 
   ShardContext& context_;
   std::uint64_t id_ = 0;
-  std::uint64_t processed_bytes_ = 0;
   std::optional<Status> outcome_;
   Condition finished_;
   TaskGroup tasks_;

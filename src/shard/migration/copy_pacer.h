@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <deque>
 
-#include "runtime/condition.h"
+#include "replication/rate_limiter.h"
 #include "shard/shard_context.h"
 
 namespace waybill::shard {
@@ -14,16 +14,16 @@ class CopyPacer {
   // A `bytes_per_second` of zero means unthrottled.
   CopyPacer(ShardContext& context, std::uint64_t bytes_per_second)
       : context_(context),
-        bytes_per_second_(bytes_per_second),
-        next_fetch_time_(context.runtime.get_monotonic_time()) {}
+        rate_limiter_(context.runtime, bytes_per_second) {}
 
   // A request that arrives behind a chunk waits for all of it, so a throttled copy sends small
   // chunks often: one per millisecond.
   std::uint32_t get_chunk_bytes() const {
     const std::uint64_t limit = context_.options.migration_chunk_bytes;
-    if (bytes_per_second_ == 0) return static_cast<std::uint32_t>(limit);
+    const std::uint64_t bytes_per_second = rate_limiter_.get_bytes_per_second();
+    if (bytes_per_second == 0) return static_cast<std::uint32_t>(limit);
     return static_cast<std::uint32_t>(
-        std::min(limit, std::max(bytes_per_second_ / 1000, min_chunk_bytes)));
+        std::min(limit, std::max(bytes_per_second / 1000, min_chunk_bytes)));
   }
 
   // Call it after appending a chunk. Completes when the next may be fetched.
@@ -34,12 +34,7 @@ class CopyPacer {
           co_await context_.replica.wait_for_applied(pending_indexes_.front(), no_deadline));
       pending_indexes_.pop_front();
     }
-    if (bytes_per_second_ == 0) co_return Status();
-    const Duration duration =
-        std::chrono::microseconds(chunk_bytes * 1'000'000 / bytes_per_second_);
-    // Time that was lost to a stall is not made up in a burst.
-    next_fetch_time_ = std::max(next_fetch_time_ + duration, context_.runtime.get_monotonic_time());
-    co_await sleep_until(context_.runtime, next_fetch_time_);
+    co_await rate_limiter_.wait_after_transfer(chunk_bytes);
     co_return Status();
   }
 
@@ -47,8 +42,7 @@ class CopyPacer {
   static constexpr std::uint64_t min_chunk_bytes = 16 * kibibyte;
 
   ShardContext& context_;
-  std::uint64_t bytes_per_second_;
-  MonotonicTime next_fetch_time_;
+  replication::RateLimiter rate_limiter_;
   std::deque<replication::LogIndex> pending_indexes_;
 };
 

@@ -1,6 +1,7 @@
 #include "shard/migration/recipient.h"
 
 #include "messages/shard_methods.h"
+#include "messages/shard_record.h"
 #include "shard/migration/chunk_writer.h"
 #include "shard/migration/copy_pacer.h"
 #include "shard/ownership/catalog_changes.h"
@@ -10,17 +11,6 @@ namespace waybill::shard {
 namespace {
 
 using messages::MigrationDescription;
-
-replication::ReplicaSet make_replica_set(const messages::ShardRecord& shard) {
-  replication::ReplicaSet replica_set;
-  replica_set.set_name(shard.name());
-  for (const messages::ShardMember& source : shard.members()) {
-    replication::Member& member = *replica_set.add_members();
-    member.set_name(source.name());
-    member.set_address(source.address());
-  }
-  return replica_set;
-}
 
 messages::Interval get_interval(const MigrationDescription& migration) {
   return encode_interval({migration.min(), migration.max()});
@@ -124,7 +114,7 @@ Task<Status> Recipient::copy_range(Transaction& transaction,
   namespace methods = messages::shard_methods;
   const Options& options = context_.options;
   replication::ReplicaSetClient donor(context_.runtime, bulk_client_,
-                                      make_replica_set(migration.donor()), options.client);
+                                      messages::make_replica_set(migration.donor()), options.client);
   const messages::BeginDonationRequest begin_request = make_begin_request(migration);
   CO_ASSIGN_OR_RETURN(const messages::BeginDonationReply donation,
                       co_await donor.call_primary_idempotent(methods::begin_donation, begin_request,
@@ -143,7 +133,6 @@ Task<Status> Recipient::copy_range(Transaction& transaction,
         co_await donor.call_primary_idempotent(methods::fetch_chunk, request, get_call_deadline()));
     const std::size_t chunk_bytes = chunk.ByteSizeLong();
     received_bytes_.increment(chunk_bytes);
-    runner_.add_processed_bytes(chunk_bytes);
     CO_RETURN_IF_ERROR(co_await append_chunk(transaction, migration.id(), chunk));
     if (!chunk.holds_changes()) {
       CO_RETURN_IF_ERROR(co_await pacer.wait_after_chunk(chunk_bytes));
