@@ -16,7 +16,10 @@
 #include "runtime/real/deferred_call.h"
 
 // One arena: memory that one thread frees is then reusable by all, and one hook covers the heap.
-const char* malloc_conf = "narenas:1,oversize_threshold:0";
+// The thread caches are large enough for the allocations of one turn of the event loop.
+const char* malloc_conf =
+    "narenas:1,oversize_threshold:0,"
+    "tcache_gc_incr_bytes:4194304,lg_tcache_nslots_mul:4,tcache_nslots_small_max:1024";
 
 namespace waybill::cli {
 namespace {
