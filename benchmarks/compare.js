@@ -11,13 +11,14 @@ import { MongodbCluster } from '../tests/harness/mongodb_cluster.js';
 import { repositoryRoot, runProcess, waybillBinary } from '../tests/harness/process.js';
 import { drawLatencyPlot } from './latency_plot.js';
 import { formatRange, formatTable } from './results.js';
-import { getVariants, loadShares, singleRouterVariants } from './workloads.js';
+import { getVariants, singleRouterVariants } from './workloads.js';
 
 const cpuCount = os.availableParallelism();
 const serverCpuCount = Math.max(1, Math.min(12, Math.floor(cpuCount * 0.75)));
 const flags = /** @type {const} */ ({
   systems: { type: 'string', default: 'waybill,baseline,mongodb' },
   workloads: { type: 'string', default: 'main' },
+  'load-shares': { type: 'string', default: '0.1,0.3,0.5,0.7,0.9' },
   rounds: { type: 'string', default: '3' },
   documents: { type: 'string', default: '500000' },
   ranges: { type: 'string', default: '240' },
@@ -51,7 +52,7 @@ function printUsage() {
 
 --systems lists waybill (the working tree), secure (the same with TLS and authentication), mongodb,
 git revisions, and absolute paths of binaries. A Waybill system may end in +SETTING=VALUE, repeated.
---workloads lists main, latency (main, then open loop at shares of its throughput), wide (every
+--workloads lists main, latency (main, then open loop at --load-shares of its throughput), wide (every
 variant) and variants: ${Object.keys(variants).join(', ')}.
 
 Defaults:`);
@@ -156,7 +157,7 @@ async function* runWorkloads(cluster, workloads, round) {
       );
       yield result;
       if (workload !== 'latency' || !result.report) continue;
-      for (const share of loadShares) {
+      for (const share of options['load-shares'].split(',').map(Number)) {
         const rate = Math.ceil(share * result.report.operations_per_second);
         yield await runWorkload(`load_${share}`, { rate, 'skip-load': true });
       }

@@ -33,6 +33,3 @@ export function getVariants(documents, manyConnections) {
 
 /** Variants whose connections all go to one router. */
 export const singleRouterVariants = ['many_connections'];
-
-/** The open-loop rates of the latency suite, as shares of the closed-loop throughput. */
-export const loadShares = [0.1, 0.3, 0.5, 0.7, 0.9];
