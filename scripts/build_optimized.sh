@@ -24,5 +24,6 @@ rm -rf "$build_directory"
 build_with_flags -fprofile-generate -fprofile-update=single
 run_training
 "$WAYBILL_BINARY" cluster destroy --directory "$WAYBILL_DEMO_DIRECTORY" --yes
+# -Wodr reports the compiler's own names for the temporaries in inline coroutines' frames.
 build_with_flags -fprofile-use -fprofile-partial-training -fprofile-correction \
-  -Wno-missing-profile -flto=auto
+  -Wno-missing-profile -Wno-odr -flto=auto
