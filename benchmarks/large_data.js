@@ -27,8 +27,8 @@ const options = parseArgs({
     warmup: { type: 'string', default: '30' },
     duration: { type: 'string', default: '30' },
     cases: { type: 'string', default: 'cached,large' },
-    // Of the quarter; the page cache gets the rest.
-    'cache-share': { type: 'string', default: '0.75' },
+    // Of the quarter; the page cache gets the rest, less a margin for the cache's overhead.
+    'cache-share': { type: 'string', default: '0.7' },
     zipf: { type: 'string', default: '0.99' },
   },
 }).values;
@@ -45,7 +45,7 @@ function readResidentBytes(pid) {
 }
 
 /**
- * Waits until the servers' CPU usage has stopped falling and is low: compaction has settled.
+ * Waits until the servers' CPU usage is low: compaction has settled.
  * @param {number[]} pids
  */
 async function waitUntilIdle(pids) {
@@ -84,12 +84,13 @@ async function limitMemory(cluster, pids, limitBytes) {
   let [sampleCount, residentBytes] = [0, 0];
   while (performance.now() < endMs) {
     const isMeasuring = performance.now() >= startMs;
-    for (const [index, directory] of directories.entries()) {
+    const trims = directories.map(async (directory, index) => {
       const cachedBytes = Number.isFinite(limitBytes)
         ? await trimPageCache(directory, limitBytes)
         : NaN;
       if (isMeasuring) cachedByteSums[index] += cachedBytes;
-    }
+    });
+    await Promise.all(trims);
     sampleCount += Number(isMeasuring);
     residentBytes = Math.max(residentBytes, ...pids.map(readResidentBytes));
     await sleep(trimIntervalMs);
@@ -142,7 +143,7 @@ const cacheBytes = Math.round(memoryBytes * Number(options['cache-share']));
 /** @type {Record<string, Parameters<typeof measureCase>[1]>} */
 const cases = {
   cached: { documents: cachedDocuments, cacheBytes: 3 * 2 ** 30, pageCacheBytes: Infinity },
-  large: { documents: 10 * cachedDocuments, cacheBytes, pageCacheBytes: memoryBytes - cacheBytes },
+  large: { documents: 10 * cachedDocuments, cacheBytes, pageCacheBytes: 0.6 * (memoryBytes - cacheBytes) },
 };
 const table = new FigureTable();
 for (const name of options.cases.split(',')) {

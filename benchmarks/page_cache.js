@@ -24,7 +24,7 @@ async function listCachedFiles(directory) {
 }
 
 /**
- * Evicts whole files in random order until three quarters of `limitBytes` remain, if the limit is
+ * Evicts whole files in random order until half of `limitBytes` remains, if the limit is
  * exceeded. That keeps fewer useful pages than the kernel's LRU would. Dirty pages are only written
  * back. Returns the cached bytes before the eviction.
  * @param {string} directory
@@ -39,7 +39,7 @@ export async function trimPageCache(directory, limitBytes) {
     .sort((left, right) => left.rank - right.rank);
   let remainingBytes = cachedBytes;
   for (const { file, bytes } of victims) {
-    if (remainingBytes <= 0.75 * limitBytes) break;
+    if (remainingBytes <= limitBytes / 2) break;
     await startProcess('dd', [`if=${file}`, 'iflag=nocache', 'count=0']).result;
     remainingBytes -= bytes;
   }

@@ -110,7 +110,8 @@ Layer::Hint Layer::put(std::string_view key, Value value, Hint hint) {
 
   Slot slot{make_prefix(key), std::make_shared<Record>()};
   Position position = find_lower_bound(key, slot.prefix);
-  slot.record->key.assign(key.begin(), key.end());
+  slot.record->key.resize(key.size());
+  key.copy(slot.record->key.data(), key.size());
   slot.record->value = std::move(value);
   hint = {slot.record.get(), generation_};
   if (position.page == pages.size()) {
@@ -230,6 +231,8 @@ Layer::Position Layer::find_lower_bound(std::string_view key, const Prefix& pref
   });
   if (reference == pages.end()) return {pages.size(), 0};
   const Page& page = *reference->page;
+  // The binary search then waits for memory about twice, not at each of its steps.
+  for (std::size_t offset = 0; offset < page.size(); offset += 2) prefetch_line(&page[offset]);
   const auto slot = std::ranges::partition_point(page, [&](const Slot& candidate) {
     const auto order = candidate.prefix <=> prefix;
     return std::is_eq(order) ? candidate.record->get_key() < key : std::is_lt(order);

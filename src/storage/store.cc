@@ -8,7 +8,7 @@
 namespace waybill::storage {
 namespace {
 
-// Shares of cache_bytes: the engine takes a tenth, the layers up to twice their limit, the scan
+// Shares of cache_bytes: the engine takes a tenth, the allocator an eighth, the layers up to twice their limit, the scan
 // cache up to a quarter, and the value cache whatever they leave. See journal/storage_cache.md.
 constexpr std::uint64_t layers_per_limit = 2;
 constexpr std::uint64_t max_layer_bytes = 128 * mebibyte;
@@ -18,6 +18,9 @@ std::uint64_t get_layer_limit_bytes(const Options& options) {
 }
 
 std::uint64_t get_engine_cache_bytes(const Options& options) { return options.cache_bytes / 10; }
+
+// Partly used slabs, metadata and freed pages that the allocator has not returned yet.
+std::uint64_t get_allocator_bytes(const Options& options) { return options.cache_bytes / 8; }
 
 std::uint64_t get_scan_cache_bytes(const Options& options) { return options.cache_bytes / 4; }
 
@@ -110,7 +113,7 @@ void Store::apply(WriteBatch batch, const AppliedPosition& position) {
 
 void Store::resize_value_cache() {
   const std::uint64_t scan_bytes = scan_cache_.get_byte_count();
-  const std::uint64_t used_bytes = get_engine_cache_bytes(options_) + scan_bytes +
+  const std::uint64_t used_bytes = get_engine_cache_bytes(options_) + get_allocator_bytes(options_) + scan_bytes +
                                    state_.active_.get_byte_count() +
                                    state_.frozen_.get_byte_count();
   cache_.set_capacity(options_.cache_bytes - std::min(options_.cache_bytes, used_bytes));

@@ -1,6 +1,7 @@
 #include "storage/value_cache.h"
 
 #include <algorithm>
+#include <bit>
 
 #include "base/bytes.h"
 
@@ -22,10 +23,14 @@ void record_use(std::uint8_t& use_count) {
 
 std::uint16_t get_fingerprint(std::uint64_t hash) { return std::uint16_t(hash >> 40) | 1U; }
 
+// The allocator has four size classes between two powers of two.
+std::size_t round_to_size_class(std::size_t byte_count) {
+  const std::size_t step = std::max<std::size_t>(std::bit_floor(byte_count) / 4, 16);
+  return (byte_count + step - 1) & ~(step - 1);
+}
+
 std::size_t get_entry_bytes(std::string_view key, const Value& value) {
-  // Size classes are up to 25% apart, so an allocation wastes an eighth on average.
-  const std::size_t payload_bytes = key.size() + (value ? value->capacity() : 0);
-  return entry_overhead_bytes + payload_bytes + payload_bytes / 8;
+  return entry_overhead_bytes + key.size() + (value ? round_to_size_class(value->capacity() + 1) : 0);
 }
 
 }  // namespace
@@ -77,7 +82,8 @@ Layer::Hint& ValueCache::put(std::string_view key, Value value) {
     auto owner = std::make_unique<Entry>();
     entry = owner.get();
     entry->hash = hash;
-    entry->key.assign(key.begin(), key.end());
+    entry->key.resize(key.size());
+    key.copy(entry->key.data(), key.size());
     table.entries.insert(std::move(owner));
     entry->is_on_probation =
         eviction_records_.empty() || get_eviction_record(hash) != get_fingerprint(hash);

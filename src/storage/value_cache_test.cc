@@ -1,0 +1,49 @@
+#include "storage/value_cache.h"
+
+#include <gtest/gtest.h>
+
+#include "base/bytes.h"
+
+namespace waybill::storage {
+namespace {
+
+void put_cold_values(ValueCache& cache, std::string_view prefix, int count) {
+  for (int number = 0; number < count; ++number) {
+    cache.put(fmt::format("{}{}", prefix, number), make_value(std::string(1000, 'x')));
+  }
+}
+
+TEST(ValueCacheTest, KeepsAUsedValueWhileManyUnusedOnesPass) {
+  ValueCache cache(mebibyte, 1);
+  cache.put("hot", make_value("1"));
+  ASSERT_TRUE(cache.find("hot"));
+  put_cold_values(cache, "cold", 10'000);
+  EXPECT_TRUE(cache.find("hot"));
+  EXPECT_FALSE(cache.find("cold0"));
+  EXPECT_LE(cache.get_byte_count(), mebibyte);
+}
+
+TEST(ValueCacheTest, KeepsAValueThatReturnsSoonAfterItsEviction) {
+  ValueCache cache(mebibyte, 1);
+  cache.put("returning", make_value("1"));
+  cache.set_capacity(0);
+  cache.set_capacity(mebibyte);
+  ASSERT_FALSE(cache.find("returning"));
+  cache.put("returning", make_value("1"));
+  put_cold_values(cache, "cold", 10'000);
+  EXPECT_TRUE(cache.find("returning"));
+}
+
+TEST(ValueCacheTest, ViewFindsOnlyValuesThatWereCurrentAtItsCreation) {
+  ValueCache cache(mebibyte, 4);
+  for (const char* key : {"changed", "removed", "unchanged"}) cache.put(key, make_value("old"));
+  cache.invalidate_range(make_prefix_range("removed"));
+  const ValueCache::View view = cache.create_view();
+  cache.put("changed", make_value("new"));
+  EXPECT_FALSE(view.find("changed"));
+  EXPECT_FALSE(view.find("removed"));
+  EXPECT_EQ(*view.find("unchanged").value(), "old");
+}
+
+}  // namespace
+}  // namespace waybill::storage
