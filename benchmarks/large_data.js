@@ -143,7 +143,11 @@ const cacheBytes = Math.round(memoryBytes * Number(options['cache-share']));
 /** @type {Record<string, Parameters<typeof measureCase>[1]>} */
 const cases = {
   cached: { documents: cachedDocuments, cacheBytes: 3 * 2 ** 30, pageCacheBytes: Infinity },
-  large: { documents: 10 * cachedDocuments, cacheBytes, pageCacheBytes: 0.6 * (memoryBytes - cacheBytes) },
+  large: {
+    documents: 10 * cachedDocuments,
+    cacheBytes,
+    pageCacheBytes: 0.6 * (memoryBytes - cacheBytes),
+  },
 };
 const table = new FigureTable();
 for (const name of options.cases.split(',')) {
