@@ -21,7 +21,8 @@ const options = parseArgs({
     // cut-off requires root. MongoDB supports none and step-down.
     faults: { type: 'string', default: 'none,kill,pause,cut-off,step-down' },
     'load-share': { type: 'string', default: '0.7' },
-    connections: { type: 'string', default: '1024' },
+    // Enough that the requests of a stall queue in the cluster, not in the generator.
+    connections: { type: 'string', default: '12000' },
     rounds: { type: 'string', default: '3' },
     duration: { type: 'string', default: '3' },
   },

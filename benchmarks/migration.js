@@ -6,7 +6,13 @@
 import { setTimeout as sleep } from 'node:timers/promises';
 import { parseArgs } from 'node:util';
 import { listRanges, listShardNames, moveRange } from '../tests/harness/sharding.js';
-import { clusterFlags, getReport, startLoad, startMeasuredCluster } from './measurement.js';
+import {
+  clusterFlags,
+  getReport,
+  readCpuMs,
+  startLoad,
+  startMeasuredCluster,
+} from './measurement.js';
 import { formatRange } from './results.js';
 
 const options = parseArgs({
@@ -30,6 +36,14 @@ const moving = { mix, collection: 'moving', documents: rangeBytes / documentByte
 const other = { mix, collection: 'other', ranges: 12 };
 
 const cluster = await startMeasuredCluster(options);
+const pids = await cluster.getPids();
+
+/** @param {number} durationMs */
+async function measureCoreCount(durationMs) {
+  const initialCpuMs = readCpuMs(pids);
+  await sleep(durationMs);
+  return (readCpuMs(pids) - initialCpuMs) / durationMs;
+}
 
 /**
  * Moves the range repeatedly for `durationMs`, and returns the speed of each move in MB/s.
@@ -72,12 +86,17 @@ async function measurePeriod(client, hasMoves) {
     }),
   ];
   await sleep(startTime + 1000 - Date.now());
-  const speeds = hasMoves ? await runMoves(client, Number(options.duration) * 1000) : [];
+  const durationMs = Number(duration) * 1000;
+  const [speeds, coreCount] = await Promise.all([
+    hasMoves ? runMoves(client, durationMs) : [],
+    measureCoreCount(durationMs),
+  ]);
   const [movingRange, otherRanges] = (await Promise.all(benches.map(getReport))).map(
     (report) => report.latencies,
   );
   return {
     'Speed, MB/s': speeds,
+    'Server cores': [coreCount],
     'Moving range, longest read, ms': [movingRange.all_reads.max_us / 1000],
     'Moving range, longest write, ms': [movingRange.all_writes.max_us / 1000],
     'Other ranges, read p99, ms': [otherRanges.all_reads.p99_us / 1000],
