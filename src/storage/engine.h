@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <cstdint>
 #include <functional>
 #include <memory>
@@ -43,6 +44,8 @@ struct EngineBatch {
   std::vector<KeyRange> removed_ranges;
   // In ascending key order, without duplicates.
   std::vector<Entry> entries;
+  // While this is set and true, the engine may write slowly, to leave CPU and disk to requests.
+  const std::atomic<bool>* is_paced = nullptr;
 };
 
 class Engine {

@@ -34,6 +34,10 @@ constexpr std::size_t max_block_cached_scan_entries = 128;
 constexpr int max_level0_file_count = 16;
 constexpr std::uint64_t min_block_cache_bytes = 512 * kibibyte;
 
+// A paced write takes about a fifth of a core. See journal/migration_stalls.md.
+constexpr std::size_t paced_burst_bytes = 128 * kibibyte;
+constexpr Duration paced_burst_interval = 1500us;
+
 Status convert_status(const rocksdb::Status& status) {
   if (status.ok()) return {};
   if (status.IsIncomplete()) return Error{ErrorCode::unavailable};
@@ -197,7 +201,13 @@ class RocksDbEngine final : public Engine {
     for (const KeyRange& range : batch.removed_ranges) {
       RETURN_IF_ERROR(convert_status(writer.DeleteRange(range.begin, range.end)));
     }
+    std::size_t burst_bytes = 0;
     for (const auto& [key, value] : batch.entries) {
+      burst_bytes += key.size() + (value != nullptr ? value->size() : 0);
+      if (burst_bytes >= paced_burst_bytes && batch.is_paced != nullptr && *batch.is_paced) {
+        std::this_thread::sleep_for(paced_burst_interval);
+        burst_bytes = 0;
+      }
       RETURN_IF_ERROR(
           convert_status(value != nullptr ? writer.Put(key, *value) : writer.Delete(key)));
     }

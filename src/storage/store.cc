@@ -12,6 +12,8 @@ namespace {
 // cache up to a quarter, and the value cache whatever they leave. See journal/storage_cache.md.
 constexpr std::uint64_t layers_per_limit = 2;
 constexpr std::uint64_t max_layer_bytes = 128 * mebibyte;
+// A layer that filled faster than this is written back at full speed.
+constexpr Duration min_paced_fill_duration = 2s;
 
 std::uint64_t get_layer_limit_bytes(const Options& options) {
   return std::clamp<std::uint64_t>(options.cache_bytes / 8, 1, max_layer_bytes);
@@ -31,8 +33,10 @@ Counter& get_read_counter(Runtime& runtime, std::string_view source) {
 }
 
 Result<ScanCache::Version> write_layer(Engine& engine, ScanCache& scan_cache, const Layer& layer,
-                                       const AppliedPosition& position) {
+                                       const AppliedPosition& position,
+                                       const std::atomic<bool>& is_paced) {
   EngineBatch batch = layer.to_engine_batch();
+  batch.is_paced = &is_paced;
   const std::string metadata = encode_metadata(position);
   batch.entries.insert(batch.entries.begin(), {{}, &metadata});
   RETURN_IF_ERROR(engine.write(batch));
@@ -81,7 +85,7 @@ Store::Store(Runtime& runtime, DataDirectory directory, const Options& options)
   state_.active_ = Layer(options.layer_page_entries);
 }
 
-Store::~Store() = default;
+Store::~Store() { is_write_back_paced_ = false; }
 
 void Store::apply(WriteBatch batch, const AppliedPosition& position) {
   CHECK(position.index >= get_applied_index(), "index={} precedes applied_index={}", position.index,
@@ -108,6 +112,9 @@ void Store::apply(WriteBatch batch, const AppliedPosition& position) {
   }
   state_.position_ = position;
   resize_value_cache();
+  if (is_write_back_paced_ && state_.active_.get_byte_count() >= layer_limit_bytes_ / 2) {
+    is_write_back_paced_ = false;
+  }
   if (is_write_back_due()) write_back_due_.notify_all();
 }
 
@@ -135,6 +142,7 @@ Task<Status> Store::flush() {
                             state_.active_.get_byte_count() + state_.frozen_.get_byte_count() == 0;
   if (is_unchanged) co_return Status();
   const std::uint64_t flush_number = ++requested_flush_count_;
+  is_write_back_paced_ = false;
   write_back_due_.notify_all();
   while (completed_flush_count_ < flush_number) co_await layer_written_.wait();
   co_return Status();
@@ -216,12 +224,17 @@ Task<Status> Store::write_active_layer() {
   replay_bytes_ = 0;
   write_back_deadline_ = no_deadline;
   state_.frozen_ = state_.active_.take_content();
+  const MonotonicTime now = runtime_.get_monotonic_time();
+  const Duration fill_duration = now - std::exchange(last_write_back_time_, now);
+  is_write_back_paced_ =
+      flush_number == completed_flush_count_ && fill_duration >= min_paced_fill_duration;
 
   Layer layer = state_.frozen_;
   std::shared_ptr<const EngineSnapshot> base;
   ScanCache::Version version{};
   CO_RETURN_IF_ERROR(co_await run_in_background(runtime_, Lane::storage, [&]() -> Status {
-    ASSIGN_OR_RETURN(version, write_layer(*engine_, scan_cache_, layer, position));
+    ASSIGN_OR_RETURN(version,
+                     write_layer(*engine_, scan_cache_, layer, position, is_write_back_paced_));
     base = create_owning_snapshot(engine_);
     return {};
   }));

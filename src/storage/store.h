@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <cstdint>
 #include <map>
 #include <memory>
@@ -65,8 +66,8 @@ class Store {
   Task<Result<Value>> get(Snapshot snapshot, std::string key);
   Task<Result<ScanResult>> scan(Snapshot snapshot, ScanRequest request);
   Task<Result<std::uint64_t>> compute_digest(Snapshot snapshot, KeyRange range);
-  // Gives the value cache the memory that the layers and the scan cache do not use. Call it after a scan with
-  // CachePolicy::keep.
+  // Gives the value cache the memory that the layers and the scan cache do not use. Call it after a
+  // scan with CachePolicy::keep.
   void resize_value_cache();
   // Stops the node if `error`, from a direct read of `snapshot`, shows that the data is corrupt.
   void report_read_error(const Snapshot& snapshot, const Error& error);
@@ -121,6 +122,9 @@ class Store {
   // Applied since the last write-back began.
   std::uint64_t replay_bytes_ = 0;
   MonotonicTime write_back_deadline_ = no_deadline;
+  MonotonicTime last_write_back_time_{};
+  // Read by the storage thread. Cleared as soon as anything may have to wait for the write-back.
+  std::atomic<bool> is_write_back_paced_ = false;
   std::uint64_t requested_flush_count_ = 0;
   std::uint64_t completed_flush_count_ = 0;
   bool was_reset_after_corruption_ = false;
