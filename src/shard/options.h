@@ -47,7 +47,7 @@ struct Options {
   std::uint32_t migration_chunk_items = 1024;
   std::uint64_t migration_chunk_bytes = 256 * kibibyte;
   // Chunks of the copy that may await their commit on the recipient.
-  std::uint32_t migration_window_chunks = 4;
+  std::uint32_t migration_window_chunks = 16;
   // For a migration that names no limit. Zero means unthrottled, which is about five times as fast
   // and quadruples the p99 latency of other ranges. See journal/migration_stalls.md.
   std::uint64_t migration_bytes_per_second = 32 * mebibyte;
