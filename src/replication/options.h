@@ -21,7 +21,7 @@ struct Options {
 
   // A follower campaigns after this long without a message from an active primary. It is also how
   // long a member withholds its vote after granting a lease or restarting.
-  Duration election_timeout = 300ms;
+  Duration election_timeout = 200ms;
   // A lease is this fraction shorter than election_timeout. Safe while the rates of two members'
   // monotonic clocks differ by less.
   double clock_drift_margin = 0.1;
