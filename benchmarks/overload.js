@@ -22,6 +22,7 @@ const options = parseArgs({
     'peak-duration': { type: 'string', default: '20' },
     duration: { type: 'string', default: '600' },
     ranges: { type: 'string', default: '240' },
+    mix: { type: 'string', default: 'main' },
     'move-interval-ms': { type: 'string', default: '5000' },
     rounds: { type: 'string', default: '3' },
   },
@@ -39,8 +40,8 @@ function readResidentMebibytes(pid) {
 async function measureOverload(cluster) {
   const pids = await cluster.getPids();
   const routerPids = await cluster.getRouterPids();
-  const { ranges, connections, duration } = options;
-  const flags = { ranges, 'move-interval-ms': options['move-interval-ms'] };
+  const { ranges, mix, connections, duration } = options;
+  const flags = { ranges, mix, 'move-interval-ms': options['move-interval-ms'] };
   const peak = await measurePeak(cluster, options, {
     ...flags,
     connections: options['peak-connections'],
