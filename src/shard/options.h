@@ -44,9 +44,6 @@ struct Options {
   std::uint64_t scan_batch_bytes = 4 * mebibyte;
   Duration scan_batch_duration = 500ms;
 
-  // Copies documents as table files, which the recipient ingests. Only for measurement; see
-  // storage/store_tables.cc.
-  bool migration_ingests_tables = false;
   std::uint32_t migration_chunk_items = 1024;
   std::uint64_t migration_chunk_bytes = 256 * kibibyte;
   // Chunks of the copy that may await their commit on the recipient.

@@ -53,14 +53,6 @@ class Engine {
   virtual ~Engine() = default;
   // Atomic, and durable when it returns. Meant for large batches: each costs several syncs.
   virtual Status write(const EngineBatch& batch) = 0;
-  // Writes the entries that `source` visits to a table file, unless there are none.
-  virtual Status write_table(const std::string& /*path*/,
-                             const std::function<Status(const Visitor&)>& /*source*/) {
-    return make_error(ErrorCode::internal_error, "this engine has no table files");
-  }
-  virtual Status ingest_tables(const std::vector<std::string>& /*paths*/) {
-    return make_error(ErrorCode::internal_error, "this engine has no table files");
-  }
   virtual std::unique_ptr<EngineSnapshot> create_snapshot() = 0;
   // Creates `directory` with regular files that an EngineFactory can open.
   virtual Status create_checkpoint(const std::string& directory) = 0;

@@ -176,28 +176,6 @@ class RocksDbEngine final : public Engine {
     return {};
   }
 
-  Status write_table(const std::string& path,
-                     const std::function<Status(const Visitor&)>& source) override {
-    const rocksdb::Options options = database_->GetOptions();
-    rocksdb::SstFileWriter writer(rocksdb::EnvOptions(), options, nullptr, false);
-    RETURN_IF_ERROR(convert_status(writer.Open(path)));
-    rocksdb::Status status;
-    bool is_empty = true;
-    RETURN_IF_ERROR(source([&](std::string_view key, std::string_view value) {
-      is_empty = false;
-      status = writer.Put(key, value);
-      return status.ok();
-    }));
-    return convert_status(is_empty || !status.ok() ? status : writer.Finish());
-  }
-
-  Status ingest_tables(const std::vector<std::string>& paths) override {
-    rocksdb::IngestExternalFileOptions options;
-    options.move_files = true;
-    options.write_global_seqno = false;
-    return convert_status(database_->IngestExternalFile(paths, options));
-  }
-
   std::unique_ptr<EngineSnapshot> create_snapshot() override {
     return std::make_unique<RocksDbSnapshot>(*database_);
   }

@@ -18,13 +18,6 @@
 
 namespace waybill::storage {
 
-// Keys of the log mutations that carry table files; see Store::apply_table_step.
-inline constexpr std::string_view table_step_prefix = "t";
-inline constexpr std::string_view begin_tables_key = "tb";
-inline constexpr std::string_view table_part_key = "tp";
-inline constexpr std::string_view end_table_key = "te";
-inline constexpr std::string_view ingest_tables_key = "ti";
-
 // A member's applied state, for the loop thread: a write-back cache over an Engine.
 //
 // apply() changes memory only. Background jobs write the changes to the engine in atomic batches
@@ -93,16 +86,7 @@ class Store {
   // start again.
   Task<Status> install_checkpoint();
 
-  // Returns a table file with about `max_bytes` from the start of `range`, and shortens `range`.
-  Task<Result<std::string>> export_table(KeyRange& range, std::size_t max_bytes);
-  // Assembles exported table files from their parts, and ingests them beneath the layers.
-  Task<Status> apply_table_step(std::string_view key, std::string_view bytes);
-  Task<> wait_for_received_tables() { co_await table_tasks_.wait_until_empty(); }
-
  private:
-  Task<> flush_range_removals();
-  Task<> write_received_table(std::string content);
-
   struct PinnedKey {
     std::size_t pin_count = 0;
     // The key's value in the state beneath both layers; nullopt until it is loaded.
@@ -154,9 +138,6 @@ class Store {
   Counter& written_bytes_;
   Gauge& cached_bytes_;
   Gauge& scan_cache_bytes_;
-  std::string received_table_;
-  std::vector<std::string> table_paths_;
-  TaskGroup table_tasks_{runtime_};
   TaskGroup tasks_;
 };
 

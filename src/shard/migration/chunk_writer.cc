@@ -29,10 +29,6 @@ Status ChunkWriter::stage_item(Transaction& transaction, const Schema& schema,
                                const Item& item) const {
   if (item.key.starts_with(schema.document_prefix))
     return stage_document(transaction, schema, item);
-  if (item.value && item.key.starts_with(storage::table_step_prefix)) {
-    transaction.put(item.key, item.value, MutationKind::put_uncached);
-    return {};
-  }
   if (item.value && item.key.starts_with(mark_tag)) return stage_mark(transaction, item);
   if (item.value && item.key.starts_with(record_tag)) return stage_record(transaction, item);
   return make_error(ErrorCode::protocol_error, "the donor sent the key 0x{}, which is not in {}",

@@ -22,37 +22,6 @@ Donation::Donation(ShardContext& context, const Collection& collection, KeyInter
   for (const storage::KeyRange& range : {documents_, records_, marks_}) {
     readers_.emplace_back(context.store, range, context.options.migration_chunk_items);
   }
-  if (context.options.migration_ingests_tables) {
-    readers_.erase(readers_.begin());
-    has_table_steps_ = true;
-    tasks_.spawn(export_tables());
-  }
-}
-
-Task<> Donation::export_tables() {
-  constexpr std::size_t table_bytes = 8 * mebibyte;
-  table_steps_.emplace_back(storage::begin_tables_key, "");
-  for (storage::KeyRange range = documents_; !range.is_empty();) {
-    Result<std::string> table = co_await context_.store.export_table(range, table_bytes);
-    CHECK(table.ok(), "{}", table.error().message);
-    if (!table->empty()) table_steps_.emplace_back(storage::end_table_key, *std::move(table));
-    table_exported_.notify_all();
-  }
-  table_steps_.emplace_back(storage::ingest_tables_key, "");
-  table_exported_.notify_all();
-}
-
-Task<> Donation::take_table_step(messages::FetchChunkReply& chunk, std::size_t copy_bytes) {
-  while (table_steps_.empty()) co_await table_exported_.wait();
-  const auto& [key, bytes] = table_steps_.front();
-  messages::TransferredItem& item = *chunk.add_items();
-  item.set_value(bytes.substr(table_offset_, copy_bytes));
-  table_offset_ += item.value().size();
-  item.set_key(std::string(table_offset_ < bytes.size() ? storage::table_part_key : key));
-  if (table_offset_ < bytes.size()) co_return;
-  has_table_steps_ = key != storage::ingest_tables_key;
-  table_offset_ = 0;
-  table_steps_.pop_front();
 }
 
 bool Donation::is_transferred(std::string_view key, const std::string* value) const {
@@ -116,9 +85,7 @@ void Donation::take_changes(messages::FetchChunkReply& chunk) {
 
 Task<Result<messages::FetchChunkReply>> Donation::take_chunk(std::size_t copy_bytes) {
   messages::FetchChunkReply chunk;
-  if (has_table_steps_) {
-    co_await take_table_step(chunk, copy_bytes);
-  } else if (readers_.empty()) {
+  if (readers_.empty()) {
     take_changes(chunk);
   } else {
     readers_.back().set_chunk_bytes(std::max<std::size_t>(copy_bytes, 1));

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <deque>
 #include <memory>
 #include <span>
 #include <vector>
@@ -34,8 +33,6 @@ class Donation {
  private:
   bool is_transferred(std::string_view key, const std::string* value) const;
   Task<Status> copy_entries(messages::FetchChunkReply& chunk);
-  Task<> export_tables();
-  Task<> take_table_step(messages::FetchChunkReply& chunk, std::size_t copy_bytes);
   void take_changes(messages::FetchChunkReply& chunk);
 
   ShardContext& context_;
@@ -50,12 +47,6 @@ class Donation {
   std::size_t change_bytes_ = 0;
   bool is_collecting_ = true;
   bool has_overflowed_ = false;
-  bool has_table_steps_ = false;
-  // Keys and bytes for Store::apply_table_step.
-  std::deque<std::pair<std::string_view, std::string>> table_steps_;
-  std::size_t table_offset_ = 0;
-  Condition table_exported_{context_.runtime};
-  TaskGroup tasks_{context_.runtime};
 };
 
 }  // namespace waybill::shard

@@ -114,8 +114,7 @@ Task<Status> Recipient::copy_range(Transaction& transaction,
   namespace methods = messages::shard_methods;
   const Options& options = context_.options;
   replication::ReplicaSetClient donor(context_.runtime, bulk_client_,
-                                      messages::make_replica_set(migration.donor()),
-                                      options.client);
+                                      messages::make_replica_set(migration.donor()), options.client);
   const messages::BeginDonationRequest begin_request = make_begin_request(migration);
   CO_ASSIGN_OR_RETURN(const messages::BeginDonationReply donation,
                       co_await donor.call_primary_idempotent(methods::begin_donation, begin_request,
@@ -153,11 +152,6 @@ Task<Status> Recipient::append_chunk(Transaction& transaction, std::uint64_t mig
                                      messages::FetchChunkReply& chunk) {
   if (!context_.replica.has_capacity()) {
     CO_RETURN_IF_ERROR(co_await context_.replica.wait_for_capacity(no_deadline));
-  }
-  // Applying the ingestion delays every later entry, so the files are synced before it.
-  if (chunk.items_size() == 1 && chunk.items(0).key() == storage::ingest_tables_key) {
-    CO_RETURN_IF_ERROR(co_await transaction.wait_for_commit());
-    co_await context_.store.wait_for_received_tables();
   }
   const Catalog& catalog = context_.catalog;
   const ChunkWriter writer(chunk);

@@ -110,11 +110,6 @@ Task<Status> StateMachine::apply_entry(const replication::Entry& entry) {
       CO_RETURN_IF_ERROR(status);
     }
   }
-  if (!mutations->empty() && mutations->front().key.starts_with(storage::table_step_prefix)) {
-    const Mutation step = std::move(mutations->front());
-    mutations->clear();
-    CO_RETURN_IF_ERROR(co_await context_.store.apply_table_step(step.key, *step.value));
-  }
   CO_RETURN_IF_ERROR(context_.catalog.apply_mutations(*mutations));
   if (!context_.shard_key_cache.empty()) {
     for (const Mutation& mutation : *mutations) update_shard_key_cache(context_, mutation);
