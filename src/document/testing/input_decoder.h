@@ -29,13 +29,38 @@ class InputDecoder {
   std::string consume_container(BsonType type, int depth = 0) {
     Builder builder(std::string(), type);
     for (int count = depth > 12 ? 0 : consume_byte() % 6; count > 0; --count) {
-      const std::string name = type == BsonType::array ? std::string() : consume_word();
-      builder.append_value(name.substr(0, name.find('\0')), consume_value(depth));
+      append_new_field(builder, type, depth);
+    }
+    return builder.finish();
+  }
+
+  // Returns `container` with some fields, at any depth, replaced, removed or added. An exhausted
+  // input changes nothing.
+  std::string mutate_container(DocumentView container, BsonType type) {
+    Builder builder(std::string(), type);
+    for (const auto& [name, value] : container) {
+      const std::uint8_t selector = consume_byte();
+      if (selector >= 240) continue;
+      if (selector >= 208) {
+        builder.append_value(name, consume_value(0));
+      } else if (value.is_container()) {
+        const BsonType nested_type = value.is_array() ? BsonType::array : BsonType::document;
+        builder.append_value(
+            name, Value(nested_type, mutate_container(value.as_document(), nested_type)));
+      } else {
+        builder.append_value(name, value);
+      }
+      if (selector >= 192 && selector < 208) append_new_field(builder, type, 0);
     }
     return builder.finish();
   }
 
  private:
+  void append_new_field(Builder& builder, BsonType type, int depth) {
+    const std::string name = type == BsonType::array ? std::string() : consume_word();
+    builder.append_value(name.substr(0, name.find('\0')), consume_value(depth));
+  }
+
   // Pads with zeros at the end of the input.
   std::string consume_bytes(std::size_t count) {
     std::string bytes(input_.substr(0, count));
