@@ -7,6 +7,7 @@
 #include <cmath>
 
 #include "document/builder.h"
+#include "document/json.h"
 #include "document/testing/input_decoder.h"
 #include "document/validation.h"
 #include "query/expression/operator.h"
@@ -26,12 +27,29 @@ constexpr const char* other_words =
     "a.$ a.$[] a.$[x] a.$[x].b a.$.b b.7 x x.b $$ROOT $$this $$value $$REMOVE $$NOW $$x $expr $nor "
     "$nin $all $exists $elemMatch $regex $options $bitsAllSet $bitsAnyClear $comment $set $unset "
     "$inc $mul $rename $bit and xor $currentDate $setOnInsert $push $each $position $sort "
-    "$addToSet "
-    "$pop $pull $pullAll $match $project $addFields $replaceRoot newRoot $replaceWith $unwind path "
+    "$addToSet $pop $pull $pullAll $match $project $addFields $replaceRoot newRoot $replaceWith "
+    "$unwind path "
     "includeArrayIndex preserveNullAndEmptyArrays $group $count $sortByCount $skip $limit $sample "
     "size $stdDevPop $_mergeGroups $_mergeSamples $_distinctValues $literal $rand case then key "
     "name unique sparse hashed partialFilterExpression expireAfterSeconds k v i int string date "
     "decimal year week day hour mon +05:30 Europe/Warsaw %Y%j%V%z ^a (a+)+$ 2024-02-29 1e3";
+
+// Operators with required named arguments, which random fields rarely supply.
+constexpr auto valid_expressions = std::to_array<std::string_view>({
+    "{'$map': {'input': '$a', 'as': 'x', 'in': {'$subtract': ['$$x', 1.5]}}}",
+    "{'$filter': {'input': '$a', 'cond': {'$gt': ['$$this', 1]}, 'limit': 1}}",
+    "{'$reduce': {'input': '$a', 'initialValue': 0, 'in': {'$add': ['$$value', '$$this']}}}",
+    "{'$let': {'vars': {'x': '$b'}, 'in': {'$regexMatch': {'input': '$$x', 'regex': '^a'}}}}",
+    "{'$switch': {'branches': [{'case': '$b', 'then': 1}], 'default': 2}}",
+    "{'$convert': {'input': '$b', 'to': 'date', 'onError': 1}}",
+    "{'$dateAdd': {'startDate': '$$NOW', 'unit': 'day', 'amount': 1, 'timezone': '+05:30'}}",
+    "{'$dateSubtract': {'startDate': {'$toDate': '$b'}, 'unit': 'year', 'amount': 1}}",
+    "{'$dateDiff': {'startDate': {'$toDate': '$b'}, 'endDate': '$$NOW', 'unit': 'week'}}",
+    "{'$dateTrunc': {'date': {'$toDate': '$b'}, 'unit': 'week', 'binSize': 2}}",
+    "{'$dateToString': {'date': '$$NOW', 'format': '%Y%j%V%z', 'timezone': 'Europe/Warsaw'}}",
+    "{'$replaceAll': {'input': {'$trim': {'input': '$b'}}, 'find': '2', 'replacement': 'a'}}",
+    "{'$setField': {'field': 'a', 'input': '$$ROOT', 'value': 1}}",
+});
 
 document::testing::Vocabulary make_vocabulary() {
   std::vector<std::string> words = absl::StrSplit(other_words, ' ');
@@ -84,10 +102,28 @@ std::vector<std::string> run_stages(std::string_view stages,
   return output;
 }
 
+void check_mutated_expression(document::testing::InputDecoder& decoder) {
+  const auto mutate_document = [&](std::string_view json) {
+    return decoder.mutate_container(DocumentView(document::make_document(json)),
+                                    BsonType::document);
+  };
+  const std::string expression =
+      mutate_document(valid_expressions[decoder.consume_byte() % valid_expressions.size()]);
+  const std::string stored = mutate_document("{'a': [1, 2.5], 'b': '2024-02-29'}");
+  const std::string specification =
+      document::Builder().append_document("x", DocumentView(expression)).finish();
+  const auto projection = Projection::compile(DocumentView(specification));
+  if (projection.ok()) check_result(projection->apply(DocumentView(stored)));
+}
+
 void check_input(std::string_view input) {
   static const document::testing::Vocabulary vocabulary = make_vocabulary();
   document::testing::InputDecoder decoder(input, vocabulary);
   const std::uint8_t mode = decoder.consume_byte();
+  if (mode >= 216) {
+    check_mutated_expression(decoder);
+    return;
+  }
   const std::string first = decoder.consume_container(BsonType::document);
   const std::string stored = document::move_id_first(
       DocumentView(decoder.consume_container(BsonType::document)), document::null_value);
