@@ -22,21 +22,29 @@ picks between them. The cost is that seek, and that one array loosens every fiel
 The planner uses no statistics for the same reason: every shard must choose alike. `IndexScanTest` compares scans with
 filtering every document, over eleven index shapes.
 
-## Speed: the target of twice MongoDB's is missed on larger collections
+## Index builds
 
-The figures are in `docs/queries.md`. All were taken on an oversubscribed host. At 20,000 documents every job is at least
-2.5 times cheaper than on MongoDB. At 200,000, scans (0.6x and 0.9x), groups (1.6x) and index builds (0.6x) miss the
-target, and take 26 to 36 times as long for ten times the data.
-
-A scan costs about 0.45 µs per document in the write buffers and 1.5 µs in RocksDB's tables. Matching a document that is
-in the CPU's cache takes 64 ns. Finding and opening RocksDB blocks was over 20% of a scan's profile and the first access
-to each document 8 to 13%; both look like memory latency.
+A build goes through the log and the write buffer of all three members, where MongoDB sorts and bulk-loads. It cost 14 µs
+per document at 200,000 documents, against 9 to 13 µs on MongoDB. The current figures are in `docs/queries.md`; scans are
+in [scan_cache.md](scan_cache.md). The shares below are of the build's profile.
 
 | Change | Result |
 |---|---|
-| Prefetch records, keys and values 9, 6 and 3 entries ahead in the write buffer | Scan of 50,000: 30.1 ms before, 29.7 ms after, one run each. Dropped. |
-| RocksDB blocks of 16 KiB in place of 4 KiB | Scan of 200,000: 261 and 358 ms before, 198 and 239 ms after; group: 345 and 392 ms before, 246 and 245 ms after; index build unchanged. Not adopted: every point read that misses the cache would decompress four times as much, and that cost was not measured. |
-| Index builds copy only the indexed fields, and log 1,024 documents per entry in place of 256 | 9.6 to 14 µs per document at 50,000 before; 4.5 to 8 µs at 20,000 after. The sizes differ and the two changes were not timed apart, so this is weak evidence. Kept. |
+| Copy only the indexed fields, and log 1,024 documents per entry in place of 256 | 9.6 to 14 µs per document at 50,000 before; 4.5 to 8 µs at 20,000 after. Weak evidence. Replaced by the next row. |
+| Compute the entries during the scan, on its thread; 2,048 documents per entry; entries share one value | The ordered maps (1.6%) and the copy of fields (1.2%) left the profile |
+| Skip the value cache for kinds of keys that it does not hold | 6.4% before, gone after |
+| 48 key bytes inline in the write buffer's pages in place of 32, which entries of one index mostly share | `memcmp` 3.4% before, 1.2% after |
+| Blocks of 16 KiB that a long scan does not leave in the block cache | The block cache's lookups 2.0% before, 0.5% after |
+| The four together | 3,000 ms before, 1,660 ms after, under `perf`, one run each. The later figure is the mean of three builds. |
+| Prefetch a page's slots before its binary search | 1,300 and 1,630 ms before, 1,080 and 1,270 ms after, alternating. The later binary also faults pages in ahead of the loop. |
 
-An index build still inserts each entry through the log and the write buffer of all three members, where MongoDB sorts
-and bulk-loads. Building sorted table files on each member is the next step.
+What remains is the first use of about 190 bytes per entry on each member (page faults, 28% on this virtual machine), the
+scan of compressed blocks with the computing of keys (25%), and insertion into the write buffers (10%). Ten times the
+documents cost more than ten times as much, because the smaller collection needs no decompression and its index fits in
+the CPU's caches.
+
+| Not built | Why |
+|---|---|
+| Sort the entries before logging them | By estimate, the sort costs as much as the insertions that it speeds up |
+| Each member builds table files from its own data | It triples the scan, and needs a log entry whose application takes minutes |
+| Log packed, sorted runs, and ingest them as table files | It would remove most of the memory and the insertions. Table files would have to be ordered against unwritten changes and the applied index. This is the next step. |

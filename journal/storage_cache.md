@@ -54,7 +54,7 @@ Primary, 1,700,000 documents (3.4 GB), 420 MiB cache, first write-back cache, µ
 
 ## Memory and data beyond the cache
 
-`cache_bytes` is split into layers (at most a quarter), RocksDB's block cache (a fifth) and values. In a real shard
+At first `cache_bytes` was split into layers (a quarter), RocksDB's block cache (a fifth) and values. In a real shard
 with 1,000,000 documents (2 GB) and `cache_bytes` of 200 MiB, the members' peak resident memory was 204 to 224 MiB in three runs. The
 main job there, one shard and one router, one run each:
 
@@ -63,6 +63,32 @@ main job there, one shard and one router, one run each:
 | 170,000 documents, all cached | 79 |
 | 1,000,000 documents, files in the page cache | 106 |
 | The same, with the files dropped from the page cache every 3 s | 149 |
+
+## Misses that reach the disk
+
+With cache and page cache held to a quarter of the data (`benchmarks/large_data.js`, one shard, 1,000,000 documents), one
+run served 44% of the cached throughput. The primary's loop was the limit: it used 1.53 times the router's CPU. Four changes
+brought that to 1.05, in one run; only the filters were also measured alone ([storage_layout.md](storage_layout.md)).
+
+| Change | Reason |
+|---|---|
+| S3-FIFO in place of CLOCK | Most keys of a Zipf tail are read once, and each of them evicted a more useful value |
+| Values get the memory that the layers are not using | A quarter of `cache_bytes` was reserved for layers that use a sixteenth on average |
+| A key that needs the disk is looked up in the engine once on the loop, not twice | `pin_keys` repeated the lookup that had just failed |
+| Whole, pinned filters | Finding filter partitions was about a sixth of the loop |
+
+The current figures are in `docs/storage.md`.
+
+- **Lending the layers' memory exposed the allocator's overhead**, which the idle reserve had hidden: 749 MiB resident with a
+  cache of 610 MiB. jemalloc's statistics for a cache of 342 MiB showed 356 MiB allocated, 25 MiB in partly used slabs,
+  14 MiB of metadata and 31 MiB of freed pages. Values are now charged their exact size class, and an eighth of
+  `cache_bytes` is left to the allocator.
+- **My first page cache limiter was too slow**: it visited the nodes in turn, and they held 249 to 298 MiB against a limit
+  of 203 MiB. I discarded those runs (75,000 to 77,000 operations per second) and made it parallel and stricter.
+- **Wrong guess: a high cost right after a bulk load is compaction debt.** At 500,000 documents no compaction runs. Right
+  after the load, a closed loop cost 92 µs per operation and an open loop at half its rate 205 µs; 25 s later the open loop
+  cost 216 µs. Below saturation, requests are not batched and each pays its own wake-ups and syncs. A write-back adds a fifth
+  to a window of 8 s, because all members fill their layers at about the same time.
 
 ## A RocksDB bug that the model test found
 

@@ -37,6 +37,32 @@ reads, and a range is no longer contiguous for migrations. The race merged at 10
 a short scan seeks in every run. In the real shard, compaction fell from 48% to 13% of server CPU, and an operation from 168
 to 106 µs. The price is disk space: up to twice the live data, and once more during a full merge.
 
+## Blocks, filters and compression with reads
+
+`store_benchmark` as a primary: 1,000,000 documents, 200 MiB cache, 3,000,000 measured operations, files in the page cache.
+Two runs each, beside a run of the chosen layout. Whether a large merge falls into the measurement is random, and doubles the
+bytes written (360 or 660 per operation), so compare µs at similar bytes.
+
+| Layout | µs per operation (bytes written) | µs per loaded document | µs per scanned document |
+|---|---|---|---|
+| **Universal, 16 KiB blocks, whole filters**, six runs | 6.2 to 7.0 (360); 7.2, 8.1 (650) | 21 to 31 | 1.3 to 2.1 |
+| 4 KiB blocks | 6.8 (380); 8.3 (670) | 28, 35 | 2.3, 3.7 |
+| 64 KiB blocks | 9.7, 12.6 (640) | 24, 28 | 1.0, 1.6 |
+| Partitioned filters | 8.5, 9.7 (670) | 26, 30 | 1.7, 1.8 |
+| BlobDB | 9.4, 11.5 (590) | 23, 25 | 3.7, 4.2 |
+| Leveled | 8.3, 8.8 (880) | 30, 42 | 1.4, 1.6 |
+| Uncompressed write-back files | 6.5 (500); 7.9 (760) | 19, 24 | 1.5, 1.6 |
+
+- **Wrong guess: 16 KiB blocks slow point reads.** A read decompresses four times as much, but the index is a quarter of
+  the size, the files are smaller, and a block that the value cache makes redundant is freed at once and its memory
+  reused (`block_cache.h`). With most misses on disk, a real shard spent 95 µs per operation with 16 KiB and 94 µs with 4 KiB.
+- Whole filters are pinned, so a lookup costs one probe per sorted run in place of an index search, a cache lookup and a
+  probe. They take 1.25 bytes per key from the block cache.
+- Uncompressed write-back files save 3% of the main job's CPU (35.9 to 34.8 µs and 55.9 to 53.9 µs, in two pairs of runs)
+  but write 15 to 40% more. Log syncs share that disk, and I did not measure their tail latency. Not adopted.
+- Layers of 384 MiB in place of 128 MiB: 52.6 and 52.9 µs against 35.9 and 55.9 µs while the host's load changed. No
+  conclusion; not adopted.
+
 ## What failed
 
 - **Wrong guess: layout does not matter.** My first race used the primary's mix and too few writes, and its ranges overlapped:
