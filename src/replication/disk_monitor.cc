@@ -8,6 +8,9 @@ namespace {
 // A new primary, or one whose transfer failed, serves for this many slow_disk_timeouts before it
 // tries one. That bounds the rate of elections when several disks are intermittently slow.
 constexpr int timeouts_between_transfers = 25;
+// The followers must commit this many times during the timeout. Otherwise their disks may be as
+// slow as the primary's, and a transfer would only add an election.
+constexpr int min_commits_per_timeout = 5;
 
 // Returns false if the role ends first.
 Task<bool> wait_for_slow_sync(ReplicaState& state, const Primary& primary) {
@@ -17,8 +20,17 @@ Task<bool> wait_for_slow_sync(ReplicaState& state, const Primary& primary) {
       co_await state.commit_advanced.wait();
       continue;
     }
-    co_await sleep_for(state.runtime, state.options.slow_disk_timeout);
-    if (primary.is_serving() && state.log->get_durable_index() < commit_index) co_return true;
+    const MonotonicTime deadline =
+        state.runtime.get_deadline_after(state.options.slow_disk_timeout);
+    int commit_count = 0;
+    while (state.runtime.get_monotonic_time() < deadline) {
+      const bool is_notified = co_await state.commit_advanced.wait(deadline);
+      if (is_notified) ++commit_count;
+    }
+    if (commit_count >= min_commits_per_timeout && primary.is_serving() &&
+        state.log->get_durable_index() < commit_index) {
+      co_return true;
+    }
   }
   co_return false;
 }

@@ -186,7 +186,7 @@ TEST_F(ElectionTest, OnlyThePrimarysSlowDiskCausesATransfer) {
   get_world().run_for(5s);
   const auto write_with_slow_disk = [&](const std::string& name) {
     const auto latency = std::exchange(get_world().get_host(name).job_latency, {400ms, 401ms});
-    set_.write_commands(4);
+    for (int index = 0; index < 20; ++index) measure_write();
     get_world().run_for(2s);
     get_world().get_host(name).job_latency = latency;
   };
@@ -195,6 +195,13 @@ TEST_F(ElectionTest, OnlyThePrimarysSlowDiskCausesATransfer) {
   write_with_slow_disk(primary_);
   set_.write_commands(4);
   EXPECT_NE(set_.find_primary(), primary_);
+}
+
+TEST_F(ElectionTest, EquallySlowDisksWithJitterCauseNoTransfer) {
+  for (const char* name : {"a", "b", "c"}) get_world().get_host(name).job_latency = {20ms, 400ms};
+  for (int index = 0; index < 200; ++index) measure_write();
+  EXPECT_EQ(set_.find_primary(), primary_);
+  EXPECT_EQ(set_.get_member(primary_).get_counter("waybill_elections_total"), 1);
 }
 
 TEST_F(ElectionTest, ClientReportsAnUnreachableSetBeforeItsDeadline) {

@@ -35,6 +35,14 @@ class RpcTest : public testing::Test {
     co_return co_await client.call(echo_method, peer, request, runtime.get_deadline_after(timeout));
   }
 
+  Task<> measure_executions_per_turn(int& max_count) {
+    while (true) {
+      const int previous_count = execution_count;
+      co_await yield(runtime);
+      max_count = std::max(max_count, execution_count - previous_count);
+    }
+  }
+
   RealRuntime runtime{{.log_level = LogLevel::off}};
   Server server{runtime, {"cluster", "shard0-0", "shard0"}};
   Client client{runtime, {"cluster", "router0", ""}};
@@ -52,6 +60,19 @@ TEST_F(RpcTest, MatchesRepliesThatArriveOutOfOrder) {
   EXPECT_EQ(replies[0]->message(), "slow");
   EXPECT_TRUE(replies[1]->message() == large_text);
   EXPECT_EQ(replies[2]->message(), "fast");
+}
+
+TEST_F(RpcTest, ServesABacklogOverSeveralTurns) {
+  constexpr int call_count = 5000;
+  std::vector<Task<Result<ErrorBody>>> calls;
+  calls.reserve(call_count);
+  for (int index = 0; index < call_count; ++index) calls.push_back(call_echo(-1, ""));
+  int max_count_per_turn = 0;
+  TaskGroup tasks(runtime);
+  tasks.spawn(measure_executions_per_turn(max_count_per_turn));
+  runtime.run_task(when_all(runtime, std::move(calls)));
+  EXPECT_EQ(execution_count, call_count);
+  EXPECT_LE(max_count_per_turn, 2048);
 }
 
 TEST_F(RpcTest, CarriesErrorsWithTheirDetail) {

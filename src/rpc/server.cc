@@ -1,9 +1,11 @@
 #include "rpc/server.h"
 
+#include <algorithm>
 #include <bitset>
 
 #include "rpc/frame.h"
 #include "rpc/frame.pb.h"
+#include "runtime/condition.h"
 
 namespace waybill::rpc {
 namespace {
@@ -11,6 +13,10 @@ namespace {
 constexpr std::size_t max_hello_bytes = 4 * kibibyte;
 // Past this backlog of replies, the connection's requests are not read until it drains.
 constexpr std::size_t max_unsent_bytes = 16 * mebibyte;
+// The connections share this many frames per turn equally. Otherwise the backlog of many routers
+// makes one turn outlast the election timeout. See journal/multi_host.md.
+constexpr std::size_t frames_per_turn = 1024;
+constexpr std::size_t min_frames_per_connection = 4;
 
 Status check_hello(const Frame& frame, const Identity& identity) {
   Hello hello;
@@ -38,7 +44,7 @@ Status check_hello(const Frame& frame, const Identity& identity) {
 class Server::Connection final : StreamHandler {
  public:
   Connection(Server& server, std::uint64_t id, std::unique_ptr<Stream> stream)
-      : server_(server), id_(id), stream_(std::move(stream)) {
+      : server_(server), id_(id), stream_(std::move(stream)), tasks_(server.runtime_) {
     stream_->set_handler(*this);
   }
 
@@ -102,16 +108,27 @@ class Server::Connection final : StreamHandler {
   // Returns the number of bytes consumed.
   Result<std::size_t> handle_frames(std::string_view data) {
     std::size_t offset = 0;
+    std::size_t remaining_frame_count =
+        std::max(min_frames_per_connection, frames_per_turn / server_.connections_.size());
     while (stream_->get_unsent_bytes() <= max_unsent_bytes) {
       ASSIGN_OR_RETURN(
           const std::optional<Frame> frame,
           parse_frame(data.substr(offset), is_accepted_ ? max_body_bytes : max_hello_bytes));
       if (!frame) return offset;
+      if (remaining_frame_count-- == 0) {
+        tasks_.spawn_inline(resume_in_next_turn());
+        break;
+      }
       RETURN_IF_ERROR(handle_frame(*frame));
       offset += frame->get_size();
     }
     stream_->pause_reading();
     return offset;
+  }
+
+  Task<> resume_in_next_turn() {
+    co_await yield(server_.runtime_);
+    stream_->resume_reading();
   }
 
   std::size_t handle_data(std::string_view data) override {
@@ -123,7 +140,9 @@ class Server::Connection final : StreamHandler {
     return 0;
   }
 
-  void handle_drain() override { stream_->resume_reading(); }
+  void handle_drain() override {
+    if (tasks_.get_task_count() == 0) stream_->resume_reading();
+  }
 
   void handle_close(const Error& /*error*/) override {
     server_.connections_.erase(std::uint64_t{id_});
@@ -136,6 +155,7 @@ class Server::Connection final : StreamHandler {
   std::uint64_t highest_call_id_ = 0;
   // Bit i is set if call highest_call_id_ - i has arrived. Older calls count as lost.
   std::bitset<128> recent_calls_;
+  TaskGroup tasks_;
 };
 
 Server::Server(Runtime& runtime, Identity identity)
