@@ -41,8 +41,10 @@ class EventLoop {
   }
   // Also discards the owner's events that were polled but not yet dispatched.
   void remove_descriptor(int descriptor, Pollable& owner);
-  void request_end_of_turn(Pollable& owner) {
-    if (!owner.is_linked()) end_of_turn_.push_back(owner);
+  // Owners with priority go first, so that other nodes work while this one sends its replies.
+  void request_end_of_turn(Pollable& owner, bool has_priority) {
+    if (owner.is_linked()) return;
+    end_of_turn_.insert(has_priority ? end_of_turn_.begin() : end_of_turn_.end(), owner);
   }
 
   // Waits for I/O or a timer, dispatches events, runs ready coroutines, then sends output.

@@ -37,7 +37,7 @@ class SocketStream final : public Stream, Pollable {
   bool was_connected() const override { return was_connected_; }
 
  private:
-  void request_flush() override { environment_.loop.request_end_of_turn(*this); }
+  void request_flush() override { environment_.loop.request_end_of_turn(*this, has_priority_); }
   void request_delivery() override;
   void handle_events(std::uint32_t events) override;
   void handle_end_of_turn() override;
