@@ -46,6 +46,8 @@ class TestShard {
     server_.stop();
   }
 
+  std::uint64_t get_applied_index() const { return store_->get_applied_index(); }
+
   // Returns the number of stored keys that start with `prefix`.
   std::size_t count_keys(std::string_view prefix) const {
     std::size_t key_count = 0;

@@ -29,11 +29,13 @@ std::vector<Index> get_building_indexes(const Collection& collection) {
 // Computes the entries of scanned documents during the scan, so that the loop only stages them.
 class EntryCollector {
  public:
-  EntryCollector(const Schema& schema, std::span<const Index> indexes)
-      : schema_(schema), indexes_(indexes) {}
+  EntryCollector(const Schema& schema, std::span<const Index> indexes, std::size_t max_bytes)
+      : schema_(schema), indexes_(indexes), max_bytes_(max_bytes) {}
 
-  // Returns false and adds nothing if the document needs the checks of stage_index_entries.
+  // Returns false and adds nothing if the document needs the checks of stage_index_entries, or if
+  // the entries have reached `max_bytes`.
   bool add_document(std::string_view key, std::string_view document) {
+    if (byte_count_ >= max_bytes_) return false;
     const std::size_t old_count = entries_.size();
     for (const Index& index : indexes_) {
       const Result<std::vector<std::string>> index_keys =
@@ -45,6 +47,7 @@ class EntryCollector {
       }
       for (const std::string& index_key : *index_keys) {
         entries_.push_back({make_index_entry_key(schema_, index, {index_key, key}), key.size()});
+        byte_count_ += entries_.back().key.size();
       }
     }
     return true;
@@ -62,6 +65,7 @@ class EntryCollector {
       transaction.put(std::move(key), value, MutationKind::put_uncached);
     }
     entries_.clear();
+    byte_count_ = 0;
   }
 
  private:
@@ -74,7 +78,9 @@ class EntryCollector {
 
   const Schema& schema_;
   std::span<const Index> indexes_;
+  std::size_t max_bytes_;
   std::vector<Entry> entries_;
+  std::size_t byte_count_ = 0;
 };
 
 class IndexBuild {
@@ -94,16 +100,18 @@ class IndexBuild {
     DocumentCursor cursor(collection->schema, collection->owned.get_intervals());
     cursor.bypass_scan_cache();
     const std::vector<Index> indexes = get_building_indexes(*collection);
-    EntryCollector collector(*cursor.get_schema(), indexes);
+    EntryCollector collector(*cursor.get_schema(), indexes, context_.options.slice_bytes);
     const MatchBatch::Consumer consume = std::bind_front(&EntryCollector::add_document, &collector);
     while (!cursor.is_complete()) {
       MatchBatch batch(consume);
       CO_RETURN_IF_ERROR(co_await batch.read_batch(
           context_, cursor, context_.options.index_build_documents, no_deadline));
-      // The previous entry has been committing during the read.
-      CO_RETURN_IF_ERROR(co_await transaction_.wait_for_commit());
       const Transaction::Step fill = [&] { return stage_entries(indexes, batch, collector); };
-      CO_RETURN_IF_ERROR(co_await transaction_.run_step(fill));
+      for (next_key_.emplace(); next_key_;) {
+        // The previous entry has been committing during the read.
+        CO_RETURN_IF_ERROR(co_await transaction_.wait_for_commit());
+        CO_RETURN_IF_ERROR(co_await transaction_.run_step(fill));
+      }
     }
     const Transaction::Step finish = [this] { return stage_completion(); };
     co_return co_await transaction_.commit_step(finish);
@@ -153,10 +161,14 @@ class IndexBuild {
     const Schema& schema = *collection->schema;
     ASSIGN_OR_RETURN(const MatchBatch::Matches documents, batch.get_latest_matches());
     collector.stage_entries(transaction_, batch);
-    for (const auto& [key, document] : documents) {
-      RETURN_IF_ERROR(transaction_.defer_missing(stage_index_entries(
-          transaction_, schema, indexes, {key, nullptr, document}, &collection->owned)));
-    }
+    const auto stage_document = [&](const auto& match) {
+      const auto& [key, document] = match;
+      return stage_index_entries(transaction_, schema, indexes, {key, nullptr, document},
+                                 &collection->owned);
+    };
+    ASSIGN_OR_RETURN(const auto next, transaction_.stage_slice(documents.lower_bound(*next_key_),
+                                                               documents.end(), stage_document));
+    next_key_ = next == documents.end() ? std::nullopt : std::optional(next->first);
     return {};
   }
 
@@ -172,6 +184,8 @@ class IndexBuild {
   const routing::CollectionMetadata& metadata_;
   IncarnationId incarnation_;
   Transaction transaction_;
+  // The document key at which the batch's next step starts; nullopt once the batch is staged.
+  std::optional<std::string> next_key_;
 };
 
 }  // namespace

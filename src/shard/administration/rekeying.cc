@@ -83,15 +83,19 @@ class Rekeying {
     while (!reader.is_complete()) {
       CO_ASSIGN_OR_RETURN(const std::vector<storage::KeyValue> entries,
                           co_await reader.read_chunk());
-      CO_RETURN_IF_ERROR(co_await transaction_.wait_for_commit());
+      auto next = entries.begin();
       const Transaction::Step step = [&]() -> Status {
         ASSIGN_OR_RETURN(const Collection* collection, find_collection());
-        for (const storage::KeyValue& entry : entries) {
-          RETURN_IF_ERROR(transaction_.defer_missing(stage_copy(entry.value, collection->owned)));
-        }
+        const auto stage_entry = [&](const storage::KeyValue& entry) {
+          return stage_copy(entry.value, collection->owned);
+        };
+        ASSIGN_OR_RETURN(next, transaction_.stage_slice(next, entries.end(), stage_entry));
         return {};
       };
-      CO_RETURN_IF_ERROR(co_await transaction_.run_step(step));
+      while (next != entries.end()) {
+        CO_RETURN_IF_ERROR(co_await transaction_.wait_for_commit());
+        CO_RETURN_IF_ERROR(co_await transaction_.run_step(step));
+      }
     }
     co_return Status();
   }

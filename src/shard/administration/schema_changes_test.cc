@@ -1,3 +1,7 @@
+#include <fmt/ranges.h>
+
+#include <ranges>
+
 #include "query/index_specification.h"
 #include "shard/shard_fixture.h"
 
@@ -128,6 +132,70 @@ TEST_F(SchemaChangesTest, FailedRekeyingIsFinalAndResumesWrites) {
   ASSERT_EQ(send_write(0, make_write(repair))->modified_count(), 1);
   restart_shard(0);
   EXPECT_EQ(rekey_collection("{'depot': 1}").error().code(), 61);
+}
+
+// All documents fit in one slice, but the index entries of each document fill a slice. Without a
+// split, enough such entries would exceed replication::max_payload_bytes.
+class LargeIndexEntriesTest : public SchemaChangesTest {
+ protected:
+  static constexpr std::int32_t document_count = 12;
+  static constexpr std::int32_t tag_count = 50;
+
+  void SetUp() override {
+    SchemaChangesTest::SetUp();
+    options_ = {};
+    options_.slice_bytes = 16 * kibibyte;
+    for (int shard = 0; shard < 2; ++shard) restart_shard(shard);
+    const std::string fields =
+        fmt::format("'at': {{'$date': '1980-01-01T00:00:00Z'}}, 'text': '{}', 'tags': [{}]",
+                    std::string(400, 'x'), fmt::join(std::views::iota(0, tag_count), ","));
+    for (std::int32_t id = 0; id < document_count; ++id) {
+      ASSERT_EQ(send_write(0, make_write(make_insert(id, fields)))->count(), 1);
+    }
+    const std::uint64_t initial_index = shards_[0]->get_applied_index();
+    ASSERT_FALSE(add_index("{'key': {'text': 1, 'tags': 1}, 'name': 'tags'}").has_error());
+    built_index_ = shards_[0]->get_applied_index();
+    build_entry_count_ = built_index_ - initial_index;
+  }
+
+  std::uint64_t count_log_entries_since_build() const {
+    return shards_[0]->get_applied_index() - built_index_;
+  }
+
+  std::uint64_t built_index_ = 0;
+  std::uint64_t build_entry_count_ = 0;
+};
+
+TEST_F(LargeIndexEntriesTest, BuildWritesOneLogEntryPerSlice) {
+  EXPECT_GE(build_entry_count_, document_count);
+  EXPECT_EQ(scan_documents(0, "{'text': {'$gt': ''}, 'tags': 7}").documents_size(), document_count);
+}
+
+TEST_F(LargeIndexEntriesTest, RekeyingWritesOneLogEntryPerSlice) {
+  const std::size_t key_count = shards_[0]->count_keys("i");
+  ASSERT_EQ(rekey_collection("{'n': 1}").state(), OperationProgress::STATE_SUCCEEDED);
+  EXPECT_GE(count_log_entries_since_build(), document_count);
+  EXPECT_GE(shards_[0]->count_keys("i"), key_count);
+}
+
+TEST_F(LargeIndexEntriesTest, MigrationAndCleanupWriteOneLogEntryPerSlice) {
+  const std::size_t key_count = shards_[0]->count_keys("i");
+  const std::uint64_t recipient_index = shards_[1]->get_applied_index();
+  move_range(0, {});
+  world_.run_for(1s);
+  EXPECT_GE(shards_[1]->get_applied_index() - recipient_index, document_count);
+  EXPECT_EQ(shards_[1]->count_keys("i"), key_count);
+  EXPECT_GE(count_log_entries_since_build(), document_count);
+  EXPECT_EQ(shards_[0]->count_keys("i"), 0);
+}
+
+TEST_F(LargeIndexEntriesTest, ExpiryWritesOneLogEntryPerSlice) {
+  ASSERT_FALSE(
+      add_index("{'key': {'at': 1}, 'name': 'at_1', 'expireAfterSeconds': 1}").has_error());
+  world_.run_for(options_.document_expiry_interval + 1s);
+  EXPECT_GE(count_log_entries_since_build(), document_count);
+  EXPECT_EQ(shards_[0]->count_keys("d"), 0);
+  EXPECT_EQ(shards_[0]->count_keys("i"), 0);
 }
 
 }  // namespace

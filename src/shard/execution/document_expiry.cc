@@ -13,9 +13,9 @@ struct ExpiryPass {
 };
 
 // Deletes the matches that are owned and not fenced; a later pass, here or on the recipient of a
-// migration, finds the others.
-Status delete_matches(Transaction& transaction, const ExpiryPass& pass, const MatchBatch& batch,
-                      std::uint64_t shard_version) {
+// migration, finds the others. Returns false if the slice was full before the last match.
+Result<bool> delete_matches(Transaction& transaction, const ExpiryPass& pass,
+                            const MatchBatch& batch, std::uint64_t shard_version) {
   const Catalog& catalog = transaction.get_context().catalog;
   const Collection* collection = catalog.find_collection(pass.schema->incarnation);
   if (collection == nullptr || collection->schema != pass.schema ||
@@ -25,11 +25,14 @@ Status delete_matches(Transaction& transaction, const ExpiryPass& pass, const Ma
   }
   const KeyInterval* fence = catalog.find_fence(pass.schema->incarnation, true);
   ASSIGN_OR_RETURN(const MatchBatch::Matches matches, batch.get_latest_matches());
-  for (const auto& [key, document] : matches) {
-    if (fence != nullptr && fence->contains(key)) continue;
-    RETURN_IF_ERROR(stage_document_write(transaction, *collection, {key, document, nullptr}));
-  }
-  return {};
+  const auto stage_removal = [&](const auto& match) -> Status {
+    const auto& [key, document] = match;
+    if (fence != nullptr && fence->contains(key)) return {};
+    return stage_document_write(transaction, *collection, {key, document, nullptr});
+  };
+  ASSIGN_OR_RETURN(const auto next,
+                   transaction.stage_slice(matches.begin(), matches.end(), stage_removal));
+  return next == matches.end();
 }
 
 Task<Status> run_pass(ShardContext& context, const ExpiryPass& pass) {
@@ -46,10 +49,12 @@ Task<Status> run_pass(ShardContext& context, const ExpiryPass& pass) {
     CO_RETURN_IF_ERROR(
         co_await batch.read_batch(context, cursor, context.options.slice_documents, no_deadline));
     Transaction transaction(context);
-    const Transaction::Step step = [&] {
-      return delete_matches(transaction, pass, batch, shard_version);
+    bool is_batch_deleted = false;
+    const Transaction::Step step = [&]() -> Status {
+      ASSIGN_OR_RETURN(is_batch_deleted, delete_matches(transaction, pass, batch, shard_version));
+      return {};
     };
-    CO_RETURN_IF_ERROR(co_await transaction.commit_step(step));
+    while (!is_batch_deleted) CO_RETURN_IF_ERROR(co_await transaction.commit_step(step));
   }
   co_return Status();
 }

@@ -13,16 +13,13 @@ ChunkWriter::ChunkWriter(messages::FetchChunkReply& chunk)
         {std::move(*item.mutable_key()),
          item.is_removed() ? nullptr : storage::make_value(std::move(*item.mutable_value()))});
   }
+  next_item_ = items_.begin();
 }
 
-Status ChunkWriter::stage_items(Transaction& transaction, const Schema& schema) const {
-  Status result;
-  for (const Item& item : items_) {
-    // An item whose inputs are not loaded does not end the loop, so that one load serves all.
-    Status status = stage_item(transaction, schema, item);
-    if (!status.ok()) result = std::move(status);
-  }
-  return result;
+Status ChunkWriter::stage_items(Transaction& transaction, const Schema& schema) {
+  const auto stage_next = [&](const Item& item) { return stage_item(transaction, schema, item); };
+  ASSIGN_OR_RETURN(next_item_, transaction.stage_slice(next_item_, items_.cend(), stage_next));
+  return {};
 }
 
 Status ChunkWriter::stage_item(Transaction& transaction, const Schema& schema,

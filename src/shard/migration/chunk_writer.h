@@ -15,8 +15,9 @@ class ChunkWriter {
   // Takes the items of `chunk`.
   explicit ChunkWriter(messages::FetchChunkReply& chunk);
 
-  // An idempotent step. Succeeds only if every item is staged.
-  Status stage_items(Transaction& transaction, const Schema& schema) const;
+  // An idempotent step that stages the next slice of items.
+  Status stage_items(Transaction& transaction, const Schema& schema);
+  bool is_complete() const { return next_item_ == items_.end(); }
 
  private:
   struct Item {
@@ -30,6 +31,7 @@ class ChunkWriter {
   Status stage_document(Transaction& transaction, const Schema& schema, const Item& item) const;
 
   std::vector<Item> items_;
+  std::vector<Item>::const_iterator next_item_;
   bool holds_changes_;
   std::int64_t donor_time_ms_;
 };

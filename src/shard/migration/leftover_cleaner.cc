@@ -57,19 +57,24 @@ Task<Status> LeftoverCleaner::remove_index_entries(IncarnationId incarnation,
   while (!reader.is_complete()) {
     CO_ASSIGN_OR_RETURN(std::vector<storage::KeyValue> entries, co_await reader.read_chunk());
     Transaction transaction(context_);
+    auto next = entries.begin();
     const Transaction::Step step = [&]() -> Status {
       const Collection* collection = find_leftover_holder(context_.catalog, incarnation, interval);
-      if (collection == nullptr) return {};
-      const Schema& schema = *collection->schema;
-      for (const auto& [key, document] : entries) {
-        const DocumentChange removal{std::string_view(key).substr(prefix.size()),
-                                     storage::make_value(document), nullptr};
-        RETURN_IF_ERROR(stage_index_entries(transaction, schema, schema.indexes.get_indexes(),
-                                            removal, nullptr));
+      if (collection == nullptr) {
+        next = entries.end();
+        return {};
       }
+      const Schema& schema = *collection->schema;
+      const auto stage_removal = [&](const storage::KeyValue& entry) {
+        const DocumentChange removal{std::string_view(entry.key).substr(prefix.size()),
+                                     storage::make_value(entry.value), nullptr};
+        return stage_index_entries(transaction, schema, schema.indexes.get_indexes(), removal,
+                                   nullptr);
+      };
+      ASSIGN_OR_RETURN(next, transaction.stage_slice(next, entries.end(), stage_removal));
       return {};
     };
-    CO_RETURN_IF_ERROR(co_await transaction.commit_step(step));
+    while (next != entries.end()) CO_RETURN_IF_ERROR(co_await transaction.commit_step(step));
   }
   co_return Status();
 }

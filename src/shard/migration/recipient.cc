@@ -114,7 +114,8 @@ Task<Status> Recipient::copy_range(Transaction& transaction,
   namespace methods = messages::shard_methods;
   const Options& options = context_.options;
   replication::ReplicaSetClient donor(context_.runtime, bulk_client_,
-                                      messages::make_replica_set(migration.donor()), options.client);
+                                      messages::make_replica_set(migration.donor()),
+                                      options.client);
   const messages::BeginDonationRequest begin_request = make_begin_request(migration);
   CO_ASSIGN_OR_RETURN(const messages::BeginDonationReply donation,
                       co_await donor.call_primary_idempotent(methods::begin_donation, begin_request,
@@ -154,7 +155,7 @@ Task<Status> Recipient::append_chunk(Transaction& transaction, std::uint64_t mig
     CO_RETURN_IF_ERROR(co_await context_.replica.wait_for_capacity(no_deadline));
   }
   const Catalog& catalog = context_.catalog;
-  const ChunkWriter writer(chunk);
+  ChunkWriter writer(chunk);
   const Transaction::Step step = [&]() -> Status {
     if (!catalog.is_migration_active(migration_id)) {
       return make_error(ErrorCode::migration_finished, "migration {} was aborted", migration_id);
@@ -162,7 +163,7 @@ Task<Status> Recipient::append_chunk(Transaction& transaction, std::uint64_t mig
     MigrationRecord record = catalog.get_migration();
     const Collection& collection = *catalog.find_collection(IncarnationId{record.incarnation()});
     RETURN_IF_ERROR(writer.stage_items(transaction, *collection.schema));
-    if (chunk.is_final()) {
+    if (chunk.is_final() && writer.is_complete()) {
       record.set_phase(MigrationRecord::PREPARED);
       stage_migration(transaction, record);
     }
@@ -171,7 +172,11 @@ Task<Status> Recipient::append_chunk(Transaction& transaction, std::uint64_t mig
   // The copy shares the clients' log syncs.
   const auto urgency =
       chunk.holds_changes() ? replication::Urgency::immediate : replication::Urgency::batched;
-  co_return co_await transaction.run_step(step, urgency);
+  while (true) {
+    CO_RETURN_IF_ERROR(co_await transaction.run_step(step, urgency));
+    if (writer.is_complete()) co_return Status();
+    CO_RETURN_IF_ERROR(co_await transaction.wait_for_commit());
+  }
 }
 
 }  // namespace waybill::shard

@@ -63,6 +63,18 @@ class Transaction {
   // See Overlay for the precondition.
   void remove_range(storage::KeyRange range);
   std::size_t get_staged_bytes() const { return context_.overlay.get_staged_bytes(); }
+  bool is_slice_full() const { return get_staged_bytes() >= context_.options.slice_bytes; }
+  // Calls `stage_item` for the items from `first` until `last` or a full slice, and for at least
+  // one: index entries can be a thousand times as large as their documents. Returns the first item
+  // of the next step, which is `first` if this step is going to be repeated.
+  template <typename Iterator, typename Function>
+  Result<Iterator> stage_slice(Iterator first, Iterator last, Function stage_item) {
+    Iterator next = first;
+    while (next != last && (next == first || !is_slice_full())) {
+      RETURN_IF_ERROR(defer_missing(stage_item(*next++)));
+    }
+    return has_missing() ? first : next;
+  }
   // Appends the staged writes, if any, as one log entry.
   void append_staged(replication::Urgency urgency = replication::Urgency::batched);
 
