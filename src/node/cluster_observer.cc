@@ -4,6 +4,12 @@
 #include "messages/shard_record.h"
 
 namespace waybill::node {
+namespace {
+
+// The first query of each member needs a TLS handshake, and one thread performs them all.
+constexpr Duration handshake_time_per_set = 30ms;
+
+}  // namespace
 
 ClusterObserver::ClusterObserver(Runtime& runtime, rpc::Client& client,
                                  replication::ReplicaSet config_set)
@@ -25,13 +31,14 @@ Task<std::string> ClusterObserver::describe_members() {
   replica_sets.push_back(config_client_.get_replica_set());
   for (const auto& shard : known_shards_.shards())
     replica_sets.push_back(messages::make_replica_set(shard));
-  std::vector<MemberReport> reports = co_await query_members(
-      runtime_, client_, replica_sets, runtime_.get_deadline_after(status_timeout));
+  const Duration timeout = status_timeout + std::ssize(replica_sets) * handshake_time_per_set;
+  std::vector<MemberReport> reports =
+      co_await query_members(runtime_, client_, replica_sets, runtime_.get_deadline_after(timeout));
 
   // After a member was replaced, the set's own members know it before the settings or the catalog.
   if (adopt_reported_members(replica_sets, reports)) {
     reports = co_await query_members(runtime_, client_, std::move(replica_sets),
-                                     runtime_.get_deadline_after(status_timeout));
+                                     runtime_.get_deadline_after(timeout));
   }
 
   document::Builder builder;

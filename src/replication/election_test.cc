@@ -204,6 +204,19 @@ TEST_F(ElectionTest, EquallySlowDisksWithJitterCauseNoTransfer) {
   EXPECT_EQ(set_.get_member(primary_).get_counter("waybill_elections_total"), 1);
 }
 
+TEST_F(ElectionTest, BusyClientKeepsConnectionsToTheFollowers) {
+  measure_write();
+  std::set<std::string> contacted_names;
+  get_world().get_fabric().set_interceptor([&](simulated_runtime::Segment& segment) {
+    if (segment.get_source().host->name == "client") {
+      contacted_names.insert(segment.get_destination().host->name);
+    }
+  });
+  for (int index = 0; index < 1200; ++index) measure_write();
+  get_world().get_fabric().set_interceptor(nullptr);
+  EXPECT_EQ(contacted_names, (std::set<std::string>{"a", "b", "c"}));
+}
+
 TEST_F(ElectionTest, ClientReportsAnUnreachableSetBeforeItsDeadline) {
   for (const char* name : {"a", "b", "c"}) get_world().get_fabric().isolate_host(name);
   const Status written = set_.get_client_runtime().run_task(set_.write_command("x"));

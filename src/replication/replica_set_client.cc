@@ -10,6 +10,9 @@ namespace {
 
 // A member that failed a follower read is tried last for this many probe timeouts.
 constexpr int avoidance_factor = 2;
+// A busy client contacts one follower per this many attempts, which keeps a connection to each
+// open. Otherwise a successor would perform a TLS handshake with every router during its election.
+constexpr std::size_t attempts_per_connect = 512;
 
 bool is_transport_failure(ErrorCode code) {
   return code == ErrorCode::unavailable || code == ErrorCode::wrong_peer;
@@ -33,6 +36,8 @@ ReplicaSetClient::ReplicaSetClient(Runtime& runtime, rpc::Client& client, Replic
       client_(client),
       options_(options),
       next_follower_index_(runtime.generate_random()),
+      attempts_until_connect_(attempts_per_connect / 4 +
+                              next_follower_index_ % attempts_per_connect),
       probes_(runtime) {
   adopt_members(std::move(replica_set));
   // The first member usually wins the first election, and otherwise its refusal names the primary.
@@ -136,7 +141,27 @@ rpc::Client::PendingCall& ReplicaSetClient::start_attempt(Call& call, MemberPoin
   attempt.term = primary_term_;
   attempt.start_time = runtime_.get_monotonic_time();
   client_.start_call(attempt.pending, call.method_id, attempt.member->peer, call.request);
+  if (--attempts_until_connect_ == 0) connect_next_follower();
   return attempt.pending;
+}
+
+void ReplicaSetClient::connect_next_follower() {
+  attempts_until_connect_ = attempts_per_connect;
+  for (std::size_t count = 0; count < members_.size(); ++count) {
+    const MemberPointer& member = members_[next_connect_index_++ % members_.size()];
+    if (member == primary_ || std::exchange(member->is_connecting, true)) continue;
+    probes_.spawn(connect_member(member));
+    return;
+  }
+}
+
+Task<> ReplicaSetClient::connect_member(MemberPointer member) {
+  const FindPrimaryRequest request;
+  const Result<FindPrimaryReply> reply =
+      co_await client_.call(find_primary_method, member->peer, request,
+                            runtime_.get_deadline_after(options_.probe_timeout));
+  member->is_connecting = false;
+  if (reply.ok()) observe_reply(*member, *reply);
 }
 
 // Waits for the answer, and gives up when discovery shows that none can be expected.

@@ -72,6 +72,7 @@ class ReplicaSetClient {
   struct MemberState {
     rpc::Peer peer;
     bool is_probing = false;
+    bool is_connecting = false;
     // When a discovery request last failed, unless one has succeeded since.
     std::optional<MonotonicTime> unreachable_time;
     // Follower reads try other members first until then.
@@ -130,6 +131,8 @@ class ReplicaSetClient {
   Task<Status> finish_attempt(Attempt& attempt, MonotonicTime deadline, bool requires_primary);
   Task<Status> discover_primary(MonotonicTime deadline);
   Task<> probe_member(MemberPointer member);
+  void connect_next_follower();
+  Task<> connect_member(MemberPointer member);
 
   void start_watching(Watcher& watcher);
   void start_probes();
@@ -149,6 +152,9 @@ class ReplicaSetClient {
   MemberPointer primary_;
   Term primary_term_{};
   std::size_t next_follower_index_;
+  // Starts at a random value, so that the clients of one set do not all connect at once.
+  std::size_t attempts_until_connect_;
+  std::size_t next_connect_index_ = 0;
   IntrusiveList<Watcher> watchers_;
   TaskGroup probes_;
 };
