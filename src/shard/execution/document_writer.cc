@@ -59,14 +59,18 @@ Status plan_entries(Transaction& transaction, const Schema& schema, const Index&
     if (!std::ranges::binary_search(new_keys, key))
       changes.removed_keys.push_back(make_entry_key(key));
   }
+  // A range that is not loaded does not end the loop, so that one load serves all keys.
+  Status status;
   for (const std::string& key : new_keys) {
     if (std::ranges::binary_search(old_keys, key)) continue;
     if (index.is_unique() && unique_scope != nullptr) {
-      RETURN_IF_ERROR(check_unique(transaction, schema, index, key, change.key, *unique_scope));
+      Status checked = check_unique(transaction, schema, index, key, change.key, *unique_scope);
+      if (status.ok()) status = std::move(checked);
+      if (!status.ok() && status.error().code != ErrorCode::unavailable) break;
     }
     changes.added_keys.push_back(make_entry_key(key));
   }
-  return {};
+  return status;
 }
 
 void stage_value(Transaction& transaction, const Schema& schema, DocumentChange change,

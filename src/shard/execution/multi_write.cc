@@ -124,8 +124,8 @@ class MultiWrite {
     for (auto match = matches.lower_bound(piece.min); match != matches.end(); ++match) {
       const auto& [key, document] = *match;
       if (!piece.contains(key)) break;
-      if (transaction_.get_staged_bytes() >= context_.options.slice_bytes ||
-          (end_time_ && context_.runtime.get_monotonic_time() >= *end_time_)) {
+      if (end_time_ &&
+          (transaction_.is_slice_full() || context_.runtime.get_monotonic_time() >= *end_time_)) {
         piece.max = key;
         break;
       }

@@ -95,9 +95,9 @@ class StatementBatch {
       const MonotonicTime end_time =
           access.keys.size() > 1 ? runtime.get_deadline_after(context_.options.slice_duration)
                                  : no_deadline;
-      while (reply_.results_size() < end && !is_finished() &&
-             transaction_.get_staged_bytes() < context_.options.slice_bytes) {
+      while (reply_.results_size() < end && !is_finished()) {
         RETURN_IF_ERROR(execute_keyed(collection, session));
+        if (transaction_.is_slice_full()) break;
         if (end_time != no_deadline && runtime.get_monotonic_time() >= end_time) break;
       }
       return {};

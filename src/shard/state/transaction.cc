@@ -35,6 +35,7 @@ Result<storage::Value> Transaction::read(std::string_view key) {
 Result<Transaction::RangeContent> Transaction::read_range(const storage::KeyRange& range,
                                                           std::size_t max_entries) {
   has_read_since_append_ = true;
+  ++range_read_count_;
   const auto loaded = std::ranges::find_if(ranges_, [&](const LoadedRange& candidate) {
     return candidate.request.range.begin == range.begin && candidate.request.range.end == range.end;
   });
@@ -84,6 +85,7 @@ void Transaction::release_loaded() {
   missing_keys_.clear();
   pins_.clear();
   ranges_.clear();
+  range_read_count_ = 0;
   missing_range_count_ = 0;
 }
 

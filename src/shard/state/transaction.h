@@ -63,12 +63,17 @@ class Transaction {
   // See Overlay for the precondition.
   void remove_range(storage::KeyRange range);
   std::size_t get_staged_bytes() const { return context_.overlay.get_staged_bytes(); }
-  bool is_slice_full() const { return get_staged_bytes() >= context_.options.slice_bytes; }
+  // Range reads count because the time of a step is quadratic in the number of loaded ranges.
+  bool is_slice_full() const {
+    return get_staged_bytes() >= context_.options.slice_bytes ||
+           range_read_count_ >= context_.options.slice_documents;
+  }
   // Calls `stage_item` for the items from `first` until `last` or a full slice, and for at least
   // one: index entries can be a thousand times as large as their documents. Returns the first item
   // of the next step, which is `first` if this step is going to be repeated.
   template <typename Iterator, typename Function>
   Result<Iterator> stage_slice(Iterator first, Iterator last, Function stage_item) {
+    range_read_count_ = 0;
     Iterator next = first;
     while (next != last && (next == first || !is_slice_full())) {
       RETURN_IF_ERROR(defer_missing(stage_item(*next++)));
@@ -114,6 +119,8 @@ class Transaction {
   // The last missing_range_count_ are not loaded.
   std::list<LoadedRange> ranges_;
   std::size_t missing_range_count_ = 0;
+  // Since release_loaded or the start of stage_slice.
+  std::size_t range_read_count_ = 0;
 };
 
 }  // namespace waybill::shard
