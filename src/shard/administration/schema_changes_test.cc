@@ -91,6 +91,17 @@ TEST_F(SchemaChangesTest, UniqueIndexBuildBoundsRangeReadsPerStep) {
             11000);
 }
 
+TEST_F(SchemaChangesTest, DocumentWithTooManyUniqueKeysIsRefused) {
+  ASSERT_FALSE(add_index("{'key': {'tags': 1}, 'name': 'tags_1', 'unique': true}").has_error());
+  const auto insert_tags = [&](int tag_count) {
+    const std::string fields =
+        fmt::format("'tags': [{}]", fmt::join(std::views::iota(0, tag_count), ","));
+    return send_write(0, make_write(make_insert(0, fields))).value();
+  };
+  EXPECT_EQ(insert_tags(10'000).error().code(), 146);
+  EXPECT_EQ(insert_tags(10).count(), 1);
+}
+
 TEST_F(SchemaChangesTest, UniqueIndexRefusesDuplicateUntilItsKeyIsFree) {
   insert_documents(1);
   ASSERT_FALSE(add_index("{'key': {'n': 1}, 'name': 'n_1', 'unique': true}").has_error());

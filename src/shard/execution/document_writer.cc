@@ -16,9 +16,14 @@ static_assert(document::max_key_bytes <= std::numeric_limits<KeyLength>::max());
 // Entries read under one unique key: its holder, and those of ranges in transit.
 constexpr std::size_t max_unique_entries = 16;
 
+// One document's checks cannot be split, and their time is quadratic in their number: 10,000 of
+// them outlast the election timeout.
+constexpr std::size_t max_unique_checks = 1024;
+
 struct EntryChanges {
   std::vector<std::string> removed_keys;
   std::vector<std::string> added_keys;
+  std::size_t unique_check_count = 0;
 };
 
 Status check_unique(Transaction& transaction, const Schema& schema, const Index& index,
@@ -59,11 +64,18 @@ Status plan_entries(Transaction& transaction, const Schema& schema, const Index&
     if (!std::ranges::binary_search(new_keys, key))
       changes.removed_keys.push_back(make_entry_key(key));
   }
+  std::erase_if(new_keys,
+                [&](const std::string& key) { return std::ranges::binary_search(old_keys, key); });
+  const bool is_checked = index.is_unique() && unique_scope != nullptr;
+  if (is_checked) changes.unique_check_count += new_keys.size();
+  if (changes.unique_check_count > max_unique_checks) {
+    return make_error(ErrorCode::exceeded_memory_limit,
+                      "the document adds more than {} keys to unique indexes", max_unique_checks);
+  }
   // A range that is not loaded does not end the loop, so that one load serves all keys.
   Status status;
   for (const std::string& key : new_keys) {
-    if (std::ranges::binary_search(old_keys, key)) continue;
-    if (index.is_unique() && unique_scope != nullptr) {
+    if (is_checked) {
       Status checked = check_unique(transaction, schema, index, key, change.key, *unique_scope);
       if (status.ok()) status = std::move(checked);
       if (!status.ok() && status.error().code != ErrorCode::unavailable) break;
