@@ -25,6 +25,9 @@ No difference came from matching, sorting, shard targeting or index bounds. They
 The first run of 1,000,000 commands printed 6 differences of three kinds. Each kind appeared at most three times, so a
 run of 100,000 would probably have missed it.
 
+A later run on seeds 500,001 to 502,000 printed a new kind: `$avg` of the longs -2^63 and 2^63 - 1 is -0.5 here, which is
+exact, and 0 on MongoDB. I listed it as a difference and did not copy the rounding. The test still prints it (seed 500,731).
+
 ## Wrong guesses
 
 - That an upsert adds its filter's fields in sorted order. 7.0 uses a hash order, and the reported case from 8.3

@@ -57,6 +57,15 @@ void check_plan(const PipelinePlan& plan, const Json& expected_results) {
   for (const std::size_t batch_size : {1U, 2U, 5U}) EXPECT_EQ(run_plan(plan, batch_size), expected);
 }
 
+TEST(PipelineTest, IndexOfCodePointsAcceptsAMatchThatOnlyStartsWithinTheRange) {
+  const std::string stages = document::make_document(
+      "{'0': {'$project': {'_id': 0, 'starts': {'$indexOfCP': ['abcd', 'bcd', 0, 2]}, "
+      "'follows': {'$indexOfCP': ['abcd', 'cd', 0, 2]}, "
+      "'bytes': {'$indexOfBytes': ['abcd', 'bcd', 0, 2]}}}}");
+  EXPECT_EQ(run_stages(DocumentView(stages), make_shipments()).value().front(),
+            document::make_document("{'starts': 1, 'follows': -1, 'bytes': -1}"));
+}
+
 TEST(PipelineTest, GroupsDoNotDependOnBatches) {
   check_plan(
       *split_pipeline(Json("[{'$group': {'_id': '$lane', 'least': {'$min': '$kg'}, 'sum': "

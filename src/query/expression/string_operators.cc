@@ -132,8 +132,10 @@ Result<Value> compute_index_of(const Arguments& arguments) {
     if (range.first >= end && !(range.first == 0 && text.empty())) return Value::make_int32(-1);
     range = {find_code_point(text, range.first), find_code_point(text, range.second)};
   }
-  const std::size_t offset =
-      find_text(text.substr(0, range.second), arguments[1].as_string(), range.first);
+  const std::string_view token = arguments[1].as_string();
+  // A match of $indexOfBytes must end within the range, and one of $indexOfCP only start there.
+  if (!counts_bytes && !token.empty()) range.second += token.size() - 1;
+  const std::size_t offset = find_text(text.substr(0, range.second), token, range.first);
   if (offset == not_found) return Value::make_int32(-1);
   return Value::make_int32(counts_bytes ? static_cast<std::int32_t>(offset)
                                         : count_code_points(text.substr(0, offset)));
