@@ -63,6 +63,7 @@ async function measureOverload(cluster) {
     }
   }, 1000);
   const report = await getReport(bench).finally(() => clearInterval(sampler));
+  const stalls = Object.values(report.max_stall_us);
   return {
     'Peak, operations/s': peak,
     'Served, operations/s': report.operations_per_second,
@@ -70,7 +71,8 @@ async function measureOverload(cluster) {
     'Client retries': report.totals.retries,
     'Client errors': report.totals.errors,
     Elections: (await cluster.countElections()) - initialElectionCount,
-    'Longest request, ms': Math.max(...Object.values(report.max_stall_us)) / 1000,
+    // Only single-key requests are timed from when they were sent.
+    'Longest request, ms': stalls.length > 0 ? Math.max(...stalls) / 1000 : NaN,
     'Largest router, MiB': routerMebibytes,
     'Largest member, MiB': memberMebibytes,
   };
