@@ -33,8 +33,9 @@ constexpr std::size_t prefault_distance_bytes = 8 * huge_page_bytes;
 // Much longer than a write-back cycle, whose memory would otherwise be purged and faulted again.
 constexpr ssize_t large_heap_decay_ms = 600'000;
 
-// Touches the huge pages just beyond the used part of the newest mapping. One such fault takes up to
-// 10 ms in a virtual machine, which the event loop must not spend. See journal/migration_stalls.md.
+// Touches the huge pages just beyond the used part of the newest mapping. One such fault takes up
+// to 10 ms in a virtual machine, which the event loop must not spend. See
+// journal/migration_stalls.md.
 class Prefaulter {
  public:
   // Returns true for the first mapping.

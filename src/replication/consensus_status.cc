@@ -28,8 +28,9 @@ std::string Consensus::describe_wait() const {
   if (state_.role == Role::primary) return "a quorum to store the first entry of its term";
   if (!is_voter(state_.members, state_.name)) return "a primary that lists it as a member";
   const std::string silence =
-      unreachable_names_.empty() ? ""
-                            : fmt::format("; no answer from {}", fmt::join(unreachable_names_, ", "));
+      unreachable_names_.empty()
+          ? ""
+          : fmt::format("; no answer from {}", fmt::join(unreachable_names_, ", "));
   if (!is_recovering) {
     return "an election by a majority that is not recovering, or by every member" + silence;
   }

@@ -159,7 +159,9 @@ void Layer::remove_range(const KeyRange& range) {
     });
     if (!page.empty()) root.pages[index].last_prefix = page.back().prefix;
   }
-  std::erase_if(root.pages, [](const PageReference& reference) { return !reference.page || reference.page->empty(); });
+  std::erase_if(root.pages, [](const PageReference& reference) {
+    return !reference.page || reference.page->empty();
+  });
   ++generation_;
   byte_count_ += record_overhead_bytes + range.begin.size() + range.end.size();
   add_removed_range(range);

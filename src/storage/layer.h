@@ -91,7 +91,9 @@ class Layer {
 
   static Prefix make_prefix(std::string_view key);
   // These require a root.
-  Position find_lower_bound(std::string_view key) const { return find_lower_bound(key, make_prefix(key)); }
+  Position find_lower_bound(std::string_view key) const {
+    return find_lower_bound(key, make_prefix(key));
+  }
   Position find_lower_bound(std::string_view key, const Prefix& prefix) const;
   bool is_in_removed_range(std::string_view key) const;
   // Returns the parts of `range` outside the removed ranges, in ascending order.

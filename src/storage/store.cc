@@ -8,8 +8,9 @@
 namespace waybill::storage {
 namespace {
 
-// Shares of cache_bytes: the engine takes a tenth, the allocator an eighth, the layers up to twice their limit, the scan
-// cache up to a quarter, and the value cache whatever they leave. See journal/storage_cache.md.
+// Shares of cache_bytes: the engine takes a tenth, the allocator an eighth, the layers up to twice
+// their limit, the scan cache up to a quarter, and the value cache whatever they leave. See
+// journal/storage_cache.md.
 constexpr std::uint64_t layers_per_limit = 2;
 constexpr std::uint64_t max_layer_bytes = 128 * mebibyte;
 // A layer that filled faster than this is written back at full speed.
@@ -120,9 +121,9 @@ void Store::apply(WriteBatch batch, const AppliedPosition& position) {
 
 void Store::resize_value_cache() {
   const std::uint64_t scan_bytes = scan_cache_.get_byte_count();
-  const std::uint64_t used_bytes = get_engine_cache_bytes(options_) + get_allocator_bytes(options_) + scan_bytes +
-                                   state_.active_.get_byte_count() +
-                                   state_.frozen_.get_byte_count();
+  const std::uint64_t used_bytes =
+      get_engine_cache_bytes(options_) + get_allocator_bytes(options_) + scan_bytes +
+      state_.active_.get_byte_count() + state_.frozen_.get_byte_count();
   cache_.set_capacity(options_.cache_bytes - std::min(options_.cache_bytes, used_bytes));
   cached_bytes_.set_value(double(cache_.get_byte_count()));
   scan_cache_bytes_.set_value(double(scan_bytes));

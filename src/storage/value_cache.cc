@@ -30,7 +30,8 @@ std::size_t round_to_size_class(std::size_t byte_count) {
 }
 
 std::size_t get_entry_bytes(std::string_view key, const Value& value) {
-  return entry_overhead_bytes + key.size() + (value ? round_to_size_class(value->capacity() + 1) : 0);
+  return entry_overhead_bytes + key.size() +
+         (value ? round_to_size_class(value->capacity() + 1) : 0);
 }
 
 }  // namespace

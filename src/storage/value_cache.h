@@ -20,7 +20,8 @@ namespace waybill::storage {
 
 // Current values by key, absent keys included, with S3-FIFO eviction: a new entry stays
 // only if it is used again while it is on probation, or soon after its eviction from there. Every
-// operation takes amortized constant time, also the removal of a range. Only View is for other threads.
+// operation takes amortized constant time, also the removal of a range. Only View is for other
+// threads.
 class ValueCache {
   struct Invalidations;
 

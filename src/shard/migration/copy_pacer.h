@@ -13,8 +13,7 @@ class CopyPacer {
  public:
   // A `bytes_per_second` of zero means unthrottled.
   CopyPacer(ShardContext& context, std::uint64_t bytes_per_second)
-      : context_(context),
-        rate_limiter_(context.runtime, bytes_per_second) {}
+      : context_(context), rate_limiter_(context.runtime, bytes_per_second) {}
 
   // A request that arrives behind a chunk waits for all of it, so a throttled copy sends small
   // chunks often: one per millisecond.
