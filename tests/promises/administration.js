@@ -57,7 +57,7 @@ export async function changeLayout(session, collection) {
   const { min, max, shard } = ranges[index];
   const nextRange = ranges[index + 1];
   const value = Math.random();
-  if (value < 0.04) {
+  if (value < (collection === 'large' ? 0.2 : 0.04)) {
     const { name } = pickRandom(secondaryIndexes);
     await runAdministration(
       session,

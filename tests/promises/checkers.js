@@ -1,5 +1,5 @@
 // One checker per promise of docs/guarantees.md, over a recorded history.
-import { keyCounts, pushesEvent } from './history.js';
+import { expectedCounts, keyCounts, listVersions, pushesEvent } from './history.js';
 import { findUnexplainedOperation, ObservedVersions } from './linearizability.js';
 
 /** @typedef {import('./history.js').History} History */
@@ -42,7 +42,7 @@ class HistoryIndex {
     for (const keyHistory of this.keyHistories.values()) {
       const { key, operations } = keyHistory;
       keyHistory.observed = new ObservedVersions(
-        operations.flatMap(({ documents = [] }) => documents.filter((one) => one.key === key)),
+        operations.flatMap((operation) => listVersions(operation, key)),
       );
       for (const event of [...keyHistory.observed.lists.values()].flat()) {
         this.eventKeys.set(event, [...(this.eventKeys.get(event) ?? []), key]);
@@ -113,8 +113,9 @@ function* checkSingleOwner(index) {
     if (new Set(documents.map(({ _id }) => _id)).size < documents.length) {
       yield { message: 'a reply holds one document twice', operation };
     }
+    const selectedKeys = new Set(keys);
     const matchesFilter = (/** @type {import('./history.js').Version} */ { key, events, last }) =>
-      keys.includes(key) &&
+      selectedKeys.has(key) &&
       (event === undefined ||
         (operation.command === 'lookup events' ? events.includes(event) : last === event));
     if (!documents.every(matchesFilter)) {
@@ -131,10 +132,10 @@ function* checkSingleOwner(index) {
     if (operation.outcome !== 'completed') continue;
     if (
       action === 'count' &&
-      count !== keyCounts[collection] &&
+      count !== expectedCounts[collection] &&
       !mayPrecedeLoad(index, operation)
     ) {
-      yield { message: `count is ${count}, expected ${keyCounts[collection]}`, operation };
+      yield { message: `count is ${count}, expected ${expectedCounts[collection]}`, operation };
     }
     if (action === 'append' && collection === 'permanent') {
       const expected = operation.multi ? keys.length : 1;
@@ -152,13 +153,15 @@ function* checkSingleOwner(index) {
 }
 
 /**
- * Returns true for a follower read that may reflect a time before `permanent` was loaded.
+ * Returns true for a follower read that may reflect a time before `permanent` was loaded, which
+ * follows the load of `large`.
  * @param {HistoryIndex} index
  * @param {Operation} operation
  */
 function mayPrecedeLoad(index, { follower, start }) {
   const load = index.operations.find(
-    (one) => one.action === 'insert' && one.outcome === 'completed',
+    (one) =>
+      one.action === 'insert' && one.collection === 'permanent' && one.outcome === 'completed',
   );
   return follower && start - index.followerLagMs < (load?.end ?? 0);
 }

@@ -36,6 +36,13 @@ const removal = { action: 'remove', targets: [1], existed: true };
 const lookup = { action: 'lookup', command: 'lookup last', event: 1, documents: [] };
 const twoKeys = { keys: [0, 1], documents: [buildVersion([1, 3]), buildVersion([2, 3], 1)] };
 const count = { action: 'count', collection: 'permanent', keys: [] };
+/** More documents than one group, as a long scan returns them. */
+const scannedKeys = [0, 1, 2, 3, 4, 5, 6, 7, 8, 9];
+const scannedInserts = scannedKeys.slice(1).map((key) => buildInsert(100 + key, { keys: [key] }));
+const buildLongScan = (...versions) => ({
+  ...{ action: 'read', keys: scannedKeys },
+  documents: [...versions, ...scannedKeys.slice(1).map((key) => buildVersion([100 + key], key))],
+});
 const ranges = { action: 'ranges', keys: [] };
 
 /** Per promise and case: a history that breaks it, and a legal one. Each follows buildInsert(1). */
@@ -69,6 +76,15 @@ const cases = {
       [{ action: 'drop' }, buildRead([1])],
       [{ action: 'drop', ...unknown }, buildRead([1]), buildRead(null)],
     ],
+    'a long scan that returns an old version': [[1], [1, 2]].map((events) => [
+      ...[...scannedInserts, buildAppend(2), buildLongScan(buildVersion(events))],
+    ]),
+    'a long scan that returns a removed document': [[buildVersion([1])], []].map((versions) => [
+      ...[...scannedInserts, buildRead([1]), removal, buildLongScan(...versions)],
+    ]),
+    'a long scan that skips a document': [[], [buildVersion([1])]].map((versions) => [
+      ...[...scannedInserts, buildLongScan(...versions)],
+    ]),
     'a second insert under a unique index': [[buildInsert(2)], [buildInsert(2, { existed: true })]],
     'a missing index entry': [
       [lookup, buildAppend(2), buildRead([1, 2])],
@@ -90,6 +106,9 @@ const cases = {
       buildRead(null, twoKeys),
     ]),
     'a wrong count': [1, 0].map((excess) => [{ ...count, count: keyCounts.permanent + excess }]),
+    'a wrong count of even keys': [1, 0].map((deficit) => [
+      { ...count, collection: 'large', count: keyCounts.large / 2 - deficit },
+    ]),
     'a duplicate with another reply': ['b', 'a'].map((result) => [
       buildAppend(2, { attempts: [{ result: 'a' }, { result, duplicate: true }] }),
     ]),

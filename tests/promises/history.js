@@ -11,9 +11,14 @@ export const groupSize = 8;
  * `permanent` never loses a document, so its counts are known. `churn` has deletes and few keys.
  * `unique` has a new `_id` per insert, so only its unique index prevents two documents per key.
  * `recreated` is dropped and sharded again, alternately by range and by hash.
+ * `large` holds 64 MB, more than the members' caches, and never loses a document with an even key.
  * @type {Record<string, number>}
  */
-export const keyCounts = { permanent: 1024, churn: 64, unique: 32, recreated: 32 };
+export const keyCounts = { permanent: 1024, churn: 64, unique: 32, recreated: 32, large: 16_384 };
+/** @type {Record<string, number>} The only correct result of a count, per collection. */
+export const expectedCounts = { permanent: keyCounts.permanent, large: keyCounts.large / 2 };
+/** The field `residue` is the key modulo this number. It has no index. */
+export const residueModulus = 512;
 
 /**
  * @typedef {object} Version A document as a client received it.
@@ -89,6 +94,26 @@ export async function readHistory(file) {
  */
 export function buildPadding(firstEvent) {
   return `${firstEvent} `.repeat(firstEvent % 8 === 0 ? 2500 : 200);
+}
+
+/** @type {WeakMap<Operation, Map<number, Version[]>>} */
+const versionsByOperation = new WeakMap();
+
+/**
+ * Returns the documents with `key` in the reply of `operation`.
+ * @param {Operation} operation
+ * @param {number} key
+ */
+export function listVersions(operation, key) {
+  const { documents = [] } = operation;
+  if (documents.length <= groupSize) return documents.filter((version) => version.key === key);
+  let versions = versionsByOperation.get(operation);
+  if (!versions) {
+    versions = new Map();
+    for (const one of documents) versions.set(one.key, [...(versions.get(one.key) ?? []), one]);
+    versionsByOperation.set(operation, versions);
+  }
+  return versions.get(key) ?? [];
 }
 
 /** @param {Operation} operation */

@@ -3,7 +3,7 @@
 // A document is identified by its first event, and its versions are prefixes of the longest list of
 // events that any client received. A state is therefore a document and a length. The search keeps
 // every possible state, with the operations that have started but are not yet ordered.
-import { pushesEvent } from './history.js';
+import { listVersions, pushesEvent } from './history.js';
 
 /** @typedef {import('./history.js').Operation} Operation */
 /** @typedef {import('./history.js').Version} Version */
@@ -231,7 +231,7 @@ export function findUnexplainedOperation(key, operations, observed, followerLagM
   /** @type {Map<number, Step>} */
   const lastSessionSteps = new Map();
   for (const operation of operations) {
-    const versions = operation.documents?.filter((version) => version.key === key) ?? [];
+    const versions = listVersions(operation, key);
     const isInSession = operation.causal ?? operation.action !== 'drop';
     const predecessor =
       operation.follower && isInSession ? lastSessionSteps.get(operation.session) : undefined;

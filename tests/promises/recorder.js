@@ -20,6 +20,8 @@ import { listKeys, Workload } from './workload.js';
 
 /** @typedef {import('./history.js').Operation} Operation */
 
+const loadBatchSize = 1024;
+
 /**
  * Returns one URI per host of `uri`.
  * @param {string} uri
@@ -97,11 +99,15 @@ export class Recorder {
       );
     }
     const session = this.#startSession();
-    const keys = listKeys(0, keyCounts.permanent);
-    await waitUntil('the collection permanent is loaded', async () => {
-      const operations = await this.#workload.insertDocuments(session, 'permanent', keys);
-      return operations.every(({ outcome }) => outcome === 'completed');
-    });
+    for (const collection of ['large', 'permanent']) {
+      for (let firstKey = 0; firstKey < keyCounts[collection]; firstKey += loadBatchSize) {
+        const keys = listKeys(firstKey, loadBatchSize);
+        await waitUntil(`${collection} is loaded from key ${firstKey}`, async () => {
+          const operations = await this.#workload.insertDocuments(session, collection, keys);
+          return operations.every(({ outcome }) => outcome === 'completed');
+        });
+      }
+    }
   }
 
   /**
@@ -129,6 +135,10 @@ export class Recorder {
     for (let index = 0; index < sessionCount; index++) {
       this.#startLoop(meanPauseMs, (session) => this.#workload.runRandomOperation(session));
     }
+    for (let index = 0; index < 2; index++) {
+      this.#startLoop(100, (session) => this.#workload.runLongScan(session));
+      this.#startLoop(20, (session) => this.#workload.runLargeCollectionOperation(session));
+    }
     // Those sessions soon all wait for a failed node. These keep both sides of a partition busy.
     for (const router of this.#clients.keys()) {
       for (const isWrite of [true, false, false]) {
@@ -142,7 +152,8 @@ export class Recorder {
 
   startAdministration() {
     for (const collection of Object.keys(keyCounts)) {
-      this.#startLoop(150, (session) => changeLayout(session, collection));
+      const meanPauseMs = collection === 'large' ? 1000 : 150;
+      this.#startLoop(meanPauseMs, (session) => changeLayout(session, collection));
     }
     const operatorCommands = this.#operatorCommands;
     if (operatorCommands)

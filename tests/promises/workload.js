@@ -1,6 +1,6 @@
 // The reads and writes that the recorder sends.
 import { randomInt } from 'node:crypto';
-import { buildPadding, databaseName, groupSize, keyCounts } from './history.js';
+import { buildPadding, databaseName, groupSize, keyCounts, residueModulus } from './history.js';
 import { extractVersion, pickRandom } from './session.js';
 
 /** @typedef {import('./session.js').RecordingSession} RecordingSession */
@@ -10,6 +10,7 @@ import { extractVersion, pickRandom } from './session.js';
 
 /** @type {import('mongodb').ReadConcernLevel[]} A causal session permits only the first two. */
 const readConcerns = ['local', 'majority', 'available', 'linearizable'];
+const smallCollections = Object.keys(keyCounts).filter((name) => name !== 'large');
 
 /**
  * @param {number} first
@@ -35,6 +36,34 @@ function selectGroup(key) {
     { keys, form: 'key list', filter: { key: { $in: keys } } },
     { keys, form: 'index', filter: { group: getGroup(key) } },
   ]);
+}
+
+/**
+ * Returns a filter for which each shard reads all of `large`, in key order or through an index.
+ * @param {number} residue
+ */
+function selectResidue(residue) {
+  const keys = listKeys(0, keyCounts.large / residueModulus).map(
+    (index) => index * residueModulus + residue,
+  );
+  return Math.random() < 0.8
+    ? { keys, form: 'long scan', filter: { residue } }
+    : { keys, form: 'long index scan', filter: { residue, group: { $gte: 0 } } };
+}
+
+/** Returns mostly one of four residues, so that long scans return recently written documents. */
+function pickResidue() {
+  return randomInt(Math.random() < 0.9 ? 4 : residueModulus);
+}
+
+/**
+ * Chooses by weight.
+ * @param {[weight: number, run: () => Promise<unknown>][]} choices
+ */
+function runRandomChoice(choices) {
+  let remainder = Math.random() * choices.reduce((sum, [weight]) => sum + weight, 0);
+  const [, run] = choices.find(([weight]) => (remainder -= weight) < 0) ?? choices[0];
+  return run();
 }
 
 /**
@@ -65,6 +94,7 @@ function buildConstantFields(collection, key, event) {
   return {
     _id: collection === 'unique' ? event : key,
     group: getGroup(key),
+    residue: key % residueModulus,
     first: event,
     padding: buildPadding(event),
   };
@@ -200,7 +230,7 @@ export class Workload {
     const name = keys.length > 1 ? pickRandom(['find', 'sorted find', 'aggregate']) : 'find';
     const request = { action: 'read', command: `${name} by ${form}`, collection, keys, ...fields };
     const batchSize = Math.max(2, Math.ceil(keys.length / randomInt(1, 5)));
-    const projection = keys.length > 1 ? { padding: 0 } : { group: 0 };
+    const projection = keys.length > 1 && form !== 'long scan' ? { padding: 0 } : { group: 0 };
     return session.run(request, async (client, driverSession) => {
       const source = client.db(databaseName).collection(collection);
       const options = { ...buildReadOptions(fields, driverSession, session.timeoutMs), batchSize };
@@ -246,6 +276,59 @@ export class Workload {
   }
 
   /**
+   * Counts the even keys of `large`.
+   * @param {RecordingSession} session
+   */
+  #countEvenKeys(session) {
+    const command = pickRandom(['count by long scan', 'count by long index scan', 'sum of groups']);
+    const mode = pickReadMode();
+    const request = { action: 'count', command, collection: 'large', keys: [], ...mode };
+    return session.run(request, async (client, driverSession) => {
+      const source = client.db(databaseName).collection('large');
+      const options = buildReadOptions(mode, driverSession, session.timeoutMs);
+      if (command === 'sum of groups') {
+        const stage = { $group: { _id: '$residue', count: { $sum: 1 } } };
+        const groups = await source.aggregate([stage], options).toArray();
+        return { count: groups.reduce((sum, { _id, count }) => sum + (_id % 2 ? 0 : count), 0) };
+      }
+      const filter = {
+        residue: { $mod: [2, 0] },
+        ...(command === 'count by long index scan' && { group: { $gte: 0 } }),
+      };
+      return { count: await source.countDocuments(filter, options) };
+    });
+  }
+
+  /**
+   * Runs a command that reads all of `large`.
+   * @param {RecordingSession} session
+   */
+  runLongScan(session) {
+    const selection = selectResidue(pickResidue());
+    return runRandomChoice([
+      [7, () => this.readDocuments(session, 'large', selection)],
+      [2, () => this.#countEvenKeys(session)],
+      [1, () => this.appendEvent(session, 'large', selection, true)],
+    ]);
+  }
+
+  /**
+   * Reads or changes a document that long scans return.
+   * @param {RecordingSession} session
+   */
+  runLargeCollectionOperation(session) {
+    const key = pickRandom(selectResidue(pickResidue()).keys);
+    const selection = { keys: [key], form: 'key', filter: { key } };
+    return runRandomChoice([
+      [5, () => this.upsertDocuments(session, 'large', [key])],
+      [key % 2 ? 3 : 0, () => this.removeDocuments(session, 'large', selection)],
+      [2, () => this.readDocuments(session, 'large', selection)],
+      [1, () => this.readDocuments(session, 'large', selectGroup(key))],
+      [1, () => this.lookUpEvent(session, 'large', key)],
+    ]);
+  }
+
+  /**
    * Reads or writes one key of `churn`, which involves one shard only.
    * @param {RecordingSession} session
    * @param {boolean} isWrite
@@ -259,14 +342,13 @@ export class Workload {
 
   /** @param {RecordingSession} session */
   async runRandomOperation(session) {
-    const collection = pickRandom(Object.keys(keyCounts));
+    const collection = pickRandom(smallCollections);
     const batchKeys = [...new Set(Array.from({ length: 4 }, () => pickKey(collection)))];
     const [key] = batchKeys;
     const [single, group] = [selectKey(collection, key), selectGroup(key)];
     const isPermanent = collection === 'permanent';
     const hasStableIds = collection !== 'unique';
-    /** @type {[weight: number, run: () => Promise<unknown>][]} */
-    const choices = [
+    await runRandomChoice([
       [25, () => this.readDocuments(session, collection, single)],
       [8, () => this.readDocuments(session, collection, group)],
       [5, () => this.lookUpEvent(session, collection, key)],
@@ -280,10 +362,7 @@ export class Workload {
       [isPermanent ? 2 : 0, () => this.countDocuments(session)],
       [isPermanent ? 0 : 5, () => this.removeDocuments(session, collection, single)],
       [isPermanent ? 0 : 0.5, () => this.removeDocuments(session, collection, group, true)],
-    ];
-    let remainder = Math.random() * choices.reduce((sum, [weight]) => sum + weight, 0);
-    const [, run] = choices.find(([weight]) => (remainder -= weight) < 0) ?? choices[0];
-    await run();
+    ]);
     // Reading the same key from a follower at once is what tests a session's monotonicity.
     if (Math.random() < 0.2) {
       await this.readDocuments(session, collection, single, { follower: true, causal: true });
