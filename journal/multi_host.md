@@ -1,0 +1,85 @@
+# The peak on separate machines
+
+## Problem
+
+On one host, requests batch by themselves and the network is free. The design peak has 200 routers and 60 shards, so a
+connection carries 62 requests/s. The targets were 133 µs of CPU per operation, a read p99 of 10 ms, a write p99 of 25 ms and a
+failover stall of 500 ms. [The manual](../docs/multi_host.md) has the method and the final figures. Trials below ran for 15 s
+on 3 shards unless they say otherwise. Equal trials differed by up to 15% in CPU and by a factor of two in p99.
+
+## CPU
+
+The first profile showed 167 µs per operation: 69 in routers, 56 in primaries and 42 in two followers. A router spent 48% in
+the kernel, and its user-space profile was flat. A primary spent 15% in RocksDB look-ups and 9% in compaction. A quarter of a
+follower's time was its log thread.
+
+| Change | Gain by itself | Kept |
+|---|---|---|
+| Deferring a follower at any commit latency | Followers 34-53 → 28 µs. Before, a 2 ms round trip always suspended the deferral. | Yes |
+| `group_commit_interval_ms` 3 or 4 instead of 1.5 | 155 (one run) → 129-155 µs; write p50 about 2 ms higher | As a setting |
+| Profile-guided and link-time optimization, three alternating runs | Routers 62-65 → 57-61 µs; in all 140-142 → 124-148 µs | As a script |
+| At least 0.5 or 1 ms between turns of the event loop | None: routers 70 → 77 and 66 µs | No |
+
+The last was a wrong guess. Wake-ups were 16% of a router's time, but the tunnels already deliver packets in bursts.
+
+## Latency
+
+| Guess | Test | Result |
+|---|---|---|
+| BBR's pacing delays small messages | CUBIC and Reno at 3 shards, CUBIC at 15 | Read p99 43 → 40 ms at 15 shards: noise |
+| The tunnel preempts the primary | Slow turns had up to 92 involuntary context switches, so nodes ran at nice -11 | Read p99 45 and 24 → 20 and 23 ms; the echo varied as much |
+| Members lack cores | 6 cores instead of 4, at 15 shards | Read p50 17 ms in both |
+| The network is the floor | A TCP echo over the same two hops, during the load | p99 of 13-30 ms at 3 shards, 28-35 at 15, 90 at 60 |
+
+The echo should have been the first experiment. These machines cannot show a read p99 of 10 ms with any server.
+
+## A primary's slow disk
+
+Commits need only the followers, and a unit test showed that one slow disk delays no write. But with a real disk limited to 20
+operations/s, the primary's shard stalled for 2.1 s, and every generator's connections with it. Cache misses and write-back
+still need that disk. A primary now transfers its leadership when a committed entry stays unsynced for 150 ms. At 15 shards the
+same fault then cost 141 ms, no more than other shards saw.
+
+The first version looked only at the primary's lag. In simulation, three equally slow disks with jitter then passed the
+leadership around and left the set without a primary for 11 to 36% of the time. The followers must now commit five times during
+the wait. A member with a slow disk can still win an ordinary election, as one did at 60 shards.
+
+## The election storm
+
+The first attempt at 60 shards fell below half of its 750,000 operations/s within a minute. One shard fell behind, so the
+generators' 40,000 connections all came to wait for it. Each new primary was deposed after 0.5 to 1.3 s: 27 terms in 38 s. Neither
+15 shards nor the simulator had shown this. Two costs grow with the number of routers:
+
+| Cost | Change |
+|---|---|
+| A primary served every readable request in one turn, before any heartbeat. At 40 µs each, that backlog takes 1.6 s. | The connections share 1,024 frames per turn. |
+| Routers connected to a follower only when they lost the primary. A mutual TLS handshake costs about 4 ms of CPU in the client, and the successor had 200 to perform during its election. | A busy router keeps a connection to each follower. |
+
+The handshake cost showed first in `waybill cluster status`, which reported 164 of 183 members as unreachable. Its deadline now
+grows with the cluster.
+
+The two changes were measured only together, and the causes are inferred from logs and code, not from a profile of the storm.
+With both, the same cold start at a 200 ms timeout kept about the full rate. Shards on the most saturated machines still held
+repeated elections for a minute, so the storm is contained but not gone. The ten-minute run predates both changes, and avoided
+the storm with a timeout of 1,000 ms.
+
+## Failover
+
+A killed primary at 3 shards, 12,500 operations/s per shard:
+
+| `election_timeout_ms` | Election after | Longest request |
+|---|---|---|
+| 300 | 315-380 ms | 541-616 ms, four kills |
+| 200 | 210-250 ms | 395-434 ms, three kills |
+
+The remainder is the successor's CPU time for the requests that queued meanwhile. A shorter timeout shortens both parts.
+
+At 15 shards, one kill cost 981 ms and one pause 597 ms with a timeout of 300 ms, before routers connected to followers. With
+both changes above and 200 ms, five kills cost 364-515 ms. The fault script also hit the successor three times: once at 3 shards
+and twice at 15. Those double faults stalled their shard until a member returned, and are left out of the figures.
+
+## Not tried
+
+- Limiting a router's requests in flight per shard. It would keep one overloaded shard from holding every client connection.
+- Preferring a successor whose machine has no primary.
+- A second ten-minute run with the two changes above.
