@@ -42,3 +42,21 @@ The change replaces four serial syncs, two of them of a directory, with one. The
 one load, so they do not prove its gain. A step-down met the 20 ms target in one run of the last three. In those runs the
 other shards' longest request was 28 ms (9-45), so this host does not show how much of the rest is the step-down itself. In
 the simulator it takes less than 20 ms.
+
+## The election timeout
+
+The rows above used 1,024 connections, so most requests of a stall waited in the generator. With enough connections they
+wait in the cluster, and the new primary serves thousands of them with a cold cache. `benchmarks/failover.js`, 2 shards on 5
+cores of a busy host, 8,000 connections, one run each, in ms:
+
+| `election_timeout_ms` | Kill | Pause | Cut-off |
+|---|---|---|---|
+| 300 | 520 | 478 | 537 |
+| **200** | 326 | 352 | 383 |
+
+So the default is now 200 ms, and the figures above that name 300 ms describe the earlier default. The cost is a heartbeat
+every 50 ms instead of 75, and an election when a primary is silent for 200 ms. No overload run in `docs/stalls.md` had one.
+
+The cut-off drops a real process's packets. All local nodes share one address, and a member's outgoing connections have no
+fixed port, so the member runs under its own user ID and a routing rule selects that ID. Dropping only the packets to its
+port would leave its announcements to the followers intact.

@@ -36,14 +36,33 @@ commit latency: about 3.4 ms per large chunk and 1.6 ms per small one. Large chu
 So commit 63222af keeps four chunks of 256 KiB in flight and lets them share the clients' log syncs. A throttled copy,
 which is what the balancer runs, sends one small chunk per millisecond instead of a large one now and then.
 
-These two changes have not been timed on an idle host.
+On a quiet host, with 3 shards on 12 cores and 37,500 operations per second on other ranges, four chunks in flight gave
+156 MB/s (126 to 203 per move, one run). Sixteen, the present value, gave 180, 177 and 186 MB/s. The two were not timed
+alternately, and the write-back changed between them. What delays other ranges turned out not to be the chunks; see
+[migration_stalls.md](migration_stalls.md).
 
 ## Ingesting SST files
 
-Not built, so not raced. The reference measurements put the export of 64 MB at 365 ms, which is 180 MB/s before any
-transfer, and about what the log achieves. The files would also have to reach a majority of the recipient and be ingested
-at one log position on each member, which is a second replication protocol. What it could save is the followers' work per
-document, and with it some of the effect on other ranges.
+Commit 7ca84f6 has a prototype behind `migration_ingests_tables`. The donor exports the documents as table files of 8 MiB
+while earlier files are sent. Their compressed bytes pass through the recipient's log, which avoids a second replication
+protocol. Each member writes and syncs the files in the background, and ingests them when it applies one entry. Marks,
+retry records and changes are copied as before. It supports neither secondary indexes nor a crash during a move.
+
+`benchmarks/migration.js`, unthrottled, 12 cores, three alternating runs, every answer checked:
+
+| | Through the log | Table files |
+|---|---|---|
+| Speed, median of each run, MB/s | 180, 177, 186 | 131, 147, 124 |
+| Server cores above those without moves | 4.4, 4.2, 4.1 | 6.1, 6.0, 5.9 |
+| Longest request to the range, ms | 24, 45, 55 | 47, 42, 56 |
+| Other ranges' read p99, ms | 3.5, 3.0, 6.0 | 13, 9.7, 21 |
+| Other ranges' write p99, ms | 16, 24, 36 | 41, 45, 57 |
+
+The log stays, and commit b7eb66c removes the prototype. I had expected the files to save the followers' work per document.
+But a removal of the range that is still in the write-back layer would hide the ingested keys, so a range that moves back
+forces a write-back first, and the ingestion delays every later entry. The benchmark moves one range back and forth, which
+is the worst case for that; the fastest single moves were 179 to 191 MB/s, against 207 to 218 through the log. Sending the
+files beside the log would save one write of their bytes, and was not built.
 
 ## What the simulator found
 

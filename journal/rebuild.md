@@ -29,3 +29,6 @@ of writes, on a 32-core host with a load average near 60.
 
 With 50,000 documents the last attempt transferred 65 of 65 MB: nothing was reused. The likely cause, not confirmed, is
 that a small store under a tiny log window is flushed and compacted entirely between two attempts.
+
+On a quiet host the unthrottled rebuild took 1.06 s, which is 591 MB/s (567-595), with the same copy code. The figure above
+measured the host's load.

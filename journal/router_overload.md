@@ -30,5 +30,22 @@ One router, 3 shards, 6 s per run, alternating, on a busy host:
 | After, 256 connections, closed loop (one run) | 45,286 | 0 | 22 µs | 36 MB |
 
 Excess requests now wait in their sockets. Refusals remain for the case that they help: shards that are
-slow or unavailable while the router has CPU to spare. Throughput at 18,000 connections is still about
-70% of that at 256; the cause was not measured.
+slow or unavailable while the router has CPU to spare.
+
+## Cold buffers
+
+Throughput at 18,000 connections was still 70% to 84% of that at 256. In the router's profile `memmove` had risen from 2.0%
+to 4.9% of its samples. Each connection kept its request buffer and its last reply's buffer, which had left the CPU's caches
+by the next request, and the freed reply buffer was then handed to the next command. Both are now freed at once, so all
+connections reuse the same few.
+
+`benchmarks/overload.js --peak-duration 5 --duration 8`, 3 shards and 2 routers on 12 cores of a quiet host, one run each:
+
+| Variant | Peak, operations/s | Served | Router memory |
+|---|---|---|---|
+| Buffers kept | 104,000 | 99,400 | 89 MiB |
+| **Buffers freed** | 111,000 | 118,000 | 39 MiB |
+| That, and 64 events per turn instead of 256 | 117,000 | 112,000 | 37 MiB |
+
+The peak itself varied from 95,000 to 118,000 between clusters, so these runs establish the memory and only suggest the
+throughput. The first row also shows that the 70% came largely from the busy host, or from having one router.
