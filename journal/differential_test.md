@@ -27,6 +27,12 @@ run of 100,000 would probably have missed it.
 
 A later run on seeds 500,001 to 502,000 printed a new kind: `$avg` of the longs -2^63 and 2^63 - 1 is -0.5 here, which is
 exact, and 0 on MongoDB. I listed it as a difference and did not copy the rounding. The test still prints it (seed 500,731).
+That run also found a fault here: a match of `$indexOfCP` need only start before the end index.
+
+The next 1,000,000 commands printed four more kinds, once each, so **a clean run of that size does not show that no
+difference is left**. All four are now listed. Two are faults of MongoDB (seeds 600,224 and 600,749), and one depends on the
+order of documents (601,570). In the fourth (600,559), MongoDB's sort ignored the scalars of an array; I did not find out
+when it does so.
 
 ## Wrong guesses
 
