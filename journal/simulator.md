@@ -88,3 +88,16 @@ The recorder's change was reviewed separately. With either recorder, seed 106126
 old one reports a violation. The dropped records held no observation. They only forced the session's next follower read
 of that key to be as new as their start, which the promise does not require of a key that was not read. The four
 deliberate bugs about follower reads are caught at the same first seeds (1, 37, 59 and 516) with both recorders.
+
+## The second 100,000 seeds
+
+Seeds 7000001 to 7100008 on `e4cdb74` had two failures, both of bounded recovery. Neither cause was new, and the first
+100,000 seeds had missed both, so a clean run of this size does not show that no such bug is left.
+
+- **7022598: a deposed primary's refusal was final.** The config service polled a former primary for a re-keying. That
+  member had never seen the collection, and answered "was dropped" without confirming its leadership. Its successor had
+  already re-keyed the collection, so the shard's version stayed above the catalog's, and every request was stale for good.
+  A schema operation now reports a failure only after a commit barrier, as writes do.
+- **7035917: calls that expired before discovery began.** With a request timeout below `discovery_delay`, no call lived long
+  enough to ask the other members, so a router kept calling a retired member. A call that expires unanswered now starts one
+  round of probes.

@@ -217,6 +217,17 @@ TEST_F(ElectionTest, BusyClientKeepsConnectionsToTheFollowers) {
   EXPECT_EQ(contacted_names, (std::set<std::string>{"a", "b", "c"}));
 }
 
+TEST_F(ElectionTest, CallsShorterThanTheDiscoveryDelayReachTheSuccessor) {
+  set_.write_commands(1);
+  get_world().get_fabric().isolate_host(primary_);
+  const Duration timeout = ClientOptions().discovery_delay / 2;
+  bool is_written = false;
+  for (int attempt = 0; attempt < 15 && !is_written; ++attempt) {
+    is_written = set_.get_client_runtime().run_task(set_.write_command("x", timeout)).ok();
+  }
+  EXPECT_TRUE(is_written);
+}
+
 TEST_F(ElectionTest, ClientReportsAnUnreachableSetBeforeItsDeadline) {
   for (const char* name : {"a", "b", "c"}) get_world().get_fabric().isolate_host(name);
   const Status written = set_.get_client_runtime().run_task(set_.write_command("x"));

@@ -187,6 +187,8 @@ Task<Status> ReplicaSetClient::finish_attempt(Attempt& attempt, MonotonicTime de
     if (!reachable.ok()) co_return merge_outcome(std::move(reachable).error(), true);
     co_await pending.finished.wait(deadline);
   }
+  // Calls with a timeout below discovery_delay would otherwise go to a silent member for ever.
+  if (!pending.is_finished && !watcher.is_linked()) start_probes();
   co_return pending.take_status();
 }
 
@@ -207,7 +209,7 @@ Task<Status> ReplicaSetClient::discover_primary(MonotonicTime deadline) {
 }
 
 Task<> ReplicaSetClient::probe_member(MemberPointer member) {
-  while (!watchers_.empty() && find_member(member->peer.name) == member) {
+  do {
     FindPrimaryRequest request;
     request.set_minimum_term(to_underlying(primary_term_) + 1);
     request.set_accepts_self(primary_ == nullptr);
@@ -225,7 +227,7 @@ Task<> ReplicaSetClient::probe_member(MemberPointer member) {
       notify_watchers();
       co_await sleep_until(runtime_, start_time + options_.discovery_delay);
     }
-  }
+  } while (!watchers_.empty() && find_member(member->peer.name) == member);
   member->is_probing = false;
 }
 

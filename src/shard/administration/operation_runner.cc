@@ -28,8 +28,21 @@ void OperationRunner::stop_operation() {
   finished_.notify_all();
 }
 
+// The config service acts on a failure for good, so it must not come from a deposed primary: its
+// successor may have completed the operation.
+Task<Status> OperationRunner::confirm_failure(Error failure) {
+  CO_ASSIGN_OR_RETURN(const replication::Term term, context_.replica.check_primary());
+  const MonotonicTime deadline =
+      context_.runtime.get_deadline_after(context_.options.request_timeout);
+  CO_RETURN_IF_ERROR(co_await context_.replica.wait_for_barrier(term, deadline));
+  co_return failure;
+}
+
 Task<> OperationRunner::run_operation(Task<Status> operation) {
   Status outcome = co_await operation;
+  if (!outcome.ok() && !is_internal_code(outcome.error().code)) {
+    outcome = co_await confirm_failure(outcome.error());
+  }
   if (!outcome.ok() && is_internal_code(outcome.error().code)) {
     id_ = 0;
   } else {

@@ -26,6 +26,7 @@ class OperationRunner {
   Task<Result<messages::OperationProgress>> poll_operation(std::uint64_t id, std::uint32_t wait_ms);
 
  private:
+  Task<Status> confirm_failure(Error failure);
   Task<> run_operation(Task<Status> operation);
 
   ShardContext& context_;

@@ -1,5 +1,6 @@
 // "Interleaving" and "Bug" numbers refer to the tables in docs/guarantees.md.
 
+#include "document/shard_key_pattern.h"
 #include "simulation/scenarios/scenario.h"
 
 namespace waybill::simulation {
@@ -64,6 +65,31 @@ TEST_F(CollectionScenario, Interleaving09StaleRouterAndCursorMeetRekeyedCollecti
   EXPECT_EQ(save_event(2, moved_key).existed, true);
   EXPECT_EQ(ErrorCode{finish_task(scan).back().error_code}, ErrorCode::query_plan_killed);
   EXPECT_EQ(count_documents(run_task(scan_collection(connect_client(1)))), key_count);
+}
+
+TEST_F(CollectionScenario, DeposedPrimaryDoesNotReportThatRekeyingFailed) {
+  messages::RekeyCollectionRequest request;
+  request.set_operation_id(1);
+  request.set_wait_ms(20);
+  request.mutable_metadata()->set_shard_key(
+      std::string(document::ShardKeyPattern().get_document().bytes()));
+  request.mutable_metadata()->set_incarnation(100);
+  ASSERT_EQ(send_request(shard_methods::rekey_collection, request, "shard0")->state(),
+            messages::OperationProgress::STATE_FAILED);
+
+  Process& deposed = wait_for_primary("shard0");
+  isolate_from_set(deposed);
+  deposed.pause();
+  wait_for_primary("shard0", &deposed);
+  // The successor may have created this incarnation, and may have re-keyed it.
+  request.mutable_metadata()->set_incarnation(101);
+  const auto poll = start_task(cluster_.get_set_client("shard0").call_primary(
+      shard_methods::rekey_collection, request,
+      cluster_.get_client_runtime().get_deadline_after(50ms)));
+  deposed.resume();
+  const Result<messages::OperationProgress> progress = finish_task(poll);
+  ASSERT_TRUE(progress.ok()) << progress.error().to_string();
+  EXPECT_EQ(progress->state(), messages::OperationProgress::STATE_RUNNING);
 }
 
 TEST_F(CollectionScenario, Interleaving10SessionReadsFollowerOfOldOwnerAfterNewIncarnation) {
