@@ -46,3 +46,5 @@ in rounds 2 (342 s of waiting) and 3 (69 s), against 1 s in round 1, so only rou
   the binary, the shards' user time was 1.82 and 1.76 times the routers', against 1.84 and 1.84.
 - **Larger thread caches in jemalloc** cut the allocator's share of server CPU from 4.7% to 3.1%, in one profile each. By
   default it trims a cache after every 64 KiB allocated, which is 30 documents. A longer interval alone gave 4.0%.
+- **Requests to other nodes are sent before replies to clients**, so that shards work while the router makes its system calls. The
+  gain is inside the noise: 42.8, 51.1 and 50.8 µs against 45.9, 49.2 and 61.9 in arrival order.

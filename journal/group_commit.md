@@ -56,3 +56,16 @@ needs no suspension, because the other one acknowledges first and takes its role
 followers for every batch, so nothing is deferred while the primary's own sync is late. The followers together then synced
 1.14 times as often as the primary, instead of twice. Three alternating runs with 4 routers on a shared host gave 51.1 µs per
 operation (47.9-52.2) against 53.8 (50.1-54.9).
+
+## The interval on an idle host
+
+Commit `1d22352`, 3 shards and 2 routers on 12 cores, three alternating runs each:
+
+| Interval | Saturated, µs per operation | Write p99 at 70% of that, ms |
+|---|---|---|
+| **1.5 ms** | 37.0, 35.8, 39.3 | 5.6, 4.5, 4.5 |
+| 2.5 ms | 37.0, 35.2, 35.5 | 4.9, 6.2, 6.9 |
+| 4 ms | 34.9, 34.7, 35.4 | 7.7, 6.7, 7.3 |
+
+I expected 12% from doubling the interval. With deferral working it is about 5%, so the default stays within the 5 ms target.
+With 4 routers the default gave 153,000 to 166,000 operations/s instead of 114,000 to 125,000, at 45 to 48 µs.
