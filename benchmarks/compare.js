@@ -10,6 +10,7 @@ import { Cluster } from '../tests/harness/cluster.js';
 import { MongodbCluster } from '../tests/harness/mongodb_cluster.js';
 import { repositoryRoot, runProcess, waybillBinary } from '../tests/harness/process.js';
 import { drawLatencyPlot } from './latency_plot.js';
+import { parseSettings } from './measurement.js';
 import { formatRange, formatTable } from './results.js';
 import { getVariants, singleRouterVariants } from './workloads.js';
 
@@ -109,7 +110,7 @@ function makeCluster(system, binary) {
   const [name, ...assignments] = system.split('+');
   const settings = {
     cache_bytes: cacheGibibytes * 2 ** 30,
-    ...Object.fromEntries(assignments.map((assignment) => assignment.split('='))),
+    ...parseSettings(assignments),
   };
   return binary
     ? new Cluster({ ...layout, binary, settings, isSecure: name === 'secure' })
