@@ -6,11 +6,9 @@ import os from 'node:os';
 import path from 'node:path';
 import { parseArgs } from 'node:util';
 import { startBench } from '../tests/harness/bench.js';
-import { Cluster } from '../tests/harness/cluster.js';
-import { MongodbCluster } from '../tests/harness/mongodb_cluster.js';
 import { repositoryRoot, runProcess, waybillBinary } from '../tests/harness/process.js';
 import { drawLatencyPlot } from './latency_plot.js';
-import { parseSettings } from './measurement.js';
+import { startMeasuredCluster } from './measurement.js';
 import { formatRange, formatTable } from './results.js';
 import { getVariants, singleRouterVariants } from './workloads.js';
 
@@ -100,31 +98,22 @@ async function prepareSystem(system) {
  * @param {string} system
  * @param {string | undefined} binary
  */
-function makeCluster(system, binary) {
-  const cacheGibibytes = Number(options['cache-gib']);
-  const layout = {
-    shards: Number(options.shards),
-    routers: Number(options.routers),
-    cpus: options['server-cpus'],
-  };
+function startSystem(system, binary) {
   const [name, ...assignments] = system.split('+');
-  const settings = {
-    cache_bytes: cacheGibibytes * 2 ** 30,
-    ...parseSettings(assignments),
-  };
-  return binary
-    ? new Cluster({ ...layout, binary, settings, isSecure: name === 'secure' })
-    : new MongodbCluster({ ...layout, members: 3, cacheGibibytes });
+  return startMeasuredCluster(
+    { ...options, system: binary ? 'waybill' : 'mongodb', set: assignments },
+    { cache_bytes: String(Number(options['cache-gib']) * 2 ** 30) },
+    { binary, isSecure: name === 'secure' },
+  );
 }
 
 /**
- * Creates `cluster`, runs the workloads on it and yields one result for each.
- * @param {Cluster | MongodbCluster} cluster
+ * Runs the workloads on `cluster`, yields one result for each, and destroys the cluster.
+ * @param {Awaited<ReturnType<typeof startMeasuredCluster>>} cluster
  * @param {string[]} workloads
  * @param {number} round
  */
 async function* runWorkloads(cluster, workloads, round) {
-  await cluster.create();
   const { documents, ranges, connections, warmup, duration } = options;
   /**
    * @param {string} workload
@@ -227,7 +216,8 @@ async function compareSystems() {
   for (let round = 0; round < Number(options.rounds); round++) {
     if (floorProgram) floors.push(await measureFloor(floorProgram));
     for (const [system, binary] of binaries) {
-      for await (const result of runWorkloads(makeCluster(system, binary), workloads, round)) {
+      const cluster = await startSystem(system, binary);
+      for await (const result of runWorkloads(cluster, workloads, round)) {
         const { workload, report, failure } = result;
         const outcome =
           failure ??

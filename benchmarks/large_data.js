@@ -4,7 +4,6 @@
 // Usage: benchmarks/large_data.js [--system waybill|mongodb] [--documents 500000] [--rounds 3]
 //          [--warmup 30] [--duration 30] [--cases cached,large] [--server-cpus LIST]
 //          [--generator-cpus LIST]
-import { readFileSync } from 'node:fs';
 import { readdir } from 'node:fs/promises';
 import path from 'node:path';
 import { setTimeout as sleep } from 'node:timers/promises';
@@ -15,6 +14,7 @@ import {
   clusterFlags,
   getReport,
   readCpuMs,
+  readResidentBytes,
   startLoad,
   startMeasuredCluster,
 } from './measurement.js';
@@ -37,12 +37,6 @@ const mebibyte = 2 ** 20;
 const trimIntervalMs = 100;
 
 /** @typedef {Awaited<ReturnType<typeof startMeasuredCluster>>} MeasuredCluster */
-
-/** @param {number} pid */
-function readResidentBytes(pid) {
-  const status = readFileSync(`/proc/${pid}/status`, 'utf8');
-  return 1024 * Number(/^RssAnon:\s+(\d+)/m.exec(status)?.[1]);
-}
 
 /**
  * Waits until the servers' CPU usage is low: compaction has settled.
@@ -92,7 +86,10 @@ async function limitMemory(cluster, pids, limitBytes) {
     });
     await Promise.all(trims);
     sampleCount += Number(isMeasuring);
-    residentBytes = Math.max(residentBytes, ...pids.map(readResidentBytes));
+    residentBytes = Math.max(
+      residentBytes,
+      ...pids.map((pid) => readResidentBytes(pid, 'RssAnon')),
+    );
     await sleep(trimIntervalMs);
   }
   return { residentBytes, pageCacheBytes: Math.max(...cachedByteSums) / sampleCount };

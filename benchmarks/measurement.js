@@ -23,11 +23,12 @@ export const clusterFlags = /** @type {const} */ ({
  */
 
 /**
- * @param {ClusterFlagValues} options
+ * @param {Pick<ClusterFlagValues, 'system' | 'shards' | 'routers' | 'server-cpus' | 'set'>} options
  * @param {Record<string, string>} [settings] Waybill's settings, which --set overrides. MongoDB takes
  *   only cache_bytes, as a number of bytes.
+ * @param {{binary?: string, isSecure?: boolean}} [waybillOptions] See ClusterOptions.
  */
-export function startMeasuredCluster(options, settings = {}) {
+export function startMeasuredCluster(options, settings = {}, waybillOptions = {}) {
   const layout = {
     shards: Number(options.shards),
     routers: Number(options.routers),
@@ -42,6 +43,7 @@ export function startMeasuredCluster(options, settings = {}) {
   }
   return startCluster({
     ...layout,
+    ...waybillOptions,
     settings: { ...settings, ...parseSettings(options.set ?? []) },
   });
 }
@@ -100,6 +102,16 @@ export function readCpuMs(pids) {
     return Number(fields[11]) + Number(fields[12]);
   });
   return ticks.reduce((sum, count) => sum + count) * msPerClockTick;
+}
+
+/**
+ * Returns the resident memory of a process: all of it (VmRSS), or without mapped files (RssAnon).
+ * @param {number} pid
+ * @param {'VmRSS' | 'RssAnon'} field A field of /proc/PID/status.
+ */
+export function readResidentBytes(pid, field) {
+  const status = readFileSync(`/proc/${pid}/status`, 'utf8');
+  return 1024 * Number(new RegExp(`^${field}:\\s+(\\d+)`, 'm').exec(status)?.[1]);
 }
 
 /** Collects repeated measurements, and formats their medians and ranges as a Markdown table. */

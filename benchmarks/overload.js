@@ -1,13 +1,13 @@
 #!/usr/bin/env node
 // Measures a cluster's peak, then offers a multiple of it under checked open-loop load, and reports
 // what was served, refusals, errors, elections and memory.
-import { readFileSync } from 'node:fs';
 import { parseArgs } from 'node:util';
 import {
   FigureTable,
   clusterFlags,
   getReport,
   measurePeak,
+  readResidentBytes,
   startLoad,
   startMeasuredCluster,
 } from './measurement.js';
@@ -27,11 +27,6 @@ const options = parseArgs({
     rounds: { type: 'string', default: '3' },
   },
 }).values;
-
-/** @param {number} pid */
-function readResidentMebibytes(pid) {
-  return Number(/^VmRSS:\s+(\d+)/m.exec(readFileSync(`/proc/${pid}/status`, 'utf8'))?.[1]) / 1024;
-}
 
 /**
  * Returns the figures of one run by name.
@@ -57,7 +52,7 @@ async function measureOverload(cluster) {
   let memberMebibytes = 0;
   const sampler = setInterval(() => {
     for (const pid of pids) {
-      const mebibytes = readResidentMebibytes(pid);
+      const mebibytes = readResidentBytes(pid, 'VmRSS') / 2 ** 20;
       if (routerPids.includes(pid)) routerMebibytes = Math.max(routerMebibytes, mebibytes);
       else memberMebibytes = Math.max(memberMebibytes, mebibytes);
     }

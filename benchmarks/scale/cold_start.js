@@ -4,7 +4,8 @@ import net from 'node:net';
 import { setTimeout as sleep } from 'node:timers/promises';
 import { BSON } from 'mongodb';
 import { getMedian } from '../results.js';
-import { printResult, readCpuSeconds } from './scale_cluster.js';
+import { readCpuMs } from '../measurement.js';
+import { printResult } from './scale_cluster.js';
 
 const messageHeaderBytes = 21;
 const opMsg = 2013;
@@ -62,7 +63,7 @@ export async function measureColdStart(cluster) {
   const readCounters = async () => ({
     elections: await cluster.sumMetric(configNodes, 'waybill_elections_total'),
     fullMaps: await cluster.sumMetric(configNodes, 'waybill_routing_requests_total{kind="full"}'),
-    cpuSeconds: await readCpuSeconds(configNodes),
+    cpuSeconds: readCpuMs(configNodes.map((node) => node.pid)) / 1000,
   });
   for (let round = 1; round <= cluster.parameters.rounds; round++) {
     const routers = await cluster.getNodesByRole('router');

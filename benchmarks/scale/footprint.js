@@ -1,9 +1,9 @@
 // The start-up time, memory and idle CPU of many nodes, then a short checked run with faults.
 import { setTimeout as sleep } from 'node:timers/promises';
+import { readCpuMs } from '../measurement.js';
 import {
   getSum,
   printResult,
-  readCpuSeconds,
   readMemoryMegabytes,
   repeatUntil,
   summarizeReport,
@@ -16,9 +16,10 @@ const idleSeconds = 20;
 async function measureIdleNodes(cluster) {
   const nodes = await cluster.getNodes();
   await sleep(1000 * settlingSeconds);
-  const cpuSecondsBefore = await readCpuSeconds(nodes);
+  const pids = nodes.map((node) => node.pid);
+  const startCpuMs = readCpuMs(pids);
   await sleep(1000 * idleSeconds);
-  const idleCores = ((await readCpuSeconds(nodes)) - cpuSecondsBefore) / idleSeconds;
+  const idleCores = (readCpuMs(pids) - startCpuMs) / (1000 * idleSeconds);
   /** @type {Record<string, {mean: number, max: number}>} */
   const memory = {};
   for (const role of ['router', 'shard', 'config']) {

@@ -1,6 +1,7 @@
 // What one migration costs the config service and the clients, for each way to refresh a map.
 import { setTimeout as sleep } from 'node:timers/promises';
-import { printResult, readCpuSeconds, summarizeReport } from './scale_cluster.js';
+import { readCpuMs } from '../measurement.js';
+import { printResult, summarizeReport } from './scale_cluster.js';
 
 /** @typedef {import('./scale_cluster.js').ScaleCluster} ScaleCluster */
 
@@ -22,7 +23,7 @@ async function readCounters(cluster, nodes) {
     delta_requests: await cluster.sumMetric(nodes, 'waybill_routing_requests_total{kind="delta"}'),
     full_requests: await cluster.sumMetric(nodes, 'waybill_routing_requests_total{kind="full"}'),
     reply_bytes: await cluster.sumMetric(nodes, 'waybill_routing_reply_bytes_total'),
-    config_cpu_ms: 1000 * (await readCpuSeconds(nodes)),
+    config_cpu_ms: readCpuMs(nodes.map((node) => node.pid)),
   };
 }
 

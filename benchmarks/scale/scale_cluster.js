@@ -11,7 +11,6 @@ import { waitUntil } from '../../tests/harness/process.js';
 /** @typedef {Record<string, string | number | boolean>} Flags */
 
 export const namespace = 'ravelo.shipments';
-const clockTicksPerSecond = 100;
 
 export class ScaleCluster extends Cluster {
   /** @type {ReturnType<typeof startBench> | undefined} */
@@ -106,18 +105,6 @@ export class ScaleCluster extends Cluster {
 /** @param {number[]} values */
 export function getSum(values) {
   return values.reduce((sum, value) => sum + value, 0);
-}
-
-/**
- * Returns the user and kernel time that the nodes have used.
- * @param {NodeStatus[]} nodes
- */
-export async function readCpuSeconds(nodes) {
-  const ticks = nodes.map(async ({ pid }) => {
-    const fields = (await readFile(`/proc/${pid}/stat`, 'utf8')).split(') ')[1].split(' ');
-    return Number(fields[11]) + Number(fields[12]);
-  });
-  return getSum(await Promise.all(ticks)) / clockTicksPerSecond;
 }
 
 /**
