@@ -1,9 +1,9 @@
 #include "storage/rocksdb_engine.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <rocksdb/convenience.h>
 #include <rocksdb/db.h>
 #include <rocksdb/filter_policy.h>
-#include <rocksdb/sst_file_writer.h>
 #include <rocksdb/table.h>
 #include <rocksdb/utilities/checkpoint.h>
 
@@ -15,7 +15,9 @@
 #include "storage/block_cache.h"
 #include "storage/block_read_monitor.h"
 #include "storage/nonblocking_file_system.h"
+#include "storage/rocksdb_status.h"
 #include "storage/space_reclaimer.h"
+#include "storage/table_file.h"
 
 #ifdef __SANITIZE_THREAD__
 // Debian's RocksDB is not instrumented, so ThreadSanitizer cannot see its atomic operations.
@@ -33,24 +35,12 @@ constexpr std::size_t max_block_cached_scan_entries = 128;
 // A write waits for compaction above this many level 0 files, each of which every read consults.
 constexpr int max_level0_file_count = 16;
 constexpr std::uint64_t min_block_cache_bytes = 512 * kibibyte;
-
-// A paced write takes about a fifth of a core. See journal/migration_stalls.md.
-constexpr std::size_t paced_burst_bytes = 128 * kibibyte;
-constexpr Duration paced_burst_interval = 1500us;
-
-Status convert_status(const rocksdb::Status& status) {
-  if (status.ok()) return {};
-  if (status.IsIncomplete()) return Error{ErrorCode::unavailable};
-  ErrorCode code = ErrorCode::io_error;
-  if (status.IsCorruption() || status.IsPathNotFound()) code = ErrorCode::corruption;
-  if (status.IsNoSpace()) code = ErrorCode::out_of_disk_space;
-  return make_error(code, "RocksDB: {}", status.ToString());
-}
+constexpr std::size_t block_bytes = 16 * kibibyte;
 
 rocksdb::Options make_options(std::uint64_t cache_bytes) {
   rocksdb::BlockBasedTableOptions table;
   table.block_cache = make_block_cache(std::max(cache_bytes, min_block_cache_bytes));
-  table.block_size = 16 * kibibyte;
+  table.block_size = block_bytes;
   table.filter_policy.reset(rocksdb::NewBloomFilterPolicy(10));
   table.cache_index_and_filter_blocks = true;
   // Every lookup consults a filter of each sorted run, so filters are whole and stay in the cache.
@@ -101,8 +91,8 @@ Status check_current_file(const std::string& directory) {
 
 class RocksDbSnapshot final : public EngineSnapshot {
  public:
-  explicit RocksDbSnapshot(rocksdb::DB& database)
-      : database_(database), snapshot_(database.GetSnapshot()) {}
+  RocksDbSnapshot(rocksdb::DB& database, std::atomic<std::uint64_t>& read_bytes)
+      : database_(database), snapshot_(database.GetSnapshot()), read_bytes_(read_bytes) {}
   ~RocksDbSnapshot() override { database_.ReleaseSnapshot(snapshot_); }
 
   Result<Value> get(std::string_view key, ReadMode mode, CachePolicy policy) const override {
@@ -113,6 +103,7 @@ class RocksDbSnapshot final : public EngineSnapshot {
         database_.Get(make_read_options(), database_.DefaultColumnFamily(), key, &value);
     if (status.IsNotFound()) return Value();
     RETURN_IF_ERROR(convert_status(status));
+    read_bytes_ += std::max(value.size(), block_bytes);
     return make_value(value.ToString());
   }
 
@@ -130,11 +121,16 @@ class RocksDbSnapshot final : public EngineSnapshot {
 
     const bool is_ascending = direction == Direction::ascending;
     const std::unique_ptr<rocksdb::Iterator> iterator(database_.NewIterator(options));
+    std::uint64_t visited_bytes = 0;
+    const absl::Cleanup count_bytes = [&] { read_bytes_ += visited_bytes; };
     std::int64_t failure_count = get_failed_block_read_count();
     is_ascending ? iterator->Seek(lower_bound) : iterator->SeekToLast();
     for (std::size_t entry_count = 1;
          failure_count == get_failed_block_read_count() && iterator->Valid(); ++entry_count) {
-      if (!visitor(iterator->key().ToStringView(), iterator->value().ToStringView())) return {};
+      const std::string_view key = iterator->key().ToStringView();
+      const std::string_view value = iterator->value().ToStringView();
+      visited_bytes += key.size() + value.size();
+      if (!visitor(key, value)) return {};
       // The visitor may have read too.
       failure_count = get_failed_block_read_count();
       const TransientBlockScope block_scope(entry_count > max_block_cached_scan_entries);
@@ -155,6 +151,7 @@ class RocksDbSnapshot final : public EngineSnapshot {
 
   rocksdb::DB& database_;
   const rocksdb::Snapshot* snapshot_;
+  std::atomic<std::uint64_t>& read_bytes_;
 };
 
 class RocksDbEngine final : public Engine {
@@ -166,7 +163,8 @@ class RocksDbEngine final : public Engine {
     const std::string path = database_->GetName() + "/batch.tmp";
     // After a crash, a leftover file may be a second link to a live table.
     if (unlink(path.c_str()) != 0 && errno != ENOENT) return make_system_error("unlink", path);
-    RETURN_IF_ERROR(write_table_file(batch, path));
+    RETURN_IF_ERROR(
+        write_table_file(database_->GetOptions(), batch, path, read_bytes_.exchange(0)));
     wait_for_compaction();
     rocksdb::IngestExternalFileOptions options;
     options.move_files = true;
@@ -177,7 +175,7 @@ class RocksDbEngine final : public Engine {
   }
 
   std::unique_ptr<EngineSnapshot> create_snapshot() override {
-    return std::make_unique<RocksDbSnapshot>(*database_);
+    return std::make_unique<RocksDbSnapshot>(*database_, read_bytes_);
   }
 
   Status create_checkpoint(const std::string& directory) override {
@@ -193,27 +191,6 @@ class RocksDbEngine final : public Engine {
   }
 
  private:
-  Status write_table_file(const EngineBatch& batch, const std::string& path) {
-    const rocksdb::Options options = database_->GetOptions();
-    rocksdb::SstFileWriter writer(rocksdb::EnvOptions(options), options, nullptr, false);
-    RETURN_IF_ERROR(convert_status(writer.Open(path)));
-    // A range tombstone does not cover the keys of its own file.
-    for (const KeyRange& range : batch.removed_ranges) {
-      RETURN_IF_ERROR(convert_status(writer.DeleteRange(range.begin, range.end)));
-    }
-    std::size_t burst_bytes = 0;
-    for (const auto& [key, value] : batch.entries) {
-      burst_bytes += key.size() + (value != nullptr ? value->size() : 0);
-      if (burst_bytes >= paced_burst_bytes && batch.is_paced != nullptr && *batch.is_paced) {
-        std::this_thread::sleep_for(paced_burst_interval);
-        burst_bytes = 0;
-      }
-      RETURN_IF_ERROR(
-          convert_status(value != nullptr ? writer.Put(key, *value) : writer.Delete(key)));
-    }
-    return convert_status(writer.Finish());
-  }
-
   // RocksDB's own write stalls do not apply to ingested files.
   void wait_for_compaction() {
     std::string file_count;
@@ -230,6 +207,8 @@ class RocksDbEngine final : public Engine {
 
   std::unique_ptr<rocksdb::DB> database_;
   SpaceReclaimer reclaimer_;
+  // Since the last write.
+  std::atomic<std::uint64_t> read_bytes_ = 0;
 };
 
 }  // namespace

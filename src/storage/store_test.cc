@@ -324,6 +324,22 @@ TEST_F(RocksDbStoreTest, MatchesModelAcrossRestarts) {
   EXPECT_GT(durable_index, 0);
 }
 
+// The first write-back bypasses the page cache. The second follows reads, so it does not.
+TEST_F(RocksDbStoreTest, RecoversLargeWriteBacksWithAndWithoutPrecedingReads) {
+  std::mt19937_64 random(1);
+  Model expected;
+  for (int restart = 0; restart < 3; ++restart) {
+    const auto store = open_store("store");
+    EXPECT_EQ(read_content(*store), expected);
+    for (int count = 0; count < 1000; ++count) {
+      const std::string key = std::to_string(random());
+      expected[key] = std::string(random() % 4000, char(random()));
+      put_value(*store, key, expected[key]);
+    }
+    ASSERT_TRUE(runtime_.run_task(store->flush()).ok());
+  }
+}
+
 TEST_F(RocksDbStoreTest, InstallReplacesDataCacheAndPinnedKeys) {
   ModelChecker checker(2);
   const auto source = open_store("source");
