@@ -26,6 +26,9 @@ std::vector<Setting> list_replication_settings(replication::Options& options) {
   return {
       {"election_timeout_ms", &options.election_timeout,
        "Silence after which a follower campaigns; must be equal on all members of a set", 20},
+      {"election_backoff_interval_ms", &options.election_backoff_interval,
+       "How long each doubling of the election timeout lasts; 0 disables the backoff", 0,
+       3'600'000},
       {"clock_drift_margin", &options.clock_drift_margin,
        "Largest relative difference between two members' clock rates that leases tolerate", 0.001,
        0.9},

@@ -9,10 +9,9 @@
 namespace waybill::replication {
 namespace {
 
-// Failed elections are retried after a random delay that doubles every few attempts, from about a
-// tenth of election_timeout up to about three times it.
-constexpr int attempts_per_backoff = 4;
-constexpr int max_backoff_exponent = 4;
+// A member with a slow disk lets the others campaign for this many election timeouts.
+constexpr int slow_disk_delay_timeouts = 4;
+constexpr int failures_before_warning = 8;
 constexpr int failures_per_warning = 64;
 
 }  // namespace
@@ -73,7 +72,7 @@ void Consensus::enter_term(Term term, std::string voted_name) {
   state_.ballot.set_vote(term, std::move(voted_name));
   if (primary_ && primary_->is_active()) {
     WAYBILL_PROBE(state_.runtime, "primary_saw_newer_term");
-    primary_->deactivate();
+    primary_->depose();
   }
   follower_.reset();
   state_.role = Role::follower;
@@ -110,7 +109,9 @@ void Consensus::handle_announcement(const Announcement& announcement) {
   if (term < state_.get_term() || state_.role == Role::primary) return;
   state_.role = Role::follower;
   state_.primary_name = announcement.primary_name();
-  state_.contact_deadline = state_.runtime.get_deadline_after(state_.options.election_timeout);
+  state_.election_timeout.adopt_backoff(Duration(announcement.election_backoff_ns()));
+  if (!follower_) state_.election_timeout.record_new_primary();
+  state_.record_contact();
   state_.role_changed.notify_all();
   if (follower_) {
     follower_->handle_announcement();
@@ -159,7 +160,12 @@ bool Consensus::grant_vote(const VoteRequest& request) {
   }
   if (request.is_pre_vote()) {
     state_.suspect_primary();
-    return !is_primary_alive() && term > state_.get_term() && is_log_current(state_, request);
+    if (is_primary_alive() || term <= state_.get_term()) return false;
+    if (is_log_current(state_, request)) return true;
+    if (std::exchange(outdated_candidate_term_, state_.get_term()) != state_.get_term()) {
+      state_.role_changed.notify_all();
+    }
+    return false;
   }
   observe_term(term);
   const std::string& voted_name = state_.ballot.get_voted_name();
@@ -168,7 +174,7 @@ bool Consensus::grant_vote(const VoteRequest& request) {
     return false;
   }
   state_.ballot.set_vote(term, request.candidate_name());
-  state_.contact_deadline = now + state_.options.election_timeout;
+  state_.record_contact();
   return true;
 }
 
@@ -186,8 +192,10 @@ Duration Consensus::choose_election_delay() const {
 Task<> Consensus::wait_for_election_timeout() {
   const Duration delay = choose_election_delay();
   while (take_over_term_ != state_.get_term()) {
-    const MonotonicTime deadline =
-        std::max(state_.contact_deadline, state_.promise_deadline) + delay;
+    MonotonicTime deadline = std::max(state_.contact_deadline, state_.promise_deadline) + delay;
+    if (deadline < state_.slow_disk_deadline && outdated_candidate_term_ != state_.get_term()) {
+      deadline += slow_disk_delay_timeouts * state_.election_timeout.get_duration();
+    }
     if (state_.runtime.get_monotonic_time() >= deadline) break;
     co_await state_.role_changed.wait(deadline);
   }
@@ -201,33 +209,34 @@ Task<> Consensus::run_roles() {
     const MonotonicTime last_contact_deadline = state_.contact_deadline;
     co_await wait_for_election_timeout();
     if (state_.contact_deadline != last_contact_deadline) failure_count = 0;
-    const int exponent = std::min(failure_count / attempts_per_backoff, max_backoff_exponent);
-    const Duration min_delay = (1 << exponent) * state_.options.election_timeout / 12;
-    const Duration retry_delay = runtime.generate_random_duration(min_delay, 2 * min_delay);
-
-    std::optional<UnanimousVotes> unanimous_votes = co_await run_election(retry_delay);
+    ElectionTiming timing = choose_election_timing(state_, failure_count);
+    std::optional<UnanimousVotes> unanimous_votes = co_await run_election(timing);
     if (unanimous_votes) {
       co_await run_primary(*std::move(unanimous_votes));
       failure_count = 0;
       continue;
     }
     if (state_.role == Role::candidate) state_.role = Role::follower;
-    if (++failure_count % failures_per_warning == attempts_per_backoff * 2) {
+    if (++failure_count % failures_per_warning == failures_before_warning) {
       WAYBILL_LOG(runtime, warning, "no_primary", "waiting for {}", describe_wait());
     }
-    co_await state_.role_changed.wait(runtime.get_deadline_after(retry_delay));
+    co_await state_.role_changed.wait(runtime.get_deadline_after(timing.retry_delay));
   }
 }
 
-Task<std::optional<UnanimousVotes>> Consensus::run_election(Duration retry_delay) {
+Task<std::optional<UnanimousVotes>> Consensus::run_election(ElectionTiming& timing) {
   const Term term = state_.get_term();
   const bool is_transfer = std::exchange(take_over_term_, std::nullopt) == term;
   if (!is_voter(state_.members, state_.name)) co_return std::nullopt;
+  Runtime& runtime = state_.runtime;
+  Duration round_trip_time{};
   if (!is_transfer) {
+    const MonotonicTime start_time = runtime.get_monotonic_time();
     const MonotonicTime contact_deadline = state_.contact_deadline;
     VoteRequest pre_vote = make_vote_request(state_);
     pre_vote.set_is_pre_vote(true);
-    const ElectionResult result = co_await collect_votes(state_, pre_vote, retry_delay);
+    const ElectionResult result = co_await collect_votes(state_, pre_vote, timing);
+    round_trip_time = runtime.get_monotonic_time() - start_time;
     unreachable_names_ = result.unreachable_names;
     observe_term(result.highest_term);
     // A later contact_deadline means that a primary or another candidate was heard meanwhile.
@@ -243,10 +252,16 @@ Task<std::optional<UnanimousVotes>> Consensus::run_election(Duration retry_delay
   enter_term(Term{request.term()}, state_.name);
   state_.role = Role::candidate;
   // This member's vote is synced while the others sync theirs. It counts only afterwards.
-  ElectionResult result = co_await collect_votes(state_, request, retry_delay);
+  ElectionResult result = co_await collect_votes(state_, request, timing);
   co_await state_.ballot.wait_until_durable();
   observe_term(result.highest_term);
-  if (!result.is_won || state_.role != Role::candidate) co_return std::nullopt;
+  if (!result.is_won || state_.role != Role::candidate) {
+    // Candidates that start within a round trip of each other split the vote again.
+    timing.retry_delay += runtime.generate_random_duration(Duration::zero(), 3 * round_trip_time);
+    co_return std::nullopt;
+  }
+  if (!is_transfer) state_.election_timeout.record_timeout_election();
+  state_.election_timeout.record_new_primary();
   co_return std::move(result.unanimous_votes);
 }
 
@@ -277,7 +292,7 @@ Task<> Consensus::run_primary(UnanimousVotes unanimous_votes) {
   primary_->cancel_tasks();
   // Entries that were waiting for their batch must reach the disk before a successor counts them.
   state_.log->request_sync();
-  state_.contact_deadline = runtime.get_deadline_after(state_.options.election_timeout);
+  state_.record_contact();
   WAYBILL_LOG(runtime, info, "stepped_down", "term={}", term);
 }
 

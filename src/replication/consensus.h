@@ -50,7 +50,8 @@ class Consensus {
 
   Task<> run_roles();
   Task<> wait_for_election_timeout();
-  Task<std::optional<UnanimousVotes>> run_election(Duration retry_delay);
+  // Lengthens timing.retry_delay after a split vote.
+  Task<std::optional<UnanimousVotes>> run_election(ElectionTiming& timing);
   Task<> run_primary(UnanimousVotes unanimous_votes);
 
   ReplicaState state_;
@@ -63,6 +64,8 @@ class Consensus {
   std::shared_ptr<Primary> primary_;
   // The primary of this term has asked this member to succeed it.
   std::optional<Term> take_over_term_;
+  // In this term, a candidate's log was shorter than this member's.
+  std::optional<Term> outdated_candidate_term_;
   // The voters that did not answer the last election.
   std::vector<std::string> unreachable_names_;
   Counter& won_elections_;

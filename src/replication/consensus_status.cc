@@ -61,15 +61,6 @@ MemberStatus Consensus::describe_status() {
   }
   if (state_.role != Role::primary) {
     status.set_lag_ms(to_milliseconds(freshness_.estimate_lag()));
-    return status;
-  }
-  const MonotonicTime now = state_.runtime.get_monotonic_time();
-  for (const FollowerPointer& follower : primary_->get_followers()) {
-    FollowerStatus& listed = *status.add_followers();
-    listed.set_name(follower->peer.name);
-    listed.set_durable_index(follower->durable_index);
-    listed.set_is_recovering(follower->is_recovering);
-    listed.set_silence_ms(to_milliseconds(now - follower->last_pull_time));
   }
   return status;
 }

@@ -47,6 +47,7 @@ Task<> run_disk_monitor(ReplicaState& state, std::shared_ptr<Primary> primary) {
     WAYBILL_LOG(state.runtime, warning, "slow_disk",
                 "a committed entry is not synced after {} ms; transferring the leadership",
                 to_milliseconds(timeout));
+    state.slow_disk_deadline = state.runtime.get_deadline_after(state.options.slow_disk_penalty);
     const Status status = co_await transfer_leadership(state, primary, no_deadline);
     if (!status.ok()) {
       WAYBILL_LOG(state.runtime, warning, "transfer_failed", "{}", status.error().message);

@@ -5,6 +5,10 @@
 namespace waybill::replication {
 namespace {
 
+// The delays of an election double after every few failed attempts, up to a limit.
+constexpr int attempts_per_backoff = 4;
+constexpr int max_backoff_exponent = 4;
+
 struct Voter {
   rpc::Peer peer;
   std::optional<Result<VoteReply>> reply;
@@ -43,30 +47,41 @@ VoteCount count_votes(const ReplicaState& state, const std::vector<Voter>& voter
   return count;
 }
 
+Task<> request_vote(ReplicaState& state, const VoteRequest& request, MonotonicTime deadline,
+                    Voter& voter, Condition& reply_arrived) {
+  voter.reply = co_await state.client.call(vote_method, voter.peer, request, deadline);
+  reply_arrived.notify_all();
+}
+
 }  // namespace
 
-Task<ElectionResult> collect_votes(ReplicaState& state, VoteRequest request, Duration retry_delay) {
+ElectionTiming choose_election_timing(ReplicaState& state, int failure_count) {
+  const int exponent = std::min(failure_count / attempts_per_backoff, max_backoff_exponent);
+  const Duration scaled_timeout = (1 << exponent) * state.options.election_timeout;
+  return {std::max(state.election_timeout.get_duration(), scaled_timeout),
+          state.runtime.generate_random_duration(scaled_timeout / 12, scaled_timeout / 6)};
+}
+
+Task<ElectionResult> collect_votes(ReplicaState& state, VoteRequest request,
+                                   ElectionTiming timing) {
   Runtime& runtime = state.runtime;
   std::vector<Voter> voters;
   for (const Member& member : state.members.members()) {
     if (member.name() != state.name && !member.is_learner()) voters.push_back({to_peer(member)});
   }
-  // A real vote includes a sync on the voter's disk.
   MonotonicTime deadline =
-      runtime.get_deadline_after((request.is_pre_vote() ? 1 : 4) * state.options.election_timeout);
+      runtime.get_deadline_after((request.is_pre_vote() ? 1 : 4) * timing.reply_timeout);
   Condition reply_arrived(runtime);
   TaskGroup calls(runtime);
   for (Voter& voter : voters) {
-    calls.spawn_inline(
-        task_internal::store_result(state.client.call(vote_method, voter.peer, request, deadline),
-                                    voter.reply, &reply_arrived));
+    calls.spawn_inline(request_vote(state, request, deadline, voter, reply_arrived));
   }
   while (true) {
     VoteCount count = count_votes(state, voters);
     const MonotonicTime now = runtime.get_monotonic_time();
     if (count.result.is_won || count.is_complete || now >= deadline)
       co_return std::move(count.result);
-    if (count.has_refusal) deadline = std::min(deadline, now + retry_delay);
+    if (count.has_refusal) deadline = std::min(deadline, now + timing.retry_delay);
     co_await reply_arrived.wait(deadline);
   }
 }

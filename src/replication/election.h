@@ -17,10 +17,19 @@ struct ElectionResult {
   std::vector<std::string> unreachable_names;
 };
 
+struct ElectionTiming {
+  // The longest wait for a pre-vote. A real vote includes a sync, and gets four times as long.
+  Duration reply_timeout;
+  // The longest wait after the first refusal, so that a silent voter does not postpone the next
+  // attempt. Also the pause before that attempt.
+  Duration retry_delay;
+};
+
+// Returns a random timing for the attempt that follows `failure_count` failed ones.
+ElectionTiming choose_election_timing(ReplicaState& state, int failure_count);
+
 // Asks the other voters for their votes in `request`, counting this member's own vote as granted.
-// After the first refusal it waits only `retry_delay` more, so that a silent voter does not
-// postpone the next attempt.
-Task<ElectionResult> collect_votes(ReplicaState& state, VoteRequest request, Duration retry_delay);
+Task<ElectionResult> collect_votes(ReplicaState& state, VoteRequest request, ElectionTiming timing);
 
 // Returns this member's request for the term after its current one.
 VoteRequest make_vote_request(const ReplicaState& state);

@@ -48,6 +48,7 @@ class FaultRun {
     options.use_direct_io = seed % 3 != 0;
     options.prewrite_segments = seed % 5 != 0;
     options.pull_window = 1 + seed % 7 % 3;
+    options.election_backoff_interval = seed % 11 % 3 * 2s;
     if (seed % 4 < 2) options.max_pull_bytes = 500;
     return options;
   }

@@ -30,7 +30,8 @@ Task<> Follower::run_sessions() {
     const std::uint64_t session_id = ++state_.pull_session_id;
     const int exponent = std::min(unanswered_session_count_++, max_backoff_exponent);
     const MonotonicTime start_time = runtime.get_monotonic_time();
-    reply_deadline_ = start_time + (2 << exponent) * heartbeat_interval;
+    reply_deadline_ = start_time + std::max((2 << exponent) * heartbeat_interval,
+                                            state_.election_timeout.get_duration() / 2);
     has_failed_ = false;
     {
       TaskGroup session_tasks(runtime);
@@ -47,10 +48,11 @@ Task<> Follower::run_sessions() {
 
 Task<> Follower::run_pulls(TaskGroup& session_tasks, std::uint64_t session_id, bool is_first) {
   const Options& options = state_.options;
-  // The other pulls of the window are answered first, one per heartbeat.
-  const Duration pull_timeout = (options.pull_window + 1) *
-                                std::max(options.idle_heartbeat_interval, options.election_timeout);
   while (state_.pull_session_id == session_id) {
+    // The other pulls of the window are answered first, one per heartbeat.
+    const Duration pull_timeout =
+        (options.pull_window + 1) *
+        std::max(options.idle_heartbeat_interval, state_.election_timeout.get_duration());
     const PullRequest request = make_request(is_first);
     const MonotonicTime request_time = state_.runtime.get_monotonic_time();
     const Result<PullReply> reply = co_await state_.client.call(
@@ -106,6 +108,7 @@ PullRequest Follower::make_request(bool starts_session) const {
   request.set_is_recovering(state_.ballot.is_recovering());
   request.set_is_saturated(log.get_cache().get_bytes_after(log.get_durable_index()) >=
                            state_.options.max_pending_bytes);
+  request.set_election_backoff_ns(state_.election_timeout.get_remaining_backoff().count());
   if (primary_send_time_ns_) {
     request.set_round(round_);
     request.set_send_time_ns(*primary_send_time_ns_);
@@ -125,17 +128,18 @@ void Follower::record_heartbeat(const PullReply& reply) {
   const Options& options = state_.options;
   const MonotonicTime now = state_.runtime.get_monotonic_time();
   const Duration interval(reply.heartbeat_interval_ns());
-  const MonotonicTime reply_deadline = now + interval + 2 * options.get_heartbeat_interval();
-  const MonotonicTime contact_deadline =
-      now + interval - options.get_heartbeat_interval() + options.election_timeout;
+  ElectionTimeout& timeout = state_.election_timeout;
+  timeout.adopt_backoff(Duration(reply.election_backoff_ns()));
+  if (!state_.is_primary_idle) timeout.record_silence(now - state_.contact_time);
+  const MonotonicTime reply_deadline = now + interval + timeout.get_duration() / 2;
   // The deadlines come closer when an idle set becomes active.
   if (reply_deadline < reply_deadline_) state_.pull_session_ended.notify_all();
-  if (contact_deadline < state_.contact_deadline || state_.primary_name.empty()) {
+  if (state_.primary_name.empty()) {
     state_.primary_name = primary_.name;
     state_.role_changed.notify_all();
   }
   reply_deadline_ = reply_deadline;
-  state_.contact_deadline = contact_deadline;
+  state_.record_contact(interval - options.get_heartbeat_interval());
   state_.promise_deadline = now + options.election_timeout;
   unanswered_session_count_ = 0;
   round_ = std::max(round_, reply.round());
@@ -183,6 +187,14 @@ void Follower::handle_pull_error(const Error& error) {
   has_failed_ = true;
   if (error.code != ErrorCode::cancelled) state_.suspect_primary();
   if (error.code == ErrorCode::not_primary) state_.forget_primary();
+  // A refused connection is no delay, so the backoff does not apply. The lease still does: a
+  // firewall can refuse connections to a primary that serves reads.
+  if (error.code == ErrorCode::unavailable && !error.outcome_unknown &&
+      state_.promise_deadline < state_.contact_deadline && primary_send_time_ns_) {
+    WAYBILL_PROBE(state_.runtime, "refused_connection_shortened_election_timeout");
+    state_.contact_deadline = state_.promise_deadline;
+    state_.role_changed.notify_all();
+  }
   state_.restart_pulls();
 }
 
@@ -195,13 +207,16 @@ Task<> Follower::run_recovery() {
   request.set_process_id(state_.process_id);
   std::optional<LogIndex> recovery_index;
   while (!recovery_index) {
-    const MonotonicTime deadline = runtime.get_deadline_after(options.election_timeout);
+    const MonotonicTime retry_time = runtime.get_deadline_after(options.election_timeout);
+    // The answer takes two round trips.
+    const MonotonicTime deadline =
+        runtime.get_deadline_after(3 * state_.election_timeout.get_duration());
     const Result<IndexReply> reply =
         co_await state_.client.call(get_recovery_index_method, primary_, request, deadline);
     if (reply.ok()) {
       recovery_index = reply->index();
     } else {
-      co_await sleep_until(runtime, deadline);
+      co_await sleep_until(runtime, retry_time);
     }
   }
 

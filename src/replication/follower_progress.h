@@ -20,12 +20,13 @@ struct FollowerProgress {
   // The process whose vote made this term's election unanimous.
   std::optional<std::uint64_t> unanimous_process_id;
 
-  // From the member's pulls. The last three do not advance while it is recovering.
+  // From the member's pulls. The last four do not advance while it is recovering.
   std::uint64_t process_id = 0;
   bool is_recovering = true;
-  MonotonicTime last_pull_time{};
   LogIndex durable_index = 0;
   std::uint64_t confirmed_round = 0;
+  // When the newest reply that the member has acknowledged was sent; at first, the term's start.
+  MonotonicTime confirmed_time{};
   MonotonicTime lease_deadline = MonotonicTime::min();
 
   // The member is announced to if it has not pulled again by then.

@@ -79,9 +79,10 @@ Task<Result<LogIndex>> Freshness::request_commit_index() {
   request.set_term(to_underlying(term));
   request.set_time(to_underlying(requested_time_));
   const MonotonicTime request_time = state_.runtime.get_monotonic_time();
-  CO_ASSIGN_OR_RETURN(const IndexReply reply,
-                      co_await state_.client.call(get_commit_index_method, peer, request,
-                                                  request_time + state_.options.election_timeout));
+  CO_ASSIGN_OR_RETURN(
+      const IndexReply reply,
+      co_await state_.client.call(get_commit_index_method, peer, request,
+                                  request_time + state_.election_timeout.get_duration()));
   add_sample(request_time, reply.index());
   if (state_.get_term() == term) state_.observe_primary_commit(reply.index());
   co_return reply.index();

@@ -152,14 +152,16 @@ Task<Result<IndexReply>> serve_recovery_index(Consensus& consensus,
                                               const RecoveryRequest& request) {
   CO_ASSIGN_OR_RETURN(const auto primary, consensus.find_primary_of(Term{request.term()}));
   const ReplicaState& state = consensus.get_state();
-  const MonotonicTime deadline = state.runtime.get_deadline_after(state.options.election_timeout);
+  const MonotonicTime deadline =
+      state.runtime.get_deadline_after(2 * state.election_timeout.get_duration());
   co_return make_index_reply(co_await primary->find_recovery_index(request, deadline));
 }
 
 Task<Result<IndexReply>> serve_commit_index(Consensus& consensus, const CommitRequest& request) {
   CO_ASSIGN_OR_RETURN(const auto primary, consensus.find_primary_of(Term{request.term()}));
   const ReplicaState& state = consensus.get_state();
-  const MonotonicTime deadline = state.runtime.get_deadline_after(state.options.election_timeout);
+  const MonotonicTime deadline =
+      state.runtime.get_deadline_after(state.election_timeout.get_duration());
   primary->suspend_deferral();
   co_return make_index_reply(
       co_await primary->commit_through_time(HybridTime{request.time()}, deadline));

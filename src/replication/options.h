@@ -22,6 +22,9 @@ struct Options {
   // A follower campaigns after this long without a message from an active primary. It is also how
   // long a member withholds its vote after granting a lease or restarting.
   Duration election_timeout = 200ms;
+  // After avoidable elections, followers wait up to 16 times longer (see election_timeout.h). Each
+  // doubling lasts this long. Zero disables that.
+  Duration election_backoff_interval = 30s;
   // A lease is this fraction shorter than election_timeout. Safe while the rates of two members'
   // monotonic clocks differ by less.
   double clock_drift_margin = 0.1;
@@ -34,6 +37,8 @@ struct Options {
   // A primary transfers its leadership when its disk is this far behind both followers. Zero
   // disables that.
   Duration slow_disk_timeout = 150ms;
+  // For this long afterwards, that member lets the others campaign first.
+  Duration slow_disk_penalty = 1min;
 
   // Most log bytes to retain, beyond those that the Store has not made durable.
   std::uint64_t log_window_bytes = gibibyte;

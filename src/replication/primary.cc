@@ -41,6 +41,12 @@ void Primary::deactivate() {
   applier_.wake_waiters();
 }
 
+void Primary::depose() {
+  state_.election_timeout.record_deposition(find_quorum_value(
+      followers_, state_.runtime.get_monotonic_time(), &FollowerProgress::confirmed_time));
+  deactivate();
+}
+
 Error Primary::make_inactive_error() const {
   return state_.make_refusal(ErrorCode::not_primary,
                              fmt::format("is no longer the primary of term {}", term_));
@@ -178,8 +184,9 @@ void Primary::update_followers() {
     FollowerPointer follower = find_follower(member.name());
     if (!follower) {
       follower = std::make_shared<FollowerProgress>(state_.runtime, to_peer(member));
-      follower->last_pull_time = follower->pull_deadline = state_.runtime.get_monotonic_time();
-      follower->support_deadline = follower->last_pull_time + 2 * state_.options.election_timeout;
+      const MonotonicTime now = state_.runtime.get_monotonic_time();
+      follower->pull_deadline = follower->confirmed_time = now;
+      follower->support_deadline = now + 2 * state_.election_timeout.get_duration();
     }
     follower->is_voter = !member.is_learner();
     followers.push_back(std::move(follower));
@@ -213,7 +220,7 @@ Task<> Primary::supervise_followers() {
     if (find_quorum_value(followers_, no_deadline, &FollowerProgress::support_deadline) < now) {
       WAYBILL_PROBE(state_.runtime, "primary_lost_quorum");
       WAYBILL_LOG(state_.runtime, warning, "quorum_lost", "term={}", term_);
-      deactivate();
+      depose();
       co_return;
     }
     for (const FollowerPointer& follower : followers_) {
@@ -234,8 +241,9 @@ Task<> Primary::send_announcement(FollowerPointer follower) {
   announcement.set_primary_name(state_.name);
   announcement.set_primary_address(find_member(state_.members, state_.name)->address());
   announcement.set_term(to_underlying(term_));
+  announcement.set_election_backoff_ns(state_.election_timeout.get_remaining_backoff().count());
   const MonotonicTime deadline =
-      state_.runtime.get_deadline_after(state_.options.election_timeout / 2);
+      state_.runtime.get_deadline_after(state_.election_timeout.get_duration() / 2);
   const Result<TermMessage> reply =
       co_await state_.client.call(announce_method, follower->peer, announcement, deadline);
   follower->is_announcing = false;

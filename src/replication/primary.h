@@ -32,6 +32,8 @@ class Primary {
   void set_serving(bool is_serving) { is_serving_ = is_serving && is_active_; }
   // Ends the role and fails its waiters. The owner then calls cancel_tasks from its own task.
   void deactivate();
+  // As deactivate, for an end that no transfer has caused.
+  void depose();
   void cancel_tasks() { tasks_.cancel_all(); }
 
   // Requires is_active().

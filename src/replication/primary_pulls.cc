@@ -51,18 +51,20 @@ void Primary::record_pull(FollowerProgress& follower, const PullRequest& request
     follower.durable_index = 0;
   }
   follower.is_recovering = request.is_recovering();
-  follower.last_pull_time = now;
+  state_.election_timeout.adopt_backoff(Duration(request.election_backoff_ns()));
   follower.pull_deadline = now + follower.heartbeat_interval + options.get_heartbeat_interval();
   // A member that recovers through a unanimous election needs only this primary to do so.
   if (!request.is_recovering() || follower.unanimous_process_id == request.process_id()) {
-    follower.support_deadline = now + follower.heartbeat_interval + 2 * options.election_timeout;
+    follower.support_deadline =
+        now + follower.heartbeat_interval + 2 * state_.election_timeout.get_duration();
   }
   if (request.is_recovering()) return;
 
+  const MonotonicTime send_time = std::min(MonotonicTime(Duration(request.send_time_ns())), now);
+  if (request.promise_ns() > 0) follower.confirmed_time = send_time;
   if (request.promise_ns() > 0 && options.use_leases) {
     const Duration promise = std::min(Duration(request.promise_ns()), options.election_timeout);
     const auto margin = std::chrono::duration_cast<Duration>(promise * options.clock_drift_margin);
-    const MonotonicTime send_time = std::min(MonotonicTime(Duration(request.send_time_ns())), now);
     follower.lease_deadline = std::max(follower.lease_deadline, send_time + promise - margin);
     lease_deadline_ = find_quorum_value(followers_, no_deadline, &FollowerProgress::lease_deadline);
   }
@@ -151,6 +153,7 @@ PullReply Primary::build_reply(FollowerProgress& follower,
   reply.set_round(round_);
   reply.set_send_time_ns(now.time_since_epoch().count());
   reply.set_heartbeat_interval_ns(follower.heartbeat_interval.count());
+  reply.set_election_backoff_ns(state_.election_timeout.get_remaining_backoff().count());
   return reply;
 }
 

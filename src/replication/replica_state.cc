@@ -13,6 +13,7 @@ ReplicaState::ReplicaState(Runtime& node_runtime, Options replica_options,
       store(node_store),
       client(runtime, identity),
       ballot(runtime, options),
+      election_timeout(runtime, options),
       members(options.initial_set),
       committed_members(members),
       role_changed(runtime),
@@ -48,10 +49,21 @@ void ReplicaState::restart_pulls() {
   pull_session_ended.notify_all();
 }
 
+void ReplicaState::record_contact(Duration idle_delay) {
+  const MonotonicTime now = runtime.get_monotonic_time();
+  const MonotonicTime deadline = now + idle_delay + election_timeout.get_duration();
+  if (deadline < contact_deadline) role_changed.notify_all();
+  contact_deadline = deadline;
+  contact_time = now;
+  is_primary_idle = idle_delay > Duration::zero();
+}
+
 void ReplicaState::suspect_primary() {
+  if (role != Role::follower || primary_name.empty() || !is_primary_idle) return;
+  const Duration timeout = election_timeout.get_duration();
   const MonotonicTime deadline =
-      std::max(promise_deadline, runtime.get_deadline_after(2 * options.get_heartbeat_interval()));
-  if (role != Role::follower || primary_name.empty() || contact_deadline <= deadline) return;
+      std::max(contact_time + timeout, runtime.get_deadline_after(timeout / 2));
+  if (contact_deadline <= deadline) return;
   contact_deadline = deadline;
   role_changed.notify_all();
   // The first pull of a session is answered at once.

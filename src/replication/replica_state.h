@@ -6,6 +6,7 @@
 
 #include "replication/administration.pb.h"
 #include "replication/ballot.h"
+#include "replication/election_timeout.h"
 #include "replication/log/log.h"
 #include "replication/membership.h"
 #include "rpc/client.h"
@@ -43,6 +44,9 @@ struct ReplicaState {
   void observe_primary_commit(LogIndex index);
   // Abandons the pulls in flight and starts again from the last entry of get_pull_log().
   void restart_pulls();
+  // Restarts the election timeout after a message from a primary or a candidate. An idle primary's
+  // next message follows `idle_delay` later than an active one's would.
+  void record_contact(Duration idle_delay = {});
   // Makes the primary of an idle set prove that it is alive as soon as an active one would have to.
   void suspect_primary();
   void forget_primary();
@@ -65,6 +69,7 @@ struct ReplicaState {
   storage::Store& store;
   rpc::Client client;
   Ballot ballot;
+  ElectionTimeout election_timeout;
   // Runs after a log's durable index has risen and the marker has recorded it.
   std::function<void()> handle_log_sync;
   // Null until the Replica starts.
@@ -86,6 +91,11 @@ struct ReplicaState {
   MonotonicTime promise_deadline{};
   // The primary counts as failed if nothing more arrives from it by then.
   MonotonicTime contact_deadline{};
+  // The time of the last record_contact, and whether its idle_delay was positive.
+  MonotonicTime contact_time{};
+  bool is_primary_idle = false;
+  // Until then, this member campaigns late, because its disk was slow while it was primary.
+  MonotonicTime slow_disk_deadline = MonotonicTime::min();
   std::uint64_t pull_session_id = 0;
 
   LogIndex commit_index = 0;

@@ -14,6 +14,7 @@ void draw_storage_options(ParameterSource& source, node::Settings& settings) {
 
 void draw_replication_options(ParameterSource& source, node::Settings& settings) {
   DRAW_PARAMETER(source, settings, replication.election_timeout, 100ms, 300ms, 300ms);
+  DRAW_PARAMETER(source, settings, replication.election_backoff_interval, 0s, 1s, 30s);
   DRAW_PARAMETER(source, settings, replication.idle_heartbeat_interval, 300ms, 1s);
   DRAW_PARAMETER(source, settings, replication.max_follower_lag, 150ms, 500ms, 2s);
   DRAW_PARAMETER(source, settings, replication.log_window_bytes, 4 * kibibyte, 32 * kibibyte,

@@ -1,0 +1,152 @@
+#include <gtest/gtest.h>
+
+#include "replication/methods.h"
+#include "replication/testing/test_set.h"
+
+namespace waybill::replication::testing {
+namespace {
+
+// A set with default options and a client that writes continuously. All times are simulated.
+class ElectionTimeoutTest : public ::testing::TestWithParam<std::uint64_t> {
+ protected:
+  ElectionTimeoutTest() : set_({}, GetParam()), writers_(set_.get_client_runtime()) {
+    set_.write_commands(3);
+    set_.wait_until_converged();
+    writers_.spawn(run_writer());
+    get_world().run_for(5s);
+  }
+
+  simulated_runtime::World& get_world() { return set_.get_world(); }
+
+  Task<> run_writer() {
+    while (true) {
+      std::ignore = co_await set_.write_command("x");
+      co_await sleep_for(set_.get_client_runtime(), 10ms);
+    }
+  }
+
+  std::uint64_t count_elections() {
+    std::uint64_t count = 0;
+    for (const std::string& name : set_.list_others("")) {
+      count += set_.get_member(name).get_counter("waybill_elections_total");
+    }
+    return count - 1;
+  }
+
+  void pause_primary(Duration duration) {
+    auto& runtime = set_.get_member(set_.wait_for_primary()).get_runtime();
+    runtime.pause();
+    get_world().run_for(duration);
+    runtime.resume();
+  }
+
+  // Runs until another member than `name` is primary, and returns the time that this took.
+  Duration measure_failover(const std::string& name) {
+    const auto start_time = get_world().get_time();
+    EXPECT_TRUE(get_world().run_until([&] {
+      const std::string primary = set_.find_primary();
+      return !primary.empty() && primary != name;
+    }));
+    return get_world().get_time() - start_time;
+  }
+
+  Duration measure_failover_of_isolated_primary() {
+    const std::string primary = set_.wait_for_primary();
+    get_world().get_fabric().isolate_host(primary);
+    return measure_failover(primary);
+  }
+
+  void stall_primary_repeatedly(int stall_count) {
+    for (int index = 0; index < stall_count; ++index) {
+      pause_primary(get_world().get_random().draw_duration(300ms, 700ms));
+      get_world().run_for(1s);
+    }
+  }
+
+  TestSet set_;
+  TaskGroup writers_;
+};
+
+TEST_P(ElectionTimeoutTest, RecurringStallsOfThePrimaryCauseFewElections) {
+  stall_primary_repeatedly(60);
+  EXPECT_LE(count_elections(), 3);
+}
+
+TEST_P(ElectionTimeoutTest, LongRoundTripsWithSpikesCauseFewElections) {
+  get_world().get_fabric().get_conditions().latency = {30ms, 70ms, 0.1, 500ms};
+  get_world().run_for(180s);
+  EXPECT_LE(count_elections(), 5);
+}
+
+TEST_P(ElectionTimeoutTest, SetElectsAPrimaryWhenTheRoundTripExceedsTheTimeout) {
+  get_world().get_fabric().get_conditions().latency = {150ms, 160ms};
+  const std::string primary = set_.wait_for_primary();
+  set_.kill_member(primary);
+  EXPECT_LT(measure_failover(primary), 10s);
+  set_.write_commands(10);
+}
+
+TEST_P(ElectionTimeoutTest, TimeoutDecaysAfterTheStallsEnd) {
+  stall_primary_repeatedly(20);
+  get_world().run_for(100s);
+  EXPECT_LT(measure_failover_of_isolated_primary(), 300ms);
+}
+
+TEST_P(ElectionTimeoutTest, OneLongPauseDoesNotSlowTheNextFailover) {
+  pause_primary(3s);
+  get_world().run_for(2s);
+  EXPECT_LT(measure_failover_of_isolated_primary(), 300ms);
+}
+
+TEST_P(ElectionTimeoutTest, RefusedConnectionOverridesTheBackoff) {
+  stall_primary_repeatedly(20);
+  const std::string primary = set_.wait_for_primary();
+  set_.kill_member(primary);
+  EXPECT_LT(measure_failover(primary), 300ms);
+}
+
+TEST_P(ElectionTimeoutTest, BackoffDoesNotExtendTheLease) {
+  stall_primary_repeatedly(20);
+  const std::string primary = set_.wait_for_primary();
+  Replica& replica = set_.get_replica(primary);
+  const Term term = *replica.check_primary();
+  ASSERT_TRUE(replica.has_lease(term));
+  get_world().get_fabric().isolate_host(primary);
+  get_world().run_for(Options().election_timeout);
+  EXPECT_FALSE(replica.has_lease(term));
+}
+
+TEST_P(ElectionTimeoutTest, MemberThatReportedASlowDiskLosesTheNextElection) {
+  const std::string slow_member = set_.wait_for_primary();
+  get_world().get_host(slow_member).job_latency = {400ms, 401ms};
+  measure_failover(slow_member);
+  // With equal logs, either follower can win.
+  writers_.cancel_all();
+  set_.write_commands(1);
+  const std::string successor = set_.wait_until_converged();
+  set_.kill_member(successor);
+  measure_failover(successor);
+  EXPECT_NE(set_.find_primary(), slow_member);
+}
+
+TEST_P(ElectionTimeoutTest, MemberThatReportedASlowDiskWinsIfNoOtherCan) {
+  const std::string slow_member = set_.wait_for_primary();
+  auto& latency = get_world().get_host(slow_member).job_latency;
+  const auto normal_latency = std::exchange(latency, {400ms, 401ms});
+  measure_failover(slow_member);
+  latency = normal_latency;
+  writers_.cancel_all();
+  const std::string successor = set_.wait_until_converged();
+  for (const std::string& name : set_.list_others(successor)) {
+    if (name != slow_member) get_world().get_fabric().block_link(successor, name);
+  }
+  set_.write_commands(3);
+  set_.kill_member(successor);
+  EXPECT_LT(measure_failover(successor), 300ms);
+  EXPECT_EQ(set_.find_primary(), slow_member);
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, ElectionTimeoutTest, ::testing::Range<std::uint64_t>(1, 4));
+
+}  // namespace
+}  // namespace waybill::replication::testing
