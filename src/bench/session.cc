@@ -135,7 +135,8 @@ Task<Status> Session::authenticate(MonotonicTime deadline) {
   first.begin_document("options").append_boolean("skipEmptyExchange", true).end_nested();
   CO_ASSIGN_OR_RETURN(const DocumentView challenge,
                       co_await run_sasl_step(first, scram.get_first_message(), deadline));
-  CO_ASSIGN_OR_RETURN(const std::string proof, scram.answer_challenge(get_payload(challenge)));
+  CO_ASSIGN_OR_RETURN(const std::string proof,
+                      scram.answer_challenge(get_payload(challenge), scram_key_cache_));
   document::Builder second;
   second.append_int32("saslContinue", 1)
       .append_value("conversationId", challenge.get("conversationId"));

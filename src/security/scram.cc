@@ -91,11 +91,6 @@ Result<std::string> prepare_password(std::string_view password) {
   return result;
 }
 
-struct ScramKeys {
-  std::string client_key;
-  std::string server_key;
-};
-
 Result<ScramKeys> derive_keys(std::string_view password, std::string_view salt,
                               std::uint32_t iteration_count) {
   ASSIGN_OR_RETURN(const std::string prepared, prepare_password(password));
@@ -184,7 +179,8 @@ ScramClient::ScramClient(std::string_view user_name, std::string password,
           "n={},r={}", absl::StrReplaceAll(std::string(user_name), {{",", "=2C"}, {"=", "=3D"}}),
           nonce_)) {}
 
-Result<std::string> ScramClient::answer_challenge(std::string_view server_first) {
+Result<std::string> ScramClient::answer_challenge(std::string_view server_first,
+                                                  ScramKeyCache& cache) {
   ASSIGN_OR_RETURN(const auto values, parse_attributes(server_first, "rsi"));
   ASSIGN_OR_RETURN(const std::string salt, decode_base64(values[1]));
   std::uint32_t iteration_count = 0;
@@ -192,7 +188,11 @@ Result<std::string> ScramClient::answer_challenge(std::string_view server_first)
       iteration_count < min_iteration_count || iteration_count > max_iteration_count) {
     return make_syntax_error();
   }
-  ASSIGN_OR_RETURN(const ScramKeys keys, derive_keys(password_, salt, iteration_count));
+  if (cache.iteration_count != iteration_count || cache.salt != salt) {
+    ASSIGN_OR_RETURN(ScramKeys derived_keys, derive_keys(password_, salt, iteration_count));
+    cache = {salt, iteration_count, std::move(derived_keys)};
+  }
+  const ScramKeys& keys = cache.keys;
   const std::string message = "c=biws,r=" + values[0];
   const std::string transcript =
       fmt::format("{},{},{}", first_message_body_, server_first, message);

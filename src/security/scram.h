@@ -47,14 +47,27 @@ class ScramServer {
   ScramCredential credential_;
 };
 
+struct ScramKeys {
+  std::string client_key;
+  std::string server_key;
+};
+
+// The keys that one password last gave, so that a client that reconnects does not derive them
+// again.
+struct ScramKeyCache {
+  std::string salt;
+  std::uint32_t iteration_count = 0;
+  ScramKeys keys;
+};
+
 class ScramClient {
  public:
   // `random_bytes` has at least 16 unpredictable bytes.
   ScramClient(std::string_view user_name, std::string password, std::string_view random_bytes);
 
   std::string get_first_message() const { return "n,," + first_message_body_; }
-  // Returns the client's final message. Takes a few milliseconds.
-  Result<std::string> answer_challenge(std::string_view server_first);
+  // Returns the client's final message. Takes a few milliseconds unless `cache` has the keys.
+  Result<std::string> answer_challenge(std::string_view server_first, ScramKeyCache& cache);
   Status verify_server(std::string_view server_final) const;
 
  private:

@@ -7,14 +7,28 @@ namespace {
 
 constexpr std::string_view random_bytes = "0123456789abcdef";
 
-Status run_conversation(const ScramCredential& credential, const std::string& password) {
+Status run_conversation(const ScramCredential& credential, const std::string& password,
+                        ScramKeyCache& cache) {
   ScramClient client("depot,=1", password, random_bytes);
   ASSIGN_OR_RETURN(ScramServer server, ScramServer::start(client.get_first_message()));
   EXPECT_EQ(server.get_user_name(), "depot,=1");
   ASSIGN_OR_RETURN(const std::string proof,
-                   client.answer_challenge(server.make_challenge(credential, random_bytes)));
+                   client.answer_challenge(server.make_challenge(credential, random_bytes), cache));
   ASSIGN_OR_RETURN(const std::string signature, server.verify_proof(proof));
   return client.verify_server(signature);
+}
+
+Status run_conversation(const ScramCredential& credential, const std::string& password) {
+  ScramKeyCache cache;
+  return run_conversation(credential, password, cache);
+}
+
+TEST(Scram, ReusesCachedKeysUntilTheSaltChanges) {
+  ScramKeyCache cache;
+  const ScramCredential credential = *derive_credential("secret", "salt");
+  ASSERT_TRUE(run_conversation(credential, "secret", cache).ok());
+  EXPECT_TRUE(run_conversation(credential, "unused", cache).ok());
+  EXPECT_TRUE(run_conversation(*derive_credential("secret", "new salt"), "secret", cache).ok());
 }
 
 TEST(Scram, AcceptsOnlyTheRightPassword) {
@@ -35,7 +49,9 @@ TEST(Scram, RefusesAProofFromAnotherConversation) {
   ScramClient client("user", "secret", random_bytes);
   ScramServer first = *ScramServer::start(client.get_first_message());
   ScramServer second = first;
-  const std::string proof = *client.answer_challenge(first.make_challenge(credential, "first"));
+  ScramKeyCache cache;
+  const std::string proof =
+      *client.answer_challenge(first.make_challenge(credential, "first"), cache);
   second.make_challenge(credential, "second");
   EXPECT_TRUE(first.verify_proof(proof).ok());
   EXPECT_FALSE(second.verify_proof(proof).ok());

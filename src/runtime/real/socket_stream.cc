@@ -10,6 +10,7 @@ namespace waybill {
 namespace {
 
 constexpr Duration tls_handshake_timeout = 10s;
+constexpr int client_keep_alive_seconds = 5;
 // A drained output buffer keeps at most this capacity.
 constexpr std::size_t max_idle_buffer_bytes = 256 * kibibyte;
 
@@ -68,6 +69,10 @@ Task<Status> SocketStream::start_connect(const TlsContext* tls_context) {
     co_return make_system_error("connect to", peer_address_);
   }
   attach_socket(std::move(socket), EPOLLOUT);
+  // Unlike internal RPC, a client sends nothing while it awaits a reply, so only a probe shows that
+  // the server has rebooted.
+  if (!has_priority_)
+    set_option(socket_.get(), IPPROTO_TCP, TCP_KEEPIDLE, client_keep_alive_seconds);
   if (tls_context != nullptr) tls_ = tls_context->make_client_session(socket_.get(), target.host);
   co_return {};
 }
