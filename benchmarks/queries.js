@@ -4,10 +4,12 @@
 // Usage: benchmarks/queries.js [--sizes 20000,200000] [--rounds 3] [--seconds 2]
 //                              [--systems waybill,mongodb] [--server-cpus LIST]
 import assert from 'node:assert/strict';
+import { readdirSync, readFileSync } from 'node:fs';
 import { setTimeout as sleep } from 'node:timers/promises';
 import { parseArgs } from 'node:util';
 import { Cluster } from '../tests/harness/cluster.js';
 import { MongodbCluster } from '../tests/harness/mongodb_cluster.js';
+import { waitUntil } from '../tests/harness/process.js';
 import { createShardedCollection } from '../tests/harness/sharding.js';
 import { readCpuMs } from './measurement.js';
 import { formatRange, getMedian } from './results.js';
@@ -27,6 +29,7 @@ const shardCount = 3;
 const depotCount = 50;
 const shipmentsPerCustomer = 10;
 const indexedFields = ['customer', 'depot', 'recipient.name'];
+const shipmentBytes = 2000;
 const importBatchSize = 1000;
 
 /**
@@ -107,22 +110,143 @@ const queries = {
 };
 
 /**
- * Returns a function that measures the CPU time of `pids` during a job, less their idle usage.
+ * Returns the CPU time of each thread of `pids`, which is precise to a microsecond.
+ * @param {number[]} pids
+ */
+function readThreadCpuMs(pids) {
+  const paths = pids.flatMap((pid) =>
+    readdirSync(`/proc/${pid}/task`).map((thread) => `/proc/${pid}/task/${thread}/schedstat`),
+  );
+  /** @type {Map<string, number>} */
+  const times = new Map();
+  for (const path of paths) {
+    try {
+      times.set(path, parseInt(readFileSync(path, 'utf8')) / 1e6);
+    } catch {
+      // The thread has ended.
+    }
+  }
+  return times;
+}
+
+/**
+ * Returns functions that measure the CPU time of `pids` during a job, less their idle usage.
+ * `measureShortJob` is more precise, but misses the threads that end during the job.
  * @param {number[]} pids
  */
 async function makeCpuMeter(pids) {
-  /** @param {() => Promise<unknown>} runJob */
-  const measure = async (runJob) => {
-    const [startCpuMs, startMs] = [readCpuMs(pids), performance.now()];
-    await runJob();
-    return { cpuMs: readCpuMs(pids) - startCpuMs, elapsedMs: performance.now() - startMs };
-  };
   await sleep(2000);
-  const idle = await measure(() => sleep(3000));
-  return async (/** @type {() => Promise<unknown>} */ runJob) => {
-    const { cpuMs, elapsedMs } = await measure(runJob);
-    return cpuMs - (elapsedMs * idle.cpuMs) / idle.elapsedMs;
+  const [idleStartCpuMs, idleStartMs] = [readCpuMs(pids), performance.now()];
+  await sleep(3000);
+  const idleShare = (readCpuMs(pids) - idleStartCpuMs) / (performance.now() - idleStartMs);
+  return {
+    async measureJob(/** @type {() => Promise<unknown>} */ runJob) {
+      const [startCpuMs, startMs] = [readCpuMs(pids), performance.now()];
+      await runJob();
+      return readCpuMs(pids) - startCpuMs - idleShare * (performance.now() - startMs);
+    },
+    async measureShortJob(/** @type {() => Promise<unknown>} */ runJob) {
+      const [startMs, startTimes] = [performance.now(), readThreadCpuMs(pids)];
+      await runJob();
+      let cpuMs = -idleShare * (performance.now() - startMs);
+      for (const [path, endCpuMs] of readThreadCpuMs(pids)) {
+        cpuMs += endCpuMs - (startTimes.get(path) ?? 0);
+      }
+      return cpuMs;
+    },
   };
+}
+
+/** @typedef {Awaited<ReturnType<typeof makeCpuMeter>>} CpuMeter */
+
+/**
+ * Returns the CPU milliseconds of one execution of a query that several connections repeat.
+ * @param {CpuMeter} meter
+ * @param {number} connectionCount
+ * @param {(sequence: number) => Promise<void>} runQuery
+ */
+async function measureRepeatedQuery(meter, connectionCount, runQuery) {
+  let count = 0;
+  const repeatQuery = async (/** @type {number} */ durationMs) => {
+    const endMs = performance.now() + durationMs;
+    const runLoop = async () => {
+      while (performance.now() < endMs) await runQuery(count++);
+    };
+    await Promise.all(Array.from({ length: connectionCount }, runLoop));
+  };
+  await repeatQuery(500 * Number(options.seconds));
+  const warmupCount = count;
+  const cpuMs = await meter.measureJob(() => repeatQuery(1000 * Number(options.seconds)));
+  return cpuMs / (count - warmupCount);
+}
+
+/**
+ * Makes every shard member write its changes to its table files. Otherwise a small job would leave
+ * that work to later, and a large one would not.
+ * @param {Cluster | MongodbCluster} cluster
+ * @param {Collection} emptyCollection Has a range on every shard.
+ */
+async function writeTableFiles(cluster, emptyCollection) {
+  if (cluster instanceof MongodbCluster) {
+    // Lets the followers catch up.
+    await sleep(1000);
+    await cluster.runOnShardMembers({ fsync: 1 });
+  } else {
+    // With range_removal_delay_ms=0, dropping an index starts a write-back at once.
+    await emptyCollection.dropIndex(await emptyCollection.createIndex({ field: 1 }));
+  }
+  await sleep(2000);
+}
+
+/**
+ * Restarts every node. The operating system's page cache keeps its content.
+ * @param {Cluster | MongodbCluster} cluster
+ */
+async function restartCluster(cluster) {
+  if (cluster instanceof MongodbCluster) return cluster.restart();
+  await cluster.runCommand('stop');
+  await cluster.start();
+}
+
+/**
+ * @param {Cluster | MongodbCluster} cluster
+ * @param {number} mebibytes
+ */
+async function resizeCaches(cluster, mebibytes) {
+  if (cluster instanceof MongodbCluster) {
+    const wiredTigerEngineRuntimeConfig = `cache_size=${mebibytes}M`;
+    return cluster.runOnShardMembers({ setParameter: 1, wiredTigerEngineRuntimeConfig });
+  }
+  cluster.options.settings.cache_bytes = mebibytes * 2 ** 20;
+  await restartCluster(cluster);
+}
+
+/**
+ * Yields the scans that no warm cache serves.
+ * @param {Cluster | MongodbCluster} cluster
+ * @param {number} size
+ * @returns {AsyncGenerator<[string, number]>}
+ */
+async function* measureColdScans(cluster, size) {
+  const runScan = queries['Scan that selects 0.1%'];
+  const connect = async () => {
+    const database = (await cluster.connect()).db('bench');
+    const collection = database.collection('shipments');
+    // Opens the connections, the routing table and the table files, and reads no other document.
+    const emptyCollection = database.collection('empty');
+    await waitUntil('every shard answers', () => emptyCollection.find().toArray().catch(() => null));
+    await collection.find(/** @type {{}} */ ({ _id: { $in: [0, size / 2, size - 1] } })).toArray();
+    return { collection, meter: await makeCpuMeter(await cluster.getPids()) };
+  };
+  await restartCluster(cluster);
+  const cold = await connect();
+  const firstCpuMs = await cold.meter.measureShortJob(() => runScan(cold.collection, size, 0));
+  yield ['Scan, first after a restart', firstCpuMs];
+
+  await resizeCaches(cluster, Math.ceil((size * shipmentBytes) / shardCount / 2 / 2 ** 20));
+  const { collection, meter } = await connect();
+  const cpuMs = await measureRepeatedQuery(meter, 1, (count) => runScan(collection, size, count));
+  yield ['Scan of twice the cache size', cpuMs];
 }
 
 /**
@@ -135,30 +259,29 @@ async function* measureJobs(cluster, size) {
   const client = await cluster.connect({ w: 'majority' });
   const middles = [1, 2].map((index) => ({ _id: Math.floor((size * index) / shardCount) }));
   const collection = await createShardedCollection(client, 'bench.shipments', { _id: 1 }, middles);
-  const measureCpu = await makeCpuMeter(await cluster.getPids());
-  // Followers and background flushes finish a write's work after its reply.
-  const measureWrite = (/** @type {() => Promise<unknown>} */ write) =>
-    measureCpu(() => write().then(() => sleep(3000)));
-  yield ['Import', await measureWrite(() => importShipments(collection, size))];
+  const emptyCollection = await createShardedCollection(client, 'bench.empty', { _id: 1 }, middles);
+  const writeTables = () => writeTableFiles(cluster, emptyCollection);
+  const meter = await makeCpuMeter(await cluster.getPids());
+  yield [
+    'Import',
+    await meter.measureJob(() => importShipments(collection, size).then(writeTables)),
+  ];
   const buildIndexes = async () => {
     for (const field of indexedFields) await collection.createIndex({ [field]: 1 });
+    await writeTables();
   };
-  yield ['Index build', (await measureWrite(buildIndexes)) / indexedFields.length];
+  yield ['Index build', (await meter.measureJob(buildIndexes)) / indexedFields.length];
   for (const [name, runQuery] of Object.entries(queries)) {
-    let count = 0;
-    const repeatQuery = async (/** @type {number} */ durationMs) => {
-      const endMs = performance.now() + durationMs;
-      const connectionCount = name.includes('look-up') ? 32 : 4;
-      const runLoop = async () => {
-        while (performance.now() < endMs) await runQuery(collection, size, count++);
-      };
-      await Promise.all(Array.from({ length: connectionCount }, runLoop));
-    };
-    await repeatQuery(500 * Number(options.seconds));
-    const warmupCount = count;
-    const cpuMs = await measureCpu(() => repeatQuery(1000 * Number(options.seconds)));
-    yield [name, cpuMs / (count - warmupCount)];
+    const connectionCount = name.includes('look-up') ? 32 : 4;
+    const runNext = (/** @type {number} */ count) => runQuery(collection, size, count);
+    yield [name, await measureRepeatedQuery(meter, connectionCount, runNext)];
   }
+  await collection.updateMany({ depot: 'depot-0' }, { $set: { 'recipient.city': 'Gdynia' } });
+  await writeTables();
+  const runScan = () => queries['Scan that selects 0.1%'](collection, size, 0);
+  yield ['Scan, first after a write-back of 2%', await meter.measureShortJob(runScan)];
+  await client.close();
+  yield* measureColdScans(cluster, size);
 }
 
 /** @type {Map<string, Record<string, number[]>>} The samples of each system, by "job | size". */
@@ -170,7 +293,7 @@ for (let round = 0; round < Number(options.rounds); round++) {
       const cluster = await (
         system === 'mongodb'
           ? new MongodbCluster({ ...layout, members: 3, cacheGibibytes: 1 })
-          : new Cluster({ ...layout, settings: { cache_bytes: 2 ** 30 } })
+          : new Cluster({ ...layout, settings: { cache_bytes: 2 ** 30, range_removal_delay_ms: 0 } })
       ).create();
       try {
         for await (const [job, cpuMs] of measureJobs(cluster, size)) {

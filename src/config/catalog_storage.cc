@@ -212,20 +212,20 @@ std::string make_mark_key(std::string_view collection, std::string_view session)
   return make_key(mark_tag, collection) + make_key('\0', session);
 }
 
-MarkReader::MarkReader(storage::Store& store, std::string_view collection, std::size_t chunk_size)
-    : store_(store), snapshot_(store.get_snapshot()) {
-  request_.range = storage::make_prefix_range(collection.empty() ? make_key(mark_tag)
-                                                                 : make_mark_key(collection, ""));
-  request_.max_entries = chunk_size;
+storage::RangeReader make_mark_reader(storage::Store& store, std::string_view collection,
+                                      std::size_t chunk_size) {
+  const std::string prefix =
+      collection.empty() ? make_key(mark_tag) : make_mark_key(collection, "");
+  storage::RangeReader reader(store, storage::make_prefix_range(prefix), chunk_size);
+  reader.pin_snapshot();
+  return reader;
 }
 
-Task<Result<std::vector<MarkRecord>>> MarkReader::read_chunk() {
-  CO_ASSIGN_OR_RETURN(const storage::ScanResult result, co_await store_.scan(snapshot_, request_));
-  is_complete_ = result.is_complete;
-  request_.range = result.remaining_range;
+Task<Result<std::vector<MarkRecord>>> read_marks(storage::RangeReader& reader) {
+  CO_ASSIGN_OR_RETURN(const std::vector<storage::KeyValue> entries, co_await reader.read_chunk());
   std::vector<MarkRecord> marks;
-  marks.reserve(result.entries.size());
-  for (const auto& [key, value] : result.entries) {
+  marks.reserve(entries.size());
+  for (const auto& [key, value] : entries) {
     if (!marks.emplace_back().ParseFromString(value)) co_return describe_unreadable_record(key);
   }
   co_return std::move(marks);

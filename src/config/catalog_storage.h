@@ -17,7 +17,7 @@
 #include <vector>
 
 #include "config/catalog.h"
-#include "storage/store.h"
+#include "storage/range_reader.h"
 
 namespace waybill::config {
 
@@ -33,20 +33,10 @@ Status check_format_version(const ClusterRecord& cluster);
 
 std::string make_mark_key(std::string_view collection, std::string_view session);
 
-// Reads the stored session marks of one snapshot, in chunks.
-class MarkReader {
- public:
-  // An empty `collection` selects the marks of all names.
-  MarkReader(storage::Store& store, std::string_view collection, std::size_t chunk_size);
-
-  bool is_complete() const { return is_complete_; }
-  Task<Result<std::vector<MarkRecord>>> read_chunk();
-
- private:
-  storage::Store& store_;
-  storage::Snapshot snapshot_;
-  storage::ScanRequest request_;
-  bool is_complete_ = false;
-};
+// Returns a reader of the stored session marks of one snapshot. An empty `collection` selects the
+// marks of all names.
+storage::RangeReader make_mark_reader(storage::Store& store, std::string_view collection,
+                                      std::size_t chunk_size);
+Task<Result<std::vector<MarkRecord>>> read_marks(storage::RangeReader& reader);
 
 }  // namespace waybill::config

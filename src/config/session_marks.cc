@@ -57,9 +57,10 @@ Task<Status> SessionMarks::merge_shard_marks(ShardId shard, IncarnationId incarn
 // Leaves in `marks` only those above the stored ones.
 Task<Status> SessionMarks::remove_stored_marks(const std::string& collection,
                                                MarksBySession& marks) {
-  MarkReader reader(context_.log.get_store(), collection, context_.options.mark_chunk_size);
+  storage::RangeReader reader =
+      make_mark_reader(context_.log.get_store(), collection, context_.options.mark_chunk_size);
   while (!reader.is_complete()) {
-    CO_ASSIGN_OR_RETURN(const std::vector<MarkRecord> chunk, co_await reader.read_chunk());
+    CO_ASSIGN_OR_RETURN(const std::vector<MarkRecord> chunk, co_await read_marks(reader));
     for (const MarkRecord& stored : chunk) {
       const auto found = marks.find(stored.session());
       if (found != marks.end() && found->second.transaction_number <= stored.transaction_number()) {
@@ -73,9 +74,10 @@ Task<Status> SessionMarks::remove_stored_marks(const std::string& collection,
 
 Task<Status> SessionMarks::distribute_marks(std::string collection, IncarnationId incarnation,
                                             std::vector<ShardId> owners) {
-  MarkReader reader(context_.log.get_store(), collection, context_.options.mark_chunk_size);
+  storage::RangeReader reader =
+      make_mark_reader(context_.log.get_store(), collection, context_.options.mark_chunk_size);
   while (!reader.is_complete()) {
-    CO_ASSIGN_OR_RETURN(const std::vector<MarkRecord> chunk, co_await reader.read_chunk());
+    CO_ASSIGN_OR_RETURN(const std::vector<MarkRecord> chunk, co_await read_marks(reader));
     if (chunk.empty()) continue;
     WAYBILL_PROBE(context_.runtime, "config_marks_inherited");
     messages::InheritMarksRequest request;
@@ -146,10 +148,11 @@ Task<Status> SessionMarks::remove_expired_marks() {
   const std::int64_t oldest_time_ms =
       context_.log.get_logged_time_ms() - to_milliseconds(context_.options.mark_retention);
   std::uint64_t expected_version = context_.catalog.cluster.marks_version();
-  MarkReader reader(context_.log.get_store(), "", context_.options.mark_chunk_size);
+  storage::RangeReader reader =
+      make_mark_reader(context_.log.get_store(), "", context_.options.mark_chunk_size);
   bool has_logged_time = false;
   while (!reader.is_complete()) {
-    CO_ASSIGN_OR_RETURN(const std::vector<MarkRecord> chunk, co_await reader.read_chunk());
+    CO_ASSIGN_OR_RETURN(const std::vector<MarkRecord> chunk, co_await read_marks(reader));
     co_await yield(context_.runtime);
     CatalogChange change;
     for (const MarkRecord& stored : chunk) {

@@ -17,6 +17,8 @@ std::vector<Setting> list_process_settings(Settings& settings) {
       {"max_replay_bytes", Bytes{&settings.storage.max_replay_bytes},
        "Applied data after which storage is made durable; bounds the replay at a restart",
        mebibyte},
+      {"range_removal_delay_ms", &settings.storage.range_removal_delay,
+       "Longest time until a dropped collection or index is written back, which frees its space"},
       {"read_thread_count", &settings.read_thread_count, "Threads for reads that wait for the disk",
        1, 256},
   };

@@ -1,6 +1,7 @@
 #include "query/matcher.h"
 
 #include "query/match/match_node.h"
+#include "query/work_budget.h"
 
 namespace waybill::query {
 
@@ -10,6 +11,7 @@ struct MatchProgram {
 };
 
 Result<Matcher> Matcher::compile(DocumentView filter, const QueryContext& context) {
+  const WorkBudget budget;
   Matcher matcher;
   if (filter.empty()) return matcher;
   auto program = std::make_shared<MatchProgram>();

@@ -5,6 +5,7 @@
 #include "query/aggregation/stage.h"
 #include "query/aggregation/stage_list.h"
 #include "query/expression/expression.h"
+#include "query/work_budget.h"
 
 namespace waybill::query {
 namespace {
@@ -73,6 +74,7 @@ Pipeline::~Pipeline() = default;
 
 Result<Pipeline> Pipeline::compile(DocumentView stages, const QueryContext& context,
                                    std::size_t memory_limit_bytes) {
+  const WorkBudget budget;
   RETURN_IF_ERROR(validate_variables(context));
   ASSIGN_OR_RETURN(const std::string expanded, expand_stage_aliases(stages));
   ASSIGN_OR_RETURN(const std::vector<Field> fields, get_stage_fields(DocumentView(expanded)));
@@ -85,6 +87,7 @@ Result<Pipeline> Pipeline::compile(DocumentView stages, const QueryContext& cont
 }
 
 Status Pipeline::push(DocumentView document, std::vector<std::string>& output) {
+  const WorkBudget budget;
   static_cast<OutputStage&>(*stages_.back()).begin_call(output);
   return is_saturated() ? Status() : stages_.front()->push(document);
 }

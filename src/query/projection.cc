@@ -2,6 +2,7 @@
 
 #include "query/matcher.h"
 #include "query/projection/projection_tree.h"
+#include "query/work_budget.h"
 
 namespace waybill::query {
 
@@ -14,6 +15,7 @@ struct ProjectionProgram {
 
 Result<Projection> Projection::compile(DocumentView specification, DocumentView filter,
                                        const QueryContext& context) {
+  const WorkBudget budget;
   Projection projection;
   if (specification.empty()) return projection;
   auto program = std::make_shared<ProjectionProgram>();
@@ -28,6 +30,7 @@ Result<Projection> Projection::compile(DocumentView specification, DocumentView 
 }
 
 Result<std::string> Projection::apply(DocumentView document) const {
+  const WorkBudget budget;
   if (!program_) return std::string(document.bytes());
   ASSIGN_OR_RETURN(const auto matched_index, program_->matcher.find_matched_index(document));
   ASSIGN_OR_RETURN(std::string result, apply_projection(program_->tree, document, matched_index));

@@ -17,6 +17,11 @@ Result<std::string> project(const std::string& specification) {
 
 using Cases = std::initializer_list<std::pair<const char*, const char*>>;
 
+TEST(ProjectionTest, GivesEachRandomExpressionItsOwnSequence) {
+  const std::string result = project("{'x': {'$rand': {}}, 'y': {'$rand': {}}}").value();
+  EXPECT_NE(DocumentView(result).get("x").to_double(), DocumentView(result).get("y").to_double());
+}
+
 TEST(ProjectionTest, SelectsFields) {
   for (const auto& [specification, expected] : Cases{
            {"{'s': 1, 'a.b': 1}", "{'_id': 1, 'a': [{'b': 2}], 's': 'é b'}"},
@@ -45,6 +50,9 @@ TEST(ProjectionTest, EvaluatesExpressions) {
            {"{'$ifNull': ['$absent', '$$REMOVE']}", "{}"},
            {"{'$divide': ['$_id', 0]}", "error 2"},
            {"{'$range': [0, 2000000000]}", "error 146"},
+           {"{'$map': {'input': {'$range': [0, 20000]}, 'in': {'$size': {'$range': [0, "
+            "'$$this']}}}}",
+            "error 96"},
            {"{'$let': {'vars': {'r': {'$range': [0, 9999]}}, 'in': {'$map': {'input': '$$r', 'in': "
             "{'$filter': {'input': '$$r', 'cond': false}}}}}}",
             "error 96"},

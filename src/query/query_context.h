@@ -26,6 +26,8 @@ struct QueryContext {
   std::uint64_t cluster_time = 0;
   // Seeds $sample and $rand.
   std::uint64_t random_seed = 0;
+  // How many $rand were compiled with this context; each has its own sequence.
+  mutable std::uint64_t random_count = 0;
 };
 
 // The most paths of one update or projection.

@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <array>
 
+#include "query/work_budget.h"
+
 namespace waybill::query {
 namespace {
 
@@ -35,7 +37,7 @@ Result<std::uint32_t> parse_options(std::string_view options) {
   return flags;
 }
 
-struct WorkBudget {
+struct MatchBudget {
   std::int64_t remaining_steps = 0;
   std::size_t last_position = 0;
 };
@@ -44,7 +46,7 @@ struct WorkBudget {
 // distance from the last call counts too.
 int charge_step(pcre2_callout_block* block, void* argument) {
   constexpr std::size_t bytes_per_step = 16;
-  auto& budget = *static_cast<WorkBudget*>(argument);
+  auto& budget = *static_cast<MatchBudget*>(argument);
   const std::size_t position = block->current_position;
   const std::size_t distance =
       position > budget.last_position ? position - budget.last_position : 0;
@@ -61,7 +63,7 @@ struct Regex::Program {
   Handle<pcre2_code, pcre2_code_free> code;
   Handle<pcre2_match_data, pcre2_match_data_free> match_data;
   Handle<pcre2_match_context, pcre2_match_context_free> match_context;
-  WorkBudget budget;
+  MatchBudget budget;
 };
 
 Result<Regex> Regex::compile(std::string_view pattern, std::string_view options) {
@@ -90,12 +92,16 @@ Result<Regex> Regex::compile(std::string_view pattern, std::string_view options)
 }
 
 Result<bool> Regex::matches(std::string_view subject) const {
-  const std::uint64_t step_limit =
-      std::min(max_regex_steps, max_regex_base_steps + max_regex_steps_per_byte * subject.size());
-  program_->budget = {.remaining_steps = static_cast<std::int64_t>(step_limit)};
+  const WorkBudget budget;
+  std::int64_t& remaining_steps = WorkBudget::get_remaining().regex_steps;
+  const std::int64_t step_limit = std::min(
+      remaining_steps,
+      static_cast<std::int64_t>(max_regex_base_steps + max_regex_steps_per_byte * subject.size()));
+  program_->budget = {.remaining_steps = step_limit};
   const int result =
       pcre2_match(program_->code.get(), reinterpret_cast<PCRE2_SPTR>(subject.data()),
                   subject.size(), 0, 0, program_->match_data.get(), program_->match_context.get());
+  remaining_steps -= step_limit - program_->budget.remaining_steps;
   if (result >= 0) return true;
   if (result >= PCRE2_ERROR_UTF8_ERR21) return false;
   return make_error(ErrorCode{51156},

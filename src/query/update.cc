@@ -9,6 +9,7 @@
 #include "query/matcher.h"
 #include "query/update/update_node.h"
 #include "query/update/upsert_seed.h"
+#include "query/work_budget.h"
 
 namespace waybill::query {
 
@@ -79,6 +80,7 @@ Status check_dollar_fields(const UpdateProgram& program, DocumentView original,
 
 Result<std::string> transform_document(const UpdateProgram& program, DocumentView original,
                                        bool is_insert) {
+  const WorkBudget budget;
   if (program.form == Form::operators) {
     UpdateInput input{original, is_insert, std::nullopt, program.now_ms, program.cluster_time};
     if (program.tree.has_positional_operator && !is_insert) {
@@ -119,6 +121,7 @@ bool is_replacement_update(DocumentView update) {
 }
 
 Result<Update> Update::compile(const UpdateStatement& statement, const QueryContext& context) {
+  const WorkBudget budget;
   auto program = std::make_shared<UpdateProgram>();
   std::string& storage = program->storage;
   storage.reserve(statement.filter.bytes().size() + statement.update.bytes().size() +

@@ -36,6 +36,10 @@ struct Options {
   Duration slice_duration = 5ms;
   // The most documents whose entries an index build stages without suspending.
   std::uint32_t index_build_documents = 2048;
+  // An index build sorts this many bytes of entries at a time.
+  std::uint64_t index_sort_bytes = 16 * mebibyte;
+  // An index build logs its position after this many documents, for a new primary to resume from.
+  std::uint32_t index_checkpoint_documents = 131072;
   // A scan reads this many entries on the loop thread before it moves to a background thread. It
   // exceeds a cursor's default first batch of 101 documents.
   std::uint32_t inline_scan_entries = 128;

@@ -41,6 +41,8 @@ void draw_shard_options(ParameterSource& source, node::Settings& settings) {
   DRAW_PARAMETER(source, settings, shard.max_concurrent_requests, 4, 32768, 32768);
   DRAW_PARAMETER(source, settings, shard.slice_documents, 1, 3, 256);
   DRAW_PARAMETER(source, settings, shard.index_build_documents, 1, 3, 1024);
+  DRAW_PARAMETER(source, settings, shard.index_sort_bytes, 100, 16 * mebibyte);
+  DRAW_PARAMETER(source, settings, shard.index_checkpoint_documents, 1, 4, 131072);
   DRAW_PARAMETER(source, settings, shard.slice_bytes, kibibyte, 512 * kibibyte);
   // Simulated work takes no time, so only zero ends a slice.
   DRAW_PARAMETER(source, settings, shard.slice_duration, 0ms, 5ms, 5ms, 5ms);

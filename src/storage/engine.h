@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <functional>
 #include <memory>
+#include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -37,8 +38,8 @@ class EngineSnapshot {
 struct EngineBatch {
   struct Entry {
     std::string_view key;
-    // Null removes the key.
-    const std::string* value;
+    // Nullopt removes the key.
+    std::optional<std::string_view> value;
   };
 
   std::vector<KeyRange> removed_ranges;

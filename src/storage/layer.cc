@@ -132,6 +132,30 @@ Layer::Hint Layer::put(std::string_view key, Value value, Hint hint) {
   return hint;
 }
 
+void Layer::put_run(const std::shared_ptr<const SortedRun>& run) {
+  const KeyRange range = run->get_range();
+  const auto overlaps_run = [&](const KeyRange& removed) {
+    return removed.begin < range.end && range.begin < removed.end;
+  };
+  const auto put_entry = [&](std::size_t index) {
+    put((*run)[index].key, make_value(std::string((*run)[index].value)), {});
+  };
+  Root& root = get_mutable_root();
+  if (std::ranges::any_of(root.removed_ranges, overlaps_run) || !root.runs.add_run(run)) {
+    for (std::size_t index = 0; index < run->size(); ++index) put_entry(index);
+    return;
+  }
+  byte_count_ += run->get_allocated_bytes();
+  // Records override runs, so those with a key of this run take its value.
+  std::vector<std::size_t> hidden_indexes;
+  for (Cursor cursor(*this, range, Direction::ascending); cursor.get_record(); cursor.advance()) {
+    const std::string_view key = cursor.get_record()->get_key();
+    const std::size_t index = run->find_lower_bound(key);
+    if ((*run)[index].key == key) hidden_indexes.push_back(index);
+  }
+  std::ranges::for_each(hidden_indexes, put_entry);
+}
+
 Layer Layer::take_content() {
   Layer content = *this;
   root_.reset();
@@ -176,12 +200,22 @@ std::optional<Value> Layer::find(std::string_view key) const {
     if (slot.prefix == prefix && slot.record->get_key() == key) return slot.record->value;
   }
   if (is_in_removed_range(key)) return Value();
+  if (const auto value = root_->runs.find(key)) return make_value(std::string(*value));
   return std::nullopt;
 }
 
 Status Layer::visit_merged(const KeyRange& range, Direction direction, const Source& older,
                            const Visitor& visitor) const {
   if (!root_) return older(range, visitor);
+  if (root_->runs.empty()) return visit_above_runs(range, direction, older, visitor);
+  const auto visit_runs = [&](const KeyRange& part, const Visitor& next) {
+    return root_->runs.visit_merged(part, direction, older, next);
+  };
+  return visit_above_runs(range, direction, std::cref(visit_runs), visitor);
+}
+
+Status Layer::visit_above_runs(const KeyRange& range, Direction direction, const Source& older,
+                               const Visitor& visitor) const {
   Cursor cursor(*this, range, direction);
   if (cursor.get_record() == nullptr && root_->removed_ranges.empty()) return older(range, visitor);
   bool is_continuing = true;
@@ -212,10 +246,31 @@ EngineBatch Layer::to_engine_batch() const {
   batch.removed_ranges = root_->removed_ranges;
   for (const PageReference& reference : root_->pages) {
     for (const auto& [prefix, record] : *reference.page) {
-      batch.entries.push_back({record->get_key(), record->value.get()});
+      batch.entries.push_back({record->get_key()});
+      if (record->value) batch.entries.back().value = *record->value;
     }
   }
+  if (root_->runs.empty()) return batch;
+  const std::vector<EngineBatch::Entry> records = std::exchange(batch.entries, {});
+  const std::vector<EngineBatch::Entry> run_entries = list_run_entries();
+  batch.entries.reserve(records.size() + run_entries.size() + 1);
+  // Of equal keys, this takes the one from its first range.
+  std::ranges::set_union(records, run_entries, std::back_inserter(batch.entries), {},
+                         &EngineBatch::Entry::key, &EngineBatch::Entry::key);
   return batch;
+}
+
+std::vector<EngineBatch::Entry> Layer::list_run_entries() const {
+  std::vector<EngineBatch::Entry> entries;
+  const Source visit_nothing = [](const KeyRange&, const Visitor&) { return Status(); };
+  const Visitor add_entry = [&](std::string_view key, std::string_view value) {
+    entries.push_back({key, value});
+    return true;
+  };
+  for (const KeyRange& part : subtract_removed_ranges({})) {
+    CHECK(root_->runs.visit_merged(part, Direction::ascending, visit_nothing, add_entry).ok());
+  }
+  return entries;
 }
 
 Layer::Prefix Layer::make_prefix(std::string_view key) {

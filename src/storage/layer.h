@@ -13,6 +13,7 @@
 #include <vector>
 
 #include "storage/engine.h"
+#include "storage/run_stack.h"
 
 namespace waybill::storage {
 
@@ -29,12 +30,14 @@ class Layer {
     std::uint64_t generation = 0;
   };
   // Iterates over a range of the data beneath a layer.
-  using Source = std::function<Status(const KeyRange&, const Visitor&)>;
+  using Source = RunStack::Source;
 
   explicit Layer(std::size_t page_entries = 64) : page_entries_(page_entries) {}
 
   // A null `value` removes the key. `hint` is empty or the result of the key's last put().
   Hint put(std::string_view key, Value value, Hint hint);
+  // Puts every entry of `run`, normally without copying any.
+  void put_run(const std::shared_ptr<const SortedRun>& run);
   // Returns the content as a layer that must not be changed, and leaves this one empty.
   Layer take_content();
   // Requires a non-empty range.end.
@@ -76,6 +79,8 @@ class Layer {
     std::vector<PageReference> pages;
     // Sorted, disjoint, and older than every record.
     std::vector<KeyRange> removed_ranges;
+    // Older than every removed range.
+    RunStack runs;
     // Pages within removed ranges. Freeing them takes milliseconds, so they stay, and count as
     // memory, until the layer is destroyed.
     std::vector<std::shared_ptr<Page>> removed_pages;
@@ -95,6 +100,10 @@ class Layer {
     return find_lower_bound(key, make_prefix(key));
   }
   Position find_lower_bound(std::string_view key, const Prefix& prefix) const;
+  // Like visit_merged, but `older` includes the runs.
+  Status visit_above_runs(const KeyRange& range, Direction direction, const Source& older,
+                          const Visitor& visitor) const;
+  std::vector<EngineBatch::Entry> list_run_entries() const;
   bool is_in_removed_range(std::string_view key) const;
   // Returns the parts of `range` outside the removed ranges, in ascending order.
   std::vector<KeyRange> subtract_removed_ranges(const KeyRange& range) const;

@@ -98,8 +98,8 @@ class MemoryEngine final : public Engine {
       table.erase(table.lower_bound(range.begin), table.lower_bound(range.end));
     }
     for (const auto& [key, value] : batch.entries) {
-      if (value != nullptr) {
-        table[std::string(key)] = make_value(*value);
+      if (value) {
+        table[std::string(key)] = make_value(std::string(*value));
       } else {
         table.erase(std::string(key));
       }

@@ -1,6 +1,7 @@
 #include "storage/scan_cache.h"
 
 #include <algorithm>
+#include <span>
 #include <string>
 #include <utility>
 
@@ -21,6 +22,8 @@ constexpr std::size_t prefetch_distance = 6;
 
 class ScanCache::Segment {
  public:
+  using Changes = std::span<const EngineBatch::Entry>;
+
   explicit Segment(std::string begin) : range_{std::move(begin), {}} {}
 
   const KeyRange& get_range() const { return range_; }
@@ -60,20 +63,44 @@ class ScanCache::Segment {
       if (std::cmp_greater(last - entry, prefetch_distance)) {
         prefetch_value(values_.data() + entry[prefetch_distance].value_offset);
       }
-      if (!visitor(get_key(*entry), {values_.data() + entry->value_offset, entry->value_size})) {
-        return false;
-      }
+      if (!visitor(get_key(*entry), get_value(*entry))) return false;
     }
     return true;
   }
 
-  bool is_changed_by(const EngineBatch& batch) const {
-    const auto entry =
-        std::ranges::lower_bound(batch.entries, range_.begin, {}, &EngineBatch::Entry::key);
-    if (entry != batch.entries.end() && range_.is_below_end(entry->key)) return true;
-    return std::ranges::any_of(batch.removed_ranges, [&](const KeyRange& removed) {
-      return range_.is_below_end(removed.begin) && removed.is_below_end(range_.begin);
+  bool overlaps_any(std::span<const KeyRange> ranges) const {
+    return std::ranges::any_of(ranges, [&](const KeyRange& other) {
+      return range_.is_below_end(other.begin) && other.is_below_end(range_.begin);
     });
+  }
+
+  // Returns the entries of `batch` in this segment's range.
+  Changes find_changes(const EngineBatch& batch) const {
+    const auto first =
+        std::ranges::lower_bound(batch.entries, range_.begin, {}, &EngineBatch::Entry::key);
+    const auto is_below_end = [&](const auto& entry) { return range_.is_below_end(entry.key); };
+    return {first, std::partition_point(first, batch.entries.end(), is_below_end)};
+  }
+
+  // Returns a copy with `changes` applied, or null if it might exceed `max_bytes`.
+  std::shared_ptr<Segment> apply_changes(Changes changes, std::size_t max_bytes) const {
+    std::size_t value_bytes = values_.size();
+    for (const auto& [key, value] : changes)
+      value_bytes += key.size() + (value ? value->size() : 0);
+    if (value_bytes + keys_.size() > max_bytes) return nullptr;
+    auto result = std::make_shared<Segment>(range_.begin);
+    result->reserve_values(value_bytes);
+    auto next = entries_.begin();
+    const auto copy_next = [&] { result->append_entry(get_key(*next), get_value(*next)); };
+    for (const auto& [key, value] : changes) {
+      for (; next != entries_.end() && get_key(*next) <= key; ++next) {
+        if (get_key(*next) != key) copy_next();
+      }
+      if (value) result->append_entry(key, *value);
+    }
+    for (; next != entries_.end(); ++next) copy_next();
+    result->finish_range(range_.end);
+    return result;
   }
 
  private:
@@ -86,6 +113,10 @@ class ScanCache::Segment {
 
   std::string_view get_key(const Entry& entry) const {
     return {keys_.data() + entry.key_offset, entry.key_size};
+  }
+
+  std::string_view get_value(const Entry& entry) const {
+    return {values_.data() + entry.value_offset, entry.value_size};
   }
 
   KeyRange range_;
@@ -148,7 +179,7 @@ class ScanCache::Loader {
 
   void finish_segment(std::string end) {
     segment_->finish_range(std::move(end));
-    cache_.insert_segment(std::exchange(segment_, nullptr), request_.version);
+    cache_.insert_segment({std::exchange(segment_, nullptr), request_.version, request_.version});
     min_entry_count_ = 0;
   }
 
@@ -189,20 +220,32 @@ Status ScanCache::visit_range(const Request& request, const Visitor& visitor) {
   return {};
 }
 
-ScanCache::Version ScanCache::invalidate_batch(const EngineBatch& batch) {
+ScanCache::Version ScanCache::apply_batch(const EngineBatch& batch) {
   Slots removed;
-  const std::scoped_lock lock(mutex_);
+  Slots changed;
+  std::unique_lock lock(mutex_);
   for (auto next = slots_.begin(); next != slots_.end();) {
     const auto slot = next++;
-    if (slot->last_read_version < version_ || slot->segment->is_changed_by(batch)) {
+    if (slot->last_read_version < version_ || slot->segment->overlaps_any(batch.removed_ranges)) {
       remove_slot(slot, removed);
+    } else if (!slot->segment->find_changes(batch).empty()) {
+      remove_slot(slot, changed);
     }
   }
-  return version_ = Version{to_underlying(version_) + 1};
+  const Version version = version_ = Version{to_underlying(version_) + 1};
+  lock.unlock();
+  removed.clear();
+  for (; !changed.empty(); changed.pop_front()) {
+    const Segment& segment = *changed.front().segment;
+    if (auto copy = segment.apply_changes(segment.find_changes(batch), 2 * segment_bytes_)) {
+      insert_segment({std::move(copy), version, changed.front().last_read_version});
+    }
+  }
+  return version;
 }
 
 ScanCache::Version ScanCache::invalidate_all() {
-  return invalidate_batch({.removed_ranges = {KeyRange()}});
+  return apply_batch({.removed_ranges = {KeyRange()}});
 }
 
 ScanCache::Lookup ScanCache::find_segment(std::string_view key, Version version) {
@@ -231,12 +274,12 @@ bool ScanCache::admit_segment(Version version) {
          ++full_admission_count_ % full_admission_period == 0;
 }
 
-void ScanCache::insert_segment(std::shared_ptr<const Segment> segment, Version version) {
-  const KeyRange& range = segment->get_range();
-  const std::size_t byte_count = segment->get_allocated_bytes();
+void ScanCache::insert_segment(Slot slot) {
+  const KeyRange& range = slot.segment->get_range();
+  const std::size_t byte_count = slot.segment->get_allocated_bytes();
   Slots removed;
   const std::scoped_lock lock(mutex_);
-  if (version != version_ || byte_count > capacity_bytes_) return;
+  if (slot.first_version != version_ || byte_count > capacity_bytes_) return;
   // A concurrent scan may have copied part of the range.
   const auto next = slots_by_key_.upper_bound(range.begin);
   if (next != slots_by_key_.end() && range.is_below_end(next->first)) return;
@@ -245,7 +288,7 @@ void ScanCache::insert_segment(std::shared_ptr<const Segment> segment, Version v
     return;
   }
   while (get_byte_count() + byte_count > capacity_bytes_) remove_slot(slots_.begin(), removed);
-  slots_.push_back({std::move(segment), version, version});
+  slots_.push_back(std::move(slot));
   slots_by_key_.emplace(range.begin, std::prev(slots_.end()));
   byte_count_ += byte_count;
 }

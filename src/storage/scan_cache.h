@@ -39,10 +39,10 @@ class ScanCache {
   Status visit_range(const Request& request, const Visitor& visitor);
 
   // Call after the engine has written `batch` and before its new state is read. Drops the segments
-  // that `batch` changes, and those that no scan has read since the previous call. Returns the
-  // version of the new state.
-  Version invalidate_batch(const EngineBatch& batch);
-  // Likewise after the engine was replaced.
+  // that no scan has read since the previous call, and replaces those that `batch` changes. Returns
+  // the version of the new state.
+  Version apply_batch(const EngineBatch& batch);
+  // Drops every segment, after the engine was replaced.
   Version invalidate_all();
 
   std::uint64_t get_byte_count() const { return byte_count_.load(std::memory_order_relaxed); }
@@ -67,7 +67,8 @@ class ScanCache {
   Lookup find_segment(std::string_view key, Version version);
   // Returns whether a scan should copy its next segment.
   bool admit_segment(Version version);
-  void insert_segment(std::shared_ptr<const Segment> segment, Version version);
+  // Does nothing unless slot.first_version is current.
+  void insert_segment(Slot slot);
   // Requires mutex_. The caller destroys `removed` after it has released the mutex.
   void remove_slot(Slots::iterator slot, Slots& removed);
 

@@ -39,9 +39,9 @@ Result<ScanCache::Version> write_layer(Engine& engine, ScanCache& scan_cache, co
   EngineBatch batch = layer.to_engine_batch();
   batch.is_paced = &is_paced;
   const std::string metadata = encode_metadata(position);
-  batch.entries.insert(batch.entries.begin(), {{}, &metadata});
+  batch.entries.insert(batch.entries.begin(), {{}, metadata});
   RETURN_IF_ERROR(engine.write(batch));
-  return scan_cache.invalidate_batch(batch);
+  return scan_cache.apply_batch(batch);
 }
 
 }  // namespace
@@ -98,6 +98,14 @@ void Store::apply(WriteBatch batch, const AppliedPosition& position) {
       write_back_deadline_ =
           std::min(write_back_deadline_, runtime_.get_deadline_after(options_.range_removal_delay));
       write_back_due_.notify_all();
+      continue;
+    }
+    if (const auto* run = std::get_if<std::shared_ptr<const SortedRun>>(&mutation)) {
+      for (std::size_t index = 0; index < (*run)->size(); ++index) {
+        cache_.invalidate_key((**run)[index].key);
+      }
+      replay_bytes_ += (*run)->get_allocated_bytes();
+      state_.active_.put_run(*run);
       continue;
     }
     auto& [key, value, cache_policy] = std::get<WriteBatch::KeyMutation>(mutation);

@@ -82,6 +82,20 @@ class ModelChecker {
   }
   KeyRange draw_range() { return {draw_key(), draw_key()}; }
 
+  // Also puts the run's entries in `model`.
+  Value draw_run(Model& model) {
+    Model entries;
+    for (std::uint64_t count = 1 + random_() % 12; count > 0; --count) {
+      entries[draw_key()] = std::to_string(random_());
+    }
+    std::string bytes;
+    for (const auto& [key, value] : entries) {
+      SortedRun::append_entry(bytes, {key, value});
+      model[key] = value;
+    }
+    return make_value(std::move(bytes));
+  }
+
   void apply_random_batch(Store& store) {
     Model model = get_model();
     WriteBatch batch;
@@ -92,6 +106,8 @@ class ModelChecker {
         const KeyRange range = draw_range();
         std::erase_if(model, [&](const auto& entry) { return range.contains(entry.first); });
         batch.remove_range(range);
+      } else if (choice > 33) {
+        batch.put_run(draw_run(model));
       } else if (choice < 8) {
         model.erase(key);
         batch.remove(key);
@@ -285,7 +301,7 @@ TEST(StoreTest, RefusesAnUnknownFormatVersion) {
   const auto engine = *factory("/data/engine-1", 0);
   std::string metadata = encode_metadata({});
   metadata[0] = 99;
-  ASSERT_TRUE(engine->write({.entries = {{"", &metadata}}}).ok());
+  ASSERT_TRUE(engine->write({.entries = {{"", metadata}}}).ok());
   EXPECT_EQ(Store::open(runtime, "/data", factory).error().code, ErrorCode::unsupported_format);
 }
 

@@ -1,11 +1,13 @@
 #pragma once
 
 #include <cstdint>
+#include <memory>
 #include <string>
 #include <utility>
 #include <variant>
 #include <vector>
 
+#include "storage/sorted_run.h"
 #include "storage/types.h"
 
 namespace waybill::storage {
@@ -19,7 +21,7 @@ class WriteBatch {
     Value value;
     CachePolicy cache_policy = CachePolicy::keep;
   };
-  using Mutation = std::variant<KeyMutation, KeyRange>;
+  using Mutation = std::variant<KeyMutation, KeyRange, std::shared_ptr<const SortedRun>>;
 
   // A null `value` removes the key.
   void put(std::string key, Value value, CachePolicy policy = CachePolicy::keep) {
@@ -32,6 +34,12 @@ class WriteBatch {
   // Costs the same for any number of keys, but slows later scans slightly until compaction, so it
   // is not for every request. Requires a non-empty range.end.
   void remove_range(KeyRange range) { mutations_.emplace_back(std::move(range)); }
+
+  // Puts every entry of a SortedRun with CachePolicy::bypass, at a fraction of the time and memory.
+  // Requires SortedRun::is_well_formed(*bytes).
+  void put_run(Value bytes) {
+    mutations_.emplace_back(std::make_shared<const SortedRun>(std::move(bytes)));
+  }
 
   bool is_empty() const { return mutations_.empty(); }
   std::vector<Mutation>& get_mutations() { return mutations_; }

@@ -123,11 +123,12 @@ export class Connection {
   }
 
   /**
-   * Returns the documents of a small collection as a BSON array, in the order of `_id`.
+   * Returns the documents of a small collection as a BSON array, by default in the order of `_id`.
    * @param {string} name
+   * @param {import('mongodb').Document} [order] Fields of the find command.
    */
-  async readCollection(name) {
-    const reply = await this.#sendCommand({ find: name, sort: { _id: 1 } });
+  async readCollection(name, order = { sort: { _id: 1 } }) {
+    const reply = await this.#sendCommand({ find: name, ...order });
     const start = reply.indexOf('firstBatch');
     if (start < 0)
       throw new Error(`cannot read ${name}: ${JSON.stringify(BSON.deserialize(reply))}`);

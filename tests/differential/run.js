@@ -1,34 +1,10 @@
-// Sends the same generated commands to Waybill and to MongoDB and prints every difference.
+// Sends the same generated commands to Waybill and to MongoDB and prints every undocumented
+// difference.
 // Usage: node tests/differential/run.js [--commands 1000000] [--seed 1] [--concurrency 8]
-import { mkdtemp, rm } from 'node:fs/promises';
-import os from 'node:os';
-import path from 'node:path';
 import { parseArgs } from 'node:util';
-import { MongoClient } from 'mongodb';
 import { startCluster } from '../harness/cluster.js';
-import { reservePorts } from '../harness/ports.js';
-import { getPeerProgram, startProcess } from '../harness/process.js';
+import { startReference } from './reference.js';
 import { commandsPerScenario, Scenario } from './scenario.js';
-
-/** Starts a standalone mongod: its answers do not depend on how data is divided among shards. */
-async function startReference() {
-  const directory = await mkdtemp(path.join(os.tmpdir(), 'waybill-reference-'));
-  const { basePort: port, release } = await reservePorts(1);
-  const { child, result } = startProcess(getPeerProgram('mongodb', 'mongod'), [
-    ...['--port', port, '--bind_ip', '127.0.0.1', '--nounixsocket', '--quiet'],
-    ...['--dbpath', directory, '--logpath', '/dev/null', '--logappend'],
-    ...['--wiredTigerCacheSizeGB', 0.5],
-  ]);
-  const client = new MongoClient(`mongodb://127.0.0.1:${port}/`);
-  const stop = async () => {
-    await client.close();
-    child.kill('SIGKILL');
-    await result;
-    await rm(directory, { recursive: true, force: true });
-    release();
-  };
-  return { port, client, stop };
-}
 
 const { values: options } = parseArgs({
   options: {
@@ -39,7 +15,9 @@ const { values: options } = parseArgs({
 });
 const firstSeed = Number(options.seed);
 const endSeed = firstSeed + Math.ceil(Number(options.commands) / commandsPerScenario);
-const totals = { commands: 0, successful_commands: 0, differences: 0 };
+/** @type {Record<string, number>} Occurrences of documented differences, by name. */
+const documented = {};
+const totals = { commands: 0, successful_commands: 0, differences: 0, documented };
 
 const cluster = await startCluster({ shards: 2, routers: 1 });
 const reference = await startReference();
@@ -55,6 +33,7 @@ try {
       totals.commands += commandsPerScenario;
       totals.successful_commands += scenario.successCount;
       totals.differences += scenario.differences.length;
+      for (const name of scenario.documentedNames) documented[name] = (documented[name] ?? 0) + 1;
       if (totals.commands % 50_000 === 0) console.error(JSON.stringify(totals));
     }
   };

@@ -4,6 +4,7 @@ import { createShardedCollection } from '../harness/sharding.js';
 import { generateCommand, generateIndex, generateInsert } from './commands.js';
 import { describeDifference, formatValue, hasError, hasUpserted } from './comparison.js';
 import { Connection, decodeValue, splitElements } from './connection.js';
+import { avoidPlannerFailure, recognizeDifference } from './documented_differences.js';
 import { Random } from './random.js';
 
 /** @typedef {import('mongodb').Document} Document */
@@ -57,6 +58,8 @@ function makeReferenceRequest(request) {
 export class Scenario {
   /** @type {string[]} */
   differences = [];
+  /** @type {string[]} One name for each occurrence of a documented difference. */
+  documentedNames = [];
   /** How many commands MongoDB answered without an error. */
   successCount = 0;
   /** @type {Buffer} The reference's documents after the last write, as a BSON array. */
@@ -92,58 +95,110 @@ export class Scenario {
         if (step % 100 === 0) command = generateInsert(random, 30);
         if (step % 100 === 2 && this.seed % 2 === 0)
           command = generateIndex(random, Object.keys(key ?? {}));
-        await this.#checkCommand(step, command);
+        await this.checkCommand(step, command);
       }
       await Promise.all(
         [this.subject, this.reference].map((server) => server.runCommand({ drop: this.name })),
       );
     } finally {
-      await Promise.all([this.subject.close(), this.reference.close()]);
+      await this.close();
     }
+  }
+
+  async close() {
+    await Promise.all([this.subject.close(), this.reference.close()]);
+  }
+
+  /** @param {Document} request */
+  #runReference = async (request) => {
+    const reply = await this.reference.runCommand(makeReferenceRequest(request));
+    const alternative = avoidPlannerFailure(request, reply);
+    if (!alternative) return reply;
+    this.documentedNames.push('planner_failure');
+    return this.reference.runCommand(makeReferenceRequest(alternative));
+  };
+
+  /**
+   * Repeats a write on MongoDB from `oldState`, stored in Waybill's order. Leaves both servers with
+   * the state that they had.
+   * @param {Document} request
+   * @param {{oldState: Buffer, actualState: Buffer, expectedState: Buffer}} states
+   */
+  async #replayInKeyOrder(request, { oldState, actualState, expectedState }) {
+    await this.subject.replaceDocuments(this.name, oldState);
+    const orderedState = await this.subject.readCollection(this.name, { hint: { $natural: 1 } });
+    await this.reference.replaceDocuments(this.name, orderedState);
+    const reply = await this.#runReference(request);
+    const hasSameState = actualState.equals(await this.reference.readCollection(this.name));
+    await this.subject.replaceDocuments(this.name, actualState);
+    await this.reference.replaceDocuments(this.name, expectedState);
+    return { reply, hasSameState };
   }
 
   /**
    * @param {number} step
+   * @param {Document} request
+   * @param {string} difference
+   */
+  #recordDifference(step, request, difference) {
+    const text = formatValue(decodeValue(3, Buffer.from(BSON.serialize(request))));
+    this.differences.push(`seed ${this.seed} step ${step}: ${text}\n${difference}`);
+  }
+
+  /**
+   * Returns true if the replies agree, and otherwise records their difference.
+   * @param {number} step
+   * @param {Omit<import('./documented_differences.js').Mismatch, 'runReference'>} replies
+   */
+  async #compareReplies(step, replies) {
+    const difference = describeDifference(replies.actual, replies.expected, replies.tolerances);
+    if (difference === null) return true;
+    const name = await recognizeDifference({ ...replies, runReference: this.#runReference });
+    if (name) this.documentedNames.push(name);
+    else this.#recordDifference(step, replies.request, difference);
+    return false;
+  }
+
+  /**
+   * Runs one command on both servers and records any difference.
+   * @param {number} step
    * @param {TestCommand} command
    */
-  async #checkCommand(step, { name, fields, ...tolerances }) {
+  async checkCommand(step, { name, fields, ...tolerances }) {
     const request = { [name]: this.name, ...fields };
     const [actual, expected] = await Promise.all([
       this.subject.runCommand(request),
-      this.reference.runCommand(makeReferenceRequest(request)),
+      this.#runReference(request),
     ]);
     if (!hasError(expected)) this.successCount++;
-    /** @param {string | null} difference */
-    const recordDifference = (difference) => {
-      if (difference === null) return;
-      const text = formatValue(decodeValue(3, Buffer.from(BSON.serialize(request))));
-      this.differences.push(`seed ${this.seed} step ${step}: ${text}\n${difference}`);
-    };
-    if (!tolerances.isWrite)
-      return recordDifference(describeDifference(actual, expected, tolerances));
+    if (!tolerances.isWrite) {
+      await this.#compareReplies(step, { request, actual, expected, tolerances });
+      return;
+    }
+    const oldState = this.#state;
     const [actualState, expectedState] = await Promise.all(
       [this.subject, this.reference].map((server) => server.readCollection(this.name)),
     );
+    this.#state = expectedState;
     const ignoresModifiedCount = hasCountedUnchangedDocuments(
       [actual, expected],
-      this.#state,
+      oldState,
       expectedState,
     );
-    this.#state = expectedState;
-    const replyDifference = describeDifference(actual, expected, {
-      ...tolerances,
-      ignoresModifiedCount,
+    if (ignoresModifiedCount) this.documentedNames.push('unchanged_document_counted');
+    const haveEqualReplies = await this.#compareReplies(step, {
+      ...{ request, actual, expected, tolerances: { ...tolerances, ignoresModifiedCount } },
+      replayInKeyOrder: () =>
+        this.#replayInKeyOrder(request, { oldState, actualState, expectedState }),
     });
-    recordDifference(replyDifference);
     if (actualState.equals(expectedState)) return;
-    if (replyDifference === null && !(tolerances.isMultiWrite && hasError(expected))) {
+    if (haveEqualReplies && !(tolerances.isMultiWrite && hasError(expected))) {
       const [left, right] = [actualState, expectedState].map(
         (array) => new Map([['documents', decodeValue(4, array)]]),
       );
-      const stateDifference = describeDifference(left, right, {
-        sortsFields: hasUpserted(expected),
-      });
-      recordDifference(stateDifference && `afterwards\n${stateDifference}`);
+      const difference = describeDifference(left, right, { sortsFields: hasUpserted(expected) });
+      if (difference === null) this.documentedNames.push('upsert_field_order');
+      else this.#recordDifference(step, request, `afterwards\n${difference}`);
     }
     await this.subject.replaceDocuments(this.name, expectedState);
   }

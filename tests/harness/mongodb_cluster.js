@@ -31,6 +31,8 @@ async function runAdminCommand(port, command) {
 export class MongodbCluster extends TemporaryCluster {
   /** @type {number[]} */
   #pids = [];
+  /** @type {(() => void)[]} Each starts one node. */
+  #starters = [];
 
   /** @param {import('./cluster.js').ClusterOptions & MongodbOptions} options */
   constructor(options) {
@@ -52,12 +54,16 @@ export class MongodbCluster extends TemporaryCluster {
       '--setParameter=diagnosticDataCollectionEnabled=false',
       `--setParameter=enableTestCommands=${Number(this.mongodbOptions.testCommands)}`,
     ];
-    const { child } = startProcess(
-      getPeerProgram('mongodb', program),
-      [...commonArguments, ...argumentList],
-      { cpus: this.options.cpus },
-    );
-    if (child.pid) this.#pids.push(child.pid);
+    const startNode = () => {
+      const { child } = startProcess(
+        getPeerProgram('mongodb', program),
+        [...commonArguments, ...argumentList],
+        { cpus: this.options.cpus },
+      );
+      if (child.pid) this.#pids.push(child.pid);
+    };
+    this.#starters.push(startNode);
+    startNode();
   }
 
   /**
@@ -109,6 +115,23 @@ export class MongodbCluster extends TemporaryCluster {
     await Promise.all(ports.map((port) => runAdminCommand(port, { ping: 1 })));
     for (const shardSet of shardSets) await runAdminCommand(ports[0], { addShard: shardSet });
     this.uri = `mongodb://${ports.map((port) => `127.0.0.1:${port}`)}/`;
+  }
+
+  /** Kills every node and starts it again on its data. */
+  async restart() {
+    await killProcesses(this.#pids.splice(0));
+    for (const startNode of this.#starters) startNode();
+    await this.runOnShardMembers({ ping: 1 });
+    await runAdminCommand(this.basePort, { ping: 1 });
+  }
+
+  /** @param {import('mongodb').Document} command For the admin database. */
+  async runOnShardMembers(command) {
+    const { shards, routers } = this.options;
+    const ports = Array.from({ length: 3 * shards }, (_, index) => index)
+      .filter((index) => index % 3 < this.mongodbOptions.members)
+      .map((index) => this.basePort + routers + 3 + index);
+    await Promise.all(ports.map((port) => runAdminCommand(port, command)));
   }
 
   /**

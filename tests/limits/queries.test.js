@@ -53,6 +53,27 @@ test('limits the steps and the values of an expression', async () => {
   await assert.rejects(evaluate({ $range: [0, 2e9] }), { code: 146 });
 });
 
+test('limits the work of all expressions on one document together', async () => {
+  const texts = Array(2000).fill('x'.repeat(14));
+  const parcels = await createCollection('together', [{ _id: 1, texts, text: 'x'.repeat(1e6) }]);
+  const slow = makeSlowExpression(900);
+  const constant = { $size: { $range: [0, 1_000_000] } };
+  for (const update of [
+    [{ $set: makeFields(200, slow) }],
+    makeList(200, () => ({ $set: { a: slow } })),
+    [{ $set: makeFields(200, constant) }],
+    [{ $set: { a: repeat(100_000, 0, { $strLenCP: '$text' }) } }],
+    [{ $set: { a: repeat(100_000, 1e6, { $size: { $range: [0, '$$value'] } }) } }],
+  ]) {
+    await assert.rejects(parcels.updateOne({ _id: 1 }, update), { code: 96 });
+  }
+  const filter = { _id: 1, $nor: Array(200).fill({ $expr: slow }) };
+  await assert.rejects(parcels.findOne(filter), { code: 96 });
+  const projection = makeFields(200, slow);
+  await assert.rejects(parcels.findOne({ _id: 1 }, { projection }), { code: 96 });
+  await assert.rejects(parcels.findOne({ _id: 1, texts: /(x+)+[yz]/ }), { code: 51156 });
+});
+
 test('slow expressions on many documents do not block a primary', async () => {
   const count = 256;
   const ids = makeList(count, (index) => index);

@@ -6,6 +6,7 @@
 #include "query/aggregation/transformation.h"
 #include "query/expression/expression.h"
 #include "query/matcher.h"
+#include "query/work_budget.h"
 
 namespace waybill::query {
 namespace {
@@ -98,6 +99,9 @@ struct UnwindOptions {
   bool preserves_empty = false;
 };
 
+// Each result adds this to the work limit of the document that it came from.
+constexpr std::int64_t steps_per_unwound_document = 64;
+
 class UnwindStage final : public Stage {
  public:
   explicit UnwindStage(UnwindOptions options) : options_(std::move(options)) {}
@@ -125,6 +129,7 @@ class UnwindStage final : public Stage {
     const std::uint64_t byte_limit = get_unwound_bytes() + max_unwound_bytes;
     for (const Field& element : value.as_document()) {
       const std::string unwound = replace_value(document, options_.path, element.value);
+      WorkBudget::get_remaining().expression_steps += steps_per_unwound_document;
       RETURN_IF_ERROR(emit_with_index(DocumentView(unwound), Value::make_int64(index++)));
       unwound_bytes_ += std::max(unwound.size(), min_unwound_document_bytes);
       if (get_unwound_bytes() > byte_limit) {

@@ -22,6 +22,8 @@ std::vector<ValueView> get_elements(ValueView array) {
 
 ValueSet get_element_set(ValueView array) {
   const std::vector<ValueView> elements = get_elements(array);
+  // An insertion into a tree takes about as long as four operators.
+  WorkBudget::get_remaining().expression_steps -= 4 * std::ssize(elements);
   return {elements.begin(), elements.end()};
 }
 

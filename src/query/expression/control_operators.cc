@@ -126,8 +126,6 @@ Result<Value> evaluate_reduce(const Expression& call, Scope& scope) {
   ASSIGN_OR_RETURN(Value value, evaluate_value(call.children[1], scope));
   for (const Field& element : input.view().as_document()) {
     ASSIGN_OR_RETURN(value, evaluate_body(call, scope, std::array{value.view(), element.value}));
-    // Each iteration can copy the accumulated value, so its size counts as work.
-    scope.step_count += value.view().payload().size() / kibibyte;
   }
   return value;
 }

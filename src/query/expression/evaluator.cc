@@ -55,6 +55,7 @@ Result<Value> evaluate_call(const Expression& call, Scope& scope) {
     ASSIGN_OR_RETURN(values.emplace_back(), evaluate_view(child, scope, child_storage));
     stored_bytes += child_storage.view().payload().size();
     RETURN_IF_ERROR(check_value_size(stored_bytes));
+    WorkBudget::charge_bytes(values.back().payload().size());
   }
   return call.definition->compute(Arguments(call, values));
 }
@@ -62,9 +63,10 @@ Result<Value> evaluate_call(const Expression& call, Scope& scope) {
 }  // namespace
 
 Result<ValueView> evaluate_view(const Expression& expression, Scope& scope, Value& storage) {
-  if (++scope.step_count > max_evaluation_steps) {
-    return make_error(ErrorCode::operation_failed, "an expression exceeded the limit of {} steps",
-                      max_evaluation_steps);
+  if (--WorkBudget::get_remaining().expression_steps < 0) {
+    return make_error(ErrorCode::operation_failed,
+                      "expressions exceeded the limit of {} steps for one document",
+                      WorkBudget::max_expression_steps);
   }
   switch (expression.kind) {
     case Kind::constant:
@@ -83,6 +85,9 @@ Result<ValueView> evaluate_view(const Expression& expression, Scope& scope, Valu
       ASSIGN_OR_RETURN(storage, expression.kind == Kind::call
                                     ? evaluate_call(expression, scope)
                                     : evaluate_container(expression, scope));
+      // Building an array takes several times as long as reading one.
+      WorkBudget::charge_bytes(storage.view().payload().size() *
+                               (storage.view().is_array() ? 4 : 1));
       return storage.view();
   }
 }
@@ -90,8 +95,9 @@ Result<ValueView> evaluate_view(const Expression& expression, Scope& scope, Valu
 Result<Value> evaluate_value(const Expression& expression, Scope& scope) {
   Value storage;
   ASSIGN_OR_RETURN(const ValueView value, evaluate_view(expression, scope, storage));
-  if (value.payload().data() != storage.view().payload().data()) return Value(value);
-  return storage;
+  if (value.payload().data() == storage.view().payload().data()) return storage;
+  WorkBudget::charge_bytes(value.payload().size());
+  return Value(value);
 }
 
 Result<ValueView> evaluate_expression(const Expression& expression, DocumentView document,

@@ -3,6 +3,7 @@
 
 #include "document/path.h"
 #include "query/expression/operator.h"
+#include "query/work_budget.h"
 
 namespace waybill::query {
 namespace {
@@ -97,6 +98,8 @@ class ExpressionParser {
       ASSIGN_OR_RETURN(Value value, evaluate_value(expression, scope));
       command_variables_.emplace_back(name, std::move(value));
     }
+    context_.random_count = std::max(context_.random_count, variable_random_count_);
+    random_count_ = &context_.random_count;
     return {};
   }
 
@@ -178,7 +181,7 @@ class ExpressionParser {
         return make_error(ErrorCode{3040501}, "$rand does not accept arguments");
       }
       return Expression{.kind = Kind::random,
-                        .random_state = context_.random_seed + ++random_count_};
+                        .random_state = context_.random_seed + ++*random_count_};
     }
     Expression call{.kind = Kind::call, .definition = find_operator(name)};
     if (call.definition == nullptr) {
@@ -255,7 +258,9 @@ class ExpressionParser {
   const QueryContext& context_;
   std::vector<std::pair<std::string_view, Value>> command_variables_;
   std::vector<std::string_view> bound_names_;
-  std::uint64_t random_count_ = 0;
+  // A `let` variable counts separately, so that it has one value in every expression.
+  std::uint64_t variable_random_count_ = 0;
+  std::uint64_t* random_count_ = &variable_random_count_;
   bool reads_document_ = false;
 };
 
@@ -277,12 +282,14 @@ std::span<const Operator> list_operators() {
 }
 
 Result<Expression> parse_expression(ValueView specification, const QueryContext& context) {
+  const WorkBudget budget;
   ExpressionParser parser(context);
   RETURN_IF_ERROR(parser.evaluate_command_variables());
   return parser.parse(specification);
 }
 
 Status validate_variables(const QueryContext& context) {
+  const WorkBudget budget;
   return ExpressionParser(context).evaluate_command_variables();
 }
 

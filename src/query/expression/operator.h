@@ -10,21 +10,19 @@
 
 #include "document/builder.h"
 #include "query/expression/expression.h"
+#include "query/work_budget.h"
 
 namespace waybill::query {
 
 // The largest value that an expression may build.
 inline constexpr std::size_t max_value_bytes = 64 * mebibyte;
-// The most operators that one evaluation may call, counting each iteration of $map and its kind.
-// A write evaluates on the loop thread, so this many must take far less than an election timeout.
-inline constexpr std::size_t max_evaluation_steps = 1'000'000;
 
 // The state of one evaluation.
 struct Scope {
   DocumentView document;
   // The values of the enclosing variables, outermost first.
   absl::InlinedVector<ValueView, 4> variables;
-  std::size_t step_count = 0;
+  WorkBudget budget;
 };
 
 // Returns a view into the scope's values, into `expression` or into `storage`.

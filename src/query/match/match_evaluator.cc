@@ -6,6 +6,7 @@
 #include "document/path.h"
 #include "query/arithmetic.h"
 #include "query/match/match_node.h"
+#include "query/work_budget.h"
 
 namespace waybill::query {
 namespace {
@@ -89,10 +90,12 @@ bool MatchEvaluator::match_fields(const MatchNode& node, DocumentView document) 
 }
 
 Result<bool> MatchEvaluator::match_document(const MatchNode& node, DocumentView document) {
+  const WorkBudget budget;
   return take_result(match_fields(node, document));
 }
 
 Result<bool> MatchEvaluator::match_field_value(const MatchNode& node, ValueView value) {
+  const WorkBudget budget;
   return take_result(match_tree(node, [&](const MatchNode& leaf) {
     return match_path(leaf, value, std::nullopt, std::nullopt);
   }));

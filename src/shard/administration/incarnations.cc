@@ -2,7 +2,7 @@
 
 #include "shard/ownership/catalog_changes.h"
 #include "shard/sessions/session_records.h"
-#include "shard/state/range_reader.h"
+#include "storage/range_reader.h"
 
 namespace waybill::shard {
 namespace {
@@ -85,7 +85,7 @@ Task<Result<messages::ReadMarksReply>> read_marks(ShardContext& context,
   CO_RETURN_IF_ERROR(check_dropped(context.catalog, incarnation));
   storage::KeyRange range = make_incarnation_range(mark_tag, incarnation);
   range.begin.append(request.resume_key());
-  RangeReader reader(context.store, std::move(range), context.options.mark_chunk_count);
+  storage::RangeReader reader(context.store, std::move(range), context.options.mark_chunk_count);
   const std::int64_t logged_time_ms = context.catalog.get_logged_time_ms();
   CO_ASSIGN_OR_RETURN(const std::vector<storage::KeyValue> entries, co_await reader.read_chunk());
 

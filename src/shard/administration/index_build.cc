@@ -4,6 +4,7 @@
 #include "shard/administration/schema_changes.h"
 #include "shard/execution/document_writer.h"
 #include "shard/execution/match_batch.h"
+#include "shard/index/entry_sorter.h"
 #include "shard/ownership/catalog_changes.h"
 
 namespace waybill::shard {
@@ -26,61 +27,67 @@ std::vector<Index> get_building_indexes(const Collection& collection) {
   return indexes;
 }
 
-// Computes the entries of scanned documents during the scan, so that the loop only stages them.
+// Computes and sorts the entries of scanned documents on a background thread, so that the loop only
+// copies them to the log and each member applies them in bulk.
 class EntryCollector {
  public:
   EntryCollector(const Schema& schema, std::span<const Index> indexes, std::size_t max_bytes)
       : schema_(schema), indexes_(indexes), max_bytes_(max_bytes) {}
 
-  // Returns false and adds nothing if the document needs the checks of stage_index_entries, or if
-  // the entries have reached `max_bytes`.
+  bool empty() const { return sorter_.empty(); }
+  bool is_full() const { return !empty() && sorter_.get_byte_count() >= max_bytes_; }
+
+  // Returns false if the document needs the checks of stage_index_entries, or if is_full().
   bool add_document(std::string_view key, std::string_view document) {
-    if (byte_count_ >= max_bytes_) return false;
-    const std::size_t old_count = entries_.size();
+    if (is_full()) return false;
+    index_keys_.clear();
+    std::size_t entry_count = 0;
     for (const Index& index : indexes_) {
-      const Result<std::vector<std::string>> index_keys =
-          index.get_keys(document::DocumentView(document));
-      if (index.is_unique() || !index_keys.ok() ||
-          entries_.size() - old_count + index_keys->size() > max_entries_per_document) {
-        entries_.resize(old_count);
-        return false;
-      }
-      for (const std::string& index_key : *index_keys) {
-        entries_.push_back({make_index_entry_key(schema_, index, {index_key, key}), key.size()});
-        byte_count_ += entries_.back().key.size();
+      if (index.is_unique()) return false;
+      Result<std::vector<std::string>> keys = index.get_keys(document::DocumentView(document));
+      if (!keys.ok() || (entry_count += keys->size()) > max_entries_per_document) return false;
+      index_keys_.push_back(*std::move(keys));
+    }
+    const std::string value = make_index_entry_value(key.size());
+    for (std::size_t position = 0; position < indexes_.size(); ++position) {
+      for (const std::string& index_key : index_keys_[position]) {
+        sorter_.add_entry(
+            {make_index_entry_key(schema_, indexes_[position], {index_key, key}), value});
       }
     }
     return true;
   }
 
-  // Stages and forgets the entries of the documents that have not changed since `batch` was read.
-  void stage_entries(Transaction& transaction, const MatchBatch& batch) {
-    storage::Value value;
-    std::size_t value_key_size = 0;
-    for (auto& [key, document_key_size] : entries_) {
-      if (batch.is_changed(std::string_view(key).substr(key.size() - document_key_size))) continue;
-      if (std::exchange(value_key_size, document_key_size) != document_key_size) {
-        value = make_index_entry_value(document_key_size);
-      }
-      transaction.put(std::move(key), value, MutationKind::put_uncached);
+  void sort_entries() { sorter_.sort_entries(); }
+
+  // Stages and forgets the least entries. Omits those of documents that have changed since `batch`
+  // was read.
+  void stage_run(Transaction& transaction, const MatchBatch& batch) {
+    const std::size_t slice_bytes = transaction.get_context().options.slice_bytes;
+    std::string run;
+    run.reserve(slice_bytes + kibibyte);
+    for (std::size_t byte_count = 0; !empty() && byte_count < slice_bytes;) {
+      const EntrySorter::Entry entry = sorter_.take_entry();
+      byte_count += storage::SortedRun::get_encoded_size(entry);
+      if (batch.is_changed(parse_index_entry(entry.key, entry.value).document_key)) continue;
+      storage::SortedRun::append_entry(run, entry);
     }
-    entries_.clear();
-    byte_count_ = 0;
+    if (run.empty()) return;
+    if (run.size() < slice_bytes) run.shrink_to_fit();
+    std::string first_key(storage::SortedRun::load_entry(run.data()).key);
+    transaction.put(std::move(first_key), std::move(run), MutationKind::put_run);
   }
 
  private:
-  struct Entry {
-    std::string key;
-    std::size_t document_key_size = 0;
-  };
   // So many entries cannot exceed the limit on the bytes of a document's entries.
   static constexpr std::size_t max_entries_per_document = 256;
 
   const Schema& schema_;
   std::span<const Index> indexes_;
   std::size_t max_bytes_;
-  std::vector<Entry> entries_;
-  std::size_t byte_count_ = 0;
+  // Of the current document, for each index.
+  std::vector<std::vector<std::string>> index_keys_;
+  EntrySorter sorter_;
 };
 
 class IndexBuild {
@@ -99,25 +106,56 @@ class IndexBuild {
 
     DocumentCursor cursor(collection->schema, collection->owned.get_intervals());
     cursor.bypass_scan_cache();
+    if (!collection->record.index_build_position().empty()) {
+      WAYBILL_PROBE(context_.runtime, "shard_index_build_resumed");
+      cursor.set_position(collection->record.index_build_position());
+    }
     const std::vector<Index> indexes = get_building_indexes(*collection);
-    EntryCollector collector(*cursor.get_schema(), indexes, context_.options.slice_bytes);
+    EntryCollector collector(*cursor.get_schema(), indexes, context_.options.index_sort_bytes);
     const MatchBatch::Consumer consume = std::bind_front(&EntryCollector::add_document, &collector);
+    const Transaction::Step checkpoint = [&] { return stage_position(cursor.get_position()); };
+    std::uint64_t checkpoint_count = 0;
     while (!cursor.is_complete()) {
-      MatchBatch batch(consume);
-      CO_RETURN_IF_ERROR(co_await batch.read_batch(
-          context_, cursor, context_.options.index_build_documents, no_deadline));
-      const Transaction::Step fill = [&] { return stage_entries(indexes, batch, collector); };
-      for (next_key_.emplace(); next_key_;) {
-        // The previous entry has been committing during the read.
-        CO_RETURN_IF_ERROR(co_await transaction_.wait_for_commit());
-        CO_RETURN_IF_ERROR(co_await transaction_.run_step(fill));
+      const std::uint64_t document_count = cursor.get_examined_document_count();
+      if (document_count >= checkpoint_count + context_.options.index_checkpoint_documents) {
+        CO_RETURN_IF_ERROR(co_await transaction_.run_step(checkpoint));
+        checkpoint_count = document_count;
       }
+      MatchBatch batch(consume);
+      CO_RETURN_IF_ERROR(co_await read_batch(cursor, batch, collector));
+      CO_RETURN_IF_ERROR(co_await log_batch(indexes, batch, collector));
     }
     const Transaction::Step finish = [this] { return stage_completion(); };
     co_return co_await transaction_.commit_step(finish);
   }
 
  private:
+  Task<Status> read_batch(DocumentCursor& cursor, MatchBatch& batch, EntryCollector& collector) {
+    const Options& options = context_.options;
+    CO_RETURN_IF_ERROR(
+        co_await batch.read_batch(context_, cursor, options.index_build_documents, no_deadline));
+    while (!cursor.is_complete() && !collector.is_full() &&
+           batch.retains_less_than(options.index_build_documents, options.scan_batch_bytes)) {
+      // A batch of cached documents does not suspend.
+      co_await yield(context_.runtime);
+      CO_RETURN_IF_ERROR(co_await batch.extend_batch(context_, options.index_build_documents));
+    }
+    const auto sort = [&] { collector.sort_entries(); };
+    if (!collector.empty()) co_await run_in_background(context_.runtime, Lane::bulk, sort);
+    co_return Status();
+  }
+
+  // The documents that the runs omit come last, so that each has its latest entries afterwards.
+  Task<Status> log_batch(std::span<const Index> indexes, const MatchBatch& batch,
+                         EntryCollector& collector) {
+    const Transaction::Step fill = [&] { return stage_entries(indexes, batch, collector); };
+    for (next_key_.emplace(); next_key_;) {
+      CO_RETURN_IF_ERROR(co_await transaction_.wait_for_commit());
+      CO_RETURN_IF_ERROR(co_await transaction_.run_step(fill));
+    }
+    co_return Status();
+  }
+
   // Fails if the collection is gone or has a newer list of indexes.
   Result<const Collection*> find_collection() const {
     const Collection* collection = context_.catalog.find_collection(incarnation_);
@@ -138,6 +176,7 @@ class IndexBuild {
     CollectionRecord record = collection->record;
     *record.mutable_metadata() = metadata_;
     record.clear_building_index_ids();
+    record.clear_index_build_position();
     for (const Index& index : schema->indexes.get_indexes()) {
       const std::uint64_t id = index.get_id();
       if (!contains_index(old_schema, id) || is_building(collection->record, id)) {
@@ -159,8 +198,11 @@ class IndexBuild {
                        EntryCollector& collector) {
     ASSIGN_OR_RETURN(const Collection* collection, find_collection());
     const Schema& schema = *collection->schema;
+    if (!collector.empty()) {
+      collector.stage_run(transaction_, batch);
+      return {};
+    }
     ASSIGN_OR_RETURN(const MatchBatch::Matches documents, batch.get_latest_matches());
-    collector.stage_entries(transaction_, batch);
     const auto stage_document = [&](const auto& match) {
       const auto& [key, document] = match;
       return stage_index_entries(transaction_, schema, indexes, {key, nullptr, document},
@@ -172,10 +214,19 @@ class IndexBuild {
     return {};
   }
 
+  Status stage_position(const std::string& position) {
+    ASSIGN_OR_RETURN(const Collection* collection, find_collection());
+    CollectionRecord record = collection->record;
+    record.set_index_build_position(position);
+    stage_collection(transaction_, incarnation_, record);
+    return {};
+  }
+
   Status stage_completion() {
     ASSIGN_OR_RETURN(const Collection* collection, find_collection());
     CollectionRecord record = collection->record;
     record.clear_building_index_ids();
+    record.clear_index_build_position();
     stage_collection(transaction_, incarnation_, record);
     return {};
   }

@@ -2,7 +2,7 @@
 #include "shard/administration/schema_changes.h"
 #include "shard/execution/document_writer.h"
 #include "shard/ownership/catalog_changes.h"
-#include "shard/state/range_reader.h"
+#include "storage/range_reader.h"
 
 namespace waybill::shard {
 namespace {
@@ -78,8 +78,9 @@ class Rekeying {
   }
 
   Task<Status> copy_documents() {
-    RangeReader reader(context_.store, storage::make_prefix_range(old_schema_->document_prefix),
-                       context_.options.slice_documents, context_.options.slice_bytes);
+    storage::RangeReader reader(context_.store,
+                                storage::make_prefix_range(old_schema_->document_prefix),
+                                context_.options.slice_documents, context_.options.slice_bytes);
     while (!reader.is_complete()) {
       CO_ASSIGN_OR_RETURN(const std::vector<storage::KeyValue> entries,
                           co_await reader.read_chunk());
@@ -120,6 +121,7 @@ class Rekeying {
       *record.mutable_metadata() = request_.metadata();
       record.set_shard_version(request_.shard_version());
       record.clear_recent_changes();
+      record.clear_index_build_position();
       context_.catalog.block_requests(incarnation_);
     } else {
       record.set_failed_rekey_id(request_.operation_id());

@@ -14,7 +14,7 @@ using messages::OperationProgress;
 
 class SchemaChangesTest : public ShardFixture {
  protected:
-  OperationProgress add_index(std::string_view specification) {
+  OperationProgress add_index(std::string_view specification, std::uint32_t wait_ms = 10'000) {
     metadata_.set_index_version(metadata_.index_version() + 1);
     const std::string bytes = make_document(specification);
     const auto parsed = query::IndexSpecification::parse(document::DocumentView(bytes)).value();
@@ -22,13 +22,13 @@ class SchemaChangesTest : public ShardFixture {
     index.set_id(metadata_.index_version() * 64);
     index.set_name(parsed.name);
     index.set_specification(parsed.document);
-    return send_indexes();
+    return send_indexes(wait_ms);
   }
 
-  OperationProgress send_indexes() {
+  OperationProgress send_indexes(std::uint32_t wait_ms = 10'000) {
     messages::SetIndexesRequest request;
     *request.mutable_metadata() = metadata_;
-    request.set_wait_ms(10'000);
+    request.set_wait_ms(wait_ms);
     return call_shard(0, methods::set_indexes, request).value();
   }
 
@@ -70,6 +70,25 @@ TEST_F(SchemaChangesTest, IndexIsBuiltMaintainedMigratedAndDropped) {
   metadata_.set_index_version(2);
   ASSERT_EQ(send_indexes().state(), OperationProgress::STATE_SUCCEEDED);
   EXPECT_EQ(shards_[0]->count_keys("i"), 0);
+}
+
+TEST_F(SchemaChangesTest, IndexBuildResumesAfterRestart) {
+  constexpr std::int32_t document_count = 60;
+  options_.index_build_documents = 2;
+  options_.index_sort_bytes = 100;
+  options_.index_checkpoint_documents = 4;
+  restart_shard(0);
+  insert_documents(document_count);
+  const std::uint64_t initial_index = shards_[0]->get_applied_index();
+  ASSERT_EQ(add_index("{'key': {'n': 1}, 'name': 'n_1'}", 0).state(),
+            OperationProgress::STATE_RUNNING);
+  ASSERT_TRUE(
+      world_.run_until([&] { return shards_[0]->get_applied_index() > initial_index + 15; }));
+  ASSERT_LT(shards_[0]->count_keys("i"), document_count);
+  restart_shard(0);
+  ASSERT_EQ(send_indexes().state(), OperationProgress::STATE_SUCCEEDED);
+  EXPECT_EQ(world_.get_probe_count("shard_index_build_resumed"), 1);
+  EXPECT_EQ(shards_[0]->count_keys("i"), document_count);
 }
 
 TEST_F(SchemaChangesTest, UniqueIndexBuildFailsOnDuplicates) {

@@ -119,10 +119,10 @@ std::string make_index_entry_key(const Schema& schema, const Index& index,
   return std::move(key.append(entry.index_key).append(entry.document_key));
 }
 
-storage::Value make_index_entry_value(std::size_t document_key_size) {
+std::string make_index_entry_value(std::size_t document_key_size) {
   std::string value;
   append_little_endian(value, static_cast<KeyLength>(document_key_size));
-  return storage::make_value(std::move(value));
+  return value;
 }
 
 Status stage_index_entries(Transaction& transaction, const Schema& schema,
@@ -141,7 +141,7 @@ Status stage_index_entries(Transaction& transaction, const Schema& schema,
   }
   for (std::string& key : changes.removed_keys) transaction.remove(std::move(key));
   if (changes.added_keys.empty()) return {};
-  const storage::Value value = make_index_entry_value(change.key.size());
+  const storage::Value value = storage::make_value(make_index_entry_value(change.key.size()));
   for (std::string& key : changes.added_keys) {
     transaction.put(std::move(key), value, MutationKind::put_uncached);
   }

@@ -27,7 +27,7 @@ IndexEntry parse_index_entry(std::string_view key, std::string_view value);
 
 std::string make_index_entry_key(const Schema& schema, const Index& index, const IndexEntry& entry);
 // Returns the value of every entry whose document key has this size.
-storage::Value make_index_entry_value(std::size_t document_key_size);
+std::string make_index_entry_value(std::size_t document_key_size);
 
 // A client's write: checks unique indexes and updates the statistics.
 Status stage_document_write(Transaction& transaction, const Collection& collection,

@@ -6,19 +6,38 @@ Task<Status> MatchBatch::read_batch(ShardContext& context, DocumentCursor& curso
                                     std::size_t max_matches, MonotonicTime deadline) {
   scanned_matches_.clear();
   watch_.emplace(context.overlay, cursor.get_document_range());
-  std::size_t match_count = 0;
-  const DocumentCursor::Visitor collect = [&](std::string_view key, std::string_view document) {
-    if (!consume_ || !consume_(key, document)) {
-      scanned_matches_.emplace_hint(scanned_matches_.end(), key,
-                                    storage::make_value(std::string(document)));
-    }
-    return ++match_count < max_matches;
-  };
+  const DocumentCursor::Visitor collect = make_collector(max_matches);
   filter_status_ = co_await cursor.read_batch(context, collect, deadline);
   if (!filter_status_.ok() && is_internal_code(filter_status_.error().code))
     co_return filter_status_;
   cursor_ = &cursor;
   co_return Status();
+}
+
+Task<Status> MatchBatch::extend_batch(ShardContext& context, std::size_t max_matches) {
+  CO_RETURN_IF_ERROR(Status(filter_status_));
+  const DocumentCursor::Visitor collect = make_collector(max_matches);
+  co_return co_await cursor_->extend_batch(context, collect, no_deadline);
+}
+
+DocumentCursor::Visitor MatchBatch::make_collector(std::size_t max_matches) {
+  return [this, max_matches](std::string_view key, std::string_view document) mutable {
+    if (!consume_ || !consume_(key, document)) {
+      scanned_matches_.emplace_hint(scanned_matches_.end(), key,
+                                    storage::make_value(std::string(document)));
+    }
+    return --max_matches > 0;
+  };
+}
+
+bool MatchBatch::retains_less_than(std::size_t document_count, std::size_t byte_count) const {
+  if (scanned_matches_.size() + watch_->get_changes().size() >= document_count) return false;
+  std::size_t retained_bytes = 0;
+  for (const Matches* documents : {&scanned_matches_, &watch_->get_changes()}) {
+    for (const auto& [key, document] : *documents)
+      retained_bytes += document ? document->size() : 0;
+  }
+  return retained_bytes < byte_count;
 }
 
 Result<MatchBatch::Matches> MatchBatch::get_latest_matches() const {

@@ -25,15 +25,25 @@ class MatchBatch {
   // DocumentCursor::read_batch for `deadline`.
   Task<Status> read_batch(ShardContext& context, DocumentCursor& cursor, std::size_t max_matches,
                           MonotonicTime deadline);
-  // These two require a batch. This one also returns the error of a filter that failed on a scanned
+
+  // The methods below require a batch.
+
+  // Adds the cursor's next batch to this one, as background work.
+  Task<Status> extend_batch(ShardContext& context, std::size_t max_matches);
+  // Counts the scanned documents that were not consumed, and the changed ones.
+  bool retains_less_than(std::size_t document_count, std::size_t byte_count) const;
+  // Also returns the error of a filter that failed on a scanned
   // document.
   Result<Matches> get_latest_matches() const;
   // True if the document may differ from the scanned one.
   bool is_changed(std::string_view key) const;
 
  private:
+  // Requires a positive `max_matches`.
+  DocumentCursor::Visitor make_collector(std::size_t max_matches);
+
   Consumer consume_;
-  const DocumentCursor* cursor_ = nullptr;
+  DocumentCursor* cursor_ = nullptr;
   std::optional<Overlay::Watch> watch_;
   Matches scanned_matches_;
   Status filter_status_;

@@ -8,7 +8,7 @@
 #include "shard/ownership/catalog.h"
 #include "shard/shard_context.h"
 #include "shard/state/overlay.h"
-#include "shard/state/range_reader.h"
+#include "storage/range_reader.h"
 
 namespace waybill::shard {
 
@@ -42,7 +42,7 @@ class Donation {
   storage::KeyRange records_;
   storage::KeyRange documents_;
   // The parts of the copy that remain, last first.
-  std::vector<RangeReader> readers_;
+  std::vector<storage::RangeReader> readers_;
   Overlay::Changes changes_;
   std::size_t change_bytes_ = 0;
   bool is_collecting_ = true;

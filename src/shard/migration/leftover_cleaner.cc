@@ -4,7 +4,7 @@
 
 #include "shard/execution/document_writer.h"
 #include "shard/ownership/catalog_changes.h"
-#include "shard/state/range_reader.h"
+#include "storage/range_reader.h"
 
 namespace waybill::shard {
 namespace {
@@ -52,8 +52,8 @@ Task<Status> LeftoverCleaner::remove_leftovers(IncarnationId incarnation) {
 Task<Status> LeftoverCleaner::remove_index_entries(IncarnationId incarnation,
                                                    const KeyInterval& interval) {
   const std::string prefix = context_.catalog.find_collection(incarnation)->schema->document_prefix;
-  RangeReader reader(context_.store, make_interval_range(prefix, interval),
-                     context_.options.slice_documents, context_.options.slice_bytes);
+  storage::RangeReader reader(context_.store, make_interval_range(prefix, interval),
+                              context_.options.slice_documents, context_.options.slice_bytes);
   while (!reader.is_complete()) {
     CO_ASSIGN_OR_RETURN(std::vector<storage::KeyValue> entries, co_await reader.read_chunk());
     Transaction transaction(context_);

@@ -2,7 +2,7 @@
 
 #include "shard/ownership/catalog_changes.h"
 #include "shard/sessions/session_records.h"
-#include "shard/state/range_reader.h"
+#include "storage/range_reader.h"
 
 namespace waybill::shard {
 namespace {
@@ -49,8 +49,8 @@ Status expire_record(Transaction& transaction, const storage::KeyValue& entry) {
 Task<Result<std::size_t>> sweep_entries(ShardContext& context, std::string_view tag,
                                         Status (*expire)(Transaction&, const storage::KeyValue&)) {
   std::size_t entry_count = 0;
-  RangeReader reader(context.store, storage::make_prefix_range(tag),
-                     context.options.slice_documents);
+  storage::RangeReader reader(context.store, storage::make_prefix_range(tag),
+                              context.options.slice_documents);
   while (!reader.is_complete()) {
     CO_ASSIGN_OR_RETURN(const std::vector<storage::KeyValue> entries, co_await reader.read_chunk());
     entry_count += entries.size();

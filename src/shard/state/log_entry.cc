@@ -3,6 +3,7 @@
 #include <optional>
 
 #include "base/bytes.h"
+#include "storage/sorted_run.h"
 
 namespace waybill::shard {
 namespace {
@@ -28,10 +29,13 @@ std::optional<MutationView> consume_mutation(std::string_view& bytes) {
   const std::size_t key_size = load_little_endian<std::uint32_t>(bytes.data() + 1);
   const std::size_t value_size = load_little_endian<std::uint32_t>(bytes.data() + 5);
   const std::size_t size = header_bytes + key_size + value_size;
-  const bool is_known = kind >= MutationKind::put && kind <= MutationKind::patch;
+  const bool is_known = kind >= MutationKind::put && kind <= MutationKind::put_run;
   if (!is_known || key_size == 0 || size > bytes.size()) return std::nullopt;
   const MutationView view{kind, bytes.substr(header_bytes, key_size),
                           bytes.substr(size - value_size, value_size)};
+  if (kind == MutationKind::put_run && !storage::SortedRun::is_well_formed(view.value)) {
+    return std::nullopt;
+  }
   bytes.remove_prefix(size);
   return view;
 }
@@ -74,7 +78,7 @@ Result<std::vector<Mutation>> decode_payload(std::string_view payload) {
     if (view->kind == MutationKind::patch) {
       mutation.patch = view->value;
     } else if (view->kind != MutationKind::remove) {
-      // The entries of an index build have equal values, so they share one.
+      // The index entries of a document have equal values, so they share one.
       if (!last_value || *last_value != view->value)
         last_value = storage::make_value(std::string(view->value));
       mutation.value = last_value;

@@ -25,7 +25,14 @@ enum class MutationKind : std::uint8_t {
   remove_range = 4,
   // A put that the log holds as a patch of the key's previous value; see patch.h.
   patch = 5,
+  // Puts the entries of the storage::SortedRun in `value`; `key` is the first of them.
+  put_run = 6,
 };
+
+// False if the mutation affects other keys than its own.
+inline bool has_single_key(MutationKind kind) {
+  return kind != MutationKind::remove_range && kind != MutationKind::put_run;
+}
 
 struct Mutation {
   MutationKind kind = MutationKind::put;

@@ -10,7 +10,7 @@ Overlay::Watch::Watch(Overlay& overlay, storage::KeyRange range) : range_(std::m
 }
 
 void Overlay::Watch::collect_mutation(const Mutation& mutation) {
-  if (mutation.kind != MutationKind::remove_range && range_.contains(mutation.key)) {
+  if (has_single_key(mutation.kind) && range_.contains(mutation.key)) {
     changes_.insert_or_assign(mutation.key, mutation.value);
   }
 }
@@ -25,7 +25,7 @@ void Overlay::stage_mutation(Mutation mutation) {
   const Mutation& staged = mutations_.emplace_back(std::move(mutation));
   ++staged_count_;
   staged_bytes_ += staged.key.size() + (staged.value ? staged.value->size() : 0);
-  if (staged.kind == MutationKind::remove_range) return;
+  if (!has_single_key(staged.kind)) return;
   const auto [existing, is_new] = last_mutations_.emplace(staged.key, &staged);
   if (!is_new) {
     last_mutations_.erase(existing);

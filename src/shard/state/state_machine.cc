@@ -6,9 +6,9 @@
 #include "shard/ownership/catalog.h"
 #include "shard/state/overlay.h"
 #include "shard/state/patch.h"
-#include "shard/state/range_reader.h"
 #include "shard/state/shard_key_cache.h"
 #include "shard/state/storage_keys.h"
+#include "storage/range_reader.h"
 
 namespace waybill::shard {
 namespace {
@@ -21,6 +21,7 @@ void add_to_batch(storage::WriteBatch& batch, Mutation mutation) {
     batch.remove_range({std::move(mutation.key), *mutation.value});
     return;
   }
+  if (mutation.kind == MutationKind::put_run) return batch.put_run(std::move(mutation.value));
   const bool is_cached = mutation.value && mutation.kind != MutationKind::put_uncached;
   batch.put(std::move(mutation.key), std::move(mutation.value),
             is_cached ? storage::CachePolicy::keep : storage::CachePolicy::bypass);
@@ -71,7 +72,8 @@ Task<Status> resolve_patches(ShardContext& context, std::span<Mutation> mutation
 
 Task<Status> load_catalog(ShardContext& context) {
   std::vector<Mutation> content;
-  RangeReader reader(context.store, storage::make_prefix_range(catalog_tag), catalog_chunk_entries);
+  storage::RangeReader reader(context.store, storage::make_prefix_range(catalog_tag),
+                              catalog_chunk_entries);
   while (!reader.is_complete()) {
     CO_ASSIGN_OR_RETURN(std::vector<storage::KeyValue> entries, co_await reader.read_chunk());
     for (auto& [key, value] : entries) {
