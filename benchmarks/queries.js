@@ -234,7 +234,12 @@ async function* measureColdScans(cluster, size) {
     const collection = database.collection('shipments');
     // Opens the connections, the routing table and the table files, and reads no other document.
     const emptyCollection = database.collection('empty');
-    await waitUntil('every shard answers', () => emptyCollection.find().toArray().catch(() => null));
+    await waitUntil('every shard answers', () =>
+      emptyCollection
+        .find()
+        .toArray()
+        .catch(() => null),
+    );
     await collection.find(/** @type {{}} */ ({ _id: { $in: [0, size / 2, size - 1] } })).toArray();
     return { collection, meter: await makeCpuMeter(await cluster.getPids()) };
   };
@@ -293,7 +298,10 @@ for (let round = 0; round < Number(options.rounds); round++) {
       const cluster = await (
         system === 'mongodb'
           ? new MongodbCluster({ ...layout, members: 3, cacheGibibytes: 1 })
-          : new Cluster({ ...layout, settings: { cache_bytes: 2 ** 30, range_removal_delay_ms: 0 } })
+          : new Cluster({
+              ...layout,
+              settings: { cache_bytes: 2 ** 30, range_removal_delay_ms: 0 },
+            })
       ).create();
       try {
         for await (const [job, cpuMs] of measureJobs(cluster, size)) {

@@ -53,7 +53,9 @@ const cases = {
     documents: [{ _id: 1 }],
     command: {
       name: 'find',
-      fields: { filter: { _id: { $elemMatch: { $gte: [1] }, $not: { $lt: new BSONSymbol('a') } } } },
+      fields: {
+        filter: { _id: { $elemMatch: { $gte: [1] }, $not: { $lt: new BSONSymbol('a') } } },
+      },
     },
     corruptReply: (reply) => reply.get('documents').push(new Map([['_id', 'int:1']])),
   },
@@ -96,7 +98,10 @@ async function runCase({ documents, command }, changeReply) {
 for (const [name, testCase] of Object.entries(cases)) {
   test(`${name} is recognized, and does not excuse a wrong reply`, async () => {
     const { differences, documentedNames } = await runCase(testCase);
-    assert.deepEqual({ differences, documentedNames }, { differences: [], documentedNames: [name] });
+    assert.deepEqual(
+      { differences, documentedNames },
+      { differences: [], documentedNames: [name] },
+    );
     assert.equal((await runCase(testCase, testCase.corruptReply)).differences.length, 1);
   });
 }

@@ -45,6 +45,12 @@ Result<Value> evaluate_container(const Expression& expression, Scope& scope) {
   return finish_container(builder, type);
 }
 
+// An array is built element by element, and most other large values by one copy.
+void charge_result(ValueView result) {
+  const std::size_t byte_count = result.payload().size();
+  WorkBudget::charge_bytes(result.is_array() ? byte_count * 4 : byte_count / 2);
+}
+
 Result<Value> evaluate_call(const Expression& call, Scope& scope) {
   if (call.definition->control != nullptr) return call.definition->control(call, scope);
   absl::InlinedVector<Value, 3> storage(call.children.size());
@@ -85,9 +91,7 @@ Result<ValueView> evaluate_view(const Expression& expression, Scope& scope, Valu
       ASSIGN_OR_RETURN(storage, expression.kind == Kind::call
                                     ? evaluate_call(expression, scope)
                                     : evaluate_container(expression, scope));
-      // Building an array takes several times as long as reading one.
-      WorkBudget::charge_bytes(storage.view().payload().size() *
-                               (storage.view().is_array() ? 4 : 1));
+      charge_result(storage);
       return storage.view();
   }
 }
