@@ -4,20 +4,22 @@
 #include <rocksdb/convenience.h>
 #include <rocksdb/db.h>
 #include <rocksdb/filter_policy.h>
+#include <rocksdb/sst_file_manager.h>
 #include <rocksdb/table.h>
 #include <rocksdb/utilities/checkpoint.h>
 
 #include <algorithm>
+#include <optional>
 #include <thread>
 
 #include "base/bytes.h"
 #include "runtime/real/posix.h"
 #include "storage/block_cache.h"
 #include "storage/block_read_monitor.h"
-#include "storage/nonblocking_file_system.h"
 #include "storage/rocksdb_status.h"
 #include "storage/space_reclaimer.h"
 #include "storage/table_file.h"
+#include "storage/table_file_system.h"
 
 #ifdef __SANITIZE_THREAD__
 // Debian's RocksDB is not instrumented, so ThreadSanitizer cannot see its atomic operations.
@@ -34,10 +36,18 @@ constexpr std::size_t max_block_cached_scan_entries = 128;
 
 // A write waits for compaction above this many level 0 files, each of which every read consults.
 constexpr int max_level0_file_count = 16;
+// Above this many, compaction is behind and runs at full speed.
+constexpr int max_paced_level0_file_count = 11;
+// New files go through the page cache if the engine has served this part of a batch's size since
+// the previous batch.
+constexpr std::uint64_t cached_file_read_divisor = 4;
+// Files are deleted in steps, because freeing a gibibyte at once can block a disk for 200 ms.
+constexpr std::int64_t deleted_bytes_per_second = 512 * mebibyte;
+constexpr std::uint64_t deletion_step_bytes = 4 * mebibyte;
 constexpr std::uint64_t min_block_cache_bytes = 512 * kibibyte;
 constexpr std::size_t block_bytes = 16 * kibibyte;
 
-rocksdb::Options make_options(std::uint64_t cache_bytes) {
+rocksdb::Options make_options(rocksdb::Env& environment, std::uint64_t cache_bytes) {
   rocksdb::BlockBasedTableOptions table;
   table.block_cache = make_block_cache(std::max(cache_bytes, min_block_cache_bytes));
   table.block_size = block_bytes;
@@ -49,10 +59,8 @@ rocksdb::Options make_options(std::uint64_t cache_bytes) {
   table.index_type = rocksdb::BlockBasedTableOptions::kTwoLevelIndexSearch;
   table.checksum = rocksdb::kXXH3;
 
-  static rocksdb::Env* const environment =
-      rocksdb::NewCompositeEnv(make_nonblocking_file_system()).release();
   rocksdb::Options options;
-  options.env = environment;
+  options.env = &environment;
   options.create_if_missing = true;
   options.table_factory.reset(rocksdb::NewBlockBasedTableFactory(table));
   options.statistics = make_block_read_monitor();
@@ -67,7 +75,15 @@ rocksdb::Options make_options(std::uint64_t cache_bytes) {
   options.compaction_options_universal.min_merge_width = 4;
   // Small merges must proceed beside one that rewrites everything.
   options.max_background_compactions = 2;
-  options.bytes_per_sync = mebibyte;
+  options.compaction_readahead_size = burst_bytes;
+  options.access_hint_on_compaction_start = rocksdb::Options::NONE;
+  options.writable_file_max_buffer_size = burst_bytes;
+  options.bytes_per_sync = burst_bytes;
+  options.strict_bytes_per_sync = true;
+  // With a ratio of 1, no amount of obsolete files makes RocksDB delete them at once.
+  options.sst_file_manager.reset(rocksdb::NewSstFileManager(
+      &environment, nullptr, "", deleted_bytes_per_second, /*delete_existing_trash=*/false, nullptr,
+      /*max_trash_db_ratio=*/1, deletion_step_bytes));
   options.avoid_unnecessary_blocking_io = true;
   // A small footprint for hosts with many nodes.
   options.allow_fallocate = false;
@@ -156,21 +172,35 @@ class RocksDbSnapshot final : public EngineSnapshot {
 
 class RocksDbEngine final : public Engine {
  public:
-  explicit RocksDbEngine(rocksdb::DB* database) : database_(database), reclaimer_(*database) {}
+  Status open(const std::string& directory, std::uint64_t cache_bytes,
+              const std::string& option_overrides) {
+    rocksdb::Options options;
+    RETURN_IF_ERROR(convert_status(rocksdb::GetOptionsFromString(
+        make_options(*environment_, cache_bytes), option_overrides, &options)));
+    RETURN_IF_ERROR(check_current_file(directory));
+    rocksdb::DB* database = nullptr;
+    RETURN_IF_ERROR(convert_status(rocksdb::DB::Open(options, directory, &database)));
+    database_.reset(database);
+    reclaimer_.emplace(*database);
+    return {};
+  }
 
   // A batch is already sorted, so it becomes a table file without passing through a memtable.
   Status write(const EngineBatch& batch) override {
-    const std::string path = database_->GetName() + "/batch.tmp";
+    const std::string path = fmt::format("{}/{}", database_->GetName(), batch_file_name);
     // After a crash, a leftover file may be a second link to a live table.
     if (unlink(path.c_str()) != 0 && errno != ENOENT) return make_system_error("unlink", path);
-    RETURN_IF_ERROR(
-        write_table_file(database_->GetOptions(), batch, path, read_bytes_.exchange(0)));
+    policy_.bypasses_page_cache = exceeds_size(
+        batch, std::max(burst_bytes, read_bytes_.exchange(0) * cached_file_read_divisor));
+    RETURN_IF_ERROR(write_table_file(database_->GetOptions(), batch, path));
+    policy_.is_compaction_paced = batch.is_paced != nullptr && *batch.is_paced &&
+                                  count_level0_files() <= max_paced_level0_file_count;
     wait_for_compaction();
     rocksdb::IngestExternalFileOptions options;
     options.move_files = true;
     options.write_global_seqno = false;
     RETURN_IF_ERROR(convert_status(database_->IngestExternalFile({path}, options)));
-    reclaimer_.record_removals(batch.removed_ranges);
+    reclaimer_->record_removals(batch.removed_ranges);
     return {};
   }
 
@@ -186,18 +216,21 @@ class RocksDbEngine final : public Engine {
   }
 
   void stop_background_work() override {
-    reclaimer_.stop();
+    reclaimer_->stop();
     rocksdb::CancelAllBackgroundWork(database_.get(), true);
   }
 
  private:
+  int count_level0_files() {
+    std::string file_count = "0";
+    database_->GetProperty(rocksdb::DB::Properties::kNumFilesAtLevelPrefix + "0", &file_count);
+    return std::stoi(file_count);
+  }
+
   // RocksDB's own write stalls do not apply to ingested files.
   void wait_for_compaction() {
-    std::string file_count;
     std::uint64_t running_count = 0;
-    while (database_->GetProperty(rocksdb::DB::Properties::kNumFilesAtLevelPrefix + "0",
-                                  &file_count) &&
-           std::stoi(file_count) > max_level0_file_count &&
+    while (count_level0_files() > max_level0_file_count &&
            database_->GetIntProperty(rocksdb::DB::Properties::kNumRunningCompactions,
                                      &running_count) &&
            running_count > 0) {
@@ -205,8 +238,12 @@ class RocksDbEngine final : public Engine {
     }
   }
 
+  TablePolicy policy_;
+  std::unique_ptr<rocksdb::Env> environment_ =
+      rocksdb::NewCompositeEnv(make_table_file_system(policy_));
+  // Both are set by open.
   std::unique_ptr<rocksdb::DB> database_;
-  SpaceReclaimer reclaimer_;
+  std::optional<SpaceReclaimer> reclaimer_;
   // Since the last write.
   std::atomic<std::uint64_t> read_bytes_ = 0;
 };
@@ -217,13 +254,9 @@ EngineFactory make_rocksdb_engine_factory(std::string option_overrides) {
   return [overrides = std::move(option_overrides)](
              const std::string& directory,
              std::uint64_t cache_bytes) -> Result<std::unique_ptr<Engine>> {
-    rocksdb::Options options;
-    RETURN_IF_ERROR(convert_status(
-        rocksdb::GetOptionsFromString(make_options(cache_bytes), overrides, &options)));
-    RETURN_IF_ERROR(check_current_file(directory));
-    rocksdb::DB* database = nullptr;
-    RETURN_IF_ERROR(convert_status(rocksdb::DB::Open(options, directory, &database)));
-    return std::make_unique<RocksDbEngine>(database);
+    auto engine = std::make_unique<RocksDbEngine>();
+    RETURN_IF_ERROR(engine->open(directory, cache_bytes, overrides));
+    return std::unique_ptr<Engine>(std::move(engine));
   };
 }
 

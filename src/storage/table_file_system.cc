@@ -1,8 +1,9 @@
-#include "storage/nonblocking_file_system.h"
+#include "storage/table_file_system.h"
 
 #include <fcntl.h>
 #include <sys/uio.h>
 
+#include <thread>
 #include <utility>
 
 #include "runtime/real/posix.h"
@@ -12,30 +13,42 @@ namespace {
 
 using rocksdb::IOStatus;
 
+// RWF_DONTCACHE of Linux 6.14: the read leaves no new pages in the page cache.
+constexpr int uncached_read_flag = 0x80;
+
 thread_local bool is_nonblocking = false;
 
 IOStatus make_would_block_status() {
   return rocksdb::status_to_io_status(rocksdb::Status::Incomplete());
 }
 
-class NonblockingFile final : public rocksdb::FSRandomAccessFile {
+class TableFile final : public rocksdb::FSRandomAccessFile {
  public:
-  NonblockingFile(FileDescriptor file, std::string path)
-      : file_(std::move(file)), path_(std::move(path)) {}
+  TableFile(FileDescriptor file, std::string path, const TablePolicy& policy)
+      : file_(std::move(file)), path_(std::move(path)), policy_(policy) {}
 
-  IOStatus Read(std::uint64_t offset, std::size_t size, const rocksdb::IOOptions& /*options*/,
+  IOStatus Read(std::uint64_t offset, std::size_t size, const rocksdb::IOOptions& options,
                 rocksdb::Slice* result, char* buffer,
                 rocksdb::IODebugContext* /*context*/) const override {
     *result = {};
+    int flags = is_nonblocking ? RWF_NOWAIT : 0;
+    // Only compactions have a priority. Their input files are deleted next.
+    if (options.rate_limiter_priority != rocksdb::Env::IO_TOTAL) {
+      flags = uncached_read_flag;
+      if (policy_.is_compaction_paced && size >= burst_bytes / 2) {
+        std::this_thread::sleep_for(paced_burst_interval);
+      }
+    }
     std::size_t total = 0;
     while (total < size) {
       const iovec rest{buffer + total, size - total};
-      const ssize_t count =
-          preadv2(file_.get(), &rest, 1, off_t(offset + total), is_nonblocking ? RWF_NOWAIT : 0);
+      const ssize_t count = preadv2(file_.get(), &rest, 1, off_t(offset + total), flags);
       // This includes file systems without RWF_NOWAIT; the blocking read reports real errors.
       if (count <= 0 && is_nonblocking) return make_would_block_status();
       if (count == 0) break;
-      if (count < 0 && errno != EINTR) {
+      if (count < 0 && errno == EOPNOTSUPP && flags != 0) {
+        flags = 0;
+      } else if (count < 0 && errno != EINTR) {
         return IOStatus::IOError(make_system_error("read", path_).message);
       }
       if (count > 0) total += count;
@@ -57,13 +70,15 @@ class NonblockingFile final : public rocksdb::FSRandomAccessFile {
  private:
   FileDescriptor file_;
   std::string path_;
+  const TablePolicy& policy_;
 };
 
-class NonblockingFileSystem final : public rocksdb::FileSystemWrapper {
+class TableFileSystem final : public rocksdb::FileSystemWrapper {
  public:
-  NonblockingFileSystem() : FileSystemWrapper(Default()) {}
+  explicit TableFileSystem(const TablePolicy& policy)
+      : FileSystemWrapper(Default()), policy_(policy) {}
 
-  const char* Name() const override { return "NonblockingFileSystem"; }
+  const char* Name() const override { return "TableFileSystem"; }
 
   IOStatus NewRandomAccessFile(const std::string& path, const rocksdb::FileOptions& /*options*/,
                                std::unique_ptr<rocksdb::FSRandomAccessFile>* result,
@@ -75,9 +90,26 @@ class NonblockingFileSystem final : public rocksdb::FileSystemWrapper {
       return error.code == ErrorCode::not_found ? IOStatus::PathNotFound(error.message)
                                                 : IOStatus::IOError(error.message);
     }
-    *result = std::make_unique<NonblockingFile>(std::move(file), path);
+    *result = std::make_unique<TableFile>(std::move(file), path, policy_);
     return IOStatus::OK();
   }
+
+  IOStatus NewWritableFile(const std::string& path, const rocksdb::FileOptions& options,
+                           std::unique_ptr<rocksdb::FSWritableFile>* result,
+                           rocksdb::IODebugContext* context) override {
+    if (policy_.bypasses_page_cache &&
+        (path.ends_with(".sst") || path.ends_with(batch_file_name))) {
+      rocksdb::FileOptions direct_options = options;
+      direct_options.use_direct_writes = true;
+      // This fails on a file system without direct I/O. Any other error recurs below.
+      if (target()->NewWritableFile(path, direct_options, result, context).ok())
+        return IOStatus::OK();
+    }
+    return target()->NewWritableFile(path, options, result, context);
+  }
+
+ private:
+  const TablePolicy& policy_;
 };
 
 }  // namespace
@@ -87,8 +119,8 @@ NonblockingReadScope::NonblockingReadScope(bool is_enabled)
 
 NonblockingReadScope::~NonblockingReadScope() { is_nonblocking = was_enabled_; }
 
-std::shared_ptr<rocksdb::FileSystem> make_nonblocking_file_system() {
-  return std::make_shared<NonblockingFileSystem>();
+std::shared_ptr<rocksdb::FileSystem> make_table_file_system(const TablePolicy& policy) {
+  return std::make_shared<TableFileSystem>(policy);
 }
 
 }  // namespace waybill::storage

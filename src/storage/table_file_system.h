@@ -1,0 +1,46 @@
+#pragma once
+
+#include <rocksdb/file_system.h>
+
+#include <atomic>
+#include <memory>
+#include <string_view>
+
+#include "base/bytes.h"
+#include "base/time.h"
+
+// How RocksDB's table files use the disk, which they share with the log. See journal/write_back.md.
+namespace waybill::storage {
+
+// The most that a write-back or a compaction has queued on the device. A log write waits behind it.
+inline constexpr std::size_t burst_bytes = 512 * kibibyte;
+// The pause between two bursts of a paced job.
+inline constexpr Duration paced_burst_interval = 4ms;
+// A table file that is not ingested yet.
+inline constexpr std::string_view batch_file_name = "batch.tmp";
+
+// Any thread may change these.
+struct TablePolicy {
+  // New table files are written with direct I/O, if the file system has it.
+  std::atomic<bool> bypasses_page_cache = false;
+  std::atomic<bool> is_compaction_paced = false;
+};
+
+// While one lives, the calling thread's table file reads fail with Status::Incomplete unless the
+// page cache holds their bytes. That saves the two thread wake-ups of a background read, which
+// cost several times as much as the read itself.
+class NonblockingReadScope {
+ public:
+  explicit NonblockingReadScope(bool is_enabled);
+  NonblockingReadScope(const NonblockingReadScope&) = delete;
+  NonblockingReadScope& operator=(const NonblockingReadScope&) = delete;
+  ~NonblockingReadScope();
+
+ private:
+  bool was_enabled_;
+};
+
+// `policy` outlives the result.
+std::shared_ptr<rocksdb::FileSystem> make_table_file_system(const TablePolicy& policy);
+
+}  // namespace waybill::storage
