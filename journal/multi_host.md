@@ -78,6 +78,21 @@ At 15 shards, one kill cost 981 ms and one pause 597 ms with a timeout of 300 ms
 both changes above and 200 ms, five kills cost 364-515 ms. The fault script also hit the successor three times: once at 3 shards
 and twice at 15. Those double faults stalled their shard until a member returned, and are left out of the figures.
 
+## A power loss of every server
+
+After an outage of 3 s, the generator's requests waited up to 12 s, and one timed out after 30 s. I suspected internal
+connections that were never reset. The logs showed otherwise: every set had a primary 0.6 s after its processes started, and
+the promise check's sessions were moving ranges 0.4 s later. Both causes were in the generator's connections.
+
+| Cause | Evidence | Change |
+|---|---|---|
+| 1,200 connections logged in again from two threads, and each derived its SCRAM keys | Reproduced on one host: 9.2 s, with both threads saturated | The keys are cached, as drivers do: 7.0 s (one run each) |
+| A request was in flight to a router that lost power. The client sent nothing more, so nothing provoked a reset. | It was sent at the moment of the loss. A mock server that forgets the connection reproduces it. | A keep-alive probe after 5 s: the request fails over after 5.1 s |
+
+Most of the remaining time after the restart is TLS key exchange. These machines' OpenSSL configuration prefers P-384, at
+1.0 ms per operation against 0.04 ms for X25519, and each side needs two. That is also why a handshake costs 4 ms above.
+Waybill follows the host's configuration.
+
 ## Not tried
 
 - Limiting a router's requests in flight per shard. It would keep one overloaded shard from holding every client connection.

@@ -30,7 +30,7 @@ struct BalancerOptions {
   Duration merge_delay = 1h;
   std::uint32_t max_concurrent_migrations = 16;
   // Speed limit of each migration. Zero: the shard's own limit.
-  std::uint64_t migration_bytes_per_second = 32 * mebibyte;
+  std::uint64_t migration_bytes_per_second = 0;
 };
 
 struct Options {
