@@ -1,23 +1,27 @@
 # PRESET is release, asan or tsan. Integration tests always use the release binary.
 PRESET ?= release
 
-.PHONY: build run test unit-test lint format
+.PHONY: build configure run test unit-test peers lint format
 
-build:
+build: configure
+	cmake --build build/$(PRESET) --target waybill
+
+configure:
 	scripts/install_packages.sh build
 	cmake --preset $(PRESET)
-	cmake --build build/$(PRESET) --target waybill
 
 run: build
 	scripts/demo.sh
 
-unit-test: build
+unit-test: configure
 	cmake --build build/$(PRESET)
 	ctest --test-dir build/$(PRESET) --output-on-failure --parallel $$(nproc)
 
-test: unit-test node_modules
-	scripts/install_peers.sh
+test: unit-test peers
 	npm test
+
+peers: node_modules
+	scripts/install_peers.sh
 
 lint: build node_modules
 	scripts/lint.sh

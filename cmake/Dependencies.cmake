@@ -1,5 +1,6 @@
 # Third-party libraries as targets named external::<name>. All are static archives or headers, so
-# the binary needs only libc and libm. Boost, CLI11 and toml++ are header-only and need no target.
+# the binary needs only libc and libm. Boost, CLI11 and toml++ are header-only and need no target;
+# src/base/fmt_library.cc compiles fmt.
 
 find_package(GTest REQUIRED)
 find_package(benchmark REQUIRED)
@@ -29,7 +30,6 @@ waybill_external(absl ARCHIVES absl_raw_hash_set absl_hash absl_city absl_low_le
 waybill_external(bson ARCHIVES bson-static-1.0 DEFINITIONS BSON_STATIC
   INCLUDES ${WAYBILL_BSON_INCLUDE})
 waybill_external(decimal ARCHIVES bidgcc000)
-waybill_external(fmt DEFINITIONS FMT_HEADER_ONLY SPDLOG_FMT_EXTERNAL)
 waybill_external(idn ARCHIVES idn)
 waybill_external(jemalloc ARCHIVES jemalloc_pic)
 waybill_external(openssl ARCHIVES ssl crypto)

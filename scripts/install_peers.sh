@@ -1,10 +1,12 @@
 #!/usr/bin/env bash
 # Installs third-party programs for tests and benchmarks into build/peers (or $WAYBILL_PEERS).
 #
-# Usage: scripts/install_peers.sh [mongodb] [clients] [mongosh]     (default: all three)
-#   mongodb  MongoDB 7.0.34, a release build, from conda-forge (requires micromamba)
-#   clients  PyMongo and the database tools, from conda-forge (requires micromamba)
-#   mongosh  the MongoDB shell, from npm
+# Usage: scripts/install_peers.sh [mongodb] [clients] [mongosh] [python_tools]
+#   mongodb       MongoDB 7.0.34, a release build, from conda-forge (requires micromamba)
+#   clients       PyMongo and the database tools, from conda-forge (requires micromamba)
+#   mongosh       the MongoDB shell, from npm
+#   python_tools  Ruff and mypy, from conda-forge (requires micromamba)
+# The default is the first three, which the tests need.
 set -euo pipefail
 
 peers_directory=${WAYBILL_PEERS:-$(cd "$(dirname "$0")/.." && pwd)/build/peers}
@@ -36,8 +38,9 @@ for peer in "$@"; do
     mongodb) install_conda_peer mongodb mongos mongodb=7.0.34 ;;
     clients) install_conda_peer clients mongodump 'pymongo>=4.10' mongo-tools ;;
     mongosh) install_mongosh ;;
+    python_tools) install_conda_peer python_tools mypy ruff mypy 'pymongo>=4.10' ;;
     *)
-      echo "unknown peer '$peer'; expected mongodb, clients or mongosh" >&2
+      echo "unknown peer '$peer'; expected mongodb, clients, mongosh or python_tools" >&2
       exit 2
       ;;
   esac

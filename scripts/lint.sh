@@ -4,10 +4,8 @@ set -euo pipefail
 cd "$(dirname "$0")/.."
 
 scripts/install_packages.sh lint
-python_tools=build/peers/python_tools
-[[ -x $python_tools/bin/mypy ]] ||
-  micromamba create --quiet --yes --prefix "$PWD/$python_tools" --channel conda-forge \
-    ruff mypy 'pymongo>=4.10'
+scripts/install_peers.sh python_tools
+python_tools=${WAYBILL_PEERS:-build/peers}/python_tools
 
 git ls-files '*.cc' '*.h' | xargs clang-format-19 --dry-run --Werror
 scripts/check_sources.py

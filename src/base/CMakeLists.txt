@@ -1,1 +1,1 @@
-waybill_library(base LINKS external::fmt external::absl external::xxhash)
+waybill_library(base LINKS external::absl external::xxhash)

@@ -1,5 +1,7 @@
 #include "node/toml.h"
 
+#include <fmt/format.h>
+
 #include <boost/algorithm/string/join.hpp>
 #include <vector>
 

@@ -7,7 +7,9 @@
 
 #include <algorithm>
 #include <cstring>
+#include <bit>
 #include <map>
+#include <memory>
 #include <span>
 
 #include "base/bytes.h"
