@@ -186,6 +186,18 @@ test('a wrong password and an unknown user get the same error', async () => {
   await assert.rejects(connect('nobody'), refusal);
 });
 
+test('a flood of refused logins is throttled in the log', async () => {
+  const attemptCount = 100;
+  const attempts = Array.from({ length: attemptCount }, () => connect('flooder'));
+  await Promise.all(attempts.map((attempt) => assert.rejects(attempt, { code: 18 })));
+  const { name } = await cluster.getRouter(0);
+  const log = await readFile(path.join(cluster.directory, 'logs', `${name}.log`), 'utf8');
+  const records = log.split('\n').filter((line) => line.includes('flooder'));
+  const times = records.map((line) => Date.parse(JSON.parse(line).time));
+  const maxRecordCount = 10 * (2 + (Math.max(...times) - Math.min(...times)) / 1000);
+  assert.ok(records.length > 0 && records.length <= maxRecordCount, `${records.length} records`);
+});
+
 test('cursors and sessions belong to their user', async () => {
   const roles = [{ role: 'readWrite', db: 'tracking' }];
   const owner = await connectAsNewUser('owner', roles);

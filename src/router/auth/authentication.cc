@@ -15,8 +15,7 @@ void append_step(Context& context, std::string_view payload, bool is_done) {
 
 // Logs the cause. The client is not told whether the user exists.
 Error refuse_login(Context& context, std::string_view user_key, std::string_view cause) {
-  WAYBILL_LOG(context.services.runtime, warning, "authentication_failed",
-              "peer={} user={} cause={}", context.connection.peer_address, user_key, cause);
+  context.services.monitor.record_failed_login(context.connection.peer_address, user_key, cause);
   return make_error(ErrorCode::authentication_failed, "Authentication failed.");
 }
 

@@ -29,6 +29,8 @@ CommandMonitor::CommandMonitor(Runtime& runtime, Duration slow_operation_thresho
       closed_connection_count_(runtime.get_metrics().get_counter(
           "waybill_client_connections_closed_total",
           "Client connections closed for a protocol error, a timeout or a limit")),
+      failed_login_count_(runtime.get_metrics().get_counter("waybill_authentication_failures_total",
+                                                            "Client logins that were refused")),
       connection_count_(runtime.get_metrics().get_gauge("waybill_client_connections",
                                                         "Open client connections")) {}
 
@@ -47,7 +49,7 @@ void CommandMonitor::record_command(const Command* command, const Context& conte
   histogram->record_duration(duration);
   if (duration < slow_operation_threshold_) return;
   slow_operation_count_.increment();
-  if (!admit_log_record()) return;
+  if (!slow_operation_throttle_.admit_record(context.start_time + duration)) return;
   const Request& request = context.request;
   WAYBILL_LOG(runtime_, info, "slow_operation",
               "command={} namespace={} duration_ms={} result={} client={} application={} user={}",
@@ -61,8 +63,16 @@ void CommandMonitor::record_command(const Command* command, const Context& conte
 void CommandMonitor::record_closed_connection(std::string_view peer_address,
                                               std::string_view reason) {
   closed_connection_count_.increment();
-  if (!admit_log_record()) return;
+  if (!closed_connection_throttle_.admit_record(runtime_.get_monotonic_time())) return;
   WAYBILL_LOG(runtime_, warning, "client_connection_closed", "client={}: {}", peer_address, reason);
+}
+
+void CommandMonitor::record_failed_login(std::string_view peer_address, std::string_view user_key,
+                                         std::string_view cause) {
+  failed_login_count_.increment();
+  if (!failed_login_throttle_.admit_record(runtime_.get_monotonic_time())) return;
+  WAYBILL_LOG(runtime_, warning, "authentication_failed", "peer={} user={} cause={}", peer_address,
+              user_key, cause);
 }
 
 std::int64_t CommandMonitor::get_command_count(const Command& command) const {
@@ -72,13 +82,9 @@ std::int64_t CommandMonitor::get_command_count(const Command& command) const {
       std::reduce(histogram->get_buckets().begin(), histogram->get_buckets().end()));
 }
 
-bool CommandMonitor::admit_log_record() {
-  const MonotonicTime now = runtime_.get_monotonic_time();
-  if (now >= log_window_end_) {
-    log_window_end_ = now + 1s;
-    log_window_record_count_ = 0;
-  }
-  return ++log_window_record_count_ <= max_log_records_per_second;
+bool CommandMonitor::LogThrottle::admit_record(MonotonicTime now) {
+  if (now >= window_end) *this = {.window_end = now + 1s};
+  return ++record_count <= max_log_records_per_second;
 }
 
 }  // namespace waybill::router

@@ -22,6 +22,8 @@ class CommandMonitor {
   void record_retry() { retry_count_.increment(); }
   void record_overload_refusal() { overload_refusal_count_.increment(); }
   void record_closed_connection(std::string_view peer_address, std::string_view reason);
+  void record_failed_login(std::string_view peer_address, std::string_view user_key,
+                           std::string_view cause);
   void set_connection_count(std::size_t count) {
     connection_count_.set_value(static_cast<double>(count));
   }
@@ -30,8 +32,13 @@ class CommandMonitor {
   std::int64_t get_command_count(const Command& command) const;
 
  private:
-  // Limits the records per second, so that an outage or a client cannot flood the log.
-  bool admit_log_record();
+  // Limits one event's records per second, so that an outage or a client cannot flood the log.
+  struct LogThrottle {
+    bool admit_record(MonotonicTime now);
+
+    MonotonicTime window_end;
+    int record_count = 0;
+  };
 
   Runtime& runtime_;
   Duration slow_operation_threshold_;
@@ -42,9 +49,11 @@ class CommandMonitor {
   Counter& overload_refusal_count_;
   Counter& slow_operation_count_;
   Counter& closed_connection_count_;
+  Counter& failed_login_count_;
   Gauge& connection_count_;
-  MonotonicTime log_window_end_;
-  int log_window_record_count_ = 0;
+  LogThrottle slow_operation_throttle_;
+  LogThrottle closed_connection_throttle_;
+  LogThrottle failed_login_throttle_;
 };
 
 }  // namespace waybill::router
