@@ -59,9 +59,6 @@ CatalogChange make_initialization(const Catalog& catalog, const Options& options
   ClusterRecord& cluster = edit_cluster(catalog, change);
   cluster.set_format_version(catalog_format_version);
   cluster.set_is_balancer_enabled(options.balancer.is_initially_enabled);
-  for (const replication::ReplicaSet& replica_set : options.initial_shards) {
-    put_shard(catalog, messages::make_shard_record(replica_set), change);
-  }
   return change;
 }
 

@@ -1,7 +1,6 @@
 #pragma once
 
 #include <cstdint>
-#include <vector>
 
 #include "base/bytes.h"
 #include "base/time.h"
@@ -36,8 +35,6 @@ struct BalancerOptions {
 struct Options {
   replication::Options replication;
   replication::ClientOptions shard_client;
-  // Registered at the cluster's first start, in this order. Ignored afterwards.
-  std::vector<replication::ReplicaSet> initial_shards;
   BalancerOptions balancer;
 
   // A request whose operation is still in progress after this long fails with `timeout`.

@@ -19,11 +19,12 @@ class CatalogFixture : public testing::Test {
   static constexpr const char* name = "tracking.shipments";
 
   CatalogFixture() {
-    Options options;
+    commit_plan(make_initialization(catalog_, {}));
     for (const char* shard : {"shard0", "shard1", "shard2"}) {
-      options.initial_shards.emplace_back().set_name(shard);
+      replication::ReplicaSet replica_set;
+      replica_set.set_name(shard);
+      commit_plan(plan_shard_registration(catalog_, replica_set));
     }
-    commit_plan(make_initialization(catalog_, options));
     commit_plan(plan_shard_key(name, "{'k': 1}"));
     activate_collection(name);
   }
