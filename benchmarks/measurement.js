@@ -3,7 +3,7 @@ import { readFileSync } from 'node:fs';
 import { startBench } from '../tests/harness/bench.js';
 import { startCluster } from '../tests/harness/cluster.js';
 import { MongodbCluster } from '../tests/harness/mongodb_cluster.js';
-import { formatRange } from './results.js';
+import { formatMarkdownTable, formatRange } from './results.js';
 
 /** The parseArgs options that describe a cluster and its load generator. */
 export const clusterFlags = /** @type {const} */ ({
@@ -131,14 +131,10 @@ export class FigureTable {
 
   formatMarkdown() {
     const columns = Object.keys(Object.values(this.#rows)[0]);
-    const lines = [
-      ['Median (range)', ...columns],
-      ['---', ...columns.map(() => '---')],
-      ...Object.entries(this.#rows).map(([name, row]) => [
-        name,
-        ...columns.map((column) => formatRange(row[column])),
-      ]),
-    ];
-    return lines.map((cells) => `| ${cells.join(' | ')} |`).join('\n');
+    const rows = Object.entries(this.#rows).map(([name, row]) => [
+      name,
+      ...columns.map((column) => formatRange(row[column])),
+    ]);
+    return formatMarkdownTable(['Median (range)', ...columns], rows);
   }
 }

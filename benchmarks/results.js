@@ -30,6 +30,15 @@ export function formatRange(values) {
 }
 
 /**
+ * @param {string[]} header
+ * @param {string[][]} rows
+ */
+export function formatMarkdownTable(header, rows) {
+  const lines = [header, header.map(() => '---'), ...rows];
+  return lines.map((cells) => `| ${cells.join(' | ')} |`).join('\n');
+}
+
+/**
  * Returns the reports of the correct runs of one workload on one system.
  * @param {Run[]} runs
  * @param {string} system
@@ -63,7 +72,7 @@ export function formatTable(runs) {
     ...Object.keys(columns),
     'Per core vs MongoDB',
   ];
-  const rows = [header, header.map(() => '---')];
+  const rows = [];
   for (const workload of new Set(runs.map((run) => run.workload))) {
     const getMedianCpu = (/** @type {string} */ system) =>
       getMedian(selectReports(runs, system, workload).map(columns['CPU µs/operation']));
@@ -80,5 +89,5 @@ export function formatTable(runs) {
       ]);
     }
   }
-  return rows.map((row) => `| ${row.join(' | ')} |\n`).join('');
+  return `${formatMarkdownTable(header, rows)}\n`;
 }

@@ -1,14 +1,11 @@
 // How soon every router serves after all of them start together with empty caches.
-import { once } from 'node:events';
-import net from 'node:net';
 import { setTimeout as sleep } from 'node:timers/promises';
 import { BSON } from 'mongodb';
+import { encodeMessage, sendRawMessage } from '../../tests/harness/wire.js';
 import { getMedian } from '../results.js';
 import { readCpuMs } from '../measurement.js';
 import { printResult } from './scale_cluster.js';
 
-const messageHeaderBytes = 21;
-const opMsg = 2013;
 const reconnectDelayMs = 20;
 const timeoutMs = 60_000;
 
@@ -18,23 +15,9 @@ const timeoutMs = 60_000;
  * @param {BSON.Document} command
  */
 async function sendCommand(port, command) {
-  const body = BSON.serialize(command);
-  const header = Buffer.alloc(messageHeaderBytes);
-  header.writeInt32LE(header.length + body.length, 0);
-  header.writeInt32LE(opMsg, 12);
-  const socket = net.connect(port, '127.0.0.1');
-  try {
-    await once(socket, 'connect');
-    socket.write(Buffer.concat([header, body]));
-    let reply = Buffer.alloc(0);
-    for await (const chunk of socket) {
-      reply = Buffer.concat([reply, chunk]);
-      if (reply.length >= 4 && reply.length >= reply.readInt32LE(0)) break;
-    }
-    return BSON.deserialize(reply.subarray(messageHeaderBytes));
-  } finally {
-    socket.destroy();
-  }
+  const reply = await sendRawMessage(port, encodeMessage(BSON.serialize(command)));
+  if (!reply) throw new Error(`the router on port ${port} closed the connection`);
+  return BSON.deserialize(reply);
 }
 
 /**
@@ -63,7 +46,7 @@ export async function measureColdStart(cluster) {
   const readCounters = async () => ({
     elections: await cluster.sumMetric(configNodes, 'waybill_elections_total'),
     fullMaps: await cluster.sumMetric(configNodes, 'waybill_routing_requests_total{kind="full"}'),
-    cpuSeconds: readCpuMs(configNodes.map((node) => node.pid)) / 1000,
+    cpuMs: readCpuMs(configNodes.map((node) => node.pid)),
   });
   for (let round = 1; round <= cluster.parameters.rounds; round++) {
     const routers = await cluster.getNodesByRole('router');
@@ -81,7 +64,7 @@ export async function measureColdStart(cluster) {
       last_router_ms: Math.max(...readTimes) - startTime,
       full_maps: after.fullMaps - before.fullMaps,
       config_elections: after.elections - before.elections,
-      config_cpu_ms: 1000 * (after.cpuSeconds - before.cpuSeconds),
+      config_cpu_ms: after.cpuMs - before.cpuMs,
     });
   }
 }

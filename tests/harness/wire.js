@@ -51,6 +51,16 @@ export function encodeRawDocument(type, name, payload) {
 }
 
 /**
+ * Opens a loopback connection. A later error only closes it.
+ * @param {number} port
+ */
+export async function connectSocket(port) {
+  const socket = net.connect(port, '127.0.0.1').on('error', () => {});
+  await once(socket, 'connect');
+  return socket;
+}
+
+/**
  * Sends `bytes` on a new loopback connection. Returns the BSON body of the OP_MSG reply, or null if
  * the server closed the connection. With `halfClose`, the client then shuts down its own side.
  * @param {number} port
@@ -58,8 +68,7 @@ export function encodeRawDocument(type, name, payload) {
  * @returns {Promise<Buffer | null>}
  */
 export async function sendRawMessage(port, bytes, { halfClose = false } = {}) {
-  const socket = net.connect(port, '127.0.0.1');
-  await once(socket, 'connect');
+  const socket = await connectSocket(port);
   return new Promise((resolve, reject) => {
     let input = Buffer.alloc(0);
     socket.setTimeout(30_000, () => {
@@ -72,7 +81,7 @@ export async function sendRawMessage(port, bytes, { halfClose = false } = {}) {
       resolve(input.subarray(21, input.readInt32LE(0)));
       socket.destroy();
     });
-    socket.on('error', () => resolve(null)).on('close', () => resolve(null));
+    socket.on('close', () => resolve(null));
     if (halfClose) socket.end(bytes);
     else socket.write(bytes);
   });

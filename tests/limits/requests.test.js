@@ -1,12 +1,16 @@
 // The limits of docs/limits.md on requests, and clients that read no replies.
 import assert from 'node:assert/strict';
-import { once } from 'node:events';
-import net from 'node:net';
 import { beforeEach, test } from 'node:test';
 import { BSON } from 'mongodb';
 import { waitUntil } from '../harness/process.js';
 import { createShardedCollection } from '../harness/sharding.js';
-import { encodeFrame, encodeInt32, encodeMessage, encodeSequence } from '../harness/wire.js';
+import {
+  connectSocket,
+  encodeFrame,
+  encodeInt32,
+  encodeMessage,
+  encodeSequence,
+} from '../harness/wire.js';
 import { opMsg, sendRawMessage } from '../harness/wire.js';
 import { mebibyte, useCappedCluster } from './capped_cluster.js';
 
@@ -37,12 +41,6 @@ function makeNestedDocument(depth) {
 }
 
 const getCode = (reply) => reply.code ?? reply.writeErrors?.[0].code;
-
-async function connectSocket() {
-  const socket = net.connect(cluster.basePort, '127.0.0.1').on('error', () => {});
-  await once(socket, 'connect');
-  return socket;
-}
 
 test('stores a document of 16 MiB and refuses a larger one', async () => {
   const largest = makeDocument(1, 16 * mebibyte);
@@ -104,7 +102,7 @@ test('clients that read no replies are closed, and others are served meanwhile',
   const find = encodeMessage(BSON.serialize({ find: 'unread', filter: { _id: 1 }, $db: 'limits' }));
   const sockets = [];
   for (let index = 0; index < 12; index++) {
-    sockets.push((await connectSocket()).pause());
+    sockets.push((await connectSocket(cluster.basePort)).pause());
     sockets[index].write(Buffer.concat(Array(100).fill(find)));
     assert.deepEqual(await collection.findOne({ _id: 2 }), { _id: 2 });
   }
@@ -123,7 +121,7 @@ test('unacknowledged writes are applied although the client closes at once', asy
     const body = BSON.serialize({ insert: 'unacknowledged', documents: [{ _id }], $db: 'limits' });
     return encodeFrame(opMsg, moreToCome, Buffer.of(0), body);
   });
-  (await connectSocket()).end(Buffer.concat(frames));
+  (await connectSocket(cluster.basePort)).end(Buffer.concat(frames));
   const collection = database.collection('unacknowledged');
   await waitUntil('all 50 are stored', async () => (await collection.countDocuments()) === 50);
 });

@@ -1,11 +1,10 @@
 // The limits of docs/limits.md on what one router holds, and on silent clients.
 import assert from 'node:assert/strict';
 import { once } from 'node:events';
-import net from 'node:net';
 import { test } from 'node:test';
 import { BSON } from 'mongodb';
 import { waitUntil } from '../harness/process.js';
-import { encodeMessage, sendRawMessage } from '../harness/wire.js';
+import { connectSocket, encodeMessage, sendRawMessage } from '../harness/wire.js';
 import { mebibyte, useCappedCluster } from './capped_cluster.js';
 
 const settings = {
@@ -28,12 +27,6 @@ const runCommand = async (command) =>
 const countCursors = async () =>
   (await runCommand({ serverStatus: 1 })).metrics.cursor.open.total.toNumber();
 
-async function connectSocket() {
-  const socket = net.connect(cluster.basePort, '127.0.0.1').on('error', () => {});
-  await once(socket, 'connect');
-  return socket;
-}
-
 async function insertDocuments(collection, count, textBytes) {
   const documents = Array.from({ length: count }, (_, _id) => ({
     _id,
@@ -45,7 +38,7 @@ async function insertDocuments(collection, count, textBytes) {
 test('refuses a connection above max_connection_count', async () => {
   const sockets = [];
   while (sockets.length < settings.max_connection_count) {
-    const socket = await connectSocket();
+    const socket = await connectSocket(cluster.basePort);
     sockets.push(socket);
     socket.write(encodeCommand({ ping: 1 }));
     await once(socket, 'data');
@@ -117,7 +110,9 @@ test('limits the sessions that write', async () => {
 
 test('closes a connection that sends no request or half of one, but not an idle one', async () => {
   const ping = encodeCommand({ ping: 1 });
-  const [idle, silent, partial] = await Promise.all([1, 2, 3].map(connectSocket));
+  const [idle, silent, partial] = await Promise.all(
+    [1, 2, 3].map(() => connectSocket(cluster.basePort)),
+  );
   idle.write(ping);
   await once(idle, 'data');
   partial.write(ping.subarray(0, 20));
