@@ -7,6 +7,7 @@ namespace {
 
 constexpr LogIndex max_slice_entries = 256;
 constexpr std::size_t max_slice_bytes = mebibyte;
+constexpr std::size_t prefetched_entries = 48;
 
 std::string get_membership_key() { return reserved_key_prefix + std::string("membership"); }
 
@@ -85,13 +86,13 @@ Task<Status> Applier::apply_slice() {
   CO_ASSIGN_OR_RETURN(
       const std::vector<EntryPointer> entries,
       co_await state_.log->read_entries(applied_index + 1, last_index, max_slice_bytes));
-  // A primary has already loaded what its entries refer to.
-  if (state_.role != Role::primary && entries.size() > 1) {
-    for (const EntryPointer& entry : entries) {
-      if (entry->kind == EntryKind::command) state_machine_.prefetch_entry(*entry);
+  for (std::size_t offset = 0; offset < entries.size(); ++offset) {
+    // A primary has already loaded what its entries refer to.
+    if (state_.role != Role::primary && offset % prefetched_entries == 0) {
+      const std::size_t count = std::min(prefetched_entries, entries.size() - offset);
+      if (count > 1) state_machine_.prefetch_entries(std::span(entries).subspan(offset, count));
     }
-  }
-  for (const EntryPointer& entry : entries) {
+    const EntryPointer& entry = entries[offset];
     snapshot_holder_.capture_before(entry->position.time);
     if (entry->kind == EntryKind::command) {
       CO_RETURN_IF_ERROR(co_await state_machine_.apply_entry(*entry));

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <memory>
 #include <string>
 
 #include "base/hybrid_clock.h"
@@ -46,6 +47,8 @@ struct Entry {
   EntryKind kind = EntryKind::command;
   std::string payload;
 };
+
+using EntryPointer = std::shared_ptr<const Entry>;
 
 inline constexpr std::size_t max_payload_bytes = std::size_t{96} << 20;
 

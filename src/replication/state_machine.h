@@ -1,5 +1,7 @@
 #pragma once
 
+#include <span>
+
 #include "base/result.h"
 #include "replication/entry.h"
 #include "runtime/task.h"
@@ -22,9 +24,9 @@ class StateMachine {
   // suspend. It passes to_applied_position(entry.position) to Store::apply, or changes nothing.
   virtual Task<Status> apply_entry(const Entry& entry) = 0;
 
-  // Announces a command that apply_entry receives soon, so that the cache misses of consecutive
-  // entries can overlap. Only an optimization: not called for every entry.
-  virtual void prefetch_entry(const Entry& /*entry*/) {}
+  // Announces the entries, of any kind, that are applied next, so that their cache misses can
+  // overlap. Only an optimization: not called for every entry.
+  virtual void prefetch_entries(std::span<const EntryPointer> /*entries*/) {}
 
   // This member is now the primary of `term` and has applied every entry of the log.
   virtual void handle_step_up(Term term) = 0;

@@ -62,6 +62,37 @@ TEST_F(RpcTest, MatchesRepliesThatArriveOutOfOrder) {
   EXPECT_EQ(replies[2]->message(), "fast");
 }
 
+TEST_F(RpcTest, PreviewsABatchButStartsOnlyWhatTheReplyBacklogAllows) {
+  constexpr Method<ErrorBody, ErrorBody> large_reply_method{2};
+  constexpr int call_count = 3;
+  int preview_count = 0;
+  std::vector<int> preview_counts_at_start;
+  const auto reply_at_once = [](int byte_count) -> Task<Result<ErrorBody>> {
+    ErrorBody reply;
+    reply.mutable_message()->resize(byte_count, 'x');
+    co_return reply;
+  };
+  server.register_handler(
+      large_reply_method,
+      [&](ErrorBody&& request) {
+        preview_counts_at_start.push_back(preview_count);
+        return reply_at_once(request.code());
+      },
+      [&](const ErrorBody& /*request*/) { ++preview_count; });
+  ErrorBody request;
+  request.set_code(20 * mebibyte);
+  std::vector<Task<Result<ErrorBody>>> calls;
+  calls.reserve(call_count);
+  for (int index = 0; index < call_count; ++index) {
+    calls.push_back(client.call(large_reply_method, peer, request, no_deadline));
+  }
+  for (const auto& reply : runtime.run_task(when_all(runtime, std::move(calls)))) {
+    EXPECT_EQ(reply->message().size(), 20 * mebibyte);
+  }
+  // Each reply pauses the connection, so the remaining requests are previewed again.
+  EXPECT_THAT(preview_counts_at_start, testing::ElementsAre(3, 3 + 2, 3 + 2 + 1));
+}
+
 TEST_F(RpcTest, ServesABacklogOverSeveralTurns) {
   constexpr int call_count = 5000;
   std::vector<Task<Result<ErrorBody>>> calls;

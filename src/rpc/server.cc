@@ -1,5 +1,7 @@
 #include "rpc/server.h"
 
+#include <absl/container/inlined_vector.h>
+
 #include <algorithm>
 #include <bitset>
 
@@ -17,6 +19,17 @@ constexpr std::size_t max_unsent_bytes = 16 * mebibyte;
 // makes one turn outlast the election timeout. See journal/multi_host.md.
 constexpr std::size_t frames_per_turn = 1024;
 constexpr std::size_t min_frames_per_connection = 4;
+// This many requests are parsed and previewed before the first of them starts.
+constexpr std::size_t max_batch_frames = 32;
+
+struct PreparedFrame {
+  explicit PreparedFrame(const Frame& parsed) : frame(parsed) {}
+
+  Frame frame;
+  // Serves a request frame. It has no effect unless it is started.
+  std::optional<Task<>> request;
+};
+using FrameBatch = absl::InlinedVector<PreparedFrame, max_batch_frames>;
 
 Status check_hello(const Frame& frame, const Identity& identity) {
   Hello hello;
@@ -75,23 +88,13 @@ class Server::Connection final : StreamHandler {
     return true;
   }
 
-  void dispatch_request(const Frame& frame) {
-    if (!record_call_id(frame.header.call_id)) return;
-    server_.runtime_.get_hybrid_clock().observe_time(frame.header.time);
-    const auto found = server_.dispatchers_.find(frame.header.method_id);
-    if (found == server_.dispatchers_.end()) {
-      send_error(FrameKind::error, frame.header.call_id,
-                 make_error(ErrorCode::command_not_found, "{} does not serve method_id={}",
-                            server_.identity_.member_name, frame.header.method_id));
-      return;
-    }
-    server_.handlers_.spawn_inline(found->second(Caller{id_, frame.header.call_id}, frame.body));
-  }
-
-  Status handle_frame(const Frame& frame) {
+  Status handle_frame(PreparedFrame& prepared) {
+    const Frame& frame = prepared.frame;
     const FrameKind kind = frame.header.kind;
-    if (is_accepted_ && kind == FrameKind::request) {
-      dispatch_request(frame);
+    if (prepared.request) {
+      if (!record_call_id(frame.header.call_id)) return {};
+      server_.runtime_.get_hybrid_clock().observe_time(frame.header.time);
+      server_.handlers_.spawn_inline(*std::move(prepared.request));
       return {};
     }
     if (is_accepted_ && kind == FrameKind::ping) return send_frame(FrameKind::pong, 0, nullptr);
@@ -105,24 +108,46 @@ class Server::Connection final : StreamHandler {
     return status;
   }
 
+  // Parses up to `max_count` frames from the start of `data`. The handshake is a batch by itself.
+  Status prepare_batch(std::string_view data, std::size_t max_count, FrameBatch& batch) {
+    while (batch.size() < (is_accepted_ ? max_count : 1)) {
+      ASSIGN_OR_RETURN(const std::optional<Frame> frame,
+                       parse_frame(data, is_accepted_ ? max_body_bytes : max_hello_bytes));
+      if (!frame) break;
+      PreparedFrame& prepared = batch.emplace_back(*frame);
+      if (is_accepted_ && frame->header.kind == FrameKind::request) {
+        prepared.request = server_.prepare_request({id_, frame->header.call_id},
+                                                   frame->header.method_id, frame->body);
+      }
+      data.remove_prefix(frame->get_size());
+    }
+    return {};
+  }
+
   // Returns the number of bytes consumed.
   Result<std::size_t> handle_frames(std::string_view data) {
     std::size_t offset = 0;
     std::size_t remaining_frame_count =
         std::max(min_frames_per_connection, frames_per_turn / server_.connections_.size());
-    while (stream_->get_unsent_bytes() <= max_unsent_bytes) {
-      ASSIGN_OR_RETURN(
-          const std::optional<Frame> frame,
-          parse_frame(data.substr(offset), is_accepted_ ? max_body_bytes : max_hello_bytes));
-      if (!frame) return offset;
-      if (remaining_frame_count-- == 0) {
-        tasks_.spawn_inline(resume_in_next_turn());
-        break;
+    while (remaining_frame_count > 0) {
+      FrameBatch batch;
+      RETURN_IF_ERROR(prepare_batch(data.substr(offset),
+                                    std::min(remaining_frame_count, max_batch_frames), batch));
+      if (batch.empty()) return offset;
+      for (PreparedFrame& prepared : batch) {
+        if (stream_->get_unsent_bytes() > max_unsent_bytes) {
+          stream_->pause_reading();
+          return offset;
+        }
+        RETURN_IF_ERROR(handle_frame(prepared));
+        offset += prepared.frame.get_size();
       }
-      RETURN_IF_ERROR(handle_frame(*frame));
-      offset += frame->get_size();
+      remaining_frame_count -= batch.size();
     }
-    stream_->pause_reading();
+    if (offset < data.size()) {
+      tasks_.spawn_inline(resume_in_next_turn());
+      stream_->pause_reading();
+    }
     return offset;
   }
 
@@ -184,11 +209,17 @@ void Server::add_dispatcher(std::uint16_t method_id, Dispatcher dispatcher) {
   CHECK(is_new, "method_id={} is already registered", method_id);
 }
 
-bool Server::parse_request(Caller caller, std::string_view body,
-                           google::protobuf::MessageLite& request) {
-  if (request.ParseFromArray(body.data(), static_cast<int>(body.size()))) return true;
-  send_error(caller, make_error(ErrorCode::protocol_error, "malformed {}", request.GetTypeName()));
-  return false;
+Task<> Server::prepare_request(Caller caller, std::uint16_t method_id, std::string_view body) {
+  const auto found = dispatchers_.find(method_id);
+  if (found != dispatchers_.end()) return found->second(caller, body);
+  return refuse_request(caller,
+                        make_error(ErrorCode::command_not_found, "{} does not serve method_id={}",
+                                   identity_.member_name, method_id));
+}
+
+Task<> Server::refuse_request(Caller caller, Error error) {
+  send_error(caller, error);
+  co_return;
 }
 
 void Server::send_reply(Caller caller, const google::protobuf::MessageLite& reply) {

@@ -7,6 +7,7 @@
 #include <memory>
 #include <string>
 #include <string_view>
+#include <type_traits>
 
 #include "base/result.h"
 #include "rpc/method.h"
@@ -27,12 +28,23 @@ class Server {
 
   // `handler` is callable as Task<Result<Reply>>(Request&&), usually a plain lambda that returns a
   // member coroutine's task. The request outlives that task, which may take it by reference.
+  //
+  // `preview` sees each of the requests that arrived together before the first of them starts, so
+  // that it can prefetch their data. It must have no other effect: it may see a request twice, or
+  // one that never starts.
   template <typename Request, typename Reply, typename Handler>
-  void register_handler(Method<Request, Reply> method, Handler handler) {
-    add_dispatcher(method.id,
-                   [this, handler = std::move(handler)](Caller caller, std::string_view body) {
-                     return serve_request<Request, Reply>(handler, caller, body);
-                   });
+  void register_handler(Method<Request, Reply> method, Handler handler,
+                        std::type_identity_t<std::function<void(const Request&)>> preview = {}) {
+    add_dispatcher(method.id, [this, handler = std::move(handler), preview = std::move(preview)](
+                                  Caller caller, std::string_view body) {
+      auto request = std::make_unique<Request>();
+      if (!request->ParseFromArray(body.data(), static_cast<int>(body.size()))) {
+        return refuse_request(
+            caller, make_error(ErrorCode::protocol_error, "malformed {}", request->GetTypeName()));
+      }
+      if (preview) preview(*request);
+      return serve_request<Reply>(handler, caller, std::move(request));
+    });
   }
 
   Status listen(const std::string& address);
@@ -50,14 +62,12 @@ class Server {
     std::uint64_t connection_id;
     std::uint64_t call_id;
   };
+  // Parses a request, and returns the task that serves it.
   using Dispatcher = std::function<Task<>(Caller, std::string_view body)>;
 
-  // `body` is valid only until the first suspension.
-  template <typename Request, typename Reply, typename Handler>
-  Task<> serve_request(const Handler& handler, Caller caller, std::string_view body) {
-    Request request;
-    if (!parse_request(caller, body, request)) co_return;
-    const Result<Reply> reply = co_await handler(std::move(request));
+  template <typename Reply, typename Request, typename Handler>
+  Task<> serve_request(const Handler& handler, Caller caller, std::unique_ptr<Request> request) {
+    const Result<Reply> reply = co_await handler(std::move(*request));
     if (reply.ok()) {
       send_reply(caller, *reply);
     } else {
@@ -66,7 +76,8 @@ class Server {
   }
 
   void add_dispatcher(std::uint16_t method_id, Dispatcher dispatcher);
-  bool parse_request(Caller caller, std::string_view body, google::protobuf::MessageLite& request);
+  Task<> prepare_request(Caller caller, std::uint16_t method_id, std::string_view body);
+  Task<> refuse_request(Caller caller, Error error);
   void send_reply(Caller caller, const google::protobuf::MessageLite& reply);
   void send_error(Caller caller, const Error& error);
 

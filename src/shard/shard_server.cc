@@ -5,6 +5,7 @@
 #include "shard/administration/incarnations.h"
 #include "shard/administration/schema_changes.h"
 #include "shard/execution/document_expiry.h"
+#include "shard/execution/key_prefetch.h"
 #include "shard/execution/reads.h"
 #include "shard/execution/writes.h"
 #include "shard/migration/donor.h"
@@ -72,6 +73,7 @@ class ShardServer::Components final : StateMachine::Listener {
       co_return make_error(ErrorCode::overloaded, "{} requests are in progress", request_count_);
     }
     const ScopedCount in_progress(request_count_);
+    context_.store.run_prefetches();
     co_return co_await handler(context_, request);
   }
 
@@ -80,8 +82,13 @@ class ShardServer::Components final : StateMachine::Listener {
                               std::string_view kind, Handler<Request, Reply> handler) {
     Counter& request_total = context_.runtime.get_metrics().get_counter(
         "waybill_shard_requests_total", "Requests from routers.", fmt::format("kind=\"{}\"", kind));
-    server.register_handler(method, [this, handler, &request_total](Request&& request) {
+    const auto serve = [this, handler, &request_total](Request&& request) {
       return serve_router(handler, request, request_total);
+    };
+    server.register_handler(method, serve, [this](const Request& request) {
+      if constexpr (requires { queue_key_prefetches(context_, request); }) {
+        queue_key_prefetches(context_, request);
+      }
     });
   }
 

@@ -11,12 +11,14 @@ inline void prefetch_line(const void* address) {
   asm volatile("");
 }
 
-// Starts to load the first fields of a value that a Visitor will receive soon.
-inline void prefetch_value(const char* bytes) {
+inline void prefetch_bytes(const void* address, std::size_t byte_count) {
   constexpr std::size_t cache_line_bytes = 64;
-  prefetch_line(bytes);
-  prefetch_line(bytes + cache_line_bytes);
-  prefetch_line(bytes + 2 * cache_line_bytes);
+  for (std::size_t offset = 0; offset < byte_count; offset += cache_line_bytes) {
+    prefetch_line(static_cast<const char*>(address) + offset);
+  }
 }
+
+// Starts to load the first fields of a value that a Visitor will receive soon.
+inline void prefetch_value(const char* bytes) { prefetch_bytes(bytes, 192); }
 
 }  // namespace waybill::storage

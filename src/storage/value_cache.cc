@@ -4,6 +4,7 @@
 #include <bit>
 
 #include "base/bytes.h"
+#include "storage/prefetch.h"
 
 namespace waybill::storage {
 namespace {
@@ -16,6 +17,9 @@ constexpr std::uint8_t max_use_count = 3;
 // Entries on probation are evicted first while they take more than this part of the capacity.
 constexpr std::uint64_t probation_divisor = 10;
 constexpr std::uint64_t cache_bytes_per_eviction_record = 2 * kibibyte;
+
+// The CPU's own prefetcher continues from here.
+constexpr std::size_t max_prefetched_value_bytes = 2560;
 
 void record_use(std::uint8_t& use_count) {
   if (use_count < max_use_count) ++use_count;
@@ -98,6 +102,34 @@ Layer::Hint& ValueCache::put(std::string_view key, Value value) {
   entry->epoch = invalidations_->epoch;
   entry->put_number = ++put_count_;
   return entry->hint;
+}
+
+void ValueCache::queue_prefetch(std::string_view key) {
+  if (prefetch_hashes_.size() == max_prefetch_count || get_entry_count(key) == 0) return;
+  const std::uint64_t hash = prefetch_hashes_.emplace_back(compute_checksum(key));
+  get_table(hash).entries.prefetch(ApproximateKey{hash});
+}
+
+void ValueCache::run_prefetches() {
+  if (prefetch_hashes_.empty()) return;
+  absl::InlinedVector<const Entry*, max_prefetch_count> entries;
+  for (const std::uint64_t hash : prefetch_hashes_) {
+    const Table& table = get_table(hash);
+    const auto slot = table.entries.find(ApproximateKey{hash});
+    if (slot != table.entries.end())
+      prefetch_bytes(entries.emplace_back(slot->get()), sizeof(Entry));
+  }
+  prefetch_hashes_.clear();
+  for (const Entry* entry : entries) {
+    // The reference count precedes the string.
+    prefetch_line(reinterpret_cast<const char*>(entry->value.get()) - sizeof(std::uint64_t));
+    prefetch_line(entry->value.get());
+  }
+  for (const Entry* entry : entries) {
+    if (!entry->value) continue;
+    prefetch_bytes(entry->value->data(),
+                   std::min(entry->value->size(), max_prefetched_value_bytes));
+  }
 }
 
 void ValueCache::invalidate_key(std::string_view key) {

@@ -26,6 +26,9 @@ class ValueCache {
   struct Invalidations;
 
  public:
+  // The values of more keys would evict one another from the CPU's cache.
+  static constexpr std::size_t max_prefetch_count = 96;
+
   // Finds the values that were current when the view was created and are still cached. Any thread
   // may use it while the cache lives. It does not affect eviction.
   class View {
@@ -51,6 +54,11 @@ class ValueCache {
   void invalidate_key(std::string_view key);
   void invalidate_range(KeyRange range);
 
+  // A lookup is a chain of four CPU cache misses. run_prefetches follows the chains of all queued
+  // keys side by side, so their misses overlap. Neither call changes any result.
+  void queue_prefetch(std::string_view key);
+  void run_prefetches();
+
   View create_view() const;
 
   void set_capacity(std::uint64_t capacity_bytes) {
@@ -62,6 +70,10 @@ class ValueCache {
  private:
   struct HashedKey {
     std::string_view key;
+    std::uint64_t hash;
+  };
+  // Matches the first entry with the same seven bits of hash, without reading that entry.
+  struct ApproximateKey {
     std::uint64_t hash;
   };
   struct Entry : ListHook<> {
@@ -83,12 +95,16 @@ class ValueCache {
   struct Hash {
     using is_transparent = void;
     std::size_t operator()(const HashedKey& key) const { return key.hash; }
+    std::size_t operator()(const ApproximateKey& key) const { return key.hash; }
     std::size_t operator()(const EntryPointer& entry) const { return entry->hash; }
   };
   struct Equal {
     using is_transparent = void;
     bool operator()(const EntryPointer& entry, const HashedKey& key) const {
       return entry->get_key() == key.key;
+    }
+    bool operator()(const EntryPointer& /*entry*/, const ApproximateKey& /*key*/) const {
+      return true;
     }
     bool operator()(const EntryPointer& left, const EntryPointer& right) const {
       return left->key == right->key;
@@ -136,6 +152,7 @@ class ValueCache {
   // By the first byte of the key. Kinds of keys that are never cached, such as index entries, then
   // cost no table lookup when they are written.
   std::array<std::size_t, 256> entry_counts_{};
+  absl::InlinedVector<std::uint64_t, max_prefetch_count> prefetch_hashes_;
   // Partitioned so that no rehash stalls the loop, and a View rarely holds the mutex that it needs.
   std::array<Table, 256> tables_;
 };

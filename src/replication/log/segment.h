@@ -10,8 +10,6 @@
 // One file of the log. The functions that take a FileSystem block.
 namespace waybill::replication {
 
-using EntryPointer = std::shared_ptr<const Entry>;
-
 // Where to find a run of records.
 struct SegmentSlice {
   std::string path;

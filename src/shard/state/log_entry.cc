@@ -91,14 +91,13 @@ Result<std::vector<Mutation>> decode_payload(std::string_view payload) {
   return mutations;
 }
 
-std::vector<std::string> find_patched_keys(std::string_view payload) {
-  std::vector<std::string> keys;
-  if (!payload.starts_with(format_version)) return keys;
+void visit_keys(std::string_view payload,
+                absl::FunctionRef<void(MutationKind kind, std::string_view key)> visitor) {
+  if (!payload.starts_with(format_version)) return;
   payload.remove_prefix(1);
   while (const std::optional<MutationView> view = consume_mutation(payload)) {
-    if (view->kind == MutationKind::patch) keys.emplace_back(view->key);
+    visitor(view->kind, view->key);
   }
-  return keys;
 }
 
 }  // namespace waybill::shard

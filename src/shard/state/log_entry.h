@@ -6,6 +6,8 @@
 //   payload  = format_version:u8 mutation*
 //   mutation = kind:u8 key_size:u32 value_size:u32 key value     (little-endian)
 
+#include <absl/functional/function_ref.h>
+
 #include <cstdint>
 #include <string>
 #include <string_view>
@@ -53,7 +55,8 @@ void append_mutation(std::string& payload, const Mutation& mutation);
 // Fails with unsupported_format or corruption.
 Result<std::vector<Mutation>> decode_payload(std::string_view payload);
 
-// Returns the keys whose previous values are needed to apply `payload`.
-std::vector<std::string> find_patched_keys(std::string_view payload);
+// Visits the mutations of `payload`, as far as it is well-formed.
+void visit_keys(std::string_view payload,
+                absl::FunctionRef<void(MutationKind kind, std::string_view key)> visitor);
 
 }  // namespace waybill::shard

@@ -125,10 +125,20 @@ Task<Status> StateMachine::apply_entry(const replication::Entry& entry) {
   co_return Status();
 }
 
-void StateMachine::prefetch_entry(const replication::Entry& entry) {
-  for (std::string& key : find_patched_keys(entry.payload)) {
+void StateMachine::prefetch_entries(std::span<const replication::EntryPointer> entries) {
+  storage::Store& store = context_.store;
+  absl::InlinedVector<std::string_view, 64> patched_keys;
+  for (const replication::EntryPointer& entry : entries) {
+    if (entry->kind != replication::EntryKind::command) continue;
+    visit_keys(entry->payload, [&](MutationKind kind, std::string_view key) {
+      store.queue_prefetch(key);
+      if (kind == MutationKind::patch) patched_keys.push_back(key);
+    });
+  }
+  store.run_prefetches();
+  for (const std::string_view key : patched_keys) {
     if (prefetches_.get_task_count() >= max_prefetch_count) return;
-    prefetches_.spawn_inline(load_into_cache(context_.store, std::move(key)));
+    if (!store.get_cached(key)) prefetches_.spawn_inline(load_into_cache(store, std::string(key)));
   }
 }
 

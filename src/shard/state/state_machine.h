@@ -29,7 +29,7 @@ class StateMachine final : public replication::StateMachine {
 
   Task<Status> load_state() override;
   Task<Status> apply_entry(const replication::Entry& entry) override;
-  void prefetch_entry(const replication::Entry& entry) override;
+  void prefetch_entries(std::span<const replication::EntryPointer> entries) override;
   void handle_step_up(replication::Term term) override;
   void handle_step_down() override;
 
