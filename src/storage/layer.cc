@@ -11,8 +11,10 @@ namespace waybill::storage {
 namespace {
 
 // The control blocks, string headers and page slot of one record.
-constexpr std::size_t record_overhead_bytes = 240;
+constexpr std::size_t record_overhead_bytes = 200;
 constexpr std::size_t prefetch_distance = 4;
+// The parts into which each step of a search divides the pages.
+constexpr std::size_t search_fanout = 8;
 
 std::size_t get_record_bytes(std::string_view key, const Value& value) {
   return record_overhead_bytes + key.size() + (value ? value->capacity() : 0);
@@ -33,10 +35,19 @@ class Layer::Cursor {
   const Record* get_record() const {
     if (first_ >= last_) return nullptr;
     const Position position = is_ascending_ ? first_ : get_previous(last_);
-    return (*pages_[position.page].page)[position.offset].record.get();
+    return &(*pages_[position.page].page)[position.offset];
   }
 
   void advance() {
+    advance_without_values();
+    if (!is_ascending_) return;
+    if (const Record* record = find_later_record(prefetch_distance); record && record->value) {
+      prefetch_value(record->value->data());
+    }
+  }
+
+  // For a caller that does not read the values' bytes.
+  void advance_without_values() {
     if (!is_ascending_) {
       last_ = get_previous(last_);
     } else if (++first_.offset == pages_[first_.page].page->size()) {
@@ -70,9 +81,6 @@ class Layer::Cursor {
     if (const Record* record = find_later_record(2 * prefetch_distance)) {
       prefetch_line(record->value.get());
     }
-    if (const Record* record = find_later_record(prefetch_distance); record && record->value) {
-      prefetch_value(record->value->data());
-    }
   }
 
   // Returns null beyond the range or the next page.
@@ -85,7 +93,7 @@ class Layer::Cursor {
       if (position >= last_) return nullptr;
       page = pages_[position.page].page.get();
     }
-    return position.offset < page->size() ? (*page)[position.offset].record.get() : nullptr;
+    return position.offset < page->size() ? &(*page)[position.offset] : nullptr;
   }
 
   Position get_previous(Position position) const {
@@ -105,31 +113,38 @@ Layer::Hint Layer::put(std::string_view key, Value value, Hint hint) {
   if (hint.generation == generation_) {
     byte_count_ -= get_record_bytes(key, hint.record->value);
     hint.record->value = std::move(value);
+    ++overwrite_count_;
     return hint;
   }
 
-  Slot slot{make_prefix(key), std::make_shared<Record>()};
-  Position position = find_lower_bound(key, slot.prefix);
-  slot.record->key.resize(key.size());
-  key.copy(slot.record->key.data(), key.size());
-  slot.record->value = std::move(value);
-  hint = {slot.record.get(), generation_};
-  if (position.page == pages.size()) {
+  std::size_t index = find_page(key);
+  if (index == pages.size()) {
     if (pages.empty()) pages.push_back({{}, std::make_shared<Page>()});
-    position = {pages.size() - 1, pages.back().page->size()};
-    pages.back().last_prefix = slot.prefix;
+    index = pages.size() - 1;
+    pages.back().last_prefix = make_prefix(key);
   }
-  Page& page = get_mutable_page(position.page);
-  const auto target = page.begin() + std::ptrdiff_t(position.offset);
-  if (target != page.end() && target->prefix == slot.prefix &&
-      target->record->get_key() == slot.record->get_key()) {
-    byte_count_ -= get_record_bytes(target->record->get_key(), target->record->value);
-    *target = std::move(slot);
+  pages[index].page->prefetch_slots();
+  auto record = std::make_shared<Record>();
+  record->key.assign(key.begin(), key.end());
+  record->value = std::move(value);
+  hint = {record.get(), generation_};
+  Page& page = get_mutable_page(index);
+  const auto [offset, is_equal] = page.find_lower_bound(key);
+  if (is_equal) {
+    byte_count_ -= get_record_bytes(key, page[offset].value);
+    page.replace_record(offset, std::move(record));
+    ++overwrite_count_;
   } else {
-    page.insert(target, std::move(slot));
-    if (page.size() >= page_entries_) split_page(position.page);
+    page.insert_record(offset, std::move(record));
+    if (page.size() >= page_entries_) split_page(index);
   }
   return hint;
+}
+
+void Layer::prefetch_page(std::string_view key) const {
+  if (!root_) return;
+  const std::size_t index = find_page(key);
+  if (index < root_->pages.size()) root_->pages[index].page->prefetch_slots();
 }
 
 void Layer::put_run(const std::shared_ptr<const SortedRun>& run) {
@@ -176,12 +191,12 @@ void Layer::remove_range(const KeyRange& range) {
       continue;
     }
     Page& page = get_mutable_page(index);
-    std::erase_if(page, [&](const Slot& slot) {
-      if (!range.contains(slot.record->get_key())) return false;
-      byte_count_ -= get_record_bytes(slot.record->get_key(), slot.record->value);
-      return true;
-    });
-    if (!page.empty()) root.pages[index].last_prefix = page.back().prefix;
+    const Page removed = page.extract_records(index == first.page ? first.offset : 0,
+                                              index == last.page ? last.offset : page.size());
+    for (std::size_t offset = 0; offset < removed.size(); ++offset) {
+      byte_count_ -= get_record_bytes(removed[offset].get_key(), removed[offset].value);
+    }
+    if (!page.empty()) root.pages[index].last_prefix = make_prefix(page.back().get_key());
   }
   std::erase_if(root.pages, [](const PageReference& reference) {
     return !reference.page || reference.page->empty();
@@ -193,11 +208,10 @@ void Layer::remove_range(const KeyRange& range) {
 
 std::optional<Value> Layer::find(std::string_view key) const {
   if (!root_) return std::nullopt;
-  const Prefix prefix = make_prefix(key);
-  const Position position = find_lower_bound(key, prefix);
-  if (position.page < root_->pages.size()) {
-    const Slot& slot = (*root_->pages[position.page].page)[position.offset];
-    if (slot.prefix == prefix && slot.record->get_key() == key) return slot.record->value;
+  if (const std::size_t index = find_page(key); index < root_->pages.size()) {
+    const Page& page = *root_->pages[index].page;
+    const auto [offset, is_equal] = page.find_lower_bound(key);
+    if (is_equal) return page[offset].value;
   }
   if (is_in_removed_range(key)) return Value();
   if (const auto value = root_->runs.find(key)) return make_value(std::string(*value));
@@ -244,11 +258,11 @@ EngineBatch Layer::to_engine_batch() const {
   EngineBatch batch;
   if (!root_) return batch;
   batch.removed_ranges = root_->removed_ranges;
-  for (const PageReference& reference : root_->pages) {
-    for (const auto& [prefix, record] : *reference.page) {
-      batch.entries.push_back({record->get_key()});
-      if (record->value) batch.entries.back().value = *record->value;
-    }
+  batch.entries.reserve(root_->pages.size() * page_entries_);
+  Cursor cursor(*this, {}, Direction::ascending);
+  for (; const Record* record = cursor.get_record(); cursor.advance_without_values()) {
+    batch.entries.push_back({record->get_key()});
+    if (record->value) batch.entries.back().value = *record->value;
   }
   if (root_->runs.empty()) return batch;
   const std::vector<EngineBatch::Entry> records = std::exchange(batch.entries, {});
@@ -280,21 +294,31 @@ Layer::Prefix Layer::make_prefix(std::string_view key) {
   return prefix;
 }
 
-Layer::Position Layer::find_lower_bound(std::string_view key, const Prefix& prefix) const {
-  const auto& pages = root_->pages;
-  const auto reference = std::ranges::partition_point(pages, [&](const PageReference& candidate) {
+std::size_t Layer::find_page(std::string_view key) const {
+  const Prefix prefix = make_prefix(key);
+  const auto is_below_key = [&](const PageReference& candidate) {
     const auto order = candidate.last_prefix <=> prefix;
-    return std::is_eq(order) ? candidate.page->back().record->get_key() < key : std::is_lt(order);
-  });
-  if (reference == pages.end()) return {pages.size(), 0};
-  const Page& page = *reference->page;
-  // The binary search then waits for memory about twice, not at each of its steps.
-  for (std::size_t offset = 0; offset < page.size(); offset += 2) prefetch_line(&page[offset]);
-  const auto slot = std::ranges::partition_point(page, [&](const Slot& candidate) {
-    const auto order = candidate.prefix <=> prefix;
-    return std::is_eq(order) ? candidate.record->get_key() < key : std::is_lt(order);
-  });
-  return {std::size_t(reference - pages.begin()), std::size_t(slot - page.begin())};
+    return std::is_eq(order) ? candidate.page->back().get_key() < key : std::is_lt(order);
+  };
+  const auto& pages = root_->pages;
+  std::size_t first = 0;
+  std::size_t last = pages.size();
+  // The probes of one step are loaded together, so it waits for memory once, not three times.
+  while (first < last) {
+    const std::size_t stride = (last - first + search_fanout - 1) / search_fanout;
+    for (std::size_t probe = first + stride - 1; probe < last; probe += stride) {
+      prefetch_line(&pages[probe]);
+    }
+    while (first + stride <= last && is_below_key(pages[first + stride - 1])) first += stride;
+    last = std::min(last, first + stride - 1);
+  }
+  return first;
+}
+
+Layer::Position Layer::find_lower_bound(std::string_view key) const {
+  const std::size_t index = find_page(key);
+  if (index == root_->pages.size()) return {index, 0};
+  return {index, root_->pages[index].page->find_lower_bound(key).offset};
 }
 
 bool Layer::is_in_removed_range(std::string_view key) const {
@@ -332,12 +356,9 @@ void Layer::add_removed_range(KeyRange range) {
 void Layer::split_page(std::size_t index) {
   auto& pages = root_->pages;
   Page& page = *pages[index].page;
-  const auto middle = page.begin() + std::ptrdiff_t(page.size() / 2);
-  PageReference upper_half{pages[index].last_prefix, std::make_shared<Page>()};
-  upper_half.page->reserve(page_entries_);
-  std::move(middle, page.end(), std::back_inserter(*upper_half.page));
-  page.erase(middle, page.end());
-  pages[index].last_prefix = page.back().prefix;
+  PageReference upper_half{pages[index].last_prefix, std::make_shared<Page>(page.extract_records(
+                                                         page.size() / 2, page.size()))};
+  pages[index].last_prefix = make_prefix(page.back().get_key());
   pages.insert(pages.begin() + std::ptrdiff_t(index + 1), std::move(upper_half));
 }
 

@@ -1,7 +1,5 @@
 #pragma once
 
-#include <absl/container/inlined_vector.h>
-
 #include <array>
 #include <cstddef>
 #include <cstdint>
@@ -13,6 +11,7 @@
 #include <vector>
 
 #include "storage/engine.h"
+#include "storage/layer_page.h"
 #include "storage/run_stack.h"
 
 namespace waybill::storage {
@@ -20,7 +19,7 @@ namespace waybill::storage {
 // An ordered set of mutations that overrides older data. It is a two-level copy-on-write tree:
 // copying takes constant time, and other threads may read a copy while the original changes.
 class Layer {
-  struct Record;
+  using Record = LayerRecord;
 
  public:
   // Remembers where put() stored a key, so that the next put() of that key needs no search. It
@@ -32,10 +31,13 @@ class Layer {
   // Iterates over a range of the data beneath a layer.
   using Source = RunStack::Source;
 
-  explicit Layer(std::size_t page_entries = 64) : page_entries_(page_entries) {}
+  // `page_entries` is from 2 to LayerPage::capacity.
+  explicit Layer(std::size_t page_entries = LayerPage::capacity) : page_entries_(page_entries) {}
 
   // A null `value` removes the key. `hint` is empty or the result of the key's last put().
   Hint put(std::string_view key, Value value, Hint hint);
+  // Starts to load the page of `key` into the CPU's cache.
+  void prefetch_page(std::string_view key) const;
   // Puts every entry of `run`, normally without copying any.
   void put_run(const std::shared_ptr<const SortedRun>& run);
   // Returns the content as a layer that must not be changed, and leaves this one empty.
@@ -52,26 +54,18 @@ class Layer {
   // The batch refers to this layer's memory.
   EngineBatch to_engine_batch() const;
 
+  // The number of put() calls so far that replaced the result of an earlier one.
+  std::uint64_t get_overwrite_count() const { return overwrite_count_; }
   // Approximate memory use.
   std::uint64_t get_byte_count() const { return byte_count_; }
 
  private:
-  struct Record {
-    std::string_view get_key() const { return {key.data(), key.size()}; }
-
-    absl::InlinedVector<char, 56> key;
-    Value value;
-  };
   // A key's first bytes, zero-padded, as big-endian words. Most comparisons end here, in
   // contiguous memory, without a cache miss on the key itself.
   using Prefix = std::array<std::uint64_t, 6>;
-  struct Slot {
-    Prefix prefix;
-    std::shared_ptr<Record> record;
-  };
-  // Sorted by key and never empty.
-  using Page = std::vector<Slot>;
-  struct PageReference {
+  // Never empty.
+  using Page = LayerPage;
+  struct alignas(64) PageReference {
     Prefix last_prefix;
     std::shared_ptr<Page> page;
   };
@@ -96,10 +90,9 @@ class Layer {
 
   static Prefix make_prefix(std::string_view key);
   // These require a root.
-  Position find_lower_bound(std::string_view key) const {
-    return find_lower_bound(key, make_prefix(key));
-  }
-  Position find_lower_bound(std::string_view key, const Prefix& prefix) const;
+  Position find_lower_bound(std::string_view key) const;
+  // Returns the index of the first page whose last key is not below `key`, or the number of pages.
+  std::size_t find_page(std::string_view key) const;
   // Like visit_merged, but `older` includes the runs.
   Status visit_above_runs(const KeyRange& range, Direction direction, const Source& older,
                           const Visitor& visitor) const;
@@ -116,6 +109,7 @@ class Layer {
   // Null while the layer is empty.
   std::shared_ptr<Root> root_;
   std::uint64_t byte_count_ = 0;
+  std::uint64_t overwrite_count_ = 0;
   // Records stored in this generation are in no copy, provided that the root is not shared.
   std::uint64_t generation_ = 1;
 };

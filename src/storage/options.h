@@ -16,7 +16,7 @@ struct Options {
   std::uint64_t max_replay_bytes = 512 * mebibyte;
   // A removed range is written back at most this much later, so that its disk space is freed.
   Duration range_removal_delay = 60s;
-  // Entries per copy-on-write page of a write-back layer. At least 2.
+  // Entries per copy-on-write page of a write-back layer, from 2 to 64.
   std::uint32_t layer_page_entries = 64;
   // Range removals that cached values are checked against; older values count as misses.
   std::uint32_t tracked_range_removals = 256;

@@ -1,6 +1,8 @@
 #include "storage/store.h"
 
 #include <algorithm>
+#include <ranges>
+#include <span>
 #include <utility>
 
 #include "runtime/executor.h"
@@ -31,6 +33,17 @@ Counter& get_read_counter(Runtime& runtime, std::string_view source) {
   return runtime.get_metrics().get_counter("waybill_storage_reads_total",
                                            "Reads by key, by where the value was found.",
                                            fmt::format("source=\"{}\"", source));
+}
+
+// A document and its session mark are not worth a second search, but a batch's misses overlap.
+void prefetch_pages(const Layer& layer, std::span<const WriteBatch::Mutation> mutations) {
+  constexpr std::size_t min_count = 4;
+  constexpr std::size_t max_count = 128;
+  if (mutations.size() < min_count) return;
+  for (const WriteBatch::Mutation& mutation : mutations | std::views::take(max_count)) {
+    if (const auto* put = std::get_if<WriteBatch::KeyMutation>(&mutation))
+      layer.prefetch_page(put->key);
+  }
 }
 
 Result<ScanCache::Version> write_layer(Engine& engine, ScanCache& scan_cache, const Layer& layer,
@@ -91,6 +104,7 @@ Store::~Store() { is_write_back_paced_ = false; }
 void Store::apply(WriteBatch batch, const AppliedPosition& position) {
   CHECK(position.index >= get_applied_index(), "index={} precedes applied_index={}", position.index,
         get_applied_index());
+  prefetch_pages(state_.active_, batch.get_mutations());
   for (WriteBatch::Mutation& mutation : batch.get_mutations()) {
     if (auto* range = std::get_if<KeyRange>(&mutation)) {
       state_.active_.remove_range(*range);
