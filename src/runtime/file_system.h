@@ -20,8 +20,10 @@ enum class OpenMode : std::uint8_t {
   read_only,
   // Creates the file if it is missing and keeps existing content.
   read_write,
-  // As read_write, but bypasses the page cache, and write_at is durable when it returns. Offsets,
-  // sizes and buffer addresses must be multiples of direct_io_alignment.
+  // As read_write, but bypasses the page cache. Offsets, sizes and buffer addresses must be
+  // multiples of direct_io_alignment.
+  direct,
+  // As direct, and write_at is durable when it returns.
   direct_synchronous,
 };
 

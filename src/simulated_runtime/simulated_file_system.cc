@@ -12,7 +12,7 @@ class SimulatedFileSystem::OpenFile final : public File {
   }
 
   Status write_at(std::uint64_t offset, std::string_view bytes) override {
-    const bool is_direct = mode_ == OpenMode::direct_synchronous;
+    const bool is_direct = mode_ == OpenMode::direct || mode_ == OpenMode::direct_synchronous;
     const auto address = reinterpret_cast<std::uintptr_t>(bytes.data());
     CHECK(!is_direct || (offset | bytes.size() | address) % direct_io_alignment == 0,
           "unaligned direct write: offset={} size={}", offset, bytes.size());
@@ -22,7 +22,7 @@ class SimulatedFileSystem::OpenFile final : public File {
       return make_error(ErrorCode::out_of_disk_space, "the simulated disk is full");
     }
     inode_->apply_change({offset, std::string(bytes)});
-    return is_direct ? sync() : Status{};
+    return mode_ == OpenMode::direct_synchronous ? sync() : Status{};
   }
 
   Status sync() override {

@@ -283,6 +283,7 @@ Task<Status> Log::write_batch() {
       truncation_index_ ? std::min(segment.last_index, *truncation_index_ - 1) : segment.last_index;
   evict_entries();
   if (needs_segment && pool_) pool_->request_spare(get_next_segment_bytes());
+  if (pool_) pool_->observe_written_bytes(bytes.size());
   handle_sync_(needs_segment);
   co_return Status();
 }

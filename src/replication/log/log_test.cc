@@ -116,6 +116,19 @@ TEST_P(LogTest, TrimsToItsWindowAndNeverResurrectsRecycledRecords) {
   expect_intact_entries();
 }
 
+TEST_P(LogTest, ZeroFillingFollowsTheLogAndEndsBeforeTheSegmentIsFull) {
+  options_.min_segment_bytes = options_.max_segment_bytes = mebibyte;
+  options_.log_window_bytes = gibibyte;
+  ASSERT_TRUE(restart().ok());
+  const auto append_and_measure_spare = [&](LogIndex last_index) {
+    append_entries(log_->get_last_index() + 1, last_index, 1);
+    world_.run_for(1s);
+    return read_file(runtime_->get_file_system(), std::string(directory) + "/spare")->size();
+  };
+  EXPECT_LT(append_and_measure_spare(5), mebibyte / 4);
+  EXPECT_EQ(append_and_measure_spare(350), mebibyte);
+}
+
 TEST_P(LogTest, DamageKeepsTheRunThatContinuesTheStore) {
   ASSERT_TRUE(restart().ok());
   append_entries(1, 60, 1);

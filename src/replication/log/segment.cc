@@ -9,8 +9,6 @@ namespace {
 
 constexpr std::uint64_t seek_interval_bytes = 64 * kibibyte;
 constexpr std::size_t retained_buffer_bytes = 256 * kibibyte;
-// Small enough that a log write queued behind it on the device is barely delayed.
-constexpr std::uint64_t zero_fill_bytes = 512 * kibibyte;
 constexpr std::string_view segment_suffix = ".segment";
 
 Result<std::string> read_slice_bytes(FileSystem& file_system, const SegmentSlice& slice) {
@@ -112,16 +110,6 @@ Result<SynchronousFile> SynchronousFile::open(FileSystem& file_system, const std
 Status SynchronousFile::write_at(std::uint64_t offset, std::string_view bytes) {
   RETURN_IF_ERROR(file_->write_at(offset, bytes));
   return is_direct_ ? Status() : file_->sync();
-}
-
-Status SynchronousFile::fill_with_zeros(std::uint64_t size) {
-  const std::size_t step = std::min(size, zero_fill_bytes);
-  AlignedBuffer zeros;
-  zeros.reset(step).append(step, '\0');
-  for (std::uint64_t offset = 0; offset < size; offset += step) {
-    RETURN_IF_ERROR(write_at(offset, zeros.get_bytes().substr(0, size - offset)));
-  }
-  return {};
 }
 
 }  // namespace waybill::replication

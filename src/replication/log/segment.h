@@ -83,8 +83,6 @@ class SynchronousFile {
 
   // With direct I/O, `bytes` comes from a padded AlignedBuffer and `offset` is aligned.
   Status write_at(std::uint64_t offset, std::string_view bytes);
-  // `size` is a multiple of direct_io_alignment.
-  Status fill_with_zeros(std::uint64_t size);
 
  private:
   SynchronousFile(std::unique_ptr<File> file, bool is_direct)

@@ -1,9 +1,20 @@
 #include "replication/log/segment_pool.h"
 
+#include <algorithm>
+
 #include "replication/log/segment.h"
 #include "runtime/executor.h"
 
 namespace waybill::replication {
+namespace {
+
+// Bytes zero-filled per byte that the log writes. The next segment can be twice as large.
+constexpr std::uint64_t fill_speed_factor = 3;
+// The bounds of one write. Only a log that writes large batches causes large ones.
+constexpr std::uint64_t min_fill_bytes = 128 * kibibyte;
+constexpr std::uint64_t max_fill_bytes = mebibyte;
+
+}  // namespace
 
 SegmentPool::SegmentPool(Runtime& runtime, const Options& options, const std::string& directory)
     : runtime_(runtime),
@@ -16,8 +27,19 @@ SegmentPool::SegmentPool(Runtime& runtime, const Options& options, const std::st
 
 void SegmentPool::request_spare(std::uint64_t size) {
   if (!options_.prewrite_segments || spare_) return;
-  requested_size_ = size;
+  if (request_) {
+    // The log is already writing to a growing file.
+    request_->permitted_bytes += request_->size + min_fill_bytes;
+  } else {
+    request_ = Request{.size = size, .permitted_bytes = min_fill_bytes};
+  }
   work_added_.notify_all();
+}
+
+void SegmentPool::observe_written_bytes(std::uint64_t byte_count) {
+  if (!request_) return;
+  request_->permitted_bytes += fill_speed_factor * byte_count;
+  if (get_next_fill_bytes() > 0) work_added_.notify_all();
 }
 
 void SegmentPool::dispose_file(SpareFile file) {
@@ -25,47 +47,84 @@ void SegmentPool::dispose_file(SpareFile file) {
   work_added_.notify_all();
 }
 
+bool SegmentPool::can_recycle() const {
+  return request_ && !obsolete_files_.empty() && obsolete_files_.front().size == request_->size;
+}
+
+std::uint64_t SegmentPool::get_next_fill_bytes() const {
+  if (!request_) return 0;
+  const std::uint64_t end_offset =
+      std::min(request_->size, request_->permitted_bytes / min_fill_bytes * min_fill_bytes);
+  return std::min(end_offset - request_->filled_bytes, max_fill_bytes);
+}
+
 Task<> SegmentPool::run_maintenance() {
-  FileSystem& file_system = runtime_.get_file_system();
   while (true) {
-    if (requested_size_ != 0) {
-      // Lets the trimming that follows a new segment supply a file.
-      co_await yield(runtime_);
-      co_await prepare_spare();
-    } else if (!obsolete_files_.empty()) {
-      const std::string path = std::move(obsolete_files_.front().path);
-      obsolete_files_.pop_front();
-      const Status removed = co_await run_in_background(
-          runtime_, Lane::bulk, [&] { return file_system.remove_path(path); });
-      if (!removed.ok()) {
-        WAYBILL_LOG(runtime_, warning, "segment_removal_failed", "{}", removed.error().message);
-      }
+    while (get_next_fill_bytes() == 0 && obsolete_files_.empty()) co_await work_added_.wait();
+    // Lets the trimming that follows a new segment supply a file.
+    co_await yield(runtime_);
+    Status status;
+    if (can_recycle()) {
+      status = co_await recycle_file();
+    } else if (get_next_fill_bytes() > 0) {
+      status = co_await fill_spare();
     } else {
-      co_await work_added_.wait();
+      co_await remove_obsolete_file();
+    }
+    if (!status.ok()) {
+      WAYBILL_LOG(runtime_, warning, "segment_prewrite_failed", "{}", status.error().message);
+      request_.reset();
+    } else if (request_ && request_->filled_bytes == request_->size) {
+      spare_ = SpareFile{spare_path_, request_->size};
+      request_.reset();
     }
   }
 }
 
-Task<> SegmentPool::prepare_spare() {
-  FileSystem& file_system = runtime_.get_file_system();
-  const std::uint64_t size = requested_size_;
-  std::string recycled_path;
-  if (!obsolete_files_.empty() && obsolete_files_.front().size == size) {
-    WAYBILL_PROBE(runtime_, "log_segment_recycled");
-    recycled_path = std::move(obsolete_files_.front().path);
-    obsolete_files_.pop_front();
+Task<Status> SegmentPool::recycle_file() {
+  WAYBILL_PROBE(runtime_, "log_segment_recycled");
+  const std::string path = std::move(obsolete_files_.front().path);
+  obsolete_files_.pop_front();
+  CO_RETURN_IF_ERROR(co_await run_in_background(runtime_, Lane::bulk, [&] {
+    request_->file.reset();
+    return runtime_.get_file_system().rename_path(path, spare_path_);
+  }));
+  request_->filled_bytes = request_->size;
+  co_return Status();
+}
+
+Task<Status> SegmentPool::fill_spare() {
+  const std::uint64_t byte_count = get_next_fill_bytes();
+  CO_RETURN_IF_ERROR(co_await run_in_background(
+      runtime_, Lane::bulk, [&] { return write_zeros(*request_, byte_count); }));
+  request_->filled_bytes += byte_count;
+  co_return Status();
+}
+
+// Runs on a background thread, and changes only request.file, which the loop does not use.
+Status SegmentPool::write_zeros(Request& request, std::uint64_t byte_count) const {
+  if (!request.file) {
+    FileSystem& file_system = runtime_.get_file_system();
+    auto file = file_system.open_file(
+        spare_path_, options_.use_direct_io ? OpenMode::direct : OpenMode::read_write);
+    if (!file.ok()) file = file_system.open_file(spare_path_, OpenMode::read_write);
+    ASSIGN_OR_RETURN(request.file, std::move(file));
   }
-  const Status prepared = co_await run_in_background(runtime_, Lane::bulk, [&]() -> Status {
-    if (!recycled_path.empty()) return file_system.rename_path(recycled_path, spare_path_);
-    ASSIGN_OR_RETURN(auto file,
-                     SynchronousFile::open(file_system, spare_path_, options_.use_direct_io));
-    return file.fill_with_zeros(size);
-  });
-  requested_size_ = 0;
-  if (prepared.ok()) {
-    spare_ = SpareFile{spare_path_, size};
-  } else {
-    WAYBILL_LOG(runtime_, warning, "segment_prewrite_failed", "{}", prepared.error().message);
+  AlignedBuffer zeros;
+  zeros.reset(byte_count).append(byte_count, '\0');
+  RETURN_IF_ERROR(request.file->write_at(request.filled_bytes, zeros.get_bytes()));
+  const bool is_last = request.filled_bytes + byte_count == request.size;
+  // Buffered zeros would otherwise reach the disk in one burst.
+  return is_last || !options_.use_direct_io ? request.file->sync() : Status();
+}
+
+Task<> SegmentPool::remove_obsolete_file() {
+  const std::string path = std::move(obsolete_files_.front().path);
+  obsolete_files_.pop_front();
+  const Status removed = co_await run_in_background(
+      runtime_, Lane::bulk, [&] { return runtime_.get_file_system().remove_path(path); });
+  if (!removed.ok()) {
+    WAYBILL_LOG(runtime_, warning, "segment_removal_failed", "{}", removed.error().message);
   }
 }
 

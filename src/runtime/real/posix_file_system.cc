@@ -66,6 +66,7 @@ class PosixFile final : public File {
 
 Result<std::unique_ptr<File>> PosixFileSystem::open_file(const std::string& path, OpenMode mode) {
   int flags = mode == OpenMode::read_only ? O_RDONLY : O_RDWR | O_CREAT;
+  if (mode == OpenMode::direct) flags |= O_DIRECT;
   if (mode == OpenMode::direct_synchronous) flags |= O_DIRECT | O_DSYNC;
   FileDescriptor descriptor(::open(path.c_str(), flags | O_CLOEXEC, S_IRUSR | S_IWUSR));
   if (!descriptor.is_open()) return make_system_error("open", path);
