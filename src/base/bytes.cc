@@ -3,12 +3,20 @@
 #include <absl/strings/escaping.h>
 #include <fmt/core.h>
 
+#include "base/checksum_avx2.h"
+
 #define XXH_INLINE_ALL
 #include <xxhash.h>
 
 namespace waybill {
 
 std::uint64_t compute_checksum(std::string_view bytes, std::uint64_t seed) {
+#ifdef __x86_64__
+  // XXH3 uses vector instructions only above this size.
+  if (bytes.size() > XXH3_MIDSIZE_MAX && __builtin_cpu_supports("avx2")) {
+    return compute_checksum_with_avx2(bytes.data(), bytes.size(), seed);
+  }
+#endif
   return XXH3_64bits_withSeed(bytes.data(), bytes.size(), seed);
 }
 
