@@ -14,6 +14,10 @@ std::vector<Setting> list_process_settings(Settings& settings) {
        "Longest wait of a stopping member for its leadership transfer, and for its flush"},
       {"cache_bytes", Bytes{&settings.storage.cache_bytes},
        "All of a member's data caches together", mebibyte},
+      {"follower_cache_interval", &settings.storage.standby_cache_interval,
+       "A follower caches a written document if it is rewritten soon, and one in this many others; "
+       "1 keeps its cache warmest",
+       1},
       {"max_replay_bytes", Bytes{&settings.storage.max_replay_bytes},
        "Applied data after which storage is made durable; bounds the replay at a restart",
        mebibyte},

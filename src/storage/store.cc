@@ -122,16 +122,7 @@ void Store::apply(WriteBatch batch, const AppliedPosition& position) {
       state_.active_.put_run(*run);
       continue;
     }
-    auto& [key, value, cache_policy] = std::get<WriteBatch::KeyMutation>(mutation);
-    CHECK(!key.empty());
-    replay_bytes_ += key.size() + (value ? value->size() : 0);
-    if (cache_policy == CachePolicy::keep) {
-      Layer::Hint& hint = cache_.put(key, value);
-      hint = state_.active_.put(key, std::move(value), hint);
-    } else {
-      cache_.invalidate_key(key);
-      state_.active_.put(key, std::move(value), {});
-    }
+    apply_mutation(std::get<WriteBatch::KeyMutation>(mutation), batch.is_standby());
   }
   state_.position_ = position;
   resize_value_cache();
@@ -139,6 +130,25 @@ void Store::apply(WriteBatch batch, const AppliedPosition& position) {
     is_write_back_paced_ = false;
   }
   if (is_write_back_due()) write_back_due_.notify_all();
+}
+
+void Store::apply_mutation(WriteBatch::KeyMutation& mutation, bool is_standby) {
+  auto& [key, value, cache_policy] = mutation;
+  CHECK(!key.empty());
+  replay_bytes_ += key.size() + (value ? value->size() : 0);
+  Layer& layer = state_.active_;
+  if (cache_policy == CachePolicy::bypass) {
+    cache_.invalidate_key(key);
+    layer.put(key, std::move(value), {});
+  } else if (!is_standby || cache_.contains(key) ||
+             ++standby_put_count_ % options_.standby_cache_interval == 0) {
+    Layer::Hint& hint = cache_.put(key, value);
+    hint = layer.put(key, std::move(value), hint);
+  } else {
+    const std::uint64_t overwrite_count = layer.get_overwrite_count();
+    const Layer::Hint hint = layer.put(key, value, {});
+    if (layer.get_overwrite_count() > overwrite_count) cache_.put(key, std::move(value)) = hint;
+  }
 }
 
 void Store::resize_value_cache() {

@@ -99,6 +99,7 @@ class ModelChecker {
   void apply_random_batch(Store& store) {
     Model model = get_model();
     WriteBatch batch;
+    if (random_() % 2 == 0) batch.mark_as_standby();
     for (std::uint64_t count = random_() % 8; count > 0; --count) {
       const std::uint64_t choice = random_() % 40;
       const std::string key = draw_key();
@@ -263,6 +264,22 @@ TEST(StoreTest, PowerLossDuringInstallLeavesTheOldOrTheNewState) {
   EXPECT_EQ(outcome_counts.size(), 2);
   EXPECT_TRUE(outcome_counts.contains({{"old", "1"}}));
   EXPECT_TRUE(outcome_counts.contains({{"new", "1"}}));
+}
+
+TEST(StoreTest, AStandbyBatchCachesOnlyRewrittenAndSampledKeys) {
+  World world(1);
+  SimulatedRuntime runtime(world, "host");
+  const auto store = open_memory_store(runtime, "/data", {.standby_cache_interval = 4});
+  WriteBatch batch;
+  batch.mark_as_standby();
+  for (const char* key : {"once", "twice", "twice", "fourth"}) batch.put(key, "value");
+  store->apply(std::move(batch), {1, 1});
+  const Counter& hits =
+      runtime.get_metrics().get_counter("waybill_storage_reads_total", "", "source=\"cache\"");
+  for (const auto& [key, hit_count] : {std::pair("once", 0), {"twice", 1}, {"fourth", 2}}) {
+    EXPECT_EQ(to_optional(*runtime.run_task(store->get(key))), "value");
+    EXPECT_EQ(hits.get_value(), hit_count) << key;
+  }
 }
 
 TEST(StoreTest, StopsTheNodeWhenAFlushFails) {

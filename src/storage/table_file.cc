@@ -13,6 +13,7 @@ namespace waybill::storage {
 namespace {
 
 constexpr std::size_t prefetch_distance = 2;
+constexpr std::size_t max_prefetched_bytes = 4 * kibibyte;
 
 std::size_t get_entry_bytes(const EngineBatch::Entry& entry) {
   return entry.key.size() + (entry.value ? entry.value->size() : 0);
@@ -28,7 +29,7 @@ Status write_batch(rocksdb::SstFileWriter& writer, const EngineBatch& batch) {
     if (index + prefetch_distance < batch.entries.size()) {
       const auto& [key, value] = batch.entries[index + prefetch_distance];
       prefetch_line(key.data());
-      if (value) prefetch_value(value->data());
+      if (value) prefetch_bytes(value->data(), std::min(value->size(), max_prefetched_bytes));
     }
     const auto& [key, value] = batch.entries[index];
     RETURN_IF_ERROR(convert_status(value ? writer.Put(key, *value) : writer.Delete(key)));

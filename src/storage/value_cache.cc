@@ -10,7 +10,7 @@ namespace waybill::storage {
 namespace {
 
 // The entry, its table slot, the value's control block and the allocator's rounding of these.
-constexpr std::size_t entry_overhead_bytes = 208;
+constexpr std::size_t entry_overhead_bytes = 224;
 // Bounds the work of one eviction when nearly every entry was referenced.
 constexpr std::size_t max_second_chances = 64;
 constexpr std::uint8_t max_use_count = 3;
@@ -77,6 +77,11 @@ std::optional<Value> ValueCache::find(std::string_view key) {
   return entry->value;
 }
 
+bool ValueCache::contains(std::string_view key) const {
+  const std::uint64_t hash = compute_checksum(key);
+  return get_table(hash).find_entry({key, hash}) != nullptr;
+}
+
 Layer::Hint& ValueCache::put(std::string_view key, Value value) {
   evict_entries(get_entry_bytes(key, value));
   const std::uint64_t hash = compute_checksum(key);
@@ -89,12 +94,14 @@ Layer::Hint& ValueCache::put(std::string_view key, Value value) {
     entry->hash = hash;
     entry->key.resize(key.size());
     key.copy(entry->key.data(), key.size());
-    table.entries.insert(std::move(owner));
+    table.entries.insert({hash, std::move(owner)});
     entry->is_on_probation =
         eviction_records_.empty() || get_eviction_record(hash) != get_fingerprint(hash);
     (entry->is_on_probation ? probation_queue_ : main_queue_).push_back(*entry);
     ++get_entry_count(key);
   } else {
+    // The caller passes the hint to Layer::put next. A prefetch of a freed record is harmless.
+    if (entry->hint.record != nullptr) prefetch_bytes(entry->hint.record, sizeof(LayerRecord));
     subtract_entry_bytes(*entry);
   }
   entry->value.swap(value);
@@ -117,7 +124,7 @@ void ValueCache::run_prefetches() {
     const Table& table = get_table(hash);
     const auto slot = table.entries.find(ApproximateKey{hash});
     if (slot != table.entries.end())
-      prefetch_bytes(entries.emplace_back(slot->get()), sizeof(Entry));
+      prefetch_bytes(entries.emplace_back(slot->entry.get()), sizeof(Entry));
   }
   prefetch_hashes_.clear();
   for (const Entry* entry : entries) {
@@ -148,7 +155,7 @@ void ValueCache::invalidate_range(KeyRange range) {
 
 ValueCache::Entry* ValueCache::Table::find_entry(const HashedKey& key) const {
   const auto slot = entries.find(key);
-  return slot == entries.end() ? nullptr : slot->get();
+  return slot == entries.end() ? nullptr : slot->entry.get();
 }
 
 bool ValueCache::Invalidations::cover_entry(const Entry& entry) const {

@@ -49,6 +49,8 @@ class ValueCache {
 
   // Returns nullopt on a miss.
   std::optional<Value> find(std::string_view key);
+  // True if the key has an entry, even an invalidated one. Does not count as a use.
+  bool contains(std::string_view key) const;
   // Returns the hint that is stored with the key; the reference is valid until the next call.
   Layer::Hint& put(std::string_view key, Value value);
   void invalidate_key(std::string_view key);
@@ -72,7 +74,7 @@ class ValueCache {
     std::string_view key;
     std::uint64_t hash;
   };
-  // Matches the first entry with the same seven bits of hash, without reading that entry.
+  // Matches the first entry with the same hash, without reading that entry.
   struct ApproximateKey {
     std::uint64_t hash;
   };
@@ -91,23 +93,27 @@ class ValueCache {
     std::uint8_t use_count = 0;
     bool is_on_probation = false;
   };
-  using EntryPointer = std::unique_ptr<Entry>;
+  // With the hash here, neither a rehash nor a collision reads an entry.
+  struct Slot {
+    std::uint64_t hash;
+    std::unique_ptr<Entry> entry;
+  };
   struct Hash {
     using is_transparent = void;
     std::size_t operator()(const HashedKey& key) const { return key.hash; }
     std::size_t operator()(const ApproximateKey& key) const { return key.hash; }
-    std::size_t operator()(const EntryPointer& entry) const { return entry->hash; }
+    std::size_t operator()(const Slot& slot) const { return slot.hash; }
   };
   struct Equal {
     using is_transparent = void;
-    bool operator()(const EntryPointer& entry, const HashedKey& key) const {
-      return entry->get_key() == key.key;
+    bool operator()(const Slot& slot, const HashedKey& key) const {
+      return slot.hash == key.hash && slot.entry->get_key() == key.key;
     }
-    bool operator()(const EntryPointer& /*entry*/, const ApproximateKey& /*key*/) const {
-      return true;
+    bool operator()(const Slot& slot, const ApproximateKey& key) const {
+      return slot.hash == key.hash;
     }
-    bool operator()(const EntryPointer& left, const EntryPointer& right) const {
-      return left->key == right->key;
+    bool operator()(const Slot& left, const Slot& right) const {
+      return left.hash == right.hash && left.entry->key == right.entry->key;
     }
   };
   struct Table {
@@ -116,7 +122,7 @@ class ValueCache {
     // The loop thread holds it to change the set, or an entry's value, epoch or put_number. A View
     // holds it to read them.
     mutable std::mutex mutex;
-    absl::flat_hash_set<EntryPointer, Hash, Equal> entries;
+    absl::flat_hash_set<Slot, Hash, Equal> entries;
   };
   struct Invalidations {
     // True if the entry may be in a range that was invalidated after its epoch.

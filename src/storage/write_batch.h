@@ -41,11 +41,17 @@ class WriteBatch {
     mutations_.emplace_back(std::make_shared<const SortedRun>(std::move(bytes)));
   }
 
+  // For a member that serves few reads: CachePolicy::keep then adds only some keys to the cache.
+  // See Options::standby_cache_interval.
+  void mark_as_standby() { is_standby_ = true; }
+  bool is_standby() const { return is_standby_; }
+
   bool is_empty() const { return mutations_.empty(); }
   std::vector<Mutation>& get_mutations() { return mutations_; }
 
  private:
   std::vector<Mutation> mutations_;
+  bool is_standby_ = false;
 };
 
 }  // namespace waybill::storage

@@ -100,9 +100,11 @@ Task<Status> StateMachine::apply_entry(const replication::Entry& entry) {
   if (position.index <= context_.store.get_applied_index()) co_return Status();
 
   std::optional<std::vector<Mutation>> mutations = context_.overlay.take_entry(position.index);
+  storage::WriteBatch batch;
   if (mutations) {
     listener_.observe_commit(*mutations);
   } else {
+    batch.mark_as_standby();
     CO_ASSIGN_OR_RETURN(mutations, decode_payload(entry.payload));
     if (std::ranges::any_of(*mutations, is_patch)) {
       const Status status = co_await resolve_patches(context_, *mutations);
@@ -117,7 +119,6 @@ Task<Status> StateMachine::apply_entry(const replication::Entry& entry) {
     for (const Mutation& mutation : *mutations) update_shard_key_cache(context_, mutation);
   }
 
-  storage::WriteBatch batch;
   batch.get_mutations().reserve(mutations->size());
   for (Mutation& mutation : *mutations) add_to_batch(batch, std::move(mutation));
   context_.store.apply(std::move(batch),
