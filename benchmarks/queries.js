@@ -245,8 +245,10 @@ async function* measureColdScans(cluster, size) {
   };
   await restartCluster(cluster);
   const cold = await connect();
-  const firstCpuMs = await cold.meter.measureShortJob(() => runScan(cold.collection, size, 0));
-  yield ['Scan, first after a restart', firstCpuMs];
+  for (const ordinal of ['first', 'second']) {
+    const cpuMs = await cold.meter.measureShortJob(() => runScan(cold.collection, size, 0));
+    yield [`Scan, ${ordinal} after a restart`, cpuMs];
+  }
 
   await resizeCaches(cluster, Math.ceil((size * shipmentBytes) / shardCount / 2 / 2 ** 20));
   const { collection, meter } = await connect();

@@ -45,8 +45,9 @@ struct Options {
   std::uint32_t inline_scan_entries = 128;
   // One batch of a scan ends at any of these limits.
   std::uint32_t scan_batch_entries = 16384;
+  // Of the matches that the batch holds; the documents that it only examines do not count.
   std::uint64_t scan_batch_bytes = 4 * mebibyte;
-  Duration scan_batch_duration = 500ms;
+  Duration scan_batch_duration = 50ms;
 
   std::uint32_t migration_chunk_items = 1024;
   std::uint64_t migration_chunk_bytes = 256 * kibibyte;

@@ -222,10 +222,10 @@ Status Layer::visit_merged(const KeyRange& range, Direction direction, const Sou
                            const Visitor& visitor) const {
   if (!root_) return older(range, visitor);
   if (root_->runs.empty()) return visit_above_runs(range, direction, older, visitor);
-  const auto visit_runs = [&](const KeyRange& part, const Visitor& next) {
+  const auto visit_older = [&](const KeyRange& part, const Visitor& next) {
     return root_->runs.visit_merged(part, direction, older, next);
   };
-  return visit_above_runs(range, direction, std::cref(visit_runs), visitor);
+  return visit_above_runs(range, direction, std::cref(visit_older), visitor);
 }
 
 Status Layer::visit_above_runs(const KeyRange& range, Direction direction, const Source& older,
@@ -266,25 +266,25 @@ EngineBatch Layer::to_engine_batch() const {
   }
   if (root_->runs.empty()) return batch;
   const std::vector<EngineBatch::Entry> records = std::exchange(batch.entries, {});
-  const std::vector<EngineBatch::Entry> run_entries = list_run_entries();
-  batch.entries.reserve(records.size() + run_entries.size() + 1);
-  // Of equal keys, this takes the one from its first range.
-  std::ranges::set_union(records, run_entries, std::back_inserter(batch.entries), {},
-                         &EngineBatch::Entry::key, &EngineBatch::Entry::key);
+  std::size_t run_entry_count = 0;
+  visit_runs([&](std::string_view, std::string_view) { return ++run_entry_count > 0; });
+  // The Store adds one entry.
+  batch.entries.reserve(records.size() + run_entry_count + 1);
+  auto record = records.begin();
+  visit_runs([&](std::string_view key, std::string_view value) {
+    while (record != records.end() && record->key < key) batch.entries.push_back(*record++);
+    if (record == records.end() || record->key != key) batch.entries.push_back({key, value});
+    return true;
+  });
+  batch.entries.insert(batch.entries.end(), record, records.end());
   return batch;
 }
 
-std::vector<EngineBatch::Entry> Layer::list_run_entries() const {
-  std::vector<EngineBatch::Entry> entries;
+void Layer::visit_runs(const Visitor& visitor) const {
   const Source visit_nothing = [](const KeyRange&, const Visitor&) { return Status(); };
-  const Visitor add_entry = [&](std::string_view key, std::string_view value) {
-    entries.push_back({key, value});
-    return true;
-  };
   for (const KeyRange& part : subtract_removed_ranges({})) {
-    CHECK(root_->runs.visit_merged(part, Direction::ascending, visit_nothing, add_entry).ok());
+    CHECK(root_->runs.visit_merged(part, Direction::ascending, visit_nothing, visitor).ok());
   }
-  return entries;
 }
 
 Layer::Prefix Layer::make_prefix(std::string_view key) {

@@ -26,8 +26,8 @@ struct Options {
   std::uint32_t tracked_range_removals = 256;
   // The keys and values of one segment of the scan cache, unless one entry is larger.
   std::uint32_t scan_segment_bytes = 256 * kibibyte;
-  // A scan that reads fewer entries from the engine, and less than a segment, is not cached.
-  std::uint32_t min_cached_scan_entries = 256;
+  // A scan adds to the scan cache only after it has read this many entries from the engine.
+  std::uint32_t min_cached_scan_entries = 16;
 };
 
 }  // namespace waybill::storage

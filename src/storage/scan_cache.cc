@@ -14,6 +14,8 @@ namespace {
 // A full cache replaces a segment for one in this many that scans offer. A scan larger than the
 // cache then copies little and does not evict everything, which it would do under plain LRU.
 constexpr std::uint64_t full_admission_period = 16;
+// The history of read ranges takes at most this part of the capacity.
+constexpr std::uint64_t read_ranges_divisor = 256;
 // A segment's list node, map node and control block.
 constexpr std::size_t segment_overhead_bytes = 320;
 constexpr std::size_t prefetch_distance = 6;
@@ -27,7 +29,6 @@ class ScanCache::Segment {
   explicit Segment(std::string begin) : range_{std::move(begin), {}} {}
 
   const KeyRange& get_range() const { return range_; }
-  std::size_t get_entry_count() const { return entries_.size(); }
   std::size_t get_allocated_bytes() const {
     return segment_overhead_bytes + range_.begin.size() + range_.end.size() + keys_.capacity() +
            values_.capacity() + entries_.capacity() * sizeof(Entry);
@@ -39,10 +40,6 @@ class ScanCache::Segment {
                         std::uint32_t(values_.size()), std::uint32_t(value.size())});
     keys_.append(key);
     values_.insert(values_.end(), value.begin(), value.end());
-  }
-  // Requires an entry.
-  std::string get_key_after_last_entry() const {
-    return std::string(get_key(entries_.back())) + '\0';
   }
   void finish_range(std::string end) {
     range_.end = std::move(end);
@@ -125,78 +122,81 @@ class ScanCache::Segment {
   std::vector<char> values_;
 };
 
-// Reads a range that no segment covers from the engine, and copies it into segments.
+// Reads a range that no segment covers from the engine. Copies it into segments if it was read
+// before, and otherwise records that it has been.
 class ScanCache::Loader {
  public:
-  // A short scan adds a segment only if `follows_segment`: each gap between segments costs a seek.
-  Loader(ScanCache& cache, const Request& request, bool follows_segment)
+  // The first entries are copied only if `adjoins_segment`: each gap between segments costs a seek.
+  Loader(ScanCache& cache, const Request& request, bool adjoins_segment)
       : cache_(cache),
         request_(request),
-        min_entry_count_(follows_segment ? 0 : cache.min_scan_entries_) {}
+        uncopied_count_(adjoins_segment ? 0 : cache.min_scan_entries_) {}
 
   // Returns false if the visitor ended the iteration.
   Result<bool> visit_range(const KeyRange& range, const Visitor& visitor) {
-    bool is_continuing = true;
+    std::optional<std::string> stop_key;
     const auto visit = [&](std::string_view key, std::string_view value) {
-      if (is_copying_) copy_entry(key, value);
-      return is_continuing = visitor(key, value);
+      if (request_.policy == CachePolicy::keep) copy_entry(key, value);
+      if (visitor(key, value)) return true;
+      stop_key.emplace(key).push_back('\0');
+      return false;
     };
-    // On the loop thread, only the continuation of a cached scan is likely to be long.
-    is_copying_ = request_.policy == CachePolicy::keep &&
-                  (request_.mode == ReadMode::blocking || min_entry_count_ == 0);
-    if (is_copying_) begin_segment(range.begin);
-    const Status status =
-        request_.base.visit_range(range, Direction::ascending, request_.mode, std::cref(visit));
-    if (segment_ && entry_count_ >= min_entry_count_) {
-      if (status.ok() && is_continuing) {
-        finish_segment(range.end);
-      } else if (segment_->get_entry_count() > 0) {
-        finish_segment(segment_->get_key_after_last_entry());
-      }
+    if (request_.policy == CachePolicy::keep && uncopied_count_ == 0) begin_segment(range.begin);
+    RETURN_IF_ERROR(
+        request_.base.visit_range(range, Direction::ascending, request_.mode, std::cref(visit)));
+    if (has_begun_) {
+      const std::string& end = stop_key ? *stop_key : range.end;
+      finish_segment(end);
+      const std::scoped_lock lock(cache_.mutex_);
+      cache_.read_ranges_.add_range({range.begin, end});
     }
-    RETURN_IF_ERROR(Status(status));
-    return is_continuing;
+    return !stop_key;
   }
 
  private:
   void begin_segment(std::string_view begin) {
+    has_begun_ = true;
     segment_bytes_ = 0;
-    if (!cache_.admit_segment(request_.version)) return;
-    segment_ = std::make_shared<Segment>(std::string(begin));
-    segment_->reserve_values(cache_.segment_bytes_);
+    if (cache_.admit_segment(begin, request_.version)) {
+      segment_ = std::make_shared<Segment>(std::string(begin));
+    }
   }
 
   void copy_entry(std::string_view key, std::string_view value) {
+    if (!has_begun_ && uncopied_count_-- > 0) return;
     const std::size_t entry_bytes = key.size() + value.size();
-    if (segment_bytes_ > 0 && segment_bytes_ + entry_bytes > cache_.segment_bytes_) {
-      if (segment_) finish_segment(std::string(key));
+    const bool is_full = segment_bytes_ > 0 && segment_bytes_ + entry_bytes > cache_.segment_bytes_;
+    if (!has_begun_ || is_full) {
+      finish_segment(key);
       begin_segment(key);
     }
     segment_bytes_ += entry_bytes;
-    ++entry_count_;
-    if (segment_) segment_->append_entry(key, value);
+    if (!segment_) return;
+    // Small values, such as those of an index, take a small part of a segment.
+    if (value.size() > key.size()) segment_->reserve_values(cache_.segment_bytes_);
+    segment_->append_entry(key, value);
   }
 
-  void finish_segment(std::string end) {
-    segment_->finish_range(std::move(end));
+  void finish_segment(std::string_view end) {
+    if (!segment_) return;
+    segment_->finish_range(std::string(end));
     cache_.insert_segment({std::exchange(segment_, nullptr), request_.version, request_.version});
-    min_entry_count_ = 0;
   }
 
   ScanCache& cache_;
   const Request& request_;
-  std::size_t min_entry_count_;
-  bool is_copying_ = false;
+  std::size_t uncopied_count_;
+  bool has_begun_ = false;
   // Null while the entries of a segment that was not admitted pass.
   std::shared_ptr<Segment> segment_;
   std::size_t segment_bytes_ = 0;
-  std::size_t entry_count_ = 0;
 };
 
 ScanCache::ScanCache(std::uint64_t capacity_bytes, const Options& options)
     : capacity_bytes_(capacity_bytes),
       segment_bytes_(options.scan_segment_bytes),
-      min_scan_entries_(options.min_cached_scan_entries) {}
+      min_scan_entries_(options.min_cached_scan_entries),
+      read_ranges_(capacity_bytes / read_ranges_divisor) {}
 
 ScanCache::~ScanCache() = default;
 
@@ -212,7 +212,7 @@ Status ScanCache::visit_range(const Request& request, const Visitor& visitor) {
     }
     const bool is_last = !segment || !rest.is_below_end(segment->get_range().begin);
     const KeyRange gap{std::move(rest.begin), is_last ? rest.end : segment->get_range().begin};
-    Loader loader(*this, request, follows_segment);
+    Loader loader(*this, request, follows_segment || !is_last);
     ASSIGN_OR_RETURN(const bool is_continuing, loader.visit_range(gap, visitor));
     if (!is_continuing || is_last) return {};
     rest.begin = gap.end;
@@ -267,9 +267,9 @@ ScanCache::Lookup ScanCache::find_segment(std::string_view key, Version version)
   return lookup;
 }
 
-bool ScanCache::admit_segment(Version version) {
+bool ScanCache::admit_segment(std::string_view begin, Version version) {
   const std::scoped_lock lock(mutex_);
-  if (version != version_) return false;
+  if (version != version_ || !read_ranges_.contains(begin)) return false;
   return get_byte_count() + segment_bytes_ <= capacity_bytes_ ||
          ++full_admission_count_ % full_admission_period == 0;
 }

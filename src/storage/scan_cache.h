@@ -12,10 +12,11 @@
 
 #include "storage/engine.h"
 #include "storage/options.h"
+#include "storage/range_history.h"
 
 namespace waybill::storage {
 
-// Copies of key ranges of an Engine, merged and decompressed, for long ascending scans. A *segment*
+// Copies of key ranges of an Engine, merged and decompressed, for repeated ascending scans. A *segment*
 // holds every entry of its range in contiguous memory. Thread-safe. See journal/scan_cache.md.
 class ScanCache {
  public:
@@ -65,8 +66,8 @@ class ScanCache {
   };
 
   Lookup find_segment(std::string_view key, Version version);
-  // Returns whether a scan should copy its next segment.
-  bool admit_segment(Version version);
+  // Returns whether a scan should copy a segment that starts at `begin`.
+  bool admit_segment(std::string_view begin, Version version);
   // Does nothing unless slot.first_version is current.
   void insert_segment(Slot slot);
   // Requires mutex_. The caller destroys `removed` after it has released the mutex.
@@ -84,6 +85,8 @@ class ScanCache {
   Slots slots_;
   // By the beginning of the range, which the segment owns.
   std::map<std::string_view, Slots::iterator> slots_by_key_;
+  // What scans have read from the engine. A range that is scanned only once is not worth a copy.
+  RangeHistory read_ranges_;
   std::uint64_t full_admission_count_ = 0;
 };
 

@@ -54,11 +54,13 @@ std::size_t count_engine_reads(ScanCache& cache, ScanCache::Version version,
 }
 
 // A segment holds ten entries.
-constexpr Options options{.scan_segment_bytes = 1040, .min_cached_scan_entries = 1};
+constexpr Options options{.scan_segment_bytes = 1040, .min_cached_scan_entries = 0};
 
 TEST(ScanCacheTest, RereadsOnlyTheSegmentThatARangeRemovalChanged) {
   ScanCache cache(mebibyte, options);
   EXPECT_EQ(count_engine_reads(cache, {}, CachePolicy::bypass), entry_count);
+  EXPECT_EQ(count_engine_reads(cache, {}), entry_count);
+  EXPECT_EQ(cache.get_byte_count(), 0);
   EXPECT_EQ(count_engine_reads(cache, {}), entry_count);
   EXPECT_EQ(count_engine_reads(cache, {}), 0);
   const ScanCache::Version version = cache.apply_batch({.removed_ranges = {{"0505", "0506"}}});
@@ -68,7 +70,7 @@ TEST(ScanCacheTest, RereadsOnlyTheSegmentThatARangeRemovalChanged) {
 
 TEST(ScanCacheTest, UpdatesSegmentsUnlessTheyWouldDoubleInSize) {
   ScanCache cache(mebibyte, options);
-  count_engine_reads(cache, {});
+  for (int pass = 0; pass < 2; ++pass) count_engine_reads(cache, {});
   ScanCache::Version version = cache.apply_batch({.entries = {{"0505"}, {"0707a", "inserted"}}});
   EXPECT_EQ(count_engine_reads(cache, version), 0);
   const std::string large_value(options.scan_segment_bytes, 'x');
@@ -78,7 +80,7 @@ TEST(ScanCacheTest, UpdatesSegmentsUnlessTheyWouldDoubleInSize) {
 
 TEST(ScanCacheTest, FreesSegmentsThatNoScanReadsBetweenTwoWrites) {
   ScanCache cache(mebibyte, options);
-  count_engine_reads(cache, {});
+  for (int pass = 0; pass < 2; ++pass) count_engine_reads(cache, {});
   cache.apply_batch({.entries = {{"0505", "updated"}}});
   EXPECT_GT(cache.get_byte_count(), 0);
   cache.apply_batch({.entries = {{"0505", "updated"}}});

@@ -45,7 +45,7 @@ class Snapshot {
   const AppliedPosition& get_position() const { return position_; }
 
   Result<Value> get(std::string_view key, ReadMode mode = ReadMode::blocking) const;
-  // With CachePolicy::keep, a long ascending scan leaves its range in the scan cache.
+  // With CachePolicy::keep, a repeated ascending scan leaves its range in the scan cache.
   Status visit_range(const KeyRange& range, Direction direction, const Visitor& visitor,
                      ReadMode mode = ReadMode::blocking,
                      CachePolicy policy = CachePolicy::bypass) const;

@@ -61,8 +61,8 @@ Result<Value> evaluate_call(const Expression& call, Scope& scope) {
     ASSIGN_OR_RETURN(values.emplace_back(), evaluate_view(child, scope, child_storage));
     stored_bytes += child_storage.view().payload().size();
     RETURN_IF_ERROR(check_value_size(stored_bytes));
-    WorkBudget::charge_bytes(values.back().payload().size());
   }
+  for (const ValueView value : values) WorkBudget::charge_bytes(value.payload().size());
   return call.definition->compute(Arguments(call, values));
 }
 

@@ -28,10 +28,10 @@ Task<Status> Cursor::append_batch(Context& context, document::Builder& reply,
       std::vector<std::string> documents;
       CO_RETURN_IF_ERROR(co_await source_->fetch_documents(context, requested_count, documents));
       adopt_documents(std::move(documents));
-      reply.reserve(reply.size() + std::min(document_bytes_, max_bytes) + kibibyte);
+      reply.reserve(reply.size() + std::min(document_bytes_, max_bytes) + 2 * kibibyte);
       continue;
     }
-    const std::string& document = documents_[next_index_];
+    const std::string_view document = get_next_document();
     if (document.size() > max_result_bytes) {
       co_return make_error(ErrorCode::bson_object_too_large,
                            "a result of {} bytes exceeds the limit of {}", document.size(),
@@ -54,9 +54,16 @@ void Cursor::adopt_documents(std::vector<std::string> documents) {
   for (; skip_count_ > 0 && next_index_ < documents_.size(); --skip_count_) discard_next_document();
 }
 
+std::string_view Cursor::get_next_document() const {
+  return get_first_document(std::string_view(documents_[next_index_]).substr(next_offset_));
+}
+
 void Cursor::discard_next_document() {
-  const std::string document = std::move(documents_[next_index_++]);
-  document_bytes_ -= document.size();
+  next_offset_ += get_next_document().size();
+  if (next_offset_ < documents_[next_index_].size()) return;
+  const std::string finished = std::move(documents_[next_index_++]);
+  document_bytes_ -= finished.size();
+  next_offset_ = 0;
 }
 
 }  // namespace waybill::router

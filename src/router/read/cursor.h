@@ -16,7 +16,9 @@ class Cursor {
  public:
   explicit Cursor(std::unique_ptr<DocumentSource> source, std::uint64_t skip = 0,
                   std::optional<std::uint64_t> limit = {})
-      : source_(std::move(source)), skip_count_(skip), remaining_count_(limit) {}
+      : source_(std::move(source)), skip_count_(skip), remaining_count_(limit) {
+    source_->allow_packing();
+  }
   // A cursor over `documents`.
   explicit Cursor(std::vector<std::string> documents) { adopt_documents(std::move(documents)); }
 
@@ -35,14 +37,17 @@ class Cursor {
 
  private:
   void adopt_documents(std::vector<std::string> documents);
+  std::string_view get_next_document() const;
   void discard_next_document();
 
   std::unique_ptr<DocumentSource> source_;
   std::uint64_t skip_count_ = 0;
   std::optional<std::uint64_t> remaining_count_;
-  // Fetched from the source. Those before next_index_ are done.
+  // Fetched from the source. Each string holds one or more documents. Those before next_offset_ in
+  // the string at next_index_ are done.
   std::vector<std::string> documents_;
   std::size_t next_index_ = 0;
+  std::size_t next_offset_ = 0;
   std::size_t document_bytes_ = 0;
 };
 

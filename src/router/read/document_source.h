@@ -2,14 +2,21 @@
 
 #include <cstddef>
 #include <string>
+#include <string_view>
 #include <vector>
 
+#include "base/bytes.h"
 #include "base/result.h"
 #include "runtime/task.h"
 
 namespace waybill::router {
 
 struct Context;
+
+// Returns the first of one or more concatenated documents.
+inline std::string_view get_first_document(std::string_view documents) {
+  return documents.substr(0, load_little_endian<std::uint32_t>(documents.data()));
+}
 
 // Produces the documents of a query. It outlives commands, so it keeps no reference to a Context.
 class DocumentSource {
@@ -21,6 +28,8 @@ class DocumentSource {
   // Requires !is_exhausted(). After a failure the source must not be used.
   virtual Task<Status> fetch_documents(Context& context, std::size_t requested_count,
                                        std::vector<std::string>& output) = 0;
+  // Lets each later string of `output` hold several concatenated documents.
+  virtual void allow_packing() {}
   virtual bool is_exhausted() const = 0;
   virtual std::size_t get_buffered_bytes() const = 0;
 };

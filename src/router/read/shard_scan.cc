@@ -92,6 +92,7 @@ Status ShardScan::plan_streams(Context& context) {
       select_routed_keys(DocumentView(scan_.filter()), *view_.pattern);
   const bool has_free_plan = scan_.hint().empty() && !scan_.explain();
   is_ordered_ = !sort.empty();
+  is_filter_implied_ = selection.is_exact;
   // A positional projection reads the filter, and so does the planner when there is a sort.
   can_omit_filter_ =
       selection.is_exact && has_free_plan && scan_.projection().empty() && !is_ordered_;
@@ -158,6 +159,9 @@ Task<Status> ShardScan::scan_batch(Dispatcher& dispatcher, ScanStream& stream, B
   messages::ScanRequest request = scan_;
   dispatcher.fill_header(*view_.table, stream.part.shard, *request.mutable_header());
   if (can_omit_filter_) request.clear_filter();
+  request.set_is_filter_implied(is_filter_implied_);
+  // The documents of a sole stream need no sort keys: they precede those of its successors.
+  request.set_packs_documents(allows_packing_ && (!is_ordered_ || streams_.size() == 1));
   copy_intervals(stream.part.intervals, *request.mutable_intervals());
   request.set_restrict_to_owned(stream.part.owned_intervals != nullptr);
   if (stream.position) *request.mutable_position() = *stream.position;
@@ -167,7 +171,8 @@ Task<Status> ShardScan::scan_batch(Dispatcher& dispatcher, ScanStream& stream, B
   CO_ASSIGN_OR_RETURN(messages::ScanReply reply,
                       co_await dispatcher.call_for_read(messages::shard_methods::scan_documents,
                                                         stream.part.shard, request, settings));
-  if (is_ordered_ && reply.sort_keys_size() != reply.documents_size()) {
+  const bool is_packed = request.packs_documents() && reply.is_sorted();
+  if (is_ordered_ && !is_packed && reply.sort_keys_size() != reply.documents_size()) {
     co_return make_error(ErrorCode::protocol_error, "a shard sent {} sort keys for {} documents",
                          reply.sort_keys_size(), reply.documents_size());
   }
@@ -182,7 +187,7 @@ void ShardScan::accept_batch(ScanStream& stream, messages::ScanReply& reply) {
   stream.position = std::move(*reply.mutable_next_position());
   for (int index = 0; index < reply.documents_size(); ++index) {
     stream.buffer.append_entry(
-        {is_ordered_ ? std::move(*reply.mutable_sort_keys(index)) : std::string(),
+        {index < reply.sort_keys_size() ? std::move(*reply.mutable_sort_keys(index)) : std::string(),
          std::move(*reply.mutable_documents(index))});
   }
   if (!scan_.explain()) return;
@@ -240,6 +245,17 @@ Task<Status> ShardScan::sort_buffers(Context& context) {
   co_return context.query_memory.raise_charge(get_buffered_bytes());
 }
 
+// `documents` is one document or a packed batch, which may exceed the limit.
+void ShardScan::return_documents(std::string documents, std::vector<std::string>& output) {
+  std::size_t byte_count = 0;
+  while (byte_count < documents.size() && !is_exhausted()) {
+    byte_count += get_first_document(std::string_view(documents).substr(byte_count)).size();
+    ++returned_count_;
+  }
+  documents.resize(byte_count);
+  output.push_back(std::move(documents));
+}
+
 void ShardScan::move_documents(std::size_t max_bytes, std::vector<std::string>& output) {
   const auto is_after = [](const ScanStream* left, const ScanStream* right) {
     const int order = left->buffer.get_first_sort_key().compare(right->buffer.get_first_sort_key());
@@ -254,9 +270,8 @@ void ShardScan::move_documents(std::size_t max_bytes, std::vector<std::string>& 
     std::ranges::pop_heap(heap, is_after);
     ScanStream& stream = *heap.back();
     do {
-      output.push_back(stream.buffer.take_first_document());
+      return_documents(stream.buffer.take_first_document(), output);
       bytes += output.back().size();
-      ++returned_count_;
     } while (!is_ordered_ && !stream.buffer.empty() && !is_exhausted());
     if (!stream.buffer.empty()) {
       std::ranges::push_heap(heap, is_after);

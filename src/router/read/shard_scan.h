@@ -28,6 +28,7 @@ class ShardScan final : public DocumentSource {
 
   Task<Status> fetch_documents(Context& context, std::size_t requested_count,
                                std::vector<std::string>& output) override;
+  void allow_packing() override { allows_packing_ = true; }
   bool is_exhausted() const override;
   std::size_t get_buffered_bytes() const override;
 
@@ -50,6 +51,7 @@ class ShardScan final : public DocumentSource {
   Task<Status> scan_batch(Dispatcher& dispatcher, ScanStream& stream, BatchLimits limits);
   Task<Status> get_batch(Dispatcher& dispatcher, ScanStream& stream);
   void accept_batch(ScanStream& stream, messages::ScanReply& reply);
+  void return_documents(std::string documents, std::vector<std::string>& output);
   ReadSettings get_read_settings(const ScanStream& stream) const;
   Task<Status> sort_buffers(Context& context);
   void move_documents(std::size_t max_bytes, std::vector<std::string>& output);
@@ -61,7 +63,10 @@ class ShardScan final : public DocumentSource {
   CollectionView view_;
   bool is_planned_ = false;
   bool is_ordered_ = false;
-  // Every document in the streams' intervals matches, so the filter is not sent.
+  bool allows_packing_ = false;
+  // Every document in the streams' intervals matches.
+  bool is_filter_implied_ = false;
+  // Nothing else reads the filter either, so it is not sent.
   bool can_omit_filter_ = false;
   // Each interval is one document key, which a GetRequest reads from the shard's cache.
   bool reads_by_key_ = false;

@@ -53,7 +53,6 @@ Task<Status> DocumentCursor::extend_batch(ShardContext& context, const Visitor& 
   Batch batch{.store = context.store,
               .snapshot = context.store.get_snapshot(),
               .visitor = visitor,
-              .max_bytes = context.options.scan_batch_bytes,
               .max_entries = context.options.inline_scan_entries,
               .runtime = context.runtime,
               .end_time = context.runtime.get_deadline_after(context.options.slice_duration)};
@@ -177,7 +176,6 @@ Status DocumentCursor::read_interval(Batch& batch, const KeyInterval& interval) 
                                     : visit_document(batch, key, value);
     if (!status.ok()) return false;
     ++examined_key_count_;
-    batch.is_ended |= batch.byte_count >= batch.max_bytes;
     const bool is_continuing = batch.count_entry() && !batch.is_ended;
     // Only a memory_only read resumes after an error, so only it needs each position.
     if (is_continuing && batch.mode == storage::ReadMode::blocking) return true;
@@ -230,7 +228,6 @@ Result<storage::Value> DocumentCursor::fetch_document(Batch& batch, std::string_
 Status DocumentCursor::visit_document(Batch& batch, std::string_view key,
                                       std::string_view document) {
   ++examined_document_count_;
-  batch.byte_count += document.size();
   ASSIGN_OR_RETURN(const bool is_match, matcher_.matches(DocumentView(document)));
   if (!is_match) return {};
   ASSIGN_OR_RETURN(const bool should_continue, batch.visitor(key, document));

@@ -17,7 +17,8 @@ namespace waybill::shard {
 // document key or through a secondary index.
 class DocumentCursor {
  public:
-  // Receives a match, possibly on a background thread. Returns false to end the batch after it.
+  // Receives a match, possibly on a background thread. Returns false to end the batch after it,
+  // which it must do to bound the memory that it holds.
   using Visitor = std::function<Result<bool>(std::string_view key, std::string_view document)>;
 
   // `plan_request.unusable_index_ids` is taken from `collection`.
@@ -58,13 +59,11 @@ class DocumentCursor {
     storage::Store& store;
     storage::Snapshot snapshot;
     const Visitor& visitor;
-    std::size_t max_bytes;
     std::size_t max_entries = 0;
     Runtime& runtime;
     MonotonicTime end_time;
     storage::ReadMode mode = storage::ReadMode::memory_only;
     std::size_t entry_count = 0;
-    std::size_t byte_count = 0;
     // Unknown until the index's markers have been read.
     std::optional<bool> is_multikey;
     bool is_ended = false;

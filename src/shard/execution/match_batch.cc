@@ -6,7 +6,7 @@ Task<Status> MatchBatch::read_batch(ShardContext& context, DocumentCursor& curso
                                     std::size_t max_matches, MonotonicTime deadline) {
   scanned_matches_.clear();
   watch_.emplace(context.overlay, cursor.get_document_range());
-  const DocumentCursor::Visitor collect = make_collector(max_matches);
+  const DocumentCursor::Visitor collect = make_collector(max_matches, context.options.scan_batch_bytes);
   filter_status_ = co_await cursor.read_batch(context, collect, deadline);
   if (!filter_status_.ok() && is_internal_code(filter_status_.error().code))
     co_return filter_status_;
@@ -16,17 +16,17 @@ Task<Status> MatchBatch::read_batch(ShardContext& context, DocumentCursor& curso
 
 Task<Status> MatchBatch::extend_batch(ShardContext& context, std::size_t max_matches) {
   CO_RETURN_IF_ERROR(Status(filter_status_));
-  const DocumentCursor::Visitor collect = make_collector(max_matches);
+  const DocumentCursor::Visitor collect = make_collector(max_matches, context.options.scan_batch_bytes);
   co_return co_await cursor_->extend_batch(context, collect, no_deadline);
 }
 
-DocumentCursor::Visitor MatchBatch::make_collector(std::size_t max_matches) {
-  return [this, max_matches](std::string_view key, std::string_view document) mutable {
-    if (!consume_ || !consume_(key, document)) {
-      scanned_matches_.emplace_hint(scanned_matches_.end(), key,
-                                    storage::make_value(std::string(document)));
-    }
-    return --max_matches > 0;
+DocumentCursor::Visitor MatchBatch::make_collector(std::size_t max_matches, std::size_t max_bytes) {
+  return [this, max_matches, max_bytes](std::string_view key, std::string_view document) mutable {
+    if (consume_ && consume_(key, document)) return true;
+    scanned_matches_.emplace_hint(scanned_matches_.end(), key,
+                                  storage::make_value(std::string(document)));
+    max_bytes -= std::min(max_bytes, document.size());
+    return --max_matches > 0 && max_bytes > 0;
   };
 }
 

@@ -22,7 +22,7 @@ class MatchBatch {
   explicit MatchBatch(Consumer consume = {}) : consume_(std::move(consume)) {}
 
   // Reads the next batch of `cursor`, which must outlive this object. See
-  // DocumentCursor::read_batch for `deadline`.
+  // DocumentCursor::read_batch for `deadline`. Consumed matches do not count for `max_matches`.
   Task<Status> read_batch(ShardContext& context, DocumentCursor& cursor, std::size_t max_matches,
                           MonotonicTime deadline);
 
@@ -40,7 +40,7 @@ class MatchBatch {
 
  private:
   // Requires a positive `max_matches`.
-  DocumentCursor::Visitor make_collector(std::size_t max_matches);
+  DocumentCursor::Visitor make_collector(std::size_t max_matches, std::size_t max_bytes);
 
   Consumer consume_;
   DocumentCursor* cursor_ = nullptr;

@@ -18,8 +18,8 @@ Result<DocumentCursor> open_cursor(const Collection& collection, const KeyAccess
                            .hint = get_hint(request.hint()),
                            .explain = request.explain()};
   if (request.has_position()) plan_request.required_index_id = request.position().index_id();
-  ASSIGN_OR_RETURN(query::Matcher matcher,
-                   query::Matcher::compile(plan_request.filter, query_context));
+  const DocumentView filter = request.is_filter_implied() ? DocumentView() : plan_request.filter;
+  ASSIGN_OR_RETURN(query::Matcher matcher, query::Matcher::compile(filter, query_context));
   ASSIGN_OR_RETURN(DocumentCursor cursor,
                    DocumentCursor::open(collection, get_covered_intervals(collection, access),
                                         std::move(matcher), plan_request));

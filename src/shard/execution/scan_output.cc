@@ -8,6 +8,10 @@ namespace {
 
 using document::DocumentView;
 
+// A packed batch that reaches the first count reserves space for up to the second.
+constexpr std::size_t min_reserving_count = 3;
+constexpr std::size_t max_reserved_count = 128;
+
 // Zero means no limit.
 std::size_t lower_limit(std::size_t limit, std::size_t requested) {
   return requested == 0 ? limit : std::min(limit, requested);
@@ -30,6 +34,8 @@ Result<ScanOutput> ScanOutput::compile(const messages::ScanRequest& request,
                    query::Projection::compile(DocumentView(request.projection()),
                                               DocumentView(request.filter()), context));
   ASSIGN_OR_RETURN(output.sort_, query::Sort::compile(DocumentView(request.sort())));
+  output.is_packed_ = is_sorted && request.packs_documents();
+  output.has_projection_ = !request.projection().empty();
   output.max_bytes_ = lower_limit(output.max_bytes_, request.max_bytes());
   output.max_documents_ = lower_limit(std::numeric_limits<std::size_t>::max(), request.limit());
   if (is_sorted)
@@ -39,12 +45,28 @@ Result<ScanOutput> ScanOutput::compile(const messages::ScanRequest& request,
 
 Result<bool> ScanOutput::add_match(std::string_view document) {
   if (pipeline_) return push_to_pipeline(document);
+  if (is_packed_) return add_packed_match(document);
   ASSIGN_OR_RETURN(std::string sort_key, sort_.get_sort_key(DocumentView(document)));
   if (!is_sorted_) return add_unsorted_match(std::move(sort_key), document);
   ASSIGN_OR_RETURN(std::string projected, projection_.apply(DocumentView(document)));
   byte_count_ += projected.size();
   add_row(std::move(sort_key), std::move(projected));
   return byte_count_ < max_bytes_ && std::cmp_less(reply_.documents_size(), max_documents_);
+}
+
+Result<bool> ScanOutput::add_packed_match(std::string_view document) {
+  std::string projected;
+  if (has_projection_) {
+    ASSIGN_OR_RETURN(projected, projection_.apply(DocumentView(document)));
+    document = projected;
+  }
+  std::string& packed = ++packed_count_ == 1 ? *reply_.add_documents() : *reply_.mutable_documents(0);
+  if (packed_count_ == min_reserving_count) {
+    const std::size_t expected_count = std::min(max_documents_, max_reserved_count);
+    packed.reserve(std::min(expected_count * (document.size() + document.size() / 8), max_bytes_));
+  }
+  packed.append(document);
+  return packed.size() < max_bytes_ && packed_count_ < max_documents_;
 }
 
 Result<bool> ScanOutput::push_to_pipeline(std::string_view document) {

@@ -33,16 +33,20 @@ class ScanOutput {
 
   Result<bool> push_to_pipeline(std::string_view document);
   Result<bool> add_unsorted_match(std::string sort_key, std::string_view document);
+  Result<bool> add_packed_match(std::string_view document);
   void add_row(std::string sort_key, std::string document);
 
   query::Projection projection_;
   query::Sort sort_;
   std::optional<query::Pipeline> pipeline_;
   bool is_sorted_ = true;
+  bool is_packed_ = false;
+  bool has_projection_ = false;
   std::size_t max_documents_ = 0;
   std::size_t max_bytes_ = 0;
 
   std::size_t byte_count_ = 0;
+  std::size_t packed_count_ = 0;
   messages::ScanReply reply_;
   // Documents by sort key, if matches do not arrive in that order.
   std::multimap<std::string, std::string> unsorted_rows_;
