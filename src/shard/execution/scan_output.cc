@@ -49,7 +49,7 @@ Result<bool> ScanOutput::add_match(std::string_view document) {
   ASSIGN_OR_RETURN(std::string sort_key, sort_.get_sort_key(DocumentView(document)));
   if (!is_sorted_) return add_unsorted_match(std::move(sort_key), document);
   ASSIGN_OR_RETURN(std::string projected, projection_.apply(DocumentView(document)));
-  byte_count_ += projected.size();
+  byte_count_ += sort_key.size() + projected.size();
   add_row(std::move(sort_key), std::move(projected));
   return byte_count_ < max_bytes_ && std::cmp_less(reply_.documents_size(), max_documents_);
 }
@@ -83,11 +83,11 @@ Result<bool> ScanOutput::add_unsorted_match(std::string sort_key, std::string_vi
   if (unsorted_rows_.size() == max_documents_) {
     const auto last = std::prev(unsorted_rows_.end());
     if (sort_key >= last->first) return true;
-    byte_count_ -= last->second.size();
+    byte_count_ -= last->first.size() + last->second.size();
     unsorted_rows_.erase(last);
   }
   ASSIGN_OR_RETURN(std::string projected, projection_.apply(DocumentView(document)));
-  byte_count_ += projected.size();
+  byte_count_ += sort_key.size() + projected.size();
   unsorted_rows_.emplace(std::move(sort_key), std::move(projected));
   return byte_count_ < max_bytes_;
 }
