@@ -27,6 +27,11 @@ inline bool has_path_prefix(std::string_view path, std::string_view prefix) {
   return path.starts_with(prefix) && (path.size() == prefix.size() || path[prefix.size()] == '.');
 }
 
+// True for the fields of a DBRef, which may start with `$`.
+inline bool is_reference_field(std::string_view name) {
+  return name == "$ref" || name == "$id" || name == "$db";
+}
+
 // True if `path` has at most max_stored_depth components, and none is empty or starts with `$`.
 bool is_plain_path(std::string_view path);
 

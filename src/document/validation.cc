@@ -1,6 +1,7 @@
 #include "document/validation.h"
 
 #include "document/builder.h"
+#include "document/path.h"
 
 namespace waybill::document {
 namespace {
@@ -125,7 +126,7 @@ Status validate_id_field_names(DocumentView document) {
   const bool is_reference = document.get("$ref").is_string() && !document.get("$id").is_missing();
   for (const auto& [name, value] : document) {
     if (name.starts_with('$') &&
-        !(is_reference && (name == "$ref" || name == "$id" || name == "$db"))) {
+        !(is_reference && is_reference_field(name))) {
       return make_error(ErrorCode::dollar_prefixed_field_name,
                         "_id fields may not contain '$'-prefixed fields: {} is not valid for "
                         "storage",

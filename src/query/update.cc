@@ -68,7 +68,7 @@ Status check_dollar_fields(const UpdateProgram& program, DocumentView original,
     return {};
   }
   for (const auto& [name, value] : updated) {
-    if (!name.starts_with('$') || name == "$ref" || name == "$id" || name == "$db") continue;
+    if (!name.starts_with('$') || document::is_reference_field(name)) continue;
     if (program.form == Form::operators && original.get(name).is_identical(value)) continue;
     return make_error(ErrorCode::dollar_prefixed_field_name,
                       "The dollar ($) prefixed field '{}' is not allowed in the context of an "
@@ -117,7 +117,7 @@ Status check_size(DocumentView document, ErrorCode code) {
 
 bool is_replacement_update(DocumentView update) {
   const std::string_view name = update.get_first_field().name;
-  return !name.starts_with('$') || name == "$ref" || name == "$id" || name == "$db";
+  return !name.starts_with('$') || document::is_reference_field(name);
 }
 
 Result<Update> Update::compile(const UpdateStatement& statement, const QueryContext& context) {

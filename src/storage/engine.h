@@ -21,6 +21,8 @@ enum class ReadMode : std::uint8_t {
   blocking,
   // Fails with ErrorCode::unavailable instead of waiting for the disk. For the loop thread.
   memory_only,
+  // Blocking, for one pass over a long range: reads ahead, and around the page cache.
+  streaming,
 };
 
 // An unchanging state of an Engine, which must outlive it.

@@ -126,11 +126,13 @@ class RocksDbSnapshot final : public EngineSnapshot {
   Status visit_range(const KeyRange& range, Direction direction, ReadMode mode,
                      const Visitor& visitor) const override {
     const NonblockingReadScope scope(mode == ReadMode::memory_only);
+    const DirectReadScope direct_scope(mode == ReadMode::streaming);
     const rocksdb::Slice lower_bound(range.begin);
     const rocksdb::Slice upper_bound(range.end);
     rocksdb::ReadOptions options = make_read_options();
     options.iterate_lower_bound = &lower_bound;
     if (!range.end.empty()) options.iterate_upper_bound = &upper_bound;
+    if (mode == ReadMode::streaming) options.readahead_size = burst_bytes;
     if (mode == ReadMode::memory_only) {
       options.max_skippable_internal_keys = max_inline_skipped_keys;
     }
@@ -138,7 +140,8 @@ class RocksDbSnapshot final : public EngineSnapshot {
     const bool is_ascending = direction == Direction::ascending;
     const std::unique_ptr<rocksdb::Iterator> iterator(database_.NewIterator(options));
     std::uint64_t visited_bytes = 0;
-    const absl::Cleanup count_bytes = [&] { read_bytes_ += visited_bytes; };
+    const absl::Cleanup count_bytes = [&] { 
+      if (mode != ReadMode::streaming) read_bytes_ += visited_bytes; };
     std::int64_t failure_count = get_failed_block_read_count();
     is_ascending ? iterator->Seek(lower_bound) : iterator->SeekToLast();
     for (std::size_t entry_count = 1;

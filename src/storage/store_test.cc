@@ -27,12 +27,12 @@ std::optional<std::string> find_value(const Model& model, const std::string& key
   return model.contains(key) ? std::optional(model.at(key)) : std::nullopt;
 }
 
-Model read_content(const Store& store) {
+Model read_content(const Store& store, ReadMode mode = ReadMode::blocking) {
   Model content;
   const auto add_entry = [&](std::string_view key, std::string_view value) {
     return content.emplace(key, value).second;
   };
-  EXPECT_TRUE(store.get_snapshot().visit_range({}, Direction::ascending, add_entry).ok());
+  EXPECT_TRUE(store.get_snapshot().visit_range({}, Direction::ascending, add_entry, mode).ok());
   return content;
 }
 
@@ -182,7 +182,7 @@ class ModelChecker {
       actual.emplace_back(key, value);
       return actual.size() < limit;
     };
-    const auto mode = ReadMode(random_() % 2);
+    const auto mode = ReadMode(random_() % 3);
     const Status status =
         snapshot.visit_range(range, Direction::ascending, add_entry, mode, CachePolicy::keep);
     store.resize_value_cache();
@@ -363,6 +363,7 @@ TEST_F(RocksDbStoreTest, RecoversLargeWriteBacksWithAndWithoutPrecedingReads) {
   Model expected;
   for (int restart = 0; restart < 3; ++restart) {
     const auto store = open_store("store");
+    EXPECT_EQ(read_content(*store, ReadMode::streaming), expected);
     EXPECT_EQ(read_content(*store), expected);
     for (int count = 0; count < 1000; ++count) {
       const std::string key = std::to_string(random());

@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <sys/uio.h>
 
+#include <algorithm>
 #include <thread>
 #include <utility>
 
@@ -17,6 +18,7 @@ using rocksdb::IOStatus;
 constexpr int uncached_read_flag = 0x80;
 
 thread_local bool is_nonblocking = false;
+thread_local bool is_direct = false;
 
 IOStatus make_would_block_status() {
   return rocksdb::status_to_io_status(rocksdb::Status::Incomplete());
@@ -39,7 +41,7 @@ class TableFile final : public rocksdb::FSRandomAccessFile {
         std::this_thread::sleep_for(paced_burst_interval);
       }
     }
-    std::size_t total = 0;
+    std::size_t total = is_direct && size >= burst_bytes / 2 ? read_direct(offset, size, buffer) : 0;
     while (total < size) {
       const iovec rest{buffer + total, size - total};
       const ssize_t count = preadv2(file_.get(), &rest, 1, off_t(offset + total), flags);
@@ -68,6 +70,13 @@ class TableFile final : public rocksdb::FSRandomAccessFile {
   }
 
  private:
+  // Returns the number of bytes read: zero if the arguments are not aligned, or on any error.
+  std::size_t read_direct(std::uint64_t offset, std::size_t size, char* buffer) const {
+    const FileDescriptor file(open(path_.c_str(), O_RDONLY | O_CLOEXEC | O_DIRECT));
+    if (!file.is_open()) return 0;
+    return std::size_t(std::max<ssize_t>(pread(file.get(), buffer, size, off_t(offset)), 0));
+  }
+
   FileDescriptor file_;
   std::string path_;
   const TablePolicy& policy_;
@@ -118,6 +127,11 @@ NonblockingReadScope::NonblockingReadScope(bool is_enabled)
     : was_enabled_(std::exchange(is_nonblocking, is_enabled)) {}
 
 NonblockingReadScope::~NonblockingReadScope() { is_nonblocking = was_enabled_; }
+
+DirectReadScope::DirectReadScope(bool is_enabled)
+    : was_enabled_(std::exchange(is_direct, is_enabled)) {}
+
+DirectReadScope::~DirectReadScope() { is_direct = was_enabled_; }
 
 std::shared_ptr<rocksdb::FileSystem> make_table_file_system(const TablePolicy& policy) {
   return std::make_shared<TableFileSystem>(policy);

@@ -3,6 +3,7 @@
 
 #include "document/path.h"
 #include "query/expression/operator.h"
+#include "query/pinned_variables.h"
 #include "query/work_budget.h"
 
 namespace waybill::query {
@@ -84,11 +85,13 @@ Result<std::vector<ValueView>> get_argument_values(const Operator& definition, V
 
 class ExpressionParser {
  public:
-  explicit ExpressionParser(const QueryContext& context) : context_(context) {}
+  explicit ExpressionParser(const QueryContext& context) : context_(context), pinned_context_(get_pinned_context(context)) {}
 
   // Each `let` variable can use those before it.
   Status evaluate_command_variables() {
+    bool is_first = true;
     for (const auto& [name, specification] : context_.let_variables) {
+      if (std::exchange(is_first, false) && is_pinned_field(name)) continue;
       RETURN_IF_ERROR(validate_variable_name(name));
       ASSIGN_OR_RETURN(const Expression expression, parse(specification));
       if (reads_document_) {
@@ -98,8 +101,8 @@ class ExpressionParser {
       ASSIGN_OR_RETURN(Value value, evaluate_value(expression, scope));
       command_variables_.emplace_back(name, std::move(value));
     }
-    context_.random_count = std::max(context_.random_count, variable_random_count_);
-    random_count_ = &context_.random_count;
+    context_.random_count = std::max(context_.random_count, pinned_context_.random_count);
+    random_source_ = &context_;
     return {};
   }
 
@@ -145,8 +148,8 @@ class ExpressionParser {
 
   Result<Value> get_command_variable(std::string_view name) const {
     if (name == "REMOVE") return Value();
-    if (name == "NOW") return Value::make_date(context_.now_ms);
-    if (name == "CLUSTER_TIME") return Value::make_timestamp(context_.cluster_time);
+    if (name == "NOW") return Value::make_date(pinned_context_.now_ms);
+    if (name == "CLUSTER_TIME") return Value::make_timestamp(pinned_context_.cluster_time);
     for (const auto& [candidate, value] : command_variables_) {
       if (candidate == name) return value;
     }
@@ -181,7 +184,7 @@ class ExpressionParser {
         return make_error(ErrorCode{3040501}, "$rand does not accept arguments");
       }
       return Expression{.kind = Kind::random,
-                        .random_state = context_.random_seed + ++*random_count_};
+                        .random_state = random_source_->random_seed + ++random_source_->random_count};
     }
     Expression call{.kind = Kind::call, .definition = find_operator(name)};
     if (call.definition == nullptr) {
@@ -256,11 +259,11 @@ class ExpressionParser {
   }
 
   const QueryContext& context_;
+  QueryContext pinned_context_;
   std::vector<std::pair<std::string_view, Value>> command_variables_;
   std::vector<std::string_view> bound_names_;
-  // A `let` variable counts separately, so that it has one value in every expression.
-  std::uint64_t variable_random_count_ = 0;
-  std::uint64_t* random_count_ = &variable_random_count_;
+  // The `let` variables draw from pinned_context_, so each has one value in every expression.
+  const QueryContext* random_source_ = &pinned_context_;
   bool reads_document_ = false;
 };
 
@@ -310,7 +313,7 @@ Status validate_field_path(std::string_view path) {
     if (name.empty()) {
       return make_error(ErrorCode{15998}, "FieldPath field names may not be empty strings.");
     }
-    if (name.starts_with('$') && name != "$ref" && name != "$id" && name != "$db") {
+    if (name.starts_with('$') && !document::is_reference_field(name)) {
       return make_error(ErrorCode{16410}, "FieldPath field names may not start with '$': {}", path);
     }
     remaining = tail;

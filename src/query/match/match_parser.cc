@@ -6,6 +6,7 @@
 #include "query/arithmetic.h"
 #include "query/match/match_node.h"
 #include "query/name_table.h"
+#include "document/path.h"
 
 namespace waybill::query {
 namespace {
@@ -31,10 +32,6 @@ constexpr auto bit_operators = make_name_table<MatchKind>({
 constexpr auto unsupported_operators = std::to_array<std::string_view>(
     {"$where", "$text", "$jsonSchema", "$sampleRate", "$near", "$nearSphere", "$geoNear",
      "$geoWithin", "$within", "$geoIntersects"});
-
-bool is_reference_field(std::string_view name) {
-  return name == "$ref" || name == "$id" || name == "$db";
-}
 
 template <typename... Arguments>
 Error make_bad_value(fmt::format_string<Arguments...> format, Arguments&&... arguments) {
@@ -316,7 +313,7 @@ Result<MatchNode> parse_logical(MatchKind kind, const Field& field, ExpressionPo
 
 Result<MatchNode> parse_clause(const Field& field, ExpressionPolicy policy) {
   const auto& [name, value] = field;
-  if (!name.starts_with('$') || is_reference_field(name)) return parse_condition(name, value);
+  if (!name.starts_with('$') || document::is_reference_field(name)) return parse_condition(name, value);
   if (const MatchKind* kind = find_by_name(logical_operators, name)) {
     return parse_logical(*kind, field, policy);
   }
@@ -347,7 +344,7 @@ bool is_operator_document(ValueView value) {
 
 bool has_value_operators(DocumentView condition) {
   const std::string_view name = condition.get_first_field().name;
-  return name.starts_with('$') && !is_reference_field(name) &&
+  return name.starts_with('$') && !document::is_reference_field(name) &&
          find_by_name(logical_operators, name) == nullptr && name != "$expr" && name != "$where" &&
          name != "$comment" && !name.starts_with("$always");
 }

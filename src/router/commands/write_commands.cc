@@ -1,6 +1,7 @@
 #include "router/commands/handlers.h"
 #include "router/protocol/client_error.h"
 #include "router/protocol/namespace_name.h"
+#include "router/read/let_variables.h"
 #include "router/write/write_executor.h"
 
 namespace waybill::router {
@@ -41,10 +42,19 @@ void append_upserted_ids(document::Builder& reply, const WriteCommand& command) 
   if (has_upsert) reply.end_nested();
 }
 
+// Makes `command` refer to `storage` if its variables need one value on every shard.
+void pin_variables(const Context& context, WriteCommand& command, std::string& storage) {
+  if (command.statements.front().kind == messages::STATEMENT_KIND_INSERT) return;
+  storage = make_let_variables(context, command.let_variables);
+  if (!storage.empty()) command.let_variables = DocumentView(storage);
+}
+
 Task<Status> run_batch(Context& context, Result<WriteCommand> (*parse_command)(Request&)) {
   CO_RETURN_IF_ERROR(check_collection_is_writable(context.request.collection_name));
   Result<WriteCommand> command = parse_command(context.request);
   if (!command.ok()) co_return std::move(command).error();
+  std::string variables;
+  pin_variables(context, *command, variables);
   CO_RETURN_IF_ERROR(co_await execute_write(context, *command));
   std::uint64_t count = 0;
   std::uint64_t modified_count = 0;
@@ -77,6 +87,8 @@ Task<Status> run_delete(Context& context) { return run_batch(context, parse_dele
 Task<Status> run_find_and_modify(Context& context) {
   CO_RETURN_IF_ERROR(check_collection_is_writable(context.request.collection_name));
   CO_ASSIGN_OR_RETURN(WriteCommand command, parse_find_and_modify(context.request));
+  std::string variables;
+  pin_variables(context, command, variables);
   CO_RETURN_IF_ERROR(co_await execute_write(context, command));
   const WriteStatement& statement = command.statements.front();
   const messages::StatementResult& result = statement.result.value();

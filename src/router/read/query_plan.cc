@@ -3,6 +3,7 @@
 #include "router/catalog/config_collections.h"
 #include "router/context.h"
 #include "router/protocol/namespace_name.h"
+#include "router/read/let_variables.h"
 #include "router/read/local_scan.h"
 #include "router/read/pipeline_source.h"
 #include "router/read/shard_scan.h"
@@ -19,9 +20,9 @@ QueryPlan begin_plan(Request& request) {
   return plan;
 }
 
-void read_let_variables(Arguments& arguments, QueryPlan& plan) {
-  const DocumentView variables = arguments.get_document("let");
-  if (!variables.empty()) plan.scan.set_let_variables(std::string(variables.bytes()));
+void set_let_variables(const Context& context, DocumentView variables, QueryPlan& plan) {
+  std::string bytes = make_let_variables(context, variables);
+  if (!bytes.empty()) plan.scan.set_let_variables(std::move(bytes));
 }
 
 void adopt_pipeline(query::PipelinePlan pipeline, QueryPlan& plan) {
@@ -48,7 +49,7 @@ std::string read_hint(Arguments& arguments) {
 Result<QueryPlan> plan_find(Context& context) {
   Arguments& arguments = context.request.arguments;
   QueryPlan plan = begin_plan(context.request);
-  read_let_variables(arguments, plan);
+  set_let_variables(context, arguments.get_document("let"), plan);
   plan.scan.set_filter(std::string(get_optional_bytes(arguments.get_document("filter"))));
   plan.scan.set_projection(std::string(get_optional_bytes(arguments.get_document("projection"))));
   plan.scan.set_sort(std::string(get_optional_bytes(arguments.get_document("sort"))));
@@ -71,6 +72,7 @@ Result<QueryPlan> plan_find(Context& context) {
 Result<QueryPlan> plan_count(Context& context) {
   Arguments& arguments = context.request.arguments;
   QueryPlan plan = begin_plan(context.request);
+  set_let_variables(context, {}, plan);
   adopt_pipeline(query::plan_count(arguments.get_document("query")), plan);
   arguments.ignore_fields({"skip", "limit", "fields"});
   RETURN_IF_ERROR(arguments.finish());
@@ -80,6 +82,7 @@ Result<QueryPlan> plan_count(Context& context) {
 Result<QueryPlan> plan_distinct(Context& context) {
   Arguments& arguments = context.request.arguments;
   QueryPlan plan = begin_plan(context.request);
+  set_let_variables(context, {}, plan);
   arguments.require_fields({"key"});
   const std::string_view path = arguments.get_string("key");
   const DocumentView filter = arguments.get_document("query");
@@ -92,7 +95,7 @@ Result<QueryPlan> plan_distinct(Context& context) {
 Result<QueryPlan> plan_aggregate(Context& context, DocumentView stages) {
   Arguments& arguments = context.request.arguments;
   QueryPlan plan = begin_plan(context.request);
-  read_let_variables(arguments, plan);
+  set_let_variables(context, arguments.get_document("let"), plan);
   arguments.ignore_fields(
       {"pipeline", "cursor", "explain", "allowDiskUse", "bypassDocumentValidation"});
   RETURN_IF_ERROR(arguments.finish());

@@ -105,7 +105,7 @@ class IndexBuild {
     if (collection->record.building_index_ids().empty()) co_return Status();
 
     DocumentCursor cursor(collection->schema, collection->owned.get_intervals());
-    cursor.bypass_scan_cache();
+    cursor.enable_streaming();
     if (!collection->record.index_build_position().empty()) {
       WAYBILL_PROBE(context_.runtime, "shard_index_build_resumed");
       cursor.set_position(collection->record.index_build_position());
@@ -136,8 +136,6 @@ class IndexBuild {
         co_await batch.read_batch(context_, cursor, options.index_build_documents, no_deadline));
     while (!cursor.is_complete() && !collector.is_full() &&
            batch.retains_less_than(options.index_build_documents, options.scan_batch_bytes)) {
-      // A batch of cached documents does not suspend.
-      co_await yield(context_.runtime);
       CO_RETURN_IF_ERROR(co_await batch.extend_batch(context_, options.index_build_documents));
     }
     const auto sort = [&] { collector.sort_entries(); };

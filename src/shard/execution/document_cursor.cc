@@ -61,8 +61,8 @@ Task<Status> DocumentCursor::extend_batch(ShardContext& context, const Visitor& 
     if (is_complete_) co_return Status();
   }
   const auto read = [this, &batch] { return read_entries(batch); };
-  Status status = read();
-  batch.mode = storage::ReadMode::blocking;
+  Status status = is_streaming_ ? Status() : read();
+  batch.mode = is_streaming_ ? storage::ReadMode::streaming : storage::ReadMode::blocking;
   if (!status.ok() && status.error().code == ErrorCode::unavailable) {
     status = co_await run_in_background(context.runtime, Lane::read, read);
   }
@@ -178,7 +178,7 @@ Status DocumentCursor::read_interval(Batch& batch, const KeyInterval& interval) 
     ++examined_key_count_;
     const bool is_continuing = batch.count_entry() && !batch.is_ended;
     // Only a memory_only read resumes after an error, so only it needs each position.
-    if (is_continuing && batch.mode == storage::ReadMode::blocking) return true;
+    if (is_continuing && batch.mode != storage::ReadMode::memory_only) return true;
     if (is_ascending()) {
       remaining_.min.assign(key).push_back('\0');
     } else {
@@ -188,8 +188,9 @@ Status DocumentCursor::read_interval(Batch& batch, const KeyInterval& interval) 
   };
   const auto direction =
       is_ascending() ? storage::Direction::ascending : storage::Direction::descending;
+  const auto policy = is_streaming_ ? storage::CachePolicy::bypass : storage::CachePolicy::keep;
   RETURN_IF_ERROR(batch.snapshot.visit_range(make_interval_range(prefix_, interval), direction,
-                                             visit, batch.mode, cache_policy_));
+                                             visit, batch.mode, policy));
   return status;
 }
 
@@ -218,7 +219,7 @@ Status DocumentCursor::visit_index_entry(Batch& batch, std::string_view key,
 
 Result<storage::Value> DocumentCursor::fetch_document(Batch& batch, std::string_view key) const {
   const std::string storage_key = schema_->make_document_key(key);
-  if (batch.mode == storage::ReadMode::blocking) return batch.snapshot.get(storage_key);
+  if (batch.mode != storage::ReadMode::memory_only) return batch.snapshot.get(storage_key);
   // The batch has not suspended, so the store's current state is the snapshot's.
   std::optional<storage::Value> document = batch.store.get_cached(storage_key);
   if (!document) return Error{ErrorCode::unavailable};

@@ -39,8 +39,8 @@ class DocumentCursor {
   // Lets the cursor pass zero bytes for a document if the index proves that it matches.
   void omit_documents() { needs_documents_ = false; }
 
-  // For a scan that is not going to be repeated.
-  void bypass_scan_cache() { cache_policy_ = storage::CachePolicy::bypass; }
+  // For a long scan that is not going to be repeated. It fills no cache.
+  void enable_streaming() { is_streaming_ = true; }
 
   // Reads one batch from the state that is applied when the task starts. A small batch of cached
   // data is read without suspending. A large one fails with `overloaded` if other scans keep it
@@ -89,7 +89,7 @@ class DocumentCursor {
   query::Matcher matcher_;
   ScanPlan plan_;
   bool needs_documents_ = true;
-  storage::CachePolicy cache_policy_ = storage::CachePolicy::keep;
+  bool is_streaming_ = false;
   // Of the storage keys that are scanned: those of documents, or of the index's entries.
   std::string prefix_;
   // The scanned keys, without prefix_, that are unread now and that were before the last batch.

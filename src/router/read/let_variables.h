@@ -1,0 +1,24 @@
+#pragma once
+
+#include <algorithm>
+#include <string>
+
+#include "query/pinned_variables.h"
+#include "router/context.h"
+
+namespace waybill::router {
+
+// Returns the `let` document (or no bytes) that the shards and the router compile the current
+// command with, given the client's.
+inline std::string make_let_variables(const Context& context, DocumentView variables) {
+  const auto has_variable = [](std::string_view bytes) {
+    return bytes.find("$$") != std::string_view::npos;
+  };
+  const Request& request = context.request;
+  const bool needs_pinning =
+      !variables.empty() || has_variable(request.body.bytes()) ||
+      std::ranges::any_of(request.sequences, has_variable, &wire::DocumentSequence::documents);
+  return needs_pinning ? query::pin_variables(context.make_query_context(variables)) : "";
+}
+
+}  // namespace waybill::router
