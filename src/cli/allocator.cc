@@ -16,9 +16,10 @@
 #include "runtime/real/deferred_call.h"
 
 // One arena: memory that one thread frees is then reusable by all, and one hook covers the heap.
-// The thread caches are large enough for the allocations of one turn of the event loop.
+// The thread caches are large enough for the allocations of one turn of the event loop. Slabs of
+// 15 pages hold 15 to 48 documents, not 1 to 16, so fewer of them change state.
 const char* malloc_conf =
-    "narenas:1,oversize_threshold:0,"
+    "narenas:1,oversize_threshold:0,slab_sizes:1025-4096:15,"
     "tcache_gc_incr_bytes:4194304,lg_tcache_nslots_mul:4,tcache_nslots_small_max:1024";
 
 namespace waybill::cli {
