@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <bit>
+#include <numeric>
 
 #include "base/bytes.h"
 #include "storage/prefetch.h"
@@ -13,6 +14,7 @@ namespace {
 constexpr std::size_t entry_overhead_bytes = 224;
 // Bounds the work of one eviction when nearly every entry was referenced.
 constexpr std::size_t max_second_chances = 64;
+constexpr std::size_t entries_checked_per_insert = 2;
 constexpr std::uint8_t max_use_count = 3;
 // Entries on probation are evicted first while they take more than this part of the capacity.
 constexpr std::uint64_t probation_divisor = 10;
@@ -62,17 +64,8 @@ ValueCache::View ValueCache::create_view() const {
 
 std::optional<Value> ValueCache::find(std::string_view key) {
   const std::uint64_t hash = compute_checksum(key);
-  const Table& table = get_table(hash);
-  Entry* entry = table.find_entry({key, hash});
-  if (entry == nullptr) return std::nullopt;
-  if (entry->epoch != invalidations_->epoch) {
-    if (invalidations_->cover_entry(*entry)) {
-      erase_entry(*entry);
-      return std::nullopt;
-    }
-    const std::scoped_lock lock(table.mutex);
-    entry->epoch = invalidations_->epoch;
-  }
+  Entry* entry = get_table(hash).find_entry({key, hash});
+  if (entry == nullptr || !revalidate_entry(*entry)) return std::nullopt;
   record_use(entry->use_count);
   return entry->value;
 }
@@ -87,6 +80,7 @@ Layer::Hint& ValueCache::put(std::string_view key, Value value) {
   const std::uint64_t hash = compute_checksum(key);
   Table& table = get_table(hash);
   Entry* entry = table.find_entry({key, hash});
+  if (entry == nullptr) reclaim_invalidated_entries();
   const std::scoped_lock lock(table.mutex);
   if (entry == nullptr) {
     auto owner = std::make_unique<Entry>();
@@ -151,6 +145,7 @@ void ValueCache::invalidate_range(KeyRange range) {
   changed->ranges.push_back(std::move(range));
   if (changed->ranges.size() > tracked_range_removals_) changed->ranges.pop_front();
   invalidations_ = std::move(changed);
+  unchecked_entry_count_ = std::reduce(entry_counts_.begin(), entry_counts_.end());
 }
 
 ValueCache::Entry* ValueCache::Table::find_entry(const HashedKey& key) const {
@@ -184,6 +179,31 @@ std::uint16_t& ValueCache::get_eviction_record(std::uint64_t hash) {
     eviction_records_.resize(1 + capacity_bytes_ / cache_bytes_per_eviction_record);
   }
   return eviction_records_[hash % eviction_records_.size()];
+}
+
+bool ValueCache::revalidate_entry(Entry& entry) {
+  if (entry.epoch == invalidations_->epoch) return true;
+  if (invalidations_->cover_entry(entry)) {
+    erase_entry(entry);
+    return false;
+  }
+  const std::scoped_lock lock(get_table(entry.hash).mutex);
+  entry.epoch = invalidations_->epoch;
+  return true;
+}
+
+// A cache that has never been full evicts nothing, so it would grow while it holds the values of
+// dropped collections. All its entries are on probation, where their order does not matter yet.
+void ValueCache::reclaim_invalidated_entries() {
+  if (!eviction_records_.empty()) return;
+  const std::size_t check_count = std::min(unchecked_entry_count_, entries_checked_per_insert);
+  unchecked_entry_count_ -= check_count;
+  for (std::size_t count = 0; count < check_count && !probation_queue_.empty(); ++count) {
+    Entry& entry = probation_queue_.front();
+    if (!revalidate_entry(entry)) continue;
+    entry.unlink();
+    probation_queue_.push_back(entry);
+  }
 }
 
 void ValueCache::erase_entry(Entry& entry) {

@@ -141,6 +141,9 @@ class ValueCache {
   void add_entry_bytes(const Entry& entry);
   void subtract_entry_bytes(const Entry& entry);
   std::uint16_t& get_eviction_record(std::uint64_t hash);
+  // Erases the entry and returns false if a removed range contains it.
+  bool revalidate_entry(Entry& entry);
+  void reclaim_invalidated_entries();
   void erase_entry(Entry& entry);
   void evict_entries(std::uint64_t required_bytes);
 
@@ -150,6 +153,8 @@ class ValueCache {
   std::uint64_t put_count_ = 0;
   // Immutable, because views share it.
   std::shared_ptr<const Invalidations> invalidations_ = std::make_shared<Invalidations>();
+  // What reclaim_invalidated_entries has yet to check since the last invalidation.
+  std::size_t unchecked_entry_count_ = 0;
   std::uint64_t probation_bytes_ = 0;
   IntrusiveList<Entry> probation_queue_;
   IntrusiveList<Entry> main_queue_;

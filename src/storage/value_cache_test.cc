@@ -34,6 +34,18 @@ TEST(ValueCacheTest, KeepsAValueThatReturnsSoonAfterItsEviction) {
   EXPECT_TRUE(cache.find("returning"));
 }
 
+TEST(ValueCacheTest, ReusesTheMemoryOfARemovedRangeBeforeItIsFull) {
+  ValueCache cache(gibibyte, 4);
+  cache.put("kept", make_value("1"));
+  put_cold_values(cache, "old", 1000);
+  const std::uint64_t byte_count = cache.get_byte_count();
+  cache.invalidate_range(make_prefix_range("old"));
+  put_cold_values(cache, "new", 1000);
+  EXPECT_EQ(cache.get_byte_count(), byte_count);
+  EXPECT_TRUE(cache.find("kept"));
+  EXPECT_TRUE(cache.find("new0"));
+}
+
 TEST(ValueCacheTest, ViewFindsOnlyValuesThatWereCurrentAtItsCreation) {
   ValueCache cache(mebibyte, 4);
   for (const char* key : {"changed", "removed", "unchanged"}) cache.put(key, make_value("old"));
