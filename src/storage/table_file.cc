@@ -1,6 +1,8 @@
 #include "storage/table_file.h"
 
+#include <rocksdb/filter_policy.h>
 #include <rocksdb/sst_file_writer.h>
+#include <rocksdb/table.h>
 
 #include <algorithm>
 #include <thread>
@@ -12,6 +14,9 @@
 namespace waybill::storage {
 namespace {
 
+// These files are most of the sorted runs but hold few of the keys, and a false positive reads the
+// disk.
+constexpr double filter_bits_per_key = 16;
 constexpr std::size_t prefetch_distance = 2;
 constexpr std::size_t max_prefetched_bytes = 4 * kibibyte;
 
@@ -55,6 +60,9 @@ bool exceeds_size(const EngineBatch& batch, std::uint64_t byte_count) {
 Status write_table_file(rocksdb::Options options, const EngineBatch& batch,
                         const std::string& path) {
   options.compression = rocksdb::kNoCompression;
+  auto table = *options.table_factory->GetOptions<rocksdb::BlockBasedTableOptions>();
+  table.filter_policy.reset(rocksdb::NewBloomFilterPolicy(filter_bits_per_key));
+  options.table_factory.reset(rocksdb::NewBlockBasedTableFactory(table));
   rocksdb::SstFileWriter writer(rocksdb::EnvOptions(options), options, nullptr, false);
   RETURN_IF_ERROR(convert_status(writer.Open(path)));
   return write_batch(writer, batch);
