@@ -59,6 +59,9 @@ class Engine {
   virtual std::unique_ptr<EngineSnapshot> create_snapshot() = 0;
   // Creates `directory` with regular files that an EngineFactory can open.
   virtual Status create_checkpoint(const std::string& directory) = 0;
+  // Memory beyond the `cache_bytes` of the EngineFactory, for data that cannot be evicted. Does not
+  // block.
+  virtual std::uint64_t get_excess_cache_bytes() const { return 0; }
   // Stops changing files. Snapshots stay readable, or fail once the files are removed.
   virtual void stop_background_work() = 0;
 };

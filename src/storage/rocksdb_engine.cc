@@ -47,9 +47,10 @@ constexpr std::uint64_t deletion_step_bytes = 4 * mebibyte;
 constexpr std::uint64_t min_block_cache_bytes = 512 * kibibyte;
 constexpr std::size_t block_bytes = 16 * kibibyte;
 
-rocksdb::Options make_options(rocksdb::Env& environment, std::uint64_t cache_bytes) {
+rocksdb::Options make_options(rocksdb::Env& environment,
+                              std::shared_ptr<rocksdb::Cache> block_cache) {
   rocksdb::BlockBasedTableOptions table;
-  table.block_cache = make_block_cache(std::max(cache_bytes, min_block_cache_bytes));
+  table.block_cache = std::move(block_cache);
   table.block_size = block_bytes;
   table.filter_policy.reset(rocksdb::NewBloomFilterPolicy(10));
   table.cache_index_and_filter_blocks = true;
@@ -140,8 +141,9 @@ class RocksDbSnapshot final : public EngineSnapshot {
     const bool is_ascending = direction == Direction::ascending;
     const std::unique_ptr<rocksdb::Iterator> iterator(database_.NewIterator(options));
     std::uint64_t visited_bytes = 0;
-    const absl::Cleanup count_bytes = [&] { 
-      if (mode != ReadMode::streaming) read_bytes_ += visited_bytes; };
+    const absl::Cleanup count_bytes = [&] {
+      if (mode != ReadMode::streaming) read_bytes_ += visited_bytes;
+    };
     std::int64_t failure_count = get_failed_block_read_count();
     is_ascending ? iterator->Seek(lower_bound) : iterator->SeekToLast();
     for (std::size_t entry_count = 1;
@@ -177,14 +179,17 @@ class RocksDbEngine final : public Engine {
  public:
   Status open(const std::string& directory, std::uint64_t cache_bytes,
               const std::string& option_overrides) {
+    cache_bytes_ = std::max(cache_bytes, min_block_cache_bytes);
+    block_cache_ = make_block_cache(cache_bytes_);
     rocksdb::Options options;
     RETURN_IF_ERROR(convert_status(rocksdb::GetOptionsFromString(
-        make_options(*environment_, cache_bytes), option_overrides, &options)));
+        make_options(*environment_, block_cache_), option_overrides, &options)));
     RETURN_IF_ERROR(check_current_file(directory));
     rocksdb::DB* database = nullptr;
     RETURN_IF_ERROR(convert_status(rocksdb::DB::Open(options, directory, &database)));
     database_.reset(database);
     reclaimer_.emplace(*database);
+    resize_block_cache();
     return {};
   }
 
@@ -204,6 +209,7 @@ class RocksDbEngine final : public Engine {
     options.write_global_seqno = false;
     RETURN_IF_ERROR(convert_status(database_->IngestExternalFile({path}, options)));
     reclaimer_->record_removals(batch.removed_ranges);
+    resize_block_cache();
     return {};
   }
 
@@ -218,12 +224,22 @@ class RocksDbEngine final : public Engine {
         std::unique_ptr<rocksdb::Checkpoint>(checkpoint)->CreateCheckpoint(directory));
   }
 
+  std::uint64_t get_excess_cache_bytes() const override { return excess_cache_bytes_; }
+
   void stop_background_work() override {
     reclaimer_->stop();
     rocksdb::CancelAllBackgroundWork(database_.get(), true);
   }
 
  private:
+  // Keeps half of cache_bytes_ for index and data blocks, however large the pinned filters are.
+  void resize_block_cache() {
+    const std::uint64_t capacity =
+        std::max(cache_bytes_, block_cache_->GetPinnedUsage() + cache_bytes_ / 2);
+    block_cache_->SetCapacity(capacity);
+    excess_cache_bytes_ = capacity - cache_bytes_;
+  }
+
   int count_level0_files() {
     std::string file_count = "0";
     database_->GetProperty(rocksdb::DB::Properties::kNumFilesAtLevelPrefix + "0", &file_count);
@@ -244,7 +260,10 @@ class RocksDbEngine final : public Engine {
   TablePolicy policy_;
   std::unique_ptr<rocksdb::Env> environment_ =
       rocksdb::NewCompositeEnv(make_table_file_system(policy_));
-  // Both are set by open.
+  std::atomic<std::uint64_t> excess_cache_bytes_ = 0;
+  // These four are set by open.
+  std::uint64_t cache_bytes_ = 0;
+  std::shared_ptr<rocksdb::Cache> block_cache_;
   std::unique_ptr<rocksdb::DB> database_;
   std::optional<SpaceReclaimer> reclaimer_;
   // Since the last write.

@@ -154,8 +154,9 @@ void Store::apply_mutation(WriteBatch::KeyMutation& mutation, bool is_standby) {
 void Store::resize_value_cache() {
   const std::uint64_t scan_bytes = scan_cache_.get_byte_count();
   const std::uint64_t used_bytes =
-      get_engine_cache_bytes(options_) + get_allocator_bytes(options_) + scan_bytes +
-      state_.active_.get_byte_count() + state_.frozen_.get_byte_count();
+      get_engine_cache_bytes(options_) + engine_->get_excess_cache_bytes() +
+      get_allocator_bytes(options_) + scan_bytes + state_.active_.get_byte_count() +
+      state_.frozen_.get_byte_count();
   cache_.set_capacity(options_.cache_bytes - std::min(options_.cache_bytes, used_bytes));
   cached_bytes_.set_value(double(cache_.get_byte_count()));
   scan_cache_bytes_.set_value(double(scan_bytes));

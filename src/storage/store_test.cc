@@ -374,6 +374,17 @@ TEST_F(RocksDbStoreTest, RecoversLargeWriteBacksWithAndWithoutPrecedingReads) {
   }
 }
 
+TEST_F(RocksDbStoreTest, ReportsFiltersThatExceedTheBlockCache) {
+  const auto engine = *make_rocksdb_engine_factory()(directory_, mebibyte);
+  EXPECT_EQ(engine->get_excess_cache_bytes(), 0);
+  std::vector<std::string> keys;
+  for (int number = 1'000'000; number < 2'000'000; ++number) keys.push_back(std::to_string(number));
+  EngineBatch batch;
+  for (const std::string& key : keys) batch.entries.push_back({key, ""});
+  ASSERT_TRUE(engine->write(batch).ok());
+  EXPECT_GT(engine->get_excess_cache_bytes(), mebibyte);
+}
+
 TEST_F(RocksDbStoreTest, InstallReplacesDataCacheAndPinnedKeys) {
   ModelChecker checker(2);
   const auto source = open_store("source");
