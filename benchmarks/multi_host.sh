@@ -13,10 +13,9 @@
 #
 # Usage: multi_host.sh start [SETTING_FLAG]...   starts this host's nodes that are not running
 #        multi_host.sh register                  adds the shards; run it on one host
-#        multi_host.sh uri                       prints the URI, which holds root's password
+#        multi_host.sh uri [HOST]...             prints the URI of all routers, or of those hosts';
+#                                                it holds root's password
 #        multi_host.sh status [--json]           shows every member of the cluster
-#        multi_host.sh spread                    steps down each shard primary that shares its host
-#                                                with another; run it on one host
 #        multi_host.sh measure START SECONDS     prints "<node> <cores> <resident KiB>" for each node
 #                                                of this host, from Unix time START
 set -euo pipefail
@@ -81,9 +80,10 @@ start_nodes() {
 }
 
 print_uri() {
-  local addresses
+  local addresses address hosts=" ${*:-$ROUTER_HOSTS} "
   addresses=$(for ((router = 0; router < ROUTER_COUNT; router++)); do
-    get_router_address $router
+    address=$(get_router_address $router)
+    [[ $hosts != *" ${address%:*} "* ]] || echo "$address"
   done | paste -sd,)
   echo "mongodb://root:$(<"$CREDENTIALS/root-password")@$addresses/?tls=true&tlsCAFile=$CREDENTIALS/authority.pem"
 }
@@ -103,11 +103,6 @@ register_shards() {
 
 print_status() {
   "$waybill" cluster status --settings "$cluster_file" "$@"
-}
-
-spread_primaries() {
-  print_status | awk '$3 == "primary" && split($4, address, ":") && counts[address[1]]++ { print $2 }' |
-    xargs --no-run-if-empty --max-args 1 --max-procs 8 "$waybill" cluster step-down --settings "$cluster_file"
 }
 
 # Prints "<node> <pid> <CPU clock ticks> <resident KiB>" for each running node.
@@ -134,12 +129,11 @@ shift || true
 case $command in
   start) start_nodes "$@" ;;
   register) register_shards ;;
-  uri) print_uri ;;
+  uri) print_uri "$@" ;;
   status) print_status "$@" ;;
-  spread) spread_primaries ;;
   measure) measure_usage "$@" ;;
   *)
-    echo "unknown command '$command'; expected start, register, uri, status, spread or measure" >&2
+    echo "unknown command '$command'; expected start, register, uri, status or measure" >&2
     exit 2
     ;;
 esac

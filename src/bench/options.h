@@ -45,6 +45,7 @@ struct Options {
   std::string database = "ravelo";
   std::string collection = "shipments";
   std::int64_t timeout_ms = 30'000;
+  std::int64_t max_overload_retry_count = 1'000'000;
 
   std::uint64_t seed = 1;
   std::uint64_t document_count = 100'000;

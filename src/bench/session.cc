@@ -207,7 +207,8 @@ Task<Result<DocumentView>> Session::run_command(Kind kind, std::string_view data
     const bool has_tried_all_routers =
         std::cmp_greater_equal(retry_count + 1, uri_.addresses.size());
     if (retry_ == Retry::never || runtime_.get_monotonic_time() >= deadline ||
-        (kind == Kind::administration && has_tried_all_routers)) {
+        (kind == Kind::administration && has_tried_all_routers) ||
+        (retry_ == Retry::after_backoff && retry_count >= options_.max_overload_retry_count)) {
       co_return std::move(status).error();
     }
     ++retry_counts_.attempt_count;

@@ -33,8 +33,9 @@ Task<> Worker::run_clients(Phase phase) {
     next_scheduled_time_ = workload_.start_time;
     for (ShipmentClient& client : clients_) {
       client.seed_traffic(random_());
-      tasks.spawn(send_operations(client));
+      if (options_.rate == 0) tasks.spawn(run_closed_loop(client));
     }
+    if (options_.rate > 0) tasks.spawn(run_open_loop());
   } else {
     connected_count_ = 0;
     for (std::size_t index = 0; index < std::min(bulk_concurrency, clients_.size()); ++index) {
@@ -80,7 +81,7 @@ Task<> Worker::process_batches(ShipmentClient& client, Phase phase) {
   }
 }
 
-// Arrivals form a Poisson process. They wait in one queue for the next free connection.
+// Arrivals form a Poisson process.
 MonotonicTime Worker::take_scheduled_time() {
   const double rate = options_.rate * static_cast<double>(clients_.size()) /
                       static_cast<double>(options_.connection_count);
@@ -88,21 +89,41 @@ MonotonicTime Worker::take_scheduled_time() {
   return next_scheduled_time_ += Duration(std::llround(gap_seconds * 1e9));
 }
 
-Task<> Worker::send_operations(ShipmentClient& client) {
+Task<> Worker::run_closed_loop(ShipmentClient& client) {
   co_await sleep_until(runtime_, workload_.start_time);
-  while (true) {
-    MonotonicTime now = runtime_.get_monotonic_time();
-    if (now >= workload_.end_time.load()) break;
-    const MonotonicTime scheduled_time = options_.rate > 0 ? take_scheduled_time() : now;
-    if (scheduled_time >= workload_.end_time.load()) break;
-    if (scheduled_time > now) {
-      co_await sleep_until(runtime_, scheduled_time);
-      now = runtime_.get_monotonic_time();
-    }
-    Sample sample{client.choose_operation(), scheduled_time, now, workload_.move_epoch};
-    const Status status = co_await client.run_operation(sample.operation);
-    record_sample(sample, client, status);
+  while (runtime_.get_monotonic_time() < workload_.end_time.load()) {
+    co_await send_operation(client, std::nullopt);
   }
+}
+
+// Arrivals wait in one queue. Like a driver's pool, it reuses the connection that was freed last.
+Task<> Worker::run_open_loop() {
+  for (ShipmentClient& client : clients_) idle_clients_.push_back(&client);
+  TaskGroup operations(runtime_);
+  while (true) {
+    co_await operations.wait_until_below(clients_.size());
+    const MonotonicTime now = runtime_.get_monotonic_time();
+    if (now >= workload_.end_time.load()) break;
+    const MonotonicTime scheduled_time = take_scheduled_time();
+    if (scheduled_time >= workload_.end_time.load()) break;
+    if (scheduled_time > now) co_await sleep_until(runtime_, scheduled_time);
+    operations.spawn_inline(send_on_idle_client(scheduled_time));
+  }
+  co_await operations.wait_until_empty();
+}
+
+Task<> Worker::send_on_idle_client(MonotonicTime scheduled_time) {
+  ShipmentClient* client = idle_clients_.back();
+  idle_clients_.pop_back();
+  co_await send_operation(*client, scheduled_time);
+  idle_clients_.push_back(client);
+}
+
+Task<> Worker::send_operation(ShipmentClient& client, std::optional<MonotonicTime> scheduled_time) {
+  const MonotonicTime now = runtime_.get_monotonic_time();
+  Sample sample{client.choose_operation(), scheduled_time.value_or(now), now, workload_.move_epoch};
+  const Status status = co_await client.run_operation(sample.operation);
+  record_sample(sample, client, status);
 }
 
 void Worker::record_sample(const Sample& sample, const ShipmentClient& client,

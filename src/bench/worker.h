@@ -4,6 +4,7 @@
 #include <atomic>
 #include <cstdint>
 #include <deque>
+#include <optional>
 #include <vector>
 
 #include "bench/report.h"
@@ -56,7 +57,10 @@ class Worker {
   Task<> run_clients(Phase phase);
   Task<> connect_clients();
   Task<> process_batches(ShipmentClient& client, Phase phase);
-  Task<> send_operations(ShipmentClient& client);
+  Task<> run_closed_loop(ShipmentClient& client);
+  Task<> run_open_loop();
+  Task<> send_on_idle_client(MonotonicTime scheduled_time);
+  Task<> send_operation(ShipmentClient& client, std::optional<MonotonicTime> scheduled_time);
   MonotonicTime take_scheduled_time();
   void record_sample(const Sample& sample, const ShipmentClient& client, const Status& status);
   void record_stall(const Sample& sample, std::uint64_t position, std::int64_t stall_us,
@@ -68,6 +72,8 @@ class Worker {
   std::size_t first_connection_;
   RealRuntime runtime_;
   std::deque<ShipmentClient> clients_;
+  // Open loop only.
+  std::vector<ShipmentClient*> idle_clients_;
   std::size_t connected_count_ = 0;
   Random random_;
   MonotonicTime next_scheduled_time_;
