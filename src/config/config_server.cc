@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "config/balancer/balancer.h"
+#include "config/balancer/primary_balancer.h"
 #include "config/cluster_plans.h"
 #include "config/collection_coordinator.h"
 #include "config/command_service.h"
@@ -22,6 +23,7 @@ struct PrimaryTasks {
         balancer(context, balancer_round_count),
         tasks(context.runtime) {
     tasks.spawn(run_membership_monitor(context));
+    tasks.spawn(run_primary_balancer(context));
   }
 
   CollectionCoordinator collections;

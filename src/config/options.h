@@ -30,6 +30,8 @@ struct BalancerOptions {
   std::uint32_t max_concurrent_migrations = 16;
   // Speed limit of each migration. Zero: the shard's own limit.
   std::uint64_t migration_bytes_per_second = 0;
+  // Pause between checks of how the primaries are spread over hosts. Zero disables moving them.
+  Duration primary_round_interval = 5s;
 };
 
 struct Options {

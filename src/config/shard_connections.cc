@@ -8,6 +8,12 @@
 
 namespace waybill::config {
 
+Task<Result<replication::MemberStatus>> ShardConnections::get_member_status(const rpc::Peer& peer) {
+  const replication::Empty request;
+  co_return co_await client_.call(replication::get_status_method, peer, request,
+                                  runtime_.get_deadline_after(options_.shard_call_timeout));
+}
+
 Task<Result<replication::ReplicaSet>> ShardConnections::discover_replica_set(
     const messages::AddShardRequest& request) {
   if (request.name().empty() || request.name() == client_.get_identity().set_name) {
@@ -15,12 +21,9 @@ Task<Result<replication::ReplicaSet>> ShardConnections::discover_replica_set(
                          request.name());
   }
   std::string failures;
-  const replication::Empty empty;
   for (const std::string& address : request.addresses()) {
     const rpc::Peer peer{request.name(), address};
-    const Result<replication::MemberStatus> status =
-        co_await client_.call(replication::get_status_method, peer, empty,
-                              runtime_.get_deadline_after(options_.shard_call_timeout));
+    const Result<replication::MemberStatus> status = co_await get_member_status(peer);
     if (status.ok() && status->replica_set().name() == request.name()) {
       co_return status->replica_set();
     }

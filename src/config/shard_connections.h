@@ -53,6 +53,9 @@ class ShardConnections {
     co_await when_all(runtime_, std::move(calls));
   }
 
+  // `peer` must outlive the task.
+  Task<Result<replication::MemberStatus>> get_member_status(const rpc::Peer& peer);
+
   // Asks the nodes at the request's addresses for the members of their replica set.
   Task<Result<replication::ReplicaSet>> discover_replica_set(
       const messages::AddShardRequest& request);

@@ -6,6 +6,9 @@
 namespace waybill::replication {
 namespace {
 
+// A named successor must sync this many entries in turn, each within half an election timeout.
+constexpr int successor_sync_count = 3;
+
 bool is_healthy(const FollowerProgress& follower, MonotonicTime now) {
   return !follower.is_recovering && follower.sent_index && now < follower.pull_deadline;
 }
@@ -20,6 +23,17 @@ FollowerPointer choose_successor(ReplicaState& state, const Primary& primary) {
     if (!successor || follower->durable_index > successor->durable_index) successor = follower;
   }
   return successor;
+}
+
+// Returns false at `deadline`, or if the role ends first.
+Task<bool> wait_for_follower_sync(Primary& primary, FollowerPointer follower, LogIndex index,
+                                  MonotonicTime deadline) {
+  primary.suspend_deferral();
+  bool is_notified = true;
+  while (is_notified && primary.is_active() && follower->durable_index < index) {
+    is_notified = co_await primary.get_progress_condition().wait(deadline);
+  }
+  co_return primary.is_active() && follower->durable_index >= index;
 }
 
 ReplicaSet remove_member(ReplicaSet members, const std::string& name) {
@@ -73,7 +87,7 @@ bool can_adopt(ReplicaState& state, const Primary& primary, const ReplicaSet& me
 }  // namespace
 
 Task<Status> transfer_leadership(ReplicaState& state, std::shared_ptr<Primary> primary,
-                                 MonotonicTime deadline) {
+                                 MonotonicTime deadline, FollowerPointer preferred) {
   Runtime& runtime = state.runtime;
   FollowerPointer successor = choose_successor(state, *primary);
   if (!successor) {
@@ -87,10 +101,17 @@ Task<Status> transfer_leadership(ReplicaState& state, std::shared_ptr<Primary> p
       std::min(deadline, runtime.get_deadline_after(state.options.election_timeout));
   primary->release_entries();
   const Status drained = co_await primary->wait_for_commit(last_index, drain_deadline);
+  bool is_preferred_current = false;
+  if (preferred && primary->is_active()) {
+    is_preferred_current =
+        co_await wait_for_follower_sync(*primary, preferred, last_index, drain_deadline);
+  }
   // The writes that have just committed reply before the role ends.
   co_await wait_for_end_of_turn(runtime);
   if (!primary->is_active()) co_return Status();
   if (FollowerPointer current = choose_successor(state, *primary)) successor = std::move(current);
+  if (is_preferred_current && preferred->durable_index >= successor->durable_index)
+    successor = preferred;
 
   WAYBILL_LOG(runtime, info, "leadership_transfer", "term={} successor={} is_drained={}",
               primary->get_term(), successor->peer.name, drained.ok());
@@ -109,6 +130,27 @@ Task<Status> transfer_leadership(ReplicaState& state, std::shared_ptr<Primary> p
     is_notified = co_await state.role_changed.wait(deadline);
   }
   co_return Status();
+}
+
+Task<Status> transfer_to_follower(ReplicaState& state, std::shared_ptr<Primary> primary,
+                                  std::string successor_name) {
+  const FollowerPointer successor = primary->find_follower(successor_name);
+  const Duration sync_timeout = state.options.election_timeout / 2;
+  bool is_prompt = successor && successor->is_voter;
+  for (int count = 0; count < successor_sync_count && is_prompt && primary->is_serving(); ++count) {
+    const LogIndex index = primary->append_entry(EntryKind::no_op, {}, true).index;
+    is_prompt = co_await wait_for_follower_sync(*primary, successor, index,
+                                                state.runtime.get_deadline_after(sync_timeout));
+  }
+  if (!primary->is_serving()) co_return primary->make_inactive_error();
+  if (!is_prompt) {
+    co_return make_error(ErrorCode::operation_failed,
+                         "{} is not a voting follower that syncs within {} ms", successor_name,
+                         to_milliseconds(sync_timeout));
+  }
+  CO_RETURN_IF_ERROR(co_await transfer_leadership(state, primary, no_deadline, successor));
+  if (state.primary_name == successor_name) co_return Status();
+  co_return make_error(ErrorCode::operation_failed, "{} did not take over", successor_name);
 }
 
 Task<Status> change_members(ReplicaState& state, std::shared_ptr<Primary> primary,

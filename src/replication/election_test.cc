@@ -145,6 +145,23 @@ TEST_F(ElectionTest, TransferEndsTheLeaseAndPausesWritesBriefly) {
   EXPECT_NE(set_.find_primary(), primary_);
 }
 
+TEST_F(ElectionTest, NamedSuccessorTakesOverUnlessItsDiskIsSlowOrTheTermIsOld) {
+  TransferRequest request;
+  request.set_term(to_underlying(*set_.get_replica(primary_).check_primary()));
+  request.set_successor_name(followers_[0]);
+  get_world().get_host(followers_[0]).job_latency = {200ms, 201ms};
+  EXPECT_FALSE(set_.call_member(primary_, transfer_leadership_method, request).ok());
+  EXPECT_EQ(set_.find_primary(), primary_);
+
+  request.set_successor_name(followers_[1]);
+  EXPECT_TRUE(set_.call_member(primary_, transfer_leadership_method, request).ok());
+  get_world().run_for(100ms);
+  EXPECT_TRUE(set_.call_member(followers_[1], transfer_leadership_method, request).ok());
+  request.set_successor_name(primary_);
+  EXPECT_FALSE(set_.call_member(followers_[1], transfer_leadership_method, request).ok());
+  EXPECT_EQ(set_.find_primary(), followers_[1]);
+}
+
 TEST_F(ElectionTest, DelayedTakeOverOfAnEarlierTermIsIgnored) {
   TermMessage request;
   request.set_term(to_underlying(*set_.get_replica(primary_).check_primary()));

@@ -39,6 +39,19 @@ Task<Result<Empty>> serve_step_down(Replica& replica, const Empty& /*request*/) 
   co_return Empty();
 }
 
+Task<Result<Empty>> serve_transfer(Consensus& consensus, const TransferRequest& request) {
+  ReplicaState& state = consensus.get_state();
+  CO_ASSIGN_OR_RETURN(const auto primary, consensus.find_primary_of(state.get_term()));
+  if (request.successor_name() == state.name) co_return Empty();
+  if (primary->get_term() != Term{request.term()}) {
+    co_return make_error(ErrorCode::operation_failed,
+                         "the transfer names term={}, but the term is {}", request.term(),
+                         primary->get_term());
+  }
+  CO_RETURN_IF_ERROR(co_await transfer_to_follower(state, primary, request.successor_name()));
+  co_return Empty();
+}
+
 Task<Result<FindPrimaryReply>> serve_find_primary(Consensus& consensus,
                                                   const FindPrimaryRequest& request) {
   ReplicaState& state = consensus.get_state();
@@ -194,6 +207,7 @@ void register_handlers(rpc::Server& server, Replica& replica, Consensus& consens
   bind_handler(server, get_status_method, replica, serve_status);
   bind_handler(server, trust_disk_method, replica, serve_trust_disk);
   bind_handler(server, step_down_method, replica, serve_step_down);
+  bind_handler(server, transfer_leadership_method, consensus, serve_transfer);
   bind_handler(server, find_primary_method, consensus, serve_find_primary);
   bind_handler(server, change_members_method, consensus, serve_change_members);
   bind_handler(server, get_log_time_method, consensus, serve_log_time);

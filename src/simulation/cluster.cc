@@ -10,7 +10,14 @@ namespace {
 constexpr int members_per_set = 3;
 constexpr const char* cluster_id = "simulation";
 
-std::string make_address(const std::string& host_name) { return host_name + ":7000"; }
+// The members of equal index in all shards have the same host in their addresses, so that
+// the balancer moves primaries. Faults still affect each process separately.
+std::string make_address(const std::string& name) {
+  constexpr std::string_view prefix = "shard";
+  if (!name.starts_with(prefix)) return name + ":7000";
+  return fmt::format("host{}:{}", name.substr(name.find('-') + 1),
+                     7000 + std::stoi(name.substr(prefix.size())));
+}
 
 replication::ReplicaSet make_initial_set(const std::string& set_name) {
   replication::ReplicaSet replica_set;

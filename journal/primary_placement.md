@@ -1,0 +1,32 @@
+# Spreading primaries over hosts
+
+## Problem
+
+A primary costs about four times the CPU of a follower, and handles ten times its packets. Elections ignore hosts. At a first
+start the member that comes up first in rank wins: on three machines with three shards, all three primaries landed on one. At 60
+shards, a transfer away from a slow disk put two primaries on one 4-core machine, and the cluster fell behind for a minute.
+
+## Options
+
+| Option | Result |
+|---|---|
+| A script that steps down each primary which shares a host | Used at first. A step-down picks the most current follower, so it needed repeats, and it does nothing after a later failover. |
+| Election priorities per member | Not built. A returning member would take its shard back even where the spread is already even, and a set cannot see the other sets. |
+| The config service plans transfers to named successors | Chosen. It already knows every member's address. |
+
+## Design
+
+- Only a difference of two primaries between hosts causes a transfer. Each plan lowers the sum of squared counts, so plans end.
+- Direct moves can be stuck at counts of 2, 1 and 0 when the fullest and the emptiest host share no shard. The planner therefore
+  searches breadth-first for a chain of transfers, and runs it from the far end.
+- The config service sees a follower's state and lag, but an idle follower with a slow disk looks healthy. So the primary has
+  the successor sync three empty entries before it stops serving. A refusal costs clients nothing.
+- The disk monitor may revert a transfer. Each transfer of a shard, failed or not, doubles the time for which its next successor
+  must have been healthy: from 15 s up to about an hour.
+- A transfer request names its term and succeeds at once on the successor, so a retry after a lost reply does not move the
+  primary a second time.
+
+The first planner took the first host that was two primaries lighter. It needed 9 transfers instead of 8 to spread 12 primaries
+over three hosts; it now takes the emptiest host at the least depth.
+
+Counts ignore each shard's load, which the range balancer evens out, and the size of each host.

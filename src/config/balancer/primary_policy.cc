@@ -1,0 +1,58 @@
+#include "config/balancer/primary_policy.h"
+
+#include <algorithm>
+#include <functional>
+#include <map>
+#include <string_view>
+#include <utility>
+
+namespace waybill::config {
+namespace {
+
+using PrimariesByHost = std::map<std::string_view, std::vector<const PrimaryPlacement*>>;
+
+// Searches breadth-first from `source`. `primaries` has an entry for every successor host.
+std::vector<PrimaryMove> find_chain(const PrimariesByHost& primaries, std::string_view source) {
+  const auto count_primaries = [&](std::string_view host) { return primaries.at(host).size(); };
+  // The primary whose move reaches each visited host.
+  std::map<std::string_view, const PrimaryPlacement*> arrivals{{source, nullptr}};
+  std::vector<std::string_view> level{source};
+  while (!level.empty()) {
+    std::string_view target = std::ranges::min(level, {}, count_primaries);
+    if (count_primaries(target) + 2 <= count_primaries(source)) {
+      std::vector<PrimaryMove> moves;
+      for (; target != source; target = arrivals.at(target)->host) {
+        moves.push_back({arrivals.at(target)->shard, std::string(target)});
+      }
+      return moves;
+    }
+    for (const std::string_view host : std::exchange(level, {})) {
+      for (const PrimaryPlacement* primary : primaries.at(host)) {
+        for (const std::string& successor_host : primary->successor_hosts) {
+          if (arrivals.try_emplace(successor_host, primary).second) level.push_back(successor_host);
+        }
+      }
+    }
+  }
+  return {};
+}
+
+}  // namespace
+
+std::vector<PrimaryMove> plan_primary_moves(const std::vector<PrimaryPlacement>& placements) {
+  PrimariesByHost primaries;
+  for (const PrimaryPlacement& placement : placements) {
+    primaries[placement.host].push_back(&placement);
+    for (const std::string& host : placement.successor_hosts) primaries.try_emplace(host);
+  }
+  std::multimap<std::size_t, std::string_view, std::greater<>> hosts_by_count;
+  for (const auto& [host, placed] : primaries) hosts_by_count.emplace(placed.size(), host);
+  for (const auto& [count, host] : hosts_by_count) {
+    if (count < 2) break;
+    std::vector<PrimaryMove> moves = find_chain(primaries, host);
+    if (!moves.empty()) return moves;
+  }
+  return {};
+}
+
+}  // namespace waybill::config

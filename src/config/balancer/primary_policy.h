@@ -1,0 +1,31 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "base/identifiers.h"
+
+namespace waybill::config {
+
+// The hosts on which one shard's primary is, and could be.
+struct PrimaryPlacement {
+  ShardId shard{};
+  std::string host;
+  // Empty if the primary must stay.
+  std::vector<std::string> successor_hosts;
+};
+
+struct PrimaryMove {
+  ShardId shard{};
+  std::string host;
+
+  bool operator==(const PrimaryMove&) const = default;
+};
+
+// Returns the shortest chain of moves that takes one primary from a host with the most primaries
+// possible, and adds one to a host with at least two fewer. The hosts in between keep their counts.
+// Returns no moves if there is no such chain. The moves are ordered so that no prefix of them
+// raises the highest count.
+std::vector<PrimaryMove> plan_primary_moves(const std::vector<PrimaryPlacement>& placements);
+
+}  // namespace waybill::config

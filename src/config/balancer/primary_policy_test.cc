@@ -1,0 +1,57 @@
+#include "config/balancer/primary_policy.h"
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include <algorithm>
+#include <map>
+
+namespace waybill::config {
+namespace {
+
+using ::testing::Each;
+using ::testing::ElementsAre;
+using ::testing::IsEmpty;
+using ::testing::Pair;
+
+TEST(PrimaryPolicyTest, OneHostNeedsNoMove) {
+  EXPECT_THAT(plan_primary_moves({{ShardId{1}, "a", {"a", "a"}}, {ShardId{2}, "a", {"a", "a"}}}),
+              IsEmpty());
+}
+
+TEST(PrimaryPolicyTest, DifferenceOfOneNeedsNoMove) {
+  EXPECT_THAT(plan_primary_moves(
+                  {{ShardId{1}, "a", {"b"}}, {ShardId{2}, "a", {"b"}}, {ShardId{3}, "b", {"a"}}}),
+              IsEmpty());
+}
+
+TEST(PrimaryPolicyTest, PrimaryWithoutASuccessorCountsButStays) {
+  EXPECT_THAT(plan_primary_moves({{ShardId{1}, "a", {}}, {ShardId{2}, "a", {"b"}}}),
+              ElementsAre(PrimaryMove{ShardId{2}, "b"}));
+}
+
+TEST(PrimaryPolicyTest, ChainVacatesTheIntermediateHostFirst) {
+  EXPECT_THAT(plan_primary_moves(
+                  {{ShardId{1}, "a", {"b"}}, {ShardId{2}, "a", {"b"}}, {ShardId{3}, "b", {"c"}}}),
+              ElementsAre(PrimaryMove{ShardId{3}, "c"}, PrimaryMove{ShardId{1}, "b"}));
+}
+
+TEST(PrimaryPolicyTest, RepeatedPlansEndInAnEvenSpreadWithTheFewestMoves) {
+  std::vector<PrimaryPlacement> placements;
+  for (std::uint32_t id = 0; id < 12; ++id) placements.push_back({ShardId{id}, "a", {"b", "c"}});
+  int move_count = 0;
+  for (auto moves = plan_primary_moves(placements); !moves.empty();
+       moves = plan_primary_moves(placements)) {
+    for (const PrimaryMove& move : moves) {
+      PrimaryPlacement& placement = placements[to_underlying(move.shard)];
+      std::swap(placement.host, *std::ranges::find(placement.successor_hosts, move.host));
+      ASSERT_LE(++move_count, 8);
+    }
+  }
+  std::map<std::string, int> counts;
+  for (const PrimaryPlacement& placement : placements) ++counts[placement.host];
+  EXPECT_THAT(counts, Each(Pair(::testing::_, 4)));
+}
+
+}  // namespace
+}  // namespace waybill::config
