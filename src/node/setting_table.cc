@@ -92,6 +92,9 @@ std::vector<Setting> list_balancer_settings(config::BalancerOptions& options) {
        "Most migrations that the balancer runs at once", 1},
       {"balancer_bytes_per_second", Bytes{&options.migration_bytes_per_second},
        "Speed limit of each migration that the balancer starts; 0 is the shard's own limit"},
+      {"balancer_primary_interval_ms", &options.primary_round_interval,
+       "How often the balancer checks that primaries are spread evenly over hosts; 0 disables "
+       "that"},
   };
 }
 
@@ -99,6 +102,12 @@ std::vector<Setting> list_router_settings(router::Options& options) {
   return {
       {"request_timeout_ms", &options.request_timeout,
        "How long a router retries a request that has no maxTimeMS", 1},
+      {"shard_stall_timeout_ms", &options.shard_stall_timeout,
+       "A shard that answers nothing within this time, for this long, is stalled; 0 disables that"},
+      {"max_stalled_command_count", &options.max_stalled_command_count,
+       "Most commands per router that wait for a stalled shard; further ones are refused as "
+       "overload",
+       1},
       {"max_connection_count", &options.max_connection_count, "Most client connections per router",
        1},
       {"max_running_command_count", &options.max_running_command_count,

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "runtime/backoff.h"
+
 namespace waybill::routing {
 
 // What one waiting coroutine needs. It lives in that coroutine's frame.
@@ -128,7 +130,7 @@ Task<Result<TablePointer>> RoutingCache::wait_for_table(std::string name, Routin
 }
 
 Task<> RoutingCache::run_refreshes(std::shared_ptr<Entry> entry) {
-  Duration backoff = options_.minimum_backoff;
+  Backoff backoff(options_.minimum_backoff, options_.maximum_backoff);
   bool must_ask_primary = false;
   while (entry->has_unsatisfied_demand()) {
     const RoutingRequest request = make_request(*entry, must_ask_primary);
@@ -151,8 +153,7 @@ Task<> RoutingCache::run_refreshes(std::shared_ptr<Entry> entry) {
     if (!status.ok() ||
         (request.is_linearizable() && !has_advanced && !is_absent && is_waiting_for_version)) {
       WAYBILL_PROBE(runtime_, "routing_refresh_backed_off");
-      co_await sleep_for(runtime_, runtime_.generate_random_duration(backoff / 2, backoff));
-      backoff = std::min(backoff * 2, options_.maximum_backoff);
+      co_await backoff.wait(runtime_);
     }
   }
   entry->is_refreshing = false;

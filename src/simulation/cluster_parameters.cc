@@ -82,11 +82,14 @@ void draw_config_options(ParameterSource& source, node::Settings& settings) {
   DRAW_PARAMETER(source, settings, config.balancer.min_load_difference, 5, 100);
   DRAW_PARAMETER(source, settings, config.balancer.load_settling_time, 500ms, 10s);
   DRAW_PARAMETER(source, settings, config.balancer.merge_delay, 500ms, 1h);
+  DRAW_PARAMETER(source, settings, config.balancer.primary_round_interval, 100ms, 5s);
 }
 
 void draw_router_options(ParameterSource& source, node::Settings& settings) {
   DRAW_PARAMETER(source, settings, router.request_timeout, 500ms, 10s);
   DRAW_PARAMETER(source, settings, router.attempt_timeout, 20ms, 300ms, 2s);
+  DRAW_PARAMETER(source, settings, router.shard_stall_timeout, 50ms, 2s);
+  DRAW_PARAMETER(source, settings, router.max_stalled_command_count, 1, 32);
   DRAW_PARAMETER(source, settings, router.write_round_statement_count, 2, 1024);
   DRAW_PARAMETER(source, settings, router.scan_round_bytes, kibibyte, 4 * mebibyte);
   DRAW_PARAMETER(source, settings, router.max_listed_range_count, 1, 64);

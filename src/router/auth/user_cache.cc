@@ -17,8 +17,7 @@ UserCache::UserCache(Runtime& runtime, replication::ReplicaSetClient& config_cli
                      const std::optional<security::User>& root_user)
     : runtime_(runtime),
       config_client_(config_client),
-      refresh_requested_(runtime),
-      refresh_completed_(runtime),
+      load_(runtime, Backoff(retry_delay, retry_delay), [this] { return load_users(); }),
       tasks_(runtime) {
   if (!root_user) return;
   users_.emplace(make_user_key(root_user->database(), root_user->name()),
@@ -31,35 +30,29 @@ std::shared_ptr<const CachedUser> UserCache::find_user(std::string_view key) con
 }
 
 Task<Status> UserCache::refresh(MonotonicTime deadline) {
-  const std::uint64_t required_count = ++requested_refresh_count_;
   if (tasks_.get_task_count() == 0) tasks_.spawn(poll_users());
-  refresh_requested_.notify_all();
-  while (completed_refresh_count_ < required_count) {
-    const bool is_notified = co_await refresh_completed_.wait(deadline);
-    if (!is_notified) co_return make_error(ErrorCode::timeout, "the config service is unreachable");
-  }
+  const bool is_loaded = co_await load_.wait_for_load(deadline);
+  if (!is_loaded) co_return make_error(ErrorCode::timeout, "the config service is unreachable");
   co_return {};
 }
 
 Task<> UserCache::poll_users() {
   while (true) {
-    const std::uint64_t covered_count = requested_refresh_count_;
-    messages::ListUsersRequest request;
-    request.set_known_version(version_);
-    request.set_is_linearizable(true);
-    const Result<messages::ListUsersReply> reply = co_await config_client_.call_primary_idempotent(
-        messages::config_methods::list_users, request, runtime_.get_deadline_after(poll_interval));
-    if (!reply.ok()) {
-      co_await sleep_for(runtime_, retry_delay);
-      continue;
-    }
-    if (reply->version() > version_) install_users(*reply);
-    completed_refresh_count_ = covered_count;
-    refresh_completed_.notify_all();
-    if (covered_count == requested_refresh_count_) {
-      co_await refresh_requested_.wait(runtime_.get_deadline_after(poll_interval));
-    }
+    co_await sleep_for(runtime_, poll_interval);
+    load_.request_load();
   }
+}
+
+Task<Status> UserCache::load_users() {
+  messages::ListUsersRequest request;
+  request.set_known_version(version_);
+  request.set_is_linearizable(true);
+  CO_ASSIGN_OR_RETURN(
+      const messages::ListUsersReply reply,
+      co_await config_client_.call_primary_idempotent(messages::config_methods::list_users, request,
+                                                      runtime_.get_deadline_after(poll_interval)));
+  if (reply.version() > version_) install_users(reply);
+  co_return {};
 }
 
 void UserCache::install_users(const messages::ListUsersReply& reply) {

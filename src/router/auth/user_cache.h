@@ -8,7 +8,7 @@
 
 #include "messages/config_methods.h"
 #include "replication/replica_set_client.h"
-#include "runtime/task_group.h"
+#include "runtime/coalesced_load.h"
 #include "security/user.h"
 
 namespace waybill::router::auth {
@@ -43,16 +43,14 @@ class UserCache {
 
  private:
   Task<> poll_users();
+  Task<Status> load_users();
   void install_users(const messages::ListUsersReply& reply);
 
   Runtime& runtime_;
   replication::ReplicaSetClient& config_client_;
   Users users_;
   std::uint64_t version_ = 0;
-  std::uint64_t requested_refresh_count_ = 0;
-  std::uint64_t completed_refresh_count_ = 0;
-  Condition refresh_requested_;
-  Condition refresh_completed_;
+  CoalescedLoad load_;
   TaskGroup tasks_;
 };
 

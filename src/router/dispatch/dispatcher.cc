@@ -13,7 +13,8 @@ int get_significance(const Error& error) {
 Dispatcher::Dispatcher(Context& context, std::string_view collection_name)
     : context_(context),
       collection_name_(collection_name),
-      attempt_timeout_(context.services.options.attempt_timeout) {
+      attempt_timeout_(context.services.options.attempt_timeout),
+      backoff_(context.services.options.minimum_backoff, context.services.options.maximum_backoff) {
   record_progress();
 }
 
@@ -21,7 +22,7 @@ void Dispatcher::record_progress() {
   progress_time_ = context_.services.runtime.get_monotonic_time();
   attempt_start_time_ = progress_time_;
   deadline_ = context_.get_deadline(progress_time_);
-  backoff_ = context_.services.options.minimum_backoff;
+  backoff_.reset();
   failure_count_ = 0;
 }
 
@@ -70,6 +71,28 @@ void Dispatcher::fill_header(const routing::RoutingTable& table, ShardId shard,
   header.set_timeout_ms(std::max<std::int64_t>(1, to_milliseconds(queue_timeout)));
 }
 
+bool Dispatcher::is_answer(const Error& error) { return get_significance(error) > 0; }
+
+ShardGate::Permit Dispatcher::acquire_permit(ShardId shard, ShardGate& gate) {
+  std::erase_if(retained_permits_, [&](const auto& permit) { return permit.get() == &gate; });
+  return gate.try_acquire(context_.services.runtime.get_monotonic_time(), [&] {
+    return context_.services.shards.has_unstalled_shard_other_than(shard);
+  });
+}
+
+Error Dispatcher::refuse_attempt(ShardId shard) {
+  Services& services = context_.services;
+  WAYBILL_PROBE(services.runtime, "router_refused_for_stalled_shard");
+  services.monitor.record_overload_refusal();
+  is_refused_ = true;
+  return make_error(ErrorCode::overloaded,
+                    "shard {} has answered nothing within shard_stall_timeout_ms={}, and "
+                    "max_stalled_command_count={} commands wait for it",
+                    services.shards.get_shard_name(shard),
+                    to_milliseconds(services.options.shard_stall_timeout),
+                    services.options.max_stalled_command_count);
+}
+
 messages::ReadMode Dispatcher::select_read_mode(const ReadSettings& settings) const {
   switch (settings.preference) {
     case ReadPreference::secondary:
@@ -92,7 +115,9 @@ MonotonicTime Dispatcher::get_primary_read_deadline(const ReadSettings& settings
 
 Task<Status> Dispatcher::recover_from_failure(Error error) {
   Services& services = context_.services;
+  const bool is_refused = std::exchange(is_refused_, false);
   if (!is_internal_code(error.code)) co_return error;
+  if (is_refused && error.code != ErrorCode::stale_routing) co_return error;
   services.monitor.record_retry();
   if (error.code == ErrorCode::stale_routing) {
     WAYBILL_PROBE(services.runtime, "router_retried_after_stale_routing");
@@ -114,10 +139,7 @@ Task<Status> Dispatcher::recover_from_failure(Error error) {
       (is_unreachable && failure_count_ > 2)) {
     services.shards.report_unreachable_shard(collection_name_);
   }
-  const MonotonicTime retry_time = services.runtime.get_deadline_after(
-      services.runtime.generate_random_duration(backoff_ / 2, backoff_));
-  backoff_ = std::min(backoff_ * 2, services.options.maximum_backoff);
-  co_await sleep_until(services.runtime, std::min(retry_time, deadline_));
+  co_await backoff_.wait(services.runtime, deadline_);
   if (services.runtime.get_monotonic_time() >= deadline_)
     co_return describe_expiry(std::move(error));
   if (context_.connection.is_closed) co_return error;

@@ -2,9 +2,11 @@
 
 #include <optional>
 #include <string_view>
+#include <vector>
 
 #include "messages/shard_methods.h"
 #include "router/context.h"
+#include "runtime/backoff.h"
 
 namespace waybill::router {
 
@@ -40,35 +42,60 @@ class Dispatcher {
   template <typename Request, typename Reply>
   Task<Result<Reply>> call_primary(rpc::Method<Request, Reply> method, ShardId shard,
                                    const Request& request) {
-    replication::ReplicaSetClient* client = context_.services.shards.find_client(shard);
-    if (client == nullptr) return load_unknown_shard<Reply>(shard);
-    return client->call_primary(method, request, attempt_deadline_);
+    ShardState* state = context_.services.shards.find_shard(shard);
+    if (state == nullptr) return load_unknown_shard<Reply>(shard);
+    return call_through_gate(shard, state->primary_gate,
+                             state->client->call_primary(method, request, attempt_deadline_));
   }
 
   // Sets request.options from `settings`, and calls a member that the read preference allows.
   template <typename Request, typename Reply>
   Task<Result<Reply>> call_for_read(rpc::Method<Request, Reply> method, ShardId shard,
                                     Request& request, const ReadSettings& settings) {
-    replication::ReplicaSetClient* client = context_.services.shards.find_client(shard);
-    if (client == nullptr) return load_unknown_shard<Reply>(shard);
+    ShardState* state = context_.services.shards.find_shard(shard);
+    if (state == nullptr) return load_unknown_shard<Reply>(shard);
+    const bool requires_primary = settings.preference == ReadPreference::primary;
+    return call_through_gate(shard, requires_primary ? state->primary_gate : state->follower_gate,
+                             make_read_call(*state->client, method, request, settings));
+  }
+
+ private:
+  template <typename Request, typename Reply>
+  Task<Result<Reply>> make_read_call(replication::ReplicaSetClient& client,
+                                     rpc::Method<Request, Reply> method, Request& request,
+                                     const ReadSettings& settings) {
     const messages::ReadMode mode = select_read_mode(settings);
     if (mode == messages::READ_MODE_PRIMARY) {
-      return client->call_primary(method, request, get_primary_read_deadline(settings));
+      return client.call_primary(method, request, get_primary_read_deadline(settings));
     }
     messages::ReadOptions& options = *request.mutable_options();
     options.set_mode(mode);
     options.set_after_time(to_underlying(settings.after_time));
     options.set_max_lag_ms(settings.max_lag_ms);
     if (mode == messages::READ_MODE_FOLLOWER) {
-      return client->call_follower(method, request, attempt_deadline_);
+      return client.call_follower(method, request, attempt_deadline_);
     }
     if (mode == messages::READ_MODE_ANY_MEMBER) {
-      return client->call_any_member(method, request, attempt_deadline_);
+      return client.call_any_member(method, request, attempt_deadline_);
     }
-    return client->call_primary(method, request, attempt_deadline_);
+    return client.call_primary(method, request, attempt_deadline_);
   }
 
- private:
+  // Starts `call` unless the gate refuses it.
+  template <typename Reply>
+  Task<Result<Reply>> call_through_gate(ShardId shard, ShardGate& gate, Task<Result<Reply>> call) {
+    ShardGate::Permit permit = acquire_permit(shard, gate);
+    if (!permit) co_return refuse_attempt(shard);
+    const MonotonicTime start_time = attempt_start_time_;
+    Result<Reply> reply = co_await call;
+    if (reply.ok() || is_answer(reply.error())) {
+      gate.record_answer(start_time, context_.services.runtime.get_monotonic_time());
+    } else {
+      retained_permits_.push_back(std::move(permit));
+    }
+    co_return reply;
+  }
+
   // Reloads the shards, then fails so that the attempt is repeated.
   template <typename Reply>
   Task<Result<Reply>> load_unknown_shard(ShardId shard) {
@@ -76,6 +103,9 @@ class Dispatcher {
     co_return make_error(ErrorCode::unavailable, "the address of shard {} is unknown", shard);
   }
 
+  static bool is_answer(const Error& error);
+  ShardGate::Permit acquire_permit(ShardId shard, ShardGate& gate);
+  Error refuse_attempt(ShardId shard);
   messages::ReadMode select_read_mode(const ReadSettings& settings) const;
   MonotonicTime get_primary_read_deadline(const ReadSettings& settings) const;
   Task<Status> recover_from_failure(Error error);
@@ -89,12 +119,16 @@ class Dispatcher {
   MonotonicTime attempt_start_time_;
   MonotonicTime attempt_deadline_;
   Duration attempt_timeout_;
-  Duration backoff_;
+  Backoff backoff_;
   routing::RoutingPosition attempt_position_;
   // The failure of the current attempt.
   Status attempt_status_;
   // Failures since the last progress, other than stale routing.
   int failure_count_ = 0;
+  // A gate refused a call of the current attempt, so the attempt is not repeated.
+  bool is_refused_ = false;
+  // The permits of failed calls. The command still waits for those shards while it backs off.
+  std::vector<ShardGate::Permit> retained_permits_;
 };
 
 // Awaits `tasks` concurrently; without further coroutines if there is only one.

@@ -1,5 +1,7 @@
 #include "router/dispatch/shard_directory.h"
 
+#include <algorithm>
+
 #include "messages/config_methods.h"
 #include "messages/shard_record.h"
 #include "replication/methods.h"
@@ -19,45 +21,24 @@ ShardDirectory::ShardDirectory(Runtime& runtime, const Options& options, rpc::Cl
       rpc_client_(rpc_client),
       config_client_(config_client),
       routing_cache_(routing_cache),
-      loaded_(runtime),
+      load_(runtime, Backoff(options.minimum_backoff, max_load_backoff),
+            [this] { return load_shards(); }),
       tasks_(runtime) {}
 
-void ShardDirectory::start_loading() {
-  last_required_round_ = last_started_round_ + 1;
-  if (!std::exchange(is_loading_, true)) tasks_.spawn(run_loads());
-}
-
 Task<Status> ShardDirectory::reload_shards(MonotonicTime deadline) {
-  start_loading();
-  const std::uint64_t required_round = last_required_round_;
-  while (last_loaded_round_ < required_round) {
-    const bool is_notified = co_await loaded_.wait(deadline);
-    if (!is_notified) {
-      co_return make_error(ErrorCode::timeout,
-                           "the config service did not list the shards in time");
-    }
-  }
-  co_return {};
+  const bool is_loaded = co_await load_.wait_for_load(deadline);
+  if (is_loaded) co_return {};
+  co_return make_error(ErrorCode::timeout, "the config service did not list the shards in time");
 }
 
-Task<> ShardDirectory::run_loads() {
+Task<Status> ShardDirectory::load_shards() {
   const messages::ListShardsRequest request;
-  Duration backoff = options_.minimum_backoff;
-  while (last_loaded_round_ < last_required_round_) {
-    ++last_started_round_;
-    const Result<messages::ListShardsReply> reply = co_await config_client_.call_any_member(
-        messages::config_methods::list_shards, request,
-        runtime_.get_deadline_after(options_.attempt_timeout));
-    if (reply.ok()) {
-      install_shards(*reply);
-      last_loaded_round_ = last_started_round_;
-      loaded_.notify_all();
-    } else {
-      co_await sleep_for(runtime_, runtime_.generate_random_duration(backoff / 2, backoff));
-      backoff = std::min(backoff * 2, max_load_backoff);
-    }
-  }
-  is_loading_ = false;
+  CO_ASSIGN_OR_RETURN(const messages::ListShardsReply reply,
+                      co_await config_client_.call_any_member(
+                          messages::config_methods::list_shards, request,
+                          runtime_.get_deadline_after(options_.attempt_timeout)));
+  install_shards(reply);
+  co_return {};
 }
 
 void ShardDirectory::install_shards(const messages::ListShardsReply& reply) {
@@ -67,19 +48,25 @@ void ShardDirectory::install_shards(const messages::ListShardsReply& reply) {
     const ShardId shard{record.id()};
     replication::ReplicaSet replica_set = messages::make_replica_set(record);
     std::string serialized_set = replica_set.SerializeAsString();
-    if (serialized_sets_[shard] == serialized_set) continue;
-    serialized_sets_[shard] = std::move(serialized_set);
-    std::unique_ptr<replication::ReplicaSetClient>& client = clients_[shard];
-    if (client != nullptr) replaced_clients_.push_back(std::move(client));
-    client = std::make_unique<replication::ReplicaSetClient>(
+    ShardState& state = shards_.try_emplace(shard, options_).first->second;
+    if (state.client != nullptr && state.serialized_set == serialized_set) continue;
+    state.serialized_set = std::move(serialized_set);
+    if (state.client != nullptr) replaced_clients_.push_back(std::move(state.client));
+    state.client = std::make_unique<replication::ReplicaSetClient>(
         runtime_, rpc_client_, std::move(replica_set), options_.replica_set_client);
   }
 }
 
+bool ShardDirectory::has_unstalled_shard_other_than(ShardId shard) const {
+  return std::ranges::any_of(shards_, [shard](const auto& entry) {
+    return entry.first != shard && !entry.second.primary_gate.is_stalled();
+  });
+}
+
 std::string ShardDirectory::get_shard_name(ShardId shard) const {
-  const auto found = clients_.find(shard);
-  return found == clients_.end() ? fmt::format("{}", shard)
-                                 : found->second->get_replica_set().name();
+  const auto found = shards_.find(shard);
+  return found == shards_.end() ? fmt::format("{}", shard)
+                                : found->second.client->get_replica_set().name();
 }
 
 void ShardDirectory::report_unreachable_shard(std::string_view collection_name) {
@@ -92,8 +79,8 @@ Task<> ShardDirectory::synchronize_clock(MonotonicTime deadline) {
   const replication::Empty request;
   std::vector<Task<Result<replication::MemberStatus>>> calls;
   calls.push_back(config_client_.call_primary(replication::get_status_method, request, deadline));
-  for (const auto& [shard, client] : clients_) {
-    calls.push_back(client->call_primary(replication::get_status_method, request, deadline));
+  for (const auto& [shard, state] : shards_) {
+    calls.push_back(state.client->call_primary(replication::get_status_method, request, deadline));
   }
   co_await when_all(runtime_, std::move(calls));
 }

@@ -10,10 +10,24 @@
 #include "base/identifiers.h"
 #include "messages/config.pb.h"
 #include "replication/replica_set_client.h"
+#include "router/dispatch/shard_gate.h"
 #include "router/options.h"
 #include "routing/routing_cache.h"
+#include "runtime/coalesced_load.h"
 
 namespace waybill::router {
+
+// What a router keeps for one shard.
+struct ShardState {
+  explicit ShardState(const Options& options) : primary_gate(options), follower_gate(options) {}
+
+  std::unique_ptr<replication::ReplicaSetClient> client;
+  // The member list from which `client` was created.
+  std::string serialized_set;
+  ShardGate primary_gate;
+  // For reads that a follower may serve.
+  ShardGate follower_gate;
+};
 
 // The shards' names and clients. It loads all shards at once, so a running router can reach each of
 // them while the config service is down.
@@ -24,19 +38,22 @@ class ShardDirectory {
                  routing::RoutingCache& routing_cache);
 
   // Loads the shards in the background, repeating until the config service answers.
-  void start_loading();
-  bool is_loaded() const { return last_loaded_round_ > 0; }
+  void start_loading() { load_.request_load(); }
+  bool is_loaded() const { return load_.has_loaded(); }
 
   // Suspends until a load that began after this call has finished. Loads are coalesced.
   Task<Status> reload_shards(MonotonicTime deadline);
   // Adds the shards of `reply` that are new, and their members' newer addresses.
   void install_shards(const messages::ListShardsReply& reply);
 
-  // Returns null if the shard is unknown. The client lives as long as the directory.
-  replication::ReplicaSetClient* find_client(ShardId shard) {
-    const auto found = clients_.find(shard);
-    return found == clients_.end() ? nullptr : found->second.get();
+  // Returns null if the shard is unknown. The state and each of its clients live as long as the
+  // directory.
+  ShardState* find_shard(ShardId shard) {
+    const auto found = shards_.find(shard);
+    return found == shards_.end() ? nullptr : &found->second;
   }
+  // False if refusing one shard's commands would free connections for no other shard.
+  bool has_unstalled_shard_other_than(ShardId shard) const;
   // Returns the number as text if the shard is unknown.
   std::string get_shard_name(ShardId shard) const;
 
@@ -49,7 +66,7 @@ class ShardDirectory {
   Task<> synchronize_clock(MonotonicTime deadline);
 
  private:
-  Task<> run_loads();
+  Task<Status> load_shards();
   Task<> refresh_collection(std::string collection_name);
 
   Runtime& runtime_;
@@ -57,18 +74,12 @@ class ShardDirectory {
   rpc::Client& rpc_client_;
   replication::ReplicaSetClient& config_client_;
   routing::RoutingCache& routing_cache_;
-  std::map<ShardId, std::unique_ptr<replication::ReplicaSetClient>> clients_;
+  std::map<ShardId, ShardState> shards_;
   // Clients of earlier member lists, which calls may still use.
   std::vector<std::unique_ptr<replication::ReplicaSetClient>> replaced_clients_;
-  // The member lists of the last installed reply, and its version.
-  std::map<ShardId, std::string> serialized_sets_;
+  // The version of the last installed reply.
   std::uint64_t version_ = 0;
-  // Loads are numbered from 1.
-  std::uint64_t last_required_round_ = 0;
-  std::uint64_t last_started_round_ = 0;
-  std::uint64_t last_loaded_round_ = 0;
-  bool is_loading_ = false;
-  Condition loaded_;
+  CoalescedLoad load_;
   std::set<std::string, std::less<>> refreshing_collections_;
   TaskGroup tasks_;
 };
