@@ -5,7 +5,7 @@
 
 namespace waybill::query {
 
-// Limits the work of all expressions and regular expressions that the current thread evaluates
+// Limits the work of all predicates, expressions and regular expressions that the current thread evaluates
 // while the outermost WorkBudget lives: for one document, or for one compilation. A write evaluates
 // on the loop thread, so the limits must take far less than an election timeout.
 class WorkBudget {
@@ -16,9 +16,13 @@ class WorkBudget {
   static constexpr std::size_t bytes_per_step = 256;
   static constexpr std::int64_t max_regex_steps = 20'000'000;
 
+  // Each test of a value by a filter's predicate is one step.
+  static constexpr std::int64_t max_match_steps = 10'000'000;
+
   struct Steps {
     std::int64_t expression_steps = max_expression_steps;
     std::int64_t regex_steps = max_regex_steps;
+    std::int64_t match_steps = max_match_steps;
   };
 
   WorkBudget() {
@@ -36,7 +40,7 @@ class WorkBudget {
 
  private:
   static inline constinit thread_local std::size_t depth_ = 0;
-  static inline constinit thread_local Steps remaining_{0, 0};
+  static inline constinit thread_local Steps remaining_{0, 0, 0};
 };
 
 }  // namespace waybill::query

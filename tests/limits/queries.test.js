@@ -74,6 +74,17 @@ test('limits the work of all expressions on one document together', async () => 
   await assert.rejects(parcels.findOne({ _id: 1, texts: /(x+)+[yz]/ }), { code: 51156 });
 });
 
+test('limits the comparisons of a filter, and unwinds without blocking a primary', async () => {
+  const parcels = await createCollection('compared', [{ _id: 1, list: Array(500_000).fill(0) }]);
+  const makeFilter = (count) => ({ _id: 1, $nor: makeList(count, (i) => ({ list: i + 1 })) });
+  assert.equal(await parcels.countDocuments(makeFilter(10)), 1);
+  await assert.rejects(parcels.deleteOne(makeFilter(5000)), { code: 96 });
+  const unwind = (name) => [{ $set: { [name]: { $range: [0, 1000] } } }, { $unwind: `$${name}` }];
+  const stages = [{ $project: { _id: 1 } }, ...unwind('a'), ...unwind('b')];
+  const group = { $group: { _id: null, total: { $sum: repeat(10, 0, { $add: ['$$value', 1] }) } } };
+  assert.equal((await parcels.aggregate([...stages, group]).next()).total, 10_000_000);
+});
+
 test('slow expressions on many documents do not block a primary', async () => {
   const count = 256;
   const ids = makeList(count, (index) => index);

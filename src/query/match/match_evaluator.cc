@@ -61,6 +61,11 @@ bool requires_array(MatchKind kind) {
 
 Result<bool> MatchEvaluator::take_result(bool is_match) {
   if (error_) return *std::exchange(error_, std::nullopt);
+  if (WorkBudget::get_remaining().match_steps < 0) [[unlikely]] {
+    return make_error(ErrorCode::operation_failed,
+                      "a filter exceeded the limit of {} comparisons for one document",
+                      WorkBudget::max_match_steps);
+  }
   return is_match;
 }
 
@@ -73,7 +78,9 @@ bool MatchEvaluator::record_result(Result<bool> result) {
 bool MatchEvaluator::match_tree(const MatchNode& node, const auto& match_leaf) {
   const auto match_child = [&](const MatchNode& child) { return match_tree(child, match_leaf); };
   if (node.kind == MatchKind::all_of) return std::ranges::all_of(node.children, match_child);
-  if (node.kind != MatchKind::any_of && node.kind != MatchKind::none_of) return match_leaf(node);
+  if (node.kind != MatchKind::any_of && node.kind != MatchKind::none_of) {
+    return WorkBudget::get_remaining().match_steps >= 0 && match_leaf(node);
+  }
   const ArrayIndex saved_index = matched_index_;
   const bool has_match = std::ranges::any_of(node.children, match_child);
   matched_index_ = saved_index;
@@ -148,6 +155,7 @@ bool MatchEvaluator::match_candidate(const MatchNode& node, ValueView value, Arr
 }
 
 bool MatchEvaluator::match_value(const MatchNode& node, ValueView value) {
+  --WorkBudget::get_remaining().match_steps;
   switch (node.kind) {
     case MatchKind::element_match_object:
     case MatchKind::element_match_value:

@@ -56,12 +56,12 @@ Task<Status> DocumentCursor::extend_batch(ShardContext& context, const Visitor& 
               .max_entries = context.options.inline_scan_entries,
               .runtime = context.runtime,
               .end_time = context.runtime.get_deadline_after(context.options.slice_duration)};
-  if (is_prefix_lookup()) {
+  if (!avoids_loop_thread_ && is_prefix_lookup()) {
     CO_RETURN_IF_ERROR(read_single_document(context, batch));
     if (is_complete_) co_return Status();
   }
   const auto read = [this, &batch] { return read_entries(batch); };
-  Status status = is_streaming_ ? Status() : read();
+  Status status = avoids_loop_thread_ ? Status() : read();
   batch.mode = is_streaming_ ? storage::ReadMode::streaming : storage::ReadMode::blocking;
   if (!status.ok() && status.error().code == ErrorCode::unavailable) {
     status = co_await run_in_background(context.runtime, Lane::read, read);

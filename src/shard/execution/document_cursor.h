@@ -40,7 +40,9 @@ class DocumentCursor {
   void omit_documents() { needs_documents_ = false; }
 
   // For a long scan that is not going to be repeated. It fills no cache.
-  void enable_streaming() { is_streaming_ = true; }
+  void enable_streaming() { is_streaming_ = avoids_loop_thread_ = true; }
+  // For a visitor that can take very long on one document.
+  void avoid_loop_thread() { avoids_loop_thread_ = true; }
 
   // Reads one batch from the state that is applied when the task starts. A small batch of cached
   // data is read without suspending. A large one fails with `overloaded` if other scans keep it
@@ -90,6 +92,7 @@ class DocumentCursor {
   ScanPlan plan_;
   bool needs_documents_ = true;
   bool is_streaming_ = false;
+  bool avoids_loop_thread_ = false;
   // Of the storage keys that are scanned: those of documents, or of the index's entries.
   std::string prefix_;
   // The scanned keys, without prefix_, that are unread now and that were before the last batch.

@@ -27,6 +27,13 @@ Result<DocumentCursor> open_cursor(const Collection& collection, const KeyAccess
   return cursor;
 }
 
+// Each result of $unwind adds to the work limit of its document.
+bool has_unwind_stage(DocumentView stages) {
+  return std::ranges::any_of(stages, [](const document::Field& stage) {
+    return stage.value.as_document().get_first_field().name == "$unwind";
+  });
+}
+
 void describe_progress(const DocumentCursor& cursor, messages::ScanReply& reply) {
   const ScanPlan& plan = cursor.get_plan();
   if (!cursor.is_complete()) {
@@ -62,6 +69,7 @@ Task<Result<messages::ScanReply>> scan_documents(ShardContext& context,
       ScanOutput output,
       ScanOutput::compile(request, query_context, context.options, cursor.get_plan().is_sorted));
   if (!output.needs_documents()) cursor.omit_documents();
+  if (has_unwind_stage(DocumentView(request.stages()))) cursor.avoid_loop_thread();
 
   std::string first_key;
   const DocumentCursor::Visitor visitor = [&](std::string_view key, std::string_view document) {
