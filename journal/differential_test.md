@@ -26,13 +26,33 @@ The first run of 1,000,000 commands printed 6 differences of three kinds. Each k
 run of 100,000 would probably have missed it.
 
 A later run on seeds 500,001 to 502,000 printed a new kind: `$avg` of the longs -2^63 and 2^63 - 1 is -0.5 here, which is
-exact, and 0 on MongoDB. I listed it as a difference and did not copy the rounding. The test still prints it (seed 500,731).
-That run also found a fault here: a match of `$indexOfCP` need only start before the end index.
-
+exact, and 0 on MongoDB. That run also found a fault here: a match of `$indexOfCP` need only start before the end index.
 The next 1,000,000 commands printed four more kinds, once each, so **a clean run of that size does not show that no
-difference is left**. All four are now listed. Two are faults of MongoDB (seeds 600,224 and 600,749), and one depends on the
-order of documents (601,570). In the fourth (600,559), MongoDB's sort ignored the scalars of an array; I did not find out
-when it does so.
+difference is left**.
+
+## Recognizing MongoDB's faults
+
+| Option | Assessment |
+|---|---|
+| Copy them | A wrapped `$round`, an inexact sum and an internal assertion are wrong answers. Rejected. |
+| Do not generate such commands, or accept any reply to them | Hides Waybill's own faults in the same commands. Rejected. |
+| **Compare with a corrected answer** | Chosen. The run counts each by name. |
+
+| Name | First seed | Corrected answer |
+|---|---|---|
+| `projection_before_sort` | 600,559 | The same `find` with a limit, which keeps MongoDB from projecting first |
+| `rounding_overflow` | 600,749 | The same `$round` of a long |
+| `inexact_total` | 500,731 | The exact total of the terms that MongoDB returns with `$push` |
+| `planner_failure` | 600,224 | The same filter inside two `$nor` |
+| `unique_key_transfer` | 601,570 | The same update on MongoDB, after inserting the documents in Waybill's order |
+
+`documented_differences.test.js` shows each case, then corrupts Waybill's reply and requires a reported difference.
+
+The sort's cause came from `explain`: without a limit, MongoDB runs an inclusion projection before the sort, and a
+projection of `a.b` removes the scalars of the array `a`. I had first suspected its sort keys.
+
+The generator has no `$$NOW` or `$rand`, whose values differ between servers. Reading the code showed that `$$NOW` had
+one value for each shard and batch; the router now sends its value with the command.
 
 ## Wrong guesses
 

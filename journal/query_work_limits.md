@@ -25,6 +25,24 @@ one document.
 
 A router now ends a pipeline step at a bound on its output, and not only on its input.
 
+## One budget for each document
+
+The limit was first for each expression, so 200 fields of 900,000 steps each blocked the loop for seconds. Steps also ignored
+the sizes of operands.
+
+| Option | Assessment |
+|---|---|
+| Pass a counter to every evaluation | Not built. It would change the signature of each stage, update operator and projection node. |
+| Check the clock inside an evaluation | Not built. A command's result would depend on the host's load. |
+| **A thread-local budget that the outermost call resets** | Chosen. Evaluation never suspends, so no two commands share it. |
+
+`WorkBudget` counts expression steps, bytes read and built, regular expression steps and a filter's comparisons. Compiling
+has a budget too, because constants are evaluated then. The weights are estimates, not measurements. The price: a
+quadratic expression, such as `$reduce` with `$concatArrays`, now fails at a few thousand elements, where MongoDB answers.
+
+One fixed budget would refuse an `$unwind` of a large array, so each of its results adds 64 steps, and shards run such
+pipelines only on a background thread.
+
 ## Evidence
 
 `tests/limits/queries.test.js` runs such commands under caps on memory and CPU time, and requires that no election

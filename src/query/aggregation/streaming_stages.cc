@@ -99,8 +99,13 @@ struct UnwindOptions {
   bool preserves_empty = false;
 };
 
-// Each result adds this to the work limit of the document that it came from.
-constexpr std::int64_t steps_per_unwound_document = 64;
+// Each result of $unwind raises the work limits of the document that it came from.
+void extend_work_budget() {
+  WorkBudget::Steps& remaining = WorkBudget::get_remaining();
+  remaining.expression_steps += 64;
+  remaining.match_steps += 64;
+  remaining.regex_steps += 1024;
+}
 
 class UnwindStage final : public Stage {
  public:
@@ -129,7 +134,7 @@ class UnwindStage final : public Stage {
     const std::uint64_t byte_limit = get_unwound_bytes() + max_unwound_bytes;
     for (const Field& element : value.as_document()) {
       const std::string unwound = replace_value(document, options_.path, element.value);
-      WorkBudget::get_remaining().expression_steps += steps_per_unwound_document;
+      extend_work_budget();
       RETURN_IF_ERROR(emit_with_index(DocumentView(unwound), Value::make_int64(index++)));
       unwound_bytes_ += std::max(unwound.size(), min_unwound_document_bytes);
       if (get_unwound_bytes() > byte_limit) {
