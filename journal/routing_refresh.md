@@ -45,6 +45,9 @@ Carried deltas, with the config service as the fallback.
 - **The table is a B-tree changed in place.** One migration costs 1.2-2.0 µs at 50,000 ranges and 2.7-3.4 µs at 500,000,
   against 8.3-8.7 ms for parsing and building a whole table. A persistent tree or copy-on-write pages were not built: one
   thread owns the table, so a request only has to read it without suspending.
+- **Keys of up to 24 bytes are inside the tree's nodes.** As `std::string`, each comparison was a CPU cache miss. In three
+  alternating runs at 50,000 ranges, a look-up took 246, 267 and 323 ns instead of 307, 403 and 349, and the table 2.8 MB
+  instead of 4.4.
 - **Large replies leave one per turn of the loop,** so that 200 cold routers cannot delay a config member's heartbeats. This
   was there from the start, and its effect alone was not measured.
 

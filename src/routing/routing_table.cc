@@ -5,12 +5,6 @@
 #include "routing/routing_delta.h"
 
 namespace waybill::routing {
-namespace {
-
-// Debian's Abseil has a string_view type of its own.
-absl::string_view to_lookup_key(std::string_view key) { return {key.data(), key.size()}; }
-
-}  // namespace
 
 Result<RoutingTable> RoutingTable::create(const RoutingDelta& full_map) {
   RETURN_IF_ERROR(validate_delta(full_map));
@@ -39,7 +33,7 @@ RangeView RoutingTable::find_range(std::string_view key) const {
 }
 
 RangeView RoutingTable::find_range_below(std::string_view max) const {
-  return make_view(std::prev(ranges_.lower_bound(to_lookup_key(max))));
+  return make_view(std::prev(ranges_.lower_bound(max)));
 }
 
 ShardVersion RoutingTable::get_shard_version(ShardId shard) const {
@@ -96,7 +90,7 @@ void RoutingTable::add_shard_versions_since(RoutingVersion version, RoutingDelta
 }
 
 RoutingTable::Ranges::const_iterator RoutingTable::find_containing(std::string_view key) const {
-  return std::prev(ranges_.upper_bound(to_lookup_key(key)));
+  return std::prev(ranges_.upper_bound(key));
 }
 
 RangeView RoutingTable::make_view(Ranges::const_iterator range) const {
@@ -109,14 +103,14 @@ RangeView RoutingTable::make_view(Ranges::const_iterator range) const {
 // A run begins and ends at a bound of an unchanged range, which this table therefore has.
 void RoutingTable::replace_ranges(const RangeRun& run) {
   const std::string& max = *run.bounds().rbegin();
-  auto position = ranges_.lower_bound(run.bounds(0));
-  while (position != ranges_.end() && position->first < max) {
+  auto position = ranges_.lower_bound(std::string_view(run.bounds(0)));
+  while (position != ranges_.end() && std::string_view(position->first) < max) {
     --shards_[position->second.shard].range_count;
     position = ranges_.erase(position);
   }
   for (int index = 0; index < run.shard_ids_size(); ++index) {
     const Range range{RoutingVersion{run.versions(index)}, ShardId{run.shard_ids(index)}};
-    position = std::next(ranges_.try_emplace(position, run.bounds(index), range));
+    position = std::next(ranges_.try_emplace(position, Bound(run.bounds(index)), range));
     ++shards_[range.shard].range_count;
   }
 }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <absl/container/btree_map.h>
+#include <absl/container/inlined_vector.h>
 
 #include <compare>
 #include <cstddef>
@@ -57,7 +58,7 @@ class RoutingTable {
   template <typename Visitor>
   void visit_ranges(std::string_view min, std::string_view max, Visitor visitor) const {
     for (auto range = find_containing(min); range != ranges_.end(); ++range) {
-      if (range->first >= max || !visitor(make_view(range))) return;
+      if (std::string_view(range->first) >= max || !visitor(make_view(range))) return;
     }
   }
 
@@ -88,8 +89,21 @@ class RoutingTable {
     ShardVersion version{};
     std::size_t range_count = 0;
   };
+  // A key of up to 24 bytes is inside the tree's node, so comparing it costs no CPU cache miss.
+  class Bound {
+   public:
+    explicit Bound(std::string_view key) : bytes_(key.begin(), key.end()) {}
+    operator std::string_view() const { return {bytes_.data(), bytes_.size()}; }
+
+   private:
+    absl::InlinedVector<char, 24> bytes_;
+  };
+  struct BoundOrder {
+    using is_transparent = void;
+    bool operator()(std::string_view left, std::string_view right) const { return left < right; }
+  };
   // By lower bound. A range ends where the next begins.
-  using Ranges = absl::btree_map<std::string, Range>;
+  using Ranges = absl::btree_map<Bound, Range, BoundOrder>;
 
   RoutingTable() = default;
 
