@@ -1,7 +1,7 @@
 # PRESET is release, asan or tsan. Integration tests always use the release binary.
 PRESET ?= release
 
-.PHONY: build configure run test unit-test peers lint format
+.PHONY: build configure package run test unit-test peers lint format
 
 build: configure
 	cmake --build build/$(PRESET) --target waybill
@@ -9,6 +9,10 @@ build: configure
 configure:
 	scripts/install_packages.sh build
 	cmake --preset $(PRESET)
+
+package:
+	scripts/build_optimized.sh
+	cmake --build build/optimized --target package
 
 run: build
 	scripts/demo.sh

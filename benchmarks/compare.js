@@ -6,7 +6,7 @@ import os from 'node:os';
 import path from 'node:path';
 import { parseArgs } from 'node:util';
 import { startBench } from '../tests/harness/bench.js';
-import { repositoryRoot, runProcess, waybillBinary } from '../tests/harness/process.js';
+import { repositoryRoot, runProcess } from '../tests/harness/process.js';
 import { drawLatencyPlot } from './latency_plot.js';
 import { startMeasuredCluster } from './measurement.js';
 import { formatRange, formatTable } from './results.js';
@@ -49,7 +49,8 @@ const generatorCpus = options['generator-cpus'].split(',').flatMap((interval) =>
 function printUsage() {
   console.log(`Usage: benchmarks/compare.js [options]
 
---systems lists waybill (the working tree), secure (the same with TLS and authentication), mongodb,
+--systems lists waybill (the working tree, optimized as for the package, or $WAYBILL_BINARY), secure
+(the same with TLS and authentication), plain (the working tree without that optimization), mongodb,
 git revisions, and absolute paths of binaries. A Waybill system may end in +SETTING=VALUE, repeated.
 --workloads lists main, latency (main, then open loop at --load-shares of its throughput), wide (every
 variant) and variants: ${Object.keys(variants).join(', ')}.
@@ -72,12 +73,24 @@ async function buildTarget(sourceDirectory, target) {
   return path.join(buildDirectory, target);
 }
 
+async function buildOptimized() {
+  console.error('building the optimized binary');
+  await runProcess(path.join(repositoryRoot, 'scripts/build_optimized.sh'), []);
+  return path.join(repositoryRoot, 'build/optimized/waybill');
+}
+
+/** @type {Promise<string> | undefined} */
+let optimizedBuild;
+
 /**
  * Installs or builds a system. Returns its Waybill binary, or undefined for MongoDB.
  * @param {string} system
  */
 async function prepareSystem(system) {
-  if (system === 'waybill' || system === 'secure') return waybillBinary;
+  if (system === 'waybill' || system === 'secure') {
+    return process.env.WAYBILL_BINARY ?? (await (optimizedBuild ??= buildOptimized()));
+  }
+  if (system === 'plain') return buildTarget(repositoryRoot, 'waybill');
   if (path.isAbsolute(system)) return system;
   if (system === 'mongodb') {
     await runProcess(path.join(repositoryRoot, 'scripts/install_peers.sh'), ['mongodb']);
