@@ -321,6 +321,7 @@ for (let round = 0; round < Number(options.rounds); round++) {
 
 console.log('| Job | Documents | Waybill CPU ms | MongoDB CPU ms | Ratio |\n|---|---|---|---|---|');
 for (const [key, { waybill, mongodb }] of [...samples].sort()) {
-  const ratio = (getMedian(mongodb) / getMedian(waybill)).toFixed(1);
-  console.log(`| ${key} | ${formatRange(waybill)} | ${formatRange(mongodb)} | ${ratio}x |`);
+  const ratio = getMedian(mongodb) / getMedian(waybill);
+  const ratioText = Number.isNaN(ratio) ? '' : `${ratio.toFixed(1)}x`;
+  console.log(`| ${key} | ${formatRange(waybill)} | ${formatRange(mongodb)} | ${ratioText} |`);
 }

@@ -101,3 +101,14 @@ Seeds 7000001 to 7100008 on `e4cdb74` had two failures, both of bounded recovery
 - **7035917: calls that expired before discovery began.** With a request timeout below `discovery_delay`, no call lived long
   enough to ask the other members, so a router kept calling a retired member. A call that expires unanswered now starts one
   round of probes.
+
+## The third 100,000 seeds
+
+The 100,000 seeds from 9200001 on `e3dc874` had one failure, 9258147, and the check was wrong. It compared an index read with a
+scan before it and a scan after it, and took equal scans to mean that nothing had changed. A delayed upsert committed after
+the first scan and a delayed drop before the second, so both were empty and the index read rightly found one document.
+
+A mismatch is now compared again only if the session's `operationTime` advanced between the two scans. A damaged index
+stays damaged, so it fails a later comparison, or bounded recovery if no comparison is ever conclusive. With updates that
+omit index entries (`missing_index_entries`), the old and the new check both report `index_content` for the same 24 of
+seeds 1 to 300.

@@ -130,6 +130,7 @@ Task<bool> check_indexes(Client& client, Recorder& recorder, Runtime& runtime,
     const std::string filter = format_index_filter(key_pattern);
     const CursorResult expected =
         co_await read_with_hint(client, runtime, collection, filter, "{'$natural': 1}");
+    const std::uint64_t scan_time = client.session.get_operation_time();
     const CursorResult actual = co_await read_with_hint(
         client, runtime, collection, filter, fmt::format("'{}'", index.get("name").as_string()));
     const CursorResult repeated =
@@ -139,6 +140,9 @@ Task<bool> check_indexes(Client& client, Recorder& recorder, Runtime& runtime,
         (!index.get("expireAfterSeconds").is_missing() && has_expired_document(actual.documents))) {
       co_return false;
     }
+    // Equal scans also result from two such writes that cancel out, but then the time has advanced.
+    if (actual.documents != expected.documents && client.session.get_operation_time() > scan_time)
+      co_return false;
     if (actual.documents != expected.documents ||
         (index.get("unique").is_truthy() && has_duplicate_key(actual.documents, key_pattern))) {
       recorder.add_violation(

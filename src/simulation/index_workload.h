@@ -33,9 +33,9 @@ class IndexWorkload {
   TaskGroup tasks_;
 };
 
-// Requires that nothing writes to the collection. Records a violation unless each index finds the
-// same documents as a collection scan and each unique index has unique keys. Returns false, for a
-// retry, if a read failed or a TTL index has yet to delete a document.
+// Records a violation unless each index finds the same documents as a collection scan and each
+// unique index has unique keys. Returns false, for a retry, if a read failed, a write may have come
+// between the reads, or a TTL index has yet to delete a document.
 Task<bool> check_indexes(Client& client, Recorder& recorder, Runtime& runtime,
                          std::string collection);
 

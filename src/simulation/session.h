@@ -71,6 +71,9 @@ class Session {
   // Describes the last attempt that failed.
   const std::string& get_last_failure() const { return last_failure_; }
   std::int64_t get_id() const { return id_; }
+  // The highest operationTime of all replies. Any write that a shard logs after it has served the
+  // session's next command has a later time.
+  std::uint64_t get_operation_time() const { return operation_time_; }
 
  private:
   std::string add_session_fields(const std::string& database, document::DocumentView command,
