@@ -49,6 +49,8 @@ struct EngineBatch {
   std::vector<Entry> entries;
   // While this is set and true, the engine may write slowly, to leave CPU and disk to requests.
   const std::atomic<bool>* is_paced = nullptr;
+  // True if the entries are likely to be read from the engine, even though little has been so far.
+  bool is_read_expected = false;
 };
 
 class Engine {

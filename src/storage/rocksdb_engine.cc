@@ -198,8 +198,10 @@ class RocksDbEngine final : public Engine {
     const std::string path = fmt::format("{}/{}", database_->GetName(), batch_file_name);
     // After a crash, a leftover file may be a second link to a live table.
     if (unlink(path.c_str()) != 0 && errno != ENOENT) return make_system_error("unlink", path);
-    policy_.bypasses_page_cache = exceeds_size(
-        batch, std::max(burst_bytes, read_bytes_.exchange(0) * cached_file_read_divisor));
+    const std::uint64_t min_bypassing_bytes =
+        std::max(burst_bytes, read_bytes_.exchange(0) * cached_file_read_divisor);
+    policy_.bypasses_page_cache =
+        !batch.is_read_expected && exceeds_size(batch, min_bypassing_bytes);
     RETURN_IF_ERROR(write_table_file(database_->GetOptions(), batch, path));
     policy_.is_compaction_paced = batch.is_paced != nullptr && *batch.is_paced &&
                                   count_level0_files() <= max_paced_level0_file_count;

@@ -48,9 +48,10 @@ void prefetch_pages(const Layer& layer, std::span<const WriteBatch::Mutation> mu
 
 Result<ScanCache::Version> write_layer(Engine& engine, ScanCache& scan_cache, const Layer& layer,
                                        const AppliedPosition& position,
-                                       const std::atomic<bool>& is_paced) {
+                                       const std::atomic<bool>& is_paced, bool is_read_expected) {
   EngineBatch batch = layer.to_engine_batch();
   batch.is_paced = &is_paced;
+  batch.is_read_expected = is_read_expected;
   const std::string metadata = encode_metadata(position);
   batch.entries.insert(batch.entries.begin(), {{}, metadata});
   RETURN_IF_ERROR(engine.write(batch));
@@ -104,6 +105,7 @@ Store::~Store() { is_write_back_paced_ = false; }
 void Store::apply(WriteBatch batch, const AppliedPosition& position) {
   CHECK(position.index >= get_applied_index(), "index={} precedes applied_index={}", position.index,
         get_applied_index());
+  if (!batch.is_empty()) is_standby_ = batch.is_standby();
   prefetch_pages(state_.active_, batch.get_mutations());
   for (WriteBatch::Mutation& mutation : batch.get_mutations()) {
     if (auto* range = std::get_if<KeyRange>(&mutation)) {
@@ -122,7 +124,7 @@ void Store::apply(WriteBatch batch, const AppliedPosition& position) {
       state_.active_.put_run(*run);
       continue;
     }
-    apply_mutation(std::get<WriteBatch::KeyMutation>(mutation), batch.is_standby());
+    apply_mutation(std::get<WriteBatch::KeyMutation>(mutation));
   }
   state_.position_ = position;
   resize_value_cache();
@@ -132,7 +134,7 @@ void Store::apply(WriteBatch batch, const AppliedPosition& position) {
   if (is_write_back_due()) write_back_due_.notify_all();
 }
 
-void Store::apply_mutation(WriteBatch::KeyMutation& mutation, bool is_standby) {
+void Store::apply_mutation(WriteBatch::KeyMutation& mutation) {
   auto& [key, value, cache_policy] = mutation;
   CHECK(!key.empty());
   replay_bytes_ += key.size() + (value ? value->size() : 0);
@@ -140,7 +142,7 @@ void Store::apply_mutation(WriteBatch::KeyMutation& mutation, bool is_standby) {
   if (cache_policy == CachePolicy::bypass) {
     cache_.invalidate_key(key);
     layer.put(key, std::move(value), {});
-  } else if (!is_standby || cache_.contains(key) ||
+  } else if (!is_standby_ || cache_.contains(key) ||
              ++standby_put_count_ % options_.standby_cache_interval == 0) {
     Layer::Hint& hint = cache_.put(key, value);
     hint = layer.put(key, std::move(value), hint);
@@ -263,12 +265,13 @@ Task<Status> Store::write_active_layer() {
   is_write_back_paced_ =
       flush_number == completed_flush_count_ && fill_duration >= min_paced_fill_duration;
 
+  const bool is_read_expected = !is_standby_ && cache_.has_evicted();
   Layer layer = state_.frozen_;
   std::shared_ptr<const EngineSnapshot> base;
   ScanCache::Version version{};
   CO_RETURN_IF_ERROR(co_await run_in_background(runtime_, Lane::storage, [&]() -> Status {
-    ASSIGN_OR_RETURN(version,
-                     write_layer(*engine_, scan_cache_, layer, position, is_write_back_paced_));
+    ASSIGN_OR_RETURN(version, write_layer(*engine_, scan_cache_, layer, position,
+                                          is_write_back_paced_, is_read_expected));
     base = create_owning_snapshot(engine_);
     return {};
   }));

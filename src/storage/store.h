@@ -99,7 +99,7 @@ class Store {
 
   Store(Runtime& runtime, DataDirectory directory, const Options& options);
 
-  void apply_mutation(WriteBatch::KeyMutation& mutation, bool is_standby);
+  void apply_mutation(WriteBatch::KeyMutation& mutation);
   void adopt_engine(OpenedEngine opened);
   std::optional<Value> find_in_layers(std::string_view key) const;
   PinnedKeys::value_type& add_pinned_key(Pin& pin, std::string key);
@@ -126,6 +126,8 @@ class Store {
   // Applied since the last write-back began.
   std::uint64_t replay_bytes_ = 0;
   std::uint64_t standby_put_count_ = 0;
+  // Of the last batch with a mutation.
+  bool is_standby_ = false;
   MonotonicTime write_back_deadline_ = no_deadline;
   MonotonicTime last_write_back_time_{};
   // Read by the storage thread. Cleared as soon as anything may have to wait for the write-back.

@@ -195,7 +195,7 @@ bool ValueCache::revalidate_entry(Entry& entry) {
 // A cache that has never been full evicts nothing, so it would grow while it holds the values of
 // dropped collections. All its entries are on probation, where their order does not matter yet.
 void ValueCache::reclaim_invalidated_entries() {
-  if (!eviction_records_.empty()) return;
+  if (has_evicted()) return;
   const std::size_t check_count = std::min(unchecked_entry_count_, entries_checked_per_insert);
   unchecked_entry_count_ -= check_count;
   for (std::size_t count = 0; count < check_count && !probation_queue_.empty(); ++count) {

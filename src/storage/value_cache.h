@@ -67,6 +67,7 @@ class ValueCache {
     capacity_bytes_ = capacity_bytes;
     evict_entries(0);
   }
+  bool has_evicted() const { return !eviction_records_.empty(); }
   std::uint64_t get_byte_count() const { return byte_count_; }
 
  private:

@@ -1,0 +1,71 @@
+# What write-back and compaction cost, and how they stalled the log
+
+## Problem
+
+While members wrote back, their storage threads took 19% of the main job's server CPU. The main job also had stalls of
+13 to 400 ms, and one run on data larger than memory served 31% of the cached throughput. All twelve members of a benchmark
+share one disk with their logs.
+
+Shares below are from `perf record -e cpu-clock` of 2 shards and 1 router on 4 cores, one run each. The host's load changed
+the absolute cost of an operation by up to a factor of two between runs, so shares are the only comparable figures.
+
+## CPU of a write-back
+
+| Write-back files | Storage threads, % of server CPU | Largest parts |
+|---|---|---|
+| LZ4, through the page cache | 18.8 | LZ4 7.6, allocating page cache 5.4 |
+| LZ4, direct I/O | 12.9 | LZ4 7.0 |
+| **Uncompressed, direct I/O** | 6.7 | Copies 1.3, sleeping and waking 0.8 |
+| That, with prefetching and bursts of 512 KiB | 3.0 to 4.5 | Reading the documents from DRAM |
+
+- An earlier race rejected uncompressed files, which gained only 3% ([storage_layout.md](storage_layout.md)). They doubled the
+  page cache allocation, which costs as much as LZ4 on a virtual machine. The two changes pay only together.
+- The price is a fifth more bytes on the disk per write (calculated, log included), and up to eight uncompressed files until a
+  compaction.
+- Direct I/O leaves a file cold. So files go through the page cache if the engine served reads of a quarter of a batch's
+  size since the previous batch, or on a primary whose value cache has been full. At first I had only the first rule. A bulk
+  load then left a primary cold although the page cache had room, and its read threads took 3.5% of the CPU in place of 0.1%.
+- Over many compactions the gain is smaller, because they compress the data anyway. `store_benchmark` as a follower, with
+  400,000 documents, 64 MiB of cache and every file through the page cache, one run each at the same time:
+
+  | Write-back files | µs per loaded document | µs per write | Bytes written per write |
+  |---|---|---|---|
+  | LZ4 | 28.0 | 25.3 | 2,400 |
+  | **Uncompressed** | 22.6 | 24.4 | 3,150 |
+  | Uncompressed, and a `size_ratio` of 0 | 22.4 | 23.3 | 3,040 |
+
+- Cold files made a filter's false positive a disk read, and the read threads took 1.4 to 2.6% in batched inserts.
+  Write-back files now have 16 filter bits per key in place of 10.
+
+## What blocks a log sync
+
+A test program wrote 16 KiB with `O_DIRECT | O_DSYNC` every millisecond while another thread did one of these to a file of
+1 GiB. The disk is virtio with one queue, and the file system is ext4 without a journal, mounted with `discard`. Two runs:
+
+| Other thread | Log write p99, ms | Longest, ms |
+|---|---|---|
+| Nothing | 1.2, 2.6 | 3.3, 4.3 |
+| Buffered writes and `sync_file_range` without waiting, which is RocksDB's `bytes_per_sync` | 168, 75 | 168, 75 |
+| **Direct writes of 512 KiB** | 1.9, 3.6 | 3.3, 12 |
+| Sequential reads with the kernel's readahead of 8 MiB | 11, 12 | 19, 15 |
+| `unlink` | 45, 61 | 45, 61 |
+| **Truncation in steps of 8 MiB** | 6.4, 5.1 | 9.9, 9.1 |
+
+A compaction did all three harmful things, on every member of a shard at the same time, because members apply the same
+entries. Now:
+
+| Job | Rule |
+|---|---|
+| Writing | At most 512 KiB is queued: direct I/O, or `strict_bytes_per_sync` |
+| Reading for a compaction | Reads of 512 KiB without kernel readahead, which leave nothing in the page cache on Linux 6.14 or later |
+| Deleting | Truncation in steps of 4 MiB, at 512 MiB/s |
+| Compaction's CPU | A pause of 4 ms per read, while write-backs are paced and level 0 has at most 11 files |
+
+## What failed, and what is left
+
+- **Wrong guess: the file system's journal.** This one has none. But without a journal, ext4 writes the inode with each sync
+  whose write changed the modification time. The log thread sleeps four times per sync, which fits waiting for work, the data,
+  the inode and the flush. An unprivileged process cannot turn that off.
+- Not built: submitting the log's writes from the event loop with `io_uring`. It saves one of the four wake-ups and moves two
+  to a kernel thread, where the benchmark would no longer count them.
+- Removing a checkpoint still unlinks whole files, which is slow if a compaction has dropped their other link.
