@@ -278,6 +278,9 @@ async function* measureJobs(cluster, size) {
     await writeTables();
   };
   yield ['Index build', (await meter.measureJob(buildIndexes)) / indexedFields.length];
+  const buildUniqueIndex = () =>
+    collection.createIndex({ _id: 1, customer: 1 }, { unique: true }).then(writeTables);
+  yield ['Index build, unique', await meter.measureJob(buildUniqueIndex)];
   for (const [name, runQuery] of Object.entries(queries)) {
     const connectionCount = name.includes('look-up') ? 32 : 4;
     const runNext = (/** @type {number} */ count) => runQuery(collection, size, count);

@@ -6,6 +6,7 @@
 #include "shard/execution/match_batch.h"
 #include "shard/index/entry_sorter.h"
 #include "shard/ownership/catalog_changes.h"
+#include "storage/range_reader.h"
 
 namespace waybill::shard {
 namespace {
@@ -43,9 +44,10 @@ class EntryCollector {
     index_keys_.clear();
     std::size_t entry_count = 0;
     for (const Index& index : indexes_) {
-      if (index.is_unique()) return false;
       Result<std::vector<std::string>> keys = index.get_keys(document::DocumentView(document));
-      if (!keys.ok() || (entry_count += keys->size()) > max_entries_per_document) return false;
+      if (!keys.ok()) return false;
+      entry_count += keys->size();
+      if (entry_count > max_entries_per_document) return false;
       index_keys_.push_back(*std::move(keys));
     }
     const std::string value = make_index_entry_value(key.size());
@@ -125,6 +127,10 @@ class IndexBuild {
       CO_RETURN_IF_ERROR(co_await read_batch(cursor, batch, collector));
       CO_RETURN_IF_ERROR(co_await log_batch(indexes, batch, collector));
     }
+    CO_RETURN_IF_ERROR(co_await transaction_.wait_for_commit());
+    for (const Index& index : indexes) {
+      if (index.is_unique()) CO_RETURN_IF_ERROR(co_await check_uniqueness(index));
+    }
     const Transaction::Step finish = [this] { return stage_completion(); };
     co_return co_await transaction_.commit_step(finish);
   }
@@ -150,6 +156,33 @@ class IndexBuild {
     for (next_key_.emplace(); next_key_;) {
       CO_RETURN_IF_ERROR(co_await transaction_.wait_for_commit());
       CO_RETURN_IF_ERROR(co_await transaction_.run_step(fill));
+    }
+    co_return Status();
+  }
+
+  // Sorted runs are logged without checks. Every write after a run is checked against it, so the
+  // state after the last run has any duplicate that the build has let in.
+  Task<Status> check_uniqueness(const Index& index) {
+    CO_ASSIGN_OR_RETURN(const Collection* collection, find_collection());
+    const std::string prefix = collection->schema->make_index_prefix(index.get_id());
+    storage::RangeReader reader(context_.store, storage::make_prefix_range(prefix),
+                                context_.options.index_build_documents);
+    reader.pin_snapshot();
+    std::optional<std::string> previous_key;
+    while (!reader.is_complete()) {
+      CO_ASSIGN_OR_RETURN(const std::vector<storage::KeyValue> entries,
+                          co_await reader.read_chunk());
+      CO_ASSIGN_OR_RETURN(collection, find_collection());
+      for (const auto& [key, value] : entries) {
+        const IndexEntry entry =
+            parse_index_entry(std::string_view(key).substr(prefix.size()), value);
+        if (!collection->owned.contains(entry.document_key)) continue;
+        if (previous_key == entry.index_key) {
+          co_return index.describe_duplicate(metadata_.name(), entry.index_key);
+        }
+        previous_key = entry.index_key;
+      }
+      co_await yield(context_.runtime);
     }
     co_return Status();
   }

@@ -96,17 +96,30 @@ TEST_F(SchemaChangesTest, UniqueIndexBuildFailsOnDuplicates) {
   EXPECT_EQ(add_index("{'key': {'n': 1}, 'name': 'n_1', 'unique': true}").error().code(), 11000);
 }
 
+TEST_F(SchemaChangesTest, UniqueIndexBuildFindsDuplicatesInDifferentRuns) {
+  options_.index_build_documents = 1;
+  options_.index_sort_bytes = 1;
+  restart_shard(0);
+  for (std::int32_t id = 0; id < 10; ++id) {
+    const std::string fields = fmt::format("'n': [{}], 'm': [{}]", id % 9, id);
+    ASSERT_EQ(send_write(0, make_write(make_insert(id, fields)))->count(), 1);
+  }
+  EXPECT_FALSE(add_index("{'key': {'m': 1}, 'name': 'm_1', 'unique': true}").has_error());
+  EXPECT_EQ(add_index("{'key': {'n': 1}, 'name': 'n_1', 'unique': true}").error().code(), 11000);
+}
+
 TEST_F(SchemaChangesTest, UniqueIndexBuildBoundsRangeReadsPerStep) {
   constexpr std::int32_t document_count = 10;
   for (std::int32_t id = 0; id < document_count; ++id) {
-    const auto tags = std::views::iota(id * 10, id * 10 + int(options_.slice_documents));
+    // More keys than a sorted run takes from one document.
+    const auto tags = std::views::iota(id * 1000, id * 1000 + 300);
     const std::string fields = fmt::format("'tags': [{}]", fmt::join(tags, ","));
     ASSERT_EQ(send_write(0, make_write(make_insert(id, fields)))->count(), 1);
   }
   const std::uint64_t initial_index = shards_[0]->get_applied_index();
   ASSERT_FALSE(add_index("{'key': {'tags': 1}, 'name': 'tags_1', 'unique': true}").has_error());
   EXPECT_GE(shards_[0]->get_applied_index() - initial_index, document_count);
-  EXPECT_EQ(send_write(0, make_write(make_insert(10, "'tags': [-1, 91, 500]")))->error().code(),
+  EXPECT_EQ(send_write(0, make_write(make_insert(10, "'tags': [-1, 9001, 500]")))->error().code(),
             11000);
 }
 

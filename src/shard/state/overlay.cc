@@ -2,6 +2,8 @@
 
 #include <ranges>
 
+#include "storage/sorted_run.h"
+
 namespace waybill::shard {
 
 Overlay::Watch::Watch(Overlay& overlay, storage::KeyRange range) : range_(std::move(range)) {
@@ -10,6 +12,17 @@ Overlay::Watch::Watch(Overlay& overlay, storage::KeyRange range) : range_(std::m
 }
 
 void Overlay::Watch::collect_mutation(const Mutation& mutation) {
+  if (mutation.kind == MutationKind::put_run) {
+    for (std::string_view rest = *mutation.value; !rest.empty();) {
+      const storage::SortedRun::Entry entry = storage::SortedRun::load_entry(rest.data());
+      if (!range_.is_below_end(entry.key)) return;
+      if (entry.key >= range_.begin) {
+        changes_.insert_or_assign(std::string(entry.key),
+                                  storage::make_value(std::string(entry.value)));
+      }
+      rest.remove_prefix(storage::SortedRun::get_encoded_size(entry));
+    }
+  }
   if (has_single_key(mutation.kind) && range_.contains(mutation.key)) {
     changes_.insert_or_assign(mutation.key, mutation.value);
   }

@@ -19,8 +19,8 @@ namespace waybill::shard {
 // writes are evaluated against it, so updates to one document need not wait for each other.
 //
 // Range removals are not visible here. They accompany catalog changes that make the removed keys
-// unreachable, and background writers wait until a catalog change is applied. Neither are sorted
-// runs: they hold entries of indexes that are not unique, which no write reads.
+// unreachable, and background writers wait until a catalog change is applied. Sorted runs hold
+// index entries, which writes read only by range, so only a Watch sees them.
 class Overlay {
  public:
   // Latest values by storage key; null for a removed key.

@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include "storage/sorted_run.h"
+
 namespace waybill::shard {
 namespace {
 
@@ -31,6 +33,16 @@ TEST(OverlayTest, WatchHoldsPendingAndLaterWritesOfItsRangeAfterTheyAreApplied) 
   ASSERT_EQ(watch.get_changes().size(), 2);
   EXPECT_EQ(*watch.get_changes().at("b1"), "pending");
   EXPECT_EQ(*watch.get_changes().at("b2"), "later");
+}
+
+TEST(OverlayTest, WatchHoldsTheEntriesOfASortedRunInItsRange) {
+  Overlay overlay;
+  const Overlay::Watch watch(overlay, storage::make_prefix_range("b"));
+  std::string run;
+  for (const char* key : {"a", "b1", "c"}) storage::SortedRun::append_entry(run, {key, "value"});
+  overlay.stage_mutation({MutationKind::put_run, "a", storage::make_value(run)});
+  ASSERT_EQ(watch.get_changes().size(), 1);
+  EXPECT_EQ(*watch.get_changes().at("b1"), "value");
 }
 
 TEST(LogEntryTest, RoundTripsAndRefusesTruncationAndUnknownVersion) {
