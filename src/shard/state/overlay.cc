@@ -38,13 +38,13 @@ void Overlay::stage_mutation(Mutation mutation) {
   const Mutation& staged = mutations_.emplace_back(std::move(mutation));
   ++staged_count_;
   staged_bytes_ += staged.key.size() + (staged.value ? staged.value->size() : 0);
+  for (Watch& watch : watches_) watch.collect_mutation(staged);
   if (!has_single_key(staged.kind)) return;
   const auto [existing, is_new] = last_mutations_.emplace(staged.key, &staged);
   if (!is_new) {
     last_mutations_.erase(existing);
     last_mutations_.emplace(staged.key, &staged);
   }
-  for (Watch& watch : watches_) watch.collect_mutation(staged);
 }
 
 std::string Overlay::encode_staged() const {
