@@ -19,6 +19,11 @@ namespace {
 constexpr double filter_bits_per_key = 16;
 constexpr std::size_t prefetch_distance = 2;
 constexpr std::size_t max_prefetched_bytes = 4 * kibibyte;
+// A paced write-back delays log syncs less with small bursts. See journal/migration_stalls.md.
+constexpr std::size_t paced_write_bytes = 128 * kibibyte;
+constexpr Duration paced_write_interval = 1500us;
+
+bool is_paced(const EngineBatch& batch) { return batch.is_paced != nullptr && *batch.is_paced; }
 
 std::size_t get_entry_bytes(const EngineBatch::Entry& entry) {
   return entry.key.size() + (entry.value ? entry.value->size() : 0);
@@ -39,8 +44,8 @@ Status write_batch(rocksdb::SstFileWriter& writer, const EngineBatch& batch) {
     const auto& [key, value] = batch.entries[index];
     RETURN_IF_ERROR(convert_status(value ? writer.Put(key, *value) : writer.Delete(key)));
     unpaced_bytes += get_entry_bytes(batch.entries[index]);
-    if (unpaced_bytes >= burst_bytes && batch.is_paced != nullptr && *batch.is_paced) {
-      std::this_thread::sleep_for(paced_burst_interval);
+    if (unpaced_bytes >= paced_write_bytes && is_paced(batch)) {
+      std::this_thread::sleep_for(paced_write_interval);
       unpaced_bytes = 0;
     }
   }
@@ -63,6 +68,9 @@ Status write_table_file(rocksdb::Options options, const EngineBatch& batch,
   auto table = *options.table_factory->GetOptions<rocksdb::BlockBasedTableOptions>();
   table.filter_policy.reset(rocksdb::NewBloomFilterPolicy(filter_bits_per_key));
   options.table_factory.reset(rocksdb::NewBlockBasedTableFactory(table));
+  if (is_paced(batch)) {
+    options.writable_file_max_buffer_size = options.bytes_per_sync = paced_write_bytes;
+  }
   rocksdb::SstFileWriter writer(rocksdb::EnvOptions(options), options, nullptr, false);
   RETURN_IF_ERROR(convert_status(writer.Open(path)));
   return write_batch(writer, batch);

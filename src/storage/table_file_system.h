@@ -14,7 +14,7 @@ namespace waybill::storage {
 
 // The most that a write-back or a compaction has queued on the device. A log write waits behind it.
 inline constexpr std::size_t burst_bytes = 512 * kibibyte;
-// The pause between two bursts of a paced job.
+// The pause between two bursts of a paced compaction.
 inline constexpr Duration paced_burst_interval = 4ms;
 // A table file that is not ingested yet.
 inline constexpr std::string_view batch_file_name = "batch.tmp";

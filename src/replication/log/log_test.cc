@@ -126,7 +126,9 @@ TEST_P(LogTest, ZeroFillingFollowsTheLogAndEndsBeforeTheSegmentIsFull) {
     return read_file(runtime_->get_file_system(), std::string(directory) + "/spare")->size();
   };
   EXPECT_LT(append_and_measure_spare(5), mebibyte / 4);
-  EXPECT_EQ(append_and_measure_spare(350), mebibyte);
+  EXPECT_LT(append_and_measure_spare(300), mebibyte / 4) << "a large batch causes no zero-filling";
+  append_and_measure_spare(410);
+  EXPECT_EQ(append_and_measure_spare(520), mebibyte);
 }
 
 TEST_P(LogTest, DamageKeepsTheRunThatContinuesTheStore) {

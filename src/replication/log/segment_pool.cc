@@ -10,7 +10,9 @@ namespace {
 
 // Bytes zero-filled per byte that the log writes. The next segment can be twice as large.
 constexpr std::uint64_t fill_speed_factor = 3;
-// The bounds of one write. Only a log that writes large batches causes large ones.
+// A batch of this size earns no zero-filling: growing the file costs less than writing it twice.
+constexpr std::uint64_t large_batch_bytes = 384 * kibibyte;
+// The bounds of one write.
 constexpr std::uint64_t min_fill_bytes = 128 * kibibyte;
 constexpr std::uint64_t max_fill_bytes = mebibyte;
 
@@ -26,18 +28,13 @@ SegmentPool::SegmentPool(Runtime& runtime, const Options& options, const std::st
 }
 
 void SegmentPool::request_spare(std::uint64_t size) {
-  if (!options_.prewrite_segments || spare_) return;
-  if (request_) {
-    // The log is already writing to a growing file.
-    request_->permitted_bytes += request_->size + min_fill_bytes;
-  } else {
-    request_ = Request{.size = size, .permitted_bytes = min_fill_bytes};
-  }
+  if (!options_.prewrite_segments || spare_ || request_) return;
+  request_ = Request{.size = size, .permitted_bytes = min_fill_bytes};
   work_added_.notify_all();
 }
 
 void SegmentPool::observe_written_bytes(std::uint64_t byte_count) {
-  if (!request_) return;
+  if (!request_ || byte_count >= large_batch_bytes) return;
   request_->permitted_bytes += fill_speed_factor * byte_count;
   if (get_next_fill_bytes() > 0) work_added_.notify_all();
 }
