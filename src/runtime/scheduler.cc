@@ -1,6 +1,21 @@
 #include "runtime/scheduler.h"
 
+#include "base/prefetch.h"
+
 namespace waybill {
+namespace {
+
+// Most of a typical coroutine frame, which leaves the CPU's cache while it waits for a reply.
+constexpr std::size_t prefetched_frame_bytes = 896;
+
+void prefetch_next_waiters(const WaiterList& queue) {
+  auto next = queue.begin();
+  if (next == queue.end()) return;
+  prefetch_bytes(next->handle.address(), prefetched_frame_bytes);
+  if (++next != queue.end()) prefetch_line(&*next);
+}
+
+}  // namespace
 
 void Scheduler::wake(Waiter& waiter) {
   waiter.unlink();
@@ -19,6 +34,7 @@ void Scheduler::run_turn(MonotonicTime now) {
     WaiterList& queue = ready_.empty() ? end_of_turn_ : ready_;
     const std::coroutine_handle<> handle = queue.front().handle;
     queue.pop_front();
+    prefetch_next_waiters(queue);
     handle.resume();
   }
 }

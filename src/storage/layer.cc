@@ -5,7 +5,7 @@
 #include <utility>
 
 #include "base/bytes.h"
-#include "storage/prefetch.h"
+#include "base/prefetch.h"
 
 namespace waybill::storage {
 namespace {

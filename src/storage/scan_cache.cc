@@ -6,7 +6,7 @@
 #include <utility>
 
 #include "base/identifiers.h"
-#include "storage/prefetch.h"
+#include "base/prefetch.h"
 
 namespace waybill::storage {
 namespace {

@@ -7,7 +7,7 @@
 #include <algorithm>
 #include <thread>
 
-#include "storage/prefetch.h"
+#include "base/prefetch.h"
 #include "storage/rocksdb_status.h"
 #include "storage/table_file_system.h"
 

@@ -5,7 +5,7 @@
 #include <numeric>
 
 #include "base/bytes.h"
-#include "storage/prefetch.h"
+#include "base/prefetch.h"
 
 namespace waybill::storage {
 namespace {

@@ -7,10 +7,14 @@
 #include <ctime>
 #include <vector>
 
+#include "base/prefetch.h"
 #include "runtime/real/deferred_call.h"
 
 namespace waybill {
 namespace {
+
+// About the size of a SocketStream, whose first base class is Pollable.
+constexpr std::size_t prefetched_owner_bytes = 384;
 
 timespec to_timespec(MonotonicTime time) {
   const Duration since_boot = time.time_since_epoch();
@@ -104,6 +108,9 @@ void EventLoop::run_turn() {
   while (!pending_events_.empty()) {
     const epoll_event event = pending_events_.front();
     pending_events_ = pending_events_.subspan(1);
+    if (!pending_events_.empty() && pending_events_.front().data.ptr != nullptr) {
+      prefetch_bytes(pending_events_.front().data.ptr, prefetched_owner_bytes);
+    }
     if (event.data.ptr != nullptr) {
       static_cast<Pollable*>(event.data.ptr)->handle_events(event.events);
     }
@@ -117,6 +124,7 @@ void EventLoop::run_turn() {
   while (!owners.empty()) {
     Pollable& owner = owners.front();
     owners.pop_front();
+    if (!owners.empty()) prefetch_bytes(&owners.front(), prefetched_owner_bytes);
     owner.handle_end_of_turn();
   }
 }

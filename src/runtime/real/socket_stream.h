@@ -20,7 +20,7 @@ struct SocketEnvironment {
 };
 
 // A TCP connection, with TLS if `tls_context` is not null.
-class SocketStream final : public Stream, Pollable {
+class SocketStream final : Pollable, public Stream {
  public:
   // Wraps an accepted socket.
   SocketStream(const SocketEnvironment& environment, FileDescriptor socket,

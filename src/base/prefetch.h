@@ -2,7 +2,7 @@
 
 #include <cstddef>
 
-namespace waybill::storage {
+namespace waybill {
 
 inline void prefetch_line(const void* address) {
   __builtin_prefetch(address);
@@ -18,7 +18,7 @@ inline void prefetch_bytes(const void* address, std::size_t byte_count) {
   }
 }
 
-// Starts to load the first fields of a value that a Visitor will receive soon.
+// Starts to load the first fields of a stored value that a scan will visit soon.
 inline void prefetch_value(const char* bytes) { prefetch_bytes(bytes, 192); }
 
-}  // namespace waybill::storage
+}  // namespace waybill
