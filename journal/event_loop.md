@@ -32,7 +32,7 @@ in rounds 2 (342 s of waiting) and 3 (69 s), against 1 s in round 1, so only rou
   and 2.99 without.
 - **Huge pages for large heaps stay.** They were 6% to 12% cheaper in all three rounds. jemalloc's own `thp:always` was
   not tried, because it would also apply to small, idle nodes.
-- **LTO and PGO are off.** Neither gained in the quiet round. PGO had the lowest cost in the two disturbed rounds, so I
+- **LTO and PGO were off at first.** Neither gained in the quiet round. PGO had the lowest cost in the two disturbed rounds, so I
   repeated it on `6257eed`, on a shared host, three alternating runs each. Saturated, it gained nothing: 63.2 µs (55.1-66.5)
   against 62.1 (56.4-70.2). At 3,750 operations per second per router, where every request finds cold CPU caches, it
   gained 3% to 7%: 171, 173 and 175 µs against 185, 181 and 181. On separate machines at that load, routers cost 57.4, 58.9 and 60.9 µs against
@@ -40,7 +40,7 @@ in rounds 2 (342 s of waiting) and 3 (69 s), against 1 s in round 1, so only rou
   and the default build stays a single pass.
 - **Boxing `Error` inside `Result`** (`b3a7d1f`) shrank `Status` to one word. The router's ratio of user to system time was
   0.69 and 0.77 with it, and 0.71 and 0.76 without, so it was reverted.
-- **Software prefetching in the value cache gained under 1%, and was dropped.** A lookup is five dependent cache misses, and
+- **A first attempt at prefetching in the value cache gained under 1%.** A lookup is five dependent cache misses, and
   `find_entry` is the largest user-mode symbol (3.4%). I prefetched the table slot, the document, and the keys of a
   follower's next entries. The first measurement showed nothing because g++ 12 had deleted the prefetches. With them in
   the binary, the shards' user time was 1.82 and 1.76 times the routers', against 1.84 and 1.84.
@@ -48,3 +48,44 @@ in rounds 2 (342 s of waiting) and 3 (69 s), against 1 s in round 1, so only rou
   default it trims a cache after every 64 KiB allocated, which is 30 documents. A longer interval alone gave 4.0%.
 - **Requests to other nodes are sent before replies to clients**, so that shards work while the router makes its system calls. The
   gain is inside the noise: 42.8, 51.1 and 50.8 µs against 45.9, 49.2 and 61.9 in arrival order.
+
+## Measuring small gains on a noisy host
+
+Equal runs differ by 20% on a shared host, which hid several of the gains above. Three methods resolve more:
+
+| Method | Resolves |
+|---|---|
+| Keep both clusters running, alternate runs of 5 s, and divide each thread's CPU time by the routers' system time, which no user-mode change affects | About 3% of the total |
+| Run two routers of different builds in one cluster, and compare their ratios of user to kernel samples | About 2% of a router's user time |
+| `valgrind --tool=callgrind` | Instructions: about 20,000 per operation in a router and 15,000 in a primary |
+
+A dependent load takes 40 ns from a working set of 4 MB on this host, and 160 to 320 ns from one of 16 MB or more. So most of the
+loops' user time is cache misses, spread over hundreds of lines. With 2,048 connections, primaries woke half as often and their
+user time did not fall, which disproved my guess that cold caches after each wake-up were the cost.
+
+| Change | Gain by itself | Kept |
+|---|---|---|
+| PGO and LTO | 39.1 → 35.3 µs in loops and log threads, median of six; this reverses the conclusion above | Yes, in the package |
+| With it, `-mstringop-strategy=libcall`, `-fno-plt` and a contiguous `.text.hot` | None: 35.3 and 35.4 µs | No |
+| Prefetching the value cache for a whole batch, stage by stage: table slots, entries, values | Primaries' user time 10.0 → 9.2 µs, followers' 3.7 → 3.1, median of five | Yes |
+| Prefetching the next socket and the next coroutine frame | 1% to 7% of a router's user time, six runs | Yes |
+| Boxing `Error` again | 4% to 6% of a router's user time, three runs | No: under 1% of the total, and a moved-from `Result` would hold a null pointer |
+| 80 events per turn instead of 256, on 6,000 connections | Routers' user time 10.9 → 8.7 µs, but smaller batches cost the shards 4.5 µs more | No |
+| Pinning each node's loop and log thread to one core | Primaries about 15% cheaper, relative to routers; two runs, one with a write p99 of 20 ms | No: a pinned loop cannot avoid a busy core |
+
+The first prefetching attempt had failed because it overlapped only one miss of a look-up's four. The second suspended each request
+until the end of the turn, which bypassed a connection's limit on unsent replies. Now `rpc::Server` parses up to 32 requests and
+previews their keys before it starts the first, and discards the ones that the limit stops.
+
+## Why not 40 times MongoDB
+
+Of 35 µs in the loops and log threads, 20 are in the kernel: 12 in the routers' receives and sends, and 8 in the members' messages,
+syncs and wake-ups. Forty times MongoDB is about 25 µs on that scale, so all user code and storage together would have to take 5.
+
+Not built:
+
+- **Log writes submitted by the loop through Linux AIO.** That saves one wake-up of four per sync, and moves two to kernel threads,
+  which the comparison does not count. `io_submit` can also block on the file system's journal.
+- **A load generator that never sleeps.** A fifth of the routers' kernel time wakes the client on loopback. That would change the
+  measurement, not the product.
+- **Skipping the primary's wake-ups for the batch timer and for its own sync.** I estimate 1% each.
