@@ -9,6 +9,7 @@
 #   CREDENTIALS   a directory from `waybill generate-credentials` that names the router hosts
 #   DIRECTORY     for data and PID files;  LOG_DIRECTORY for logs (default: DIRECTORY)
 #   HOST          this host's name in the lists (default: its host name)
+#   ROUTER_CPUS   a taskset CPU list for this host's routers (default: any CPU)
 #   WAYBILL       the binary (default: build/release/waybill)
 #
 # Usage: multi_host.sh start [SETTING_FLAG]...   starts this host's nodes that are not running
@@ -45,7 +46,8 @@ list_members() {
 
 cluster_file=$DIRECTORY/cluster.toml
 mkdir -p "$DIRECTORY" "$log_directory"
-[[ -e $cluster_file ]] || cat >"$cluster_file" <<END
+# A power loss can leave the file empty.
+[[ -s $cluster_file ]] || cat >"$cluster_file" <<END
 cluster_id = "benchmark"
 credentials_directory = "$CREDENTIALS"
 config_members = "$(list_members config "$SHARD_COUNT")"
@@ -53,13 +55,15 @@ END
 
 # start_node ROLE NAME ADDRESS [FLAG]...
 start_node() {
-  local role=$1 name=$2 address=$3 port=${3##*:}
+  local role=$1 name=$2 address=$3 port=${3##*:} launcher=()
   shift 3
   [[ ${address%:*} == "$host" ]] || return 0
   [[ -s $DIRECTORY/$name.pid && -e /proc/$(<"$DIRECTORY/$name.pid")/fd/1 ]] && return 0
   [[ $role == router ]] || set -- --data-directory "$DIRECTORY/$name" "$@"
-  "$waybill" "$role" --name "$name" --settings "$cluster_file" --pid-file "$DIRECTORY/$name.pid" \
-    --listen "0.0.0.0:$port" --metrics-listen "0.0.0.0:$((port + http_port_offset))" "$@" \
+  [[ $role != router || -z ${ROUTER_CPUS:-} ]] || launcher=(taskset -c "$ROUTER_CPUS")
+  "${launcher[@]}" "$waybill" "$role" --name "$name" --settings "$cluster_file" \
+    --pid-file "$DIRECTORY/$name.pid" --listen "0.0.0.0:$port" \
+    --metrics-listen "0.0.0.0:$((port + http_port_offset))" "$@" \
     </dev/null >>"$log_directory/$name.log" 2>&1 &
 }
 

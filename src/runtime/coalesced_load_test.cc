@@ -25,6 +25,7 @@ class CoalescedLoadTest : public testing::Test {
 TEST_F(CoalescedLoadTest, CallersDuringAnAttemptShareTheNextOne) {
   load_.request_load();
   std::vector<Task<bool>> waits;
+  waits.reserve(5);
   for (int index = 0; index < 5; ++index) waits.push_back(load_.wait_for_load(no_deadline));
   EXPECT_EQ(runtime_.run_task(when_all(runtime_, std::move(waits))), std::vector<bool>(5, true));
   EXPECT_EQ(attempt_count_, 2);

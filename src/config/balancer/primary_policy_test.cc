@@ -38,6 +38,7 @@ TEST(PrimaryPolicyTest, ChainVacatesTheIntermediateHostFirst) {
 
 TEST(PrimaryPolicyTest, RepeatedPlansEndInAnEvenSpreadWithTheFewestMoves) {
   std::vector<PrimaryPlacement> placements;
+  placements.reserve(12);
   for (std::uint32_t id = 0; id < 12; ++id) placements.push_back({ShardId{id}, "a", {"b", "c"}});
   int move_count = 0;
   for (auto moves = plan_primary_moves(placements); !moves.empty();
