@@ -1,0 +1,45 @@
+# One stalled shard and the clients' connection pools
+
+## Problem
+
+A driver has a bounded pool per router, 100 connections by default, and one request in flight on each. A router kept a request
+for an unavailable or overloaded shard for up to 10 s. That shard's requests therefore came to hold the whole pool, and requests
+for healthy shards waited inside the driver, where the router cannot see them. At 60 shards, one overloaded shard twice slowed
+all 59 others for a minute.
+
+Only a reply frees a connection, so isolation means errors for the stalled shard's requests. A driver retries once, or twice
+with backoff after an overload error, so an ordinary failover must cause none.
+
+## Options
+
+| Option | Result |
+|---|---|
+| A fixed limit on requests in flight per shard | Not built. The router does not know the pools' sizes. A limit below 100 refuses in every failover, and on a healthy shard with 256 clients; a limit above it protects no default pool. |
+| Queue the excess inside the router | Not built. A queued request still holds its connection. |
+| A shorter `request_timeout_ms` | Not built. At 200 requests/s for the shard, even 2 s fills the pool, and keeps it full. It also fails a lone client that could have waited. |
+| Refuse while the oldest request is older than 2 s | Not built. One fenced range or slow scan would refuse the shard's other keys. |
+| A limit of 32 that applies only after 2 s without a timely answer | Chosen |
+
+"Timely" makes one rule cover both cases. A dead shard answers nothing. An overloaded one answers everything late; refusals drain
+its queue, and the first timely answer lifts the limit.
+
+- A command keeps its permit while it backs off. Otherwise a shard that refuses connections would seem to have no waiters.
+- The 32 waiters may all be for one fenced range, so a probe passes every 250 ms.
+- Reads that followers may serve are counted separately, so they continue without a primary.
+- If every other shard is stalled too, a refusal helps nobody, and requests wait as before.
+
+## Result
+
+The Node driver with its default pool, one router, three shards, 600 requests/s spread evenly, open loop for 20 s. The fault
+lasts for the whole run. Three runs each; latencies are those of the two healthy shards' requests.
+
+| Fault | `shard_stall_timeout_ms` | p50 | Longest | Errors on the faulty shard |
+|---|---|---|---|---|
+| All three members paused | 0 | 10.9-12.1 s | 19.1 s | 0 of 4,000; all waited for the end |
+| All three members paused | 2,000 | 4-11 ms | 2.1-2.2 s | 3,907-3,909 of 4,000 |
+| The primary paused | 2,000 | 1-2 ms | 45-73 ms | 0 |
+
+The healthy shards had no error. In two more runs whose CPUs were shared with compilers, the second row's p50 was 1.0 and 2.7 s.
+
+The first 2 s are not protected, by design. Nor is a shard that is slow but answers within 2 s: it holds its request rate times
+its latency in connections, so a pool needs that many spare.
