@@ -110,23 +110,32 @@ const queries = {
 };
 
 /**
- * Returns the CPU time of each thread of `pids`, which is precise to a microsecond.
+ * Returns the name and the CPU time of each thread of `pids`, which is precise to a microsecond.
  * @param {number[]} pids
  */
-function readThreadCpuMs(pids) {
+function readThreads(pids) {
   const paths = pids.flatMap((pid) =>
-    readdirSync(`/proc/${pid}/task`).map((thread) => `/proc/${pid}/task/${thread}/schedstat`),
+    readdirSync(`/proc/${pid}/task`).map((thread) => `/proc/${pid}/task/${thread}`),
   );
-  /** @type {Map<string, number>} */
-  const times = new Map();
-  for (const path of paths) {
+  return paths.flatMap((path) => {
     try {
-      times.set(path, parseInt(readFileSync(path, 'utf8')) / 1e6);
+      const cpuMs = parseInt(readFileSync(`${path}/schedstat`, 'utf8')) / 1e6;
+      return [{ path, cpuMs, name: readFileSync(`${path}/comm`, 'utf8').trim() }];
     } catch {
       // The thread has ended.
+      return [];
     }
-  }
-  return times;
+  });
+}
+
+/**
+ * Returns the CPU time of Waybill's compactions. They rewrite imported documents during whichever
+ * job adds the table file that triggers them, so they are all charged to the import.
+ * @param {number[]} pids
+ */
+function readCompactionCpuMs(pids) {
+  const threads = readThreads(pids).filter(({ name }) => name === 'rocksdb:low');
+  return threads.reduce((sum, { cpuMs }) => sum + cpuMs, 0);
 }
 
 /**
@@ -141,16 +150,18 @@ async function makeCpuMeter(pids) {
   const idleShare = (readCpuMs(pids) - idleStartCpuMs) / (performance.now() - idleStartMs);
   return {
     async measureJob(/** @type {() => Promise<unknown>} */ runJob) {
-      const [startCpuMs, startMs] = [readCpuMs(pids), performance.now()];
+      const readJobCpuMs = () => readCpuMs(pids) - readCompactionCpuMs(pids);
+      const [startCpuMs, startMs] = [readJobCpuMs(), performance.now()];
       await runJob();
-      return readCpuMs(pids) - startCpuMs - idleShare * (performance.now() - startMs);
+      return readJobCpuMs() - startCpuMs - idleShare * (performance.now() - startMs);
     },
     async measureShortJob(/** @type {() => Promise<unknown>} */ runJob) {
-      const [startMs, startTimes] = [performance.now(), readThreadCpuMs(pids)];
+      const startMs = performance.now();
+      const startTimes = new Map(readThreads(pids).map(({ path, cpuMs }) => [path, cpuMs]));
       await runJob();
       let cpuMs = -idleShare * (performance.now() - startMs);
-      for (const [path, endCpuMs] of readThreadCpuMs(pids)) {
-        cpuMs += endCpuMs - (startTimes.get(path) ?? 0);
+      for (const thread of readThreads(pids)) {
+        cpuMs += thread.cpuMs - (startTimes.get(thread.path) ?? 0);
       }
       return cpuMs;
     },
@@ -268,11 +279,11 @@ async function* measureJobs(cluster, size) {
   const collection = await createShardedCollection(client, 'bench.shipments', { _id: 1 }, middles);
   const emptyCollection = await createShardedCollection(client, 'bench.empty', { _id: 1 }, middles);
   const writeTables = () => writeTableFiles(cluster, emptyCollection);
-  const meter = await makeCpuMeter(await cluster.getPids());
-  yield [
-    'Import',
-    await meter.measureJob(() => importShipments(collection, size).then(writeTables)),
-  ];
+  const pids = await cluster.getPids();
+  const meter = await makeCpuMeter(pids);
+  const importCpuMs = await meter.measureJob(() =>
+    importShipments(collection, size).then(writeTables),
+  );
   const buildIndexes = async () => {
     for (const field of indexedFields) await collection.createIndex({ [field]: 1 });
     await writeTables();
@@ -290,6 +301,7 @@ async function* measureJobs(cluster, size) {
   await writeTables();
   const runScan = () => queries['Scan that selects 0.1%'](collection, size, 0);
   yield ['Scan, first after a write-back of 2%', await meter.measureShortJob(runScan)];
+  yield ['Import', importCpuMs + readCompactionCpuMs(pids)];
   await client.close();
   yield* measureColdScans(cluster, size);
 }
