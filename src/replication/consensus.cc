@@ -9,7 +9,7 @@
 namespace waybill::replication {
 namespace {
 
-// A member with a slow disk lets the others campaign for this many election timeouts.
+// A member with a slow disk lets the others campaign for this many configured election timeouts.
 constexpr int slow_disk_delay_timeouts = 4;
 constexpr int failures_before_warning = 8;
 constexpr int failures_per_warning = 64;
@@ -194,7 +194,7 @@ Task<> Consensus::wait_for_election_timeout() {
   while (take_over_term_ != state_.get_term()) {
     MonotonicTime deadline = std::max(state_.contact_deadline, state_.promise_deadline) + delay;
     if (deadline < state_.slow_disk_deadline && outdated_candidate_term_ != state_.get_term()) {
-      deadline += slow_disk_delay_timeouts * state_.election_timeout.get_duration();
+      deadline += slow_disk_delay_timeouts * state_.options.election_timeout;
     }
     if (state_.runtime.get_monotonic_time() >= deadline) break;
     co_await state_.role_changed.wait(deadline);

@@ -8,6 +8,10 @@ namespace {
 // The delays of an election double after every few failed attempts, up to a limit.
 constexpr int attempts_per_backoff = 4;
 constexpr int max_backoff_exponent = 4;
+// In configured election timeouts. A longer wait for a lost reply would delay the recovery from a
+// partition.
+constexpr int max_reply_timeouts = 4;
+constexpr int vote_sync_timeouts = 3;
 
 struct Voter {
   rpc::Peer peer;
@@ -58,7 +62,8 @@ Task<> request_vote(ReplicaState& state, const VoteRequest& request, MonotonicTi
 ElectionTiming choose_election_timing(ReplicaState& state, int failure_count) {
   const int exponent = std::min(failure_count / attempts_per_backoff, max_backoff_exponent);
   const Duration scaled_timeout = (1 << exponent) * state.options.election_timeout;
-  return {std::max(state.election_timeout.get_duration(), scaled_timeout),
+  return {std::min(std::max(state.election_timeout.get_duration(), scaled_timeout),
+                   max_reply_timeouts * state.options.election_timeout),
           state.runtime.generate_random_duration(scaled_timeout / 12, scaled_timeout / 6)};
 }
 
@@ -69,8 +74,8 @@ Task<ElectionResult> collect_votes(ReplicaState& state, VoteRequest request,
   for (const Member& member : state.members.members()) {
     if (member.name() != state.name && !member.is_learner()) voters.push_back({to_peer(member)});
   }
-  MonotonicTime deadline =
-      runtime.get_deadline_after((request.is_pre_vote() ? 1 : 4) * timing.reply_timeout);
+  MonotonicTime deadline = runtime.get_deadline_after(timing.reply_timeout);
+  if (!request.is_pre_vote()) deadline += vote_sync_timeouts * state.options.election_timeout;
   Condition reply_arrived(runtime);
   TaskGroup calls(runtime);
   for (Voter& voter : voters) {

@@ -18,7 +18,7 @@ struct ElectionResult {
 };
 
 struct ElectionTiming {
-  // The longest wait for a pre-vote. A real vote includes a sync, and gets four times as long.
+  // The longest wait for a pre-vote. A real vote includes a sync, and gets longer.
   Duration reply_timeout;
   // The longest wait after the first refusal, so that a silent voter does not postpone the next
   // attempt. Also the pause before that attempt.
