@@ -24,7 +24,8 @@ const options = parseArgs({
     'other-rate': { type: 'string', default: '37500' },
     // A pause between moves dilutes their effect on the percentiles.
     'pause-ms': { type: 'string', default: '0' },
-    duration: { type: 'string', default: '10' },
+    // Two moves at the default speed.
+    duration: { type: 'string', default: '18' },
     rounds: { type: 'string', default: '3' },
   },
 }).values;
@@ -58,10 +59,15 @@ async function runMoves(client, durationMs) {
     const startTime = performance.now();
     await moveRange(client, movingNamespace, range, shards[range.shard === shards[0] ? 1 : 0]);
     // A move that outlasts the workload competes with the final verification.
-    if (speeds.length === 0 || performance.now() < endTime) {
+    if (performance.now() < endTime) {
       speeds.push(rangeBytes / 1000 / (performance.now() - startTime));
     }
     await sleep(Number(options['pause-ms']));
+  }
+  if (speeds.length === 0) {
+    throw new Error(
+      `no move ended within --duration ${options.duration}, so no pause was measured`,
+    );
   }
   return speeds;
 }

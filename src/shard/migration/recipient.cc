@@ -3,7 +3,6 @@
 #include "messages/shard_methods.h"
 #include "messages/shard_record.h"
 #include "shard/migration/chunk_writer.h"
-#include "shard/migration/copy_pacer.h"
 #include "shard/ownership/catalog_changes.h"
 #include "shard/statistics/statistics.h"
 
@@ -127,26 +126,49 @@ Task<Status> Recipient::copy_range(Transaction& transaction,
                                 ? migration.max_bytes_per_second()
                                 : options.migration_bytes_per_second);
   request.set_copy_bytes(pacer.get_chunk_bytes());
-  for (std::uint32_t catch_up_count = 0;;) {
-    request.set_sequence(request.sequence() + 1);
-    CO_ASSIGN_OR_RETURN(
-        messages::FetchChunkReply chunk,
-        co_await donor.call_primary_idempotent(methods::fetch_chunk, request, get_call_deadline()));
-    const std::size_t chunk_bytes = chunk.ByteSizeLong();
-    received_bytes_.increment(chunk_bytes);
-    CO_RETURN_IF_ERROR(co_await append_chunk(transaction, migration.id(), chunk));
-    if (!chunk.holds_changes()) {
-      CO_RETURN_IF_ERROR(co_await pacer.wait_after_chunk(chunk_bytes));
-      continue;
-    }
-    if (request.requires_fence() && !chunk.is_final()) continue;
-    // Whatever commits before the fence is requested does not lengthen the pause.
-    CO_RETURN_IF_ERROR(co_await transaction.wait_for_commit());
-    if (chunk.is_final()) co_return Status();
-    const bool is_close = chunk.is_caught_up() && chunk_bytes <= options.fence_threshold_bytes;
-    if (is_close || ++catch_up_count >= options.max_catch_up_chunks)
-      request.set_requires_fence(true);
+  messages::FetchChunkReply chunk;
+  CO_RETURN_IF_ERROR(co_await fetch_next_chunk(donor, request, chunk));
+  while (!chunk.holds_changes()) {
+    // The donor reads the next chunk while this one is staged.
+    std::vector<Task<Status>> steps;
+    steps.push_back(
+        append_paced_chunk(transaction, migration.id(), std::exchange(chunk, {}), pacer));
+    steps.push_back(fetch_next_chunk(donor, request, chunk));
+    const std::vector<Status> statuses = co_await when_all(context_.runtime, std::move(steps));
+    for (const Status& status : statuses) CO_RETURN_IF_ERROR(status);
   }
+  for (std::uint32_t catch_up_count = 0;;) {
+    const bool is_close =
+        chunk.is_caught_up() && chunk.ByteSizeLong() <= options.fence_threshold_bytes;
+    CO_RETURN_IF_ERROR(co_await append_chunk(transaction, migration.id(), chunk));
+    if (!request.requires_fence() || chunk.is_final()) {
+      // Whatever commits before the fence is requested does not lengthen the pause.
+      CO_RETURN_IF_ERROR(co_await transaction.wait_for_commit());
+      if (chunk.is_final()) co_return Status();
+      request.set_requires_fence(is_close || ++catch_up_count >= options.max_catch_up_chunks);
+    }
+    CO_RETURN_IF_ERROR(co_await fetch_next_chunk(donor, request, chunk));
+  }
+}
+
+Task<Status> Recipient::fetch_next_chunk(replication::ReplicaSetClient& donor,
+                                         messages::FetchChunkRequest& request,
+                                         messages::FetchChunkReply& chunk) {
+  request.set_sequence(request.sequence() + 1);
+  CO_ASSIGN_OR_RETURN(
+      chunk, co_await donor.call_primary_idempotent(messages::shard_methods::fetch_chunk, request,
+                                                    get_call_deadline()));
+  received_bytes_.increment(chunk.ByteSizeLong());
+  co_return Status();
+}
+
+Task<Status> Recipient::append_paced_chunk(Transaction& transaction, std::uint64_t migration_id,
+                                           messages::FetchChunkReply chunk, CopyPacer& pacer) {
+  // The request for the next chunk is sent at the end of this turn.
+  co_await yield(context_.runtime);
+  const std::size_t chunk_bytes = chunk.ByteSizeLong();
+  CO_RETURN_IF_ERROR(co_await append_chunk(transaction, migration_id, chunk));
+  co_return co_await pacer.wait_after_chunk(chunk_bytes);
 }
 
 Task<Status> Recipient::append_chunk(Transaction& transaction, std::uint64_t migration_id,

@@ -2,6 +2,7 @@
 
 #include "messages/migration.pb.h"
 #include "shard/administration/operation_runner.h"
+#include "shard/migration/copy_pacer.h"
 #include "shard/migration/leftover_cleaner.h"
 #include "shard/migration/migration_resolver.h"
 
@@ -26,6 +27,11 @@ class Recipient {
                     const messages::MigrationDescription& migration) const;
   Task<Status> copy_range(Transaction& transaction,
                           const messages::MigrationDescription& migration);
+  Task<Status> fetch_next_chunk(replication::ReplicaSetClient& donor,
+                                messages::FetchChunkRequest& request,
+                                messages::FetchChunkReply& chunk);
+  Task<Status> append_paced_chunk(Transaction& transaction, std::uint64_t migration_id,
+                                  messages::FetchChunkReply chunk, CopyPacer& pacer);
   Task<Status> append_chunk(Transaction& transaction, std::uint64_t migration_id,
                             messages::FetchChunkReply& chunk);
   MonotonicTime get_call_deadline() const;
