@@ -41,6 +41,9 @@ On a quiet host, with 3 shards on 12 cores and 37,500 operations per second on o
 alternately, and the write-back changed between them. What delays other ranges turned out not to be the chunks; see
 [migration_stalls.md](migration_stalls.md).
 
+The recipient now requests the next chunk before it stages the last one. On 7 cores of a busy host, three alternating runs gave
+159, 165 and 137 MB/s against 130, 114 and 126.
+
 ## Ingesting SST files
 
 Commit 7ca84f6 has a prototype behind `migration_ingests_tables`. The donor exports the documents as table files of 8 MiB

@@ -51,16 +51,64 @@ without it. It stays for hosts with few cores.
   node is its own scheduling group, so a thread's priority probably counts only against its own process.
 - Data on tmpfs did not remove the rise of the read p99 (0.90 to 1.90 ms, one run), so the disk is not its cause.
 
-## The default speed
+## The first default speed
 
 | `migration_bytes_per_second` | Rise of the read p99, % | Rise of the write p99, % | Runs |
 |---|---|---|---|
-| **16 MiB** | 14, 4, 22 | 22, 7, 21 | Three, alternating with the 32 MiB and unthrottled rows |
+| 16 MiB | 14, 4, 22 | 22, 7, 21 | Three, alternating with the 32 MiB and unthrottled rows |
 | 32 MiB | 82, 8, 42 | 80, 21, 56 | Three |
 | 96 MiB | 97 | 148 | One, before pacing |
 | Unthrottled | 324, 246, 531 | 422, 693, 1,040 | Three |
 
-At 16 MiB/s a full range moves in 4 s, which suits a move every few minutes. It is at the target, not safely within it. I
-did not find what causes the remaining rise. From 96 MiB/s up, most slow log syncs coincide with a write-back or with the
-zero-filling of a new segment, on the one disk that all twelve members share. The benchmark's logs had not reached their
-window, after which segments are recycled and not zero-filled.
+16 MiB/s was at the target, not safely within it, and the balancer had its own default of 32 MiB/s.
+
+## The disk
+
+I expected the misses to come from the protocol's serial commits. A second trace, on a quiet host, showed the time from
+the fence's append, in ms, over 13 moves at 8 or 16 MiB/s:
+
+| Fence committed | Prepared | Config service committed | Queued requests released |
+|---|---|---|---|
+| 0.7-1.8 | 1.5-2.7 | 2.3-4.2 | 3.1-5.3 |
+
+That is four syncs with no group commit delay between them, and a queued write then needs a fifth. Overlapping the fence with
+"prepared", or serving before the decision is applied, would each save about 1 ms and weaken an invariant, so I built
+neither. Requests beyond 10 ms coincided with slow log syncs instead. Twelve members share one disk here, and a sync waits
+for whatever write is ahead of it:
+
+- **Zero-filling.** Each new 16 MiB segment was filled by 32 synchronous writes in a row. On a busy host one such burst or
+  another was in progress for a quarter of a move. It now follows the log: 128 KiB of direct, unsynced zeros per 43 KiB
+  that the log writes. Batches of 384 KiB or more cause none, because growing a file then costs less than writing it twice.
+- **Write-back.** A paced write-back now writes 128 KiB every 1.5 ms, not 512 KiB every 4 ms.
+
+Each figure below is one period of 8 or 9 s with moves, against the period before it. Equal periods without moves differ by
+up to 40% in read p99 and 20% in write p99, so only large differences count.
+
+| Variant, at 16 MiB/s unless stated | Rise of the read p99, % | Rise of the write p99, % | Longest request to the range, ms |
+|---|---|---|---|
+| Zero-filling in bursts | 33, 16 | 43, 20 | 9.6, 5.6 |
+| Paced zero-filling | -16, -4, 33, 14 | 5, 14, 58, 25 | 7.4, 8.0, 15.2, 6.8 |
+| That, with chunks of 64 KiB instead of 16 KiB | 21 | 22 | 7.6 |
+| That, at 8 MiB/s (the second with 32 KiB chunks) | 19, 4 | 22, 16 | 7.2, 7.8 |
+| Paced zero-filling and 128 KiB write-back bursts | 5, 0 | 10, 9 | 7.0, 5.9 |
+| That, and at most 128 KiB for a deferred follower | 5, 18 | 18, 14 | 6.6, 6.7 |
+| That, and no deferral | 19, 3 | 27, 5 | 7.8, 6.3 |
+| 128 KiB bursts and deferral, at 8 MiB/s; these periods ended before the fence | -7, -25, 12 | 2, -11, 4 | |
+
+Halving the speed did not help until the write-back's bursts were smaller, and paced zero-filling alone shows no gain beyond
+the noise. Chunk size and deferral stay as they were. The default is 8 MiB/s, for the balancer too, because 16 MiB/s left
+no margin. A full range then moves in 8 s, and draining a shard of 67 GB takes 2.3 hours unless the operator raises the limit.
+
+The table omits each cluster's third pair of periods at 16 MiB/s, 60 to 90 s after its start. In all four clusters that pair
+had a longest write of 19 to 27 ms and a write p99 of 5 to 10 ms already without moves, and up to 43 and 19 ms with them.
+The cluster at 8 MiB/s, which had written less, did not. I suspect the first compactions, which all members start together, but did not trace it.
+
+## A step-down
+
+The same trace, in ms from the primary's last accepted request, for four step-downs at 70% load:
+
+| Successor asked | Election won | Successor serves | Both routers know it |
+|---|---|---|---|
+| 1.1-1.9 | 1.9-2.7 | 3.0-4.3 | 3.9-4.9 |
+
+The longest requests of those runs were 10 to 13 ms, and 8 to 12 ms without a step-down. The protocol was not changed.
