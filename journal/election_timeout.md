@@ -57,7 +57,8 @@ process dead, and a firewall can refuse the followers' connections while routers
 - A router's question "who is primary?" shortens an idle set's timeout to half. It also did so between a new primary's
   announcement and its first heartbeat, and restarted the pull, exactly when 200 routers ask. It now affects only idle sets.
 - A pre-vote waited one configured timeout for its replies, so a longer round trip prevented every election. That wait now
-  doubles with repeated failures, up to four timeouts.
+  doubles with repeated failures, up to four timeouts. My first bound also capped the wait for real votes, so that no election
+  could finish when a sync took 2 s. That wait now doubles with each lost real vote, which a partition does not cause.
 - My first version still took 11 to 17 s and up to 19 terms at a round trip of 300 ms. The retry delay of 17 to 33 ms
   was far below the round trip, so two candidates split the vote again and again. A loser now adds up to three round trips.
 

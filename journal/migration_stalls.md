@@ -65,7 +65,7 @@ without it. It stays for hosts with few cores.
 ## The disk
 
 I expected the misses to come from the protocol's serial commits. A second trace, on a quiet host, showed the time from
-the fence's append, in ms, over 13 moves at 8 or 16 MiB/s:
+the fence's append, in ms, over 16 moves at 8 or 16 MiB/s:
 
 | Fence committed | Prepared | Config service committed | Queued requests released |
 |---|---|---|---|

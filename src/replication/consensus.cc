@@ -110,6 +110,7 @@ void Consensus::handle_announcement(const Announcement& announcement) {
   state_.role = Role::follower;
   state_.primary_name = announcement.primary_name();
   state_.election_timeout.adopt_backoff(Duration(announcement.election_backoff_ns()));
+  lost_vote_count_ = 0;
   if (!follower_) state_.election_timeout.record_new_primary();
   state_.record_contact();
   state_.role_changed.notify_all();
@@ -209,7 +210,7 @@ Task<> Consensus::run_roles() {
     const MonotonicTime last_contact_deadline = state_.contact_deadline;
     co_await wait_for_election_timeout();
     if (state_.contact_deadline != last_contact_deadline) failure_count = 0;
-    ElectionTiming timing = choose_election_timing(state_, failure_count);
+    ElectionTiming timing = choose_election_timing(state_, failure_count, lost_vote_count_);
     std::optional<UnanimousVotes> unanimous_votes = co_await run_election(timing);
     if (unanimous_votes) {
       co_await run_primary(*std::move(unanimous_votes));
@@ -256,10 +257,12 @@ Task<std::optional<UnanimousVotes>> Consensus::run_election(ElectionTiming& timi
   co_await state_.ballot.wait_until_durable();
   observe_term(result.highest_term);
   if (!result.is_won || state_.role != Role::candidate) {
+    ++lost_vote_count_;
     // Candidates that start within a round trip of each other split the vote again.
     timing.retry_delay += runtime.generate_random_duration(Duration::zero(), 3 * round_trip_time);
     co_return std::nullopt;
   }
+  lost_vote_count_ = 0;
   if (!is_transfer) state_.election_timeout.record_timeout_election();
   state_.election_timeout.record_new_primary();
   co_return std::move(result.unanimous_votes);

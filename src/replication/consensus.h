@@ -66,6 +66,8 @@ class Consensus {
   std::optional<Term> take_over_term_;
   // In this term, a candidate's log was shorter than this member's.
   std::optional<Term> outdated_candidate_term_;
+  // Real votes that this member has lost since it last knew a primary.
+  int lost_vote_count_ = 0;
   // The voters that did not answer the last election.
   std::vector<std::string> unreachable_names_;
   Counter& won_elections_;

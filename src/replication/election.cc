@@ -12,6 +12,7 @@ constexpr int max_backoff_exponent = 4;
 // partition.
 constexpr int max_reply_timeouts = 4;
 constexpr int vote_sync_timeouts = 3;
+constexpr int max_sync_exponent = 3;
 
 struct Voter {
   rpc::Peer peer;
@@ -59,11 +60,13 @@ Task<> request_vote(ReplicaState& state, const VoteRequest& request, MonotonicTi
 
 }  // namespace
 
-ElectionTiming choose_election_timing(ReplicaState& state, int failure_count) {
+ElectionTiming choose_election_timing(ReplicaState& state, int failure_count, int lost_vote_count) {
   const int exponent = std::min(failure_count / attempts_per_backoff, max_backoff_exponent);
   const Duration scaled_timeout = (1 << exponent) * state.options.election_timeout;
+  const int sync_exponent = std::min(lost_vote_count, max_sync_exponent);
   return {std::min(std::max(state.election_timeout.get_duration(), scaled_timeout),
                    max_reply_timeouts * state.options.election_timeout),
+          (vote_sync_timeouts << sync_exponent) * state.options.election_timeout,
           state.runtime.generate_random_duration(scaled_timeout / 12, scaled_timeout / 6)};
 }
 
@@ -75,7 +78,7 @@ Task<ElectionResult> collect_votes(ReplicaState& state, VoteRequest request,
     if (member.name() != state.name && !member.is_learner()) voters.push_back({to_peer(member)});
   }
   MonotonicTime deadline = runtime.get_deadline_after(timing.reply_timeout);
-  if (!request.is_pre_vote()) deadline += vote_sync_timeouts * state.options.election_timeout;
+  if (!request.is_pre_vote()) deadline += timing.sync_timeout;
   Condition reply_arrived(runtime);
   TaskGroup calls(runtime);
   for (Voter& voter : voters) {

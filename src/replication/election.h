@@ -18,15 +18,18 @@ struct ElectionResult {
 };
 
 struct ElectionTiming {
-  // The longest wait for a pre-vote. A real vote includes a sync, and gets longer.
+  // The longest wait for a pre-vote.
   Duration reply_timeout;
+  // A real vote includes a sync on the voter's disk, and gets this much longer.
+  Duration sync_timeout;
   // The longest wait after the first refusal, so that a silent voter does not postpone the next
   // attempt. Also the pause before that attempt.
   Duration retry_delay;
 };
 
-// Returns a random timing for the attempt that follows `failure_count` failed ones.
-ElectionTiming choose_election_timing(ReplicaState& state, int failure_count);
+// Returns a random timing for the attempt that follows `failure_count` failed ones, of which
+// `lost_vote_count` got beyond the pre-vote.
+ElectionTiming choose_election_timing(ReplicaState& state, int failure_count, int lost_vote_count);
 
 // Asks the other voters for their votes in `request`, counting this member's own vote as granted.
 Task<ElectionResult> collect_votes(ReplicaState& state, VoteRequest request, ElectionTiming timing);

@@ -86,6 +86,14 @@ TEST_P(ElectionTimeoutTest, SetElectsAPrimaryWhenTheRoundTripExceedsTheTimeout) 
   set_.write_commands(10);
 }
 
+TEST_P(ElectionTimeoutTest, SetElectsAPrimaryWhenEveryDiskIsVerySlow) {
+  const std::string primary = set_.wait_for_primary();
+  for (const char* name : {"a", "b", "c"}) get_world().get_host(name).job_latency = {2s, 2001ms};
+  set_.kill_member(primary);
+  get_world().run_for(300s);
+  EXPECT_NE(set_.find_primary(), "");
+}
+
 TEST_P(ElectionTimeoutTest, TimeoutDecaysAfterTheStallsEnd) {
   stall_primary_repeatedly(20);
   get_world().run_for(100s);
