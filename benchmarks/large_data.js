@@ -4,6 +4,7 @@
 // Usage: benchmarks/large_data.js [--system waybill|mongodb] [--documents 500000] [--rounds 3]
 //          [--warmup 30] [--duration 30] [--cases cached,large] [--server-cpus LIST]
 //          [--generator-cpus LIST]
+import { readFileSync, readdirSync } from 'node:fs';
 import { readdir } from 'node:fs/promises';
 import path from 'node:path';
 import { setTimeout as sleep } from 'node:timers/promises';
@@ -43,13 +44,27 @@ const trimIntervalMs = 100;
  * @param {number[]} pids
  */
 async function waitUntilIdle(pids) {
-  const maxIdleCores = 0.5;
+  const maxIdleCores = 0.2;
   const intervalMs = 5000;
   for (let cores = Infinity; cores > maxIdleCores;) {
     const startCpuMs = readCpuMs(pids);
     await sleep(intervalMs);
     cores = (readCpuMs(pids) - startCpuMs) / intervalMs;
   }
+}
+
+/**
+ * Returns the CPU time of the RocksDB compaction threads of `pids`.
+ * @param {number[]} pids
+ */
+function readCompactionCpuMs(pids) {
+  const threads = pids.flatMap((pid) =>
+    readdirSync(`/proc/${pid}/task`).map((threadId) => `/proc/${pid}/task/${threadId}`),
+  );
+  return threads
+    .filter((thread) => readFileSync(`${thread}/comm`, 'utf8').startsWith('rocksdb:low'))
+    .map((thread) => parseInt(readFileSync(`${thread}/schedstat`, 'utf8')) / 1e6)
+    .reduce((sum, cpuMs) => sum + cpuMs, 0);
 }
 
 /**
@@ -114,7 +129,9 @@ async function measureCase(table, { documents, cacheBytes, pageCacheBytes }) {
         ...{ 'move-interval-ms': 5000, 'server-pids': pids.join(',') },
       });
       await bench.waitUntilRunning();
+      const startCompactionMs = readCompactionCpuMs(pids);
       const memory = await limitMemory(cluster, pids, pageCacheBytes);
+      const compactionMs = readCompactionCpuMs(pids) - startCompactionMs;
       const report = await getReport(bench);
       const diskUsage = await runProcess('du', ['-sm', cluster.directory]).catch(() => '');
       table.addFigures(`${options.system}, ${documents.toLocaleString('en-US')} documents`, {
@@ -122,6 +139,7 @@ async function measureCase(table, { documents, cacheBytes, pageCacheBytes }) {
         'CPU µs/operation': report.server_cpu_us_per_operation,
         'Read p99 ms': report.latencies.all_reads.p99_us / 1000,
         'Write p99 ms': report.latencies.all_writes.p99_us / 1000,
+        'Compaction CPU s': compactionMs / 1000,
         Errors: report.totals.errors,
         'Cache MiB': cacheBytes / mebibyte,
         'Peak resident MiB': memory.residentBytes / mebibyte,

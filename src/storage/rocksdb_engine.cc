@@ -9,6 +9,7 @@
 #include <rocksdb/utilities/checkpoint.h>
 
 #include <algorithm>
+#include <array>
 #include <optional>
 #include <thread>
 
@@ -36,8 +37,10 @@ constexpr std::size_t max_block_cached_scan_entries = 128;
 
 // A write waits for compaction above this many level 0 files, each of which every read consults.
 constexpr int max_level0_file_count = 16;
-// Above this many, compaction is behind and runs at full speed.
-constexpr int max_paced_level0_file_count = 11;
+constexpr int compaction_trigger_run_count = 8;
+// All members of a shard compact at the same time, so they start slowly, at about 30 MiB/s, and
+// speed up with each sorted run beyond the trigger. See journal/write_back.md.
+constexpr std::array<Duration, 6> compaction_pauses = {16ms, 16ms, 12ms, 8ms, 4ms, 2ms};
 // New files go through the page cache if the engine has served this part of a batch's size since
 // the previous batch.
 constexpr std::uint64_t cached_file_read_divisor = 4;
@@ -70,7 +73,7 @@ rocksdb::Options make_options(rocksdb::Env& environment,
   options.write_buffer_size = 64 * kibibyte;
   // Tiered compaction rewrites much less than leveled; see journal/storage_layout.md.
   options.compaction_style = rocksdb::kCompactionStyleUniversal;
-  options.level0_file_num_compaction_trigger = 8;
+  options.level0_file_num_compaction_trigger = compaction_trigger_run_count;
   options.compaction_options_universal.max_size_amplification_percent = 100;
   options.compaction_options_universal.size_ratio = 20;
   options.compaction_options_universal.min_merge_width = 4;
@@ -203,14 +206,14 @@ class RocksDbEngine final : public Engine {
     policy_.bypasses_page_cache =
         !batch.is_read_expected && exceeds_size(batch, min_bypassing_bytes);
     RETURN_IF_ERROR(write_table_file(database_->GetOptions(), batch, path));
-    policy_.is_compaction_paced = batch.is_paced != nullptr && *batch.is_paced &&
-                                  count_level0_files() <= max_paced_level0_file_count;
+    policy_.compaction_pause = choose_compaction_pause(batch);
     wait_for_compaction();
     rocksdb::IngestExternalFileOptions options;
     options.move_files = true;
     options.write_global_seqno = false;
     RETURN_IF_ERROR(convert_status(database_->IngestExternalFile({path}, options)));
     reclaimer_->record_removals(batch.removed_ranges);
+    if (reclaimer_->is_running()) policy_.compaction_pause = Duration::zero();
     resize_block_cache();
     return {};
   }
@@ -242,16 +245,28 @@ class RocksDbEngine final : public Engine {
     excess_cache_bytes_ = capacity - cache_bytes_;
   }
 
-  int count_level0_files() {
+  // Call before `batch` is ingested.
+  Duration choose_compaction_pause(const EngineBatch& batch) {
+    int run_count = count_files(0) + 1;
+    for (int level = 1; level < database_->NumberLevels(); ++level)
+      run_count += int(count_files(level) > 0);
+    const std::size_t backlog = std::max(run_count - compaction_trigger_run_count, 0);
+    const bool is_paced = batch.is_paced != nullptr && *batch.is_paced;
+    return is_paced && backlog < compaction_pauses.size() ? compaction_pauses[backlog]
+                                                          : Duration::zero();
+  }
+
+  int count_files(int level) {
     std::string file_count = "0";
-    database_->GetProperty(rocksdb::DB::Properties::kNumFilesAtLevelPrefix + "0", &file_count);
+    database_->GetProperty(rocksdb::DB::Properties::kNumFilesAtLevelPrefix + std::to_string(level),
+                           &file_count);
     return std::stoi(file_count);
   }
 
   // RocksDB's own write stalls do not apply to ingested files.
   void wait_for_compaction() {
     std::uint64_t running_count = 0;
-    while (count_level0_files() > max_level0_file_count &&
+    while (count_files(0) > max_level0_file_count &&
            database_->GetIntProperty(rocksdb::DB::Properties::kNumRunningCompactions,
                                      &running_count) &&
            running_count > 0) {

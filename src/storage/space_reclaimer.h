@@ -21,6 +21,7 @@ class SpaceReclaimer {
 
   // Call after the ranges' tombstones were written.
   void record_removals(const std::vector<KeyRange>& ranges);
+  bool is_running() const { return is_running_; }
   // Cancels a running compaction and waits for it.
   void stop();
 

@@ -37,11 +37,10 @@ class TableFile final : public rocksdb::FSRandomAccessFile {
     // Only compactions have a priority. Their input files are deleted next.
     if (options.rate_limiter_priority != rocksdb::Env::IO_TOTAL) {
       flags = uncached_read_flag;
-      if (policy_.is_compaction_paced && size >= burst_bytes / 2) {
-        std::this_thread::sleep_for(paced_burst_interval);
-      }
+      if (size >= burst_bytes / 2) std::this_thread::sleep_for(policy_.compaction_pause.load());
     }
-    std::size_t total = is_direct && size >= burst_bytes / 2 ? read_direct(offset, size, buffer) : 0;
+    std::size_t total =
+        is_direct && size >= burst_bytes / 2 ? read_direct(offset, size, buffer) : 0;
     while (total < size) {
       const iovec rest{buffer + total, size - total};
       const ssize_t count = preadv2(file_.get(), &rest, 1, off_t(offset + total), flags);

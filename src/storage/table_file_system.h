@@ -14,8 +14,6 @@ namespace waybill::storage {
 
 // The most that a write-back or a compaction has queued on the device. A log write waits behind it.
 inline constexpr std::size_t burst_bytes = 512 * kibibyte;
-// The pause between two bursts of a paced compaction.
-inline constexpr Duration paced_burst_interval = 4ms;
 // A table file that is not ingested yet.
 inline constexpr std::string_view batch_file_name = "batch.tmp";
 
@@ -23,7 +21,8 @@ inline constexpr std::string_view batch_file_name = "batch.tmp";
 struct TablePolicy {
   // New table files are written with direct I/O, if the file system has it.
   std::atomic<bool> bypasses_page_cache = false;
-  std::atomic<bool> is_compaction_paced = false;
+  // After each burst that a compaction reads.
+  std::atomic<Duration> compaction_pause{};
 };
 
 // While one lives, the calling thread's table file reads fail with Status::Incomplete unless the
