@@ -90,6 +90,41 @@ The current figures are in `docs/storage.md`.
   cost 216 µs. Below saturation, requests are not batched and each pays its own wake-ups and syncs. A write-back adds a fifth
   to a window of 8 s, because all members fill their layers at about the same time.
 
+## Cheaper inserts
+
+A 2 KB insert in batches of 30 cost 116 µs over a router and three members. A CPU cache miss takes 240 to 370 ns on this
+virtual machine, and first touching a huge page 3.4 to 3.9 ns per byte, which is 10 µs per cached document. Shares are of all
+server CPU in `batched_inserts` (2 shards, 4 cores, `perf record -e cpu-clock`), before and after each change alone.
+Write-back has [its own entry](write_back.md).
+
+| Change | Before | After | Runs |
+|---|---|---|---|
+| Layer pages with a common prefix and 8-byte slots; an 8-ary search for the page | Layer 12.2% of the loops | 8.9% | One each |
+| That, and prefetching the pages of a batch | Layer 8.2% | 5.2% | One each |
+| A follower caches only rewritten documents, and one in 16 others | 2,490, 2,530, 2,620 µs per batch; page faults 17 to 26% | 1,880, 1,840, 2,580 µs; 6 to 10% | Three, alternating |
+| The same in the main job | Page faults 5.9% | 2.8% | One each |
+| Allocator slabs of 15 pages for 1 to 4 KiB | Allocator 8.3% | 5.4% | One each |
+| XXH3 with AVX2 | 210 ns per 2 KB | 90 ns | Three, alternating |
+
+Not timed alone: hashes in the cache's table, so that a rehash reads no entry (0.9% before), and reusing the cache memory of
+removed ranges. With everything, three alternating runs gave 1,860 to 2,080 µs per batch against 3,100 to 3,370.
+
+- **A follower's cache is a trade-off.** A new primary now starts with the hot documents and a sample of the rest, and reads
+  the others from disk. A full cache has no page faults, so a long-running member gains less than the benchmark shows.
+  `follower_cache_interval=1` restores the old behavior. Skipping only inserts would not have helped the main job, whose
+  updates would then grow the cache during the run (reasoned, not built).
+- **The AVX2 function made all later SSE code three times as slow**, because g++ 12 emitted no `vzeroupper`. The alternating
+  microbenchmark showed it: the old variant took 200 ns in the first round and 630 ns in the others.
+- **Wrong guess: huge pages make growth cheaper.** Small pages faulted at 0.6 to 0.7 ns per byte here, presumably because the
+  guest reuses fragments that its host still backs. Huge pages stay, because a cache miss takes 240 to 280 ns with them and
+  310 to 370 ns without.
+- Slabs of 30 pages, larger slabs for small sizes, and thread caches up to 128 KiB gained nothing more (4.9 to 5.2%).
+
+A primary copies a document five times between its socket and its log (input buffer, request, value, entry, log buffer) and
+twice more for each follower (record, frame). A follower copies it five times (input buffer, reply, entry, log buffer,
+value). A write-back adds two copies. All copies together are 8% of the workload and none is above 1.1%, so I removed none.
+The kernel's 30% and the page faults of the primary's cache remain.
+
 ## A RocksDB bug that the model test found
 
 The first run of `store_test` against RocksDB 7.8.3 returned a scan with keys missing and an OK status. When the merging

@@ -59,7 +59,8 @@ bytes written (360 or 660 per operation), so compare µs at similar bytes.
 - Whole filters are pinned, so a lookup costs one probe per sorted run in place of an index search, a cache lookup and a
   probe. They take 1.25 bytes per key from the block cache.
 - Uncompressed write-back files save 3% of the main job's CPU (35.9 to 34.8 µs and 55.9 to 53.9 µs, in two pairs of runs)
-  but write 15 to 40% more. Log syncs share that disk, and I did not measure their tail latency. Not adopted.
+  but write 15 to 40% more. Log syncs share that disk, and I did not measure their tail latency. Adopted later,
+  together with direct I/O ([write_back.md](write_back.md)).
 - Layers of 384 MiB in place of 128 MiB: 52.6 and 52.9 µs against 35.9 and 55.9 µs while the host's load changed. No
   conclusion; not adopted.
 

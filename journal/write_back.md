@@ -59,13 +59,15 @@ entries. Now:
 | Writing | At most 512 KiB is queued: direct I/O, or `strict_bytes_per_sync` |
 | Reading for a compaction | Reads of 512 KiB without kernel readahead, which leave nothing in the page cache on Linux 6.14 or later |
 | Deleting | Truncation in steps of 4 MiB, at 512 MiB/s |
-| Compaction's CPU | A pause of 4 ms per read, while write-backs are paced and level 0 has at most 11 files |
+| Compaction's speed | A pause of 16 ms per read while write-backs are paced, which falls to none at 14 sorted runs |
 
 ## What failed, and what is left
 
 - **Wrong guess: the file system's journal.** This one has none. But without a journal, ext4 writes the inode with each sync
   whose write changed the modification time. The log thread sleeps four times per sync, which fits waiting for work, the data,
   the inode and the flush. An unprivileged process cannot turn that off.
+- LZ4's acceleration parameter. On the benchmark's blocks, 8 took 3.3 µs per 2 KB in place of 3.8 to 4.2 and raised the
+  compressed size from 46% to 58%.
 - Not built: submitting the log's writes from the event loop with `io_uring`. It saves one of the four wake-ups and moves two
   to a kernel thread, where the benchmark would no longer count them.
 - Removing a checkpoint still unlinks whole files, which is slow if a compaction has dropped their other link.
