@@ -16,9 +16,8 @@ CPU's caches. Nothing can be prefetched, because the next address is not known u
 | **Copy the ranges that long scans read into segments of 256 KiB** | Chosen. The main job pays nothing, because no segment exists without a scan. |
 
 A segment holds every entry of its range at one version of the engine, so a scan merges only the write buffers over it. A
-write-back drops the segments that it changes and those that no scan has read since the previous one. Under scattered
-writes that is all of them, so the first scan after each write-back pays the full price. Patching segments would avoid
-that; I did not build it. The cache borrows up to a quarter of `cache_bytes` from the value cache. When full it admits one
+write-back drops the segments that no scan has read since the previous one, and replaces those that it changes by merged
+copies; dropping those too made every scan after scattered writes a cold one. The cache borrows up to a quarter of `cache_bytes` from the value cache. When full it admits one
 segment in 16, so a larger scan keeps part of its range instead of none.
 
 ## Each change by itself
@@ -46,4 +45,37 @@ binaries differ by 20% between runs; a figure with * was taken under `perf`, whi
 - **Wrong guess: a scan cache covers index scans.** They fetch by key, on a background thread, where the value cache was
   not usable: 8.8 µs per document in RocksDB. Running them on the loop in slices would have put expression evaluation
   there too. A mutex for each of the cache's 256 tables, which the loop takes only to change an entry, was simpler.
-- Larger batches than 4 MiB would save wake-ups, but cancelling a running job blocks the loop until it ends. Not tried.
+
+## Cold scans
+
+One run each at 200,000 documents, in CPU ms. MongoDB took 647 for its first scan after a restart, and 521 beyond its cache.
+
+| Change | Job | Before | After |
+|---|---|---|---|
+| Copy a range only when it is read again (`RangeHistory`) | First scan after a restart | 731*, 1,790 | 258 |
+| A batch ends at 4 MiB of results, 16,384 entries or 50 ms, and no longer at 4 MiB examined | Scan that selects 0.1% | 39.6 | 28.6 |
+| | Scan of twice the cache size | 294 | 241 |
+
+The first change moves a cost and does not remove it: the second scan fills the cache, mostly with page faults, and is
+slower than MongoDB's second scan. A scan that nobody repeats now evicts nothing. Cancelling a job blocks the loop until
+the job ends, which is why the batch's time limit fell from 500 ms.
+
+## Range scans of 100 documents
+
+The reply has 200 KB and passes two sockets. A program that only sends 200 KB from cold memory, through a proxy that only
+forwards it, took 128 to 136 µs for each request with 32 clients, and 170 to 194 µs when the host was as busy as below.
+Twenty times MongoDB's speed is 137 to 161 µs, so that goal leaves nothing beyond the kernel's cost.
+
+Three changes were measured only together: a batch travels as one string without sort keys if the router need not merge
+it; the shard skips a filter that the key range implies; and the scan cache takes scans of more than 16 entries in place of
+256. With 500,000 documents on 3 cores of a busy host, three alternating runs of `benchmarks/compare.js --workloads range_scans`:
+
+| System | CPU µs per request |
+|---|---|
+| Before | 649 (624-682) |
+| After | 486 (450-492) |
+| MongoDB | 3,220 (2,100-4,190) |
+
+The kernel is now 50% of the profile, of which wake-ups are 12%. The first read of the documents from memory is 10%, merging
+the write buffer 6%, and all other copies in the shard and the router 9%. Passing buffers through the RPC layer by reference
+could remove those 9%; I did not build it.
