@@ -25,17 +25,26 @@ the absolute cost of an operation by up to a factor of two between runs, so shar
 - Direct I/O leaves a file cold. So files go through the page cache if the engine served reads of a quarter of a batch's
   size since the previous batch, or on a primary whose value cache has been full. At first I had only the first rule. A bulk
   load then left a primary cold although the page cache had room, and its read threads took 3.5% of the CPU in place of 0.1%.
-- Over many compactions the gain is smaller, because they compress the data anyway. `store_benchmark` as a follower, with
-  400,000 documents, 64 MiB of cache and every file through the page cache, one run each at the same time:
-
-  | Write-back files | µs per loaded document | µs per write | Bytes written per write |
-  |---|---|---|---|
-  | LZ4 | 28.0 | 25.3 | 2,400 |
-  | **Uncompressed** | 22.6 | 24.4 | 3,150 |
-  | Uncompressed, and a `size_ratio` of 0 | 22.4 | 23.3 | 3,040 |
-
 - Cold files made a filter's false positive a disk read, and the read threads took 1.4 to 2.6% in batched inserts.
   Write-back files now have 16 filter bits per key in place of 10.
+
+## Over many compactions
+
+The shares above cover 10 s without a compaction. **Most of LZ4's part is deferred, not saved.** `store_benchmark` as a follower
+with 64 MiB of cache and every file through the page cache, one run each at the same time, in µs and bytes written per write:
+
+| Documents | LZ4 write-back | Uncompressed | Uncompressed, `size_ratio` 0 |
+|---|---|---|---|
+| 100,000 | 19.1; 1,930 | 18.0; 2,790 | 18.0; 2,650 |
+| 250,000 | 21.3; 2,640 | 19.8; 3,120 | 19.1; 3,060 |
+| 400,000 | 25.3; 2,400 | 24.4; 3,150 | 23.3; 3,040 |
+| 700,000 | 21.0; 2,290 | 23.5; 3,460 | 23.9; 3,470 |
+
+I expected to save one compression in three. The result is between 7% less and 12% more CPU, probably because universal
+compaction compares file sizes, so uncompressed files pull older runs into a merge sooner. In a real shard with 400,000 documents
+and 256 MiB of cache, a window of 35 s cost 4 to 21% more than before in six pairs of runs, and compaction took 15% of it. Uncompressed
+files stay because a write-back cannot wait and a compaction can: it is paced by its backlog, and stores of fewer than eight
+write-backs never need one. Direct I/O's gain is not deferred.
 
 ## What blocks a log sync
 
