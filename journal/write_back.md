@@ -79,4 +79,6 @@ entries. Now:
   compressed size from 46% to 58%.
 - Not built: submitting the log's writes from the event loop with `io_uring`. It saves one of the four wake-ups and moves two
   to a kernel thread, where the benchmark would no longer count them.
+- Gradual deletion introduced a crash: its thread outlived a stopped engine, and changed the old directory while a rebuild
+  removed it. A stopped engine's file system now refuses to rename, reopen or delete.
 - Removing a checkpoint still unlinks whole files, which is slow if a compaction has dropped their other link.

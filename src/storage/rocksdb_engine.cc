@@ -232,8 +232,11 @@ class RocksDbEngine final : public Engine {
   std::uint64_t get_excess_cache_bytes() const override { return excess_cache_bytes_; }
 
   void stop_background_work() override {
+    policy_.compaction_pause = Duration::zero();
     reclaimer_->stop();
     rocksdb::CancelAllBackgroundWork(database_.get(), true);
+    const std::scoped_lock lock(policy_.deletion_mutex);
+    policy_.is_deletion_stopped = true;
   }
 
  private:

@@ -4,6 +4,7 @@
 
 #include <map>
 #include <random>
+#include <thread>
 
 #include "runtime/executor.h"
 #include "runtime/real/real_runtime.h"
@@ -383,6 +384,25 @@ TEST_F(RocksDbStoreTest, ReportsFiltersThatExceedTheBlockCache) {
   for (const std::string& key : keys) batch.entries.push_back({key, ""});
   ASSERT_TRUE(engine->write(batch).ok());
   EXPECT_GT(engine->get_excess_cache_bytes(), mebibyte);
+}
+
+TEST_F(RocksDbStoreTest, AStoppedEngineLeavesItsObsoleteFiles) {
+  const auto list_files = [&] { return *get_file_system().list_directory(directory_); };
+  const auto count_trash = [&] {
+    return std::ranges::count_if(list_files(),
+                                 [](const auto& name) { return name.ends_with(".trash"); });
+  };
+  const auto engine = *make_rocksdb_engine_factory()(directory_, mebibyte);
+  const std::string value(12 * mebibyte, 'x');
+  for (int count = 0; count < 8; ++count) {
+    ASSERT_TRUE(engine->write({.entries = {{"key", value}}}).ok());
+  }
+  // The eighth file starts a compaction, whose inputs are then deleted in steps.
+  for (int count = 0; count < 5000 && count_trash() == 0; ++count) std::this_thread::sleep_for(1ms);
+  engine->stop_background_work();
+  const std::vector<std::string> names = list_files();
+  std::this_thread::sleep_for(300ms);
+  EXPECT_EQ(list_files(), names);
 }
 
 TEST_F(RocksDbStoreTest, InstallReplacesDataCacheAndPinnedKeys) {

@@ -83,8 +83,7 @@ class TableFile final : public rocksdb::FSRandomAccessFile {
 
 class TableFileSystem final : public rocksdb::FileSystemWrapper {
  public:
-  explicit TableFileSystem(const TablePolicy& policy)
-      : FileSystemWrapper(Default()), policy_(policy) {}
+  explicit TableFileSystem(TablePolicy& policy) : FileSystemWrapper(Default()), policy_(policy) {}
 
   const char* Name() const override { return "TableFileSystem"; }
 
@@ -116,8 +115,32 @@ class TableFileSystem final : public rocksdb::FileSystemWrapper {
     return target()->NewWritableFile(path, options, result, context);
   }
 
+  // A gradual deletion renames the file, reopens it for each truncation, and unlinks it.
+  IOStatus RenameFile(const std::string& path, const std::string& new_path,
+                      const rocksdb::IOOptions& options,
+                      rocksdb::IODebugContext* context) override {
+    return run_unless_stopped(
+        [&] { return target()->RenameFile(path, new_path, options, context); });
+  }
+  IOStatus ReopenWritableFile(const std::string& path, const rocksdb::FileOptions& options,
+                              std::unique_ptr<rocksdb::FSWritableFile>* result,
+                              rocksdb::IODebugContext* context) override {
+    return run_unless_stopped(
+        [&] { return target()->ReopenWritableFile(path, options, result, context); });
+  }
+  IOStatus DeleteFile(const std::string& path, const rocksdb::IOOptions& options,
+                      rocksdb::IODebugContext* context) override {
+    return run_unless_stopped([&] { return target()->DeleteFile(path, options, context); });
+  }
+
  private:
-  const TablePolicy& policy_;
+  template <typename Function>
+  IOStatus run_unless_stopped(Function function) {
+    const std::scoped_lock lock(policy_.deletion_mutex);
+    return policy_.is_deletion_stopped ? IOStatus::IOError("the engine is stopped") : function();
+  }
+
+  TablePolicy& policy_;
 };
 
 }  // namespace
@@ -132,7 +155,7 @@ DirectReadScope::DirectReadScope(bool is_enabled)
 
 DirectReadScope::~DirectReadScope() { is_direct = was_enabled_; }
 
-std::shared_ptr<rocksdb::FileSystem> make_table_file_system(const TablePolicy& policy) {
+std::shared_ptr<rocksdb::FileSystem> make_table_file_system(TablePolicy& policy) {
   return std::make_shared<TableFileSystem>(policy);
 }
 

@@ -4,6 +4,7 @@
 
 #include <atomic>
 #include <memory>
+#include <mutex>
 #include <string_view>
 
 #include "base/bytes.h"
@@ -23,6 +24,12 @@ struct TablePolicy {
   std::atomic<bool> bypasses_page_cache = false;
   // After each burst that a compaction reads.
   std::atomic<Duration> compaction_pause{};
+
+  // Held to use is_deletion_stopped, and during each step of a deletion.
+  std::mutex deletion_mutex;
+  // RocksDB's deletion threads outlive its other background work. With this set, they no longer
+  // change the directory, so that its owner can remove it.
+  bool is_deletion_stopped = false;
 };
 
 // While one lives, the calling thread's table file reads fail with Status::Incomplete unless the
@@ -53,6 +60,6 @@ class DirectReadScope {
 };
 
 // `policy` outlives the result.
-std::shared_ptr<rocksdb::FileSystem> make_table_file_system(const TablePolicy& policy);
+std::shared_ptr<rocksdb::FileSystem> make_table_file_system(TablePolicy& policy);
 
 }  // namespace waybill::storage
