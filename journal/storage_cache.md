@@ -125,6 +125,11 @@ twice more for each follower (record, frame). A follower copies it five times (i
 value). A write-back adds two copies. All copies together are 8% of the workload and none is above 1.1%, so I removed none.
 The kernel's 30% and the page faults of the primary's cache remain.
 
+The documented overhead of 10% plus 30 MiB did not hold for small caches. With 256 MiB, peak resident memory was 344 to 360 MiB
+before and after these changes, of which the binary is 18. With 342 MiB, `large_data.js` on one shard reached 385 to 409 MiB
+before the later ones and 407 to 453 MiB after. I did not find which change added that. The larger slabs and the scan cache, which
+the script's verification fills, are candidates. The bound is now a quarter plus 32 MiB.
+
 ## A RocksDB bug that the model test found
 
 The first run of `store_test` against RocksDB 7.8.3 returned a scan with keys missing and an OK status. When the merging
