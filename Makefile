@@ -12,7 +12,7 @@ configure:
 
 package:
 	scripts/build_optimized.sh
-	cmake --build build/optimized --target package
+	cpack --config build/optimized/CPackConfig.cmake -B build/optimized
 
 run: build
 	scripts/demo.sh
