@@ -48,6 +48,9 @@ difference is left**.
 
 `documented_differences.test.js` shows each case, then corrupts Waybill's reply and requires a reported difference.
 
+Seeds from 700,001 then showed one difference in 1,000,000 commands, a `unique_key_transfer`. Three further runs of that size,
+from seeds 710,001, 720,001 and 730,001, showed no undocumented one.
+
 The sort's cause came from `explain`: without a limit, MongoDB runs an inclusion projection before the sort, and a
 projection of `a.b` removes the scalars of the array `a`. I had first suspected its sort keys.
 

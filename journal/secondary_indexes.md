@@ -58,7 +58,8 @@ The first build paid for filling the page cache, because write-backs bypass it. 
 226 ms of CPU through the page cache, 167 to 249 ms with `RWF_DONTCACHE`, and 52 to 65 ms with `O_DIRECT`. A build of a large
 shard now also evicts nothing.
 
-What remains: the scan, keys and sort 47%, three members' table files 26%, replication and idle work 21%.
+Three alternating runs of the final code gave 760 ms (590-946) against MongoDB's 1,600 (1,560-1,880), or 2.1 times its speed,
+short of the 3 that I aimed at. What remains: the scan, keys and sort 47%, three members' table files 26%, replication and idle work 21%.
 
 **Unique indexes** used to read the index once for each key. They now use runs too, and one pass over the finished index
 compares neighbors. A write's own check must therefore see a run that is logged but not applied; my first version did not
