@@ -1,5 +1,5 @@
 // One checker per promise of docs/guarantees.md, over a recorded history.
-import { expectedCounts, keyCounts, listVersions, pushesEvent } from './history.js';
+import { expectedCounts, keyCounts, listVersions, overloadCode, pushesEvent } from './history.js';
 import { findUnexplainedOperation, ObservedVersions } from './linearizability.js';
 
 /** @typedef {import('./history.js').History} History */
@@ -11,10 +11,8 @@ import { findUnexplainedOperation, ObservedVersions } from './linearizability.js
 const clockDriftMargin = 0.1;
 /** How long a router keeps retrying a command without maxTimeMS. */
 const requestTimeoutMs = 10_000;
-/** Codes that drivers retry, overload, and an expired maxTimeMS. */
-const retryableCodes = [
-  6, 7, 89, 91, 134, 189, 262, 9001, 10107, 11600, 11602, 13435, 13436, 462, 50,
-];
+/** Codes that drivers retry, and an expired maxTimeMS. */
+const retryableCodes = [6, 7, 89, 91, 134, 189, 262, 9001, 10107, 11600, 11602, 13435, 13436, 50];
 
 /** A history, indexed by key and by event. */
 class HistoryIndex {
@@ -264,6 +262,12 @@ function isDocumentedError(index, operation, attempt) {
   const { code, labels, duplicate } = attempt;
   if (code === undefined) return true;
   if (code === 262 && retryable) return labels?.includes('RetryableWriteError');
+  if (code === overloadCode) {
+    // An entry of writeErrors has no labels.
+    const isWrite = retryable !== undefined;
+    const expectedLabels = ['SystemOverloadedError', ...(isWrite ? ['NoWritesPerformed'] : [])];
+    return !labels || expectedLabels.every((label) => labels.includes(label));
+  }
   if (code === 175)
     return (
       collection === 'recreated' ||
@@ -337,6 +341,21 @@ function* checkConsistentBackup(index) {
   }
 }
 
+/**
+ * A built index has an entry for every constant document, and none for a replaced value. Look-ups of
+ * the written documents are checked as reads.
+ * @param {HistoryIndex} index
+ * @returns {Generator<Violation>}
+ */
+function* checkCompleteIndexes(index) {
+  for (const operation of index.operations) {
+    const { action, outcome, count, expectedCount } = operation;
+    if (action === 'index count' && outcome === 'completed' && count !== expectedCount) {
+      yield { message: `an index gave count ${count}, expected ${expectedCount}`, operation };
+    }
+  }
+}
+
 const checkers = {
   saved_means_majority: checkSavedMeansMajority,
   single_owner: checkSingleOwner,
@@ -344,6 +363,7 @@ const checkers = {
   bounded_follower_reads: checkBoundedFollowerReads,
   refuse_dont_guess: checkRefuseDontGuess,
   consistent_backup: checkConsistentBackup,
+  complete_indexes: checkCompleteIndexes,
 };
 
 /**

@@ -105,6 +105,11 @@ const cases = {
       buildAppend(3, { keys: [0, 1], multi }),
       buildRead(null, twoKeys),
     ]),
+    'a failed updateMany that changes more documents than it counted': [1, 2].map((value) => [
+      buildInsert(2, { keys: [1] }),
+      buildAppend(3, { ...unknown, keys: [0, 1], multi: true, count: value }),
+      buildRead(null, twoKeys),
+    ]),
     'a wrong count': [1, 0].map((excess) => [{ ...count, count: keyCounts.permanent + excess }]),
     'a wrong count of even keys': [1, 0].map((deficit) => [
       { ...count, collection: 'large', count: keyCounts.large / 2 - deficit },
@@ -176,6 +181,14 @@ const cases = {
       })),
     ),
   },
+  complete_indexes: {
+    'an index that lacks an entry': [9, 10].map((value) => [
+      { action: 'index count', keys: [], count: value, expectedCount: 10 },
+    ]),
+    'an index that keeps a replaced value': [1, 0].map((value) => [
+      { action: 'index count', keys: [], count: value, expectedCount: 0 },
+    ]),
+  },
   refuse_dont_guess: {
     'a refused write that is applied': [refused, unknown].map((outcome) => [
       buildAppend(2, outcome),
@@ -191,6 +204,15 @@ const cases = {
     'a cursor that is lost while its router runs': [1, 0].map((router) => [
       buildRead(null, { outcome: 'unknown', end: 25, attempts: [{ router, error: 'closed' }] }),
       buildRead(null, { outcome: 'unknown', attempts: [{ router: 0, error: 'lost', code: 43 }] }),
+    ]),
+    'an overload error without its label': [[], ['SystemOverloadedError']].map((labels) => [
+      buildRead(null, { outcome: 'unknown', attempts: [{ code: 462, labels }] }),
+    ]),
+    'an overload error that leaves a write open': [[], ['NoWritesPerformed']].map((labels) => [
+      buildAppend(2, {
+        ...{ ...refused, retryable: false },
+        attempts: [{ code: 462, labels: ['SystemOverloadedError', ...labels] }],
+      }),
     ]),
     'a timeout without the retry label': [[], ['RetryableWriteError']].map((labels) => [
       buildAppend(2, { ...unknown, retryable: true, attempts: [{ code: 262, labels }] }),

@@ -25,12 +25,14 @@ function assertNoViolations(violations) {
 }
 
 /** Runs `injectFaults` under the workload, then checks the history. */
-async function checkUnderFaults(context, injectFaults, assertViolations = assertNoViolations) {
+async function checkUnderFaults(context, injectFaults, options = {}) {
+  const { assertViolations = assertNoViolations, extraSettings } = options;
   const settings = {
     log_window_bytes: '8MiB',
     cache_bytes: '16MiB',
     migration_chunk_bytes: '16KiB',
     max_follower_lag_ms: maxFollowerLagMs,
+    ...extraSettings,
   };
   const cluster = await startCluster({ shards: shardNames.length, routers: 3, settings });
   context.after(() => cluster.destroy());
@@ -67,9 +69,9 @@ async function restartNodes(cluster, nodes, runWhileDown = () => sleep(outageMs)
   await Promise.all(nodes.map((node) => cluster.startNode(node)));
 }
 
-async function pauseNode(cluster, node) {
-  cluster.pauseNode(node);
-  await sleep(outageMs).finally(() => cluster.resumeNode(node));
+async function pauseNodes(cluster, nodes, runWhilePaused = () => sleep(outageMs)) {
+  nodes.forEach((node) => cluster.pauseNode(node));
+  await runWhilePaused().finally(() => nodes.forEach((node) => cluster.resumeNode(node)));
 }
 
 async function findFollower(cluster, replicaSet) {
@@ -105,8 +107,8 @@ async function damageDisk(cluster, replicaSet, isRestoredFromCopy) {
 
 const replicaSetFaults = [
   async (cluster, name) => restartNodes(cluster, [await cluster.waitForPrimary(name)]),
-  async (cluster, name) => pauseNode(cluster, await cluster.waitForPrimary(name)),
-  async (cluster, name) => pauseNode(cluster, await findFollower(cluster, name)),
+  async (cluster, name) => pauseNodes(cluster, [await cluster.waitForPrimary(name)]),
+  async (cluster, name) => pauseNodes(cluster, [await findFollower(cluster, name)]),
   async (cluster, name) => restartNodes(cluster, await cluster.getMembers(name)),
   (cluster, name) => damageDisk(cluster, name, false),
   (cluster, name) => damageDisk(cluster, name, true),
@@ -125,7 +127,7 @@ test('the promises hold while nodes are killed, paused, wiped and restored', (co
           await cluster.waitUntilHealthy();
         }
         const router = await cluster.getRouter(pickRandom([0, 1, 2]));
-        await (Math.random() < 0.5 ? pauseNode(cluster, router) : restartNodes(cluster, [router]));
+        await pickRandom([pauseNodes, restartNodes])(cluster, [router]);
       }
       await waitForCommands(recorder, 'moveRange', 'drop', 'shardCollection');
     }
@@ -151,6 +153,45 @@ test('the promises hold while shards and members are replaced', (context) =>
       recorder.writeToEveryShard(),
     );
   }));
+
+test('an index is complete after elections during its build', (context) =>
+  checkUnderFaults(context, async (cluster, recorder) => {
+    await recorder.startIndexBuilds();
+    const [{ shard }] = await listRanges(await cluster.connect(), `${databaseName}.indexed`);
+    for (let round = 0; round < roundCount; round++) {
+      for (const injectFault of [restartNodes, pauseNodes]) {
+        // An undisturbed build gives the duration, so that the fault follows a logged position.
+        await waitForCommands(recorder, 'long index build');
+        const primary = await cluster.waitForPrimary(shard);
+        await recorder.waitUntilSent('long index build');
+        await sleep(recorder.indexBuilds.buildDurationMs * (0.5 + 0.3 * Math.random()));
+        await injectFault(cluster, [primary]);
+        await cluster.waitUntilHealthy();
+      }
+    }
+    await waitForCommands(recorder, 'index count');
+  }));
+
+test('writes that are refused for a stalled shard are not applied', (context) =>
+  checkUnderFaults(
+    context,
+    async (cluster, recorder) => {
+      recorder.startWorkload(32);
+      recorder.startAdministration();
+      for (let round = 0; round < roundCount; round++) {
+        for (const injectFault of [pauseNodes, restartNodes]) {
+          const members = await cluster.getMembers(pickRandom(shardNames));
+          const minCount = recorder.overloadedWriteCount + 200;
+          await injectFault(cluster, members, () =>
+            waitUntil('200 writes are refused', () => recorder.overloadedWriteCount >= minCount),
+          );
+          await cluster.waitUntilHealthy();
+          await waitForCommands(recorder, 'count', 'moveRange');
+        }
+      }
+    },
+    { extraSettings: { shard_stall_timeout_ms: 300, max_stalled_command_count: 2 } },
+  ));
 
 test('routers serve through shard failovers while the config service is down', (context) =>
   checkUnderFaults(context, async (cluster, recorder) => {
@@ -185,5 +226,8 @@ test('the check reports the writes that are lost with two disks of one shard', (
       for (const victim of victims) await rm(victim.data_directory, { recursive: true });
       await cluster.start();
     },
-    (violations) => assert.ok(violations.some(({ promise }) => promise === 'saved_means_majority')),
+    {
+      assertViolations: (violations) =>
+        assert.ok(violations.some(({ promise }) => promise === 'saved_means_majority')),
+    },
   ));

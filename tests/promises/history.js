@@ -6,6 +6,8 @@ export const formatVersion = 1;
 export const databaseName = 'promise_check';
 /** Keys per value of the indexed field `group`, and per scan or multi-document write. */
 export const groupSize = 8;
+/** The error code with which a router refuses a command, such as one for a stalled shard. */
+export const overloadCode = 462;
 
 /**
  * `permanent` never loses a document, so its counts are known. `churn` has deletes and few keys.
@@ -43,7 +45,7 @@ export const residueModulus = 512;
 /**
  * @typedef {object} Operation One statement, with all its attempts.
  * @property {string} action insert, upsert, append, remove, read, lookup, count, drop, duplicate,
- *   ranges, compare or administer.
+ *   index count, ranges, compare or administer.
  * @property {string} command The form in which it was sent.
  * @property {string} collection
  * @property {number} session
@@ -58,6 +60,7 @@ export const residueModulus = 512;
  * @property {boolean} [retryable] Sent with a txnNumber.
  * @property {boolean} [existed] Whether a single write found a document.
  * @property {number} [count] The reply's count of documents.
+ * @property {number} [expectedCount] The only correct result of an index count.
  * @property {Version[]} [documents]
  * @property {boolean} [follower]
  * @property {boolean} [causal]

@@ -24,6 +24,7 @@ const clusterArguments = values.settings ? ['--settings', values.settings] : und
 const recorder = new Recorder(values.uri, values.output, clusterArguments);
 try {
   await recorder.createCollections();
+  await recorder.startIndexBuilds();
   recorder.startWorkload(sessionCount);
   recorder.startAdministration();
   console.log(`recording for ${seconds} s`);

@@ -13,7 +13,8 @@ import {
   runAdministration,
   secondaryIndexes,
 } from './administration.js';
-import { databaseName, formatVersion, keyCounts } from './history.js';
+import { databaseName, formatVersion, keyCounts, overloadCode, pushesEvent } from './history.js';
+import { IndexBuilds } from './index_builds.js';
 import { OperatorCommands } from './operator_commands.js';
 import { RecordingSession } from './session.js';
 import { listKeys, Workload } from './workload.js';
@@ -35,7 +36,10 @@ function splitUri(uri) {
 export class Recorder {
   /** @type {Map<string, number>} Completed operations per command. */
   completedCounts = new Map();
+  /** Write statements that got an overload error. */
+  overloadedWriteCount = 0;
   #workload = new Workload();
+  indexBuilds = new IndexBuilds(this.#workload);
   #sentCommands = new EventEmitter();
   #sessionCount = 0;
   #isStopping = false;
@@ -70,7 +74,10 @@ export class Recorder {
     const session = new RecordingSession(this.#sessionCount++, this.#clients, (operation) => {
       this.#output.write(`${JSON.stringify(operation)}\n`);
       this.#workload.observeOperation(operation);
-      const { command, outcome } = operation;
+      const { command, outcome, attempts } = operation;
+      if (pushesEvent(operation) && attempts.some(({ code }) => code === overloadCode)) {
+        this.overloadedWriteCount++;
+      }
       if (outcome !== 'completed') return;
       this.completedCounts.set(command, (this.completedCounts.get(command) ?? 0) + 1);
     });
@@ -162,6 +169,16 @@ export class Recorder {
     this.#startLoop(3000, (session) =>
       runAdministration(session, '', randomInt(2) ? { balancerStart: 1 } : { balancerStop: 1 }),
     );
+  }
+
+  /** Loads the collection `indexed`, then builds its indexes. The cluster must be healthy. */
+  async startIndexBuilds() {
+    const client = await new MongoClient(this.uri).connect();
+    await this.indexBuilds.createCollection(client).finally(() => client.close());
+    const writeSession = this.#startSession();
+    await this.indexBuilds.insertDocuments(writeSession);
+    this.#startLoop(100, (session) => this.indexBuilds.rebuildIndexes(session, writeSession));
+    this.#startLoop(2000, (session) => this.indexBuilds.moveRange(session));
   }
 
   /**

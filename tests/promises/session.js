@@ -2,7 +2,7 @@
 import { randomInt } from 'node:crypto';
 import { setTimeout as sleep } from 'node:timers/promises';
 import { Long, MongoNetworkError, MongoServerError, MongoServerSelectionError } from 'mongodb';
-import { buildPadding, databaseName } from './history.js';
+import { buildPadding, databaseName, overloadCode } from './history.js';
 
 /** @typedef {import('./history.js').Operation} Operation */
 /** @typedef {import('./history.js').Attempt} Attempt */
@@ -12,6 +12,8 @@ import { buildPadding, databaseName } from './history.js';
 /** @typedef {Pick<Operation, 'action' | 'command' | 'collection' | 'keys'> & Partial<Operation>} Request */
 
 const maxAttemptCount = 4;
+/** Longer than the driver's timeouts for a connection and for a reply together. */
+const writeTimeoutMs = 15_000;
 const duplicateKeyCode = 11000;
 /** The codes after which the manual leaves the effect of a write open. */
 const unknownOutcomeCodes = [175, 217, 225];
@@ -32,15 +34,35 @@ function describeError(error) {
   if (error instanceof MongoServerError) {
     return { error: error.message, code: Number(error.code), labels: error.errorLabels };
   }
-  // The driver does not wrap the EPIPE of a write to a socket that the router has just closed.
+  // The driver does not wrap the error of a write to a socket that the router has just closed.
   if (
-    error.code === 'EPIPE' ||
+    ['EPIPE', 'ECONNRESET'].includes(error.code) ||
     error instanceof MongoNetworkError ||
     error instanceof MongoServerSelectionError
   ) {
     return { error: `${error.name}: ${error.message}` };
   }
   throw error;
+}
+
+/**
+ * The driver never settles a command whose socket closes while it waits to send a large request.
+ * @param {Promise<Document>} reply
+ * @returns {Promise<Document>}
+ */
+function applyWriteTimeout(reply) {
+  return new Promise((resolve, reject) => {
+    const timer = setTimeout(
+      () => reject(new MongoNetworkError(`no result within writeTimeoutMs=${writeTimeoutMs}`)),
+      writeTimeoutMs,
+    );
+    reply.then(resolve, reject).finally(() => clearTimeout(timer));
+  });
+}
+
+/** @param {Attempt} attempt */
+function isRefusal({ code, labels }) {
+  return labels?.includes('NoWritesPerformed') || code === overloadCode;
 }
 
 /** @param {Document} document */
@@ -64,8 +86,11 @@ function interpretReply(request, index, reply, statementCount) {
     return { outcome: 'completed', existed: true };
   }
   if (error) {
-    const isUnknown = request.multi || unknownOutcomeCodes.includes(error.code);
-    return { outcome: isUnknown ? 'unknown' : 'refused' };
+    if (unknownOutcomeCodes.includes(error.code)) return { outcome: 'unknown' };
+    // A multi-document statement has stopped after the counted documents.
+    return request.multi && reply.n > 0
+      ? { outcome: 'unknown', count: reply.n }
+      : { outcome: 'refused' };
   }
   if (reply.writeConcernError) return { outcome: 'unknown' };
   if (request.action === 'insert') return { outcome: 'completed', existed: false };
@@ -144,7 +169,7 @@ export class RecordingSession {
     // A very short timeout abandons the write in flight.
     const maxTimeMS = Math.random() < 0.05 ? randomInt(1, 20) : this.timeoutMs;
     const { attempt, reply } = await this.#sendAttempt(router, (client, session) =>
-      client.db(databaseName).command({ ...command, maxTimeMS }, { session }),
+      applyWriteTimeout(client.db(databaseName).command({ ...command, maxTimeMS }, { session })),
     );
     const error = reply?.writeErrors?.find(
       (/** @type {Document} */ entry) => entry.code !== duplicateKeyCode,
@@ -178,12 +203,12 @@ export class RecordingSession {
       attempts.push(response.attempt);
       reply = response.reply;
       if (unknownOutcomeCodes.includes(response.attempt.code ?? 0)) break;
+      // A successful retry would hide a refused attempt that took effect.
+      if (attempts.every(isRefusal) && Math.random() < 0.5) break;
     } while (!reply && retryable && attempts.length < maxAttemptCount);
     const end = performance.now();
 
-    const isRefused = attempts.every(
-      ({ code, labels }) => labels?.includes('NoWritesPerformed') || code === 462,
-    );
+    const isRefused = attempts.every(isRefusal);
     /** @type {Operation[]} */
     const operations = requests.map((request, index) => ({
       ...request,

@@ -120,7 +120,7 @@ function pickReadMode() {
  * @param {import('mongodb').ClientSession} session
  * @param {number} maxTimeMS
  */
-function buildReadOptions({ follower, causal }, session, maxTimeMS) {
+export function buildReadOptions({ follower, causal }, session, maxTimeMS) {
   return {
     readPreference: follower ? /** @type {const} */ ('secondary') : undefined,
     session: causal ? session : undefined,
