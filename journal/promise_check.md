@@ -31,6 +31,22 @@ No history held a wrong answer. Two things contradicted the manual:
 - A scan whose index is dropped gets code 175, as in MongoDB. The manual gave that code only for dropped collections. The
   checker now accepts it when a `dropIndexes` of that collection overlaps the scan.
 
+## Resumed index builds and stalled shards
+
+A build logs its position after 131,072 documents and the largest collection had 16,384, so no build had ever resumed under the
+check. The collection `indexed` closes that gap. Each extension was then run against a server with a deliberate bug:
+
+| Bug in a copy of the sources | Report |
+|---|---|
+| A new primary marks a resumed build as complete | An index counts 252,258 of 320,000 documents; a look-up misses a document |
+| A sorted run keeps the entries of documents that changed after they were read | An index counts 18 replaced values |
+| Code 462 for a write that may have been applied | An event that was reported as not applied is read |
+
+The index test also found a crash in the unchanged code. A primary that was paused during a build fell off the log and
+rebuilt. When it installed the checkpoint, the old engine's thread was still deleting table files, so the removal of that
+directory failed and the member exited. No client got a wrong answer. With the fix, 3f56aa9, 150 kills and pauses during
+builds caused more than 100 rebuilds and no exit.
+
 ## Wrong guesses
 
 - **Sessions that pick routers at random are enough.** Once one router or shard is cut off, every session soon waits for
@@ -41,3 +57,9 @@ No history held a wrong answer. Two things contradicted the manual:
   document, and the recorder's first version reported that as a violation. A look-up now lists the keys of the write.
 - **A backup fails promptly when a whole set restarts.** One local run took about a minute longer for such a backup. The
   recorder ends a backup after 15 s.
+- **The driver's timeouts end every command.** After a power loss of the routers, two writing sessions never returned. The
+  Node driver 7.10.1 waits for a socket's `drain` event after a large request, and a close does not end that wait. The
+  recorder now gives up on a write after 15 s and records an unknown outcome.
+- **280,000 documents are enough for a build to resume.** With one index the first deliberate bug went unnoticed: the counts
+  timed out, and one sorted batch holds most of the documents. The test builds two indexes at once, and counts a sixteenth
+  of the multikey one.
