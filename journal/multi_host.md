@@ -22,6 +22,40 @@ follower's time was its log thread.
 
 The last was a wrong guess. Wake-ups were 16% of a router's time, but the tunnels already deliver packets in bursts.
 
+### The second round
+
+The profile of a release build at 3 shards, 68 µs per operation in routers and 54 µs in primaries:
+
+| Process | Kernel | Waybill's code | OpenSSL, without / in AES | RocksDB |
+|---|---|---|---|---|
+| Router | 46% | 22% | 15% / 5% | |
+| Primary | 44% | 20% | 5% / 3% | 13% |
+| Follower | 50% | 14% | 3% / 2% | 18% |
+
+No function of the router had more than 3%. It does the same work in about 20 µs when it is saturated, so the cost is in
+waking an idle virtual CPU and in cold caches.
+
+| Change | Gain by itself | Kept |
+|---|---|---|
+| A machine's two or three routers pinned to one core | Routers 71.5 → 56.8 and 66.1 → 53.1 µs, on two clusters | Yes, as `ROUTER_CPUS` |
+| The same on two cores | 64.9 and 59.9 µs | No |
+| A machine's members pinned to two cores | None: primaries 50.3 → 54.2 and 52.1 → 53.6 µs | No |
+| `group_commit_interval_ms` of 3, 1.5, 3 and 6, in that order | None: 151, 145, 156 and 150 µs in all. This does not confirm the first round. | The default |
+| The generator reuses its most recently freed connection, as drivers do | A generator's machine sent 37,800 → 20,000 packets/s. In rotation, each reply had needed a pure acknowledgement. No change in CPU. | Yes |
+| Each generator uses 5 routers instead of all | Not measured alone. It gives router machines fewer peers at 60 shards. | Yes |
+
+Three machine layouts ran at the same time, for 25 s, without pinning:
+
+| Layout per 3 shards | Echo p50 / p99 | Read p50 / p99 | Routers | In all |
+|---|---|---|---|---|
+| 4 cores: 6 for members, 4 for routers, 2 for generators | 7.0 / 15.7 ms | 9.7 / 26 ms | 72 µs | 155 µs |
+| 8 cores: 3 for members, 2 for routers with generators | 3.7 / 9.2 ms | 4.4 / 14 ms | 85 µs | 172 µs |
+| 4 cores: 6 for members, 5 for routers with generators | 3.4 / 9.4 ms | 4.6 / 17 ms | 86 µs | 169 µs |
+
+Larger machines gained nothing: the tunnel's forwarding thread uses half a core for one primary, whatever the machine's size.
+A generator beside its routers saves one hop, but loopback charges the receiver's TCP work to the router. Even that misses
+10 ms, so the first layout stayed.
+
 ## Latency
 
 | Guess | Test | Result |
@@ -93,8 +127,47 @@ Most of the remaining time after the restart is TLS key exchange. These machines
 1.0 ms per operation against 0.04 ms for X25519, and each side needs two. That is also why a handshake costs 4 ms above.
 Waybill follows the host's configuration.
 
+## Two runs at 60 shards
+
+| | First | Second |
+|---|---|---|
+| Settings | `election_timeout_ms=1000`, `group_commit_interval_ms=3` | Defaults |
+| Operations/s of 750,000 | 728,370 | 750,057 |
+| Server cores | 109.6 | 102.0 |
+| Echo p50 / p99 | 31 / 90 ms | 11 / 68 ms |
+| Read p50 / p99 | 44 ms / 37 s | 13 / 108 ms |
+| Failed requests | 38,097 timeouts | 53,649 refusals |
+| Killed primaries' stalls, at a timeout of 200 ms | 439-582 ms, three at once | 1.0-3.5 s, six at once |
+| Paused primaries' stalls | 522-838 ms | 0.5-4.3 s |
+
+Between them came [a limit for stalled shards](shard_isolation.md), [the spreading of primaries](primary_placement.md),
+[the adaptive election timeout](election_timeout.md), the second round above, and changes to storage. They were not measured
+separately at this size. The balancer moved 8 primaries before the load began, and no script did.
+
+**Failovers became worse.** Elections still took 0.2 to 0.3 s, so the time is in the successor. Even two planned transfers cost
+1.5 s. My suspicion is the storage change by which followers cache fewer documents and write around the page cache. Three
+clusters of 3 shards with 0.7 GB each ran at the same time, with three kills each:
+
+| Build | Longest request |
+|---|---|
+| Before the storage changes | 396, 397 and 467 ms |
+| After them | 430, 509 and 617 ms |
+| After them, with every member's table files read into the page cache before each kill | 351, 408 and 450 ms |
+
+So a cold page cache costs about 100 ms at 3 shards. That it costs seconds at 60 shards, where a primary's machine has less spare
+capacity, is plausible but not shown: I took no profile of a successor there. The rehearsal at 3 shards had a stall of 855 ms, which
+I put down to two primaries on one machine. It should have prompted this comparison before the full run.
+
+**A long stall still reaches other shards.** Their longest requests rose to about 2 s, timed from when they were sent, so they did not
+wait for a connection. After a retryable error the generator opens a connection to the next router, where a driver would have a
+pool. Those TLS handshakes on the routers' one core are the likely cause; this was not profiled either.
+
+**One host.** The load of 3 shards on one guest with 8 cores, generator included, is no measure of Waybill's own latency: it needs
+about 7 of them. Of three such runs, two had a read p50 / p99 of 1.3 / 63 and 4.0 / 74 ms, and one fell behind.
+
 ## Not tried
 
-- Limiting a router's requests in flight per shard. It would keep one overloaded shard from holding every client connection.
-- Preferring a successor whose machine has no primary.
-- A second ten-minute run with the two changes above.
+- Keeping followers' files in the page cache, at 60 shards.
+- Preferring, in an election, a successor whose machine has no primary.
+- A soft timeout for attempts. A router abandons a request after 2 s even while it is merely queued at the shard, and its retry
+  adds to that queue.
