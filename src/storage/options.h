@@ -18,10 +18,11 @@ struct Options {
   Duration range_removal_delay = 60s;
   // Entries per copy-on-write page of a write-back layer, from 2 to 64.
   std::uint32_t layer_page_entries = 64;
-  // A standby batch caches a key that is written twice in one layer, and one in this many others.
-  // 1 keeps a follower's cache as warm as it can be, for more memory and CPU. See
-  // journal/storage_cache.md.
-  std::uint32_t standby_cache_interval = 16;
+  // Above 1, a standby batch caches only a key that is written twice in one layer, and one in this
+  // many others, and its table files bypass the page cache. 16 saves followers memory and a few
+  // percent of all CPU time, but a successor then starts with cold caches, which lengthens a
+  // failover. Raise it where that does not matter. See journal/storage_cache.md.
+  std::uint32_t standby_cache_interval = 1;
   // Range removals that cached values are checked against; older values count as misses.
   std::uint32_t tracked_range_removals = 256;
   // The keys and values of one segment of the scan cache, unless one entry is larger.

@@ -105,7 +105,7 @@ Store::~Store() { is_write_back_paced_ = false; }
 void Store::apply(WriteBatch batch, const AppliedPosition& position) {
   CHECK(position.index >= get_applied_index(), "index={} precedes applied_index={}", position.index,
         get_applied_index());
-  if (!batch.is_empty()) is_standby_ = batch.is_standby();
+  if (!batch.is_empty()) is_standby_ = batch.is_standby() && options_.standby_cache_interval > 1;
   prefetch_pages(state_.active_, batch.get_mutations());
   for (WriteBatch::Mutation& mutation : batch.get_mutations()) {
     if (auto* range = std::get_if<KeyRange>(&mutation)) {
