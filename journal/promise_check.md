@@ -60,6 +60,6 @@ builds caused more than 100 rebuilds and no exit.
 - **The driver's timeouts end every command.** After a power loss of the routers, two writing sessions never returned. The
   Node driver 7.10.1 waits for a socket's `drain` event after a large request, and a close does not end that wait. The
   recorder now gives up on a write after 15 s and records an unknown outcome.
-- **280,000 documents are enough for a build to resume.** With one index the first deliberate bug went unnoticed: the counts
-  timed out, and one sorted batch holds most of the documents. The test builds two indexes at once, and counts a sixteenth
-  of the multikey one.
+- **Any count in the index shows a missing entry.** The first version of the test missed the first deliberate bug. Its counts in
+  a multikey index read every document and timed out. The test now counts a sixteenth of that index, and builds two indexes at
+  once so that a position is logged earlier.
