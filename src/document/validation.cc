@@ -125,8 +125,7 @@ bool exceeds_depth(DocumentView document, int level_count) {
 Status validate_id_field_names(DocumentView document) {
   const bool is_reference = document.get("$ref").is_string() && !document.get("$id").is_missing();
   for (const auto& [name, value] : document) {
-    if (name.starts_with('$') &&
-        !(is_reference && is_reference_field(name))) {
+    if (name.starts_with('$') && !(is_reference && is_reference_field(name))) {
       return make_error(ErrorCode::dollar_prefixed_field_name,
                         "_id fields may not contain '$'-prefixed fields: {} is not valid for "
                         "storage",

@@ -5,9 +5,9 @@
 
 namespace waybill::query {
 
-// Limits the work of all predicates, expressions and regular expressions that the current thread evaluates
-// while the outermost WorkBudget lives: for one document, or for one compilation. A write evaluates
-// on the loop thread, so the limits must take far less than an election timeout.
+// Limits the work of all predicates, expressions and regular expressions that the current thread
+// evaluates while the outermost WorkBudget lives: for one document, or for one compilation. A write
+// evaluates on the loop thread, so the limits must take far less than an election timeout.
 class WorkBudget {
  public:
   // An expression takes one step for each operator, each iteration of $map and its kind, and each

@@ -6,8 +6,8 @@
 #include <unistd.h>
 
 #include <algorithm>
-#include <cstring>
 #include <bit>
+#include <cstring>
 #include <map>
 #include <memory>
 #include <span>

@@ -76,7 +76,8 @@ class MemorySnapshot final : public EngineSnapshot {
  private:
   // Fails one in `period` memory_only reads.
   Status check_residency(std::string_view key, ReadMode mode, std::uint64_t period) const {
-    if (mode != ReadMode::memory_only || compute_checksum(key, ++read_count_) % period != 0) return {};
+    if (mode != ReadMode::memory_only || compute_checksum(key, ++read_count_) % period != 0)
+      return {};
     return Error{ErrorCode::unavailable};
   }
 

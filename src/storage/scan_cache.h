@@ -16,8 +16,9 @@
 
 namespace waybill::storage {
 
-// Copies of key ranges of an Engine, merged and decompressed, for repeated ascending scans. A *segment*
-// holds every entry of its range in contiguous memory. Thread-safe. See journal/scan_cache.md.
+// Copies of key ranges of an Engine, merged and decompressed, for repeated ascending scans. A
+// *segment* holds every entry of its range in contiguous memory. Thread-safe. See
+// journal/scan_cache.md.
 class ScanCache {
  public:
   // Identifies a state of the engine. Each write starts a new one.

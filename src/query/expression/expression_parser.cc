@@ -85,7 +85,8 @@ Result<std::vector<ValueView>> get_argument_values(const Operator& definition, V
 
 class ExpressionParser {
  public:
-  explicit ExpressionParser(const QueryContext& context) : context_(context), pinned_context_(get_pinned_context(context)) {}
+  explicit ExpressionParser(const QueryContext& context)
+      : context_(context), pinned_context_(get_pinned_context(context)) {}
 
   // Each `let` variable can use those before it.
   Status evaluate_command_variables() {
@@ -183,8 +184,9 @@ class ExpressionParser {
       if (!operand.is_container() || !operand.as_document().empty()) {
         return make_error(ErrorCode{3040501}, "$rand does not accept arguments");
       }
-      return Expression{.kind = Kind::random,
-                        .random_state = random_source_->random_seed + ++random_source_->random_count};
+      return Expression{
+          .kind = Kind::random,
+          .random_state = random_source_->random_seed + ++random_source_->random_count};
     }
     Expression call{.kind = Kind::call, .definition = find_operator(name)};
     if (call.definition == nullptr) {

@@ -3,10 +3,10 @@
 
 #include "document/compare.h"
 #include "document/json.h"
+#include "document/path.h"
 #include "query/arithmetic.h"
 #include "query/match/match_node.h"
 #include "query/name_table.h"
-#include "document/path.h"
 
 namespace waybill::query {
 namespace {
@@ -313,7 +313,8 @@ Result<MatchNode> parse_logical(MatchKind kind, const Field& field, ExpressionPo
 
 Result<MatchNode> parse_clause(const Field& field, ExpressionPolicy policy) {
   const auto& [name, value] = field;
-  if (!name.starts_with('$') || document::is_reference_field(name)) return parse_condition(name, value);
+  if (!name.starts_with('$') || document::is_reference_field(name))
+    return parse_condition(name, value);
   if (const MatchKind* kind = find_by_name(logical_operators, name)) {
     return parse_logical(*kind, field, policy);
   }

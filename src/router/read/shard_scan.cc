@@ -186,9 +186,10 @@ void ShardScan::accept_batch(ScanStream& stream, messages::ScanReply& reply) {
   stream.is_complete = !reply.has_next_position();
   stream.position = std::move(*reply.mutable_next_position());
   for (int index = 0; index < reply.documents_size(); ++index) {
-    stream.buffer.append_entry(
-        {index < reply.sort_keys_size() ? std::move(*reply.mutable_sort_keys(index)) : std::string(),
-         std::move(*reply.mutable_documents(index))});
+    stream.buffer.append_entry({index < reply.sort_keys_size()
+                                    ? std::move(*reply.mutable_sort_keys(index))
+                                    : std::string(),
+                                std::move(*reply.mutable_documents(index))});
   }
   if (!scan_.explain()) return;
   ShardStatistics& statistics = statistics_[stream.part.shard];

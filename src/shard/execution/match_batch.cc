@@ -6,7 +6,8 @@ Task<Status> MatchBatch::read_batch(ShardContext& context, DocumentCursor& curso
                                     std::size_t max_matches, MonotonicTime deadline) {
   scanned_matches_.clear();
   watch_.emplace(context.overlay, cursor.get_document_range());
-  const DocumentCursor::Visitor collect = make_collector(max_matches, context.options.scan_batch_bytes);
+  const DocumentCursor::Visitor collect =
+      make_collector(max_matches, context.options.scan_batch_bytes);
   filter_status_ = co_await cursor.read_batch(context, collect, deadline);
   if (!filter_status_.ok() && is_internal_code(filter_status_.error().code))
     co_return filter_status_;
@@ -16,7 +17,8 @@ Task<Status> MatchBatch::read_batch(ShardContext& context, DocumentCursor& curso
 
 Task<Status> MatchBatch::extend_batch(ShardContext& context, std::size_t max_matches) {
   CO_RETURN_IF_ERROR(Status(filter_status_));
-  const DocumentCursor::Visitor collect = make_collector(max_matches, context.options.scan_batch_bytes);
+  const DocumentCursor::Visitor collect =
+      make_collector(max_matches, context.options.scan_batch_bytes);
   co_return co_await cursor_->extend_batch(context, collect, no_deadline);
 }
 

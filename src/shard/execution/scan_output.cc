@@ -60,7 +60,8 @@ Result<bool> ScanOutput::add_packed_match(std::string_view document) {
     ASSIGN_OR_RETURN(projected, projection_.apply(DocumentView(document)));
     document = projected;
   }
-  std::string& packed = ++packed_count_ == 1 ? *reply_.add_documents() : *reply_.mutable_documents(0);
+  std::string& packed =
+      ++packed_count_ == 1 ? *reply_.add_documents() : *reply_.mutable_documents(0);
   if (packed_count_ == min_reserving_count) {
     const std::size_t expected_count = std::min(max_documents_, max_reserved_count);
     packed.reserve(std::min(expected_count * (document.size() + document.size() / 8), max_bytes_));
