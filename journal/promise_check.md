@@ -21,7 +21,9 @@ run RocksDB, epoll, TLS or a real driver. The check in `tests/promises` was writ
 | Before 933929f | Power loss, wiped and old disks, partitions, slow disks, one at a time | 164,430 | 0 |
 | 933929f | The same, overlapping, and clock jumps | 153,154 | 0 |
 | 9fd1203 | Corrupt and full disks, power loss, partitions, clock jumps, 18 backups | 244,639 | 0 |
-| 676c23e | All of these, one at a time (`docs/promise_check.md`) | 437,236 | 0 |
+| 676c23e | All of these, one at a time | 437,236 | 0 |
+| a3bb016 | Power loss, wiped and old disks, partitions, slow disks, one member per machine | 734,656 | 0 |
+| 8e213e7 | The same with three members per machine, stalled shards and long index builds (`docs/promise_check.md`) | 654,080 | 0 |
 
 No history held a wrong answer. Two things contradicted the manual:
 
