@@ -158,6 +158,9 @@ So a cold page cache costs about 100 ms at 3 shards. That it costs seconds at 60
 capacity, is plausible but not shown: I took no profile of a successor there. The rehearsal at 3 shards had a stall of 855 ms, which
 I put down to two primaries on one machine. It should have prompted this comparison before the full run.
 
+Commit 8e213e7 then made followers' caches warm by default. Side by side at 15 shards, the median stall of eight failovers fell from
+1.6 s to 0.55 s at equal CPU, which supports the suspicion. One stall of 1.8 s remained, and five of the eight exceeded 500 ms.
+
 **A long stall still reaches other shards.** Their longest requests rose to about 2 s, timed from when they were sent, so they did not
 wait for a connection. After a retryable error the generator opens a connection to the next router, where a driver would have a
 pool. Those TLS handshakes on the routers' one core are the likely cause; this was not profiled either.
@@ -167,7 +170,7 @@ about 7 of them. Of three such runs, two had a read p50 / p99 of 1.3 / 63 and 4.
 
 ## Not tried
 
-- Keeping followers' files in the page cache, at 60 shards.
+- Commit 8e213e7 at 60 shards.
 - Preferring, in an election, a successor whose machine has no primary.
 - A soft timeout for attempts. A router abandons a request after 2 s even while it is merely queued at the shard, and its retry
   adds to that queue.
