@@ -109,10 +109,10 @@ Write-back has [its own entry](write_back.md).
 Not timed alone: hashes in the cache's table, so that a rehash reads no entry (0.9% before), and reusing the cache memory of
 removed ranges. With everything, three alternating runs gave 1,860 to 2,080 µs per batch against 3,100 to 3,370.
 
-- **A follower's cache is a trade-off.** A new primary now starts with the hot documents and a sample of the rest, and reads
-  the others from disk. A full cache has no page faults, so a long-running member gains less than the benchmark shows.
-  `follower_cache_interval=1` restores the old behavior. Skipping only inserts would not have helped the main job, whose
-  updates would then grow the cache during the run (reasoned, not built).
+- **Wrong guess: a cold follower costs little.** I made 16 the default. On separate machines, successors with cold caches made
+  failovers under load much longer, so `follower_cache_interval` is 1 again, and the two rows about followers apply only with 16.
+  The figure for all changes together includes it too. A full cache has no page faults, so a long-running member gains less from
+  it than the benchmark shows.
 - **The AVX2 function made all later SSE code three times as slow**, because g++ 12 emitted no `vzeroupper`. The alternating
   microbenchmark showed it: the old variant took 200 ns in the first round and 630 ns in the others.
 - **Wrong guess: huge pages make growth cheaper.** Small pages faulted at 0.6 to 0.7 ns per byte here, presumably because the
@@ -124,6 +124,18 @@ A primary copies a document five times between its socket and its log (input buf
 twice more for each follower (record, frame). A follower copies it five times (input buffer, reply, entry, log buffer,
 value). A write-back adds two copies. All copies together are 8% of the workload and none is above 1.1%, so I removed none.
 The kernel's 30% and the page faults of the primary's cache remain.
+
+With an interval of 16, on an idle host and against MongoDB in the same three rounds (commit 9d1e03e, µs per request):
+
+| Workload | Waybill | MongoDB | Ratio | Earlier ratio |
+|---|---|---|---|---|
+| `batched_inserts` | 1,380 (1,320-1,660) | 14,200 (13,500-15,100) | 10.2 | 5.6 |
+| `batched_deletes` | 875 (762-965) | 15,200 (13,500-15,300) | 17.3 | 16.0 |
+| `large_documents` | 142 (135-157) | 1,420 (1,150-1,490) | 10.0 | 11.1 |
+
+Twenty times would be 24 µs per insert. By the profile, the kernel takes about 14 µs of the 46, and one new cached copy up to 10
+in page faults, so that goal is about the floor of this design on this host. `large_documents` is half kernel time, and its user
+time is mostly copies on the read path.
 
 The documented overhead of 10% plus 30 MiB did not hold for small caches. With 256 MiB, peak resident memory was 344 to 360 MiB
 before and after these changes, of which the binary is 18. With 342 MiB, `large_data.js` on one shard reached 385 to 409 MiB

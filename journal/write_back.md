@@ -23,7 +23,7 @@ the absolute cost of an operation by up to a factor of two between runs, so shar
 - The price is a fifth more bytes on the disk per write (calculated, log included), and up to eight uncompressed files until a
   compaction.
 - Direct I/O leaves a file cold. So files go through the page cache if the engine served reads of a quarter of a batch's
-  size since the previous batch, or on a primary whose value cache has been full. At first I had only the first rule. A bulk
+  size since the previous batch, or on a member whose value cache has been full. At first I had only the first rule. A bulk
   load then left a primary cold although the page cache had room, and its read threads took 3.5% of the CPU in place of 0.1%.
 - Cold files made a filter's false positive a disk read, and the read threads took 1.4 to 2.6% in batched inserts.
   Write-back files now have 16 filter bits per key in place of 10.
@@ -69,6 +69,27 @@ entries. Now:
 | Reading for a compaction | Reads of 512 KiB without kernel readahead, which leave nothing in the page cache on Linux 6.14 or later |
 | Deleting | Truncation in steps of 4 MiB, at 512 MiB/s |
 | Compaction's speed | A pause of 16 ms per read while write-backs are paced, which falls to none at 14 sorted runs |
+
+## Ten times the data
+
+`benchmarks/large_data.js` at full size on an idle guest, three consecutive runs, as a share of the cached throughput:
+
+| Compaction | Runs | Worst write p99, ms |
+|---|---|---|
+| Unlimited | 69%, 68%, 31% (order not recorded) | 129 |
+| Bounded queue, a fixed pause of 4 ms (9d1e03e) | 36%, 75%, 75% | 35 |
+| **Paced by its backlog (8e213e7)** | 79%, 72%, 70% | 15 |
+
+The slow runs probably met a large merge on all nine members at once. That is not proven. The script did not record compaction then,
+the second row's guest also waited 149 s for its host's CPUs (the third row's 5 s), and the third row has warm followers and a
+stricter test for settled compaction. It now reports compaction's CPU time: 2.7, 6.2 and 15.5 s in the last three runs.
+
+## Stalls of the main job
+
+The main job at 70% load stalled for 150 to 220 ms in two of three runs, 55 to 70 s after the load. One run of 110 s at 75,000
+operations per second, which recorded files and discards, did not reproduce it: its longest request took 17 ms. No compaction ran
+in it. From 53 s on, the logs reached their window and deleted segments, with up to 100 discards per second. A slow discard is
+my guess; a larger `log_window_bytes` or a mount without `discard` would test it.
 
 ## What failed, and what is left
 
