@@ -77,6 +77,12 @@ The first prefetching attempt had failed because it overlapped only one miss of 
 until the end of the turn, which bypassed a connection's limit on unsent replies. Now `rpc::Server` parses up to 32 requests and
 previews their keys before it starts the first, and discards the ones that the limit stops.
 
+## Short runs flatter the write path
+
+Once write-backs were uncompressed, a run of under a minute contained no compaction. Runs of 8 s cost 33.9 and 36.1 µs on a guest
+where runs of 180 s cost 37.0 to 40.5, so the manual's headline now uses 180 s. Likewise, the latency targets at 70% load held in two
+of three runs of 5 s, and in none of three runs of 25 s.
+
 ## Why not 40 times MongoDB
 
 Of 35 µs in the loops and log threads, 20 are in the kernel: 12 in the routers' receives and sends, and 8 in the members' messages,
