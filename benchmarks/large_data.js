@@ -4,7 +4,6 @@
 // Usage: benchmarks/large_data.js [--system waybill|mongodb] [--documents 500000] [--rounds 3]
 //          [--warmup 30] [--duration 30] [--cases cached,large] [--server-cpus LIST]
 //          [--generator-cpus LIST]
-import { readFileSync, readdirSync } from 'node:fs';
 import { readdir } from 'node:fs/promises';
 import path from 'node:path';
 import { setTimeout as sleep } from 'node:timers/promises';
@@ -14,6 +13,7 @@ import {
   FigureTable,
   clusterFlags,
   getReport,
+  readCompactionCpuMs,
   readCpuMs,
   readResidentBytes,
   startLoad,
@@ -51,20 +51,6 @@ async function waitUntilIdle(pids) {
     await sleep(intervalMs);
     cores = (readCpuMs(pids) - startCpuMs) / intervalMs;
   }
-}
-
-/**
- * Returns the CPU time of the RocksDB compaction threads of `pids`.
- * @param {number[]} pids
- */
-function readCompactionCpuMs(pids) {
-  const threads = pids.flatMap((pid) =>
-    readdirSync(`/proc/${pid}/task`).map((threadId) => `/proc/${pid}/task/${threadId}`),
-  );
-  return threads
-    .filter((thread) => readFileSync(`${thread}/comm`, 'utf8').startsWith('rocksdb:low'))
-    .map((thread) => parseInt(readFileSync(`${thread}/schedstat`, 'utf8')) / 1e6)
-    .reduce((sum, cpuMs) => sum + cpuMs, 0);
 }
 
 /**

@@ -1,5 +1,5 @@
 // Shared by the benchmarks that measure one cluster under checked load.
-import { readFileSync } from 'node:fs';
+import { readFileSync, readdirSync } from 'node:fs';
 import { startBench } from '../tests/harness/bench.js';
 import { startCluster } from '../tests/harness/cluster.js';
 import { MongodbCluster } from '../tests/harness/mongodb_cluster.js';
@@ -102,6 +102,34 @@ export function readCpuMs(pids) {
     return Number(fields[11]) + Number(fields[12]);
   });
   return ticks.reduce((sum, count) => sum + count) * msPerClockTick;
+}
+
+/**
+ * Returns the name and the CPU time of each thread of `pids`, which is precise to a microsecond.
+ * @param {number[]} pids
+ */
+export function readThreads(pids) {
+  const paths = pids.flatMap((pid) =>
+    readdirSync(`/proc/${pid}/task`).map((thread) => `/proc/${pid}/task/${thread}`),
+  );
+  return paths.flatMap((threadPath) => {
+    try {
+      const cpuMs = parseInt(readFileSync(`${threadPath}/schedstat`, 'utf8')) / 1e6;
+      return [{ path: threadPath, cpuMs, name: readFileSync(`${threadPath}/comm`, 'utf8').trim() }];
+    } catch {
+      // The thread has ended.
+      return [];
+    }
+  });
+}
+
+/**
+ * Returns the CPU time of the RocksDB compaction threads of `pids`.
+ * @param {number[]} pids
+ */
+export function readCompactionCpuMs(pids) {
+  const threads = readThreads(pids).filter(({ name }) => name.startsWith('rocksdb:low'));
+  return threads.reduce((sum, { cpuMs }) => sum + cpuMs, 0);
 }
 
 /**

@@ -4,14 +4,13 @@
 // Usage: benchmarks/queries.js [--sizes 20000,200000] [--rounds 3] [--seconds 2]
 //                              [--systems waybill,mongodb] [--server-cpus LIST]
 import assert from 'node:assert/strict';
-import { readdirSync, readFileSync } from 'node:fs';
 import { setTimeout as sleep } from 'node:timers/promises';
 import { parseArgs } from 'node:util';
 import { Cluster } from '../tests/harness/cluster.js';
 import { MongodbCluster } from '../tests/harness/mongodb_cluster.js';
 import { waitUntil } from '../tests/harness/process.js';
 import { createShardedCollection } from '../tests/harness/sharding.js';
-import { readCpuMs } from './measurement.js';
+import { readCompactionCpuMs, readCpuMs, readThreads } from './measurement.js';
 import { formatRange, getMedian } from './results.js';
 
 /** @typedef {import('mongodb').Collection<any>} Collection */
@@ -108,35 +107,6 @@ const queries = {
     );
   },
 };
-
-/**
- * Returns the name and the CPU time of each thread of `pids`, which is precise to a microsecond.
- * @param {number[]} pids
- */
-function readThreads(pids) {
-  const paths = pids.flatMap((pid) =>
-    readdirSync(`/proc/${pid}/task`).map((thread) => `/proc/${pid}/task/${thread}`),
-  );
-  return paths.flatMap((path) => {
-    try {
-      const cpuMs = parseInt(readFileSync(`${path}/schedstat`, 'utf8')) / 1e6;
-      return [{ path, cpuMs, name: readFileSync(`${path}/comm`, 'utf8').trim() }];
-    } catch {
-      // The thread has ended.
-      return [];
-    }
-  });
-}
-
-/**
- * Returns the CPU time of Waybill's compactions. They rewrite imported documents during whichever
- * job adds the table file that triggers them, so they are all charged to the import.
- * @param {number[]} pids
- */
-function readCompactionCpuMs(pids) {
-  const threads = readThreads(pids).filter(({ name }) => name === 'rocksdb:low');
-  return threads.reduce((sum, { cpuMs }) => sum + cpuMs, 0);
-}
 
 /**
  * Returns functions that measure the CPU time of `pids` during a job, less their idle usage.
@@ -301,6 +271,8 @@ async function* measureJobs(cluster, size) {
   await writeTables();
   const runScan = () => queries['Scan that selects 0.1%'](collection, size, 0);
   yield ['Scan, first after a write-back of 2%', await meter.measureShortJob(runScan)];
+  // Compactions rewrite imported documents during whichever job adds the table file that triggers
+  // them, so they are all charged to the import.
   yield ['Import', importCpuMs + readCompactionCpuMs(pids)];
   await client.close();
   yield* measureColdScans(cluster, size);
