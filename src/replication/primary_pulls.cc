@@ -117,7 +117,7 @@ Task<std::vector<EntryPointer>> Primary::read_next_entries(FollowerProgress& fol
   if (entries.ok()) co_return *std::move(entries);
   if (is_active_ && entries.error().code != ErrorCode::log_trimmed) {
     // The next start discards the damaged part of the log.
-    state_.runtime.stop_on_fatal_error("cannot read the log: " + entries.error().message);
+    state_.runtime.stop_on_fatal_error("cannot read the log: " + entries.error().to_string());
   }
   co_return std::vector<EntryPointer>();
 }

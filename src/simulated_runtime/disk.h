@@ -40,6 +40,10 @@ struct Inode {
 // The visible content of a directory tree by relative path. Directories have no value.
 using DiskImage = std::map<std::string, std::optional<std::string>>;
 
+// The messages of the errors that DiskFaults causes.
+inline constexpr std::string_view full_disk_message = "the simulated disk is full";
+inline constexpr std::string_view sync_failure_message = "simulated sync failure";
+
 struct DiskFaults {
   // Writes that extend a file fail with out_of_disk_space.
   bool is_full = false;

@@ -19,7 +19,7 @@ class SimulatedFileSystem::OpenFile final : public File {
     RETURN_IF_ERROR(begin_modification());
     if (get_faults().is_full && !inode_->is_memory_backed &&
         offset + bytes.size() > inode_->content.size()) {
-      return make_error(ErrorCode::out_of_disk_space, "the simulated disk is full");
+      return make_error(ErrorCode::out_of_disk_space, "{}", full_disk_message);
     }
     inode_->apply_change({offset, std::string(bytes)});
     return mode_ == OpenMode::direct_synchronous ? sync() : Status{};
@@ -30,7 +30,7 @@ class SimulatedFileSystem::OpenFile final : public File {
     RETURN_IF_ERROR(owner_.begin_modification());
     if (get_faults().sync_failure_count > 0) {
       --get_faults().sync_failure_count;
-      return make_error(ErrorCode::io_error, "simulated sync failure");
+      return make_error(ErrorCode::io_error, "{}", sync_failure_message);
     }
     inode_->sync_content();
     return {};

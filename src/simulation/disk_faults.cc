@@ -2,6 +2,15 @@
 
 namespace waybill::simulation {
 
+bool is_caused_by_disk_fault(std::string_view reason, bool was_corrupted) {
+  const auto mentions = [reason](std::string_view text) {
+    return reason.find(text) != std::string_view::npos;
+  };
+  return mentions(simulated_runtime::full_disk_message) ||
+         mentions(simulated_runtime::sync_failure_message) ||
+         (was_corrupted && mentions(get_code_name(ErrorCode::corruption)));
+}
+
 Task<> FaultInjector::crash_in_disk_operation(Process& target) {
   const int max_operation_count = random_.choose_value({3, 30});
   target.get_host().disk.get_faults().operations_until_crash =
@@ -16,14 +25,12 @@ Task<> FaultInjector::slow_down_disk(Process& target) {
 }
 
 Task<> FaultInjector::fill_disk(Process& target) {
-  nodes_with_disk_errors_.insert(target.get_name());
   target.get_host().disk.get_faults().is_full = true;
   co_await wait_for_fault_duration();
   target.get_host().disk.get_faults().is_full = false;
 }
 
 Task<> FaultInjector::fail_sync(Process& target) {
-  nodes_with_disk_errors_.insert(target.get_name());
   ++target.get_host().disk.get_faults().sync_failure_count;
   co_return;
 }
@@ -58,7 +65,7 @@ Task<> FaultInjector::restore_old_directory(Process& target, std::string directo
 
 Task<> FaultInjector::corrupt_disk(Process& target) {
   if (!begin_disk_damage(target)) co_return;
-  nodes_with_disk_errors_.insert(target.get_name());
+  corrupted_nodes_.insert(target.get_name());
   // Each file with the length of its content before any zero padding.
   std::vector<std::pair<std::string, std::size_t>> files;
   for (const auto& [path, content] : target.capture_disk()) {

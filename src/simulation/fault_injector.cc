@@ -132,7 +132,7 @@ Task<> FaultInjector::supervise_processes() {
 void FaultInjector::supervise_process(Process& process) {
   if (!process.has_stopped()) return;
   const std::optional<std::string>& reason = process.get_fatal_error();
-  if (reason && !nodes_with_disk_errors_.contains(process.get_name())) {
+  if (reason && !is_caused_by_disk_fault(*reason, corrupted_nodes_.contains(process.get_name()))) {
     recorder_.add_violation("fatal_error",
                             fmt::format("{} stopped: {}", process.get_name(), *reason));
     process.retire();

@@ -9,6 +9,10 @@
 
 namespace waybill::simulation {
 
+// True if the fatal error `reason` reports an injected disk error or, on a node whose disk
+// `was_corrupted`, a failed integrity check.
+bool is_caused_by_disk_fault(std::string_view reason, bool was_corrupted);
+
 // Injects overlapping faults at random times, or when a random kind of message is sent, and
 // restarts the nodes that stop by themselves.
 //
@@ -90,8 +94,8 @@ class FaultInjector {
   Parameters parameters_;
   WeightedChoice<Fault> faults_;
   std::map<std::string, Process*> damaged_member_by_set_;
-  // The nodes that have a reason to stop with a fatal error.
-  std::set<std::string> nodes_with_disk_errors_;
+  // The nodes on whose disk a byte was inverted.
+  std::set<std::string> corrupted_nodes_;
   TaskGroup fault_tasks_;
   TaskGroup supervisor_;
 };

@@ -4,6 +4,8 @@
 
 #include <array>
 
+#include "simulation/fault_injector.h"
+
 namespace waybill::simulation {
 namespace {
 
@@ -14,6 +16,14 @@ TEST(Simulation, SeedDeterminesTrace) {
   EXPECT_GT(
       std::ranges::count(report.history, checker::Outcome::completed, &checker::Operation::outcome),
       0);
+}
+
+TEST(Simulation, DiskFaultExcusesOnlyTheErrorsThatItCauses) {
+  const std::string corruption = make_error(ErrorCode::corruption, "checksum mismatch").to_string();
+  EXPECT_TRUE(is_caused_by_disk_fault("cannot write the log: simulated sync failure", false));
+  EXPECT_TRUE(is_caused_by_disk_fault("storage failed: " + corruption, true));
+  EXPECT_FALSE(is_caused_by_disk_fault("storage failed: " + corruption, false));
+  EXPECT_FALSE(is_caused_by_disk_fault("the log of primary a lacks the committed entry 7", true));
 }
 
 class SimulationSeed : public testing::TestWithParam<std::uint64_t> {};

@@ -39,7 +39,7 @@ SocketStream::SocketStream(const SocketEnvironment& environment, std::string pee
       peer_address_(std::move(peer_address)),
       has_priority_(channel == Channel::internal),
       setup_tasks_(environment.runtime) {
-  setup_tasks_.spawn_inline(run_connect(tls_context));
+  setup_tasks_.spawn_inline(run_connect(channel, tls_context));
 }
 
 SocketStream::~SocketStream() {
@@ -47,12 +47,12 @@ SocketStream::~SocketStream() {
   detach_socket();
 }
 
-Task<> SocketStream::run_connect(const TlsContext* tls_context) {
-  Status status = co_await start_connect(tls_context);
+Task<> SocketStream::run_connect(Channel channel, const TlsContext* tls_context) {
+  Status status = co_await start_connect(channel, tls_context);
   if (!status.ok()) fail_stream(std::move(status).error());
 }
 
-Task<Status> SocketStream::start_connect(const TlsContext* tls_context) {
+Task<Status> SocketStream::start_connect(Channel channel, const TlsContext* tls_context) {
   CO_ASSIGN_OR_RETURN(const HostAndPort target, parse_address(peer_address_));
   Result<SocketAddress> address = resolve_address(target, true);
   if (!address.ok()) {
@@ -71,7 +71,7 @@ Task<Status> SocketStream::start_connect(const TlsContext* tls_context) {
   attach_socket(std::move(socket), EPOLLOUT);
   // Unlike internal RPC, a client sends nothing while it awaits a reply, so only a probe shows that
   // the server has rebooted.
-  if (!has_priority_)
+  if (channel != Channel::internal)
     set_option(socket_.get(), IPPROTO_TCP, TCP_KEEPIDLE, client_keep_alive_seconds);
   if (tls_context != nullptr) tls_ = tls_context->make_client_session(socket_.get(), target.host);
   co_return {};

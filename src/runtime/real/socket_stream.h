@@ -42,8 +42,8 @@ class SocketStream final : Pollable, public Stream {
   void handle_events(std::uint32_t events) override;
   void handle_end_of_turn() override;
 
-  Task<> run_connect(const TlsContext* tls_context);
-  Task<Status> start_connect(const TlsContext* tls_context);
+  Task<> run_connect(Channel channel, const TlsContext* tls_context);
+  Task<Status> start_connect(Channel channel, const TlsContext* tls_context);
   Task<> enforce_handshake_timeout();
   void attach_socket(FileDescriptor socket, std::uint32_t events);
   void detach_socket();
