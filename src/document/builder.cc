@@ -7,6 +7,12 @@
 #include "base/check.h"
 
 namespace waybill::document {
+namespace {
+
+// Spare bytes are zeroed, so there are few. std::string grows its capacity geometrically.
+constexpr std::size_t spare_bytes = 120;
+
+}  // namespace
 
 Builder::Builder(std::string buffer, BsonType type)
     : buffer_(std::move(buffer)), size_(buffer_.size()) {
@@ -15,12 +21,18 @@ Builder::Builder(std::string buffer, BsonType type)
 }
 
 void Builder::grow_buffer(std::size_t byte_count) {
-  // The spare bytes are zeroed, so their number is kept proportional to this document's size and
-  // not to that of the bytes before it. std::string itself grows its capacity geometrically.
-  constexpr std::size_t min_spare_bytes = 120;
-  const std::size_t document_size =
-      open_containers_.empty() ? 0 : size_ - open_containers_.front().length_offset;
-  buffer_.resize(size_ + byte_count + std::max(min_spare_bytes, document_size / 4));
+  const std::size_t required_bytes = size_ + byte_count;
+  const bool fits = required_bytes <= buffer_.capacity();
+  buffer_.resize(fits ? std::min(required_bytes + 2 * spare_bytes, buffer_.capacity())
+                      : required_bytes + spare_bytes);
+}
+
+// Unlike grow_buffer and a copy, this writes each byte once.
+void Builder::append_beyond_buffer(std::string_view bytes) {
+  buffer_.resize(size_);
+  size_ += bytes.size();
+  if (size_ > buffer_.capacity()) buffer_.reserve(size_ + spare_bytes);
+  buffer_.append(bytes);
 }
 
 void Builder::open_container(BsonType type) {
@@ -41,8 +53,8 @@ char* Builder::append_header(std::string_view name, BsonType type, std::size_t p
 
 Builder& Builder::append_value(std::string_view name, ValueView value) {
   if (value.is_missing()) return *this;
-  const std::string_view payload = value.payload();
-  payload.copy(append_header(name, value.type(), payload.size()), payload.size());
+  append_header(name, value.type(), 0);
+  append_bytes(value.payload());
   return *this;
 }
 

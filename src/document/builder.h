@@ -32,7 +32,7 @@ class Builder {
   Builder& append_fields(DocumentView document);
   // Copies encoded elements unchanged. Not for arrays.
   Builder& append_element_bytes(std::string_view elements) {
-    elements.copy(extend_buffer(elements.size()), elements.size());
+    append_bytes(elements);
     return *this;
   }
 
@@ -78,7 +78,7 @@ class Builder {
   // Returns the number of bytes in the buffer, including those that preceded the document.
   std::size_t size() const { return size_; }
   void reserve(std::size_t byte_count) {
-    if (byte_count > buffer_.size()) buffer_.resize(byte_count);
+    if (byte_count > buffer_.capacity()) buffer_.reserve(byte_count);
   }
   // Terminates the document and returns the buffer. Requires that no nested value is open.
   std::string finish();
@@ -104,9 +104,15 @@ class Builder {
     return buffer_.data() + size_ - byte_count;
   }
   void grow_buffer(std::size_t byte_count);
+  void append_bytes(std::string_view bytes) {
+    if (size_ + bytes.size() > buffer_.size()) return append_beyond_buffer(bytes);
+    bytes.copy(buffer_.data() + size_, bytes.size());
+    size_ += bytes.size();
+  }
+  void append_beyond_buffer(std::string_view bytes);
   void open_container(BsonType type);
 
-  // Only the first size_ bytes are written; the string is resized in large steps.
+  // Only the first size_ bytes are written; the string is resized in steps.
   std::string buffer_;
   std::size_t size_;
   absl::InlinedVector<OpenContainer, 6> open_containers_;

@@ -137,9 +137,14 @@ Task<Result<ScanSnapshotReply>> serve_scan(Consensus& consensus,
   co_return reply;
 }
 
-Task<Result<PullReply>> serve_pull(Consensus& consensus, const PullRequest& request) {
+Task<Result<rpc::SharedReply<PullReply>>> serve_pull(Consensus& consensus,
+                                                     const PullRequest& request) {
   CO_ASSIGN_OR_RETURN(const auto primary, consensus.find_primary_of(Term{request.term()}));
-  co_return co_await primary->serve_pull(request);
+  rpc::SharedReply<PullReply> reply;
+  CO_ASSIGN_OR_RETURN(reply.message, co_await primary->serve_pull(request));
+  reply.share_field(PullReply::kRecordsFieldNumber,
+                    std::exchange(*reply.message.mutable_records(), {}));
+  co_return reply;
 }
 
 Task<Result<VoteReply>> serve_vote(Consensus& consensus, const VoteRequest& request) {
@@ -194,9 +199,9 @@ Task<Result<Empty>> serve_release(CheckpointServer& checkpoints, const Checkpoin
   co_return Empty();
 }
 
-template <typename Request, typename Reply, typename Target>
+template <typename Request, typename Reply, typename Target, typename HandlerReply>
 void bind_handler(rpc::Server& server, rpc::Method<Request, Reply> method, Target& target,
-                  Task<Result<Reply>> (*handler)(Target&, const Request&)) {
+                  Task<Result<HandlerReply>> (*handler)(Target&, const Request&)) {
   server.register_handler(
       method, [&target, handler](const Request& request) { return handler(target, request); });
 }

@@ -62,7 +62,7 @@ class Client::Connection final : StreamHandler {
 
   Status send_frame(FrameHeader header, const google::protobuf::MessageLite* body) {
     header.time = runtime_.get_hybrid_clock().get_time();
-    return append_frame(stream_->get_output_buffer(), header, body);
+    return write_frame(*stream_, header, body);
   }
 
   void send_ping() {
@@ -114,7 +114,10 @@ class Client::Connection final : StreamHandler {
         close_stream(parsed.error());
         return offset;
       }
-      if (!parsed->has_value()) return offset;
+      if (!parsed->has_value()) {
+        stream_->reserve_input(get_frame_size(data.substr(offset)));
+        return offset;
+      }
       const Frame& frame = **parsed;
       if (frame.header.kind == FrameKind::refusal) {
         fail_calls(parse_error_body(frame.body));

@@ -62,6 +62,31 @@ TEST_F(RpcTest, MatchesRepliesThatArriveOutOfOrder) {
   EXPECT_EQ(replies[2]->message(), "fast");
 }
 
+TEST_F(RpcTest, MergesSharedFieldsIntoTheReply) {
+  constexpr Method<ErrorBody, ErrorBody> shared_method{2};
+  const auto share_request = [](ErrorBody& request) -> Task<Result<SharedReply<ErrorBody>>> {
+    SharedReply<ErrorBody> reply;
+    reply.message.set_code(7);
+    reply.share_field(ErrorBody::kMessageFieldNumber, request.message());
+    reply.share_field(ErrorBody::kDetailFieldNumber, "detail");
+    co_return reply;
+  };
+  server.register_handler(shared_method,
+                          [&](ErrorBody&& request) { return share_request(request); });
+  // The last size exceeds what the kernel accepts in one call.
+  for (const std::size_t byte_count : {0UL, 100UL, 50 * kibibyte, 20 * mebibyte}) {
+    ErrorBody request;
+    for (std::size_t index = 0; index < byte_count; ++index) {
+      request.mutable_message()->push_back(static_cast<char>(index % 251));
+    }
+    const ErrorBody reply =
+        runtime.run_task(client.call(shared_method, peer, request, no_deadline)).value();
+    EXPECT_EQ(reply.code(), 7);
+    EXPECT_TRUE(reply.message() == request.message()) << byte_count;
+    EXPECT_EQ(reply.detail(), "detail");
+  }
+}
+
 TEST_F(RpcTest, PreviewsABatchButStartsOnlyWhatTheReplyBacklogAllows) {
   constexpr Method<ErrorBody, ErrorBody> large_reply_method{2};
   constexpr int call_count = 3;

@@ -4,11 +4,13 @@
 
 #include <cstdint>
 #include <optional>
+#include <span>
 #include <string>
 #include <string_view>
 
 #include "base/hybrid_clock.h"
 #include "base/result.h"
+#include "rpc/shared_reply.h"
 
 namespace waybill::rpc {
 
@@ -42,14 +44,18 @@ struct Frame {
   std::size_t get_size() const { return frame_header_bytes + body.size(); }
 };
 
+// Returns the size of the first frame of `data`, or that of its header if that is incomplete.
+std::size_t get_frame_size(std::string_view data);
+
 // Returns the first frame of `data`, or nullopt if it is incomplete.
 Result<std::optional<Frame>> parse_frame(std::string_view data, std::size_t body_limit_bytes);
 
-// Appends a frame; `body` may be null. Fails, appending nothing, past max_body_bytes.
-Status append_frame(std::string& output, const FrameHeader& header,
-                    const google::protobuf::MessageLite* body);
+// Writes a frame; `body` may be null. Fails, writing nothing, past max_body_bytes.
+Status write_frame(Stream& stream, const FrameHeader& header,
+                   const google::protobuf::MessageLite* body,
+                   std::span<const SharedField> shared_fields = {});
 
-void append_error_frame(std::string& output, const FrameHeader& header, const Error& error);
+void write_error_frame(Stream& stream, const FrameHeader& header, const Error& error);
 Error parse_error_body(std::string_view body);
 
 }  // namespace waybill::rpc

@@ -28,7 +28,7 @@ void run_case(std::string_view input) {
   hello.set_target_name("set");
   BufferedStream anonymous(runtime, network.connect("host:1", Channel::plain));
   BufferedStream accepted(runtime, network.connect("host:1", Channel::plain));
-  CHECK(append_frame(accepted.get_stream().get_output_buffer(), {FrameKind::hello}, &hello).ok());
+  CHECK(write_frame(accepted.get_stream(), {FrameKind::hello}, &hello).ok());
   anonymous.write(input);
   accepted.write(input);
 

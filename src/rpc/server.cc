@@ -62,12 +62,13 @@ class Server::Connection final : StreamHandler {
   }
 
   Status send_frame(FrameKind kind, std::uint64_t call_id,
-                    const google::protobuf::MessageLite* body) {
-    return append_frame(stream_->get_output_buffer(), make_header(kind, call_id), body);
+                    const google::protobuf::MessageLite* body,
+                    std::span<const SharedField> shared_fields = {}) {
+    return write_frame(*stream_, make_header(kind, call_id), body, shared_fields);
   }
 
   void send_error(FrameKind kind, std::uint64_t call_id, const Error& error) {
-    append_error_frame(stream_->get_output_buffer(), make_header(kind, call_id), error);
+    write_error_frame(*stream_, make_header(kind, call_id), error);
   }
 
  private:
@@ -133,7 +134,10 @@ class Server::Connection final : StreamHandler {
       FrameBatch batch;
       RETURN_IF_ERROR(prepare_batch(data.substr(offset),
                                     std::min(remaining_frame_count, max_batch_frames), batch));
-      if (batch.empty()) return offset;
+      if (batch.empty()) {
+        stream_->reserve_input(get_frame_size(data.substr(offset)));
+        return offset;
+      }
       for (PreparedFrame& prepared : batch) {
         if (stream_->get_unsent_bytes() > max_unsent_bytes) {
           stream_->pause_reading();
@@ -222,10 +226,12 @@ Task<> Server::refuse_request(Caller caller, Error error) {
   co_return;
 }
 
-void Server::send_reply(Caller caller, const google::protobuf::MessageLite& reply) {
+void Server::send_reply(Caller caller, const google::protobuf::MessageLite& reply,
+                        std::span<const SharedField> shared_fields) {
   const auto found = connections_.find(caller.connection_id);
   if (found == connections_.end()) return;
-  Status status = found->second->send_frame(FrameKind::reply, caller.call_id, &reply);
+  Status status =
+      found->second->send_frame(FrameKind::reply, caller.call_id, &reply, shared_fields);
   if (status.ok()) return;
   status.error().outcome_unknown = true;
   send_error(caller, status.error());

@@ -5,12 +5,14 @@
 #include <functional>
 #include <map>
 #include <memory>
+#include <span>
 #include <string>
 #include <string_view>
 #include <type_traits>
 
 #include "base/result.h"
 #include "rpc/method.h"
+#include "rpc/shared_reply.h"
 #include "runtime/network.h"
 #include "runtime/task_group.h"
 
@@ -28,6 +30,7 @@ class Server {
 
   // `handler` is callable as Task<Result<Reply>>(Request&&), usually a plain lambda that returns a
   // member coroutine's task. The request outlives that task, which may take it by reference.
+  // It may return a SharedReply<Reply> in place of the Reply.
   //
   // `preview` sees each of the requests that arrived together before the first of them starts, so
   // that it can prefetch their data. It must have no other effect: it may see a request twice, or
@@ -67,18 +70,22 @@ class Server {
 
   template <typename Reply, typename Request, typename Handler>
   Task<> serve_request(const Handler& handler, Caller caller, std::unique_ptr<Request> request) {
-    const Result<Reply> reply = co_await handler(std::move(*request));
-    if (reply.ok()) {
-      send_reply(caller, *reply);
-    } else {
+    const auto reply = co_await handler(std::move(*request));
+    if (!reply.ok()) {
       send_error(caller, reply.error());
+    } else if constexpr (std::is_same_v<decltype(reply), const Result<Reply>>) {
+      send_reply(caller, *reply, {});
+    } else {
+      const SharedReply<Reply>& shared = *reply;
+      send_reply(caller, shared.message, shared.fields);
     }
   }
 
   void add_dispatcher(std::uint16_t method_id, Dispatcher dispatcher);
   Task<> prepare_request(Caller caller, std::uint16_t method_id, std::string_view body);
   Task<> refuse_request(Caller caller, Error error);
-  void send_reply(Caller caller, const google::protobuf::MessageLite& reply);
+  void send_reply(Caller caller, const google::protobuf::MessageLite& reply,
+                  std::span<const SharedField> shared_fields);
   void send_error(Caller caller, const Error& error);
 
   Runtime& runtime_;

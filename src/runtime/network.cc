@@ -1,8 +1,19 @@
 #include "runtime/network.h"
 
 #include <charconv>
+#include <cstring>
+#include <ranges>
+
+#include "base/bytes.h"
 
 namespace waybill {
+namespace {
+
+// A copy of fewer bytes costs less than a separate piece of output.
+constexpr std::size_t min_shared_output_bytes = 8 * kibibyte;
+constexpr std::size_t max_shared_output_count = 256;
+
+}  // namespace
 
 Stream::~Stream() {
   if (is_destroyed_ != nullptr) *is_destroyed_ = true;
@@ -12,28 +23,76 @@ void Stream::resume_reading() {
   if (std::exchange(is_paused_, false)) request_delivery();
 }
 
+void Stream::write_shared(const SharedBytes& bytes) {
+  if (bytes->size() < min_shared_output_bytes || shared_output_.size() == max_shared_output_count) {
+    return write(*bytes);
+  }
+  request_flush();
+  shared_output_.push_back({output_.size(), bytes});
+  shared_output_bytes_ += bytes->size();
+}
+
+std::vector<std::string_view> Stream::list_pending_output() const {
+  const std::string_view output = output_;
+  std::vector<std::string_view> pieces;
+  pieces.reserve(2 * shared_output_.size() + 1);
+  std::size_t start = 0;
+  for (const auto& [offset, bytes] : shared_output_) {
+    pieces.push_back(output.substr(start, offset - start));
+    pieces.emplace_back(*bytes);
+    start = offset;
+  }
+  pieces.push_back(output.substr(start));
+  return pieces;
+}
+
+void Stream::discard_pending_output() {
+  output_.clear();
+  shared_output_.clear();
+  shared_output_bytes_ = 0;
+}
+
+// Works backward, so that a backlog before the first shared string is not moved.
+void Stream::copy_shared_output() {
+  std::size_t end = output_.size();
+  output_.resize(get_pending_bytes());
+  for (const auto& [offset, bytes] : shared_output_ | std::views::reverse) {
+    char* position = output_.data() + offset;
+    std::memmove(position + shared_output_bytes_, position, end - offset);
+    shared_output_bytes_ -= bytes->size();
+    bytes->copy(position + shared_output_bytes_, bytes->size());
+    end = offset;
+  }
+  shared_output_.clear();
+}
+
 bool Stream::deliver_data(std::string_view data) {
   if (is_paused_) {
-    input_.append(data);
+    input_.append(data, reserved_input_bytes_);
     return true;
   }
   // The local buffer keeps `data` valid even if the handler destroys the stream.
-  std::string buffer = std::move(input_);
-  input_.clear();
+  InputBuffer buffer = std::move(input_);
   const bool is_buffered = !buffer.empty();
-  if (is_buffered) data = buffer.append(data);
+  if (is_buffered) {
+    buffer.append(data, reserved_input_bytes_);
+    data = buffer.get_bytes();
+  }
   if (data.empty()) return true;
 
+  reserved_input_bytes_ = 0;
   bool is_destroyed = false;
   is_destroyed_ = &is_destroyed;
   const std::size_t consumed_bytes = handler_->handle_data(data);
   if (is_destroyed) return false;
   is_destroyed_ = nullptr;
 
-  if (is_buffered && consumed_bytes == 0) {
+  if (consumed_bytes == data.size()) {
+    reserved_input_bytes_ = 0;
+  } else if (is_buffered && consumed_bytes == 0) {
     input_ = std::move(buffer);
   } else {
-    input_.assign(data.substr(consumed_bytes));
+    input_.append(data.substr(consumed_bytes), reserved_input_bytes_);
   }
   return true;
 }

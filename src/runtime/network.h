@@ -3,12 +3,17 @@
 #include <cstdint>
 #include <functional>
 #include <memory>
+#include <span>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "base/result.h"
+#include "runtime/input_buffer.h"
 
 namespace waybill {
+
+using SharedBytes = std::shared_ptr<const std::string>;
 
 // Callbacks of a Stream. They run on the loop thread, never inside a call to the Stream, and each
 // may destroy the Stream.
@@ -48,6 +53,12 @@ class Stream {
     if (output_.empty()) output_.shrink_to_fit();
   }
   void write(std::string_view bytes) { get_output_buffer().append(bytes); }
+  // Like write, but a large string is passed to the kernel without a copy.
+  void write_shared(const SharedBytes& bytes);
+
+  // For handle_data. If it leaves input unconsumed, that input and what follows it are
+  // received directly into one buffer, up to `byte_count` bytes in all.
+  void reserve_input(std::size_t byte_count) { reserved_input_bytes_ = byte_count; }
 
   // While paused, handle_data is not called. Resuming passes the unconsumed input again. Neither
   // makes a system call unless input arrives during the pause.
@@ -71,14 +82,41 @@ class Stream {
   void deliver_close(const Error& error) { handler_->handle_close(error); }
   void deliver_drain() { handler_->handle_drain(); }
 
-  std::string& get_pending_output() { return output_; }
-  const std::string& get_pending_output() const { return output_; }
+  // Returns where to receive the rest of the input that reserve_input announced, if any.
+  std::span<char> get_reserved_input() { return input_.get_space(reserved_input_bytes_); }
+  // Like deliver_data, for the first `byte_count` bytes of get_reserved_input().
+  bool deliver_reserved_input(std::size_t byte_count) {
+    input_.commit_space(byte_count);
+    return deliver_data({});
+  }
+
+  // Copies the shared strings into the output buffer, and returns that buffer.
+  std::string& get_pending_output() {
+    if (has_shared_output()) copy_shared_output();
+    return output_;
+  }
+  std::size_t get_pending_bytes() const { return output_.size() + shared_output_bytes_; }
+  bool has_shared_output() const { return !shared_output_.empty(); }
+  // Returns all pending output in order, as fewer than IOV_MAX pieces.
+  std::vector<std::string_view> list_pending_output() const;
+  void discard_pending_output();
   bool is_paused() const { return is_paused_; }
 
  private:
+  // Output that belongs before the byte at `offset` of output_.
+  struct SharedOutput {
+    std::size_t offset;
+    SharedBytes bytes;
+  };
+
+  void copy_shared_output();
+
   StreamHandler* handler_ = nullptr;
-  std::string input_;
+  InputBuffer input_;
+  std::size_t reserved_input_bytes_ = 0;
   std::string output_;
+  std::vector<SharedOutput> shared_output_;
+  std::size_t shared_output_bytes_ = 0;
   bool is_paused_ = false;
   bool* is_destroyed_ = nullptr;
 };

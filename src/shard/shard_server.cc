@@ -77,9 +77,9 @@ class ShardServer::Components final : StateMachine::Listener {
     co_return co_await handler(context_, request);
   }
 
-  template <typename Request, typename Reply>
+  template <typename Request, typename Reply, typename HandlerReply>
   void register_router_method(rpc::Server& server, rpc::Method<Request, Reply> method,
-                              std::string_view kind, Handler<Request, Reply> handler) {
+                              std::string_view kind, Handler<Request, HandlerReply> handler) {
     Counter& request_total = context_.runtime.get_metrics().get_counter(
         "waybill_shard_requests_total", "Requests from routers.", fmt::format("kind=\"{}\"", kind));
     const auto serve = [this, handler, &request_total](Request&& request) {

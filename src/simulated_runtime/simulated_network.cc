@@ -33,7 +33,7 @@ class SimulatedNetwork::SimulatedStream final : public Stream {
     network_.close_socket(get_id(), true);
   }
 
-  std::size_t get_unsent_bytes() const override { return get_pending_output().size(); }
+  std::size_t get_unsent_bytes() const override { return get_pending_bytes(); }
   const std::string& get_peer_address() const override {
     return connection_->ends[1 - end_index_].address;
   }

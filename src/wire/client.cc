@@ -40,7 +40,10 @@ std::size_t Client::handle_data(std::string_view data) {
 
 Result<std::size_t> Client::consume_reply(std::string_view data) {
   ASSIGN_OR_RETURN(const std::size_t frame_size, get_frame_size(data));
-  if (frame_size > data.size()) return std::size_t{0};
+  if (frame_size > data.size()) {
+    stream_->reserve_input(frame_size);
+    return std::size_t{0};
+  }
   ASSIGN_OR_RETURN(const Message message, parse_message(data.substr(0, frame_size)));
   if (!is_awaiting_reply_ || message.response_to != request_id_) {
     return make_error(ErrorCode::protocol_error, "unexpected reply from {} with responseTo={}",

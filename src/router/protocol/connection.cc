@@ -1,5 +1,6 @@
 #include "router/protocol/connection.h"
 
+#include <algorithm>
 #include <limits>
 
 #include "router/protocol/command_runner.h"
@@ -10,6 +11,8 @@ namespace {
 
 // Smaller buffers are not charged to the budget. Also the request limit without credentials.
 constexpr std::size_t small_buffer_bytes = 16 * kibibyte;
+// A declared size alone allocates nothing: a buffer is at most this many times the received bytes.
+constexpr std::size_t max_reservation_factor = 8;
 // How long a connection above the limit may take to send the request that is refused.
 constexpr Duration over_limit_timeout = 1s;
 
@@ -123,9 +126,12 @@ std::size_t Connection::handle_data(std::string_view data) {
       frame_.assign(data.data(), consumed_bytes);
       partial_request_time_.reset();
       state_.changed.notify_one();
-    } else if (!partial_request_time_) {
-      partial_request_time_ = services_.runtime.get_monotonic_time();
-      state_.changed.notify_one();
+    } else {
+      stream_->reserve_input(std::min(*frame_size, max_reservation_factor * data.size()));
+      if (!partial_request_time_) {
+        partial_request_time_ = services_.runtime.get_monotonic_time();
+        state_.changed.notify_one();
+      }
     }
     if (data.size() > small_buffer_bytes) services_.buffer_budget.set_charge(*this, data.size());
   }

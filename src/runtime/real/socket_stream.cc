@@ -134,7 +134,20 @@ Result<std::size_t> SocketStream::read_some(std::span<char> buffer) {
 
 Result<std::size_t> SocketStream::write_some(std::string_view bytes) {
   if (tls_) return tls_->write_some(bytes);
-  const ssize_t count = ::send(socket_.get(), bytes.data(), bytes.size(), MSG_NOSIGNAL);
+  return check_sent_count(::send(socket_.get(), bytes.data(), bytes.size(), MSG_NOSIGNAL));
+}
+
+Result<std::size_t> SocketStream::write_pieces(std::span<const std::string_view> pieces) {
+  std::vector<iovec> vectors;
+  vectors.reserve(pieces.size());
+  for (const std::string_view piece : pieces) {
+    vectors.push_back({const_cast<char*>(piece.data()), piece.size()});
+  }
+  const msghdr message{.msg_iov = vectors.data(), .msg_iovlen = vectors.size()};
+  return check_sent_count(::sendmsg(socket_.get(), &message, MSG_NOSIGNAL));
+}
+
+Result<std::size_t> SocketStream::check_sent_count(ssize_t count) const {
   if (count >= 0) return static_cast<std::size_t>(count);
   if (errno == EAGAIN) return std::size_t{0};
   return make_system_error("send to", peer_address_);
@@ -144,17 +157,29 @@ void SocketStream::receive_input() {
   const bool was_established = !tls_ || tls_->is_established();
   bool has_more = true;
   while (has_more) {
-    Result<std::size_t> count = read_some(environment_.read_buffer);
+    const std::span<char> reserved = get_reserved_input();
+    Result<std::size_t> count = read_some(reserved.empty() ? environment_.read_buffer : reserved);
     if (!count.ok()) return fail_stream(std::move(count).error());
     // The handshake may have held back output, or may itself wait to write.
     if (!was_established) request_flush();
     if (*count == 0) return;
     has_more = tls_ && tls_->has_buffered_input();
-    if (!deliver_data({environment_.read_buffer.data(), *count})) return;
+    const bool is_alive = reserved.empty() ? deliver_data({environment_.read_buffer.data(), *count})
+                                           : deliver_reserved_input(*count);
+    if (!is_alive) return;
+    // The end of a frame is no reason to leave the frames behind it to the next turn.
+    has_more = has_more || (*count == reserved.size() && !is_paused());
   }
 }
 
 Status SocketStream::send_output() {
+  if (has_shared_output() && sent_bytes_ == 0 && !tls_) {
+    ASSIGN_OR_RETURN(sent_bytes_, write_pieces(list_pending_output()));
+    if (sent_bytes_ == get_pending_bytes()) {
+      discard_pending_output();
+      sent_bytes_ = 0;
+    }
+  }
   std::string& output = get_pending_output();
   while (sent_bytes_ < output.size()) {
     ASSIGN_OR_RETURN(const std::size_t count,

@@ -30,9 +30,7 @@ class SocketStream final : Pollable, public Stream {
                const TlsContext* tls_context);
   ~SocketStream() override;
 
-  std::size_t get_unsent_bytes() const override {
-    return get_pending_output().size() - sent_bytes_;
-  }
+  std::size_t get_unsent_bytes() const override { return get_pending_bytes() - sent_bytes_; }
   const std::string& get_peer_address() const override { return peer_address_; }
   bool was_connected() const override { return was_connected_; }
 
@@ -54,6 +52,8 @@ class SocketStream final : Pollable, public Stream {
   // Each returns the number of bytes transferred, which is 0 if the call would block.
   Result<std::size_t> read_some(std::span<char> buffer);
   Result<std::size_t> write_some(std::string_view bytes);
+  Result<std::size_t> write_pieces(std::span<const std::string_view> pieces);
+  Result<std::size_t> check_sent_count(ssize_t count) const;
   void receive_input();
   Status send_output();
 

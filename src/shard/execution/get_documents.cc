@@ -10,6 +10,7 @@ namespace waybill::shard {
 namespace {
 
 using Documents = absl::InlinedVector<storage::Value, 4>;
+using Reply = rpc::SharedReply<messages::GetReply>;
 
 // Returns false if a key is not cached.
 bool read_cached(storage::Store& store, const Schema& schema, const KeyAccess& access,
@@ -31,7 +32,7 @@ std::vector<std::string> make_storage_keys(const Schema& schema, const KeyAccess
 }
 
 Status add_documents(ShardContext& context, const messages::GetRequest& request,
-                     const Documents& documents, messages::GetReply& reply) {
+                     Documents& documents, Reply& reply) {
   query::Matcher matcher;
   query::Projection projection;
   MonotonicTime end_time = no_deadline;
@@ -46,15 +47,19 @@ Status add_documents(ShardContext& context, const messages::GetRequest& request,
                                                             filter, query_context));
   }
   std::size_t reply_bytes = 0;
-  for (const storage::Value& document : documents) {
+  for (storage::Value& document : documents) {
     if (reply_bytes >= document::max_document_bytes) break;
-    std::string& answer = *reply.add_documents();
+    reply.fields.push_back({messages::GetReply::kDocumentsFieldNumber, nullptr});
+    rpc::SharedField& answer = reply.fields.back();
     if (!document) continue;
     ASSIGN_OR_RETURN(const bool is_match, matcher.matches(DocumentView(*document)));
-    if (is_match) {
-      ASSIGN_OR_RETURN(answer, projection.apply(DocumentView(*document)));
+    if (is_match && request.projection().empty()) {
+      answer.bytes = std::move(document);
+    } else if (is_match) {
+      ASSIGN_OR_RETURN(std::string projected, projection.apply(DocumentView(*document)));
+      answer.bytes = storage::make_value(std::move(projected));
     }
-    reply_bytes += answer.size();
+    reply_bytes += answer.get_size();
     if (end_time != no_deadline && context.runtime.get_monotonic_time() >= end_time) break;
   }
   return {};
@@ -62,8 +67,7 @@ Status add_documents(ShardContext& context, const messages::GetRequest& request,
 
 }  // namespace
 
-Task<Result<messages::GetReply>> get_documents(ShardContext& context,
-                                               const messages::GetRequest& request) {
+Task<Result<Reply>> get_documents(ShardContext& context, const messages::GetRequest& request) {
   const MonotonicTime deadline = context.admission.get_deadline(request.header());
   ReadAuthority authority(context.replica, request.options(), deadline);
   CO_RETURN_IF_ERROR(co_await authority.acquire());
@@ -86,8 +90,8 @@ Task<Result<messages::GetReply>> get_documents(ShardContext& context,
     context.statistics.record_operation(IncarnationId{request.header().incarnation()}, key);
   }
 
-  messages::GetReply reply;
-  reply.set_operation_time(to_underlying(context.replica.get_applied_time()));
+  Reply reply;
+  reply.message.set_operation_time(to_underlying(context.replica.get_applied_time()));
   CO_RETURN_IF_ERROR(co_await authority.confirm());
   CO_RETURN_IF_ERROR(add_documents(context, request, documents, reply));
   co_return reply;

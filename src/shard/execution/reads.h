@@ -3,14 +3,15 @@
 // The handlers of read requests. Their contracts are in messages/shard.proto.
 
 #include "messages/shard.pb.h"
+#include "rpc/shared_reply.h"
 #include "shard/shard_context.h"
 
 namespace waybill::shard {
 
-Task<Result<messages::GetReply>> get_documents(ShardContext& context,
-                                               const messages::GetRequest& request);
+Task<Result<rpc::SharedReply<messages::GetReply>>> get_documents(
+    ShardContext& context, const messages::GetRequest& request);
 
-Task<Result<messages::ScanReply>> scan_documents(ShardContext& context,
-                                                 const messages::ScanRequest& request);
+Task<Result<rpc::SharedReply<messages::ScanReply>>> scan_documents(
+    ShardContext& context, const messages::ScanRequest& request);
 
 }  // namespace waybill::shard

@@ -48,8 +48,8 @@ void describe_progress(const DocumentCursor& cursor, messages::ScanReply& reply)
 
 }  // namespace
 
-Task<Result<messages::ScanReply>> scan_documents(ShardContext& context,
-                                                 const messages::ScanRequest& request) {
+Task<Result<ScanOutput::Reply>> scan_documents(ShardContext& context,
+                                               const messages::ScanRequest& request) {
   const MonotonicTime deadline = context.admission.get_deadline(request.header());
   ReadAuthority authority(context.replica, request.options(), deadline);
   CO_RETURN_IF_ERROR(co_await authority.acquire());
@@ -82,9 +82,9 @@ Task<Result<messages::ScanReply>> scan_documents(ShardContext& context,
   if (!first_key.empty())
     context.statistics.record_operation(cursor.get_schema()->incarnation, first_key);
 
-  CO_ASSIGN_OR_RETURN(messages::ScanReply reply, output.take_reply());
-  describe_progress(cursor, reply);
-  reply.set_operation_time(to_underlying(operation_time));
+  CO_ASSIGN_OR_RETURN(ScanOutput::Reply reply, output.take_reply());
+  describe_progress(cursor, reply.message);
+  reply.message.set_operation_time(to_underlying(operation_time));
   co_return reply;
 }
 

@@ -60,9 +60,8 @@ Result<bool> ScanOutput::add_packed_match(std::string_view document) {
     ASSIGN_OR_RETURN(projected, projection_.apply(DocumentView(document)));
     document = projected;
   }
-  std::string& packed =
-      ++packed_count_ == 1 ? *reply_.add_documents() : *reply_.mutable_documents(0);
-  if (packed_count_ == min_reserving_count) {
+  std::string& packed = packed_documents_;
+  if (++packed_count_ == min_reserving_count) {
     const std::size_t expected_count = std::min(max_documents_, max_reserved_count);
     packed.reserve(std::min(expected_count * (document.size() + document.size() / 8), max_bytes_));
   }
@@ -98,7 +97,7 @@ void ScanOutput::add_row(std::string sort_key, std::string document) {
   if (!sort_.empty()) reply_.add_sort_keys(std::move(sort_key));
 }
 
-Result<messages::ScanReply> ScanOutput::take_reply() {
+Result<ScanOutput::Reply> ScanOutput::take_reply() {
   for (auto& [sort_key, document] : unsorted_rows_) add_row(sort_key, std::move(document));
   if (pipeline_) {
     std::vector<std::string> results;
@@ -106,7 +105,9 @@ Result<messages::ScanReply> ScanOutput::take_reply() {
     for (std::string& result : results) reply_.add_documents(std::move(result));
   }
   reply_.set_is_sorted(is_sorted_);
-  return std::move(reply_);
+  Reply reply{std::move(reply_)};
+  reply.share_field(messages::ScanReply::kDocumentsFieldNumber, std::move(packed_documents_));
+  return reply;
 }
 
 }  // namespace waybill::shard

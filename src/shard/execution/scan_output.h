@@ -9,6 +9,7 @@
 #include "query/pipeline.h"
 #include "query/projection.h"
 #include "query/sort.h"
+#include "rpc/shared_reply.h"
 #include "shard/options.h"
 
 namespace waybill::shard {
@@ -16,6 +17,8 @@ namespace waybill::shard {
 // Turns the matches of one batch into a ScanReply: projection, limit, sort or pipeline stages.
 class ScanOutput {
  public:
+  using Reply = rpc::SharedReply<messages::ScanReply>;
+
   // `request` must outlive the result. `is_sorted` tells whether matches arrive in sort order.
   static Result<ScanOutput> compile(const messages::ScanRequest& request,
                                     const query::QueryContext& context, const Options& options,
@@ -26,7 +29,7 @@ class ScanOutput {
   // Returns false once the batch is full.
   Result<bool> add_match(std::string_view document);
   // Ends the batch.
-  Result<messages::ScanReply> take_reply();
+  Result<Reply> take_reply();
 
  private:
   ScanOutput() = default;
@@ -47,6 +50,7 @@ class ScanOutput {
 
   std::size_t byte_count_ = 0;
   std::size_t packed_count_ = 0;
+  std::string packed_documents_;
   messages::ScanReply reply_;
   // Documents by sort key, if matches do not arrive in that order.
   std::multimap<std::string, std::string> unsorted_rows_;
