@@ -10,8 +10,6 @@ using rocksdb::Slice;
 // Index and filter blocks have priority, because the value cache holds the hot documents.
 constexpr double high_priority_share = 0.9;
 
-thread_local bool are_blocks_transient = false;
-
 // RocksDB 7.8 has no public wrapper class, so all but Insert only forward.
 class BlockCache final : public rocksdb::Cache {
  public:
@@ -26,7 +24,7 @@ class BlockCache final : public rocksdb::Cache {
                          Handle** handle, Priority priority) override {
     rocksdb::Status status = target_->Insert(key, value, charge, deleter, handle, priority);
     // An erased entry lives until its handle is released.
-    if (are_blocks_transient && priority != Priority::HIGH) target_->Erase(key);
+    if (TransientBlockScope::is_set() && priority != Priority::HIGH) target_->Erase(key);
     return status;
   }
 
@@ -63,11 +61,6 @@ class BlockCache final : public rocksdb::Cache {
 };
 
 }  // namespace
-
-TransientBlockScope::TransientBlockScope(bool is_enabled)
-    : was_enabled_(std::exchange(are_blocks_transient, is_enabled)) {}
-
-TransientBlockScope::~TransientBlockScope() { are_blocks_transient = was_enabled_; }
 
 std::shared_ptr<rocksdb::Cache> make_block_cache(std::uint64_t capacity_bytes) {
   return std::make_shared<BlockCache>(

@@ -36,6 +36,16 @@ class EngineSnapshot {
                              const Visitor& visitor) const = 0;
 };
 
+// They affect speed only.
+struct WriteHints {
+  // While this is set and true, the engine may write slowly, to leave CPU and disk to requests.
+  const std::atomic<bool>* is_paced = nullptr;
+  // True if batches arrive so fast that compactions and deletions must run at full speed.
+  bool is_bulk = false;
+  // True if the entries are likely to be read from the engine, even though little has been so far.
+  bool is_read_expected = false;
+};
+
 // One atomic write. The ranges are removed first.
 struct EngineBatch {
   struct Entry {
@@ -47,10 +57,7 @@ struct EngineBatch {
   std::vector<KeyRange> removed_ranges;
   // In ascending key order, without duplicates.
   std::vector<Entry> entries;
-  // While this is set and true, the engine may write slowly, to leave CPU and disk to requests.
-  const std::atomic<bool>* is_paced = nullptr;
-  // True if the entries are likely to be read from the engine, even though little has been so far.
-  bool is_read_expected = false;
+  WriteHints hints;
 };
 
 class Engine {

@@ -10,6 +10,7 @@
 
 #include <algorithm>
 #include <array>
+#include <limits>
 #include <optional>
 #include <thread>
 
@@ -38,15 +39,21 @@ constexpr std::size_t max_block_cached_scan_entries = 128;
 // A write waits for compaction above this many level 0 files, each of which every read consults.
 constexpr int max_level0_file_count = 16;
 constexpr int compaction_trigger_run_count = 8;
-// All members of a shard compact at the same time, so they start slowly, at about 30 MiB/s, and
+// All members of a shard compact at the same time, so they start slowly, at about 15 MiB/s, and
 // speed up with each sorted run beyond the trigger. See journal/write_back.md.
-constexpr std::array<Duration, 6> compaction_pauses = {16ms, 16ms, 12ms, 8ms, 4ms, 2ms};
+constexpr std::array<Duration, 6> compaction_pauses = {32ms, 32ms, 24ms, 12ms, 6ms, 2ms};
+// Limits a compaction that frees the space of removed ranges to about 100 MiB/s.
+constexpr Duration max_reclaiming_pause = 4ms;
 // New files go through the page cache if the engine has served this part of a batch's size since
 // the previous batch.
 constexpr std::uint64_t cached_file_read_divisor = 4;
 // Files are deleted in steps, because freeing a gibibyte at once can block a disk for 200 ms.
 constexpr std::int64_t deleted_bytes_per_second = 512 * mebibyte;
-constexpr std::uint64_t deletion_step_bytes = 4 * mebibyte;
+constexpr std::uint64_t deletion_step_bytes = mebibyte;
+// Of the speed at which a paced compaction reads, because its inputs must not accumulate.
+constexpr std::int64_t deletion_speed_factor = 2;
+// Deletion is not limited while obsolete files exceed both this size and twice the live files.
+constexpr std::uint64_t min_trash_limit_bytes = 2 * gibibyte;
 constexpr std::uint64_t min_block_cache_bytes = 512 * kibibyte;
 constexpr std::size_t block_bytes = 16 * kibibyte;
 
@@ -84,10 +91,11 @@ rocksdb::Options make_options(rocksdb::Env& environment,
   options.writable_file_max_buffer_size = burst_bytes;
   options.bytes_per_sync = burst_bytes;
   options.strict_bytes_per_sync = true;
-  // With a ratio of 1, no amount of obsolete files makes RocksDB delete them at once.
+  // RocksDB deletes files at once above a ratio of obsolete to live bytes, and does not count
+  // ingested files as live, so no finite ratio is safe.
   options.sst_file_manager.reset(rocksdb::NewSstFileManager(
       &environment, nullptr, "", deleted_bytes_per_second, /*delete_existing_trash=*/false, nullptr,
-      /*max_trash_db_ratio=*/1, deletion_step_bytes));
+      /*max_trash_db_ratio=*/std::numeric_limits<double>::infinity(), deletion_step_bytes));
   options.avoid_unnecessary_blocking_io = true;
   // A small footprint for hosts with many nodes.
   options.allow_fallocate = false;
@@ -204,16 +212,18 @@ class RocksDbEngine final : public Engine {
     const std::uint64_t min_bypassing_bytes =
         std::max(burst_bytes, read_bytes_.exchange(0) * cached_file_read_divisor);
     policy_.bypasses_page_cache =
-        !batch.is_read_expected && exceeds_size(batch, min_bypassing_bytes);
+        !batch.hints.is_read_expected && exceeds_size(batch, min_bypassing_bytes);
     RETURN_IF_ERROR(write_table_file(database_->GetOptions(), batch, path));
-    policy_.compaction_pause = choose_compaction_pause(batch);
+    set_background_speed(choose_compaction_pause(batch));
     wait_for_compaction();
     rocksdb::IngestExternalFileOptions options;
     options.move_files = true;
     options.write_global_seqno = false;
     RETURN_IF_ERROR(convert_status(database_->IngestExternalFile({path}, options)));
     reclaimer_->record_removals(batch.removed_ranges);
-    if (reclaimer_->is_running()) policy_.compaction_pause = Duration::zero();
+    if (reclaimer_->is_running()) {
+      set_background_speed(std::min(policy_.compaction_pause.load(), max_reclaiming_pause));
+    }
     resize_block_cache();
     return {};
   }
@@ -254,9 +264,24 @@ class RocksDbEngine final : public Engine {
     for (int level = 1; level < database_->NumberLevels(); ++level)
       run_count += int(count_files(level) > 0);
     const std::size_t backlog = std::max(run_count - compaction_trigger_run_count, 0);
-    const bool is_paced = batch.is_paced != nullptr && *batch.is_paced;
-    return is_paced && backlog < compaction_pauses.size() ? compaction_pauses[backlog]
-                                                          : Duration::zero();
+    return !batch.hints.is_bulk && backlog < compaction_pauses.size() ? compaction_pauses[backlog]
+                                                                      : Duration::zero();
+  }
+
+  void set_background_speed(Duration pause) {
+    policy_.compaction_pause = pause;
+    std::int64_t bytes_per_second = deleted_bytes_per_second;
+    if (pause > Duration::zero()) {
+      bytes_per_second = std::min<std::int64_t>(
+          bytes_per_second, deletion_speed_factor * std::int64_t{burst_bytes} * (1s / pause));
+    }
+    const auto file_manager = database_->GetDBOptions().sst_file_manager;
+    std::uint64_t live_bytes = 0;
+    database_->GetIntProperty(rocksdb::DB::Properties::kLiveSstFilesSize, &live_bytes);
+    const bool is_behind =
+        file_manager->GetTotalTrashSize() > std::max(2 * live_bytes, min_trash_limit_bytes);
+    // Zero deletes whole files at once.
+    file_manager->SetDeleteRateBytesPerSecond(is_behind ? 0 : bytes_per_second);
   }
 
   int count_files(int level) {

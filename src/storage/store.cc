@@ -17,9 +17,17 @@ constexpr std::uint64_t layers_per_limit = 2;
 constexpr std::uint64_t max_layer_bytes = 128 * mebibyte;
 // A layer that filled faster than this is written back at full speed.
 constexpr Duration min_paced_fill_duration = 2s;
+// A layer that filled faster than this is part of a bulk load.
+constexpr Duration max_bulk_fill_duration = 4s;
 
 std::uint64_t get_layer_limit_bytes(const Options& options) {
   return std::clamp<std::uint64_t>(options.cache_bytes / 8, 1, max_layer_bytes);
+}
+
+// Members apply the same entries, and evenly loaded shards similar ones. First layers of different
+// sizes keep their write-backs apart from then on. See journal/tail_latency.md.
+std::uint64_t choose_first_layer_bytes(Runtime& runtime, std::uint64_t limit_bytes) {
+  return limit_bytes - runtime.generate_random() % (limit_bytes - limit_bytes / 8);
 }
 
 std::uint64_t get_engine_cache_bytes(const Options& options) { return options.cache_bytes / 10; }
@@ -47,11 +55,9 @@ void prefetch_pages(const Layer& layer, std::span<const WriteBatch::Mutation> mu
 }
 
 Result<ScanCache::Version> write_layer(Engine& engine, ScanCache& scan_cache, const Layer& layer,
-                                       const AppliedPosition& position,
-                                       const std::atomic<bool>& is_paced, bool is_read_expected) {
+                                       const AppliedPosition& position, const WriteHints& hints) {
   EngineBatch batch = layer.to_engine_batch();
-  batch.is_paced = &is_paced;
-  batch.is_read_expected = is_read_expected;
+  batch.hints = hints;
   const std::string metadata = encode_metadata(position);
   batch.entries.insert(batch.entries.begin(), {{}, metadata});
   RETURN_IF_ERROR(engine.write(batch));
@@ -81,6 +87,7 @@ Store::Store(Runtime& runtime, DataDirectory directory, const Options& options)
       directory_(std::move(directory)),
       options_(options),
       layer_limit_bytes_(get_layer_limit_bytes(options)),
+      write_back_threshold_bytes_(choose_first_layer_bytes(runtime, layer_limit_bytes_)),
       scan_cache_(get_scan_cache_bytes(options), options),
       cache_(options.cache_bytes, options.tracked_range_removals),
       engine_mutex_(runtime),
@@ -173,12 +180,15 @@ Task<> Store::wait_for_capacity() {
   while (is_overloaded()) co_await layer_written_.wait();
 }
 
-Task<Status> Store::flush() {
+Task<Status> Store::flush(FlushSpeed speed) {
   const bool is_unchanged = state_.position_ == durable_position_ && state_.position_.index > 0 &&
                             state_.active_.get_byte_count() + state_.frozen_.get_byte_count() == 0;
   if (is_unchanged) co_return Status();
   const std::uint64_t flush_number = ++requested_flush_count_;
-  is_write_back_paced_ = false;
+  if (speed == FlushSpeed::full) {
+    full_speed_flush_number_ = flush_number;
+    is_write_back_paced_ = false;
+  }
   write_back_due_.notify_all();
   while (completed_flush_count_ < flush_number) co_await layer_written_.wait();
   co_return Status();
@@ -238,7 +248,7 @@ void Store::adopt_engine(OpenedEngine opened) {
 }
 
 bool Store::is_write_back_due() const {
-  return state_.active_.get_byte_count() >= layer_limit_bytes_ ||
+  return state_.active_.get_byte_count() >= write_back_threshold_bytes_ ||
          replay_bytes_ > options_.max_replay_bytes ||
          requested_flush_count_ > completed_flush_count_;
 }
@@ -257,21 +267,24 @@ Task<Status> Store::write_active_layer() {
   const Mutex::Lock lock = co_await engine_mutex_.lock();
   const std::uint64_t flush_number = requested_flush_count_;
   const AppliedPosition position = state_.position_;
+  const bool is_layer_full = state_.active_.get_byte_count() >= write_back_threshold_bytes_;
+  if (is_layer_full) write_back_threshold_bytes_ = layer_limit_bytes_;
   replay_bytes_ = 0;
   write_back_deadline_ = no_deadline;
   state_.frozen_ = state_.active_.take_content();
   const MonotonicTime now = runtime_.get_monotonic_time();
   const Duration fill_duration = now - std::exchange(last_write_back_time_, now);
-  is_write_back_paced_ =
-      flush_number == completed_flush_count_ && fill_duration >= min_paced_fill_duration;
+  is_write_back_paced_ = full_speed_flush_number_ <= completed_flush_count_ &&
+                         fill_duration >= min_paced_fill_duration;
 
-  const bool is_read_expected = !is_standby_ && cache_.has_evicted();
+  const WriteHints hints{.is_paced = &is_write_back_paced_,
+                         .is_bulk = is_layer_full && fill_duration < max_bulk_fill_duration,
+                         .is_read_expected = !is_standby_ && cache_.has_evicted()};
   Layer layer = state_.frozen_;
   std::shared_ptr<const EngineSnapshot> base;
   ScanCache::Version version{};
   CO_RETURN_IF_ERROR(co_await run_in_background(runtime_, Lane::storage, [&]() -> Status {
-    ASSIGN_OR_RETURN(version, write_layer(*engine_, scan_cache_, layer, position,
-                                          is_write_back_paced_, is_read_expected));
+    ASSIGN_OR_RETURN(version, write_layer(*engine_, scan_cache_, layer, position, hints));
     base = create_owning_snapshot(engine_);
     return {};
   }));

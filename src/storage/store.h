@@ -18,6 +18,13 @@
 
 namespace waybill::storage {
 
+enum class FlushSpeed : std::uint8_t {
+  full,
+  // As slow as any other write-back, so that it does not delay the log. For a caller on which no
+  // request waits.
+  paced,
+};
+
 // A member's applied state, for the loop thread: a write-back cache over an Engine.
 //
 // apply() changes memory only. Background jobs write the changes to the engine in atomic batches
@@ -50,7 +57,7 @@ class Store {
   bool is_overloaded() const;
   Task<> wait_for_capacity();
   // Makes everything applied before the call durable.
-  Task<Status> flush();
+  Task<Status> flush(FlushSpeed speed = FlushSpeed::full);
 
   // Returns the current value (null if the key is absent), or nullopt if that requires disk I/O.
   std::optional<Value> get_cached(std::string_view key);
@@ -114,6 +121,8 @@ class Store {
   DataDirectory directory_;
   Options options_;
   std::uint64_t layer_limit_bytes_;
+  // The size at which the active layer is written back.
+  std::uint64_t write_back_threshold_bytes_;
   std::shared_ptr<Engine> engine_;
   ScanCache scan_cache_;
   Snapshot state_;
@@ -134,6 +143,8 @@ class Store {
   std::atomic<bool> is_write_back_paced_ = false;
   std::uint64_t requested_flush_count_ = 0;
   std::uint64_t completed_flush_count_ = 0;
+  // The value of requested_flush_count_ after the last request with FlushSpeed::full.
+  std::uint64_t full_speed_flush_number_ = 0;
   bool was_reset_after_corruption_ = false;
   // Held while the engine is written or replaced.
   Mutex engine_mutex_;

@@ -397,8 +397,10 @@ TEST_F(RocksDbStoreTest, AStoppedEngineLeavesItsObsoleteFiles) {
   for (int count = 0; count < 8; ++count) {
     ASSERT_TRUE(engine->write({.entries = {{"key", value}}}).ok());
   }
-  // The eighth file starts a compaction, whose inputs are then deleted in steps.
-  for (int count = 0; count < 5000 && count_trash() == 0; ++count) std::this_thread::sleep_for(1ms);
+  // The eighth file starts a compaction, all of whose inputs are then deleted in steps.
+  for (int count = 0; count < 60'000 && count_trash() < 2; ++count)
+    std::this_thread::sleep_for(1ms);
+  ASSERT_GE(count_trash(), 2);
   engine->stop_background_work();
   const std::vector<std::string> names = list_files();
   std::this_thread::sleep_for(300ms);

@@ -23,7 +23,9 @@ constexpr std::size_t max_prefetched_bytes = 4 * kibibyte;
 constexpr std::size_t paced_write_bytes = 128 * kibibyte;
 constexpr Duration paced_write_interval = 1500us;
 
-bool is_paced(const EngineBatch& batch) { return batch.is_paced != nullptr && *batch.is_paced; }
+bool is_paced(const EngineBatch& batch) {
+  return batch.hints.is_paced != nullptr && *batch.hints.is_paced;
+}
 
 std::size_t get_entry_bytes(const EngineBatch::Entry& entry) {
   return entry.key.size() + (entry.value ? entry.value->size() : 0);

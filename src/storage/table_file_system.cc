@@ -17,9 +17,6 @@ using rocksdb::IOStatus;
 // RWF_DONTCACHE of Linux 6.14: the read leaves no new pages in the page cache.
 constexpr int uncached_read_flag = 0x80;
 
-thread_local bool is_nonblocking = false;
-thread_local bool is_direct = false;
-
 IOStatus make_would_block_status() {
   return rocksdb::status_to_io_status(rocksdb::Status::Incomplete());
 }
@@ -33,10 +30,13 @@ class TableFile final : public rocksdb::FSRandomAccessFile {
                 rocksdb::Slice* result, char* buffer,
                 rocksdb::IODebugContext* /*context*/) const override {
     *result = {};
+    const bool is_nonblocking = NonblockingReadScope::is_set();
+    bool is_direct = DirectReadScope::is_set();
     int flags = is_nonblocking ? RWF_NOWAIT : 0;
     // Only compactions have a priority. Their input files are deleted next.
     if (options.rate_limiter_priority != rocksdb::Env::IO_TOTAL) {
       flags = uncached_read_flag;
+      is_direct = policy_.bypasses_page_cache;
       if (size >= burst_bytes / 2) std::this_thread::sleep_for(policy_.compaction_pause.load());
     }
     std::size_t total =
@@ -60,7 +60,7 @@ class TableFile final : public rocksdb::FSRandomAccessFile {
 
   IOStatus Prefetch(std::uint64_t offset, std::size_t size, const rocksdb::IOOptions& /*options*/,
                     rocksdb::IODebugContext* /*context*/) override {
-    if (!is_nonblocking) readahead(file_.get(), off_t(offset), size);
+    if (!NonblockingReadScope::is_set()) readahead(file_.get(), off_t(offset), size);
     return IOStatus::OK();
   }
 
@@ -90,7 +90,7 @@ class TableFileSystem final : public rocksdb::FileSystemWrapper {
   IOStatus NewRandomAccessFile(const std::string& path, const rocksdb::FileOptions& /*options*/,
                                std::unique_ptr<rocksdb::FSRandomAccessFile>* result,
                                rocksdb::IODebugContext* /*context*/) override {
-    if (is_nonblocking) return make_would_block_status();
+    if (NonblockingReadScope::is_set()) return make_would_block_status();
     FileDescriptor file(open(path.c_str(), O_RDONLY | O_CLOEXEC));
     if (!file.is_open()) {
       const Error error = make_system_error("open", path);
@@ -144,16 +144,6 @@ class TableFileSystem final : public rocksdb::FileSystemWrapper {
 };
 
 }  // namespace
-
-NonblockingReadScope::NonblockingReadScope(bool is_enabled)
-    : was_enabled_(std::exchange(is_nonblocking, is_enabled)) {}
-
-NonblockingReadScope::~NonblockingReadScope() { is_nonblocking = was_enabled_; }
-
-DirectReadScope::DirectReadScope(bool is_enabled)
-    : was_enabled_(std::exchange(is_direct, is_enabled)) {}
-
-DirectReadScope::~DirectReadScope() { is_direct = was_enabled_; }
 
 std::shared_ptr<rocksdb::FileSystem> make_table_file_system(TablePolicy& policy) {
   return std::make_shared<TableFileSystem>(policy);

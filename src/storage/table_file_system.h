@@ -9,6 +9,7 @@
 
 #include "base/bytes.h"
 #include "base/time.h"
+#include "storage/scoped_flag.h"
 
 // How RocksDB's table files use the disk, which they share with the log. See journal/write_back.md.
 namespace waybill::storage {
@@ -20,7 +21,7 @@ inline constexpr std::string_view batch_file_name = "batch.tmp";
 
 // Any thread may change these.
 struct TablePolicy {
-  // New table files are written with direct I/O, if the file system has it.
+  // Write-backs and compactions use direct I/O, if the file system has it.
   std::atomic<bool> bypasses_page_cache = false;
   // After each burst that a compaction reads.
   std::atomic<Duration> compaction_pause{};
@@ -32,32 +33,14 @@ struct TablePolicy {
   bool is_deletion_stopped = false;
 };
 
-// While one lives, the calling thread's table file reads fail with Status::Incomplete unless the
-// page cache holds their bytes. That saves the two thread wake-ups of a background read, which
+// While this flag is set, the calling thread's table file reads fail with Status::Incomplete unless
+// the page cache holds their bytes. That saves the two thread wake-ups of a background read, which
 // cost several times as much as the read itself.
-class NonblockingReadScope {
- public:
-  explicit NonblockingReadScope(bool is_enabled);
-  NonblockingReadScope(const NonblockingReadScope&) = delete;
-  NonblockingReadScope& operator=(const NonblockingReadScope&) = delete;
-  ~NonblockingReadScope();
+using NonblockingReadScope = ScopedFlag<struct NonblockingReadTag>;
 
- private:
-  bool was_enabled_;
-};
-
-// While one lives, the calling thread's large, aligned table file reads use direct I/O. They then
-// take a quarter of the CPU time of reads that fill the page cache, and evict nothing from it.
-class DirectReadScope {
- public:
-  explicit DirectReadScope(bool is_enabled);
-  DirectReadScope(const DirectReadScope&) = delete;
-  DirectReadScope& operator=(const DirectReadScope&) = delete;
-  ~DirectReadScope();
-
- private:
-  bool was_enabled_;
-};
+// While this flag is set, the calling thread's large, aligned table file reads use direct I/O. They
+// then take a quarter of the CPU time of reads that fill the page cache, and evict nothing from it.
+using DirectReadScope = ScopedFlag<struct DirectReadTag>;
 
 // `policy` outlives the result.
 std::shared_ptr<rocksdb::FileSystem> make_table_file_system(TablePolicy& policy);

@@ -116,6 +116,27 @@ TEST_P(LogTest, TrimsToItsWindowAndNeverResurrectsRecycledRecords) {
   expect_intact_entries();
 }
 
+TEST_P(LogTest, RecyclesASegmentThatWasNotPrewritten) {
+  options_.min_segment_bytes = options_.max_segment_bytes = mebibyte;
+  options_.log_window_bytes = 8 * mebibyte;
+  ASSERT_TRUE(restart().ok());
+  // Large batches cause no zero-filling, so each file ends with its last record.
+  while (!log_->exceeds_window()) {
+    append_entries(log_->get_last_index() + 1, log_->get_last_index() + 2000, 1);
+    wait_for_sync();
+  }
+  log_->trim_to_window(log_->get_last_index());
+  world_.run_for(1s);
+  EXPECT_GT(world_.get_probe_count("log_segment_recycled"), 0);
+
+  const LogIndex last_index = log_->get_last_index() + 2000;
+  append_entries(log_->get_last_index() + 1, last_index, 1);
+  wait_for_sync();
+  ASSERT_TRUE(restart(make_entry(last_index - 10, 1).position).ok());
+  EXPECT_EQ(log_->get_last_index(), last_index);
+  expect_intact_entries();
+}
+
 TEST_P(LogTest, ZeroFillingFollowsTheLogAndEndsBeforeTheSegmentIsFull) {
   options_.min_segment_bytes = options_.max_segment_bytes = mebibyte;
   options_.log_window_bytes = gibibyte;

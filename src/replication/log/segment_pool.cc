@@ -40,12 +40,16 @@ void SegmentPool::observe_written_bytes(std::uint64_t byte_count) {
 }
 
 void SegmentPool::dispose_file(SpareFile file) {
+  file.size -= file.size % direct_io_alignment;
   obsolete_files_.push_back(std::move(file));
   work_added_.notify_all();
 }
 
 bool SegmentPool::can_recycle() const {
-  return request_ && !obsolete_files_.empty() && obsolete_files_.front().size == request_->size;
+  if (!request_ || obsolete_files_.empty()) return false;
+  // A segment that was not prewritten ends up to one batch before its capacity.
+  const std::uint64_t size = obsolete_files_.front().size;
+  return size <= request_->size && size > request_->size / 4 * 3;
 }
 
 std::uint64_t SegmentPool::get_next_fill_bytes() const {
@@ -80,13 +84,13 @@ Task<> SegmentPool::run_maintenance() {
 
 Task<Status> SegmentPool::recycle_file() {
   WAYBILL_PROBE(runtime_, "log_segment_recycled");
-  const std::string path = std::move(obsolete_files_.front().path);
+  const SpareFile file = std::move(obsolete_files_.front());
   obsolete_files_.pop_front();
   CO_RETURN_IF_ERROR(co_await run_in_background(runtime_, Lane::bulk, [&] {
     request_->file.reset();
-    return runtime_.get_file_system().rename_path(path, spare_path_);
+    return runtime_.get_file_system().rename_path(file.path, spare_path_);
   }));
-  request_->filled_bytes = request_->size;
+  request_->filled_bytes = request_->size = file.size;
   co_return Status();
 }
 

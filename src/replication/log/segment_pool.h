@@ -31,7 +31,7 @@ class SegmentPool {
   void request_spare(std::uint64_t size);
   // Call after each write of the log.
   void observe_written_bytes(std::uint64_t byte_count);
-  // Recycles the file if it has the requested size, and otherwise deletes it.
+  // Recycles the file if it has nearly the requested size, and otherwise deletes it.
   void dispose_file(SpareFile file);
 
  private:
