@@ -15,6 +15,9 @@ namespace {
 
 // About the size of a SocketStream, whose first base class is Pollable.
 constexpr std::size_t prefetched_owner_bytes = 384;
+// Events per turn while more are ready than a turn takes. The commands of a larger turn do not fit
+// in the CPU's cache. See journal/router_overload.md.
+constexpr std::size_t saturated_event_count = 64;
 
 timespec to_timespec(MonotonicTime time) {
   const Duration since_boot = time.time_since_epoch();
@@ -77,10 +80,10 @@ void EventLoop::poll_events() {
   const MonotonicTime now = read_boot_clock();
   const bool should_block = now < deadline;
   if (should_block) arm_timer(deadline, now);
+  const auto max_count = static_cast<int>(is_saturated_ ? saturated_event_count : events_.size());
   const int event_count =
-      std::max(::epoll_wait(epoll_.get(), events_.data(), static_cast<int>(events_.size()),
-                            should_block ? -1 : 0),
-               0);
+      std::max(::epoll_wait(epoll_.get(), events_.data(), max_count, should_block ? -1 : 0), 0);
+  is_saturated_ = event_count == max_count;
   pending_events_ = std::span(events_).first(event_count);
 }
 
@@ -104,7 +107,6 @@ void EventLoop::read_priority_descriptors() {
 
 void EventLoop::run_turn() {
   poll_events();
-  const bool is_saturated = pending_events_.size() == events_.size();
   while (!pending_events_.empty()) {
     const epoll_event event = pending_events_.front();
     pending_events_ = pending_events_.subspan(1);
@@ -115,7 +117,7 @@ void EventLoop::run_turn() {
       static_cast<Pollable*>(event.data.ptr)->handle_events(event.events);
     }
   }
-  if (is_saturated) read_priority_descriptors();
+  if (is_saturated_) read_priority_descriptors();
   scheduler_.run_turn(read_boot_clock());
   run_deferred_call();
 

@@ -63,6 +63,8 @@ class EventLoop {
   MonotonicTime timer_deadline_ = no_deadline;
   std::array<epoll_event, 256> events_{};
   std::span<epoll_event> pending_events_;
+  // True if the last poll returned as many events as it asked for.
+  bool is_saturated_ = false;
   std::map<int, Pollable*> priority_owners_;
   IntrusiveList<Pollable> end_of_turn_;
 };
