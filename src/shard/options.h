@@ -59,6 +59,9 @@ struct Options {
   // The recipient requests the fence after a chunk of changes this small, or this many chunks.
   std::uint64_t fence_threshold_bytes = 32 * kibibyte;
   std::uint32_t max_catch_up_chunks = 64;
+  // For this long after a shard gains a range, writes skip the group commit delay, because those to
+  // that range have already waited for the fence.
+  Duration expedited_write_duration = 3ms;
   // The donor abandons a migration whose unshipped changes exceed this.
   std::uint64_t max_donation_bytes = 256 * mebibyte;
   // For each request to the donor or to the config service, and for a previous migration to end.

@@ -17,7 +17,7 @@ Status WriteCommand::run_session_step(const Collection& collection, Step step) {
                    WriteSession::open(transaction_, *collection.schema, identity_));
   Status status = step(collection, session);
   session.stage_mark();
-  transaction_.append_staged();
+  transaction_.append_staged(context_.admission.select_write_urgency());
   return status;
 }
 

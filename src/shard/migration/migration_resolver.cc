@@ -1,6 +1,7 @@
 #include "shard/migration/migration_resolver.h"
 
 #include "messages/config_methods.h"
+#include "shard/ownership/admission.h"
 #include "shard/ownership/catalog_changes.h"
 
 namespace waybill::shard {
@@ -34,9 +35,13 @@ Status MigrationResolver::stage_decision(Transaction& transaction,
   if (decision.is_committed()) {
     record.set_shard_version(decision.routing_version());
     *record.mutable_recent_changes() = decision.recent_changes();
-    stage_ownership(transaction, incarnation,
-                    is_donor ? collection.owned.plan_removal(interval)
-                             : collection.owned.plan_addition(interval));
+    const IntervalSet::Edit edit = is_donor ? collection.owned.plan_removal(interval)
+                                            : collection.owned.plan_addition(interval);
+    stage_ownership(transaction, incarnation, edit);
+    Collection moved{record, collection.schema, collection.owned};
+    moved.owned.apply_edit(edit);
+    context_.catalog.anticipate_move(std::move(moved));
+    if (!is_donor) context_.admission.expedite_writes();
   }
   stage_collection(transaction, incarnation, record);
   stage_migration_end(transaction, decision.id());

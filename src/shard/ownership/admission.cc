@@ -25,7 +25,7 @@ bool is_owned(const IntervalSet& owned, const KeyAccess& access) {
 Verdict check_request(const Catalog& catalog, const messages::RequestHeader& header,
                       const KeyAccess& access) {
   const IncarnationId incarnation{header.incarnation()};
-  const Collection* collection = catalog.find_collection(incarnation);
+  const Collection* collection = catalog.find_latest_collection(incarnation);
   if (collection == nullptr) {
     return catalog.is_dropped(incarnation) ? Verdict::dropped : Verdict::behind;
   }
@@ -65,6 +65,17 @@ MonotonicTime Admission::get_deadline(const messages::RequestHeader& header) con
   return runtime_.get_deadline_after(is_shorter ? requested : options_.request_timeout);
 }
 
+void Admission::expedite_writes() {
+  expedite_deadline_ = runtime_.get_deadline_after(options_.expedited_write_duration);
+}
+
+replication::Urgency Admission::select_write_urgency() {
+  if (expedite_deadline_ && runtime_.get_monotonic_time() >= *expedite_deadline_) {
+    expedite_deadline_.reset();
+  }
+  return expedite_deadline_ ? replication::Urgency::immediate : replication::Urgency::batched;
+}
+
 Task<Result<const Collection*>> Admission::admit_request(const messages::RequestHeader& header,
                                                          const KeyAccess& access,
                                                          MonotonicTime deadline) {
@@ -88,10 +99,11 @@ Task<Result<const Collection*>> Admission::admit_request(const messages::Request
       is_notified = co_await catalog_.wait_for_change(wait_deadline);
       verdict = check_request(catalog_, header, access);
     }
+    if (catalog_.has_anticipated_move()) WAYBILL_PROBE(runtime_, "shard_move_anticipated");
     queue_durations_.record_duration(runtime_.get_monotonic_time() - start_time);
   }
   if (verdict != Verdict::serve) co_return describe_refusal(verdict, header);
-  co_return catalog_.find_collection(IncarnationId{header.incarnation()});
+  co_return catalog_.find_latest_collection(IncarnationId{header.incarnation()});
 }
 
 Error Admission::describe_refusal(Verdict verdict, const messages::RequestHeader& header) {
@@ -106,7 +118,8 @@ Error Admission::describe_refusal(Verdict verdict, const messages::RequestHeader
   if (verdict == Verdict::stale) {
     WAYBILL_PROBE(runtime_, "shard_stale_version_refused");
     stale_rejections_.increment();
-    const CollectionRecord& record = catalog_.find_collection(IncarnationId{incarnation})->record;
+    const CollectionRecord& record =
+        catalog_.find_latest_collection(IncarnationId{incarnation})->record;
     Error error = make_error(ErrorCode::stale_routing, "shard version {} is below the current {}",
                              header.shard_version(), record.shard_version());
     error.detail = routing::encode_stale_routing_detail(ShardVersion{record.shard_version()},

@@ -2,9 +2,11 @@
 
 #include <absl/container/inlined_vector.h>
 
+#include <optional>
 #include <span>
 #include <string_view>
 
+#include "replication/replica.h"
 #include "shard/options.h"
 #include "shard/ownership/catalog.h"
 
@@ -39,6 +41,10 @@ class Admission {
   Task<Result<const Collection*>> admit_request(const messages::RequestHeader& header,
                                                 const KeyAccess& access, MonotonicTime deadline);
 
+  // Exempts writes from the group commit delay for Options::expedited_write_duration.
+  void expedite_writes();
+  replication::Urgency select_write_urgency();
+
  private:
   Error describe_refusal(Verdict verdict, const messages::RequestHeader& header);
 
@@ -46,6 +52,7 @@ class Admission {
   const Options& options_;
   Catalog& catalog_;
   std::size_t queued_count_ = 0;
+  std::optional<MonotonicTime> expedite_deadline_;
   Counter& stale_rejections_;
   Histogram& queue_durations_;
 };

@@ -7,6 +7,13 @@ const Collection* Catalog::find_collection(IncarnationId incarnation) const {
   return found == collections_.end() ? nullptr : &found->second;
 }
 
+const Collection* Catalog::find_latest_collection(IncarnationId incarnation) const {
+  if (moved_collection_ && moved_collection_->schema->incarnation == incarnation) {
+    return &*moved_collection_;
+  }
+  return find_collection(incarnation);
+}
+
 const KeyInterval* Catalog::find_fence(IncarnationId incarnation, bool is_write) const {
   if (is_write && paused_incarnations_.contains(incarnation)) return &all_keys_;
   // While a fence is applied, a pending one covers all keys.
@@ -92,11 +99,17 @@ void Catalog::clear() {
 void Catalog::end_pending_change() {
   has_pending_change_ = false;
   pending_fence_.reset();
+  moved_collection_.reset();
   changed_.notify_all();
 }
 
 void Catalog::block_requests(IncarnationId incarnation, KeyInterval interval) {
   pending_fence_ = {incarnation, std::move(interval)};
+}
+
+void Catalog::anticipate_move(Collection collection) {
+  moved_collection_ = std::move(collection);
+  changed_.notify_all();
 }
 
 void Catalog::set_writes_paused(IncarnationId incarnation, bool is_paused) {

@@ -25,13 +25,16 @@ struct Collection {
 //
 // The primary has at most one catalog change pending (see Transaction::run_step). A change that
 // restricts requests takes effect from its append, through block_requests; one that permits
-// requests takes effect when it is applied.
+// requests takes effect when it is applied. The exception is a committed move: the config log has
+// already made it final, so both of its effects start with the append, through anticipate_move.
 class Catalog {
  public:
   explicit Catalog(Runtime& runtime) : changed_(runtime) {}
 
   // Returns null for an unknown or a dropped incarnation.
   const Collection* find_collection(IncarnationId incarnation) const;
+  // find_collection for the admission of requests: it reflects anticipate_move.
+  const Collection* find_latest_collection(IncarnationId incarnation) const;
   const std::map<IncarnationId, Collection>& get_collections() const { return collections_; }
   bool is_dropped(IncarnationId incarnation) const { return tombstones_.contains(incarnation); }
   const MigrationRecord& get_migration() const { return migration_; }
@@ -54,6 +57,10 @@ class Catalog {
   void end_pending_change();
   // Fences `interval` until the catalog change that the caller has staged is applied.
   void block_requests(IncarnationId incarnation, KeyInterval interval = {});
+  // Admits requests by `collection` until the catalog change that the caller has staged is applied.
+  // Requires that the config service has committed the move. The donor's fence stays until then.
+  void anticipate_move(Collection collection);
+  bool has_anticipated_move() const { return moved_collection_.has_value(); }
   // Fences every write to `incarnation` on this member, for re-keying.
   void set_writes_paused(IncarnationId incarnation, bool is_paused);
 
@@ -80,6 +87,7 @@ class Catalog {
 
   bool has_pending_change_ = false;
   std::optional<Fence> pending_fence_;
+  std::optional<Collection> moved_collection_;
   std::set<IncarnationId> paused_incarnations_;
   const KeyInterval all_keys_;
   Condition changed_;

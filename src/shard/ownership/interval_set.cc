@@ -70,6 +70,11 @@ IntervalSet::Edit IntervalSet::plan_removal(const KeyInterval& interval) const {
   return edit;
 }
 
+void IntervalSet::apply_edit(const Edit& edit) {
+  for (const std::string& min : edit.removed_mins) remove_stored(min);
+  for (const KeyInterval& interval : edit.inserted) insert_stored(interval.min, interval.max);
+}
+
 void IntervalSet::remove_stored(std::string_view min) { max_by_min_.erase(std::string(min)); }
 
 void IntervalSet::insert_stored(std::string_view min, std::string_view max) {

@@ -30,6 +30,7 @@ class IntervalSet {
   // Return the edit that adds or removes the keys of `interval`, without changing the set.
   Edit plan_addition(const KeyInterval& interval) const;
   Edit plan_removal(const KeyInterval& interval) const;
+  void apply_edit(const Edit& edit);
   // The two parts of an Edit.
   void remove_stored(std::string_view min);
   void insert_stored(std::string_view min, std::string_view max);
