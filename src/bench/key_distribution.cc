@@ -40,14 +40,14 @@ KeyDistribution::KeyDistribution(const Options& options, const ShipmentCodec& co
 
 std::uint64_t KeyDistribution::choose_index(Random& random, std::uint64_t deleted_count,
                                             std::uint64_t index_count) const {
-  const double fraction = generate_fraction(random);
+  const double fraction = random.generate_fraction();
   if (fraction < options_.hot_key_share) return loaded_count_ - 1;
   if (fraction < options_.hot_key_share + options_.hot_interval_share) {
     return hot_interval_indexes_[random() % hot_interval_indexes_.size()];
   }
   const std::uint64_t age = ages_(random);
   const bool is_recent =
-      generate_fraction(random) < options_.recent_share || loaded_count_ - 1 - age < deleted_count;
+      random.generate_fraction() < options_.recent_share || loaded_count_ - 1 - age < deleted_count;
   return (is_recent ? index_count : loaded_count_) - 1 - age;
 }
 

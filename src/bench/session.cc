@@ -5,6 +5,7 @@
 #include "document/json.h"
 #include "document/validation.h"
 #include "security/scram.h"
+#include "wire/reply.h"
 
 namespace waybill::bench {
 namespace {
@@ -23,31 +24,11 @@ constexpr Duration time_away_from_home = 2s;
 // A migration or a drop may take far longer than a read or a write.
 constexpr Duration administration_timeout = 10min;
 
-bool has_label(DocumentView reply, std::string_view label) {
-  const ValueView labels = reply.get("errorLabels");
-  if (!labels.is_array()) return false;
-  for (const auto& [index, value] : labels.as_document()) {
-    if (value.is_string() && value.as_string() == label) return true;
-  }
-  return false;
-}
-
 Error convert_error(ValueView failure) {
   const DocumentView fields = failure.is_document() ? failure.as_document() : DocumentView();
   const ValueView message = fields.get("errmsg");
   return Error{ErrorCode{static_cast<std::int32_t>(get_integer(fields, "code"))},
                message.is_string() ? std::string(message.as_string()) : document::to_json(fields)};
-}
-
-std::uint64_t get_cluster_timestamp(DocumentView cluster_time) {
-  const ValueView time = cluster_time.get("clusterTime");
-  return time.type() == BsonType::timestamp ? time.as_timestamp() : 0;
-}
-
-void advance_cluster_time(std::string& target, DocumentView candidate) {
-  if (get_cluster_timestamp(candidate) > get_cluster_timestamp(DocumentView(target))) {
-    target = candidate.bytes();
-  }
 }
 
 std::string_view get_payload(DocumentView reply) {
@@ -58,8 +39,7 @@ std::string_view get_payload(DocumentView reply) {
 }  // namespace
 
 std::int64_t get_integer(DocumentView reply, std::string_view path) {
-  const ValueView value = reply.get_path(path);
-  return value.is_number() ? value.to_int64() : -1;
+  return wire::find_integer(reply, path).value_or(-1);
 }
 
 Session::Session(Runtime& runtime, const Options& options, const Uri& uri, std::size_t home_router)
@@ -82,7 +62,7 @@ void Session::select_router(std::size_t router) {
 
 void Session::advance_time(const Session& other) {
   operation_time_ = std::max(operation_time_, other.operation_time_);
-  advance_cluster_time(cluster_time_, DocumentView(other.cluster_time_));
+  wire::advance_cluster_time(cluster_time_, DocumentView(other.cluster_time_).as_value());
 }
 
 document::Builder& Session::begin_command() {
@@ -157,10 +137,10 @@ Result<DocumentView> Session::parse_reply(Result<std::string_view> reply, Kind k
   for (const auto& [name, value] : body) {
     if (name == "ok") {
       is_ok = value.is_truthy();
-    } else if (name == "operationTime" && value.type() == BsonType::timestamp) {
-      operation_time_ = std::max(operation_time_, value.as_timestamp());
-    } else if (name == "$clusterTime" && value.is_document()) {
-      advance_cluster_time(cluster_time_, value.as_document());
+    } else if (name == "operationTime") {
+      operation_time_ = std::max(operation_time_, wire::get_timestamp(value));
+    } else if (name == "$clusterTime") {
+      wire::advance_cluster_time(cluster_time_, value);
     } else if (name == "writeErrors" && value.is_array()) {
       failure = value.as_document().get("0");
     } else if (name == "writeConcernError") {
@@ -172,9 +152,10 @@ Result<DocumentView> Session::parse_reply(Result<std::string_view> reply, Kind k
   Error error = convert_error(is_ok ? failure : body.as_value());
   const bool has_read_code =
       std::ranges::count(retryable_read_codes, static_cast<int>(error.code)) > 0;
-  if (has_label(body, "SystemOverloadedError") && has_label(body, "RetryableError")) {
+  if (wire::has_error_label(body, "SystemOverloadedError") &&
+      wire::has_error_label(body, "RetryableError")) {
     retry_ = Retry::after_backoff;
-  } else if (kind == Kind::write ? has_label(body, "RetryableWriteError")
+  } else if (kind == Kind::write ? wire::has_error_label(body, "RetryableWriteError")
                                  : kind >= Kind::read && has_read_code) {
     retry_ = Retry::through_next_router;
   }

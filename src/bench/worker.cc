@@ -85,7 +85,7 @@ Task<> Worker::process_batches(ShipmentClient& client, Phase phase) {
 MonotonicTime Worker::take_scheduled_time() {
   const double rate = options_.rate * static_cast<double>(clients_.size()) /
                       static_cast<double>(options_.connection_count);
-  const double gap_seconds = -std::log1p(-generate_fraction(random_)) / rate;
+  const double gap_seconds = -std::log1p(-random_.generate_fraction()) / rate;
   return next_scheduled_time_ += Duration(std::llround(gap_seconds * 1e9));
 }
 

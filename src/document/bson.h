@@ -221,6 +221,11 @@ class DocumentView {
 
   // Returns the value of the first field called `name`, or a missing value.
   ValueView get(std::string_view name) const {
+    std::size_t search_cost = 0;
+    return get(name, search_cost);
+  }
+  // Also adds to `search_cost`, for each field that it reads, 8 plus the size of its name.
+  ValueView get(std::string_view name, std::size_t& search_cost) const {
     // One pass over each name compares it and finds its end.
     for (const char* element = bytes_.data() + 4; *element != 0;) {
       const auto type = static_cast<BsonType>(*element++);
@@ -228,6 +233,7 @@ class DocumentView {
       while (size < name.size() && element[size] == name[size] && element[size] != 0) ++size;
       const bool is_match = size == name.size() && element[size] == 0;
       while (element[size] != 0) ++size;
+      search_cost += 8 + size;
       const char* payload = element + size + 1;
       const std::size_t payload_size = get_payload_size(type, payload);
       if (is_match) return ValueView(type, {payload, payload_size});

@@ -1,1 +1,1 @@
-waybill_library(messages DEPENDS base rpc query replication routing)
+waybill_library(messages DEPENDS base runtime rpc query replication routing)

@@ -32,6 +32,8 @@ struct QueryContext {
 
 // The most paths of one update or projection.
 inline constexpr std::size_t max_path_count = 10'000;
+// Among more paths with one parent, a field's name is found by its hash.
+inline constexpr std::size_t max_linear_search_count = 16;
 
 // Fails if a computed document is too large to return.
 inline Status check_result_size(std::string_view result) {

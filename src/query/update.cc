@@ -69,7 +69,10 @@ Status check_dollar_fields(const UpdateProgram& program, DocumentView original,
   }
   for (const auto& [name, value] : updated) {
     if (!name.starts_with('$') || document::is_reference_field(name)) continue;
-    if (program.form == Form::operators && original.get(name).is_identical(value)) continue;
+    if (program.form == Form::operators) {
+      RETURN_IF_ERROR(WorkBudget::charge_match_steps(0));
+      if (WorkBudget::find_field(original, name).is_identical(value)) continue;
+    }
     return make_error(ErrorCode::dollar_prefixed_field_name,
                       "The dollar ($) prefixed field '{}' is not allowed in the context of an "
                       "update's replacement document",
@@ -80,7 +83,6 @@ Status check_dollar_fields(const UpdateProgram& program, DocumentView original,
 
 Result<std::string> transform_document(const UpdateProgram& program, DocumentView original,
                                        bool is_insert) {
-  const WorkBudget budget;
   if (program.form == Form::operators) {
     UpdateInput input{original, is_insert, std::nullopt, program.now_ms, program.cluster_time};
     if (program.tree.has_positional_operator && !is_insert) {
@@ -156,6 +158,7 @@ Result<Update> Update::compile(const UpdateStatement& statement, const QueryCont
 
 Result<std::string> Update::apply(DocumentView document,
                                   const document::ShardKeyPattern& pattern) const {
+  const WorkBudget budget;
   ASSIGN_OR_RETURN(std::string result, transform_document(*program_, document, false));
   const DocumentView updated(result);
   RETURN_IF_ERROR(check_dollar_fields(*program_, document, updated));
@@ -176,6 +179,7 @@ Result<std::string> Update::apply(DocumentView document,
 }
 
 Result<std::string> Update::build_upsert(ValueView default_id) const {
+  const WorkBudget budget;
   ASSIGN_OR_RETURN(const std::string seed, build_upsert_seed(program_->filter, is_replacement()));
   ASSIGN_OR_RETURN(std::string result, transform_document(*program_, DocumentView(seed), true));
   RETURN_IF_ERROR(check_id(*program_, DocumentView(seed), DocumentView(result)));

@@ -59,6 +59,55 @@ TEST(UpdateTest, ArrayOperators) {
   });
 }
 
+// Returns "'<prefix>N': <value>" for each N from `count` - 1 down to 0.
+std::string list_fields(int count, std::string_view prefix, std::string_view value) {
+  std::string fields;
+  while (count-- > 0)
+    fields += fmt::format("'{}{}': {}{}", prefix, count, value, count > 0 ? "," : "");
+  return fields;
+}
+
+std::string describe_update(const std::string& document, const std::string& update) {
+  return describe_result(run_update({document.c_str(), update.c_str(), ""}));
+}
+
+TEST(UpdateTest, OrdersAndChecksManyPaths) {
+  constexpr int path_count = 200;
+  std::string expected_fields = "'0': 1";
+  for (int index = 1; index < path_count; ++index)
+    expected_fields += fmt::format(", '{}': 1", index);
+  const std::string paths = list_fields(path_count, "a.", "1");
+  EXPECT_EQ(describe_update("{'a': {'0': 0}}", "{'$set': {" + paths + "}}"),
+            describe_expected(("{'a': {" + expected_fields + "}}").c_str()));
+  for (const char* conflicting_path : {"a.3", "a.3.b", "a.190"}) {
+    EXPECT_EQ(describe_update("{}", fmt::format("{{'$set': {{{}}}, '$inc': {{'{}': 1}}}}", paths,
+                                                conflicting_path)),
+              "error 40");
+  }
+}
+
+TEST(UpdateTest, LimitsTheWorkOfManyPathsOnALargeDocument) {
+  const std::string wide_document = "{" + list_fields(20'000, "field_", "0") + "}";
+  std::string renames = "'field_0': 'renamed_0'";
+  for (int index = 1; index < 2000; ++index)
+    renames += fmt::format(", 'field_{0}': 'renamed_{0}'", index);
+  EXPECT_EQ(describe_update(wide_document, "{'$rename': {" + renames + "}}"), "error 96");
+  EXPECT_EQ(
+      describe_update(wide_document, "{'$unset': {" + list_fields(10'000, "field_", "1") + "}}")
+          .find("error"),
+      std::string::npos);
+
+  std::string long_document = "{'a': [{}";
+  for (int index = 0; index < 20'000; ++index) long_document += ", {}";
+  long_document += "]}";
+  EXPECT_EQ(
+      describe_update(long_document, "{'$unset': {" + list_fields(2000, "a.$[].f", "1") + "}}"),
+      "error 96");
+  EXPECT_EQ(describe_update(long_document, "{'$push': {'a': {'$each': [], '$sort': {" +
+                                               list_fields(2000, "f", "1") + "}}}}"),
+            "error 96");
+}
+
 TEST(UpdateTest, KeysAreImmutable) {
   check_cases({
       {"{'_id': 1, 'k': 2, 'a': 3}", "{'b': 4, 'k': 2.0}", "{'_id': 1, 'b': 4, 'k': 2.0}"},

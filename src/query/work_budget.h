@@ -2,6 +2,10 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <string_view>
+
+#include "base/result.h"
+#include "document/bson.h"
 
 namespace waybill::query {
 
@@ -16,7 +20,8 @@ class WorkBudget {
   static constexpr std::size_t bytes_per_step = 256;
   static constexpr std::int64_t max_regex_steps = 20'000'000;
 
-  // Each test of a value by a filter's predicate is one step.
+  // Each test of a value by a filter's predicate is one step, and so is each field with a short
+  // name that a filter, a projection or an update operator passes in search of another.
   static constexpr std::int64_t max_match_steps = 10'000'000;
 
   struct Steps {
@@ -38,7 +43,26 @@ class WorkBudget {
     remaining_.expression_steps -= static_cast<std::int64_t>(byte_count / bytes_per_step);
   }
 
+  // Returns document.get(name), and charges match steps for the search.
+  static document::ValueView find_field(document::DocumentView document, std::string_view name) {
+    std::size_t search_cost = 0;
+    const document::ValueView value = document.get(name, search_cost);
+    remaining_.match_steps -= static_cast<std::int64_t>(search_cost / search_cost_per_match_step);
+    return value;
+  }
+  // Fails if these or earlier match steps exceed the limit.
+  static Status charge_match_steps(std::size_t step_count) {
+    remaining_.match_steps -= static_cast<std::int64_t>(step_count);
+    if (remaining_.match_steps >= 0) [[likely]]
+      return {};
+    return make_match_limit_error();
+  }
+
  private:
+  static constexpr std::size_t search_cost_per_match_step = 16;
+
+  static Error make_match_limit_error();
+
   static inline constinit thread_local std::size_t depth_ = 0;
   static inline constinit thread_local Steps remaining_{0, 0, 0};
 };

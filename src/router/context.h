@@ -5,7 +5,7 @@
 #include <string>
 
 #include "document/builder.h"
-#include "query/query_context.h"
+#include "messages/query_context.h"
 #include "router/auth/login.h"
 #include "router/protocol/request.h"
 #include "router/read/memory_charge.h"
@@ -56,9 +56,7 @@ struct Context {
   }
 
   query::QueryContext make_query_context(DocumentView let_variables = {}) const {
-    return {let_variables, services.get_unix_ms(),
-            to_underlying(services.runtime.get_hybrid_clock().get_time()),
-            services.runtime.generate_random()};
+    return messages::make_query_context(services.runtime, let_variables.bytes());
   }
 
   Services& services;

@@ -4,21 +4,17 @@
 #include <initializer_list>
 #include <iterator>
 
+#include "base/split_mix.h"
 #include "base/time.h"
 
 namespace waybill::simulated_runtime {
 
-// SplitMix64. Unlike the standard distributions, its results are the same on every platform.
+// Unlike the standard distributions, its results are the same on every platform.
 class Random {
  public:
-  explicit Random(std::uint64_t seed) : state_(seed) {}
+  explicit Random(std::uint64_t seed) : generator_(seed) {}
 
-  std::uint64_t generate() {
-    std::uint64_t value = state_ += 0x9e3779b97f4a7c15;
-    value = (value ^ (value >> 30)) * 0xbf58476d1ce4e5b9;
-    value = (value ^ (value >> 27)) * 0x94d049bb133111eb;
-    return value ^ (value >> 31);
-  }
+  std::uint64_t generate() { return generator_(); }
 
   // Returns a value in [0, bound). Requires bound > 0.
   std::uint64_t draw_below(std::uint64_t bound) { return generate() % bound; }
@@ -31,7 +27,7 @@ class Random {
   }
   // Returns true with `probability`.
   bool draw_boolean(double probability = 0.5) {
-    return probability > 0 && static_cast<double>(generate() >> 11) * 0x1p-53 < probability;
+    return probability > 0 && generator_.generate_fraction() < probability;
   }
 
   // Requires a non-empty container.
@@ -48,7 +44,7 @@ class Random {
   Random fork() { return Random(generate()); }
 
  private:
-  std::uint64_t state_;
+  SplitMix64 generator_;
 };
 
 // Usually a duration in [minimum, maximum]; with spike_probability, up to spike_maximum more.

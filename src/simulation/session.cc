@@ -3,26 +3,12 @@
 #include "checker/promises.h"
 #include "document/builder.h"
 #include "document/json.h"
+#include "wire/reply.h"
 
 namespace waybill::simulation {
 namespace {
 
 using document::DocumentView;
-using document::ValueView;
-
-bool has_error_label(DocumentView reply, std::string_view label) {
-  const ValueView labels = reply.get("errorLabels");
-  if (!labels.is_array()) return false;
-  for (const document::Field& element : labels.as_document()) {
-    if (element.value.as_string() == label) return true;
-  }
-  return false;
-}
-
-std::uint64_t get_timestamp(DocumentView document, std::string_view name) {
-  const ValueView value = document.get(name);
-  return value.is_missing() ? 0 : value.as_timestamp();
-}
 
 std::string describe_reply(const Result<std::string_view>& reply) {
   return reply.ok() ? document::to_json(DocumentView(*reply)) : reply.error().to_string();
@@ -33,8 +19,7 @@ bool is_get_more(DocumentView command) { return command.get_first_field().name =
 }  // namespace
 
 std::int64_t CommandResult::get_integer(std::string_view path) const {
-  const ValueView value = get_reply().get_path(path);
-  return value.is_number() ? value.to_int64() : 0;
+  return wire::find_integer(get_reply(), path).value_or(0);
 }
 
 Session::Session(Cluster& cluster, std::int64_t id, RetryPolicy policy)
@@ -113,23 +98,19 @@ bool Session::record_attempt(const Result<std::string_view>& reply, CommandKind 
     last_failure_ = describe_reply(reply);
   }
   if (result.is_ok) return false;
-  result.has_unknown_attempt |= reply.ok()
-                                    ? !has_error_label(result.get_reply(), "NoWritesPerformed")
-                                    : reply.error().outcome_unknown;
+  result.has_unknown_attempt |=
+      reply.ok() ? !wire::has_error_label(result.get_reply(), "NoWritesPerformed")
+                 : reply.error().outcome_unknown;
   if (kind == CommandKind::unrepeated) return false;
   if (!reply.ok()) return true;
   return kind == CommandKind::retryable_write
-             ? has_error_label(result.get_reply(), "RetryableWriteError")
+             ? wire::has_error_label(result.get_reply(), "RetryableWriteError")
              : checker::is_retryable_code(result.error_code);
 }
 
 void Session::observe_times(DocumentView reply) {
-  operation_time_ = std::max(operation_time_, get_timestamp(reply, "operationTime"));
-  const DocumentView cluster_time = reply.get("$clusterTime").as_document();
-  if (get_timestamp(cluster_time, "clusterTime") >
-      get_timestamp(DocumentView(cluster_time_), "clusterTime")) {
-    cluster_time_ = cluster_time.bytes();
-  }
+  operation_time_ = std::max(operation_time_, wire::get_timestamp(reply.get("operationTime")));
+  wire::advance_cluster_time(cluster_time_, reply.get("$clusterTime"));
 }
 
 }  // namespace waybill::simulation

@@ -1,1 +1,1 @@
-waybill_library(wire DEPENDS base runtime)
+waybill_library(wire DEPENDS base runtime document)

@@ -100,10 +100,10 @@ struct UnwindOptions {
 };
 
 // Each result of $unwind raises the work limits of the document that it came from.
-void extend_work_budget() {
+void extend_work_budget(std::int64_t result_bytes) {
   WorkBudget::Steps& remaining = WorkBudget::get_remaining();
-  remaining.expression_steps += 64;
-  remaining.match_steps += 64;
+  remaining.expression_steps += 64 + result_bytes / 64;
+  remaining.match_steps += 64 + result_bytes / 2;
   remaining.regex_steps += 1024;
 }
 
@@ -134,7 +134,7 @@ class UnwindStage final : public Stage {
     const std::uint64_t byte_limit = get_unwound_bytes() + max_unwound_bytes;
     for (const Field& element : value.as_document()) {
       const std::string unwound = replace_value(document, options_.path, element.value);
-      extend_work_budget();
+      extend_work_budget(std::ssize(unwound));
       RETURN_IF_ERROR(emit_with_index(DocumentView(unwound), Value::make_int64(index++)));
       unwound_bytes_ += std::max(unwound.size(), min_unwound_document_bytes);
       if (get_unwound_bytes() > byte_limit) {

@@ -3,6 +3,7 @@
 #include "document/builder.h"
 #include "query/aggregation/stage.h"
 #include "query/projection/projection_tree.h"
+#include "query/work_budget.h"
 
 namespace waybill::query {
 namespace {
@@ -48,6 +49,7 @@ Result<Transformation> parse_replacement(ValueView new_root, const QueryContext&
   return [expression = std::move(expression)](DocumentView document) -> Result<std::string> {
     Value storage;
     ASSIGN_OR_RETURN(const ValueView root, evaluate_expression(expression, document, storage));
+    WorkBudget::charge_bytes(root.payload().size());
     if (root.is_document()) return std::string(root.payload());
     return make_error(ErrorCode{40228}, "the new root must be an object, but has type {}",
                       document::get_type_name(root.type()));

@@ -12,20 +12,24 @@ namespace {
 using Kind = Expression::Kind;
 
 // Applies the rest of a path to each document of an array; components are never indexes.
-ValueView follow_path(ValueView value, std::string_view path, Value& storage) {
+ValueView follow_path(ValueView value, std::string_view path, Value& storage,
+                      std::size_t& search_cost) {
+  constexpr std::size_t element_search_cost = 16;
   for (std::optional<std::string_view> remaining = path; remaining;) {
     if (value.is_array()) {
       document::Builder results = document::Builder::make_array();
       for (const Field& element : value.as_document()) {
+        search_cost += element_search_cost;
         if (!element.value.is_document()) continue;
-        results.append_value("", follow_path(element.value, *remaining, storage));
+        results.append_value("", follow_path(element.value, *remaining, storage, search_cost));
       }
+      search_cost += results.size();
       storage = Value::make_array(results.finish());
       return storage;
     }
     if (!value.is_document()) return {};
     const auto [name, tail] = document::split_path(*remaining);
-    value = value.as_document().get(name);
+    value = value.as_document().get(name, search_cost);
     remaining = tail;
   }
   return value;
@@ -82,7 +86,11 @@ Result<ValueView> evaluate_view(const Expression& expression, Scope& scope, Valu
     case Kind::variable_path: {
       const ValueView root = expression.kind == Kind::field_path ? scope.document.as_value()
                                                                  : scope.variables[expression.slot];
-      return expression.path.empty() ? root : follow_path(root, expression.path, storage);
+      if (expression.path.empty()) return root;
+      std::size_t search_cost = 0;
+      const ValueView value = follow_path(root, expression.path, storage, search_cost);
+      WorkBudget::charge_bytes(search_cost);
+      return value;
     }
     case Kind::random:
       storage = Value::make_double(draw_fraction(expression.random_state));

@@ -51,6 +51,12 @@ bool match_bits(const MatchNode& node, ValueView value) {
   return std::ranges::any_of(positions, is_set) == (node.kind == MatchKind::bits_any_set);
 }
 
+std::int64_t count_elements(DocumentView array) {
+  const auto count = static_cast<std::int64_t>(array.count_fields());
+  WorkBudget::get_remaining().match_steps -= count;
+  return count;
+}
+
 // These predicates apply to an array as a whole and not to each element.
 bool requires_array(MatchKind kind) {
   return kind == MatchKind::element_match_object || kind == MatchKind::element_match_value ||
@@ -61,11 +67,7 @@ bool requires_array(MatchKind kind) {
 
 Result<bool> MatchEvaluator::take_result(bool is_match) {
   if (error_) return *std::exchange(error_, std::nullopt);
-  if (WorkBudget::get_remaining().match_steps < 0) [[unlikely]] {
-    return make_error(ErrorCode::operation_failed,
-                      "a filter exceeded the limit of {} comparisons for one document",
-                      WorkBudget::max_match_steps);
-  }
+  RETURN_IF_ERROR(WorkBudget::charge_match_steps(0));
   return is_match;
 }
 
@@ -113,7 +115,7 @@ bool MatchEvaluator::match_path(const MatchNode& node, ValueView value,
                                 std::optional<std::string_view> path, ArrayIndex outer_index) {
   while (path && value.is_document()) {
     const auto [head, tail] = document::split_path(*path);
-    value = value.as_document().get(head);
+    value = WorkBudget::find_field(value.as_document(), head);
     path = tail;
   }
   if (!value.is_array()) return match_candidate(node, path ? ValueView() : value, outer_index);
@@ -132,9 +134,13 @@ bool MatchEvaluator::match_path(const MatchNode& node, ValueView value,
 bool MatchEvaluator::match_array_path(const MatchNode& node, DocumentView array,
                                       std::string_view path, ArrayIndex outer_index) {
   const auto [head, tail] = document::split_path(path);
+  constexpr std::int64_t steps_per_element = 2;
+  std::int64_t& remaining_steps = WorkBudget::get_remaining().match_steps;
   const ArrayIndex named_index = document::parse_array_index(head);
   std::uint32_t index = 0;
   for (const auto& [name, element] : array) {
+    remaining_steps -= steps_per_element;
+    if (remaining_steps < 0) return false;
     if (element.is_document() && match_path(node, element, path, outer_index.value_or(index))) {
       return true;
     }
@@ -161,8 +167,7 @@ bool MatchEvaluator::match_value(const MatchNode& node, ValueView value) {
     case MatchKind::element_match_value:
       return value.is_array() && match_elements(node, value.as_document());
     case MatchKind::size:
-      return value.is_array() &&
-             std::cmp_equal(value.as_document().count_fields(), node.operand.to_int64());
+      return value.is_array() && count_elements(value.as_document()) == node.operand.to_int64();
     case MatchKind::regex:
       return match_regexes(node, value);
     case MatchKind::modulo:

@@ -1,5 +1,3 @@
-#include <algorithm>
-
 #include "document/path.h"
 #include "document/validation.h"
 #include "query/expression/operator.h"
@@ -11,11 +9,9 @@ namespace {
 using Kind = ProjectionNode::Kind;
 using Mode = ProjectionTree::Mode;
 
-bool has_kind(const ProjectionNode& node, Kind kind) {
-  return node.kind == kind || std::ranges::any_of(node.children, [&](const auto& child) {
-           return has_kind(child, kind);
-         });
-}
+// A pipeline can project one document a thousand times, so a single pass counts too.
+constexpr std::size_t bytes_per_step = 32;
+constexpr std::size_t steps_per_field = 2;
 
 class ProjectionExecutor {
  public:
@@ -23,6 +19,7 @@ class ProjectionExecutor {
       : mode_(mode), document_(document), matched_index_(matched_index) {}
 
   Result<std::string> run(const ProjectionNode& root) {
+    RETURN_IF_ERROR(WorkBudget::charge_match_steps(document_.bytes().size() / bytes_per_step));
     if (mode_ != Mode::inclusion) output_.reserve(document_.bytes().size());
     RETURN_IF_ERROR(write_fields(root, document_));
     std::string result = output_.finish();
@@ -34,26 +31,29 @@ class ProjectionExecutor {
  private:
   // Existing fields keep their order. New fields follow in the order of the specification.
   Status write_fields(const ProjectionNode& node, DocumentView fields) {
+    RETURN_IF_ERROR(WorkBudget::charge_match_steps(node.children.size() / 4));
     absl::InlinedVector<bool, 32> is_written(node.children.size(), false);
     for (const Field& field : fields) {
-      const auto child = std::ranges::find(node.children, field.name, &ProjectionNode::name);
-      if (child == node.children.end()) {
+      RETURN_IF_ERROR(WorkBudget::charge_match_steps(steps_per_field));
+      const std::size_t index = node.find_child(field.name);
+      if (index == node.children.size()) {
         if (mode_ != Mode::inclusion) output_.append_element_bytes(field.get_bytes());
         continue;
       }
+      const ProjectionNode* child = &node.children[index];
       const bool is_deferred = mode_ == Mode::inclusion && (child->kind == Kind::computed ||
                                                             child->kind == Kind::element_match);
       const bool is_dropped = mode_ == Mode::inclusion && child->kind == Kind::nested &&
                               !field.value.is_container() && !child->has_computed_fields;
       if (is_deferred || is_dropped) continue;
-      is_written[static_cast<std::size_t>(child - node.children.begin())] = true;
+      is_written[index] = true;
       RETURN_IF_ERROR(write_value(*child, field.value));
     }
     for (std::size_t index = 0; index < node.children.size(); ++index) {
       const ProjectionNode& child = node.children[index];
       if (is_written[index]) continue;
       if (child.kind == Kind::element_match) {
-        RETURN_IF_ERROR(write_element_match(child, fields.get(child.name)));
+        RETURN_IF_ERROR(write_element_match(child, WorkBudget::find_field(fields, child.name)));
       } else if (child.kind == Kind::computed || child.has_computed_fields) {
         RETURN_IF_ERROR(write_value(child, {}));
       }
@@ -69,7 +69,7 @@ class ProjectionExecutor {
       return check_value_size(output_.append_value(node.name, result).size());
     }
     if (node.kind == Kind::element_match) return write_element_match(node, value);
-    if (value.is_array() && !is_positional_applied_ && has_kind(node, Kind::positional)) {
+    if (value.is_array() && !is_positional_applied_ && node.has_positional_field) {
       return write_positional(node, value.as_document());
     }
     if (node.kind == Kind::nested) return write_nested(node, value);

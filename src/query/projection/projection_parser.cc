@@ -32,6 +32,14 @@ std::optional<ProjectionNode> parse_slice(ValueView operand) {
                         .slice_count = to_saturated_int32(count)};
 }
 
+// Adds the children that child_indexes lacks, if there are many.
+void index_children(ProjectionNode& node) {
+  if (node.children.size() <= max_linear_search_count) return;
+  for (std::size_t index = node.child_indexes.size(); index < node.children.size(); ++index) {
+    node.child_indexes.emplace(node.children[index].name, index);
+  }
+}
+
 class ProjectionParser {
  public:
   ProjectionParser(ProjectionSyntax syntax, const QueryContext& context)
@@ -50,9 +58,11 @@ class ProjectionParser {
     const auto id = std::ranges::find(fields, "_id", &ProjectionNode::name);
     if (includes_id_ && *includes_id_ != (tree_.mode == Mode::inclusion)) {
       fields.erase(id);
+      tree_.root.child_indexes.clear();
     } else if (id == fields.end() && tree_.mode == Mode::inclusion) {
       fields.push_back({.name = "_id", .kind = Kind::selected});
     }
+    index_children(tree_.root);
     return std::move(tree_);
   }
 
@@ -132,7 +142,7 @@ class ProjectionParser {
     }
     tree_.has_positional_operator = true;
     RETURN_IF_ERROR(validate_field_path(path));
-    RETURN_IF_ERROR(add_node(path, {.kind = Kind::positional}));
+    RETURN_IF_ERROR(add_node(path, {.kind = Kind::positional, .has_positional_field = true}));
     return require_mode(Mode::inclusion, 31253, path);
   }
 
@@ -177,9 +187,10 @@ class ProjectionParser {
     for (std::string_view remaining = path;;) {
       const auto [name, tail] = document::split_path(remaining);
       parent->has_computed_fields = parent->has_computed_fields || leaf.kind == Kind::computed;
-      const auto child = std::ranges::find(parent->children, name, &ProjectionNode::name);
-      const bool exists = child != parent->children.end();
-      if (exists && (!tail || child->kind != Kind::nested)) {
+      parent->has_positional_field = parent->has_positional_field || leaf.has_positional_field;
+      const std::size_t index = parent->find_child(name);
+      const bool exists = index < parent->children.size();
+      if (exists && (!tail || parent->children[index].kind != Kind::nested)) {
         const int projection_code = tail ? 31249 : 31250;
         return make_error(ErrorCode{mode_ == Mode::addition ? 40176 : projection_code},
                           "Path collision at {}", path);
@@ -187,10 +198,12 @@ class ProjectionParser {
       if (!tail) {
         leaf.name = name;
         parent->children.push_back(std::move(leaf));
+        index_children(*parent);
         return {};
       }
-      parent = exists ? &*child
-                      : &parent->children.emplace_back(ProjectionNode{.name = std::string(name)});
+      if (!exists) parent->children.push_back({.name = std::string(name)});
+      index_children(*parent);
+      parent = &parent->children[index];
       remaining = *tail;
     }
   }

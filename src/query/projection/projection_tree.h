@@ -1,5 +1,8 @@
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
+#include <algorithm>
 #include <cstdint>
 #include <memory>
 #include <optional>
@@ -31,11 +34,24 @@ struct ProjectionNode {
   std::vector<ProjectionNode> children;
   // True if a node below is computed.
   bool has_computed_fields = false;
+  // True if this node or one below is positional.
+  bool has_positional_field = false;
   std::shared_ptr<const Expression> expression;
   // For element_match, a filter on the top-level document.
   std::shared_ptr<const MatchNode> condition;
   std::int64_t slice_start = 0;
   std::int64_t slice_count = 0;
+  // Empty unless there are many children.
+  absl::flat_hash_map<std::string, std::size_t> child_indexes;
+
+  // Returns the index of the child called `child_name`, or the number of children.
+  std::size_t find_child(std::string_view child_name) const {
+    if (child_indexes.empty()) {
+      return std::ranges::find(children, child_name, &ProjectionNode::name) - children.begin();
+    }
+    const auto found = child_indexes.find(absl::string_view(child_name.data(), child_name.size()));
+    return found == child_indexes.end() ? children.size() : found->second;
+  }
 };
 
 struct ProjectionTree {

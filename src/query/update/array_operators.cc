@@ -6,7 +6,9 @@
 
 #include "document/compare.h"
 #include "document/json.h"
+#include "document/path.h"
 #include "query/update/update_operators.h"
+#include "query/work_budget.h"
 
 namespace waybill::query {
 namespace {
@@ -112,18 +114,28 @@ void append_elements(Elements& elements, ValueView array) {
   for (const Field& element : array.as_document()) elements.push_back(element.value);
 }
 
+ValueView get_sort_value(ValueView element, std::string_view path) {
+  constexpr std::int64_t steps_per_value = 3;
+  WorkBudget::get_remaining().match_steps -= steps_per_value;
+  ValueView value = element.is_document() ? element : ValueView();
+  for (std::optional<std::string_view> remaining = path; remaining;) {
+    if (!value.is_container()) return document::null_value;
+    const auto [name, tail] = document::split_path(*remaining);
+    value = WorkBudget::find_field(value.as_document(), name);
+    remaining = tail;
+  }
+  return value.is_missing() ? document::null_value : value;
+}
+
 int compare_for_push_sort(ValueView sort, ValueView left, ValueView right) {
   const auto apply_direction = [](ValueView direction, int order) {
     return direction.to_double() < 0 ? -order : order;
   };
   if (!sort.is_document()) return apply_direction(sort, document::compare_values(left, right));
   for (const Field& field : sort.as_document()) {
-    const auto get_key = [&](ValueView element) {
-      const ValueView key =
-          element.is_document() ? element.as_document().get_path(field.name) : ValueView();
-      return key.is_missing() ? document::null_value : key;
-    };
-    if (const int order = document::compare_values(get_key(left), get_key(right))) {
+    if (WorkBudget::get_remaining().match_steps < 0) break;
+    if (const int order = document::compare_values(get_sort_value(left, field.name),
+                                                   get_sort_value(right, field.name))) {
       return apply_direction(field.value, order);
     }
   }
@@ -142,7 +154,9 @@ void apply_push(ValueView operand, Elements& elements) {
   }
   if (!clauses.sort.is_missing()) {
     std::ranges::stable_sort(elements, [&](ValueView left, ValueView right) {
-      return compare_for_push_sort(clauses.sort, left, right) < 0;
+      // Past the limit all elements are equal, which ends the sort soon, and the update fails.
+      return --WorkBudget::get_remaining().match_steps >= 0 &&
+             compare_for_push_sort(clauses.sort, left, right) < 0;
     });
   }
   if (clauses.slice.is_missing()) return;
@@ -226,6 +240,7 @@ Status apply_array_operator(const UpdateNode& leaf, std::string_view name, Value
   append_elements(elements, current);
   if (leaf.kind == UpdateKind::push) {
     apply_push(leaf.operand, elements);
+    RETURN_IF_ERROR(WorkBudget::charge_match_steps(0));
   } else if (leaf.kind == UpdateKind::add_to_set) {
     apply_add_to_set(leaf.operand, elements);
   } else if (leaf.kind != UpdateKind::pop) {

@@ -1,9 +1,11 @@
+#include <absl/container/flat_hash_map.h>
 #include <absl/container/inlined_vector.h>
 
 #include <algorithm>
 
 #include "document/path.h"
 #include "query/update/update_operators.h"
+#include "query/work_budget.h"
 
 namespace waybill::query {
 namespace {
@@ -18,18 +20,43 @@ Error make_not_viable_error(const UpdateNode& node) {
                     node.name, node.path);
 }
 
+// Each takes about as long as this many comparisons of a filter.
+constexpr std::size_t steps_per_visited_node = 3;
+constexpr std::size_t steps_per_copied_node = 12;
+
 // Returns the position of the child called `name`, or the number of children.
 std::size_t find_child(const UpdateNode& node, std::string_view name) {
-  constexpr std::size_t max_linear_search_count = 16;
-  const std::vector<UpdateNode>& children = node.children;
-  auto child = children.begin();
-  if (children.size() <= max_linear_search_count) {
-    while (child != children.end() && child->name != name) ++child;
-  } else {
-    child = std::ranges::lower_bound(children, name, precedes_update_name, &UpdateNode::name);
-    if (child != children.end() && child->name != name) child = children.end();
+  return std::ranges::find(node.children, name, &UpdateNode::name) - node.children.begin();
+}
+
+// Like find_child, for many names.
+class ChildFinder {
+ public:
+  explicit ChildFinder(const UpdateNode& node) : node_(node) {
+    if (node.children.size() <= max_linear_search_count) return;
+    positions_.reserve(node.children.size());
+    for (const UpdateNode& child : node.children) positions_.emplace(child.name, positions_.size());
   }
-  return static_cast<std::size_t>(child - children.begin());
+
+  std::size_t find_position(std::string_view name) const {
+    if (positions_.empty()) return find_child(node_, name);
+    const auto found = positions_.find(name);
+    return found == positions_.end() ? positions_.size() : found->second;
+  }
+
+ private:
+  const UpdateNode& node_;
+  absl::flat_hash_map<std::string_view, std::size_t> positions_;
+};
+
+std::size_t count_nodes(const UpdateNode& node) {
+  std::size_t count = 1;
+  for (const UpdateNode& child : node.children) count += count_nodes(child);
+  return count;
+}
+
+Status charge_copy(const UpdateNode& node) {
+  return WorkBudget::charge_match_steps(count_nodes(node) * steps_per_copied_node);
 }
 
 // Writes the updated document in one pass, copying the fields that no operator names in runs.
@@ -59,7 +86,7 @@ class UpdateExecutor {
                           leaf.path);
       }
       is_in_array = is_in_array || value.is_array();
-      value = value.as_document().get(name);
+      value = WorkBudget::find_field(value.as_document(), name);
       path = tail;
     }
     if (value.is_missing() || (!is_in_array && array_depth_ == 0)) return value;
@@ -71,6 +98,7 @@ class UpdateExecutor {
   // For a node whose field does not exist: returns true if an operator below it creates a value.
   // `is_viable` is false if the field cannot be created, because an ancestor is not a document.
   Result<bool> check_absent_field(const UpdateNode& node, bool is_viable) {
+    RETURN_IF_ERROR(WorkBudget::charge_match_steps(steps_per_visited_node));
     bool creates_value = true;
     switch (node.kind) {
       case UpdateKind::fields: {
@@ -119,6 +147,7 @@ class UpdateExecutor {
       return make_error(ErrorCode::bad_value,
                         "The positional operator did not find the match needed from the query.");
     }
+    RETURN_IF_ERROR(charge_copy(node));
     storage = node;
     UpdateNode positional = std::move(storage.children[position]);
     storage.children.erase(storage.children.begin() + static_cast<std::ptrdiff_t>(position));
@@ -146,6 +175,7 @@ class UpdateExecutor {
       return make_error(ErrorCode{17419}, "Resulting document after update is larger than {}",
                         document::max_document_bytes);
     }
+    RETURN_IF_ERROR(WorkBudget::charge_match_steps(steps_per_visited_node));
     if (node.is_leaf()) return write_leaf(node, current, is_element);
     if (node.kind == UpdateKind::elements && !current.is_array()) {
       return make_error(ErrorCode::bad_value,
@@ -186,10 +216,11 @@ class UpdateExecutor {
     // MongoDB reports the error of the first child, whatever the order of the document's fields.
     Status first_failure;
     std::size_t failed_position = child_count;
+    const ChildFinder finder(node);
     std::size_t unwritten_count = child_count;
     std::string_view pending = document.get_element_bytes();
     for (auto field = document.begin(); unwritten_count > 0 && field != document.end(); ++field) {
-      const std::size_t position = find_child(node, field->name);
+      const std::size_t position = finder.find_position(field->name);
       if (position == child_count || std::exchange(is_written[position], true)) continue;
       --unwritten_count;
       const auto run_size = static_cast<std::size_t>(field->get_bytes().data() - pending.data());
@@ -238,6 +269,8 @@ class UpdateExecutor {
 
   static Result<bool> selects_element(const UpdateNode& selector, ValueView element) {
     if (!selector.element_filter) return true;
+    RETURN_IF_ERROR(WorkBudget::charge_match_steps(
+        steps_per_visited_node + element.payload().size() / WorkBudget::bytes_per_step));
     const std::string_view identifier = selector.name.substr(2, selector.name.size() - 3);
     const std::string wrapper = document::Builder().append_value(identifier, element).finish();
     return MatchEvaluator().match_document(*selector.element_filter, DocumentView(wrapper));
@@ -254,7 +287,11 @@ class UpdateExecutor {
           selected = &child;
           continue;
         }
-        if (selected != &merged) merged = *selected;
+        if (selected != &merged) {
+          RETURN_IF_ERROR(charge_copy(*selected));
+          merged = *selected;
+        }
+        RETURN_IF_ERROR(charge_copy(child));
         selected = &merged;
         RETURN_IF_ERROR(merge_update_nodes(merged, child));
       }

@@ -1,3 +1,5 @@
+#include <absl/container/flat_hash_map.h>
+
 #include <algorithm>
 #include <map>
 
@@ -5,6 +7,7 @@
 #include "document/path.h"
 #include "query/name_table.h"
 #include "query/update/update_operators.h"
+#include "query/work_budget.h"
 
 namespace waybill::query {
 namespace {
@@ -31,9 +34,9 @@ bool is_element_selector(std::string_view name) {
   return name.starts_with("$[") && name.ends_with(']');
 }
 
-// Returns the position of the child called `name`, or the position where it belongs.
-auto find_child_position(UpdateNode& parent, std::string_view name) {
-  return std::ranges::lower_bound(parent.children, name, precedes_update_name, &UpdateNode::name);
+void sort_children(UpdateNode& node) {
+  std::ranges::sort(node.children, precedes_update_name, &UpdateNode::name);
+  std::ranges::for_each(node.children, sort_children);
 }
 
 Error make_conflict_error(std::string_view path, std::string_view name) {
@@ -100,6 +103,7 @@ class UpdateParser {
                         "The array filter for identifier '{}' was not used in the update",
                         identifier);
     }
+    if (!unsorted_indexes_.empty()) sort_children(tree_.root);
     return std::move(tree_);
   }
 
@@ -205,14 +209,36 @@ class UpdateParser {
   }
 
   Status add_leaf(std::string_view path, UpdateNode leaf);
+  // Returns the child of `parent` called `name`, and whether it is new. `prefix` is its path.
+  std::pair<UpdateNode*, bool> find_or_add_child(UpdateNode& parent, std::string_view name,
+                                                 std::string_view prefix);
 
   UpdateTree tree_;
   std::size_t path_count_ = 0;
   std::map<std::string_view, ArrayFilter> filters_;
+  // The indexes of the children beyond max_sorted_count, by path.
+  absl::flat_hash_map<std::string_view, std::size_t> unsorted_indexes_;
 };
 
-Status UpdateParser::add_leaf(std::string_view path, UpdateNode leaf) {
+std::pair<UpdateNode*, bool> UpdateParser::find_or_add_child(UpdateNode& parent,
+                                                             std::string_view name,
+                                                             std::string_view prefix) {
   constexpr std::size_t typical_child_count = 6;
+  // Each sorted insertion moves the children behind it, so more are sorted once, at the end.
+  constexpr std::ptrdiff_t max_sorted_count = 64;
+  std::vector<UpdateNode>& children = parent.children;
+  children.reserve(typical_child_count);
+  const auto sorted_end = children.begin() + std::min(std::ssize(children), max_sorted_count);
+  const auto child = std::ranges::lower_bound(children.begin(), sorted_end, name,
+                                              precedes_update_name, &UpdateNode::name);
+  if (child != sorted_end && child->name == name) return {&*child, false};
+  if (std::ssize(children) < max_sorted_count) return {&*children.emplace(child), true};
+  const auto [entry, is_new] = unsorted_indexes_.emplace(prefix, children.size());
+  if (is_new) children.emplace_back();
+  return {&children[entry->second], is_new};
+}
+
+Status UpdateParser::add_leaf(std::string_view path, UpdateNode leaf) {
   if (++path_count_ > max_path_count) {
     return make_error(ErrorCode::bad_value, "an update has at most {} paths", max_path_count);
   }
@@ -222,15 +248,17 @@ Status UpdateParser::add_leaf(std::string_view path, UpdateNode leaf) {
     remaining = tail;
     const bool has_selector = tail && is_element_selector(document::split_path(*tail).head);
     const UpdateKind inner_kind = has_selector ? UpdateKind::elements : UpdateKind::fields;
-    node->children.reserve(typical_child_count);
-    auto child = find_child_position(*node, name);
-    if (child == node->children.end() || child->name != name) {
-      child = node->children.insert(child, {.name = name, .kind = inner_kind, .path = path});
+    const std::string_view prefix(path.data(), name.data() + name.size());
+    const auto [child, is_new] = find_or_add_child(*node, name, prefix);
+    if (is_new) {
+      child->name = name;
+      child->kind = inner_kind;
+      child->path = path;
       if (is_element_selector(name)) RETURN_IF_ERROR(attach_array_filter(*child, path));
     } else if (!tail || child->kind != inner_kind) {
       return make_conflict_error(path, name);
     }
-    node = &*child;
+    node = child;
   }
   leaf.name = node->name;
   leaf.element_filter = std::move(node->element_filter);
@@ -256,12 +284,14 @@ Result<UpdateTree> parse_update_operators(DocumentView update, DocumentView arra
 }
 
 Status add_update_child(UpdateNode& parent, const UpdateNode& child) {
-  const auto position = find_child_position(parent, child.name);
+  const auto position = std::ranges::lower_bound(parent.children, child.name, precedes_update_name,
+                                                 &UpdateNode::name);
   if (position != parent.children.end() && position->name == child.name) {
     return merge_update_nodes(*position, child);
   }
+  const auto moved_count = static_cast<std::size_t>(parent.children.end() - position);
   parent.children.insert(position, child);
-  return {};
+  return WorkBudget::charge_match_steps(moved_count);
 }
 
 Status merge_update_nodes(UpdateNode& target, const UpdateNode& source) {

@@ -142,6 +142,27 @@ TEST_F(SchemaChangesTest, UniqueIndexRefusesDuplicateUntilItsKeyIsFree) {
   EXPECT_EQ(send_write(0, make_write(make_insert(1)))->count(), 1);
 }
 
+TEST_F(SchemaChangesTest, BatchUnderAUniqueIndexSharesLogEntries) {
+  options_.slice_documents = 256;
+  restart_shard(0);
+  ASSERT_FALSE(add_index("{'key': {'n': 1}, 'name': 'n_1', 'unique': true}").has_error());
+  constexpr std::int32_t document_count = 100;
+  messages::WriteRequest request = make_write(make_insert(0));
+  for (std::int32_t id = 1; id <= document_count; ++id) {
+    // The last document repeats the key of the first, which is not applied yet.
+    *request.add_statements() = make_insert(id, fmt::format("'n': {}", id % document_count));
+    request.mutable_statements(id)->set_index(id);
+  }
+  *request.mutable_header() = make_header();
+  const std::uint64_t initial_index = shards_[0]->get_applied_index();
+  const messages::WriteReply reply =
+      call_shard(0, messages::shard_methods::write_documents, request).value();
+  EXPECT_EQ(reply.results(document_count - 1).count(), 1);
+  EXPECT_EQ(reply.results(document_count).error().code(), 11000);
+  // Half of the simulated range reads miss the cache, and each miss ends an entry.
+  EXPECT_LT(shards_[0]->get_applied_index() - initial_index, document_count * 3 / 4);
+}
+
 TEST_F(SchemaChangesTest, TimeToLiveDeletesOnlyExpiredDocuments) {
   ASSERT_FALSE(
       add_index("{'key': {'at': 1}, 'name': 'at_1', 'expireAfterSeconds': 60}").has_error());

@@ -1,8 +1,8 @@
 #include "shard/execution/document_expiry.h"
 
+#include "messages/query_context.h"
 #include "shard/execution/document_writer.h"
 #include "shard/execution/match_batch.h"
-#include "shard/execution/query_context.h"
 
 namespace waybill::shard {
 namespace {
@@ -39,7 +39,7 @@ Task<Status> run_pass(ShardContext& context, const ExpiryPass& pass) {
   const Collection* collection = context.catalog.find_collection(pass.schema->incarnation);
   if (collection == nullptr) co_return Status();
   const std::uint64_t shard_version = collection->record.shard_version();
-  const PlanRequest plan_request{.filter = DocumentView(pass.filter)};
+  const PlanRequest plan_request{.filter = document::DocumentView(pass.filter)};
   CO_ASSIGN_OR_RETURN(query::Matcher matcher, query::Matcher::compile(plan_request.filter));
   CO_ASSIGN_OR_RETURN(DocumentCursor cursor,
                       DocumentCursor::open(*collection, collection->owned.get_intervals(),

@@ -1,6 +1,6 @@
+#include "messages/query_context.h"
 #include "query/matcher.h"
 #include "query/projection.h"
-#include "shard/execution/query_context.h"
 #include "shard/execution/read_authority.h"
 #include "shard/execution/reads.h"
 #include "shard/ownership/admission.h"
@@ -9,6 +9,7 @@
 namespace waybill::shard {
 namespace {
 
+using document::DocumentView;
 using Documents = absl::InlinedVector<storage::Value, 4>;
 using Reply = rpc::SharedReply<messages::GetReply>;
 
@@ -40,7 +41,7 @@ Status add_documents(ShardContext& context, const messages::GetRequest& request,
     if (documents.size() > 1)
       end_time = context.runtime.get_deadline_after(context.options.slice_duration);
     const query::QueryContext query_context =
-        make_query_context(context.runtime, request.let_variables());
+        messages::make_query_context(context.runtime, request.let_variables());
     const DocumentView filter(request.filter());
     ASSIGN_OR_RETURN(matcher, query::Matcher::compile(filter, query_context));
     ASSIGN_OR_RETURN(projection, query::Projection::compile(DocumentView(request.projection()),

@@ -8,8 +8,8 @@ namespace waybill::shard {
 Task<Result<messages::LocateReply>> locate_document(ShardContext& context,
                                                     const messages::LocateRequest& request) {
   WriteCommand command(context, request.header(), request.identity(), request.let_variables());
-  const PlanRequest plan_request{.filter = DocumentView(request.filter()),
-                                 .sort = DocumentView(request.sort()),
+  const PlanRequest plan_request{.filter = document::DocumentView(request.filter()),
+                                 .sort = document::DocumentView(request.sort()),
                                  .hint = get_hint(request.hint())};
   CO_ASSIGN_OR_RETURN(query::Matcher matcher,
                       query::Matcher::compile(plan_request.filter, command.get_query_context()));

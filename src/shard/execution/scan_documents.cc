@@ -1,6 +1,6 @@
+#include "messages/query_context.h"
 #include "shard/execution/compiled_statement.h"
 #include "shard/execution/document_cursor.h"
-#include "shard/execution/query_context.h"
 #include "shard/execution/read_authority.h"
 #include "shard/execution/reads.h"
 #include "shard/execution/scan_output.h"
@@ -9,6 +9,8 @@
 
 namespace waybill::shard {
 namespace {
+
+using document::DocumentView;
 
 Result<DocumentCursor> open_cursor(const Collection& collection, const KeyAccess& access,
                                    const messages::ScanRequest& request,
@@ -62,7 +64,7 @@ Task<Result<ScanOutput::Reply>> scan_documents(ShardContext& context,
                       co_await context.admission.admit_request(request.header(), access, deadline));
   const HybridTime operation_time = context.replica.get_applied_time();
   const query::QueryContext query_context =
-      make_query_context(context.runtime, request.let_variables());
+      messages::make_query_context(context.runtime, request.let_variables());
   CO_ASSIGN_OR_RETURN(DocumentCursor cursor,
                       open_cursor(*collection, access, request, query_context));
   CO_ASSIGN_OR_RETURN(

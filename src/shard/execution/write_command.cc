@@ -7,7 +7,7 @@ WriteCommand::WriteCommand(ShardContext& context, const messages::RequestHeader&
     : context_(context),
       header_(header),
       identity_(identity),
-      query_context_(make_query_context(context.runtime, let_variables)),
+      query_context_(messages::make_query_context(context.runtime, let_variables)),
       deadline_(context.admission.get_deadline(header)),
       transaction_(context) {}
 
@@ -34,10 +34,12 @@ Task<Status> WriteCommand::run_step(const KeyAccess& access, Step step) {
       transaction_.release_loaded();
       co_return status;
     }
-    // One disk job loads all that the step is likely to read.
-    transaction_.request_key(make_mark_key(collection->schema->incarnation, identity_.session()));
-    for (const std::string_view key : access.keys) {
-      transaction_.request_key(collection->schema->make_document_key(key));
+    // One disk job loads all keys that the step is likely to read.
+    if (transaction_.has_missing_key()) {
+      transaction_.request_key(make_mark_key(collection->schema->incarnation, identity_.session()));
+      for (const std::string_view key : access.keys) {
+        transaction_.request_key(collection->schema->make_document_key(key));
+      }
     }
     CO_RETURN_IF_ERROR(co_await transaction_.load_missing());
   }

@@ -2,7 +2,7 @@
 
 #include <absl/functional/function_ref.h>
 
-#include "shard/execution/query_context.h"
+#include "messages/query_context.h"
 #include "shard/ownership/admission.h"
 #include "shard/sessions/write_session.h"
 #include "shard/state/transaction.h"

@@ -97,6 +97,7 @@ class StatementBatch {
                                  : no_deadline;
       while (reply_.results_size() < end && !is_finished()) {
         RETURN_IF_ERROR(execute_keyed(collection, session));
+        transaction_.release_ranges();
         if (transaction_.is_slice_full()) break;
         if (end_time != no_deadline && runtime.get_monotonic_time() >= end_time) break;
       }

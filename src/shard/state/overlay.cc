@@ -1,31 +1,64 @@
 #include "shard/state/overlay.h"
 
+#include <algorithm>
 #include <ranges>
 
 #include "storage/sorted_run.h"
 
 namespace waybill::shard {
+namespace {
 
-Overlay::Watch::Watch(Overlay& overlay, storage::KeyRange range) : range_(std::move(range)) {
-  for (const Mutation& mutation : overlay.mutations_) collect_mutation(mutation);
-  overlay.watches_.push_back(*this);
-}
-
-void Overlay::Watch::collect_mutation(const Mutation& mutation) {
+void collect_mutation(const Mutation& mutation, const storage::KeyRange& range,
+                      Overlay::Changes& changes) {
   if (mutation.kind == MutationKind::put_run) {
     for (std::string_view rest = *mutation.value; !rest.empty();) {
       const storage::SortedRun::Entry entry = storage::SortedRun::load_entry(rest.data());
-      if (!range_.is_below_end(entry.key)) return;
-      if (entry.key >= range_.begin) {
-        changes_.insert_or_assign(std::string(entry.key),
-                                  storage::make_value(std::string(entry.value)));
+      if (!range.is_below_end(entry.key)) return;
+      if (entry.key >= range.begin) {
+        changes.insert_or_assign(std::string(entry.key),
+                                 storage::make_value(std::string(entry.value)));
       }
       rest.remove_prefix(storage::SortedRun::get_encoded_size(entry));
     }
   }
-  if (has_single_key(mutation.kind) && range_.contains(mutation.key)) {
-    changes_.insert_or_assign(mutation.key, mutation.value);
+  if (has_single_key(mutation.kind) && range.contains(mutation.key)) {
+    changes.insert_or_assign(mutation.key, mutation.value);
   }
+}
+
+}  // namespace
+
+Overlay::Watch::Watch(Overlay& overlay, storage::KeyRange range)
+    : range_(std::move(range)), changes_(overlay.find_changes(range_)) {
+  overlay.watches_.push_back(*this);
+}
+
+Overlay::Changes Overlay::find_changes(const storage::KeyRange& range) {
+  for (; ordered_count_ < mutations_.size(); ++ordered_count_) {
+    const Mutation& mutation = mutations_[ordered_count_];
+    const std::size_t number = first_number_ + ordered_count_;
+    if (has_single_key(mutation.kind)) ordered_numbers_.emplace(mutation.key, number);
+    if (mutation.kind == MutationKind::put_run) run_numbers_.push_back(number);
+  }
+  std::vector<std::size_t> numbers(run_numbers_.begin(), run_numbers_.end());
+  for (auto entry = ordered_numbers_.lower_bound(range.begin);
+       entry != ordered_numbers_.end() && range.is_below_end(entry->first); ++entry) {
+    numbers.push_back(entry->second);
+  }
+  std::ranges::sort(numbers);
+  Changes changes;
+  for (const std::size_t number : numbers) {
+    collect_mutation(mutations_[number - first_number_], range, changes);
+  }
+  return changes;
+}
+
+void Overlay::unorder_first_mutation() {
+  const Mutation& mutation = mutations_.front();
+  if (has_single_key(mutation.kind))
+    ordered_numbers_.erase(ordered_numbers_.lower_bound(mutation.key));
+  if (mutation.kind == MutationKind::put_run) run_numbers_.pop_front();
+  --ordered_count_;
 }
 
 std::optional<storage::Value> Overlay::find_value(std::string_view key) const {
@@ -38,7 +71,7 @@ void Overlay::stage_mutation(Mutation mutation) {
   const Mutation& staged = mutations_.emplace_back(std::move(mutation));
   ++staged_count_;
   staged_bytes_ += staged.key.size() + (staged.value ? staged.value->size() : 0);
-  for (Watch& watch : watches_) watch.collect_mutation(staged);
+  for (Watch& watch : watches_) collect_mutation(staged, watch.range_, watch.changes_);
   if (!has_single_key(staged.kind)) return;
   const auto [existing, is_new] = last_mutations_.emplace(staged.key, &staged);
   if (!is_new) {
@@ -73,14 +106,19 @@ std::optional<std::vector<Mutation>> Overlay::take_entry(replication::LogIndex i
     Mutation& mutation = mutations_.front();
     const auto found = last_mutations_.find(mutation.key);
     if (found != last_mutations_.end() && found->second == &mutation) last_mutations_.erase(found);
+    if (ordered_count_ > 0) unorder_first_mutation();
     target = std::move(mutation);
     mutations_.pop_front();
+    ++first_number_;
   }
   return taken;
 }
 
 void Overlay::clear() {
   last_mutations_.clear();
+  ordered_count_ = 0;
+  ordered_numbers_.clear();
+  run_numbers_.clear();
   mutations_.clear();
   entries_.clear();
   staged_count_ = 0;

@@ -20,7 +20,7 @@ namespace waybill::shard {
 //
 // Range removals are not visible here. They accompany catalog changes that make the removed keys
 // unreachable, and background writers wait until a catalog change is applied. Sorted runs hold
-// index entries, which writes read only by range, so only a Watch sees them.
+// index entries, which writes read only by range, so find_value does not see them.
 class Overlay {
  public:
   // Latest values by storage key; null for a removed key.
@@ -35,7 +35,6 @@ class Overlay {
 
    private:
     friend class Overlay;
-    void collect_mutation(const Mutation& mutation);
 
     storage::KeyRange range_;
     Changes changes_;
@@ -43,6 +42,9 @@ class Overlay {
 
   // Returns the pending value of `key` (null if removed), or nullopt if there is none.
   std::optional<storage::Value> find_value(std::string_view key) const;
+
+  // Returns the pending writes to `range`, in time logarithmic in the number of other writes.
+  Changes find_changes(const storage::KeyRange& range);
 
   // Adds a mutation to the next entry. Call seal_entry before the next suspension.
   void stage_mutation(Mutation mutation);
@@ -62,6 +64,8 @@ class Overlay {
     std::size_t mutation_count;
   };
 
+  void unorder_first_mutation();
+
   // In log order; the last staged_count_ belong to no entry yet.
   std::deque<Mutation> mutations_;
   std::deque<SealedEntry> entries_;
@@ -69,6 +73,13 @@ class Overlay {
   std::size_t staged_bytes_ = 0;
   // The last mutation of each key. Each map key views that mutation's key.
   absl::flat_hash_map<std::string_view, const Mutation*> last_mutations_;
+  // The first ordered_count_ mutations. Only find_changes adds to them, so that writes without
+  // range reads do not pay for the order. Equal keys are in log order.
+  std::size_t ordered_count_ = 0;
+  std::multimap<std::string_view, std::size_t> ordered_numbers_;
+  std::deque<std::size_t> run_numbers_;
+  // Mutations are numbered in log order; this is the number of the first in mutations_.
+  std::size_t first_number_ = 0;
   IntrusiveList<Watch> watches_;
 };
 

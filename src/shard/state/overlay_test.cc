@@ -45,6 +45,30 @@ TEST(OverlayTest, WatchHoldsTheEntriesOfASortedRunInItsRange) {
   EXPECT_EQ(*watch.get_changes().at("b1"), "value");
 }
 
+TEST(OverlayTest, FindsTheLatestChangesOfARangeWhileEntriesComeAndGo) {
+  Overlay overlay;
+  const storage::KeyRange range = storage::make_prefix_range("b");
+  std::string run;
+  for (const char* key : {"a", "b1", "b2"}) storage::SortedRun::append_entry(run, {key, "run"});
+  append_put(overlay, 1, "b1", "before the run");
+  overlay.stage_mutation({MutationKind::put_run, "a", storage::make_value(run)});
+  overlay.seal_entry(2);
+  EXPECT_EQ(*overlay.find_changes(range).at("b1"), "run");
+  append_put(overlay, 3, "b2", "after the run");
+  append_put(overlay, 4, "b2", "last");
+  append_put(overlay, 5, "c", "outside");
+  for (replication::LogIndex index = 1; index <= 4; ++index) {
+    const Overlay::Changes changes = overlay.find_changes(range);
+    EXPECT_EQ(changes.size(), index <= 2 ? 2 : 1);
+    EXPECT_EQ(*changes.at("b2"), "last");
+    overlay.take_entry(index);
+  }
+  append_put(overlay, 6, "b3", "never ordered");
+  overlay.take_entry(5);
+  overlay.take_entry(6);
+  EXPECT_TRUE(overlay.find_changes({}).empty());
+}
+
 TEST(LogEntryTest, RoundTripsAndRefusesTruncationAndUnknownVersion) {
   Overlay overlay;
   overlay.stage_mutation({MutationKind::put_uncached, "empty", storage::make_value("")});

@@ -11,6 +11,19 @@ namespace {
 
 Error make_missing_error() { return {ErrorCode::unavailable, "not loaded"}; }
 
+// Applies the changes below `unread` to `entries`.
+void apply_changes(const Overlay::Changes& changes, const storage::KeyRange* unread,
+                   Overlay::Changes& entries) {
+  for (const auto& [key, value] : changes) {
+    if (unread != nullptr && unread->contains(key)) break;
+    if (value) {
+      entries.insert_or_assign(key, value);
+    } else {
+      entries.erase(key);
+    }
+  }
+}
+
 }  // namespace
 
 Status Transaction::check_primary() {
@@ -40,6 +53,7 @@ Result<Transaction::RangeContent> Transaction::read_range(const storage::KeyRang
     return candidate.request.range.begin == range.begin && candidate.request.range.end == range.end;
   });
   if (loaded == ranges_.end()) {
+    if (auto content = read_cached_range(range, max_entries)) return *std::move(content);
     ranges_.emplace_back(range, max_entries);
     ++missing_range_count_;
     return make_missing_error();
@@ -50,14 +64,22 @@ Result<Transaction::RangeContent> Transaction::read_range(const storage::KeyRang
   for (const auto& [key, value] : loaded->result.entries) {
     content.entries.emplace(key, storage::make_value(value));
   }
-  for (const auto& [key, value] : loaded->watch->get_changes()) {
-    if (!content.is_complete && loaded->result.remaining_range.contains(key)) break;
-    if (value) {
-      content.entries.insert_or_assign(key, value);
-    } else {
-      content.entries.erase(key);
-    }
-  }
+  apply_changes(loaded->watch->get_changes(),
+                content.is_complete ? nullptr : &loaded->result.remaining_range, content.entries);
+  return content;
+}
+
+std::optional<Transaction::RangeContent> Transaction::read_cached_range(
+    const storage::KeyRange& range, std::size_t max_entries) {
+  RangeContent content;
+  const storage::Visitor add_entry = [&](std::string_view key, std::string_view value) {
+    content.entries.emplace(key, storage::make_value(std::string(value)));
+    return content.entries.size() < max_entries;
+  };
+  const Status status = context_.store.get_snapshot().visit_range(
+      range, storage::Direction::ascending, add_entry, storage::ReadMode::memory_only);
+  if (!status.ok() || content.entries.size() >= max_entries) return std::nullopt;
+  apply_changes(context_.overlay.find_changes(range), nullptr, content.entries);
   return content;
 }
 
@@ -84,8 +106,12 @@ Task<Status> Transaction::load_missing() {
 void Transaction::release_loaded() {
   missing_keys_.clear();
   pins_.clear();
-  ranges_.clear();
   range_read_count_ = 0;
+  release_ranges();
+}
+
+void Transaction::release_ranges() {
+  ranges_.clear();
   missing_range_count_ = 0;
 }
 

@@ -43,6 +43,7 @@ class Transaction {
   Result<RangeContent> read_range(const storage::KeyRange& range, std::size_t max_entries);
   // True if a read has failed for lack of loaded data.
   bool has_missing() const { return !missing_keys_.empty() || missing_range_count_ > 0; }
+  bool has_missing_key() const { return !missing_keys_.empty(); }
   // Returns success if the step is going to be repeated, so that it can go on and find every other
   // missing key first. Otherwise returns `status`.
   Status defer_missing(Status status) const { return has_missing() ? Status() : std::move(status); }
@@ -51,6 +52,8 @@ class Transaction {
   // After it, the reads that failed succeed until release_loaded.
   Task<Status> load_missing();
   void release_loaded();
+  // Releases only the ranges, each of which slows every write on this shard.
+  void release_ranges();
 
   void put(std::string key, storage::Value value, MutationKind kind = MutationKind::put);
   void put(std::string key, std::string value, MutationKind kind = MutationKind::put) {
@@ -107,6 +110,9 @@ class Transaction {
   };
 
   void stage_mutation(Mutation mutation);
+  // Returns nullopt unless all of `range` is in memory and has fewer than `max_entries`.
+  std::optional<RangeContent> read_cached_range(const storage::KeyRange& range,
+                                                std::size_t max_entries);
   Task<Status> load_range(LoadedRange& range);
 
   ShardContext& context_;
