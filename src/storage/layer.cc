@@ -1,5 +1,7 @@
 #include "storage/layer.h"
 
+#include <absl/container/inlined_vector.h>
+
 #include <algorithm>
 #include <iterator>
 #include <utility>
@@ -12,7 +14,10 @@ namespace {
 
 // The control blocks, string headers and page slot of one record.
 constexpr std::size_t record_overhead_bytes = 200;
-constexpr std::size_t prefetch_distance = 4;
+// A scan loads this many records into the CPU's cache at a time.
+constexpr std::size_t prefetch_count = 16;
+// A scan that ends within this many records loads no others.
+constexpr std::size_t unprefetched_count = 2;
 // The parts into which each step of a search divides the pages.
 constexpr std::size_t search_fanout = 8;
 
@@ -39,21 +44,11 @@ class Layer::Cursor {
   }
 
   void advance() {
-    advance_without_values();
-    if (!is_ascending_) return;
-    if (const Record* record = find_later_record(prefetch_distance); record && record->value) {
-      prefetch_value(record->value->data());
-    }
+    if (advance_position()) prefetch_records(true);
   }
-
   // For a caller that does not read the values' bytes.
   void advance_without_values() {
-    if (!is_ascending_) {
-      last_ = get_previous(last_);
-    } else if (++first_.offset == pages_[first_.page].page->size()) {
-      first_ = {first_.page + 1, 0};
-    }
-    if (is_ascending_) prefetch_records();
+    if (advance_position()) prefetch_records(false);
   }
 
   bool is_before(std::string_view key, std::string_view other) const {
@@ -72,28 +67,35 @@ class Layer::Cursor {
   }
 
  private:
-  // A value is three pointers away from its slot, so each step loads one level for a later record.
-  void prefetch_records() const {
-    if (const Record* record = find_later_record(3 * prefetch_distance)) {
-      prefetch_line(record);
-      prefetch_line(&record->value);
+  // Returns true if the next records are due to be prefetched.
+  bool advance_position() {
+    if (!is_ascending_) {
+      last_ = get_previous(last_);
+      return false;
     }
-    if (const Record* record = find_later_record(2 * prefetch_distance)) {
-      prefetch_line(record->value.get());
+    first_ = get_next(first_);
+    return ++advance_count_ % prefetch_count == unprefetched_count;
+  }
+
+  // A value is three pointers away from its slot, and each may miss the TLB. A prefetch stalls
+  // until its page walk ends, so only adjacent prefetches overlap. See journal/large_messages.md.
+  void prefetch_records(bool includes_values) const {
+    absl::InlinedVector<const Record*, prefetch_count> records;
+    for (Position position = first_; position < last_ && records.size() < prefetch_count;
+         position = get_next(position)) {
+      records.push_back(&(*pages_[position.page].page)[position.offset]);
+    }
+    for (const Record* record : records) prefetch_bytes(record, sizeof(Record));
+    for (const Record* record : records) prefetch_line(record->value.get());
+    if (!includes_values) return;
+    for (const Record* record : records) {
+      if (record->value) prefetch_value(record->value->data());
     }
   }
 
-  // Returns null beyond the range or the next page.
-  const Record* find_later_record(std::size_t distance) const {
-    Position position{first_.page, first_.offset + distance};
-    if (position >= last_) return nullptr;
-    const Page* page = pages_[position.page].page.get();
-    if (position.offset >= page->size()) {
-      position = {position.page + 1, position.offset - page->size()};
-      if (position >= last_) return nullptr;
-      page = pages_[position.page].page.get();
-    }
-    return position.offset < page->size() ? &(*page)[position.offset] : nullptr;
+  Position get_next(Position position) const {
+    if (++position.offset < pages_[position.page].page->size()) return position;
+    return {position.page + 1, 0};
   }
 
   Position get_previous(Position position) const {
@@ -105,6 +107,7 @@ class Layer::Cursor {
   bool is_ascending_;
   Position first_;
   Position last_;
+  std::size_t advance_count_ = 0;
 };
 
 Layer::Hint Layer::put(std::string_view key, Value value, Hint hint) {

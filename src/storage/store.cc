@@ -44,14 +44,18 @@ Counter& get_read_counter(Runtime& runtime, std::string_view source) {
 }
 
 // A document and its session mark are not worth a second search, but a batch's misses overlap.
-void prefetch_pages(const Layer& layer, std::span<const WriteBatch::Mutation> mutations) {
+void prefetch_targets(ValueCache& cache, const Layer& layer,
+                      std::span<const WriteBatch::Mutation> mutations) {
   constexpr std::size_t min_count = 4;
   constexpr std::size_t max_count = 128;
   if (mutations.size() < min_count) return;
   for (const WriteBatch::Mutation& mutation : mutations | std::views::take(max_count)) {
-    if (const auto* put = std::get_if<WriteBatch::KeyMutation>(&mutation))
+    if (const auto* put = std::get_if<WriteBatch::KeyMutation>(&mutation)) {
+      cache.queue_prefetch(put->key, PrefetchTarget::entry);
       layer.prefetch_page(put->key);
+    }
   }
+  cache.run_prefetches();
 }
 
 Result<ScanCache::Version> write_layer(Engine& engine, ScanCache& scan_cache, const Layer& layer,
@@ -113,7 +117,7 @@ void Store::apply(WriteBatch batch, const AppliedPosition& position) {
   CHECK(position.index >= get_applied_index(), "index={} precedes applied_index={}", position.index,
         get_applied_index());
   if (!batch.is_empty()) is_standby_ = batch.is_standby() && options_.standby_cache_interval > 1;
-  prefetch_pages(state_.active_, batch.get_mutations());
+  prefetch_targets(cache_, state_.active_, batch.get_mutations());
   for (WriteBatch::Mutation& mutation : batch.get_mutations()) {
     if (auto* range = std::get_if<KeyRange>(&mutation)) {
       state_.active_.remove_range(*range);

@@ -65,7 +65,9 @@ class Store {
   // fail. `key` must be valid when the task starts.
   Task<Result<Value>> get(std::string_view key);
   // Load the cached values of a batch of keys into the CPU's cache. See ValueCache.
-  void queue_prefetch(std::string_view key) { cache_.queue_prefetch(key); }
+  void queue_prefetch(std::string_view key, PrefetchTarget target = PrefetchTarget::value) {
+    cache_.queue_prefetch(key, target);
+  }
   void run_prefetches() { cache_.run_prefetches(); }
   // Loads `keys`, so that the caller can then read them all from one state without suspending.
   Task<Result<Pin>> pin_keys(std::vector<std::string> keys);

@@ -105,29 +105,34 @@ Layer::Hint& ValueCache::put(std::string_view key, Value value) {
   return entry->hint;
 }
 
-void ValueCache::queue_prefetch(std::string_view key) {
-  if (prefetch_hashes_.size() == max_prefetch_count || get_entry_count(key) == 0) return;
-  const std::uint64_t hash = prefetch_hashes_.emplace_back(compute_checksum(key));
-  get_table(hash).entries.prefetch(ApproximateKey{hash});
+void ValueCache::queue_prefetch(std::string_view key, PrefetchTarget target) {
+  if (prefetches_.size() == max_prefetch_count || get_entry_count(key) == 0) return;
+  const std::uint64_t hash = compute_checksum(key);
+  prefetches_.emplace_back(hash, target);
+  prefetch_line(&get_table(hash).entries);
 }
 
 void ValueCache::run_prefetches() {
-  if (prefetch_hashes_.empty()) return;
-  absl::InlinedVector<const Entry*, max_prefetch_count> entries;
-  for (const std::uint64_t hash : prefetch_hashes_) {
+  if (prefetches_.empty()) return;
+  for (const auto& [hash, target] : prefetches_) get_table(hash).prefetch_slot(hash);
+  absl::InlinedVector<std::pair<const Entry*, PrefetchTarget>, max_prefetch_count> entries;
+  for (const auto& [hash, target] : prefetches_) {
     const Table& table = get_table(hash);
     const auto slot = table.entries.find(ApproximateKey{hash});
-    if (slot != table.entries.end())
-      prefetch_bytes(entries.emplace_back(slot->entry.get()), sizeof(Entry));
+    if (slot != table.entries.end()) entries.emplace_back(slot->entry.get(), target);
   }
-  prefetch_hashes_.clear();
-  for (const Entry* entry : entries) {
+  prefetches_.clear();
+  for (const auto& [entry, target] : entries) prefetch_bytes(entry, sizeof(Entry));
+  for (const auto& [entry, target] : entries) {
     // The reference count precedes the string.
     prefetch_line(reinterpret_cast<const char*>(entry->value.get()) - sizeof(std::uint64_t));
     prefetch_line(entry->value.get());
+    if (target == PrefetchTarget::entry && entry->hint.record != nullptr) {
+      prefetch_bytes(entry->hint.record, sizeof(LayerRecord));
+    }
   }
-  for (const Entry* entry : entries) {
-    if (!entry->value) continue;
+  for (const auto& [entry, target] : entries) {
+    if (target != PrefetchTarget::value || !entry->value) continue;
     prefetch_bytes(entry->value->data(),
                    std::min(entry->value->size(), max_prefetched_value_bytes));
   }
@@ -146,6 +151,12 @@ void ValueCache::invalidate_range(KeyRange range) {
   if (changed->ranges.size() > tracked_range_removals_) changed->ranges.pop_front();
   invalidations_ = std::move(changed);
   unchecked_entry_count_ = std::reduce(entry_counts_.begin(), entry_counts_.end());
+}
+
+// Abseil's prefetch must be inlined next to a side effect; see prefetch_line.
+[[gnu::flatten]] void ValueCache::Table::prefetch_slot(std::uint64_t hash) const {
+  entries.prefetch(ApproximateKey{hash});
+  asm volatile("");
 }
 
 ValueCache::Entry* ValueCache::Table::find_entry(const HashedKey& key) const {

@@ -18,6 +18,11 @@
 
 namespace waybill::storage {
 
+enum class PrefetchTarget : std::uint8_t {
+  entry,  // Enough to replace or remove the key's value.
+  value,  // The value's bytes too.
+};
+
 // Current values by key, absent keys included, with S3-FIFO eviction: a new entry stays
 // only if it is used again while it is on probation, or soon after its eviction from there. Every
 // operation takes amortized constant time, also the removal of a range. Only View is for other
@@ -58,7 +63,7 @@ class ValueCache {
 
   // A lookup is a chain of four CPU cache misses. run_prefetches follows the chains of all queued
   // keys side by side, so their misses overlap. Neither call changes any result.
-  void queue_prefetch(std::string_view key);
+  void queue_prefetch(std::string_view key, PrefetchTarget target);
   void run_prefetches();
 
   View create_view() const;
@@ -119,6 +124,7 @@ class ValueCache {
   };
   struct Table {
     Entry* find_entry(const HashedKey& key) const;
+    void prefetch_slot(std::uint64_t hash) const;
 
     // The loop thread holds it to change the set, or an entry's value, epoch or put_number. A View
     // holds it to read them.
@@ -164,7 +170,7 @@ class ValueCache {
   // By the first byte of the key. Kinds of keys that are never cached, such as index entries, then
   // cost no table lookup when they are written.
   std::array<std::size_t, 256> entry_counts_{};
-  absl::InlinedVector<std::uint64_t, max_prefetch_count> prefetch_hashes_;
+  absl::InlinedVector<std::pair<std::uint64_t, PrefetchTarget>, max_prefetch_count> prefetches_;
   // Partitioned so that no rehash stalls the loop, and a View rarely holds the mutex that it needs.
   std::array<Table, 256> tables_;
 };

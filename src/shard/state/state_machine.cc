@@ -132,7 +132,8 @@ void StateMachine::prefetch_entries(std::span<const replication::EntryPointer> e
   for (const replication::EntryPointer& entry : entries) {
     if (entry->kind != replication::EntryKind::command) continue;
     visit_keys(entry->payload, [&](MutationKind kind, std::string_view key) {
-      store.queue_prefetch(key);
+      store.queue_prefetch(key, kind == MutationKind::patch ? storage::PrefetchTarget::value
+                                                            : storage::PrefetchTarget::entry);
       if (kind == MutationKind::patch) patched_keys.push_back(key);
     });
   }
