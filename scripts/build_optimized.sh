@@ -1,29 +1,47 @@
 #!/usr/bin/env bash
-# Builds build/optimized/waybill with profile-guided and link-time optimization. It saves about a
-# tenth of the CPU time, so the package contains it. `make build` does not use it, because it
-# compiles everything twice and runs a cluster in between. See journal/event_loop.md.
+# Builds build/optimized/waybill with Clang's profile-guided and link-time optimization, then has
+# BOLT reorder its code. That saves about a sixth of the CPU time, so the package contains it.
+# `make build` does not use it, because it compiles everything twice and runs a cluster twice. See
+# journal/event_loop.md.
 set -euo pipefail
 cd "$(dirname "$0")/.."
 
-build_directory=build/optimized
-export WAYBILL_BINARY=$build_directory/waybill WAYBILL_DEMO_DIRECTORY=$build_directory/training
+build_directory=$PWD/build/optimized
+profile_directory=$build_directory/profiles
+binary=$build_directory/waybill
+export WAYBILL_DEMO_DIRECTORY=$build_directory/training PATH=/usr/lib/llvm-19/bin:$PATH
 
 build_with_flags() {
-  cmake --preset release -B "$build_directory" -DCMAKE_CXX_FLAGS="$*"
+  cmake --preset release -B "$build_directory" -DCMAKE_CXX_COMPILER=clang++-19 \
+    -DWAYBILL_LINKER=lld-19 -DCMAKE_CXX_FLAGS="$*" -DCMAKE_EXE_LINKER_FLAGS=-Wl,--emit-relocs
   cmake --build "$build_directory" --target waybill
 }
 
-# Each node writes its profile when it stops.
+# Runs the demo with the instrumented binary $1. Each node writes its profile when it stops.
 run_training() (
+  export WAYBILL_BINARY=$1
   trap '"$WAYBILL_BINARY" cluster stop --directory "$WAYBILL_DEMO_DIRECTORY"' EXIT
   scripts/demo.sh >/dev/null
 )
 
-scripts/install_packages.sh build
+scripts/install_packages.sh build optimize
 rm -rf "$build_directory"
-build_with_flags -fprofile-generate -fprofile-update=single
-run_training
-"$WAYBILL_BINARY" cluster destroy --directory "$WAYBILL_DEMO_DIRECTORY" --yes
-# -Wodr reports the compiler's own names for the temporaries in inline coroutines' frames.
-build_with_flags -fprofile-use -fprofile-partial-training -fprofile-correction \
-  -Wno-missing-profile -Wno-odr -flto=auto
+mkdir -p "$profile_directory"
+
+build_with_flags "-fprofile-generate=$profile_directory"
+run_training "$binary"
+rm -r "$WAYBILL_DEMO_DIRECTORY"
+# A sparse profile omits the functions that never ran, so they are not optimized for size.
+llvm-profdata merge --sparse --output "$profile_directory/compiler" "$profile_directory"/*.profraw
+build_with_flags "-fprofile-use=$profile_directory/compiler" -flto=thin -Wno-backend-plugin
+
+mv "$binary" "$binary.linked"
+llvm-bolt "$binary.linked" -o "$binary.instrumented" --instrument \
+  --instrumentation-file="$profile_directory/layout" --instrumentation-file-append-pid
+run_training "$binary.instrumented"
+rm -r "$WAYBILL_DEMO_DIRECTORY"
+merge-fdata -o "$profile_directory/layout" "$profile_directory"/layout.*
+# Without --use-gnu-stack, strip corrupts the result.
+llvm-bolt "$binary.linked" -o "$binary" --data "$profile_directory/layout" --use-gnu-stack \
+  --reorder-blocks=ext-tsp --reorder-functions=cdsort --split-functions --split-all-cold \
+  --update-debug-sections

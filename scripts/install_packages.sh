@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Installs the missing Debian packages of each group given as an argument: build, test or lint.
+# Installs the missing Debian packages of the groups in the arguments: build, optimize, test or lint.
 set -euo pipefail
 
 packages=()
@@ -12,13 +12,14 @@ for group in "$@"; do
         librapidcheck-dev librocksdb-dev libsnappy-dev libssl-dev libtomlplusplus-dev
         libxxhash-dev libzstd-dev zlib1g-dev)
       ;;
+    optimize) packages+=(bolt-19 clang-19 libbolt-19-dev libclang-rt-19-dev lld-19 llvm-19) ;;
     test)
       packages+=(bzip2 ca-certificates chromium curl dpkg-dev file git procps python3)
       command -v npm >/dev/null || packages+=(nodejs npm)
       ;;
     lint) packages+=(clang-19 clang-format-19 clang-tidy-19 libclang-rt-19-dev shellcheck) ;;
     *)
-      echo "unknown package group '$group'; expected build, test or lint" >&2
+      echo "unknown package group '$group'; expected build, optimize, test or lint" >&2
       exit 2
       ;;
   esac

@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include <concepts>
+#include <memory>
 #include <optional>
 #include <string>
 #include <type_traits>
@@ -33,6 +34,24 @@ Error make_error(ErrorCode code, fmt::format_string<Arguments...> format,
   return Error{code, fmt::format(format, std::forward<Arguments>(arguments)...)};
 }
 
+// An Error on the heap, which keeps a Result small and cheap to move and destroy.
+class ErrorBox {
+ public:
+  explicit ErrorBox(Error error) : error_(std::make_unique<Error>(std::move(error))) {}
+  ErrorBox(const ErrorBox& other) : ErrorBox(other.get_error()) {}
+  ErrorBox(ErrorBox&&) noexcept = default;
+  ErrorBox& operator=(const ErrorBox& other) { return *this = ErrorBox(other); }
+  ErrorBox& operator=(ErrorBox&&) noexcept = default;
+
+  Error& get_error() const {
+    CHECK(error_ != nullptr, "the Result was moved");
+    return *error_;
+  }
+
+ private:
+  std::unique_ptr<Error> error_;
+};
+
 // A value or an Error. Accessing the absent alternative aborts.
 template <typename T>
 class [[nodiscard]] Result {
@@ -54,8 +73,8 @@ class [[nodiscard]] Result {
   T* operator->() { return &value(); }
   const T* operator->() const { return &value(); }
 
-  Error& error() & { return std::get<1>(state_); }
-  const Error& error() const& { return std::get<1>(state_); }
+  Error& error() & { return std::get<1>(state_).get_error(); }
+  const Error& error() const& { return std::get<1>(state_).get_error(); }
   Error&& error() && { return std::move(error()); }
 
  private:
@@ -66,7 +85,7 @@ class [[nodiscard]] Result {
     return std::get_if<0>(&self.state_);
   }
 
-  std::variant<T, Error> state_;
+  std::variant<T, ErrorBox> state_;
 };
 
 // Success (default-constructed: `return {};`) or an Error.
@@ -74,16 +93,16 @@ template <>
 class [[nodiscard]] Result<void> {
  public:
   Result() = default;
-  Result(Error error) : error_(std::move(error)) {}
+  Result(Error error) : error_(std::in_place, std::move(error)) {}
 
   bool ok() const { return !error_.has_value(); }
 
-  Error& error() & { return error_.value(); }
-  const Error& error() const& { return error_.value(); }
+  Error& error() & { return error_.value().get_error(); }
+  const Error& error() const& { return error_.value().get_error(); }
   Error&& error() && { return std::move(error()); }
 
  private:
-  std::optional<Error> error_;
+  std::optional<ErrorBox> error_;
 };
 
 using Status = Result<void>;

@@ -71,7 +71,9 @@ class Prefaulter {
     next_ += std::min<std::size_t>(huge_page_bytes, end_ - next_);
     lock.unlock();
     // A write fault that changes nothing, even if the page is in use. jemalloc never unmaps it.
-    std::atomic_ref(byte).fetch_or(0, std::memory_order_relaxed);
+    // Clang would reduce fetch_or(0) to a load.
+    char zero = 0;
+    std::atomic_ref(byte).compare_exchange_strong(zero, 0, std::memory_order_relaxed);
   }
 
   std::mutex mutex_;
