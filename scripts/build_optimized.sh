@@ -11,10 +11,17 @@ profile_directory=$build_directory/profiles
 binary=$build_directory/waybill
 export WAYBILL_DEMO_DIRECTORY=$build_directory/training PATH=/usr/lib/llvm-19/bin:$PATH
 
+# GNU strip corrupts a binary that BOLT has written. The deprecated calls are inside libstdc++.
 build_with_flags() {
   cmake --preset release -B "$build_directory" -DCMAKE_CXX_COMPILER=clang++-19 \
-    -DWAYBILL_LINKER=lld-19 -DCMAKE_CXX_FLAGS="$*" -DCMAKE_EXE_LINKER_FLAGS=-Wl,--emit-relocs
+    -DWAYBILL_LINKER=lld-19 -DCMAKE_STRIP=llvm-strip-19 \
+    -DCMAKE_CXX_FLAGS="-Wno-deprecated-declarations $*" -DCMAKE_EXE_LINKER_FLAGS=-Wl,--emit-relocs
   cmake --build "$build_directory" --target waybill
+}
+
+# BOLT leaves alone the libraries' functions that it cannot analyze, with thousands of warnings.
+run_bolt() {
+  llvm-bolt "$binary.linked" "$@" 2>&1 | sed '/^BOLT-WARNING/d'
 }
 
 # Runs the demo with the instrumented binary $1. Each node writes its profile when it stops.
@@ -36,12 +43,11 @@ llvm-profdata merge --sparse --output "$profile_directory/compiler" "$profile_di
 build_with_flags "-fprofile-use=$profile_directory/compiler" -flto=thin -Wno-backend-plugin
 
 mv "$binary" "$binary.linked"
-llvm-bolt "$binary.linked" -o "$binary.instrumented" --instrument \
+run_bolt -o "$binary.instrumented" --instrument \
   --instrumentation-file="$profile_directory/layout" --instrumentation-file-append-pid
 run_training "$binary.instrumented"
 rm -r "$WAYBILL_DEMO_DIRECTORY"
 merge-fdata -o "$profile_directory/layout" "$profile_directory"/layout.*
-# Without --use-gnu-stack, strip corrupts the result.
-llvm-bolt "$binary.linked" -o "$binary" --data "$profile_directory/layout" --use-gnu-stack \
+run_bolt -o "$binary" --data "$profile_directory/layout" \
   --reorder-blocks=ext-tsp --reorder-functions=cdsort --split-functions --split-all-cold \
   --update-debug-sections

@@ -42,6 +42,7 @@ class ErrorBox {
   ErrorBox(ErrorBox&&) noexcept = default;
   ErrorBox& operator=(const ErrorBox& other) { return *this = ErrorBox(other); }
   ErrorBox& operator=(ErrorBox&&) noexcept = default;
+  [[gnu::noinline]] ~ErrorBox() = default;
 
   Error& get_error() const {
     CHECK(error_ != nullptr, "the Result was moved");

@@ -85,7 +85,7 @@ class ShardServer::Components final : StateMachine::Listener {
     const auto serve = [this, handler, &request_total](Request&& request) {
       return serve_router(handler, request, request_total);
     };
-    server.register_handler(method, serve, [this](const Request& request) {
+    server.register_handler(method, serve, [&](const Request& request) {
       if constexpr (requires { queue_key_prefetches(context_, request); }) {
         queue_key_prefetches(context_, request);
       }
