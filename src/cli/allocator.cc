@@ -14,6 +14,7 @@
 #include "base/bytes.h"
 #include "base/check.h"
 #include "runtime/real/deferred_call.h"
+#include "runtime/real/thread_priority.h"
 
 // One arena: memory that one thread frees is then reusable by all, and one hook covers the heap.
 // The thread caches are large enough for the allocations of one turn of the event loop. Slabs of
@@ -31,6 +32,10 @@ constexpr std::size_t huge_page_bytes = 2 * mebibyte;
 // The start of a mapping is used before it can be prefaulted, so it keeps small pages.
 constexpr std::size_t small_page_prefix_bytes = 2 * huge_page_bytes;
 constexpr std::size_t prefault_distance_bytes = 8 * huge_page_bytes;
+// Pages are touched in batches of about a twentieth of the heap. The scheduler wakes other threads
+// on a CPU until it has been busy for a while, and they then wait for a fault to end.
+constexpr std::size_t batches_per_mapping = 4;
+constexpr std::size_t max_prefault_batch_bytes = 64 * mebibyte;
 // Much longer than a write-back cycle, whose memory would otherwise be purged and faulted again.
 constexpr ssize_t large_heap_decay_ms = 600'000;
 
@@ -50,14 +55,18 @@ class Prefaulter {
   void observe_use(char* used_end) {
     const std::lock_guard lock(mutex_);
     if (std::less()(used_end, begin_) || std::less()(end_, used_end)) return;
-    const std::size_t distance = std::min<std::size_t>(prefault_distance_bytes, end_ - used_end);
-    target_ = std::max(target_, used_end + distance);
+    if (used_end < target_ && std::size_t(target_ - used_end) >= prefault_distance_bytes) return;
+    const std::size_t batch_bytes =
+        std::min<std::size_t>((end_ - begin_) / batches_per_mapping, max_prefault_batch_bytes);
+    target_ =
+        used_end + std::min<std::size_t>(prefault_distance_bytes + batch_bytes, end_ - used_end);
     if (next_ < target_) target_raised_.notify_one();
   }
 
   // Never returns.
   void run_loop() {
     ::pthread_setname_np(::pthread_self(), "prefault");
+    mark_thread_as_background();
     ssize_t decay_ms = large_heap_decay_ms;
     CHECK(mallctl("arena.0.dirty_decay_ms", nullptr, nullptr, &decay_ms, sizeof(decay_ms)) == 0);
     while (true) touch_next_page();
@@ -67,8 +76,11 @@ class Prefaulter {
   void touch_next_page() {
     std::unique_lock lock(mutex_);
     target_raised_.wait(lock, [this] { return next_ < target_; });
-    char& byte = *next_;
-    next_ += std::min<std::size_t>(huge_page_bytes, end_ - next_);
+    const std::size_t page_bytes = std::min<std::size_t>(huge_page_bytes, end_ - next_);
+    // The kernel clears the parts before and after this byte separately, and can switch threads
+    // in between.
+    char& byte = next_[page_bytes / 2];
+    next_ += page_bytes;
     lock.unlock();
     // A write fault that changes nothing, even if the page is in use. jemalloc never unmaps it.
     // Clang would reduce fetch_or(0) to a load.

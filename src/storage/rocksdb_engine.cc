@@ -22,6 +22,7 @@
 #include "storage/space_reclaimer.h"
 #include "storage/table_file.h"
 #include "storage/table_file_system.h"
+#include "storage/yielding_collector.h"
 
 #ifdef __SANITIZE_THREAD__
 // Debian's RocksDB is not instrumented, so ThreadSanitizer cannot see its atomic operations.
@@ -195,6 +196,7 @@ class RocksDbEngine final : public Engine {
     rocksdb::Options options;
     RETURN_IF_ERROR(convert_status(rocksdb::GetOptionsFromString(
         make_options(*environment_, block_cache_), option_overrides, &options)));
+    options.table_properties_collector_factories.push_back(make_yielding_collector(policy_));
     RETURN_IF_ERROR(check_current_file(directory));
     rocksdb::DB* database = nullptr;
     RETURN_IF_ERROR(convert_status(rocksdb::DB::Open(options, directory, &database)));

@@ -240,6 +240,7 @@ void Store::adopt_engine(OpenedEngine opened) {
   state_.active_.take_content();
   state_.position_ = durable_position_ = opened.position;
   state_.generation_ = opened.generation;
+  was_opened_with_data_ = opened.position.index > 0;
   replay_bytes_ = 0;
   cache_.invalidate_range({});
   resize_value_cache();
@@ -281,9 +282,10 @@ Task<Status> Store::write_active_layer() {
   is_write_back_paced_ = full_speed_flush_number_ <= completed_flush_count_ &&
                          fill_duration >= min_paced_fill_duration;
 
-  const WriteHints hints{.is_paced = &is_write_back_paced_,
-                         .is_bulk = is_layer_full && fill_duration < max_bulk_fill_duration,
-                         .is_read_expected = !is_standby_ && cache_.has_evicted()};
+  const WriteHints hints{
+      .is_paced = &is_write_back_paced_,
+      .is_bulk = is_layer_full && fill_duration < max_bulk_fill_duration,
+      .is_read_expected = !is_standby_ && (was_opened_with_data_ || cache_.has_evicted())};
   Layer layer = state_.frozen_;
   std::shared_ptr<const EngineSnapshot> base;
   ScanCache::Version version{};

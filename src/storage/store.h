@@ -139,6 +139,8 @@ class Store {
   std::uint64_t standby_put_count_ = 0;
   // Of the last batch with a mutation.
   bool is_standby_ = false;
+  // After a restart or an install, the engine has values that the value cache has never held.
+  bool was_opened_with_data_ = false;
   MonotonicTime write_back_deadline_ = no_deadline;
   MonotonicTime last_write_back_time_{};
   // Read by the storage thread. Cleared as soon as anything may have to wait for the write-back.

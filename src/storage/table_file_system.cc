@@ -8,6 +8,7 @@
 #include <utility>
 
 #include "runtime/real/posix.h"
+#include "runtime/real/thread_priority.h"
 
 namespace waybill::storage {
 namespace {
@@ -35,6 +36,7 @@ class TableFile final : public rocksdb::FSRandomAccessFile {
     int flags = is_nonblocking ? RWF_NOWAIT : 0;
     // Only compactions have a priority. Their input files are deleted next.
     if (options.rate_limiter_priority != rocksdb::Env::IO_TOTAL) {
+      mark_thread_as_background();
       flags = uncached_read_flag;
       is_direct = policy_.bypasses_page_cache;
       if (size >= burst_bytes / 2) std::this_thread::sleep_for(policy_.compaction_pause.load());

@@ -5,6 +5,8 @@
 
 #include <algorithm>
 
+#include "runtime/real/thread_priority.h"
+
 namespace waybill {
 
 ThreadExecutor::ThreadExecutor(Scheduler& scheduler, EventLoop& loop, std::size_t read_thread_count)
@@ -48,6 +50,7 @@ void ThreadExecutor::cancel_job(BackgroundJob& job) {
 void ThreadExecutor::run_worker(Lane lane_id) {
   constexpr const char* thread_names[lane_count] = {"log", "storage", "read", "bulk"};
   ::pthread_setname_np(::pthread_self(), thread_names[to_underlying(lane_id)]);
+  if (lane_id == Lane::storage || lane_id == Lane::bulk) mark_thread_as_background();
   LaneState& lane = lanes_[to_underlying(lane_id)];
   std::unique_lock lock(mutex_);
   while (true) {
