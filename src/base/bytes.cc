@@ -4,9 +4,7 @@
 #include <fmt/core.h>
 
 #include "base/checksum_avx2.h"
-
-#define XXH_INLINE_ALL
-#include <xxhash.h>
+#include "base/checksum_parts.h"
 
 namespace waybill {
 
@@ -18,6 +16,15 @@ std::uint64_t compute_checksum(std::string_view bytes, std::uint64_t seed) {
   }
 #endif
   return XXH3_64bits_withSeed(bytes.data(), bytes.size(), seed);
+}
+
+std::uint64_t compute_joined_checksum(std::string_view head, std::string_view tail, std::uint64_t seed) {
+#ifdef __x86_64__
+  if (__builtin_cpu_supports("avx2")) {
+    return compute_checksum_with_avx2(head.data(), head.size(), tail.data(), tail.size(), seed);
+  }
+#endif
+  return hash_parts(head.data(), head.size(), tail.data(), tail.size(), seed);
 }
 
 std::string to_hex(std::string_view bytes) {

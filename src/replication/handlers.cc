@@ -140,11 +140,7 @@ Task<Result<ScanSnapshotReply>> serve_scan(Consensus& consensus,
 Task<Result<rpc::SharedReply<PullReply>>> serve_pull(Consensus& consensus,
                                                      const PullRequest& request) {
   CO_ASSIGN_OR_RETURN(const auto primary, consensus.find_primary_of(Term{request.term()}));
-  rpc::SharedReply<PullReply> reply;
-  CO_ASSIGN_OR_RETURN(reply.message, co_await primary->serve_pull(request));
-  reply.share_field(PullReply::kRecordsFieldNumber,
-                    std::exchange(*reply.message.mutable_records(), {}));
-  co_return reply;
+  co_return co_await primary->serve_pull(request);
 }
 
 Task<Result<VoteReply>> serve_vote(Consensus& consensus, const VoteRequest& request) {

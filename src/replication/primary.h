@@ -9,6 +9,7 @@
 #include "replication/group_commit.h"
 #include "replication/protocol.h"
 #include "replication/quorum.h"
+#include "rpc/shared_reply.h"
 
 namespace waybill::replication {
 
@@ -57,7 +58,7 @@ class Primary {
   Task<Result<LogIndex>> commit_through_time(HybridTime time, MonotonicTime deadline);
 
   // These require a request of this term.
-  Task<Result<PullReply>> serve_pull(const PullRequest& request);
+  Task<Result<rpc::SharedReply<PullReply>>> serve_pull(const PullRequest& request);
   Task<Result<LogIndex>> find_recovery_index(const RecoveryRequest& request,
                                              MonotonicTime deadline);
 
@@ -78,7 +79,7 @@ class Primary {
   Status join_session(FollowerProgress& follower, const PullRequest& request);
   bool has_entries_for(const FollowerProgress& follower) const;
   Task<std::vector<EntryPointer>> read_next_entries(FollowerProgress& follower);
-  PullReply build_reply(FollowerProgress& follower, const std::vector<EntryPointer>& entries);
+  rpc::SharedReply<PullReply> build_reply(FollowerProgress& follower, const std::vector<EntryPointer>& entries);
   Duration choose_heartbeat_interval(MonotonicTime now) const;
   Task<> supervise_followers();
   Task<> send_announcement(FollowerPointer follower);

@@ -5,8 +5,32 @@
 #include "replication/primary.h"
 
 namespace waybill::replication {
+namespace {
 
-Task<Result<PullReply>> Primary::serve_pull(const PullRequest& request) {
+bool has_large_payload(const EntryPointer& entry) {
+  return entry->payload.size() >= Stream::min_shared_output_bytes;
+}
+
+// Encodes `entries` as records. Large payloads are not copied.
+void add_records(std::span<const EntryPointer> entries, rpc::SharedField& field) {
+  for (auto first = entries.begin(); first != entries.end();) {
+    const auto large = std::find_if(first, entries.end(), has_large_payload);
+    std::size_t byte_count = record_header_bytes;
+    for (auto entry = first; entry != large; ++entry) byte_count += get_record_size(**entry);
+    std::string records;
+    records.reserve(byte_count);
+    for (; first != large; ++first) append_record(records, **first, network_salt);
+    if (large == entries.end()) return field.add_part(std::move(records));
+    append_record_header(records, **large, network_salt);
+    field.add_part(std::move(records));
+    field.parts.emplace_back(*large, &(*large)->payload);
+    ++first;
+  }
+}
+
+}  // namespace
+
+Task<Result<rpc::SharedReply<PullReply>>> Primary::serve_pull(const PullRequest& request) {
   const FollowerPointer follower = find_follower(request.member_name());
   if (!follower) {
     co_return make_error(ErrorCode::node_not_found, "{} is not a member of replica set {}",
@@ -122,9 +146,10 @@ Task<std::vector<EntryPointer>> Primary::read_next_entries(FollowerProgress& fol
   co_return std::vector<EntryPointer>();
 }
 
-PullReply Primary::build_reply(FollowerProgress& follower,
+rpc::SharedReply<PullReply> Primary::build_reply(FollowerProgress& follower,
                                const std::vector<EntryPointer>& entries) {
-  PullReply reply;
+  rpc::SharedReply<PullReply> shared;
+  PullReply& reply = shared.message;
   const std::optional<Term> previous_term =
       follower.sent_index ? state_.log->get_outline().find_term(*follower.sent_index)
                           : std::nullopt;
@@ -133,11 +158,7 @@ PullReply Primary::build_reply(FollowerProgress& follower,
     reply.set_previous_term(to_underlying(*previous_term));
     // A follower must not serve an entry that reads on this member do not see yet.
     reply.set_commit_index(state_.applied_position.index);
-    std::size_t total_bytes = 0;
-    for (const EntryPointer& entry : entries) total_bytes += get_record_size(*entry);
-    std::string& records = *reply.mutable_records();
-    records.reserve(total_bytes);
-    for (const EntryPointer& entry : entries) append_record(records, *entry, network_salt);
+    if (!entries.empty()) add_records(entries, shared.add_field(PullReply::kRecordsFieldNumber));
     *follower.sent_index += entries.size();
   } else {
     follower.sent_index.reset();
@@ -154,7 +175,7 @@ PullReply Primary::build_reply(FollowerProgress& follower,
   reply.set_send_time_ns(now.time_since_epoch().count());
   reply.set_heartbeat_interval_ns(follower.heartbeat_interval.count());
   reply.set_election_backoff_ns(state_.election_timeout.get_remaining_backoff().count());
-  return reply;
+  return shared;
 }
 
 }  // namespace waybill::replication

@@ -67,8 +67,14 @@ TEST_F(RpcTest, MergesSharedFieldsIntoTheReply) {
   const auto share_request = [](ErrorBody& request) -> Task<Result<SharedReply<ErrorBody>>> {
     SharedReply<ErrorBody> reply;
     reply.message.set_code(7);
-    reply.share_field(ErrorBody::kMessageFieldNumber, request.message());
-    reply.share_field(ErrorBody::kDetailFieldNumber, "detail");
+    SharedField& field = reply.add_field(ErrorBody::kMessageFieldNumber);
+    const std::string& text = request.message();
+    // Small parts are copied, and large ones shared.
+    for (std::size_t offset = 0, index = 0; offset < text.size(); ++index) {
+      const std::size_t size = index % 3 == 1 ? 30 : 20'000 + 1000 * index;
+      field.add_part(text.substr(std::exchange(offset, offset + size), size));
+    }
+    reply.add_field(ErrorBody::kDetailFieldNumber).add_part("detail");
     co_return reply;
   };
   server.register_handler(shared_method,

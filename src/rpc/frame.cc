@@ -80,7 +80,7 @@ Status write_frame(Stream& stream, const FrameHeader& header,
   }
   for (const SharedField& field : shared_fields) {
     output.append(FieldPrefix(field).get_bytes());
-    if (field.bytes) stream.write_shared(field.bytes);
+    for (const SharedBytes& part : field.parts) stream.write_shared(part);
   }
   return {};
 }

@@ -11,10 +11,18 @@ namespace waybill::rpc {
 // A `bytes` field, or one element of a repeated one, that is sent from its own memory.
 struct SharedField {
   int number;
-  // Null means empty.
-  SharedBytes bytes;
+  // The field is their concatenation.
+  absl::InlinedVector<SharedBytes, 1> parts;
 
-  std::size_t get_size() const { return bytes ? bytes->size() : 0; }
+  // Adds nothing if `bytes` is empty.
+  void add_part(std::string bytes) {
+    if (!bytes.empty()) parts.push_back(std::make_shared<const std::string>(std::move(bytes)));
+  }
+  std::size_t get_size() const {
+    std::size_t size = 0;
+    for (const SharedBytes& part : parts) size += part->size();
+    return size;
+  }
 };
 
 // A reply whose large fields are not copied into its message. The caller receives `message` with
@@ -24,11 +32,8 @@ struct SharedReply {
   Message message;
   absl::InlinedVector<SharedField, 1> fields;
 
-  // Adds nothing if `bytes` is empty.
-  void share_field(int number, std::string bytes) {
-    if (bytes.empty()) return;
-    fields.push_back({number, std::make_shared<const std::string>(std::move(bytes))});
-  }
+  // The result is valid until the next call.
+  SharedField& add_field(int number) { return fields.emplace_back(SharedField{number}); }
 };
 
 }  // namespace waybill::rpc

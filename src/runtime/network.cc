@@ -4,13 +4,9 @@
 #include <cstring>
 #include <ranges>
 
-#include "base/bytes.h"
-
 namespace waybill {
 namespace {
 
-// A copy of fewer bytes costs less than a separate piece of output.
-constexpr std::size_t min_shared_output_bytes = 8 * kibibyte;
 constexpr std::size_t max_shared_output_count = 256;
 
 }  // namespace
@@ -32,24 +28,40 @@ void Stream::write_shared(const SharedBytes& bytes) {
   shared_output_bytes_ += bytes->size();
 }
 
-std::vector<std::string_view> Stream::list_pending_output() const {
+std::vector<std::string_view> Stream::list_pending_output(std::size_t sent_bytes) const {
   const std::string_view output = output_;
   std::vector<std::string_view> pieces;
   pieces.reserve(2 * shared_output_.size() + 1);
+  const auto add_piece = [&](std::string_view piece) {
+    const std::size_t skipped_bytes = std::min(sent_bytes, piece.size());
+    sent_bytes -= skipped_bytes;
+    if (skipped_bytes < piece.size()) pieces.push_back(piece.substr(skipped_bytes));
+  };
   std::size_t start = 0;
   for (const auto& [offset, bytes] : shared_output_) {
-    pieces.push_back(output.substr(start, offset - start));
-    pieces.emplace_back(*bytes);
+    add_piece(output.substr(start, offset - start));
+    add_piece(*bytes);
     start = offset;
   }
-  pieces.push_back(output.substr(start));
+  add_piece(output.substr(start));
   return pieces;
 }
 
-void Stream::discard_pending_output() {
-  output_.clear();
-  shared_output_.clear();
-  shared_output_bytes_ = 0;
+std::size_t Stream::discard_shared_output(std::size_t sent_bytes) {
+  std::size_t buffer_bytes = 0;
+  std::size_t shared_bytes = 0;
+  auto unsent = shared_output_.begin();
+  for (; unsent != shared_output_.end() &&
+         unsent->offset + shared_bytes + unsent->bytes->size() <= sent_bytes;
+       ++unsent) {
+    buffer_bytes = unsent->offset;
+    shared_bytes += unsent->bytes->size();
+  }
+  shared_output_.erase(shared_output_.begin(), unsent);
+  shared_output_bytes_ -= shared_bytes;
+  output_.erase(0, buffer_bytes);
+  for (SharedOutput& shared : shared_output_) shared.offset -= buffer_bytes;
+  return buffer_bytes + shared_bytes;
 }
 
 // Works backward, so that a backlog before the first shared string is not moved.

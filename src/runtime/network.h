@@ -35,6 +35,9 @@ class StreamHandler {
 // turn. Destruction sends the output that the kernel accepts at once, then closes the connection.
 class Stream {
  public:
+  // A copy of fewer bytes costs less than a separate piece of output.
+  static constexpr std::size_t min_shared_output_bytes = 8192;
+
   Stream() = default;
   Stream(const Stream&) = delete;
   Stream& operator=(const Stream&) = delete;
@@ -97,9 +100,11 @@ class Stream {
   }
   std::size_t get_pending_bytes() const { return output_.size() + shared_output_bytes_; }
   bool has_shared_output() const { return !shared_output_.empty(); }
-  // Returns all pending output in order, as fewer than IOV_MAX pieces.
-  std::vector<std::string_view> list_pending_output() const;
-  void discard_pending_output();
+  // Returns the pending output after its first `sent_bytes`, as fewer than IOV_MAX pieces.
+  std::vector<std::string_view> list_pending_output(std::size_t sent_bytes) const;
+  // Removes the output up to the end of the last shared string within its first `sent_bytes`, and
+  // returns the number of bytes removed.
+  std::size_t discard_shared_output(std::size_t sent_bytes);
   bool is_paused() const { return is_paused_; }
 
  private:

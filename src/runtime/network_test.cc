@@ -16,6 +16,7 @@ class FakeStream final : public Stream, StreamHandler {
 
   using Stream::deliver_data;
   using Stream::deliver_reserved_input;
+  using Stream::discard_shared_output;
   using Stream::get_pending_output;
   using Stream::get_reserved_input;
   using Stream::list_pending_output;
@@ -86,12 +87,21 @@ TEST(StreamTest, KeepsTheOrderOfSharedAndCopiedOutput) {
   }
   EXPECT_EQ(stream.get_unsent_bytes(), expected_output.size());
 
-  const std::vector<std::string_view> pieces = stream.list_pending_output();
+  const std::vector<std::string_view> pieces = stream.list_pending_output(0);
   EXPECT_LT(pieces.size(), IOV_MAX);
-  EXPECT_EQ(static_cast<const void*>(pieces[1].data()), first_bytes->data());
-  std::string listed_output;
-  for (const std::string_view piece : pieces) listed_output.append(piece);
-  EXPECT_TRUE(listed_output == expected_output);
+  EXPECT_EQ(static_cast<const void*>(pieces[0].data()), first_bytes->data());
+
+  std::size_t sent_bytes = 0;
+  for (const std::size_t count : {0, 1, 9999, 1, 50'000, 1'000'000}) {
+    sent_bytes += count;
+    const std::size_t discarded_bytes = stream.discard_shared_output(sent_bytes);
+    expected_output.erase(0, discarded_bytes);
+    sent_bytes -= discarded_bytes;
+    EXPECT_LT(sent_bytes, 11'000);
+    std::string listed_output;
+    for (const std::string_view piece : stream.list_pending_output(sent_bytes)) listed_output.append(piece);
+    EXPECT_TRUE(listed_output == expected_output.substr(sent_bytes));
+  }
 
   EXPECT_TRUE(stream.get_pending_output() == expected_output);
   EXPECT_EQ(stream.get_unsent_bytes(), expected_output.size());

@@ -61,11 +61,12 @@ class ShardServer::Components final : StateMachine::Listener {
   replication::Replica& get_replica() { return replica_; }
 
  private:
+  // `Request` is const unless the handler consumes it.
   template <typename Request, typename Reply>
-  using Handler = Task<Result<Reply>> (*)(ShardContext&, const Request&);
+  using Handler = Task<Result<Reply>> (*)(ShardContext&, Request&);
 
   template <typename Request, typename Reply>
-  Task<Result<Reply>> serve_router(Handler<Request, Reply> handler, const Request& request,
+  Task<Result<Reply>> serve_router(Handler<Request, Reply> handler, std::type_identity_t<Request>& request,
                                    Counter& request_total) {
     request_total.increment();
     if (request_count_ >= options_.max_concurrent_requests) {
@@ -77,9 +78,9 @@ class ShardServer::Components final : StateMachine::Listener {
     co_return co_await handler(context_, request);
   }
 
-  template <typename Request, typename Reply, typename HandlerReply>
+  template <typename Request, typename Reply, typename HandlerRequest, typename HandlerReply>
   void register_router_method(rpc::Server& server, rpc::Method<Request, Reply> method,
-                              std::string_view kind, Handler<Request, HandlerReply> handler) {
+                              std::string_view kind, Handler<HandlerRequest, HandlerReply> handler) {
     Counter& request_total = context_.runtime.get_metrics().get_counter(
         "waybill_shard_requests_total", "Requests from routers.", fmt::format("kind=\"{}\"", kind));
     const auto serve = [this, handler, &request_total](Request&& request) {

@@ -20,6 +20,19 @@ bool has_valid_checksum(std::string_view bytes, std::uint64_t salt) {
          compute_checksum(bytes.substr(checksum_bytes), salt);
 }
 
+// Appends a record's header without its checksum, and returns its offset.
+std::size_t append_unsealed_header(std::string& output, const Entry& entry) {
+  const std::size_t start = output.size();
+  output.resize(start + record_header_bytes);
+  char* header = output.data() + start;
+  store_little_endian(header + 8, static_cast<std::uint32_t>(entry.payload.size()));
+  store_little_endian<std::uint32_t>(header + 12, to_underlying(entry.kind));
+  store_little_endian(header + 16, entry.position.index);
+  store_little_endian(header + 24, entry.position.term);
+  store_little_endian(header + 32, entry.position.time);
+  return start;
+}
+
 }  // namespace
 
 std::uint64_t align_to_block(std::uint64_t offset) {
@@ -67,16 +80,15 @@ Result<SegmentHeader> decode_segment_header(std::string_view bytes) {
 }
 
 void append_record(std::string& output, const Entry& entry, std::uint64_t salt) {
-  const std::size_t start = output.size();
-  output.resize(start + record_header_bytes);
-  char* header = output.data() + start;
-  store_little_endian(header + 8, static_cast<std::uint32_t>(entry.payload.size()));
-  store_little_endian<std::uint32_t>(header + 12, to_underlying(entry.kind));
-  store_little_endian(header + 16, entry.position.index);
-  store_little_endian(header + 24, entry.position.term);
-  store_little_endian(header + 32, entry.position.time);
+  const std::size_t start = append_unsealed_header(output, entry);
   output.append(entry.payload);
   store_checksum(output, start, salt);
+}
+
+void append_record_header(std::string& output, const Entry& entry, std::uint64_t salt) {
+  const std::size_t start = append_unsealed_header(output, entry);
+  const std::string_view covered = std::string_view(output).substr(start + checksum_bytes);
+  store_little_endian(output.data() + start, compute_joined_checksum(covered, entry.payload, salt));
 }
 
 std::optional<Record> RecordReader::read_record() {

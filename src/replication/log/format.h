@@ -67,6 +67,8 @@ std::string encode_segment_header(const SegmentHeader& header);
 Result<SegmentHeader> decode_segment_header(std::string_view bytes);
 
 void append_record(std::string& output, const Entry& entry, std::uint64_t salt);
+// Appends the part of that record that precedes entry.payload.
+void append_record_header(std::string& output, const Entry& entry, std::uint64_t salt);
 
 // Iterates over the valid, consecutive records at the start of a byte range.
 class RecordReader {

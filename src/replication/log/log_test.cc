@@ -74,6 +74,22 @@ class LogTest : public ::testing::TestWithParam<bool> {
 
 INSTANTIATE_TEST_SUITE_P(DirectIo, LogTest, ::testing::Bool());
 
+TEST(RecordTest, HeaderAndPayloadEqualTheRecord) {
+  for (const std::size_t payload_bytes : {0, 1, 208, 209, 1000, 1024, 8192, 100'001}) {
+    Entry entry{{7, Term{3}, HybridTime{9}}};
+    for (std::size_t index = 0; index < payload_bytes; ++index) {
+      entry.payload.push_back(static_cast<char>(index % 251));
+    }
+    for (const std::uint64_t salt : {0, 12345}) {
+      std::string record = "prefix";
+      std::string header = record;
+      append_record(record, entry, salt);
+      append_record_header(header, entry, salt);
+      EXPECT_TRUE(header + entry.payload == record) << payload_bytes;
+    }
+  }
+}
+
 TEST_P(LogTest, PowerLossAtEveryOperationKeepsDurableEntriesAndMixesNoTerms) {
   bool has_crashed = true;
   for (int operation_count = 1; has_crashed; ++operation_count) {

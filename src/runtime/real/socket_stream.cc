@@ -173,12 +173,11 @@ void SocketStream::receive_input() {
 }
 
 Status SocketStream::send_output() {
-  if (has_shared_output() && sent_bytes_ == 0 && !tls_) {
-    ASSIGN_OR_RETURN(sent_bytes_, write_pieces(list_pending_output()));
-    if (sent_bytes_ == get_pending_bytes()) {
-      discard_pending_output();
-      sent_bytes_ = 0;
-    }
+  while (has_shared_output() && !tls_) {
+    ASSIGN_OR_RETURN(const std::size_t count, write_pieces(list_pending_output(sent_bytes_)));
+    if (count == 0) return {};
+    sent_bytes_ += count;
+    sent_bytes_ -= discard_shared_output(sent_bytes_);
   }
   std::string& output = get_pending_output();
   while (sent_bytes_ < output.size()) {

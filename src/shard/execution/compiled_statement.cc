@@ -56,12 +56,6 @@ CompiledStatement::Outcome CompiledStatement::apply_by_key(Transaction& transact
   const std::string& key = statement_->key();
   StatementResult result;
   if (statement_->kind() == messages::STATEMENT_KIND_NO_MATCH) return result;
-  if (statement_->kind() == messages::STATEMENT_KIND_INSERT) {
-    RETURN_IF_ERROR(
-        insert_document(transaction, collection, key, storage::make_value(statement_->document())));
-    result.set_count(1);
-    return result;
-  }
   ASSIGN_OR_RETURN(const storage::Value document,
                    transaction.read(collection.schema->make_document_key(key)));
   if (document) {
@@ -118,18 +112,21 @@ CompiledStatement::Outcome CompiledStatement::apply_without_match(
         collection.schema->name);
   }
   RETURN_IF_ERROR(return_document(nullptr, new_document, result));
-  RETURN_IF_ERROR(insert_document(transaction, collection, key, new_document));
+  RETURN_IF_ERROR(apply_insert(transaction, collection, key, new_document));
   result.set_count(1);
   result.set_upserted_id(document::Builder().append_value("_id", view.get("_id")).finish());
   return result;
 }
 
-Status CompiledStatement::insert_document(Transaction& transaction, const Collection& collection,
-                                          std::string_view key, storage::Value document) {
+CompiledStatement::Outcome CompiledStatement::apply_insert(Transaction& transaction, const Collection& collection,
+                                          std::string_view key, const storage::Value& document) {
   ASSIGN_OR_RETURN(const storage::Value existing,
                    transaction.read(collection.schema->make_document_key(key)));
   if (existing) return describe_duplicate_id(*collection.schema, DocumentView(*document));
-  return stage_document_write(transaction, collection, {key, nullptr, std::move(document)});
+  RETURN_IF_ERROR(stage_document_write(transaction, collection, {key, nullptr, document}));
+  StatementResult result;
+  result.set_count(1);
+  return result;
 }
 
 Status CompiledStatement::return_document(const storage::Value& old_document,

@@ -24,7 +24,9 @@ class CompiledStatement {
   const query::Matcher& get_matcher() const { return matcher_; }
   PlanRequest make_plan_request() const;
 
-  // Executes a statement that has a key.
+  // Executes an insert, which needs no compiling.
+  static Outcome apply_insert(Transaction& transaction, const Collection& collection, std::string_view key, const storage::Value& document);
+  // Executes any other statement that has a key.
   Outcome apply_by_key(Transaction& transaction, const Collection& collection) const;
   // Updates or deletes `document`, which matches.
   Outcome apply_to_match(Transaction& transaction, const Collection& collection,
@@ -35,8 +37,6 @@ class CompiledStatement {
  private:
   explicit CompiledStatement(const messages::Statement& statement) : statement_(&statement) {}
 
-  static Status insert_document(Transaction& transaction, const Collection& collection,
-                                std::string_view key, storage::Value document);
   Status return_document(const storage::Value& old_document, const storage::Value& new_document,
                          messages::StatementResult& result) const;
 

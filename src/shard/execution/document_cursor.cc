@@ -84,12 +84,12 @@ Task<Status> DocumentCursor::extend_batch(ShardContext& context, const Visitor& 
   co_return status;
 }
 
-bool DocumentCursor::Batch::count_entry() {
+bool DocumentCursor::Batch::count_entry(bool is_fast) {
   // Reading the clock for every entry would slow a long scan measurably.
-  constexpr std::size_t background_entries_per_check = 16;
+  constexpr std::size_t entries_per_check = 16;
   ++entry_count;
   const bool is_check_due =
-      mode == storage::ReadMode::memory_only || entry_count % background_entries_per_check == 0;
+      (mode == storage::ReadMode::memory_only && !is_fast) || entry_count % entries_per_check == 0;
   if (is_check_due && runtime.get_monotonic_time() >= end_time) max_entries = entry_count;
   return entry_count < max_entries;
 }
@@ -176,7 +176,7 @@ Status DocumentCursor::read_interval(Batch& batch, const KeyInterval& interval) 
                                     : visit_document(batch, key, value);
     if (!status.ok()) return false;
     ++examined_key_count_;
-    const bool is_continuing = batch.count_entry() && !batch.is_ended;
+    const bool is_continuing = batch.count_entry(has_fast_visits_) && !batch.is_ended;
     // Only a memory_only read resumes after an error, so only it needs each position.
     if (is_continuing && batch.mode != storage::ReadMode::memory_only) return true;
     if (is_ascending()) {

@@ -44,6 +44,9 @@ class DocumentCursor {
   // For a visitor that can take very long on one document.
   void avoid_loop_thread() { avoids_loop_thread_ = true; }
 
+  // For a visitor that only copies, with a matcher that accepts everything. The clock is then read less often.
+  void expect_fast_visits() { has_fast_visits_ = true; }
+
   // Reads one batch from the state that is applied when the task starts. A small batch of cached
   // data is read without suspending. A large one fails with `overloaded` if other scans keep it
   // from starting before `deadline`; background work passes no_deadline and does not wait for them.
@@ -71,7 +74,7 @@ class DocumentCursor {
     bool is_ended = false;
 
     // Counts an entry. Returns false at max_entries, which it lowers once `end_time` has passed.
-    bool count_entry();
+    bool count_entry(bool is_fast);
   };
 
   bool is_ascending() const { return plan_.direction == document::Direction::ascending; }
@@ -91,6 +94,7 @@ class DocumentCursor {
   query::Matcher matcher_;
   ScanPlan plan_;
   bool needs_documents_ = true;
+  bool has_fast_visits_ = false;
   bool is_streaming_ = false;
   bool avoids_loop_thread_ = false;
   // Of the storage keys that are scanned: those of documents, or of the index's entries.

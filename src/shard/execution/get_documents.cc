@@ -50,15 +50,14 @@ Status add_documents(ShardContext& context, const messages::GetRequest& request,
   std::size_t reply_bytes = 0;
   for (storage::Value& document : documents) {
     if (reply_bytes >= document::max_document_bytes) break;
-    reply.fields.push_back({messages::GetReply::kDocumentsFieldNumber, nullptr});
-    rpc::SharedField& answer = reply.fields.back();
+    rpc::SharedField& answer = reply.add_field(messages::GetReply::kDocumentsFieldNumber);
     if (!document) continue;
     ASSIGN_OR_RETURN(const bool is_match, matcher.matches(DocumentView(*document)));
     if (is_match && request.projection().empty()) {
-      answer.bytes = std::move(document);
+      answer.parts.push_back(std::move(document));
     } else if (is_match) {
       ASSIGN_OR_RETURN(std::string projected, projection.apply(DocumentView(*document)));
-      answer.bytes = storage::make_value(std::move(projected));
+      answer.add_part(std::move(projected));
     }
     reply_bytes += answer.get_size();
     if (end_time != no_deadline && context.runtime.get_monotonic_time() >= end_time) break;

@@ -26,6 +26,8 @@ class ScanOutput {
 
   // False if only the number of matches matters.
   bool needs_documents() const { return !pipeline_ || pipeline_->reads_fields(); }
+  // True if add_match evaluates nothing.
+  bool copies_documents() const { return is_packed_ && !has_projection_; }
   // Returns false once the batch is full.
   Result<bool> add_match(std::string_view document);
   // Ends the batch.

@@ -20,9 +20,10 @@ Status validate_request(const messages::WriteRequest& request) {
         statement.attempt() == 0 && (statement.kind() == messages::STATEMENT_KIND_UPDATE ||
                                      statement.kind() == messages::STATEMENT_KIND_DELETE);
     const bool is_target_valid = statement.key().empty() ? may_search : !statement.is_multi();
-    if (!is_target_valid || !messages::StatementKind_IsValid(statement.kind()) ||
+    const bool lacks_document = statement.kind() == messages::STATEMENT_KIND_INSERT && statement.document().empty();
+    if (!is_target_valid || lacks_document || !messages::StatementKind_IsValid(statement.kind()) ||
         (statement.is_multi() && request.statements_size() > 1)) {
-      return make_error(ErrorCode::bad_value, "statement {} has an invalid kind or target",
+      return make_error(ErrorCode::bad_value, "statement {} has an invalid kind, target or document",
                         statement.index());
     }
   }
@@ -32,7 +33,7 @@ Status validate_request(const messages::WriteRequest& request) {
 // Executes the statements of one request, in order, in as few log entries as their sizes allow.
 class StatementBatch {
  public:
-  StatementBatch(ShardContext& context, const messages::WriteRequest& request)
+  StatementBatch(ShardContext& context, messages::WriteRequest& request)
       : context_(context),
         request_(request),
         command_(context, request.header(), request.identity(), request.let_variables()),
@@ -115,15 +116,22 @@ class StatementBatch {
       reply_.add_results()->set_is_attempt_void(true);
       return {};
     }
-    Result<CompiledStatement> compiled =
-        CompiledStatement::compile(statement, command_.get_query_context());
-    RETURN_IF_ERROR(finish_statement(session,
-                                     compiled.ok()
-                                         ? compiled->apply_by_key(transaction_, collection)
-                                         : std::move(compiled).error(),
-                                     statement.key(), {}));
+    RETURN_IF_ERROR(finish_statement(session, apply_keyed(collection), statement.key(), {}));
     context_.statistics.record_operation(collection.schema->incarnation, statement.key());
     return {};
+  }
+
+  CompiledStatement::Outcome apply_keyed(const Collection& collection) {
+    Statement& statement = *request_.mutable_statements(reply_.results_size());
+    if (statement.kind() != messages::STATEMENT_KIND_INSERT) {
+      ASSIGN_OR_RETURN(const CompiledStatement compiled, CompiledStatement::compile(statement, command_.get_query_context()));
+      return compiled.apply_by_key(transaction_, collection);
+    }
+    // The request keeps no copy, so a repeated step uses the document that the first one took.
+    if (!statement.document().empty()) {
+      inserted_document_ = storage::make_value(std::exchange(*statement.mutable_document(), {}));
+    }
+    return CompiledStatement::apply_insert(transaction_, collection, statement.key(), inserted_document_);
   }
 
   // Executes a single-document statement that has intervals.
@@ -185,16 +193,17 @@ class StatementBatch {
   }
 
   ShardContext& context_;
-  const messages::WriteRequest& request_;
+  messages::WriteRequest& request_;
   WriteCommand command_;
   Transaction& transaction_;
   messages::WriteReply reply_;
+  storage::Value inserted_document_;
 };
 
 }  // namespace
 
 Task<Result<messages::WriteReply>> write_documents(ShardContext& context,
-                                                   const messages::WriteRequest& request) {
+messages::WriteRequest& request) {
   StatementBatch batch(context, request);
   co_return co_await batch.execute();
 }
