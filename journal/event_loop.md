@@ -77,6 +77,34 @@ The first prefetching attempt had failed because it overlapped only one miss of 
 until the end of the turn, which bypassed a connection's limit on unsent replies. Now `rpc::Server` parses up to 32 requests and
 previews their keys before it starts the first, and discards the ones that the limit stops.
 
+## Code layout
+
+Alternating runs could not resolve the next gains, so I ran two clusters of 2 shards at the same time, on four cores each, and
+swapped their cores after every 6 s. Both then see the same host. Each figure is the median ratio of 6 to 10 such pairs against the
+g++ build with PGO; single pairs ranged by up to 20%.
+
+| Change | Routers' user time | Primaries' | Followers' | All loops and log threads | Kept |
+|---|---|---|---|---|---|
+| Huge pages for the code and the whole heap, and Reno instead of BBR | 0.99 | 1.00 | 0.97 | 0.99 | No |
+| Clang 19 with PGO and ThinLTO | 0.99 | 1.00 | 0.97 | 1.06 | |
+| The same, reordered by BOLT | 0.90 | 0.86 | 0.79 | 0.95 | |
+| That, with `Error` boxed and the prefaulter repaired | 0.87 | 0.90 | 0.89 | 0.94 | Yes |
+| The last row against g++ with PGO, BOLT and the same source | 0.92 | 0.94 | 0.90 | 0.95 | |
+
+- I had blamed data misses and the TLB. Huge pages changed nothing, while BOLT, which removed 41% of the taken branches, did. So a
+  good part of the stalls is instruction fetch. BOLT also reaches protobuf, jemalloc and RocksDB, which come as Debian's archives.
+- I expected Clang's smaller coroutine frames to gain by themselves. They did not.
+- The second row's 1.06 was a bug. Clang reduces an atomic `fetch_or(0)` to a load, so the prefaulter touched nothing and the loops
+  took the page faults.
+- `Error` is boxed inside `std::optional` and `std::variant` this time, so a moved-from failure still is not `ok()`.
+- GNU strip corrupts BOLT's output. `--use-gnu-stack` avoids that by overwriting the header that makes stacks non-executable, so the
+  package uses `llvm-strip` instead. mold 1.10 crashes on `--emit-relocs`, so that build links with LLD.
+- The two compilers give the same simulator trace for a seed, so a seed that fails on the package can be replayed with `make build`.
+
+In the same setup, reads alone cost 18 µs and updates alone 66, which would make the mix 28. It cost 45, because a group commit has
+a fixed cost, and the mix has a third as many writes in each. A longer interval while the routers are saturated would save about 5%
+in exactly the benchmark's state, and raise no throughput. I did not build it.
+
 ## Short runs flatter the write path
 
 Once write-backs were uncompressed, a run of under a minute contained no compaction. Runs of 8 s cost 33.9 and 36.1 µs on a guest
