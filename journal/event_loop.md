@@ -101,9 +101,8 @@ g++ build with PGO; single pairs ranged by up to 20%.
   package uses `llvm-strip` instead. mold 1.10 crashes on `--emit-relocs`, so that build links with LLD.
 - The two compilers give the same simulator trace for a seed, so a seed that fails on the package can be replayed with `make build`.
 
-In the same setup, reads alone cost 18 µs and updates alone 66, which would make the mix 28. It cost 45, because a group commit has
-a fixed cost, and the mix has a third as many writes in each. A longer interval while the routers are saturated would save about 5%
-in exactly the benchmark's state, and raise no throughput. I did not build it.
+A longer group commit interval while the routers are saturated would save about 5% ([measured](group_commit.md)). It would do so only
+in the benchmark's state, and on the shards, which are not the limit then. I did not build it.
 
 ## Short runs flatter the write path
 
