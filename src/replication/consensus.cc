@@ -179,20 +179,21 @@ bool Consensus::grant_vote(const VoteRequest& request) {
   return true;
 }
 
-// Members campaign in the order of the member list, so that votes are rarely split.
-Duration Consensus::choose_election_delay() const {
-  const auto& members = state_.members.members();
-  const auto rank =
-      std::find_if(members.begin(), members.end(),
-                   [&](const Member& member) { return member.name() == state_.name; }) -
-      members.begin();
-  const Duration step = state_.options.election_timeout / 12;
-  return rank * step + state_.runtime.generate_random_duration(Duration::zero(), step / 2);
+// The followers campaign in the order of the member list, so that votes are rarely split.
+int Consensus::get_election_rank() const {
+  int rank = 0;
+  for (const Member& member : state_.members.members()) {
+    if (member.name() == state_.name) break;
+    if (member.name() != state_.primary_name) ++rank;
+  }
+  return rank;
 }
 
 Task<> Consensus::wait_for_election_timeout() {
-  const Duration delay = choose_election_delay();
+  const Duration step = state_.options.election_timeout / 12;
+  const Duration jitter = state_.runtime.generate_random_duration(Duration::zero(), step / 2);
   while (take_over_term_ != state_.get_term()) {
+    const Duration delay = get_election_rank() * step + jitter;
     MonotonicTime deadline = std::max(state_.contact_deadline, state_.promise_deadline) + delay;
     if (deadline < state_.slow_disk_deadline && outdated_candidate_term_ != state_.get_term()) {
       deadline += slow_disk_delay_timeouts * state_.options.election_timeout;

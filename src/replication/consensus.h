@@ -45,7 +45,7 @@ class Consensus {
   void enter_term(Term term, std::string voted_name);
   bool is_primary_alive() const;
   bool grant_vote(const VoteRequest& request);
-  Duration choose_election_delay() const;
+  int get_election_rank() const;
   std::string describe_wait() const;
 
   Task<> run_roles();

@@ -6,8 +6,9 @@
 namespace waybill::replication {
 
 // The silence after which a member treats its primary as failed. It is Options::election_timeout,
-// doubled after each election that a longer timeout would probably have avoided, and halved after
-// each election_backoff_interval in which half of it would have sufficed.
+// doubled after each but the first of a series of elections that a longer timeout would probably
+// have avoided, and halved after each election_backoff_interval in which half of it would have
+// sufficed.
 //
 // It affects only liveness. Leases, and the votes withheld for them, always use the configured
 // value. See journal/election_timeout.md.
@@ -16,7 +17,7 @@ class ElectionTimeout {
   ElectionTimeout(Runtime& runtime, const Options& options)
       : runtime_(runtime), options_(options) {}
 
-  Duration get_duration() const { return options_.election_timeout * (1 << get_exponent()); }
+  Duration get_duration() const;
 
   // The time until the timeout has decayed to the configured value. Members exchange it.
   Duration get_remaining_backoff() const;
@@ -33,16 +34,17 @@ class ElectionTimeout {
   void record_silence(Duration silence);
 
  private:
-  int get_exponent() const;
-  // Keeps the exponent at `exponent` or above for one election_backoff_interval.
-  void hold_exponent(int exponent);
+  // Level 1 only remembers an avoidable election. Each further level doubles the timeout.
+  int get_level() const;
+  // Keeps the level at `level` or above for one election_backoff_interval.
+  void hold_level(int level);
 
   Runtime& runtime_;
   const Options& options_;
   MonotonicTime backoff_end_time_ = MonotonicTime::min();
   // A new primary before this time shows that the deposition followed only a short delay.
   MonotonicTime deposition_deadline_ = MonotonicTime::min();
-  int deposition_exponent_ = 0;
+  int deposition_level_ = 0;
   // An election that is won before this time repeats the previous one.
   MonotonicTime repetition_deadline_ = MonotonicTime::min();
 };

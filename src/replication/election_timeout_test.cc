@@ -106,6 +106,21 @@ TEST_P(ElectionTimeoutTest, OneLongPauseDoesNotSlowTheNextFailover) {
   EXPECT_LT(measure_failover_of_isolated_primary(), 300ms);
 }
 
+TEST_P(ElectionTimeoutTest, OneAvoidableElectionDoesNotSlowTheNextFailover) {
+  pause_primary(400ms);
+  get_world().run_for(3s);
+  ASSERT_EQ(count_elections(), 1);
+  EXPECT_LT(measure_failover_of_isolated_primary(), 300ms);
+}
+
+TEST_P(ElectionTimeoutTest, BackoffKeepsAFailoverBelowOneSecond) {
+  for (const Duration duration : {300ms, 500ms, 900ms, 1700ms, 3300ms, 3300ms}) {
+    pause_primary(duration);
+    get_world().run_for(1s);
+  }
+  EXPECT_LT(measure_failover_of_isolated_primary(), 1s);
+}
+
 TEST_P(ElectionTimeoutTest, RefusedConnectionOverridesTheBackoff) {
   stall_primary_repeatedly(20);
   const std::string primary = set_.wait_for_primary();
