@@ -245,6 +245,58 @@ TEST_F(ElectionTest, CallsShorterThanTheDiscoveryDelayReachTheSuccessor) {
   EXPECT_TRUE(is_written);
 }
 
+TEST_F(ElectionTest, FollowerNamesASuccessorOnlyOnceItServes) {
+  for (const std::string& name : followers_) get_world().get_host(name).job_latency = {30ms, 31ms};
+  FindPrimaryRequest request;
+  request.set_minimum_term(to_underlying(*set_.get_replica(primary_).check_primary()) + 1);
+  request.set_wait_ms(1000);
+  set_.kill_member(primary_);
+  const std::string named =
+      set_.call_member(followers_[1], find_primary_method, request)->primary_name();
+  EXPECT_EQ(named, followers_[0]);
+  EXPECT_EQ(set_.find_primary(), named);
+}
+
+TEST_F(ElectionTest, ClientDoesNotProbeWhileThePrimaryAnswersLate) {
+  get_world().get_fabric().get_conditions().latency = {60ms, 61ms};
+  TaskGroup calls(set_.get_client_runtime());
+  const auto call_once = [](ReplicaSetClient& client) -> Task<> {
+    const Empty request;
+    std::ignore = co_await client.call_primary(get_status_method, request, no_deadline);
+  };
+  int probe_count = 0;
+  for (int index = 0; index < 150; ++index) {
+    calls.spawn(call_once(set_.get_client()));
+    get_world().run_for(10ms);
+    if (index != 100) continue;
+    get_world().get_fabric().set_interceptor([&](simulated_runtime::Segment& segment) {
+      if (segment.get_source().host->name == "client" &&
+          segment.get_destination().host->name != primary_)
+        ++probe_count;
+    });
+  }
+  get_world().get_fabric().set_interceptor(nullptr);
+  // One request may keep a follower's connection open.
+  EXPECT_LE(probe_count, 1);
+  EXPECT_EQ(set_.find_primary(), primary_);
+}
+
+TEST_F(ElectionTest, ClientRepeatsACallWhoseRequestOrReplyWasLost) {
+  for (const std::string& source : {std::string("client"), primary_}) {
+    bool is_lost = false;
+    get_world().get_fabric().set_interceptor([&](simulated_runtime::Segment& segment) {
+      const std::string& sender = segment.get_source().host->name;
+      const bool involves_client =
+          sender == "client" || segment.get_destination().host->name == "client";
+      if (sender == source && involves_client && !std::exchange(is_lost, true))
+        segment.bytes.clear();
+    });
+    EXPECT_GT(measure_write(), ClientOptions().probe_timeout);
+    get_world().get_fabric().set_interceptor(nullptr);
+    get_world().run_for(500ms);
+  }
+}
+
 TEST_F(ElectionTest, ClientReportsAnUnreachableSetBeforeItsDeadline) {
   for (const char* name : {"a", "b", "c"}) get_world().get_fabric().isolate_host(name);
   const Status written = set_.get_client_runtime().run_task(set_.write_command("x"));

@@ -61,7 +61,10 @@ Task<Result<FindPrimaryReply>> serve_find_primary(Consensus& consensus,
       std::min<Duration>(request.wait_ms() * 1ms, max_discovery_wait));
   const auto is_answered = [&] {
     if (state.primary_name == state.name && request.accepts_self()) return true;
-    return !state.primary_name.empty() && state.get_term() >= Term{request.minimum_term()};
+    // Until its first entry is applied, a new primary would refuse every request of the backlog.
+    // So a follower usually answers at the deadline, after the new primary has named itself.
+    return !state.primary_name.empty() && state.get_term() >= Term{request.minimum_term()} &&
+           state.applied_position.term == state.get_term();
   };
   bool is_notified = true;
   while (is_notified && !is_answered()) is_notified = co_await state.role_changed.wait(deadline);

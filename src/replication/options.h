@@ -22,8 +22,8 @@ struct Options {
   // A follower campaigns after this long without a message from an active primary. It is also how
   // long a member withholds its vote after granting a lease or restarting.
   Duration election_timeout = 200ms;
-  // After avoidable elections, followers wait up to 16 times longer (see election_timeout.h). Each
-  // doubling lasts this long. Zero disables that.
+  // After repeated avoidable elections, followers wait up to 4 times longer (see
+  // election_timeout.h). Each doubling lasts this long. Zero disables that.
   Duration election_backoff_interval = 30s;
   // A lease is this fraction shorter than election_timeout. Safe while the rates of two members'
   // monotonic clocks differ by less.
@@ -77,7 +77,8 @@ struct Options {
 };
 
 struct ClientOptions {
-  // When a call has been unanswered for this long, the client asks the members who is primary.
+  // When a member has answered neither a call nor an earlier one for this long, the client asks the
+  // members who is primary.
   Duration discovery_delay = 100ms;
   // A member that does not answer that question within this time counts as unreachable.
   Duration probe_timeout = 500ms;

@@ -61,7 +61,7 @@ Task<Status> ReplicaSetClient::call_until_answered(Call& call, MonotonicTime dea
   bool outcome_unknown = false;
   for (int failure_count = 0;; ++failure_count) {
     if (!call.attempt && !primary_) {
-      Status found = co_await discover_primary(deadline);
+      Status found = co_await discover_primary(call.search_deadline);
       if (!found.ok()) co_return merge_outcome(std::move(found).error(), outcome_unknown);
     }
     if (!call.attempt) start_attempt(call, primary_);
@@ -78,10 +78,10 @@ Task<Status> ReplicaSetClient::call_until_answered(Call& call, MonotonicTime dea
     observe_refusal(*member, error);
     if (outcome_unknown && !is_idempotent) co_return error;
     if (failure_count > 1) {
-      co_await sleep_until(runtime_,
-                           std::min(deadline, runtime_.get_deadline_after(options_.retry_delay)));
+      co_await sleep_until(runtime_, std::min(call.search_deadline,
+                                              runtime_.get_deadline_after(options_.retry_delay)));
     }
-    if (runtime_.get_monotonic_time() >= deadline) {
+    if (runtime_.get_monotonic_time() >= call.search_deadline) {
       error.code = ErrorCode::timeout;
       error.detail.clear();
       co_return error;
@@ -170,8 +170,12 @@ Task<Status> ReplicaSetClient::finish_attempt(Attempt& attempt, MonotonicTime de
   const MemberPointer& member = attempt.member;
   const MonotonicTime start_time = attempt.start_time;
   rpc::Client::PendingCall& pending = attempt.pending;
-  if (!pending.is_finished) co_await wait_for_prompt_answer(attempt, deadline);
+  while (!pending.is_finished &&
+         runtime_.get_monotonic_time() < std::min(deadline, get_discovery_time(attempt))) {
+    co_await wait_for_prompt_answer(attempt, deadline);
+  }
   Watcher watcher(pending.finished);
+  MonotonicTime verification_time = runtime_.get_deadline_after(options_.probe_timeout);
   while (!pending.is_finished && runtime_.get_monotonic_time() < deadline) {
     if (!watcher.is_linked()) start_watching(watcher);
     if (requires_primary && primary_ && primary_ != member) {
@@ -185,10 +189,18 @@ Task<Status> ReplicaSetClient::finish_attempt(Attempt& attempt, MonotonicTime de
     }
     Status reachable = check_any_reachable(start_time);
     if (!reachable.ok()) co_return merge_outcome(std::move(reachable).error(), true);
-    co_await pending.finished.wait(deadline);
+    co_await pending.finished.wait(std::min(deadline, verification_time));
+    if (runtime_.get_monotonic_time() >= verification_time) {
+      pending.verify_delivery();
+      verification_time = runtime_.get_deadline_after(options_.probe_timeout);
+    }
   }
   // Calls with a timeout below discovery_delay would otherwise go to a silent member for ever.
   if (!pending.is_finished && !watcher.is_linked()) start_probes();
+  const MonotonicTime now = runtime_.get_monotonic_time();
+  if (pending.is_finished && pending.status.ok() && now >= start_time + options_.discovery_delay) {
+    member->late_answer_time = now;
+  }
   co_return pending.take_status();
 }
 
@@ -223,7 +235,10 @@ Task<> ReplicaSetClient::probe_member(MemberPointer member) {
       observe_reply(*member, *reply);
       co_await yield(runtime_);
     } else {
-      member->unreachable_time = runtime_.get_monotonic_time();
+      // The probe may have waited behind the answers to earlier calls.
+      if (reply.error().code != ErrorCode::timeout || member->late_answer_time < start_time) {
+        member->unreachable_time = runtime_.get_monotonic_time();
+      }
       notify_watchers();
       co_await sleep_until(runtime_, start_time + options_.discovery_delay);
     }

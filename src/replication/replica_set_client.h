@@ -28,11 +28,15 @@ class ReplicaSetClient {
 
   // Calls the primary, and repeats the call only while it is certain not to have been applied. If
   // another primary is elected meanwhile, fails at once with not_primary and outcome_unknown.
+  //
+  // From `search_deadline` on, it only waits for the answer to a request that it has sent, for as
+  // long as that connection and primary last.
   template <typename Request, typename Reply>
   Task<Result<Reply>> call_primary(rpc::Method<Request, Reply> method,
                                    const std::type_identity_t<Request>& request,
-                                   MonotonicTime deadline) {
-    return run_call(method, request, deadline, Policy::primary);
+                                   MonotonicTime deadline,
+                                   MonotonicTime search_deadline = no_deadline) {
+    return run_call(method, request, deadline, Policy::primary, search_deadline);
   }
 
   // For idempotent requests: also repeats after an unknown outcome. The final error keeps
@@ -75,6 +79,8 @@ class ReplicaSetClient {
     bool is_connecting = false;
     // When a discovery request last failed, unless one has succeeded since.
     std::optional<MonotonicTime> unreachable_time;
+    // When it last answered a call that was older than discovery_delay.
+    MonotonicTime late_answer_time = MonotonicTime::min();
     // Follower reads try other members first until then.
     MonotonicTime avoid_until{};
   };
@@ -96,6 +102,7 @@ class ReplicaSetClient {
     std::uint16_t method_id;
     const google::protobuf::MessageLite& request;
     google::protobuf::MessageLite& reply;
+    MonotonicTime search_deadline;
     std::optional<Attempt> attempt;
   };
 
@@ -107,9 +114,10 @@ class ReplicaSetClient {
 
   template <typename Request, typename Reply>
   Task<Result<Reply>> run_call(rpc::Method<Request, Reply> method, const Request& request,
-                               MonotonicTime deadline, Policy policy) {
+                               MonotonicTime deadline, Policy policy,
+                               MonotonicTime search_deadline = no_deadline) {
     Reply reply;
-    Call call{method.id, request, reply};
+    Call call{method.id, request, reply, std::min(deadline, search_deadline)};
     // A known primary that answers promptly costs no further coroutine and one timer.
     if (primary_ && (policy == Policy::primary || policy == Policy::primary_idempotent)) {
       rpc::Client::PendingCall& pending = start_attempt(call, primary_);
@@ -122,8 +130,12 @@ class ReplicaSetClient {
 
   rpc::Client::PendingCall& start_attempt(Call& call, MemberPointer member);
   WaitAwaiter wait_for_prompt_answer(Attempt& attempt, MonotonicTime deadline) const {
-    return attempt.pending.finished.wait(
-        std::min(deadline, attempt.start_time + options_.discovery_delay));
+    return attempt.pending.finished.wait(std::min(deadline, get_discovery_time(attempt)));
+  }
+  // A member that answers other calls is only busy, and discovery would add to its load.
+  MonotonicTime get_discovery_time(const Attempt& attempt) const {
+    return std::max(attempt.start_time, attempt.member->late_answer_time) +
+           options_.discovery_delay;
   }
   Task<Status> dispatch_call(Call& call, MonotonicTime deadline, Policy policy);
   Task<Status> call_until_answered(Call& call, MonotonicTime deadline, bool is_idempotent);

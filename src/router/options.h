@@ -21,7 +21,8 @@ inline constexpr std::chrono::minutes logical_session_timeout = 30min;
 struct Options {
   // How long a request without maxTimeMS is retried while it makes no progress.
   Duration request_timeout = 10s;
-  // Timeout of the first attempt on a shard. It doubles after each attempt that times out.
+  // How long the first attempt on a shard searches for its primary, or waits for a fence, a
+  // commit or a follower. It doubles after each attempt that times out.
   Duration attempt_timeout = 2s;
   // Timeout of one attempt on the config service. Must exceed the time after which that service
   // reports an operation as still in progress.

@@ -240,6 +240,21 @@ TEST(RouterReadTest, UnavailableShardGivesARetryableCodeAlsoAtMaxTime) {
   EXPECT_THAT(get_labels(reply), IsEmpty());
 }
 
+TEST(RouterReadTest, RequestThatALiveShardHasQueuedIsNotRepeated) {
+  ScriptedCluster cluster;
+  const std::string command = "{'find': 'parcels', 'filter': {'_id': 1}}";
+  cluster.run_command(command);
+  int request_count = 0;
+  cluster.get_documents = [&, answer = cluster.get_documents](const messages::GetRequest& request) {
+    ++request_count;
+    return answer(request);
+  };
+  cluster.answer_delay = 4 * Options().attempt_timeout;
+  EXPECT_EQ(get_number(cluster.run_command(command), "ok"), 1);
+  cluster.world.run_for(1min);
+  EXPECT_EQ(request_count, 1);
+}
+
 TEST(RouterReadTest, EndlessScanExceedsMaxTime) {
   ScriptedCluster cluster;
   cluster.scan_documents = [](const auto&) {

@@ -2,6 +2,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <algorithm>
 #include <optional>
 
 #include "rpc/frame.h"
@@ -12,6 +13,7 @@ namespace waybill::rpc {
 namespace {
 
 constexpr std::size_t max_unsent_bytes = 64 * mebibyte;
+constexpr Duration min_verification_interval = 100ms;
 
 }  // namespace
 
@@ -46,6 +48,13 @@ class Client::Connection final : StreamHandler {
     send_ping();
   }
 
+  void verify_delivery() {
+    const MonotonicTime now = runtime_.get_monotonic_time();
+    if (now < next_verification_time_) return;
+    next_verification_time_ = now + min_verification_interval;
+    std::ignore = send_frame({FrameKind::ping, 0, last_call_id_}, nullptr);
+  }
+
   const Peer& get_peer() const { return peer_; }
 
  private:
@@ -57,6 +66,7 @@ class Client::Connection final : StreamHandler {
     hello.set_cluster_id(client_.identity_.cluster_id);
     hello.set_target_name(peer_.name);
     hello.set_sender_name(client_.identity_.member_name);
+    hello.set_is_member(!client_.identity_.set_name.empty());
     return send_frame({FrameKind::hello}, &hello);
   }
 
@@ -105,6 +115,15 @@ class Client::Connection final : StreamHandler {
     }
   }
 
+  // A pong follows the replies to all earlier requests that the server is no longer running.
+  bool reveals_lost_frame(const Frame& frame) const {
+    Pong pong;
+    if (!pong.ParseFromArray(frame.body.data(), static_cast<int>(frame.body.size()))) return true;
+    const auto unanswered_count = std::ranges::count_if(
+        calls_, [&](const PendingCall& call) { return call.id <= frame.header.call_id; });
+    return std::cmp_greater(unanswered_count, pong.running_request_count());
+  }
+
   std::size_t handle_data(std::string_view data) override {
     ping_deadline_.reset();
     std::size_t offset = 0;
@@ -121,6 +140,11 @@ class Client::Connection final : StreamHandler {
       const Frame& frame = **parsed;
       if (frame.header.kind == FrameKind::refusal) {
         fail_calls(parse_error_body(frame.body));
+        return offset;
+      }
+      if (frame.header.kind == FrameKind::pong && reveals_lost_frame(frame)) {
+        WAYBILL_PROBE(runtime_, "pong_revealed_lost_frame");
+        close_stream(make_error(ErrorCode::unavailable, "a request or a reply was lost"));
         return offset;
       }
       if (frame.header.kind == FrameKind::reply || frame.header.kind == FrameKind::error) {
@@ -142,10 +166,15 @@ class Client::Connection final : StreamHandler {
   std::uint64_t last_call_id_ = 0;
   // Set while a ping is unanswered and nothing else has arrived.
   std::optional<MonotonicTime> ping_deadline_;
+  MonotonicTime next_verification_time_ = MonotonicTime::min();
 };
 
 Client::PendingCall::~PendingCall() {
   if (connection != nullptr) connection->abandon_call(*this);
+}
+
+void Client::PendingCall::verify_delivery() const {
+  if (connection != nullptr) connection->verify_delivery();
 }
 
 Client::Client(Runtime& runtime, Identity identity, ClientOptions options)

@@ -33,6 +33,9 @@ class Client {
 
     // Returns the outcome, or the timeout error if there is none yet.
     Status take_status();
+    // Asks the server how many requests it is running. If that reveals a lost request or reply, the
+    // connection fails, and with it this call. So a caller need not repeat one that is only queued.
+    void verify_delivery() const;
 
     google::protobuf::MessageLite& reply;
     Condition finished;

@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include <deque>
+
 #include "rpc/frame.pb.h"
 #include "rpc/server.h"
 #include "runtime/buffered_stream.h"
@@ -135,6 +137,43 @@ TEST_F(RpcTest, ServesABacklogOverSeveralTurns) {
   runtime.run_task(when_all(runtime, std::move(calls)));
   EXPECT_EQ(execution_count, call_count);
   EXPECT_LE(max_count_per_turn, 2048);
+}
+
+TEST_F(RpcTest, MemberOvertakesTheBacklogOfManyRouters) {
+  constexpr int router_count = 200;
+  constexpr int calls_per_router = 20;
+  constexpr Method<ErrorBody, ErrorBody> count_method{2};
+  const auto reply_with_count = [](int count) -> Task<Result<ErrorBody>> {
+    ErrorBody reply;
+    reply.set_code(count);
+    co_return reply;
+  };
+  server.register_handler(
+      count_method, [&](ErrorBody&& /*request*/) { return reply_with_count(execution_count); });
+  std::deque<Client> clients;
+  for (int index = 0; index < router_count; ++index) {
+    clients.emplace_back(runtime, Identity{"cluster", "router", ""});
+  }
+  Client& member = clients.emplace_back(runtime, Identity{"cluster", "shard0-1", "shard0"});
+  ErrorBody request;
+  request.set_code(-1);
+  for (Client& sender : clients) {
+    ASSERT_TRUE(runtime.run_task(sender.call(count_method, peer, request, no_deadline)).ok());
+  }
+
+  std::vector<Task<Result<ErrorBody>>> calls;
+  // A turn sends the output of the last connection first, so the member's request arrives last.
+  calls.push_back(member.call(count_method, peer, request, no_deadline));
+  for (int index = 0; index < router_count * calls_per_router; ++index) {
+    calls.push_back(clients[index % router_count].call(echo_method, peer, request, no_deadline));
+  }
+  int max_count_per_turn = 0;
+  TaskGroup tasks(runtime);
+  tasks.spawn(measure_executions_per_turn(max_count_per_turn));
+  const auto replies = runtime.run_task(when_all(runtime, std::move(calls)));
+  EXPECT_EQ(execution_count, router_count * calls_per_router);
+  EXPECT_LE(replies.front()->code(), 300);
+  EXPECT_LE(max_count_per_turn, 300);
 }
 
 TEST_F(RpcTest, CarriesErrorsWithTheirDetail) {

@@ -23,11 +23,11 @@ inline constexpr std::size_t frame_header_bytes = 24;
 enum class FrameKind : std::uint16_t {
   hello = 1,    // Client; the body is a Hello.
   request = 2,  // Client.
-  ping = 3,     // Client; no body.
+  ping = 3,     // Client; no body. The call is the last one sent, or zero.
   reply = 4,    // Server.
   error = 5,    // Server; the body is an ErrorBody.
   refusal = 6,  // Server; the body is an ErrorBody. No request on the connection was executed.
-  pong = 7,     // Server; no body.
+  pong = 7,     // Server; the call is the ping's, and the body is a Pong.
 };
 
 struct FrameHeader {

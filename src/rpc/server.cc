@@ -7,7 +7,6 @@
 
 #include "rpc/frame.h"
 #include "rpc/frame.pb.h"
-#include "runtime/condition.h"
 
 namespace waybill::rpc {
 namespace {
@@ -15,10 +14,6 @@ namespace {
 constexpr std::size_t max_hello_bytes = 4 * kibibyte;
 // Past this backlog of replies, the connection's requests are not read until it drains.
 constexpr std::size_t max_unsent_bytes = 16 * mebibyte;
-// The connections share this many frames per turn equally. Otherwise the backlog of many routers
-// makes one turn outlast the election timeout. See journal/multi_host.md.
-constexpr std::size_t frames_per_turn = 1024;
-constexpr std::size_t min_frames_per_connection = 4;
 // This many requests are parsed and previewed before the first of them starts.
 constexpr std::size_t max_batch_frames = 32;
 
@@ -31,7 +26,18 @@ struct PreparedFrame {
 };
 using FrameBatch = absl::InlinedVector<PreparedFrame, max_batch_frames>;
 
-Status check_hello(const Frame& frame, const Identity& identity) {
+// Returns the number of complete frames at the start of `data`, up to `max_count`.
+std::size_t count_frames(std::string_view data, std::size_t max_count) {
+  std::size_t count = 0;
+  for (; count < max_count; ++count) {
+    const Result<std::optional<Frame>> frame = parse_frame(data, max_body_bytes);
+    if (!frame.ok() || !frame->has_value()) break;
+    data.remove_prefix((*frame)->get_size());
+  }
+  return count;
+}
+
+Result<Hello> parse_hello(const Frame& frame, const Identity& identity) {
   Hello hello;
   if (!hello.ParseFromArray(frame.body.data(), static_cast<int>(frame.body.size()))) {
     return make_error(ErrorCode::wrong_peer, "malformed handshake");
@@ -49,15 +55,15 @@ Status check_hello(const Frame& frame, const Identity& identity) {
     return make_error(ErrorCode::wrong_peer, "{} expected {}, but reached {}", hello.sender_name(),
                       hello.target_name(), identity.member_name);
   }
-  return {};
+  return hello;
 }
 
 }  // namespace
 
-class Server::Connection final : StreamHandler {
+class Server::Connection final : StreamHandler, public TurnQueue::Entry {
  public:
   Connection(Server& server, std::uint64_t id, std::unique_ptr<Stream> stream)
-      : server_(server), id_(id), stream_(std::move(stream)), tasks_(server.runtime_) {
+      : server_(server), id_(id), stream_(std::move(stream)) {
     stream_->set_handler(*this);
   }
 
@@ -70,6 +76,8 @@ class Server::Connection final : StreamHandler {
   void send_error(FrameKind kind, std::uint64_t call_id, const Error& error) {
     write_error_frame(*stream_, make_header(kind, call_id), error);
   }
+
+  void record_answer() { --running_request_count_; }
 
  private:
   FrameHeader make_header(FrameKind kind, std::uint64_t call_id) const {
@@ -95,18 +103,27 @@ class Server::Connection final : StreamHandler {
     if (prepared.request) {
       if (!record_call_id(frame.header.call_id)) return {};
       server_.runtime_.get_hybrid_clock().observe_time(frame.header.time);
+      ++running_request_count_;
       server_.handlers_.spawn_inline(*std::move(prepared.request));
       return {};
     }
-    if (is_accepted_ && kind == FrameKind::ping) return send_frame(FrameKind::pong, 0, nullptr);
+    if (is_accepted_ && kind == FrameKind::ping) {
+      Pong pong;
+      pong.set_running_request_count(running_request_count_);
+      return send_frame(FrameKind::pong, frame.header.call_id, &pong);
+    }
     if (kind != FrameKind::hello) {
       return make_error(ErrorCode::protocol_error, "unexpected frame kind={}", to_underlying(kind));
     }
     if (is_accepted_) return {};
-    Status status = check_hello(frame, server_.identity_);
-    if (!status.ok()) send_error(FrameKind::refusal, 0, status.error());
-    is_accepted_ = status.ok();
-    return status;
+    Result<Hello> hello = parse_hello(frame, server_.identity_);
+    if (!hello.ok()) {
+      send_error(FrameKind::refusal, 0, hello.error());
+      return std::move(hello).error();
+    }
+    is_accepted_ = true;
+    is_member_ = hello->is_member();
+    return {};
   }
 
   // Parses up to `max_count` frames from the start of `data`. The handshake is a batch by itself.
@@ -127,9 +144,13 @@ class Server::Connection final : StreamHandler {
 
   // Returns the number of bytes consumed.
   Result<std::size_t> handle_frames(std::string_view data) {
+    TurnQueue& queue = server_.turn_queue_;
+    const bool has_capacity = queue.has_capacity() || is_member_ || !is_accepted_;
+    const bool has_turn = std::exchange(has_turn_, false);
+    if (has_capacity && !has_turn) pass_count_ = 0;
+    std::size_t remaining_frame_count = has_capacity || has_turn ? get_quantum() : 0;
+    if (remaining_frame_count > 0) ++pass_count_;
     std::size_t offset = 0;
-    std::size_t remaining_frame_count =
-        std::max(min_frames_per_connection, frames_per_turn / server_.connections_.size());
     while (remaining_frame_count > 0) {
       FrameBatch batch;
       RETURN_IF_ERROR(prepare_batch(data.substr(offset),
@@ -138,6 +159,7 @@ class Server::Connection final : StreamHandler {
         stream_->reserve_input(get_frame_size(data.substr(offset)));
         return offset;
       }
+      queue.record_frames(batch.size());
       for (PreparedFrame& prepared : batch) {
         if (stream_->get_unsent_bytes() > max_unsent_bytes) {
           stream_->pause_reading();
@@ -149,15 +171,20 @@ class Server::Connection final : StreamHandler {
       remaining_frame_count -= batch.size();
     }
     if (offset < data.size()) {
-      tasks_.spawn_inline(resume_in_next_turn());
       stream_->pause_reading();
+      queue.enqueue(*this);
     }
     return offset;
   }
 
-  Task<> resume_in_next_turn() {
-    co_await yield(server_.runtime_);
+  std::size_t get_quantum() const {
+    return TurnQueue::get_quantum(server_.connections_.size(), pass_count_);
+  }
+
+  std::size_t handle_turn() override {
+    has_turn_ = true;
     stream_->resume_reading();
+    return std::max<std::size_t>(1, count_frames(stream_->get_unconsumed_input(), get_quantum()));
   }
 
   std::size_t handle_data(std::string_view data) override {
@@ -170,7 +197,7 @@ class Server::Connection final : StreamHandler {
   }
 
   void handle_drain() override {
-    if (tasks_.get_task_count() == 0) stream_->resume_reading();
+    if (!is_linked()) stream_->resume_reading();
   }
 
   void handle_close(const Error& /*error*/) override {
@@ -181,14 +208,19 @@ class Server::Connection final : StreamHandler {
   std::uint64_t id_;
   std::unique_ptr<Stream> stream_;
   bool is_accepted_ = false;
+  bool is_member_ = false;
+  // The next input starts even if the TurnQueue has no capacity.
+  bool has_turn_ = false;
+  // Quanta started since the connection's input last found the TurnQueue empty.
+  std::size_t pass_count_ = 0;
+  std::uint64_t running_request_count_ = 0;
   std::uint64_t highest_call_id_ = 0;
   // Bit i is set if call highest_call_id_ - i has arrived. Older calls count as lost.
   std::bitset<128> recent_calls_;
-  TaskGroup tasks_;
 };
 
 Server::Server(Runtime& runtime, Identity identity)
-    : runtime_(runtime), identity_(std::move(identity)), handlers_(runtime) {}
+    : runtime_(runtime), identity_(std::move(identity)), turn_queue_(runtime), handlers_(runtime) {}
 
 Server::~Server() = default;
 
@@ -232,7 +264,7 @@ void Server::send_reply(Caller caller, const google::protobuf::MessageLite& repl
   if (found == connections_.end()) return;
   Status status =
       found->second->send_frame(FrameKind::reply, caller.call_id, &reply, shared_fields);
-  if (status.ok()) return;
+  if (status.ok()) return found->second->record_answer();
   status.error().outcome_unknown = true;
   send_error(caller, status.error());
 }
@@ -241,6 +273,7 @@ void Server::send_error(Caller caller, const Error& error) {
   const auto found = connections_.find(caller.connection_id);
   if (found == connections_.end()) return;
   found->second->send_error(FrameKind::error, caller.call_id, error);
+  found->second->record_answer();
 }
 
 }  // namespace waybill::rpc

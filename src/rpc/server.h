@@ -13,6 +13,7 @@
 #include "base/result.h"
 #include "rpc/method.h"
 #include "rpc/shared_reply.h"
+#include "rpc/turn_queue.h"
 #include "runtime/network.h"
 #include "runtime/task_group.h"
 
@@ -91,6 +92,7 @@ class Server {
   Runtime& runtime_;
   Identity identity_;
   std::map<std::uint16_t, Dispatcher> dispatchers_;
+  TurnQueue turn_queue_;
   std::map<std::uint64_t, std::unique_ptr<Connection>> connections_;
   std::uint64_t last_connection_id_ = 0;
   std::unique_ptr<Listener> listener_;

@@ -67,6 +67,8 @@ class Stream {
   // makes a system call unless input arrives during the pause.
   void pause_reading() { is_paused_ = true; }
   void resume_reading();
+  // Not for use inside handle_data.
+  std::string_view get_unconsumed_input() const { return input_.get_bytes(); }
 
   virtual std::size_t get_unsent_bytes() const = 0;
   // "host:port"

@@ -24,6 +24,7 @@ void Scheduler::wake(Waiter& waiter) {
 }
 
 void Scheduler::run_turn(MonotonicTime now) {
+  ++turn_count_;
   while (!timers_.empty() && timers_.begin()->deadline <= now) {
     Waiter& waiter = *timers_.begin();
     waiter.timed_out = true;

@@ -3,6 +3,7 @@
 #include <boost/intrusive/list.hpp>
 #include <boost/intrusive/set.hpp>
 #include <coroutine>
+#include <cstdint>
 
 #include "base/time.h"
 
@@ -43,6 +44,8 @@ class Scheduler {
   // none is ready.
   void run_turn(MonotonicTime now);
 
+  std::uint64_t get_turn_count() const { return turn_count_; }
+
   // Returns when run_turn is next required: MonotonicTime::min() for at once, or no_deadline.
   MonotonicTime get_next_deadline() const;
 
@@ -50,6 +53,7 @@ class Scheduler {
   using TimerHook =
       boost::intrusive::member_hook<Waiter, decltype(Waiter::timer_hook), &Waiter::timer_hook>;
 
+  std::uint64_t turn_count_ = 0;
   WaiterList ready_;
   WaiterList end_of_turn_;
   WaiterList next_turn_;

@@ -108,7 +108,7 @@ messages::ReadMode Dispatcher::select_read_mode(const ReadSettings& settings) co
 }
 
 MonotonicTime Dispatcher::get_primary_read_deadline(const ReadSettings& settings) const {
-  if (settings.preference == ReadPreference::primary) return attempt_deadline_;
+  if (settings.preference == ReadPreference::primary) return deadline_;
   return std::min(attempt_deadline_,
                   attempt_start_time_ + context_.services.options.preferred_primary_timeout);
 }

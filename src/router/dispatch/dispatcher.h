@@ -44,8 +44,9 @@ class Dispatcher {
                                    const Request& request) {
     ShardState* state = context_.services.shards.find_shard(shard);
     if (state == nullptr) return load_unknown_shard<Reply>(shard);
-    return call_through_gate(shard, state->primary_gate,
-                             state->client->call_primary(method, request, attempt_deadline_));
+    return call_through_gate(
+        shard, state->primary_gate,
+        state->client->call_primary(method, request, deadline_, attempt_deadline_));
   }
 
   // Sets request.options from `settings`, and calls a member that the read preference allows.
@@ -66,7 +67,8 @@ class Dispatcher {
                                      const ReadSettings& settings) {
     const messages::ReadMode mode = select_read_mode(settings);
     if (mode == messages::READ_MODE_PRIMARY) {
-      return client.call_primary(method, request, get_primary_read_deadline(settings));
+      return client.call_primary(method, request, get_primary_read_deadline(settings),
+                                 attempt_deadline_);
     }
     messages::ReadOptions& options = *request.mutable_options();
     options.set_mode(mode);
@@ -78,7 +80,7 @@ class Dispatcher {
     if (mode == messages::READ_MODE_ANY_MEMBER) {
       return client.call_any_member(method, request, attempt_deadline_);
     }
-    return client.call_primary(method, request, attempt_deadline_);
+    return client.call_primary(method, request, deadline_, attempt_deadline_);
   }
 
   // Starts `call` unless the gate refuses it.
@@ -117,6 +119,9 @@ class Dispatcher {
   MonotonicTime progress_time_;
   MonotonicTime deadline_;
   MonotonicTime attempt_start_time_;
+  // Limits the search for a primary, the waits inside the shard, and a follower's read, which
+  // another member can serve. A request that has reached the primary is awaited until deadline_,
+  // because a copy would only queue behind it.
   MonotonicTime attempt_deadline_;
   Duration attempt_timeout_;
   Backoff backoff_;

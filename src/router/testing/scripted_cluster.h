@@ -10,6 +10,7 @@
 #include "document/value.h"
 #include "messages/config_methods.h"
 #include "messages/shard_methods.h"
+#include "replication/methods.h"
 #include "router/router.h"
 #include "routing/routing_delta.h"
 #include "rpc/server.h"
@@ -65,6 +66,9 @@ class ScriptedCluster {
   Script<messages::ScanRequest, messages::ScanReply> scan_documents = [](const auto&) {
     return messages::ScanReply();
   };
+
+  // Every script runs this long after its request arrived.
+  Duration answer_delay{};
 
   simulated_runtime::World world;
   // Hosts the client, the config service and the shards.
@@ -123,20 +127,28 @@ class ScriptedCluster {
   rpc::Server& add_server(const std::string& name) {
     rpc::Server& server = servers.emplace_back(runtime, rpc::Identity{"cluster", name, name});
     CHECK(server.listen(fmt::format("host:{}", servers.size())).ok());
+    server.register_handler(replication::find_primary_method,
+                            [this](auto&& request) { return report_no_election(request); });
     return server;
   }
 
+  Task<Result<replication::FindPrimaryReply>> report_no_election(
+      const replication::FindPrimaryRequest& request) {
+    co_await sleep_for(runtime, request.wait_ms() * 1ms);
+    co_return replication::FindPrimaryReply();
+  }
+
   template <typename Request, typename Reply>
-  static Task<Result<Reply>> run_script(const Script<Request, Reply>& script,
-                                        const Request& request) {
+  Task<Result<Reply>> run_script(const Script<Request, Reply>& script, const Request& request) {
+    if (answer_delay > Duration::zero()) co_await sleep_for(runtime, answer_delay);
     co_return script(request);
   }
 
   template <typename Request, typename Reply>
-  static void register_script(rpc::Server& server, rpc::Method<Request, Reply> method,
-                              const Script<Request, Reply>& script) {
-    server.register_handler(method,
-                            [&script](Request&& request) { return run_script(script, request); });
+  void register_script(rpc::Server& server, rpc::Method<Request, Reply> method,
+                       const Script<Request, Reply>& script) {
+    server.register_handler(
+        method, [this, &script](Request&& request) { return run_script(script, request); });
   }
 };
 

@@ -7,14 +7,19 @@ namespace {
 
 constexpr std::size_t read_buffer_bytes = 256 * kibibyte;
 constexpr int max_accepts_per_turn = 64;
+// A mutual TLS handshake takes milliseconds of the loop thread. Those of all routers at once would
+// delay a primary's heartbeats beyond the election timeout.
+constexpr int max_internal_accepts_per_turn = 2;
 constexpr Duration accept_retry_delay = 100ms;
 
 class SocketListener final : public Listener, Pollable {
  public:
-  SocketListener(const SocketEnvironment& environment, FileDescriptor socket,
+  SocketListener(const SocketEnvironment& environment, FileDescriptor socket, Channel channel,
                  const TlsContext* tls_context, Network::AcceptHandler handle_accept)
       : environment_(environment),
         socket_(std::move(socket)),
+        accepts_per_turn_(channel == Channel::internal ? max_internal_accepts_per_turn
+                                                       : max_accepts_per_turn),
         tls_context_(tls_context),
         handle_accept_(std::move(handle_accept)),
         tasks_(environment.runtime) {
@@ -30,7 +35,7 @@ class SocketListener final : public Listener, Pollable {
 
  private:
   void handle_events(std::uint32_t /*events*/) override {
-    for (int count = 0; count < max_accepts_per_turn; ++count) {
+    for (int count = 0; count < accepts_per_turn_; ++count) {
       SocketAddress peer;
       FileDescriptor socket(
           ::accept4(socket_.get(), peer.get(), &peer.size, SOCK_NONBLOCK | SOCK_CLOEXEC));
@@ -55,6 +60,7 @@ class SocketListener final : public Listener, Pollable {
 
   const SocketEnvironment& environment_;
   FileDescriptor socket_;
+  int accepts_per_turn_;
   const TlsContext* tls_context_;
   Network::AcceptHandler handle_accept_;
   TaskGroup tasks_;
@@ -91,7 +97,7 @@ Result<std::unique_ptr<Listener>> SocketNetwork::listen(const std::string& addre
       ::listen(socket.get(), SOMAXCONN) != 0) {
     return make_system_error("listen on", address);
   }
-  return std::make_unique<SocketListener>(environment_, std::move(socket),
+  return std::make_unique<SocketListener>(environment_, std::move(socket), channel,
                                           find_tls_context(channel), std::move(handle_accept));
 }
 
