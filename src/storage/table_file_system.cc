@@ -25,7 +25,11 @@ IOStatus make_would_block_status() {
 class TableFile final : public rocksdb::FSRandomAccessFile {
  public:
   TableFile(FileDescriptor file, std::string path, const TablePolicy& policy)
-      : file_(std::move(file)), path_(std::move(path)), policy_(policy) {}
+      : file_(std::move(file)), path_(std::move(path)), policy_(policy) {
+    // RocksDB gives no such hint for a file that it is ingesting. The kernel's readahead would then
+    // mark a page, and each read of a marked page starts the next 8 MiB, even on the loop thread.
+    posix_fadvise(file_.get(), 0, 0, POSIX_FADV_RANDOM);
+  }
 
   IOStatus Read(std::uint64_t offset, std::size_t size, const rocksdb::IOOptions& options,
                 rocksdb::Slice* result, char* buffer,
@@ -64,10 +68,6 @@ class TableFile final : public rocksdb::FSRandomAccessFile {
                     rocksdb::IODebugContext* /*context*/) override {
     if (!NonblockingReadScope::is_set()) readahead(file_.get(), off_t(offset), size);
     return IOStatus::OK();
-  }
-
-  void Hint(AccessPattern pattern) override {
-    posix_fadvise(file_.get(), 0, 0, pattern == kRandom ? POSIX_FADV_RANDOM : POSIX_FADV_NORMAL);
   }
 
  private:
