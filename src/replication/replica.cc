@@ -79,6 +79,10 @@ Task<Status> Replica::wait_for_barrier(Term term, MonotonicTime deadline) {
   co_return committed;
 }
 
+void Replica::suspend_deferral() {
+  if (is_primary()) consensus_->get_primary()->suspend_deferral();
+}
+
 bool Replica::has_capacity() const {
   return !is_primary() || consensus_->get_primary()->has_capacity();
 }

@@ -65,6 +65,9 @@ class Replica {
   // all entries so far are applied, then confirms leadership.
   Task<Status> wait_for_barrier(Term term, MonotonicTime deadline);
 
+  // Sends each of the next batches to every follower. See GroupCommit.
+  void suspend_deferral();
+
   // False while too many entries are pending. Advisory: append_entry still succeeds.
   bool has_capacity() const;
   // Fails with `overloaded` at `deadline`, or with not_primary.

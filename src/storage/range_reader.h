@@ -18,7 +18,7 @@ class RangeReader {
 
   // Makes every later chunk come from the state that is applied now.
   void pin_snapshot() { snapshot_ = store_->get_snapshot(); }
-  void set_chunk_bytes(std::size_t chunk_bytes) { request_.max_bytes = chunk_bytes; }
+  void avoid_loop_thread() { request_.avoids_loop_thread = true; }
   bool is_complete() const { return is_complete_; }
   // The first key that has not been read. Requires !is_complete().
   const std::string& get_position() const { return request_.range.begin; }

@@ -20,6 +20,8 @@ struct ScanRequest {
   // The scan ends with the entry that reaches either limit. Both must be positive.
   std::size_t max_entries = 1024;
   std::size_t max_bytes = mebibyte;
+  // For bulk reads: not even the entries that are in memory are read on the loop thread.
+  bool avoids_loop_thread = false;
 };
 
 struct KeyValue {

@@ -178,8 +178,11 @@ Task<Result<Value>> Store::get(Snapshot snapshot, std::string key) {
 }
 
 Task<Result<ScanResult>> Store::scan(Snapshot snapshot, ScanRequest request) {
+  const bool may_run_inline = !request.avoids_loop_thread;
   ScanCollector collector(std::move(request));
-  if (*collector.run_pass(snapshot, ReadMode::memory_only)) co_return collector.take_result();
+  if (may_run_inline && *collector.run_pass(snapshot, ReadMode::memory_only)) {
+    co_return collector.take_result();
+  }
   Result<bool> finished = co_await run_in_background(
       runtime_, Lane::read, [&] { return collector.run_pass(snapshot, ReadMode::blocking); });
   if (!finished.ok()) {

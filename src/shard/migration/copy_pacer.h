@@ -2,7 +2,10 @@
 
 #include <algorithm>
 #include <deque>
+#include <optional>
+#include <utility>
 
+#include "messages/migration.pb.h"
 #include "replication/rate_limiter.h"
 #include "shard/shard_context.h"
 
@@ -25,6 +28,16 @@ class CopyPacer {
         std::min(limit, std::max(bytes_per_second / 1000, min_chunk_bytes)));
   }
 
+  // Call it once for each chunk. Changes are paced like the copy while that reduces their backlog
+  // at half of the limit or more.
+  bool should_pace(const messages::FetchChunkReply& chunk) {
+    if (!chunk.holds_changes()) return true;
+    const std::optional<std::uint64_t> previous_bytes =
+        std::exchange(backlog_bytes_, chunk.backlog_bytes());
+    if (chunk.is_caught_up()) return false;
+    return !previous_bytes || chunk.backlog_bytes() + chunk.ByteSizeLong() / 2 <= *previous_bytes;
+  }
+
   // Call it after appending a chunk. Completes when the next may be fetched.
   Task<Status> wait_after_chunk(std::size_t chunk_bytes) {
     pending_indexes_.push_back(context_.replica.get_last_position().index);
@@ -43,6 +56,7 @@ class CopyPacer {
   ShardContext& context_;
   replication::RateLimiter rate_limiter_;
   std::deque<replication::LogIndex> pending_indexes_;
+  std::optional<std::uint64_t> backlog_bytes_;
 };
 
 }  // namespace waybill::shard

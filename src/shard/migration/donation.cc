@@ -18,11 +18,8 @@ Donation::Donation(ShardContext& context, const Collection& collection, KeyInter
       interval_(std::move(interval)),
       marks_(make_incarnation_range(mark_tag, collection.schema->incarnation)),
       records_(make_incarnation_range(record_tag, collection.schema->incarnation)),
-      documents_(make_interval_range(collection.schema->document_prefix, interval_)) {
-  for (const storage::KeyRange& range : {documents_, records_, marks_}) {
-    readers_.emplace_back(context.store, range, context.options.migration_chunk_items);
-  }
-}
+      documents_(make_interval_range(collection.schema->document_prefix, interval_)),
+      reader_(context, {marks_, records_, documents_}) {}
 
 bool Donation::is_transferred(std::string_view key, const std::string* value) const {
   if (documents_.contains(key)) return true;
@@ -53,10 +50,9 @@ void Donation::collect_changes(std::span<const Mutation> mutations) {
   }
 }
 
-Task<Status> Donation::copy_entries(messages::FetchChunkReply& chunk) {
+Task<Status> Donation::copy_entries(std::size_t max_bytes, messages::FetchChunkReply& chunk) {
   CO_ASSIGN_OR_RETURN(std::vector<storage::KeyValue> entries,
-                      co_await readers_.back().read_chunk());
-  if (readers_.back().is_complete()) readers_.pop_back();
+                      co_await reader_.take_entries(max_bytes));
   for (auto& [key, value] : entries) {
     if (!is_transferred(key, &value)) continue;
     messages::TransferredItem& item = *chunk.add_items();
@@ -66,11 +62,10 @@ Task<Status> Donation::copy_entries(messages::FetchChunkReply& chunk) {
   co_return Status();
 }
 
-void Donation::take_changes(messages::FetchChunkReply& chunk) {
-  const Options& options = context_.options;
+void Donation::take_changes(std::size_t max_bytes, messages::FetchChunkReply& chunk) {
   std::size_t chunk_bytes = 0;
-  while (!changes_.empty() && chunk_bytes < options.migration_chunk_bytes &&
-         std::cmp_less(chunk.items_size(), options.migration_chunk_items)) {
+  while (!changes_.empty() && chunk_bytes < max_bytes &&
+         std::cmp_less(chunk.items_size(), context_.options.migration_chunk_items)) {
     auto change = changes_.extract(changes_.begin());
     chunk_bytes += get_change_bytes(change.key(), change.mapped());
     messages::TransferredItem& item = *chunk.add_items();
@@ -83,14 +78,15 @@ void Donation::take_changes(messages::FetchChunkReply& chunk) {
   chunk.set_is_caught_up(changes_.empty());
 }
 
-Task<Result<messages::FetchChunkReply>> Donation::take_chunk(std::size_t copy_bytes) {
+Task<Result<messages::FetchChunkReply>> Donation::take_chunk(std::size_t max_bytes) {
+  max_bytes = std::max<std::size_t>(max_bytes, 1);
   messages::FetchChunkReply chunk;
-  if (readers_.empty()) {
-    take_changes(chunk);
+  if (reader_.is_complete()) {
+    take_changes(max_bytes, chunk);
   } else {
-    readers_.back().set_chunk_bytes(std::max<std::size_t>(copy_bytes, 1));
-    CO_RETURN_IF_ERROR(co_await copy_entries(chunk));
+    CO_RETURN_IF_ERROR(co_await copy_entries(max_bytes, chunk));
   }
+  chunk.set_backlog_bytes(change_bytes_);
   co_return chunk;
 }
 

@@ -5,10 +5,10 @@
 #include <vector>
 
 #include "messages/migration.pb.h"
+#include "shard/migration/copy_reader.h"
 #include "shard/ownership/catalog.h"
 #include "shard/shard_context.h"
 #include "shard/state/overlay.h"
-#include "storage/range_reader.h"
 
 namespace waybill::shard {
 
@@ -28,12 +28,12 @@ class Donation {
   void stop_collecting() { is_collecting_ = false; }
 
   // Fills all but is_final and logged_time_ms.
-  Task<Result<messages::FetchChunkReply>> take_chunk(std::size_t copy_bytes);
+  Task<Result<messages::FetchChunkReply>> take_chunk(std::size_t max_bytes);
 
  private:
   bool is_transferred(std::string_view key, const std::string* value) const;
-  Task<Status> copy_entries(messages::FetchChunkReply& chunk);
-  void take_changes(messages::FetchChunkReply& chunk);
+  Task<Status> copy_entries(std::size_t max_bytes, messages::FetchChunkReply& chunk);
+  void take_changes(std::size_t max_bytes, messages::FetchChunkReply& chunk);
 
   ShardContext& context_;
   std::uint64_t key_version_;
@@ -41,8 +41,7 @@ class Donation {
   storage::KeyRange marks_;
   storage::KeyRange records_;
   storage::KeyRange documents_;
-  // The parts of the copy that remain, last first.
-  std::vector<storage::RangeReader> readers_;
+  CopyReader reader_;
   Overlay::Changes changes_;
   std::size_t change_bytes_ = 0;
   bool is_collecting_ = true;

@@ -115,7 +115,7 @@ Task<Result<messages::FetchChunkReply>> Donor::fetch_chunk(
     CO_RETURN_IF_ERROR(co_await commit_fence(transfer));
   }
   CO_ASSIGN_OR_RETURN(messages::FetchChunkReply chunk,
-                      co_await transfer->donation.take_chunk(request.copy_bytes()));
+                      co_await transfer->donation.take_chunk(request.chunk_bytes()));
   CO_RETURN_IF_ERROR(check_current(transfer));
   chunk.set_is_final(transfer->is_fenced && chunk.is_caught_up());
   chunk.set_logged_time_ms(context_.catalog.get_logged_time_ms());

@@ -10,6 +10,7 @@ namespace waybill::shard {
 namespace {
 
 using messages::MigrationDescription;
+using replication::Urgency;
 
 messages::Interval get_interval(const MigrationDescription& migration) {
   return encode_interval({migration.min(), migration.max()});
@@ -125,10 +126,10 @@ Task<Status> Recipient::copy_range(Transaction& transaction,
   CopyPacer pacer(context_, migration.max_bytes_per_second() != 0
                                 ? migration.max_bytes_per_second()
                                 : options.migration_bytes_per_second);
-  request.set_copy_bytes(pacer.get_chunk_bytes());
+  request.set_chunk_bytes(pacer.get_chunk_bytes());
   messages::FetchChunkReply chunk;
   CO_RETURN_IF_ERROR(co_await fetch_next_chunk(donor, request, chunk));
-  while (!chunk.holds_changes()) {
+  while (pacer.should_pace(chunk)) {
     // The donor reads the next chunk while this one is staged.
     std::vector<Task<Status>> steps;
     steps.push_back(
@@ -137,10 +138,12 @@ Task<Status> Recipient::copy_range(Transaction& transaction,
     const std::vector<Status> statuses = co_await when_all(context_.runtime, std::move(steps));
     for (const Status& status : statuses) CO_RETURN_IF_ERROR(status);
   }
+  request.set_chunk_bytes(static_cast<std::uint32_t>(options.migration_chunk_bytes));
   for (std::uint32_t catch_up_count = 0;;) {
     const bool is_close =
         chunk.is_caught_up() && chunk.ByteSizeLong() <= options.fence_threshold_bytes;
-    CO_RETURN_IF_ERROR(co_await append_chunk(transaction, migration.id(), chunk));
+    CO_RETURN_IF_ERROR(
+        co_await append_chunk(transaction, migration.id(), chunk, Urgency::immediate));
     if (!request.requires_fence() || chunk.is_final()) {
       // Whatever commits before the fence is requested does not lengthen the pause.
       CO_RETURN_IF_ERROR(co_await transaction.wait_for_commit());
@@ -167,12 +170,15 @@ Task<Status> Recipient::append_paced_chunk(Transaction& transaction, std::uint64
   // The request for the next chunk is sent at the end of this turn.
   co_await yield(context_.runtime);
   const std::size_t chunk_bytes = chunk.ByteSizeLong();
-  CO_RETURN_IF_ERROR(co_await append_chunk(transaction, migration_id, chunk));
+  // A deferred follower would get 20 ms of chunks in one long turn.
+  context_.replica.suspend_deferral();
+  // The copy shares the clients' log syncs.
+  CO_RETURN_IF_ERROR(co_await append_chunk(transaction, migration_id, chunk, Urgency::batched));
   co_return co_await pacer.wait_after_chunk(chunk_bytes);
 }
 
 Task<Status> Recipient::append_chunk(Transaction& transaction, std::uint64_t migration_id,
-                                     messages::FetchChunkReply& chunk) {
+                                     messages::FetchChunkReply& chunk, Urgency urgency) {
   if (!context_.replica.has_capacity()) {
     CO_RETURN_IF_ERROR(co_await context_.replica.wait_for_capacity(no_deadline));
   }
@@ -191,9 +197,6 @@ Task<Status> Recipient::append_chunk(Transaction& transaction, std::uint64_t mig
     }
     return {};
   };
-  // The copy shares the clients' log syncs.
-  const auto urgency =
-      chunk.holds_changes() ? replication::Urgency::immediate : replication::Urgency::batched;
   while (true) {
     CO_RETURN_IF_ERROR(co_await transaction.run_step(step, urgency));
     if (writer.is_complete()) co_return Status();

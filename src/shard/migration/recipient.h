@@ -33,7 +33,7 @@ class Recipient {
   Task<Status> append_paced_chunk(Transaction& transaction, std::uint64_t migration_id,
                                   messages::FetchChunkReply chunk, CopyPacer& pacer);
   Task<Status> append_chunk(Transaction& transaction, std::uint64_t migration_id,
-                            messages::FetchChunkReply& chunk);
+                            messages::FetchChunkReply& chunk, replication::Urgency urgency);
   MonotonicTime get_call_deadline() const;
 
   ShardContext& context_;
