@@ -4,6 +4,7 @@
 
 #include <span>
 
+#include "document/builder.h"
 #include "query/test_support.h"
 
 namespace waybill::query {
@@ -31,6 +32,27 @@ Result<Documents> run_stages(DocumentView stages, std::span<const std::string> i
     RETURN_IF_ERROR(pipeline.push(DocumentView(document), output));
   RETURN_IF_ERROR(pipeline.finish(output));
   return output;
+}
+
+TEST(PipelineTest, EachDocumentAfterABlockingStageHasItsOwnWorkLimits) {
+  // Together, the documents exceed the limits on expression steps and on comparisons.
+  constexpr int document_count = 120'000;
+  Documents input;
+  for (int id = 0; id < document_count; ++id) {
+    document::Builder builder;
+    builder.append_int32("_id", id);
+    for (char name = 'A'; name <= 'z'; ++name) builder.append_null({&name, 1});
+    input.push_back(builder.finish());
+  }
+  for (const std::string_view blocking_stages :
+       {"{'$sort': {'_id': -1}}",
+        "{'$group': {'_id': '$_id', 'all': {'$first': '$$ROOT'}}}, {'$replaceWith': '$all'}"}) {
+    const std::string stages = fmt::format(
+        "[{}, {{'$project': {{'sum': {{'$add': ['$x', '$y', '$z']}}}}}}]", blocking_stages);
+    const Result<Documents> output = run_stages(Json(stages.c_str()), input);
+    ASSERT_TRUE(output.ok()) << output.error().message;
+    EXPECT_EQ(output->size(), document_count);
+  }
 }
 
 // Runs a plan without a filter or a sort, dividing the documents into batches of `batch_size`.

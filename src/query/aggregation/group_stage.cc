@@ -59,7 +59,7 @@ class GroupStage final : public Stage {
                                                                    ? accumulator->get_state()
                                                                    : accumulator->get_result());
       }
-      RETURN_IF_ERROR(emit(DocumentView(result.finish())));
+      RETURN_IF_ERROR(emit_held(DocumentView(result.finish())));
     }
     return {};
   }

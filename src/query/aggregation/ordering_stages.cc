@@ -23,7 +23,7 @@ class OrderingStage : public Stage {
   Status flush() override {
     std::ranges::sort(entries_, {}, &Entry::key);
     for (Entry& entry : entries_) {
-      RETURN_IF_ERROR(emit(DocumentView(std::exchange(entry.document, {}))));
+      RETURN_IF_ERROR(emit_held(DocumentView(std::exchange(entry.document, {}))));
     }
     return {};
   }

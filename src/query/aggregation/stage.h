@@ -8,6 +8,7 @@
 
 #include "base/result.h"
 #include "query/query_context.h"
+#include "query/work_budget.h"
 
 namespace waybill::query {
 
@@ -42,6 +43,11 @@ class Stage {
  protected:
   Status emit(DocumentView document) {
     return next_->is_saturated() ? Status() : next_->push(document);
+  }
+  // For flush(): each document that a stage has held back gets its own work limits.
+  Status emit_held(DocumentView document) {
+    const WorkBudget budget;
+    return emit(document);
   }
   Stage& get_next() const { return *next_; }
 
