@@ -43,7 +43,27 @@ quadratic expression, such as `$reduce` with `$concatArrays`, now fails at a few
 One fixed budget would refuse an `$unwind` of a large array, so each of its results adds 64 steps, and shards run such
 pipelines only on a background thread.
 
+## Searches by name
+
+A path is found by a linear search, so 10,000 paths on a document with a million fields were unlimited work. On a busy host, with
+the default election timeout:
+
+| Update of a document with a million fields | Before | After |
+|---|---|---|
+| `$inc` of 10,000 existing fields | 420 ms | 83 ms |
+| `$inc` of 10,000 new fields | 975 ms, and an election | 85 to 121 ms |
+| `$rename` of absent fields | 2,100 ms for 200, and an election | 5,000 are refused after 110 ms |
+| 1,000 `$unset` stages | 16 s, and two elections | Refused after 136 ms |
+| `$set` of 10,000 fields of an empty document | 245 ms | 18 ms |
+
+What can be linear now is: trees of more than 16 paths find a field by its hash, and the parser sorts a wide node once in place of
+inserting in order. Every other search counts the fields that it passes against the document's budget.
+
+**Wrong guess: only searches need counting.** The first version charged nothing for one pass of a projection, so 1,000 stages still
+took 16 s. Charging for that exposed an older flaw, which an independent check found: the documents that `$sort` or `$group`
+flushed had no budget of their own and shared what the thread had left, so large valid aggregations failed.
+
 ## Evidence
 
-`tests/limits/queries.test.js` runs such commands under caps on memory and CPU time, and requires that no election
-takes place. The remaining case is in [the limits](../docs/limits.md#queries).
+`tests/limits/queries.test.js` and `paths.test.js` run such commands under caps on memory and CPU time, and require that no
+election takes place. The remaining case is in [the limits](../docs/limits.md#queries).

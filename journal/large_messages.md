@@ -1,0 +1,82 @@
+# Scans, batches and large documents
+
+## Problem
+
+Five of the wide workloads missed 20 times MongoDB's speed: range scans (7.4x), batched inserts (8.5x), 50 KB documents (13x),
+batched deletes (15.5x) and batched updates (19.4x). Each moves 50 to 200 KB per request, so I expected copies to be the cost.
+
+All figures are from plain release builds, with 3 shards and 2 routers on 4 cores and the generator on a fifth, on a host that
+others kept busy. Equal binaries differ by up to 20% between runs there, which hides any single change. So each change is
+given as its functions' share of all server CPU time in `perf`, one run each.
+
+## Passes over each byte in user space
+
+| Path | Before | After |
+|---|---|---|
+| Read by key, shard | Copy to the reply, zero the output, serialize | None from 8 KiB, otherwise one copy |
+| Scan, shard | Gather, zero the output, serialize | Gather |
+| Any reply, router | Append a partial frame and regrow it, parse, zero the reply, copy | Keep the first part of a partial frame, parse, copy |
+| Insert, primary | Parse, copy to the value, payload, log buffer; for each follower: record, zero, serialize | Parse, payload, log buffer |
+
+## Each change by itself
+
+| Change | Workload and functions | Before | After |
+|---|---|---|---|
+| `rpc::SharedReply` and `Stream::write_shared`: large fields go to `sendmsg` from their own memory | 50 KB documents, the primary's `memmove` and `memset` | 4.8% | 1.5% |
+| | The kernel's copy on the primary, which now does the cold read | 1.9% | 3.5% |
+| | Range scans, the primary's `memmove` and `memset` | 10.9% | 8.0% |
+| `Stream::reserve_input`, and a builder that does not zero what it overwrites | Range scans, the router's `memmove` and `memset` | 5.6% | 3.6% |
+| | The router's cursor, which now takes the first cache misses | 0.5% | 1.2% |
+| The write buffer's cursor prefetches 16 records at a time | Range scans, the cursor | 8.3% | 4.0% |
+| The value cache's slots are prefetched, also before a primary applies a batch; followers do not load values that they only replace | Batched updates, `find_entry` and `run_prefetches` | 7.5% | 3.6% |
+| A scan that only copies reads the clock once in 16 entries | Range scans, the clock | 1.2% | 0.4% |
+| Pull replies share payloads, partial sends keep shared strings, inserts move their document (with the first two changes) | One insert of 15 MB, the primary's loop, ms | 117, 130, 526 | 82, 82, 72 |
+| Unique checks read memory without suspending, and the overlay orders its mutations on demand | 30 inserts of 200 B under another shard key, µs (724 under `_id`) | 1,694 | 1,233 |
+| | 1,000 such inserts, ms (18 under `_id`) | 99.5 | 37.3 |
+
+Together, with other changes of the same hours (a boxed `Error`, lower priorities for background threads), in three alternating
+runs of `benchmarks/compare.js --documents 50000 --ranges 48 --warmup 1 --duration 4 --move-interval-ms 2000`:
+
+| Workload | Before, CPU µs per request | After |
+|---|---|---|
+| Range scans | 527 (521-535) | 415 (396-428) |
+| Batched inserts | 2,160 (1,770-2,430) | 1,770 (1,610-1,830) |
+| 50 KB documents | 162 (133-212) | 125 (112-145) |
+| Batched deletes | 1,060 (991-2,090) | 999 (925-1,070) |
+| Batched updates | 1,290 (1,030-1,310) | 1,130 (934-1,370) |
+
+## Wrong guesses
+
+- **Copies dominate.** In batched inserts no copy takes more than 0.9%, and all of them together about 6%. A copy of bytes that
+  are in the CPU's cache is nearly free; removing the first copy only moves its cache misses to the next one.
+- **A prefetch is asynchronous.** 75% of the cursor's time was on two prefetch instructions, about 200 ns each. The likely cause
+  is that a prefetch which misses the TLB cannot retire before its page walk, which is two-dimensional in a virtual machine.
+  Issuing the prefetches in groups halved the time.
+- **The cache's slots were prefetched.** g++ had removed Abseil's `prefetch` as a pure function, just as it once removed ours
+  (see [scan_cache.md](scan_cache.md)). `objdump` showed no such instruction.
+- **`Overlay::Watch` made inserts under another shard key slow.** It was quadratic, but it was one of three causes. Each check
+  of the `_id` index also suspended the step, which ended the log entry, rewrote the session's mark and pinned every key of the
+  batch again. What remains is the index entry itself and one seek for each document.
+
+## Tried or estimated, and not kept
+
+| Option | Result |
+|---|---|
+| Reno in place of this host's BBR, to avoid pacing timers | Range scans 698 and 541 µs against 528 and 540: no gain |
+| Huge pages for every heap | One run, within the noise. Idle nodes would exceed their 20 MB. |
+| jemalloc's thread cache up to 256 KiB | The allocator fell from 3.8% to 1.5% of range scans, and from 4.2% to 2.3% of 50 KB documents. Each thread could then hold 28 MB. |
+| Patches for batched updates (`min_patched_document_bytes=1024`) | 1,059 against 1,162 µs in one run each. Followers would read every cold predecessor from disk. |
+| Followers do not cache batched inserts | Not built. Imports are read later, and cold followers made failovers take seconds. |
+| The router forwards a batch from its receive buffer | Not built. The router's remaining copies are 6% of a range scan, and the shard would have to number the elements of the client's array. |
+| The router forwards with `splice` | Not built. It could save about 13%, and not under TLS. |
+
+## Roofline
+
+**Range scans.** Twenty times MongoDB is 125 µs on the guest where Waybill took 339, and a bare proxy took 128 to 190 µs for the
+same bytes ([scan_cache.md](scan_cache.md)). The kernel is now 52% of the profile: 11% wake-ups, 9% copies, the rest pages and
+TCP. Reading the documents from memory is 12%, and the router's copies 6%. The rest is flat, with no function above 1%.
+
+**Batched inserts.** Twenty times MongoDB is 825 µs. Three members each keep 30 documents, which is about 270 KB of new memory
+per request until the caches are full. Faulting it in took 260 to 580 µs, depending on whether the host had to fault too. The log
+threads took 290 to 370 µs, and write-backs 290 to 340. Those three alone exceed the goal on this host. A document of 2,048 bytes
+takes 2,560, the allocator's next size class; a value allocator with finer classes would save a sixth of the faults.
