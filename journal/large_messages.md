@@ -29,6 +29,7 @@ given as its functions' share of all server CPU time in `perf`, one run each.
 | | The router's cursor, which now takes the first cache misses | 0.5% | 1.2% |
 | The write buffer's cursor prefetches 16 records at a time | Range scans, the cursor | 8.3% | 4.0% |
 | The value cache's slots are prefetched, also before a primary applies a batch; followers do not load values that they only replace | Batched updates, `find_entry` and `run_prefetches` | 7.5% | 3.6% |
+| That prefetch repeats for every 64 mutations of a batch | 1,000 inserts of 200 B, the store's functions, two runs | 28.0%, 27.8% | 26.2%, 24.6% |
 | A scan that only copies reads the clock once in 16 entries | Range scans, the clock | 1.2% | 0.4% |
 | Pull replies share payloads, partial sends keep shared strings, inserts move their document (with the first two changes) | One insert of 15 MB, the primary's loop, ms | 117, 130, 526 | 82, 82, 72 |
 | Unique checks read memory without suspending, and the overlay orders its mutations on demand | 30 inserts of 200 B under another shard key, µs (724 under `_id`) | 1,694 | 1,233 |

@@ -19,6 +19,7 @@ constexpr std::uint64_t max_layer_bytes = 128 * mebibyte;
 constexpr Duration min_paced_fill_duration = 2s;
 // A layer that filled faster than this is part of a bulk load.
 constexpr Duration max_bulk_fill_duration = 4s;
+constexpr std::size_t prefetched_mutation_count = 64;
 
 std::uint64_t get_layer_limit_bytes(const Options& options) {
   return std::clamp<std::uint64_t>(options.cache_bytes / 8, 1, max_layer_bytes);
@@ -47,9 +48,9 @@ Counter& get_read_counter(Runtime& runtime, std::string_view source) {
 void prefetch_targets(ValueCache& cache, const Layer& layer,
                       std::span<const WriteBatch::Mutation> mutations) {
   constexpr std::size_t min_count = 4;
-  constexpr std::size_t max_count = 128;
   if (mutations.size() < min_count) return;
-  for (const WriteBatch::Mutation& mutation : mutations | std::views::take(max_count)) {
+  for (const WriteBatch::Mutation& mutation :
+       mutations | std::views::take(prefetched_mutation_count)) {
     if (const auto* put = std::get_if<WriteBatch::KeyMutation>(&mutation)) {
       cache.queue_prefetch(put->key, PrefetchTarget::entry);
       layer.prefetch_page(put->key);
@@ -117,8 +118,12 @@ void Store::apply(WriteBatch batch, const AppliedPosition& position) {
   CHECK(position.index >= get_applied_index(), "index={} precedes applied_index={}", position.index,
         get_applied_index());
   if (!batch.is_empty()) is_standby_ = batch.is_standby() && options_.standby_cache_interval > 1;
-  prefetch_targets(cache_, state_.active_, batch.get_mutations());
-  for (WriteBatch::Mutation& mutation : batch.get_mutations()) {
+  const std::span mutations(batch.get_mutations());
+  for (std::size_t offset = 0; offset < mutations.size(); ++offset) {
+    if (offset % prefetched_mutation_count == 0) {
+      prefetch_targets(cache_, state_.active_, mutations.subspan(offset));
+    }
+    WriteBatch::Mutation& mutation = mutations[offset];
     if (auto* range = std::get_if<KeyRange>(&mutation)) {
       state_.active_.remove_range(*range);
       cache_.invalidate_range(std::move(*range));
