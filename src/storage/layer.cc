@@ -8,6 +8,7 @@
 
 #include "base/bytes.h"
 #include "base/prefetch.h"
+#include "storage/periodic_yield.h"
 
 namespace waybill::storage {
 namespace {
@@ -257,13 +258,15 @@ Status Layer::visit_above_runs(const KeyRange& range, Direction direction, const
   return {};
 }
 
-EngineBatch Layer::to_engine_batch() const {
-  EngineBatch batch;
+EngineBatch Layer::to_engine_batch(const WriteHints& hints) const {
+  EngineBatch batch{.hints = hints};
   if (!root_) return batch;
   batch.removed_ranges = root_->removed_ranges;
   batch.entries.reserve(root_->pages.size() * page_entries_);
   Cursor cursor(*this, {}, Direction::ascending);
+  PeriodicYield periodic_yield(hints.is_paced);
   for (; const Record* record = cursor.get_record(); cursor.advance_without_values()) {
+    periodic_yield.count_records(1);
     batch.entries.push_back({record->get_key()});
     if (record->value) batch.entries.back().value = *record->value;
   }
@@ -281,6 +284,19 @@ EngineBatch Layer::to_engine_batch() const {
   });
   batch.entries.insert(batch.entries.end(), record, records.end());
   return batch;
+}
+
+void Layer::free_content(const WriteHints& hints) {
+  if (!root_) return;
+  // A copy of the layer may still read the root.
+  std::vector<std::shared_ptr<Page>> pages = root_->removed_pages;
+  for (const PageReference& reference : root_->pages) pages.push_back(reference.page);
+  take_content();
+  PeriodicYield periodic_yield(hints.is_paced);
+  for (std::shared_ptr<Page>& page : pages) {
+    periodic_yield.count_records(page->size());
+    page.reset();
+  }
 }
 
 void Layer::visit_runs(const Visitor& visitor) const {

@@ -52,7 +52,9 @@ class Layer {
   Status visit_merged(const KeyRange& range, Direction direction, const Source& older,
                       const Visitor& visitor) const;
   // The batch refers to this layer's memory.
-  EngineBatch to_engine_batch() const;
+  EngineBatch to_engine_batch(const WriteHints& hints = {}) const;
+  // Empties the layer, which takes milliseconds if no copy remains. For a background thread.
+  void free_content(const WriteHints& hints);
 
   // The number of put() calls so far that replaced the result of an earlier one.
   std::uint64_t get_overwrite_count() const { return overwrite_count_; }

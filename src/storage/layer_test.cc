@@ -32,7 +32,10 @@ TEST(LayerTest, MatchesAnOrderedMapWithManyPages) {
       std::erase_if(expected, [&](const auto& entry) { return range.contains(entry.first); });
       layer.remove_range(range);
     }
-    const EngineBatch batch = layer.to_engine_batch();
+    const Layer copy = layer;
+    layer.free_content({});
+    EXPECT_TRUE(layer.to_engine_batch().entries.empty());
+    const EngineBatch batch = copy.to_engine_batch();
     EXPECT_TRUE(
         std::ranges::equal(batch.entries, expected, [](const auto& entry, const auto& pair) {
           return entry.key == pair.first && entry.value == *pair.second;

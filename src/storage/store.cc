@@ -61,8 +61,7 @@ void prefetch_targets(ValueCache& cache, const Layer& layer,
 
 Result<ScanCache::Version> write_layer(Engine& engine, ScanCache& scan_cache, const Layer& layer,
                                        const AppliedPosition& position, const WriteHints& hints) {
-  EngineBatch batch = layer.to_engine_batch();
-  batch.hints = hints;
+  EngineBatch batch = layer.to_engine_batch(hints);
   const std::string metadata = encode_metadata(position);
   batch.entries.insert(batch.entries.begin(), {{}, metadata});
   RETURN_IF_ERROR(engine.write(batch));
@@ -303,8 +302,7 @@ Task<Status> Store::write_active_layer() {
   completed_flush_count_ = flush_number;
   written_bytes_.increment(layer.get_byte_count());
   retire_frozen_layer(std::move(base), version);
-  // Freeing the records takes milliseconds.
-  co_await run_in_background(runtime_, Lane::storage, [&] { layer = Layer(); });
+  co_await run_in_background(runtime_, Lane::storage, [&] { layer.free_content(hints); });
   co_return Status();
 }
 
