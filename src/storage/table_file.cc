@@ -67,6 +67,8 @@ bool exceeds_size(const EngineBatch& batch, std::uint64_t byte_count) {
 Status write_table_file(rocksdb::Options options, const EngineBatch& batch,
                         const std::string& path) {
   options.compression = rocksdb::kNoCompression;
+  // A request may wait for a write-back, so it must not yield its CPU after each block.
+  options.table_properties_collector_factories.clear();
   auto table = *options.table_factory->GetOptions<rocksdb::BlockBasedTableOptions>();
   table.filter_policy.reset(rocksdb::NewBloomFilterPolicy(filter_bits_per_key));
   options.table_factory.reset(rocksdb::NewBlockBasedTableFactory(table));
