@@ -67,3 +67,13 @@ process dead, and a firewall can refuse the followers' connections while routers
 A primary that had handed over because of its disk won the next election, and had to hand over again. For a minute it now
 campaigns 4 timeouts late. If it refuses a pre-vote because its own log is longer, no other member can win with its vote,
 and it campaigns at once.
+
+## A shorter backoff
+
+The design above cost more than it saved in two cases. One avoidable election doubled the timeout for 30 s, and a real failure in
+that time took 470 ms to its election alone. And both windows grew with the timeout, so a series of pauses raised it to 3.2 s, after
+which failovers took 3 to 4 s.
+
+The first avoidable election now changes nothing but is remembered for 30 s. The timeout stops at four times the setting, and a
+deposition counts only within six configured timeouts. All scenarios of the first table still pass with their limits. The main
+source of avoidable elections was [a primary's own backlog](failover_backlog.md), which no longer delays heartbeats.

@@ -172,5 +172,3 @@ about 7 of them. Of three such runs, two had a read p50 / p99 of 1.3 / 63 and 4.
 
 - Commit 8e213e7 at 60 shards.
 - Preferring, in an election, a successor whose machine has no primary.
-- A soft timeout for attempts. A router abandons a request after 2 s even while it is merely queued at the shard, and its retry
-  adds to that queue.

@@ -1,0 +1,95 @@
+# The backlog after a failover
+
+## Problem
+
+At 60 shards, elections took 0.2 to 0.3 s, but the failed shard stalled for 0.5 to 4.8 s. Elections without any fault stalled
+single shards for up to 24 s ([multi_host.md](multi_host.md)). In that run's logs, most sets with repeated elections shared their
+three machines with another set.
+
+The cause depends on the number of routers per primary, not on the number of shards. So 12 machines reproduce it: 2 shards on
+3 machines, 140 routers on 7 and 2 generators, at 12,500 operations/s per shard. A connection then carries 89 requests/s, against
+62 at the design peak. Every figure below is from that layout and a release build. Its machines differed by up to a factor of
+two, so the variants were switched between faults of one run where possible.
+
+## Timeline
+
+A temporary build logged the event loop's turns every 50 ms. One kill, with the former limit of 1,024 frames per turn:
+
+| Time after the kill | Event |
+|---|---|
+| 225 ms | A follower wins. |
+| to 280 ms | It reads 2,400 frames. The other follower has named it before its first entry is committed, so it refuses requests that then come again. |
+| to 530 ms | It serves 25,000 requests/s in turns of 19 to 41 ms. A commit takes 50 to 70 ms instead of 10. |
+| 500 ms | The longest request ends. Writes wait about 100 ms longer than reads. |
+
+A primary's loop thread is nearly always runnable on these machines even without a fault: it runs for 50 to 60% of the time, and
+waits for 20 to 45% behind the tunnel's threads. On a slow machine, or beside a second primary, the turns grew to 100 to 165 ms. The limit
+did not hold, because it applied to each delivery of input, and TLS delivers every record separately. A follower's pull then waited
+for a turn in each direction, commits took 525 and 819 ms, and the followers elected another primary, which inherited a longer
+backlog. Three elections without a fault occurred under the former limit in two alternating runs, and none under the new one.
+
+## Options
+
+| Option | Result |
+|---|---|
+| 128 frames per turn for all routers together, a queue of connections, and members exempt | Chosen. Commits take 20 to 40 ms during a backlog. |
+| With a quantum of 16 frames per connection | The first pass over 140 connections took 160 ms, so the oldest requests waited that long: 324-687 ms in six faults. |
+| With a quantum of 3 | Throughput fell to 8,000 requests/s on a slow machine, and the shard fell behind for 16 s. A visit costs a system call and the tunnel's wake-up. |
+| With a quantum of 7 that doubles while the backlog lasts | Chosen |
+| Charging a queued connection for the frames that it had when it was queued | Wrong: later TLS records arrive while it is paused, so turns again reached 3,000 frames. It is now counted when it is resumed. |
+| The loop thread at nice -10 | No gain: 307-403 ms against 296-620 ms, and the same time waiting for a CPU |
+
+One run with 16 faults, in rotation. Every variant has the doubling quantum and the changes of the next section.
+
+| Frames per turn, first quantum | Longest request of the failed shard |
+|---|---|
+| Unlimited, 7 | 385, 385, 410, 427 and 450 ms |
+| **128, 7** | 306, 321, 361, 395, 402 and 972 ms |
+| 128, 4 | 328, 380, 387, 399 and 419 ms |
+
+The 972 ms was a second primary on a machine that one primary already saturated. It served its load with a delay of a second, and
+without an election, until the next variant began. Before any change, four faults had cost 368, 416, 531 and 1,070 ms.
+
+## Smaller causes
+
+These were not measured separately on the machines.
+
+| Cause | Change |
+|---|---|
+| A follower named the winner before it served, so the backlog was refused once. | It answers only after the term's first entry is applied. |
+| Every request older than 100 ms made its router ask all three members for the primary, ten times a second. That adds a sixth to a late primary's messages. | No probes while the primary answers other late requests |
+| The first follower waited 17 ms for the rank of the failed primary. | The rank counts only followers. |
+| 140 routers connected at once, and the new cluster held an election. I attribute that to their TLS handshakes in one turn. | Two internal accepts per turn |
+| That one election doubled the timeout, so the next failover's election took 470 ms. | [Only repeated elections raise it](election_timeout.md#a-shorter-backoff). |
+| A restarted member wrote its table files around the page cache until its cache had filled. As a successor, it sent 15 to 25% of its requests to the disk, against 0.5%. | A store that opens with data expects reads. |
+
+## Repeating requests
+
+A router repeated a request after 2 s, although its connection was alive and the first copy was queued. That played no part in
+stalls below 2 s, but it defeats any longer queue. One shard on four CPUs, concurrent reads of one 15 MB document:
+
+| | 100 reads | 300 reads |
+|---|---|---|
+| Repeated after 2 s | 83 succeed | 21 succeed |
+| Never repeated while queued | 100 succeed, in 5.1 s | 220 succeed; the others reach `request_timeout_ms` |
+
+My first version simply waited until the request's deadline. TCP loses nothing on a live connection, but the protocol is specified
+and simulated with lost frames, and a scenario with a lost reply failed. A late call now sends a ping, whose answer counts the
+requests that the server is running. That costs the server one counter. A follower read is still repeated after 2 s, because
+another member can serve it.
+
+The simulator's longest recovery was 11.3 s in 1,000 seeds without the ping, and 3.2 s in 400 with it. I traced one of 4.1 s to a
+drawn `discovery_delay` of 1 s, which two routers each paid twice.
+
+## Wrong guesses
+
+- **The tunnel's queue delays heartbeats.** I had designed pacing for routers' packets. A UDP echo between the members stayed
+  at or below 22 ms through the stalls that I examined, so the queue was in the primary.
+- **A successor executes requests that callers have abandoned.** Without repetition there are none below `request_timeout_ms`.
+- **Routers find the successor slowly.** Its backlog arrived within 50 ms of the election.
+
+## Not tried
+
+- Preferring a successor whose machine has no primary. The follower that acknowledges first has the longer log and wins, and that
+  is usually the one on the less busy machine: 3 of 16 failovers put two primaries on one machine, where chance would give 8.
+- A lease shorter than the election timeout, which would shorten only the failover after a kill.
