@@ -81,6 +81,15 @@ another member can serve it.
 The simulator's longest recovery was 11.3 s in 1,000 seeds without the ping, and 3.2 s in 400 with it. I traced one of 4.1 s to a
 drawn `discovery_delay` of 1 s, which two routers each paid twice.
 
+## A primary's slow disk
+
+With its disk limited to 20 operations/s, a primary transferred its leadership five times. Three transfers cost 154 to 371 ms, from
+the limit's start. In the two others the successor never heard of the transfer and won by timeout, which cost 560 and 829 ms on a
+machine with both primaries. The former primary then used no CPU at all, and had not logged its step-down. Cancelling a task blocks the
+loop until its running disk job returns, and the step-down cancels the primary's tasks in the turn that would have sent the
+request. The primary now gives up its lease, sends the request, and ends its role one turn later. The loop can still block
+afterwards, as that of a follower.
+
 ## Wrong guesses
 
 - **The tunnel's queue delays heartbeats.** I had designed pacing for routers' packets. A UDP echo between the members stayed

@@ -116,13 +116,20 @@ Task<Status> transfer_leadership(ReplicaState& state, std::shared_ptr<Primary> p
   WAYBILL_LOG(runtime, info, "leadership_transfer", "term={} successor={} is_drained={}",
               primary->get_term(), successor->peer.name, drained.ok());
   // The lease ends here, before any member may vote early.
-  primary->deactivate();
+  primary->surrender_lease();
   TermMessage request;
   request.set_term(to_underlying(primary->get_term()));
   deadline = std::min(deadline, runtime.get_deadline_after(3 * state.options.election_timeout));
-  const Result<Empty> reply =
-      co_await state.client.call(take_over_method, successor->peer, request, deadline);
-  if (!reply.ok()) WAYBILL_LOG(runtime, warning, "take_over_failed", "{}", reply.error().message);
+  Empty reply;
+  rpc::Client::PendingCall call(runtime, reply);
+  state.client.start_call(call, take_over_method.id, successor->peer, request);
+  // The request must leave first: the role's end cancels the primary's tasks, which blocks the loop
+  // until their running disk jobs return.
+  co_await yield(runtime);
+  if (primary->is_active()) primary->deactivate();
+  if (!call.is_finished) co_await call.finished.wait(deadline);
+  const Status sent = call.take_status();
+  if (!sent.ok()) WAYBILL_LOG(runtime, warning, "take_over_failed", "{}", sent.error().message);
 
   // A caller that is shutting down stays long enough to vote.
   bool is_notified = true;

@@ -3,6 +3,7 @@
 #include "replication/methods.h"
 #include "replication/protocol.h"
 #include "replication/testing/test_set.h"
+#include "rpc/frame.h"
 
 namespace waybill::replication::testing {
 namespace {
@@ -143,6 +144,27 @@ TEST_F(ElectionTest, TransferEndsTheLeaseAndPausesWritesBriefly) {
   set_.write_commands(1);
   EXPECT_LT(get_world().get_time() - start_time, 20ms);
   EXPECT_NE(set_.find_primary(), primary_);
+}
+
+TEST_F(ElectionTest, TakeOverIsSentAfterTheLeaseEndsAndBeforeTheRoleDoes) {
+  set_.write_commands(1);
+  Replica& replica = set_.get_replica(primary_);
+  const Term term = *replica.check_primary();
+  ASSERT_TRUE(replica.has_lease(term));
+  int request_count = 0;
+  get_world().get_fabric().set_interceptor([&](simulated_runtime::Segment& segment) {
+    if (segment.get_source().host->name != primary_) return;
+    if ((*rpc::parse_frame(segment.bytes, rpc::max_body_bytes))->header.method_id !=
+        take_over_method.id)
+      return;
+    ++request_count;
+    EXPECT_FALSE(replica.has_lease(term));
+    EXPECT_TRUE(set_.get_member(primary_).is_stepped_up());
+  });
+  EXPECT_TRUE(run_on_primary(replica.transfer_leadership(no_deadline)).ok());
+  get_world().get_fabric().set_interceptor(nullptr);
+  EXPECT_EQ(request_count, 1);
+  EXPECT_NE(set_.wait_for_primary(), primary_);
 }
 
 TEST_F(ElectionTest, NamedSuccessorTakesOverUnlessItsDiskIsSlowOrTheTermIsOld) {

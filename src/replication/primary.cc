@@ -29,6 +29,12 @@ Primary::Primary(ReplicaState& state, Applier& applier, const UnanimousVotes& un
   tasks_.spawn(supervise_followers());
 }
 
+void Primary::surrender_lease() {
+  is_lease_surrendered_ = true;
+  lease_deadline_ = MonotonicTime::min();
+  for (const FollowerPointer& follower : followers_) follower->lease_deadline = lease_deadline_;
+}
+
 void Primary::deactivate() {
   is_active_ = is_serving_ = false;
   state_.role = Role::follower;

@@ -31,6 +31,8 @@ class Primary {
   // True from the time the term's first entry is applied until a transfer or the role's end.
   bool is_serving() const { return is_serving_; }
   void set_serving(bool is_serving) { is_serving_ = is_serving && is_active_; }
+  // Ends the lease for the rest of the term.
+  void surrender_lease();
   // Ends the role and fails its waiters. The owner then calls cancel_tasks from its own task.
   void deactivate();
   // As deactivate, for an end that no transfer has caused.
@@ -79,7 +81,8 @@ class Primary {
   Status join_session(FollowerProgress& follower, const PullRequest& request);
   bool has_entries_for(const FollowerProgress& follower) const;
   Task<std::vector<EntryPointer>> read_next_entries(FollowerProgress& follower);
-  rpc::SharedReply<PullReply> build_reply(FollowerProgress& follower, const std::vector<EntryPointer>& entries);
+  rpc::SharedReply<PullReply> build_reply(FollowerProgress& follower,
+                                          const std::vector<EntryPointer>& entries);
   Duration choose_heartbeat_interval(MonotonicTime now) const;
   Task<> supervise_followers();
   Task<> send_announcement(FollowerPointer follower);
@@ -91,6 +94,7 @@ class Primary {
   LogIndex first_index_;
   bool is_active_ = true;
   bool is_serving_ = false;
+  bool is_lease_surrendered_ = false;
   std::vector<FollowerPointer> followers_;
   // The voter that was last the first to acknowledge an entry. It is never deferred.
   const FollowerProgress* fastest_follower_ = nullptr;

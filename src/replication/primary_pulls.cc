@@ -86,7 +86,7 @@ void Primary::record_pull(FollowerProgress& follower, const PullRequest& request
 
   const MonotonicTime send_time = std::min(MonotonicTime(Duration(request.send_time_ns())), now);
   if (request.promise_ns() > 0) follower.confirmed_time = send_time;
-  if (request.promise_ns() > 0 && options.use_leases) {
+  if (request.promise_ns() > 0 && options.use_leases && !is_lease_surrendered_) {
     const Duration promise = std::min(Duration(request.promise_ns()), options.election_timeout);
     const auto margin = std::chrono::duration_cast<Duration>(promise * options.clock_drift_margin);
     follower.lease_deadline = std::max(follower.lease_deadline, send_time + promise - margin);
@@ -147,7 +147,7 @@ Task<std::vector<EntryPointer>> Primary::read_next_entries(FollowerProgress& fol
 }
 
 rpc::SharedReply<PullReply> Primary::build_reply(FollowerProgress& follower,
-                               const std::vector<EntryPointer>& entries) {
+                                                 const std::vector<EntryPointer>& entries) {
   rpc::SharedReply<PullReply> shared;
   PullReply& reply = shared.message;
   const std::optional<Term> previous_term =

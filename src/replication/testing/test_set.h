@@ -25,6 +25,7 @@ class TestMember final : StateMachine {
 
   simulated_runtime::SimulatedRuntime& get_runtime() { return runtime_; }
   Replica& get_replica() { return *replica_; }
+  bool is_stepped_up() const { return is_stepped_up_; }
   // The applied commands by log index.
   std::map<LogIndex, std::string> read_commands() const;
   std::uint64_t get_counter(std::string_view name);
