@@ -70,6 +70,8 @@ entries. Now:
 | Deleting | Truncation in steps of 4 MiB, at 512 MiB/s |
 | Compaction's speed | A pause of 16 ms per read while write-backs are paced, which falls to none at 14 sorted runs |
 
+[tail_latency.md](tail_latency.md) has the later rules, and a bug that made this deletion apply to only one file in eight.
+
 ## Ten times the data
 
 `benchmarks/large_data.js` at full size on an idle guest, three consecutive runs, as a share of the cached throughput:
