@@ -43,8 +43,10 @@ constexpr int compaction_trigger_run_count = 8;
 // All members of a shard compact at the same time, so they start slowly, at about 15 MiB/s, and
 // speed up with each sorted run beyond the trigger. See journal/write_back.md.
 constexpr std::array<Duration, 6> compaction_pauses = {32ms, 32ms, 24ms, 12ms, 6ms, 2ms};
-// Limits a compaction that frees the space of removed ranges to about 100 MiB/s.
-constexpr Duration max_reclaiming_pause = 4ms;
+// A compaction that frees the space of removed ranges is sped up to end within this time, but not
+// beyond about 100 MiB/s. See journal/migration_stalls.md.
+constexpr Duration reclaiming_duration = 5min;
+constexpr Duration min_reclaiming_pause = 4ms;
 // New files go through the page cache if the engine has served this part of a batch's size since
 // the previous batch.
 constexpr std::uint64_t cached_file_read_divisor = 4;
@@ -224,7 +226,7 @@ class RocksDbEngine final : public Engine {
     RETURN_IF_ERROR(convert_status(database_->IngestExternalFile({path}, options)));
     reclaimer_->record_removals(batch.removed_ranges);
     if (reclaimer_->is_running()) {
-      set_background_speed(std::min(policy_.compaction_pause.load(), max_reclaiming_pause));
+      set_background_speed(std::min(policy_.compaction_pause.load(), choose_reclaiming_pause()));
     }
     resize_block_cache();
     return {};
@@ -268,6 +270,13 @@ class RocksDbEngine final : public Engine {
     const std::size_t backlog = std::max(run_count - compaction_trigger_run_count, 0);
     return !batch.hints.is_bulk && backlog < compaction_pauses.size() ? compaction_pauses[backlog]
                                                                       : Duration::zero();
+  }
+
+  Duration choose_reclaiming_pause() {
+    std::uint64_t total_bytes = 0;
+    database_->GetIntProperty(rocksdb::DB::Properties::kLiveSstFilesSize, &total_bytes);
+    const auto read_count = std::int64_t(total_bytes / burst_bytes + 1);
+    return std::max(reclaiming_duration / read_count, min_reclaiming_pause);
   }
 
   void set_background_speed(Duration pause) {
