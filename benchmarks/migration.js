@@ -24,7 +24,7 @@ const options = parseArgs({
     'other-rate': { type: 'string', default: '37500' },
     // A pause between moves dilutes their effect on the percentiles.
     'pause-ms': { type: 'string', default: '0' },
-    // Two moves at the default speed.
+    // Six moves at the default speed.
     duration: { type: 'string', default: '18' },
     rounds: { type: 'string', default: '3' },
   },

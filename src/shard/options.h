@@ -53,9 +53,10 @@ struct Options {
   std::uint64_t migration_chunk_bytes = 256 * kibibyte;
   // Chunks of the copy that may await their commit on the recipient.
   std::uint32_t migration_window_chunks = 16;
-  // For a migration that names no limit. Zero means unthrottled, which is about twenty times as
-  // fast and multiplies the p99 latency of other ranges. See journal/migration_stalls.md.
-  std::uint64_t migration_bytes_per_second = 8 * mebibyte;
+  // For a migration that names no limit. Zero means unthrottled, which is about eight times as
+  // fast and multiplies the p99 latency of other ranges. From about 28 MiB/s, a recipient's Store
+  // takes a series of moves for a bulk load. See journal/migration_stalls.md.
+  std::uint64_t migration_bytes_per_second = 24 * mebibyte;
   // The recipient requests the fence after a chunk of changes this small, or this many chunks.
   std::uint64_t fence_threshold_bytes = 32 * kibibyte;
   std::uint32_t max_catch_up_chunks = 64;

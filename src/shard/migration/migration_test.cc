@@ -7,6 +7,13 @@ using messages::OperationProgress;
 
 class MigrationTest : public ShardFixture {
  protected:
+  Task<> store_write_reply(int shard, messages::WriteRequest request,
+                           std::optional<Result<messages::WriteReply>>& reply) {
+    const rpc::Peer peer{get_name(shard), get_name(shard) + ":7000"};
+    reply = co_await client_.call(messages::shard_methods::write_documents, peer, request,
+                                  runtime_.get_deadline_after(30s));
+  }
+
   const KeyInterval upper_half_{.min = make_id_key(5)};
 };
 
@@ -42,6 +49,29 @@ TEST_F(MigrationTest, PreparedRecipientServesNothing) {
   ASSERT_EQ(prepare_move(0, upper_half_), OperationProgress::STATE_SUCCEEDED);
   ++version_;
   EXPECT_EQ(read_counter(1, 5).error().code, ErrorCode::shard_behind);
+}
+
+TEST_F(MigrationTest, CommitReleasesQueuedWritesBeforeItIsApplied) {
+  insert_documents(10);
+  ASSERT_EQ(prepare_move(0, upper_half_), OperationProgress::STATE_SUCCEEDED);
+  TaskGroup tasks(runtime_);
+  std::array<std::optional<Result<messages::WriteReply>>, 2> replies;
+  for (int shard = 0; shard < 2; ++shard) {
+    messages::WriteRequest request = make_write(make_increment(5));
+    *request.mutable_header() = make_header();
+    request.mutable_header()->set_shard_version(version_ + shard);
+    tasks.spawn(store_write_reply(shard, std::move(request), replies.at(shard)));
+  }
+  world_.run_for(10ms);
+  ASSERT_FALSE(replies[0] || replies[1]);
+
+  finish_move(true);
+  world_.run_for(10ms);
+  EXPECT_EQ(world_.get_probe_count("shard_move_anticipated"), 2);
+  EXPECT_EQ(replies[0].value().error().code, ErrorCode::stale_routing);
+  EXPECT_TRUE(replies[1].value().ok());
+  restart_shard(1);
+  EXPECT_EQ(*read_counter(1, 5), 1);
 }
 
 TEST_F(MigrationTest, AbortLiftsFenceAndDeletesRecipientsCopy) {
