@@ -30,14 +30,21 @@ Task<Status> CopyReader::read_range(storage::KeyRange range) {
            entries_.size() >= options.migration_chunk_items) {
       co_await changed_.wait();
     }
-    CO_ASSIGN_OR_RETURN(std::vector<storage::KeyValue> entries, co_await reader.read_chunk());
-    for (storage::KeyValue& entry : entries) {
+    is_reading_ = true;
+    Result<std::vector<storage::KeyValue>> entries = co_await reader.read_chunk();
+    is_reading_ = false;
+    CO_RETURN_IF_ERROR(entries);
+    for (storage::KeyValue& entry : *entries) {
       entry_bytes_ += entry.key.size() + entry.value.size();
       entries_.push_back(std::move(entry));
     }
     changed_.notify_all();
   }
   co_return Status();
+}
+
+Task<> CopyReader::wait_until_idle() {
+  while (is_reading_) co_await changed_.wait();
 }
 
 Task<Result<std::vector<storage::KeyValue>>> CopyReader::take_entries(std::size_t max_bytes) {

@@ -20,6 +20,8 @@ class CopyReader {
   // migration_chunk_items at the latest. They are empty only if is_complete(). A read error is
   // final.
   Task<Result<std::vector<storage::KeyValue>>> take_entries(std::size_t max_bytes);
+  // Completes when no read is running, so that the destructor does not block on one.
+  Task<> wait_until_idle();
 
  private:
   Task<> run_reads(std::vector<storage::KeyRange> ranges);
@@ -28,6 +30,7 @@ class CopyReader {
   ShardContext& context_;
   std::deque<storage::KeyValue> entries_;
   std::size_t entry_bytes_ = 0;
+  bool is_reading_ = false;
   bool is_read_complete_ = false;
   Status read_status_;
   Condition changed_;

@@ -29,6 +29,8 @@ class Donation {
 
   // Fills all but is_final and logged_time_ms.
   Task<Result<messages::FetchChunkReply>> take_chunk(std::size_t max_bytes);
+  // See CopyReader::wait_until_idle.
+  Task<> wait_until_idle() { return reader_.wait_until_idle(); }
 
  private:
   bool is_transferred(std::string_view key, const std::string* value) const;

@@ -30,6 +30,7 @@ Task<Result<messages::BeginDonationReply>> Donor::begin_donation(
   CO_RETURN_IF_ERROR(context_.replica.check_primary());
   if (!transfer_ || transfer_->request.migration_id() < request.migration_id()) {
     CO_ASSIGN_OR_RETURN(const Collection* collection, check_donation(request));
+    end_donation();
     transfer_ = std::make_shared<Transfer>(context_, *collection, request);
   }
   if (transfer_->request.migration_id() != request.migration_id()) {
@@ -55,6 +56,14 @@ Task<> Donor::run_release() {
       end_donation();
     }
   }
+}
+
+void Donor::end_donation() {
+  if (transfer_) releases_.spawn(release_transfer(std::exchange(transfer_, nullptr)));
+}
+
+Task<> Donor::release_transfer(std::shared_ptr<Transfer> transfer) {
+  co_await transfer->donation.wait_until_idle();
 }
 
 Status Donor::check_current(const std::shared_ptr<Transfer>& transfer) const {

@@ -13,7 +13,7 @@ namespace waybill::shard {
 class Donor {
  public:
   Donor(ShardContext& context, MigrationResolver& resolver)
-      : context_(context), resolver_(resolver) {}
+      : context_(context), resolver_(resolver), releases_(context.runtime) {}
 
   Task<Result<messages::BeginDonationReply>> begin_donation(
       const messages::BeginDonationRequest& request);
@@ -24,7 +24,7 @@ class Donor {
   // The primary's task that frees the donation of a finished migration. It never returns.
   Task<> run_release();
   // A donation must not outlast the primary's term, because a follower collects no changes.
-  void end_donation() { transfer_.reset(); }
+  void end_donation();
 
  private:
   struct Transfer {
@@ -41,6 +41,7 @@ class Donor {
     bool is_fenced = false;
   };
 
+  static Task<> release_transfer(std::shared_ptr<Transfer> transfer);
   Result<const Collection*> check_donation(const messages::BeginDonationRequest& request) const;
   Status check_current(const std::shared_ptr<Transfer>& transfer) const;
   Task<Status> commit_fence(const std::shared_ptr<Transfer>& transfer);
@@ -49,6 +50,7 @@ class Donor {
   MigrationResolver& resolver_;
   // Shared with the fetches in progress.
   std::shared_ptr<Transfer> transfer_;
+  TaskGroup releases_;
 };
 
 }  // namespace waybill::shard
