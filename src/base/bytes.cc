@@ -18,7 +18,8 @@ std::uint64_t compute_checksum(std::string_view bytes, std::uint64_t seed) {
   return XXH3_64bits_withSeed(bytes.data(), bytes.size(), seed);
 }
 
-std::uint64_t compute_joined_checksum(std::string_view head, std::string_view tail, std::uint64_t seed) {
+std::uint64_t compute_joined_checksum(std::string_view head, std::string_view tail,
+                                      std::uint64_t seed) {
 #ifdef __x86_64__
   if (__builtin_cpu_supports("avx2")) {
     return compute_checksum_with_avx2(head.data(), head.size(), tail.data(), tail.size(), seed);

@@ -46,7 +46,8 @@ void append_big_endian(std::string& target, T value) {
 // XXH3, 64 bits. Stable across releases, so it may be stored.
 std::uint64_t compute_checksum(std::string_view bytes, std::uint64_t seed = 0);
 // Returns compute_checksum(head + tail, seed).
-std::uint64_t compute_joined_checksum(std::string_view head, std::string_view tail, std::uint64_t seed);
+std::uint64_t compute_joined_checksum(std::string_view head, std::string_view tail,
+                                      std::uint64_t seed);
 
 // Returns two lowercase hexadecimal digits per byte.
 std::string to_hex(std::string_view bytes);

@@ -19,7 +19,8 @@ std::uint64_t compute_checksum_with_avx2(const char* bytes, std::size_t size, st
   return leave_avx2(XXH3_64bits_withSeed(bytes, size, seed));
 }
 
-std::uint64_t compute_checksum_with_avx2(const char* head, std::size_t head_size, const char* tail, std::size_t tail_size, std::uint64_t seed) {
+std::uint64_t compute_checksum_with_avx2(const char* head, std::size_t head_size, const char* tail,
+                                         std::size_t tail_size, std::uint64_t seed) {
   return leave_avx2(hash_parts(head, head_size, tail, tail_size, seed));
 }
 

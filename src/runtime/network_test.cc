@@ -99,7 +99,8 @@ TEST(StreamTest, KeepsTheOrderOfSharedAndCopiedOutput) {
     sent_bytes -= discarded_bytes;
     EXPECT_LT(sent_bytes, 11'000);
     std::string listed_output;
-    for (const std::string_view piece : stream.list_pending_output(sent_bytes)) listed_output.append(piece);
+    for (const std::string_view piece : stream.list_pending_output(sent_bytes))
+      listed_output.append(piece);
     EXPECT_TRUE(listed_output == expected_output.substr(sent_bytes));
   }
 

@@ -66,8 +66,8 @@ class ShardServer::Components final : StateMachine::Listener {
   using Handler = Task<Result<Reply>> (*)(ShardContext&, Request&);
 
   template <typename Request, typename Reply>
-  Task<Result<Reply>> serve_router(Handler<Request, Reply> handler, std::type_identity_t<Request>& request,
-                                   Counter& request_total) {
+  Task<Result<Reply>> serve_router(Handler<Request, Reply> handler,
+                                   std::type_identity_t<Request>& request, Counter& request_total) {
     request_total.increment();
     if (request_count_ >= options_.max_concurrent_requests) {
       overload_refusals_.increment();
@@ -80,7 +80,8 @@ class ShardServer::Components final : StateMachine::Listener {
 
   template <typename Request, typename Reply, typename HandlerRequest, typename HandlerReply>
   void register_router_method(rpc::Server& server, rpc::Method<Request, Reply> method,
-                              std::string_view kind, Handler<HandlerRequest, HandlerReply> handler) {
+                              std::string_view kind,
+                              Handler<HandlerRequest, HandlerReply> handler) {
     Counter& request_total = context_.runtime.get_metrics().get_counter(
         "waybill_shard_requests_total", "Requests from routers.", fmt::format("kind=\"{}\"", kind));
     const auto serve = [this, handler, &request_total](Request&& request) {

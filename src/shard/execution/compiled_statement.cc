@@ -118,8 +118,10 @@ CompiledStatement::Outcome CompiledStatement::apply_without_match(
   return result;
 }
 
-CompiledStatement::Outcome CompiledStatement::apply_insert(Transaction& transaction, const Collection& collection,
-                                          std::string_view key, const storage::Value& document) {
+CompiledStatement::Outcome CompiledStatement::apply_insert(Transaction& transaction,
+                                                           const Collection& collection,
+                                                           std::string_view key,
+                                                           const storage::Value& document) {
   ASSIGN_OR_RETURN(const storage::Value existing,
                    transaction.read(collection.schema->make_document_key(key)));
   if (existing) return describe_duplicate_id(*collection.schema, DocumentView(*document));

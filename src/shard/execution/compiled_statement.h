@@ -25,7 +25,8 @@ class CompiledStatement {
   PlanRequest make_plan_request() const;
 
   // Executes an insert, which needs no compiling.
-  static Outcome apply_insert(Transaction& transaction, const Collection& collection, std::string_view key, const storage::Value& document);
+  static Outcome apply_insert(Transaction& transaction, const Collection& collection,
+                              std::string_view key, const storage::Value& document);
   // Executes any other statement that has a key.
   Outcome apply_by_key(Transaction& transaction, const Collection& collection) const;
   // Updates or deletes `document`, which matches.

@@ -44,7 +44,8 @@ class DocumentCursor {
   // For a visitor that can take very long on one document.
   void avoid_loop_thread() { avoids_loop_thread_ = true; }
 
-  // For a visitor that only copies, with a matcher that accepts everything. The clock is then read less often.
+  // For a visitor that only copies, with a matcher that accepts everything. The clock is then read
+  // less often.
   void expect_fast_visits() { has_fast_visits_ = true; }
 
   // Reads one batch from the state that is applied when the task starts. A small batch of cached

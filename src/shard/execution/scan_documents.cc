@@ -72,8 +72,8 @@ Task<Result<ScanOutput::Reply>> scan_documents(ShardContext& context,
       ScanOutput::compile(request, query_context, context.options, cursor.get_plan().is_sorted));
   if (!output.needs_documents()) cursor.omit_documents();
   if (output.copies_documents() && (request.is_filter_implied() || request.filter().empty())) {
- cursor.expect_fast_visits();
- }
+    cursor.expect_fast_visits();
+  }
   if (has_unwind_stage(DocumentView(request.stages()))) cursor.avoid_loop_thread();
 
   std::string first_key;

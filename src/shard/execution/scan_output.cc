@@ -107,8 +107,9 @@ Result<ScanOutput::Reply> ScanOutput::take_reply() {
   reply_.set_is_sorted(is_sorted_);
   Reply reply{std::move(reply_)};
   if (packed_count_ > 0) {
- reply.add_field(messages::ScanReply::kDocumentsFieldNumber).add_part(std::move(packed_documents_));
-}
+    reply.add_field(messages::ScanReply::kDocumentsFieldNumber)
+        .add_part(std::move(packed_documents_));
+  }
   return reply;
 }
 

@@ -20,11 +20,12 @@ Status validate_request(const messages::WriteRequest& request) {
         statement.attempt() == 0 && (statement.kind() == messages::STATEMENT_KIND_UPDATE ||
                                      statement.kind() == messages::STATEMENT_KIND_DELETE);
     const bool is_target_valid = statement.key().empty() ? may_search : !statement.is_multi();
-    const bool lacks_document = statement.kind() == messages::STATEMENT_KIND_INSERT && statement.document().empty();
+    const bool lacks_document =
+        statement.kind() == messages::STATEMENT_KIND_INSERT && statement.document().empty();
     if (!is_target_valid || lacks_document || !messages::StatementKind_IsValid(statement.kind()) ||
         (statement.is_multi() && request.statements_size() > 1)) {
-      return make_error(ErrorCode::bad_value, "statement {} has an invalid kind, target or document",
-                        statement.index());
+      return make_error(ErrorCode::bad_value,
+                        "statement {} has an invalid kind, target or document", statement.index());
     }
   }
   return {};
@@ -124,14 +125,16 @@ class StatementBatch {
   CompiledStatement::Outcome apply_keyed(const Collection& collection) {
     Statement& statement = *request_.mutable_statements(reply_.results_size());
     if (statement.kind() != messages::STATEMENT_KIND_INSERT) {
-      ASSIGN_OR_RETURN(const CompiledStatement compiled, CompiledStatement::compile(statement, command_.get_query_context()));
+      ASSIGN_OR_RETURN(const CompiledStatement compiled,
+                       CompiledStatement::compile(statement, command_.get_query_context()));
       return compiled.apply_by_key(transaction_, collection);
     }
     // The request keeps no copy, so a repeated step uses the document that the first one took.
     if (!statement.document().empty()) {
       inserted_document_ = storage::make_value(std::exchange(*statement.mutable_document(), {}));
     }
-    return CompiledStatement::apply_insert(transaction_, collection, statement.key(), inserted_document_);
+    return CompiledStatement::apply_insert(transaction_, collection, statement.key(),
+                                           inserted_document_);
   }
 
   // Executes a single-document statement that has intervals.
@@ -203,7 +206,7 @@ class StatementBatch {
 }  // namespace
 
 Task<Result<messages::WriteReply>> write_documents(ShardContext& context,
-messages::WriteRequest& request) {
+                                                   messages::WriteRequest& request) {
   StatementBatch batch(context, request);
   co_return co_await batch.execute();
 }

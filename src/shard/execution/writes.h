@@ -9,7 +9,7 @@ namespace waybill::shard {
 
 // Moves the inserted documents out of `request`.
 Task<Result<messages::WriteReply>> write_documents(ShardContext& context,
- messages::WriteRequest& request);
+                                                   messages::WriteRequest& request);
 
 Task<Result<messages::LocateReply>> locate_document(ShardContext& context,
                                                     const messages::LocateRequest& request);
