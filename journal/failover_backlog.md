@@ -78,7 +78,8 @@ and simulated with lost frames, and a scenario with a lost reply failed. A late 
 requests that the server is running. That costs the server one counter. A follower read is still repeated after 2 s, because
 another member can serve it.
 
-The simulator's longest recovery was 11.3 s in 1,000 seeds without the ping, and 3.2 s in 400 with it. I traced one of 4.1 s to a
+The simulator's longest recovery was 4.3 s in 1,500 seeds before these changes, 11.3 s in 1,000 without the ping, and 3.3 s in 6,000
+with it. I traced one of 4.1 s to a
 drawn `discovery_delay` of 1 s, which two routers each paid twice.
 
 ## A primary's slow disk
@@ -88,7 +89,7 @@ the limit's start. In the two others the successor never heard of the transfer a
 machine with both primaries. The former primary then used no CPU at all, and had not logged its step-down. Cancelling a task blocks the
 loop until its running disk job returns, and the step-down cancels the primary's tasks in the turn that would have sent the
 request. The primary now gives up its lease, sends the request, and ends its role one turn later. The loop can still block
-afterwards, as that of a follower.
+afterwards, as that of a follower. At 3 shards with 10 routers, four such transfers then cost at most 44 ms.
 
 ## Wrong guesses
 

@@ -67,6 +67,12 @@ projections, upserts without the shard key, a re-keying that fails, and an `upda
 halfway. The workloads now send these. Most of the rest is input validation, users, backups and
 `trust-disk`.
 
+## Fatal errors
+
+The first supervisor accepted any fatal error from a node that had ever had a disk fault, which would have hidden a failed invariant
+on that node. It now accepts only the text of an injected error, or a corruption error on a node whose disk was corrupted. The
+stricter rule found nothing in its first 1,500 seeds.
+
 ## Wrong guesses
 
 - A keyless update that answered "no match" for an existing document looked like a planner bug. It
