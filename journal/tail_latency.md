@@ -84,6 +84,27 @@ queueing: at 70% the servers use as many cores as at the peak, because their bat
 **The host is a cause too.** The three runs of the earlier code on such a guest lost 96 to 411 s to the host and had a p99 of 1 to 2 s,
 so they say nothing about it. No change here helps in that case. Read the steal time before trusting a tail.
 
+## What it costs elsewhere
+
+CPU µs per operation by thread, over 180 s of closed loop on the shared host. Two alternating runs each:
+
+| Commit | Compaction | Write-back | Prefaulting | Zero-filling and other bulk work | Log |
+|---|---|---|---|---|---|
+| 4a9c4da | 2.6, 2.1 | 1.3, 1.1 | 1.2, 1.0 | 0.6, 0.4 | 6.3, 5.1 |
+| d585604 | 1.7, 2.1 | 1.3, 1.2 | 1.0, 1.2 | 0.4, 0.4 | 6.0, 5.7 |
+
+**No gain is established**, since the ranges overlap and a slower compaction leaves more work for after the run. In `store_benchmark`,
+LZ4 is 48% of a compaction and RocksDB's checksums are 6%. Not built: larger layers, which lengthen a restart, and more sorted runs
+per compaction, which take more disk.
+
+`benchmarks/large_data.js --shards 1 --routers 1 --documents 170000 --cases large`, three consecutive runs of 20 s on one cluster
+per commit, on the shared host:
+
+| Commit | Operations/s | CPU µs per operation | Peak resident MiB | Files of all members, MiB |
+|---|---|---|---|---|
+| 4a9c4da | 35,500, 25,900, 30,000 | 69, 96, 81 | 668, 688, 672 | 8,420, 8,820, 9,400 |
+| 75bee99 | 34,200, 34,100, 34,900 | 67, 75, 69 | 686, 686, 681 | 8,360, 10,660, 9,120 |
+
 ## Wrong guesses, and what is left
 
 - The log's segments were the first suspect for the discards. They account for 16 MiB at a time; table files for a gibibyte.
