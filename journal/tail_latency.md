@@ -94,7 +94,7 @@ CPU µs per operation by thread, over 180 s of closed loop on the shared host. T
 | d585604 | 1.7, 2.1 | 1.3, 1.2 | 1.0, 1.2 | 0.4, 0.4 | 6.0, 5.7 |
 
 **No gain is established**, since the ranges overlap and a slower compaction leaves more work for after the run. In `store_benchmark`,
-LZ4 is 48% of a compaction and RocksDB's checksums are 6%. Not built: larger layers, which lengthen a restart, and more sorted runs
+LZ4 compression is 43% of a compaction and RocksDB's checksums are 6%. Not built: larger layers, which lengthen a restart, and more sorted runs
 per compaction, which take more disk.
 
 `benchmarks/large_data.js --shards 1 --routers 1 --documents 170000 --cases large`, three consecutive runs of 20 s on one cluster
