@@ -15,7 +15,43 @@ The design has it copy a snapshot and then read the donor's log. I replaced both
 - Changes are whole values, so each chunk of the copy can come from the current state. No snapshot is pinned.
 
 The last chunk and "prepared" are one log entry, and the recipient proposes the commit itself. The pause is then four
-commits: fence, prepared, the config service's decision, and the two shards' decisions in parallel.
+commits: fence, prepared, the config service's decision, and the two shards' decisions in parallel. The next section removes
+the fourth.
+
+## Acting on a commit from its append
+
+A write that meets the fence paid for five commits in a row, its own included, and for the group commit delay. Medians of eight
+moves on a quiet host, in ms from the fence's append:
+
+| Fence committed | Prepared appended | Prepared committed | Both shards know the decision | Their decisions applied |
+|---|---|---|---|---|
+| 0.75 | 0.84 | 1.65 | 2.65 | 3.7 |
+
+Routers add one round trip and no refresh, because the donor's refusal carries the delta. Now a primary admits requests by the
+move's outcome as soon as it appends a *committed* decision (`Catalog::anticipate_move`), and the recipient's writes skip the group
+commit delay for 3 ms. Without the second part the first gains a write nothing: the decision's batch has just left, so the next
+is 1.5 ms away. The longest request of a move was then 3.5 ms (2.6-4.8). I did not time the two parts separately.
+
+I had rejected this as weakening an invariant. It does not, because the shard's entry only copies a fact:
+
+- **The decision is final.** It is committed in the config log. If the shard's entry is rolled back, the next primary finds the
+  fence or the prepared range, asks, and gets the same answer. An abort is not anticipated.
+- **The donor only refuses.** A `stale_routing` refusal applies nothing, and its delta is committed. Its fence stays until the
+  entry is applied.
+- **The recipient's data is complete.** A commit is staged only if the applied state is `PREPARED`.
+- **A write follows the decision in the same log**, so it commits only with it, and its hybrid time is later.
+- **A read is still under the lease.** The donor has refused since its fence, so no newer value exists elsewhere. The read's
+  operation time is at least that of the prepared entry, which is later than the fence's. A follower of the donor that has
+  reached this time therefore has the fence.
+- **Only admission sees it.** Background work and followers use the applied catalog. The anticipated state ends when the entry is
+  applied or the primary steps down; the mutation `anticipated_move_kept` omits that, and seed 2 catches it.
+
+13,200 simulator seeds passed on the commits from this change on, 600 of them on the last. The ten mutations of version checks, fences and
+migrations were caught on the last.
+
+Not built: overlapping the fence with "prepared", which would save 0.8 ms. The donor would ship uncommitted writes with their retry
+records. After a rollback and an abort, such a record stays on the recipient and could later answer a retry of a write that
+never happened.
 
 ## Chunks
 

@@ -108,6 +108,43 @@ That was not enough. The final runs of 18 s, in `docs/stalls.md`, raised the rea
 were too short and too few for effects of this size. The rise is about 0.17 ms for reads and 0.5 ms for writes. Still untested:
 a control with no moves in either period, since the period with moves always comes second, and members on separate disks.
 
+## From 8 to 24 MiB/s
+
+The next trace recorded every loop turn, background job, table read, log sync and client request. For each kind of event I compared
+its share of all requests with its share of those above the p99, and plotted the log syncs' p99 by second. That finds causes even
+where the p99 itself is noise. The fence was not the cause of the longest requests; it is shortened in [migration.md](migration.md).
+
+| Finding, at 32 MiB/s | Change | Evidence of the gain |
+|---|---|---|
+| Every 8 MiB, one non-blocking read of 16 KiB took the donor's loop 3 to 8 ms. It hit a page with the kernel's readahead mark, which starts 8 MiB of I/O in spite of `POSIX_FADV_RANDOM` and sets the next mark. The first mark probably comes from the ingestion, which opens a file without that advice. | Every table file gets the advice when it is opened. | No such read remained. |
+| The donor read each chunk on its loop: 0.06 ms, and 0.2 to 0.6 ms at the p99. | `CopyReader` reads 256 KiB ahead on a background thread. | 0.01 ms, and 0.07 ms at the p99. Timed together with the first row. |
+| The recipient's deferred follower got 512 KiB at once, in a turn of 0.47 ms (p99 1.1) on the primary, 75 times per second. | No deferral during a copy. | Read p99 0.84 ms against 0.99, one run each. It costs 16% more syncs in the cluster, and 0.3 cores. |
+| The changes of a move, about 2 MB, came in chunks of 256 KiB, in turns of 0.4 ms (p99 1.6). | They are paced like the copy while their backlog shrinks. | Turns of 0.07 ms (p99 0.3). |
+| After two or three donations, removed ranges covered half of the donor's files. `SpaceReclaimer` then compacted on all its members, at 150 MB/s together, and the syncs' p99 rose from 1.1 to 1.9 ms. | It runs at the usual pace unless that would take over five minutes. | Read and write p99 of 0.85 and 3.13 ms against 1.01 and 3.63, one run each. Freeing a dropped collection in a small store takes up to five minutes. |
+
+`benchmarks/migration.js` at 24 MiB/s, three alternating runs. The new commit also has the changes of
+[tail_latency.md](tail_latency.md), so the gain is not that of this table alone.
+
+| Commit | Longest request to the range, ms | Rise of the read p99, % | Rise of the write p99, % |
+|---|---|---|---|
+| 4a9c4da | 18, 29, 53 | 28, 12, 172 | 150, 423, 639 |
+| **95dadac** | 5.5, 5.8, 9.0 | 10, 5, 31 | 6, 4, 17 |
+
+The host withheld 8 and 3 s of CPU time in the third pair, whose new commit had a write of 36 ms already without moves.
+
+32 MiB/s had a read p99 of 0.84 and 0.85 ms and a write p99 of 3.13 and 3.19 ms in its two quiet periods, about 12% and 8% above
+a quiet period without moves. It is not the default because a shard that only receives then fills a layer in less than 4 s, which the
+Store takes for a bulk load and compacts unthrottled (calculated). The benchmark's range alternates, so it would not show that.
+
+What failed:
+
+- **Small pages for the heap while a range is received.** On 5 cores, 54 to 88% of the slow reads overlapped the prefaulting of
+  a huge page, which took 18 to 26% of the time. On 12 cores it was 19% and 4%, and the read p99 without those requests was 0.87 ms
+  instead of 0.89. I removed it. `SCHED_BATCH` for that thread alone did not help on 5 cores.
+- Pacing the recipient's measurement of its new range. Unpaced, it overlaps at most 1% of the slow requests.
+- Compaction bursts of 128 KiB instead of 512: no gain beyond the noise in two runs.
+- Seven runs on a guest whose host withheld 1,600 s of CPU time in 520 s showed nothing. Read the steal time first.
+
 ## A step-down
 
 The same trace, in ms from the primary's last accepted request, for four step-downs at 70% load:

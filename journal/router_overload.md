@@ -49,3 +49,21 @@ connections reuse the same few.
 
 The peak itself varied from 95,000 to 118,000 between clusters, so these runs establish the memory and only suggest the
 throughput. The first row also shows that the 70% came largely from the busy host, or from having one router.
+
+## Smaller turns
+
+One router still served 86% of its peak at 18,000 connections, with its core saturated in both cases. Per operation, its user time
+rose from 8.8 to 12.6 µs, spread over functions that first touch a command's memory. Receiving rose from 1.4 to 2.3 µs, and
+delayed-acknowledgement timers appeared, because requests wait in their sockets for longer than 40 ms. A saturated turn starts 256
+commands, whose frames probably exceed the core's L2 cache.
+
+Separate runs had been too noisy to show a gain from smaller turns. So one process changed its limit every 200 ms. Thousands of
+operations in equal times:
+
+| Events per turn | 256 | 128 | 64 | 32 | 16 |
+|---|---|---|---|---|---|
+| 18,000 connections | 214 | 224 | 239 | 228 | 202 |
+| 256 connections | 135 | 136 | 131 | 121 | 103 |
+
+A loop now takes 64 events per turn from a poll that returns 256 until one that returns fewer than 64. A router with fewer ready
+sockets never pays the 3%. The kernel's cold sockets and timers remain.
