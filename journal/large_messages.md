@@ -46,6 +46,11 @@ runs of `benchmarks/compare.js --documents 50000 --ranges 48 --warmup 1 --durati
 | Batched deletes | 1,060 (991-2,090) | 999 (925-1,070) |
 | Batched updates | 1,290 (1,030-1,310) | 1,130 (934-1,370) |
 
+The optimized binary on 12 cores then reached 9.2 times MongoDB's speed in range scans, 15.8 with 50 KB documents, 24.5 in batched
+deletes and 24.2 in batched updates. Batched inserts reached 7.4, below the 8.5 of the problem statement: that figure was taken with
+followers that did not cache inserts. On 4 cores the plain build's ratios were lower, except in inserts: 6.3, 12.7, 16.9, 19.5 and 7.9.
+The main job took a median of 59.6 µs against 61.1 before, in six alternating runs.
+
 ## Wrong guesses
 
 - **Copies dominate.** In batched inserts no copy takes more than 0.9%, and all of them together about 6%. A copy of bytes that
