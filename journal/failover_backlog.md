@@ -91,15 +91,43 @@ loop until its running disk job returns, and the step-down cancels the primary's
 request. The primary now gives up its lease, sends the request, and ends its role one turn later. The loop can still block
 afterwards, as that of a follower. At 3 shards with 10 routers, four such transfers then cost at most 44 ms.
 
+## The run at 15 shards
+
+[The manual](../docs/multi_host.md) has the figures of commit 728e514. Shortly before, the small layout had given 296 to 403 ms in 15
+of 16 pauses, and 620 ms in one. At 15 shards only 7 of 18 failures stayed within 500 ms, for three reasons.
+
+- **Busier hosts.** One router machine lost about half a core, and one of its generators saw 300 ms on every shard.
+- **Two primaries on one machine.** Each loop thread ran for a third of the time and waited for the rest. The overload was stable,
+  where it had formerly caused elections, but it lasted until the balancer acted.
+- **Hosts that withheld 1.8 of 4 cores.** A UDP echo to such a machine took 125 to 370 ms. Its primary is then rightly replaced, but
+  only after 1 to 3 s, because some heartbeats still arrive.
+
+**One stall of 15 s in the steady run is unexplained.** The shard was receiving a range, its primary's machine had the most stolen
+time of the five that I examined, and it had just finished a compaction. Reads took up to 1.1 s, writes timed out after 10 s, and one
+follower received no heartbeat for several seconds. No election was held, no log sync exceeded 262 ms, few reads went to the disk, and
+the TCP echo stayed below 63 ms. The generators' 20,000 connections filled, because timely reads kept the routers' gate open.
+
+CPU starvation alone does not reproduce it: three primaries that shared a core with a busy loop slowed reads and writes alike, and
+recovered within 2 s. I did not test these guesses:
+
+- A follower restarts its pull session after 150 ms without a reply, and discards late replies. With replies of 1 MiB from a late
+  primary, each restart may add to the queue that delays the next reply.
+- Writers that wait for `max_pending_bytes` all wake at each pull or applied slice, outside the limit per turn, while the applier
+  takes only one slice per turn.
+
+A record of the primary's last, committed and applied index per second would tell them apart.
+
 ## Wrong guesses
 
 - **The tunnel's queue delays heartbeats.** I had designed pacing for routers' packets. A UDP echo between the members stayed
-  at or below 22 ms through the stalls that I examined, so the queue was in the primary.
+  at or below 22 ms through the stalls that I examined, so the queue was in the primary. That holds only while the host supplies
+  the machine's CPUs.
 - **A successor executes requests that callers have abandoned.** Without repetition there are none below `request_timeout_ms`.
 - **Routers find the successor slowly.** Its backlog arrived within 50 ms of the election.
 
 ## Not tried
 
 - Preferring a successor whose machine has no primary. The follower that acknowledges first has the longer log and wins, and that
-  is usually the one on the less busy machine: 3 of 16 failovers put two primaries on one machine, where chance would give 8.
+  is usually the one on the less busy machine: 3 of 16 failovers put two primaries on one machine, where chance would give 8. It is the next
+  thing to build.
 - A lease shorter than the election timeout, which would shorten only the failover after a kill.

@@ -170,5 +170,5 @@ about 7 of them. Of three such runs, two had a read p50 / p99 of 1.3 / 63 and 4.
 
 ## Not tried
 
-- Commit 8e213e7 at 60 shards.
+- Any later commit at 60 shards. [failover_backlog.md](failover_backlog.md) continues this work.
 - Preferring, in an election, a successor whose machine has no primary.
