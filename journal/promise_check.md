@@ -23,7 +23,8 @@ run RocksDB, epoll, TLS or a real driver. The check in `tests/promises` was writ
 | 9fd1203 | Corrupt and full disks, power loss, partitions, clock jumps, 18 backups | 244,639 | 0 |
 | 676c23e | All of these, one at a time | 437,236 | 0 |
 | a3bb016 | Power loss, wiped and old disks, partitions, slow disks, one member per machine | 734,656 | 0 |
-| 8e213e7 | The same with three members per machine, stalled shards and long index builds (`docs/promise_check.md`) | 654,080 | 0 |
+| 8e213e7 | The same with three members per machine, stalled shards and long index builds | 654,080 | 0 |
+| 728e514 | The same schedule, with 2,042 moves that shards admit from their append (`docs/promise_check.md`) | 693,595 | 0 |
 
 No history held a wrong answer. Two things contradicted the manual:
 
@@ -49,6 +50,18 @@ rebuilt. When it installed the checkpoint, the old engine's thread was still del
 directory failed and the member exited. No client got a wrong answer. With the fix, 3f56aa9, 150 kills and pauses during
 builds caused more than 100 rebuilds and no exit.
 
+## The review from 4a9c4da to 728e514
+
+A reading of every commit found two defects that neither this check nor the simulator had reported:
+
+| Defect | Evidence | Fix |
+|---|---|---|
+| A projection after `$sort` or `$group` charged all documents to one work limit | A valid aggregation over 160,000 documents of 42 fields failed with code 96. The checks' collections are too small for that. | 80688fc |
+| Ending a donation waited on the event loop for its read-ahead job | From the code; not reproduced | 95dadac |
+
+The machines use TLS, which copies large messages, so they do not run the `sendmsg` path. The local fault tests do. They passed on
+the `asan` build of 5cb3814 without a sanitizer report, with leak detection off.
+
 ## Wrong guesses
 
 - **Sessions that pick routers at random are enough.** Once one router or shard is cut off, every session soon waits for
@@ -65,3 +78,6 @@ builds caused more than 100 rebuilds and no exit.
 - **Any count in the index shows a missing entry.** The first version of the test missed the first deliberate bug. Its counts in
   a multikey index read every document and timed out. The test now counts a sixteenth of that index, and builds two indexes at
   once so that a position is logged earlier.
+- **728e514 recovers more slowly from a power loss of all servers.** The generator's longest request there rose from 6.8 s in the
+  previous run to 9.1 s. That compared different machines. On one set of machines, without the recorder and alternating the servers'
+  binary at each restart, 8e213e7 took 7.6, 7.5 and 7.6 s, and 728e514 took 6.8, 7.4 and 6.3 s.
