@@ -136,6 +136,10 @@ The host withheld 8 and 3 s of CPU time in the third pair, whose new commit had 
 a quiet period without moves. It is not the default because a shard that only receives then fills a layer in less than 4 s, which the
 Store takes for a bulk load and compacts unthrottled (calculated). The benchmark's range alternates, so it would not show that.
 
+Unthrottled, 95dadac moved 113, 110 and 165 MB/s on a newly started guest. Nearly the same code had given 205 and 208 as the last
+run on two other guests, so I suspected a regression. Three alternating pairs on a guest that had run for hours show none: 163, 181
+and 184 MB/s for 4a9c4da, against 162, 189 and 192. My guess is memory and disk blocks that the host had not yet backed; it is untested.
+
 What failed:
 
 - **Small pages for the heap while a range is received.** On 5 cores, 54 to 88% of the slow reads overlapped the prefaulting of

@@ -67,3 +67,6 @@ operations in equal times:
 
 A loop now takes 64 events per turn from a poll that returns 256 until one that returns fewer than 64. A router with fewer ready
 sockets never pays the 3%. The kernel's cold sockets and timers remain.
+
+Three runs of 10 minutes on 8 cores then served 97, 91 and 87% of the peak, beside another benchmark on the same disk. They were not
+profiled. The peak is taken over 20 s just after the load, so it includes less compaction than the 10 minutes do.
