@@ -101,6 +101,10 @@ g++ build with PGO; single pairs ranged by up to 20%.
   package uses `llvm-strip` instead. mold 1.10 crashes on `--emit-relocs`, so that build links with LLD.
 - The two compilers give the same simulator trace for a seed, so a seed that fails on the package can be replayed with `make build`.
 
+On an idle guest, three alternating runs of 10 s gave 36.7, 31.7 and 48.5 µs for commit 4a9c4da, and 32.0, 29.0 and 43.9 for 728e514.
+That gain of 9% to 13% includes the [transport without copies](large_messages.md). The ratio to MongoDB stayed at 30. The earlier 30
+had cold followers, and the earlier 32 came from a disturbed guest, with MongoDB running for 35 s instead of 180.
+
 A longer group commit interval while the routers are saturated would save about 5% ([measured](group_commit.md)). It would do so only
 in the benchmark's state, and on the shards, which are not the limit then. I did not build it.
 
@@ -108,7 +112,7 @@ in the benchmark's state, and on the shards, which are not the limit then. I did
 
 Once write-backs were uncompressed, a run of under a minute contained no compaction. Runs of 8 s cost 33.9 and 36.1 µs on a guest
 where runs of 180 s cost 37.0 to 40.5, so the manual's headline now uses 180 s. Likewise, the latency targets at 70% load held in two
-of three runs of 5 s, and in none of three runs of 25 s.
+of three runs of 5 s, and in none of three runs of 25 s until the [stalls](tail_latency.md) were removed.
 
 ## Why not 40 times MongoDB
 
