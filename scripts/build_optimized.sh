@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Builds build/optimized/waybill with Clang's profile-guided and link-time optimization, then has
-# BOLT reorder its code. That saves about a sixth of the CPU time, so the package contains it.
+# BOLT reorder its code. Both save CPU time, so the package contains it.
 # `make build` does not use it, because it compiles everything twice and runs a cluster twice. See
 # journal/event_loop.md.
 set -euo pipefail
