@@ -7,15 +7,13 @@ set(CMAKE_CXX_EXTENSIONS OFF)
 set(CMAKE_EXPORT_COMPILE_COMMANDS ON)
 set(CMAKE_RUNTIME_OUTPUT_DIRECTORY "${PROJECT_BINARY_DIR}")
 
-option(WAYBILL_FUZZERS "Build the libFuzzer programs (requires Clang)" OFF)
+option(WAYBILL_FUZZERS "Build the libFuzzer programs" OFF)
 set(WAYBILL_LINKER mold CACHE STRING "Value of -fuse-ld")
 set(WAYBILL_SANITIZERS "" CACHE STRING "Value of -fsanitize, for example address,undefined")
 
-# g++ 12 reports false positives for the last three warnings in optimized standard library code.
+# libstdc++ 12 calls its own deprecated functions in std::stable_sort.
 add_compile_options(-Wall -Wextra -Werror=unused-result -Werror=return-type
-  -Wno-missing-field-initializers
-  "$<$<CXX_COMPILER_ID:GNU>:-Wno-restrict;-Wno-maybe-uninitialized;-Wno-stringop-overread>"
-  -ffunction-sections -fdata-sections)
+  -Wno-missing-field-initializers -Wno-deprecated-declarations -ffunction-sections -fdata-sections)
 add_link_options(-fuse-ld=${WAYBILL_LINKER} -Wl,--gc-sections -Wl,--as-needed)
 if(WAYBILL_SANITIZERS)
   add_compile_options(-fsanitize=${WAYBILL_SANITIZERS} -fno-sanitize-recover=all

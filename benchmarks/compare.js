@@ -15,7 +15,7 @@ import { getVariants, singleRouterVariants } from './workloads.js';
 const cpuCount = os.availableParallelism();
 const serverCpuCount = Math.max(1, Math.min(12, Math.floor(cpuCount * 0.75)));
 const flags = /** @type {const} */ ({
-  systems: { type: 'string', default: 'waybill,baseline,mongodb' },
+  systems: { type: 'string', default: 'waybill,a1fd0de,mongodb' },
   workloads: { type: 'string', default: 'main' },
   'load-shares': { type: 'string', default: '0.1,0.3,0.5,0.7,0.9' },
   rounds: { type: 'string', default: '3' },

@@ -11,11 +11,10 @@ profile_directory=$build_directory/profiles
 binary=$build_directory/waybill
 export WAYBILL_DEMO_DIRECTORY=$build_directory/training PATH=/usr/lib/llvm-19/bin:$PATH
 
-# GNU strip corrupts a binary that BOLT has written. The deprecated calls are inside libstdc++.
+# GNU strip corrupts a binary that BOLT has written.
 build_with_flags() {
-  cmake --preset release -B "$build_directory" -DCMAKE_CXX_COMPILER=clang++-19 \
-    -DWAYBILL_LINKER=lld-19 -DCMAKE_STRIP=llvm-strip-19 \
-    -DCMAKE_CXX_FLAGS="-Wno-deprecated-declarations $*" -DCMAKE_EXE_LINKER_FLAGS=-Wl,--emit-relocs
+  cmake --preset release -B "$build_directory" -DWAYBILL_LINKER=lld-19 \
+    -DCMAKE_STRIP=llvm-strip-19 -DCMAKE_CXX_FLAGS="$*" -DCMAKE_EXE_LINKER_FLAGS=-Wl,--emit-relocs
   cmake --build "$build_directory" --target waybill
 }
 

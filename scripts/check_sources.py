@@ -1,10 +1,8 @@
 #!/usr/bin/env python3
-"""Checks the C++ rules that the compiler and clang-tidy do not.
+"""Checks the layers of src/.
 
-1. A directory of src/ includes only the directories that its CMakeLists.txt names, directly or
-   through their dependencies, and dependencies point only toward the start of LAYERS.
-2. No co_await stands in the condition of an if, while or switch statement: g++ 12.2 miscompiles
-   such a coroutine if it has no local variable (GCC bug 106188).
+A directory includes only the directories that its CMakeLists.txt names, directly or through their
+dependencies, and dependencies point only toward the start of LAYERS.
 """
 
 import re
@@ -61,19 +59,6 @@ def check_includes(path: Path, text: str, allowed: set[str]) -> Iterator[str]:
             yield f"{path}: includes {directory}/, which its CMakeLists.txt does not name"
 
 
-def check_conditions(path: Path, text: str) -> Iterator[str]:
-    code = re.sub(r"//.*", "", text)
-    for match in re.finditer(r"\b(?:if|while|switch) \(([^;{]*?)\bco_await\b", code):
-        depth = 1
-        for character in match[1]:
-            depth += {"(": 1, ")": -1}.get(character, 0)
-            if depth == 0:
-                break
-        else:
-            line_number = code.count("\n", 0, match.start()) + 1
-            yield f"{path}:{line_number}: co_await in a condition; assign its result first"
-
-
 def check_tree(source_root: Path) -> Iterator[str]:
     dependencies = read_dependencies(source_root, "DEPENDS")
     test_dependencies = read_dependencies(source_root, "TEST_DEPENDS")
@@ -88,7 +73,6 @@ def check_tree(source_root: Path) -> Iterator[str]:
             roots = {name} | (test_dependencies[name] if is_test else set())
             text = path.read_text()
             yield from check_includes(path, text, collect_reachable(roots, dependencies))
-            yield from check_conditions(path, text)
 
 
 if __name__ == "__main__":

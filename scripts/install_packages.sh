@@ -6,18 +6,18 @@ packages=()
 for group in "$@"; do
   case "$group" in
     build)
-      packages+=(g++ cmake ninja-build mold protobuf-compiler libabsl-dev libbenchmark-dev
+      packages+=(clang-19 cmake ninja-build mold protobuf-compiler libabsl-dev libbenchmark-dev
         libboost1.81-dev libbson-dev libbz2-dev libcli11-dev libfmt-dev libgmock-dev libgtest-dev
         libidn-dev libintelrdfpmath-dev libjemalloc-dev liblz4-dev libpcre2-dev libprotobuf-dev
         librapidcheck-dev librocksdb-dev libsnappy-dev libssl-dev libtomlplusplus-dev
         libxxhash-dev libzstd-dev zlib1g-dev)
       ;;
-    optimize) packages+=(bolt-19 clang-19 libbolt-19-dev libclang-rt-19-dev lld-19 llvm-19) ;;
+    optimize) packages+=(bolt-19 libbolt-19-dev libclang-rt-19-dev lld-19 llvm-19) ;;
     test)
       packages+=(bzip2 ca-certificates chromium curl dpkg-dev file git procps python3)
       command -v npm >/dev/null || packages+=(nodejs npm)
       ;;
-    lint) packages+=(clang-19 clang-format-19 clang-tidy-19 libclang-rt-19-dev shellcheck) ;;
+    lint) packages+=(clang-format-19 clang-tidy-19 libclang-rt-19-dev shellcheck) ;;
     *)
       echo "unknown package group '$group'; expected build, optimize, test or lint" >&2
       exit 2

@@ -3,25 +3,14 @@
 #include "base/checksum_parts.h"
 
 namespace waybill {
-namespace {
-
-std::uint64_t leave_avx2(std::uint64_t checksum) {
-#ifdef __AVX2__
-  // g++ 12 omits this here, which makes later SSE code three times as slow.
-  _mm256_zeroupper();
-#endif
-  return checksum;
-}
-
-}  // namespace
 
 std::uint64_t compute_checksum_with_avx2(const char* bytes, std::size_t size, std::uint64_t seed) {
-  return leave_avx2(XXH3_64bits_withSeed(bytes, size, seed));
+  return XXH3_64bits_withSeed(bytes, size, seed);
 }
 
 std::uint64_t compute_checksum_with_avx2(const char* head, std::size_t head_size, const char* tail,
                                          std::size_t tail_size, std::uint64_t seed) {
-  return leave_avx2(hash_parts(head, head_size, tail, tail_size, seed));
+  return hash_parts(head, head_size, tail, tail_size, seed);
 }
 
 }  // namespace waybill

@@ -4,12 +4,7 @@
 
 namespace waybill {
 
-inline void prefetch_line(const void* address) {
-  __builtin_prefetch(address);
-  // Without a side effect, g++ 12 infers that a function which only prefetches is pure, and removes
-  // every call of it.
-  asm volatile("");
-}
+inline void prefetch_line(const void* address) { __builtin_prefetch(address); }
 
 inline void prefetch_bytes(const void* address, std::size_t byte_count) {
   constexpr std::size_t cache_line_bytes = 64;

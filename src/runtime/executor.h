@@ -84,8 +84,6 @@ class [[nodiscard]] BackgroundAwaiter final : BackgroundJob {
 // and blocks on one that has. `function` must not touch data that the loop thread may change.
 template <typename Function>
 BackgroundAwaiter<Function> run_in_background(Runtime& runtime, Lane lane, Function function) {
-  // g++ 12 destroys the captures of a temporary lambda in a co_await expression twice.
-  static_assert(std::is_trivially_destructible_v<Function>, "capture by reference");
   return {runtime.get_executor(), lane, std::move(function)};
 }
 

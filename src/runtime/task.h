@@ -20,10 +20,6 @@ struct PromiseBase {
     void await_resume() const noexcept {}
   };
 
-  // Without these, g++ 12 frees a frame without its size, which the allocator must then look up.
-  static void* operator new(std::size_t size) { return ::operator new(size); }
-  static void operator delete(void* frame, std::size_t size) { ::operator delete(frame, size); }
-
   std::suspend_always initial_suspend() const noexcept { return {}; }
   FinalAwaiter final_suspend() const noexcept { return {}; }
   [[noreturn]] void unhandled_exception() const noexcept { std::terminate(); }
