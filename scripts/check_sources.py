@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Checks the layers of src/.
+"""Checks the layers and the protobuf schemas of src/.
 
 A directory includes only the directories that its CMakeLists.txt names, directly or through their
 dependencies, and dependencies point only toward the start of LAYERS.
@@ -59,6 +59,12 @@ def check_includes(path: Path, text: str, allowed: set[str]) -> Iterator[str]:
             yield f"{path}: includes {directory}/, which its CMakeLists.txt does not name"
 
 
+def check_schema(path: Path, text: str) -> Iterator[str]:
+    """Protobuf serializes a `string` with invalid UTF-8 but refuses to parse it afterwards."""
+    if re.search(r"\bstring\b", re.sub(r"//.*", "", text)):
+        yield f"{path}: declares a field of type string; use bytes"
+
+
 def check_tree(source_root: Path) -> Iterator[str]:
     dependencies = read_dependencies(source_root, "DEPENDS")
     test_dependencies = read_dependencies(source_root, "TEST_DEPENDS")
@@ -73,6 +79,8 @@ def check_tree(source_root: Path) -> Iterator[str]:
             roots = {name} | (test_dependencies[name] if is_test else set())
             text = path.read_text()
             yield from check_includes(path, text, collect_reachable(roots, dependencies))
+            if path.suffix == ".proto":
+                yield from check_schema(path, text)
 
 
 if __name__ == "__main__":
