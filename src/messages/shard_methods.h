@@ -28,7 +28,7 @@ inline constexpr rpc::Method<StatisticsRequest, StatisticsReply> get_statistics{
 inline constexpr rpc::Method<SplitKeysRequest, SplitKeysReply> find_split_keys{230};
 
 // Recipient to donor.
-inline constexpr rpc::Method<BeginDonationRequest, BeginDonationReply> begin_donation{240};
+inline constexpr rpc::Method<BeginTransferRequest, BeginTransferReply> begin_transfer{240};
 inline constexpr rpc::Method<FetchChunkRequest, FetchChunkReply> fetch_chunk{241};
 
 }  // namespace waybill::messages::shard_methods

@@ -64,7 +64,7 @@ struct Options {
   // that range have already waited for the fence.
   Duration expedited_write_duration = 3ms;
   // The donor abandons a migration whose unshipped changes exceed this.
-  std::uint64_t max_donation_bytes = 256 * mebibyte;
+  std::uint64_t max_migration_backlog_bytes = 256 * mebibyte;
   // For each request to the donor or to the config service, and for a previous migration to end.
   Duration migration_call_timeout = 2s;
   // A donor whose fence is this old asks the config service to abort unless it has committed.

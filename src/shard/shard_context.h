@@ -8,7 +8,7 @@
 
 namespace waybill::shard {
 
-class Admission;
+class OwnershipCheck;
 class Catalog;
 class Overlay;
 class ShardKeyCache;
@@ -23,7 +23,7 @@ struct ShardContext {
   Catalog& catalog;
   Overlay& overlay;
   ShardKeyCache& shard_key_cache;
-  Admission& admission;
+  OwnershipCheck& ownership_check;
   Statistics& statistics;
   // Scan requests on Lane::bulk: one that runs and one that is next.
   Semaphore scan_permits{runtime, 2};

@@ -10,7 +10,7 @@
 #include "shard/execution/writes.h"
 #include "shard/migration/donor.h"
 #include "shard/migration/recipient.h"
-#include "shard/ownership/admission.h"
+#include "shard/ownership/ownership_check.h"
 #include "shard/sessions/session_expiry.h"
 #include "shard/state/shard_key_cache.h"
 #include "shard/state/state_machine.h"
@@ -35,12 +35,12 @@ class ShardServer::Components final : StateMachine::Listener {
              storage::Store& store)
       : options_(std::move(options)),
         catalog_(runtime),
-        admission_(runtime, options_, catalog_),
+        ownership_check_(runtime, options_, catalog_),
         statistics_(runtime, context_),
         state_machine_(runtime, context_, *this),
         replica_(runtime, options_.replication, server, store, state_machine_),
-        context_{runtime,  options_,         store,      replica_,   catalog_,
-                 overlay_, shard_key_cache_, admission_, statistics_},
+        context_{runtime,          options_,         store,      replica_, catalog_, overlay_,
+                 shard_key_cache_, ownership_check_, statistics_},
         resolver_(context_, client),
         cleaner_(context_),
         donor_(context_, resolver_),
@@ -52,8 +52,8 @@ class ShardServer::Components final : StateMachine::Listener {
         primary_tasks_(runtime) {
     register_router_methods(server);
     register_config_methods(server);
-    server.register_handler(methods::begin_donation,
-                            [this](auto&& request) { return donor_.begin_donation(request); });
+    server.register_handler(methods::begin_transfer,
+                            [this](auto&& request) { return donor_.begin_transfer(request); });
     server.register_handler(methods::fetch_chunk,
                             [this](auto&& request) { return donor_.fetch_chunk(request); });
   }
@@ -147,7 +147,7 @@ class ShardServer::Components final : StateMachine::Listener {
     recipient_.stop_tasks();
     resolver_.stop_tasks();
     schema_changes_.stop_tasks();
-    donor_.end_donation();
+    donor_.end_transfer();
     statistics_.clear();
   }
 
@@ -159,13 +159,13 @@ class ShardServer::Components final : StateMachine::Listener {
   Catalog catalog_;
   Overlay overlay_;
   ShardKeyCache shard_key_cache_{options_.shard_key_cache_slots};
-  Admission admission_;
+  OwnershipCheck ownership_check_;
   Statistics statistics_;
   StateMachine state_machine_;
   replication::Replica replica_;
   ShardContext context_;
   MigrationResolver resolver_;
-  LeftoverCleaner cleaner_;
+  OrphanCleaner cleaner_;
   Donor donor_;
   Recipient recipient_;
   SchemaChanges schema_changes_;

@@ -55,7 +55,8 @@ void draw_shard_options(ParameterSource& source, node::Settings& settings) {
   DRAW_PARAMETER(source, settings, shard.shard_key_cache_slots, 2, 256);
   DRAW_PARAMETER(source, settings, shard.fence_threshold_bytes, 0, 32 * kibibyte);
   DRAW_PARAMETER(source, settings, shard.max_catch_up_chunks, 1, 4, 64);
-  DRAW_PARAMETER(source, settings, shard.max_donation_bytes, 4 * kibibyte, gibibyte, gibibyte);
+  DRAW_PARAMETER(source, settings, shard.max_migration_backlog_bytes, 4 * kibibyte, gibibyte,
+                 gibibyte);
   DRAW_PARAMETER(source, settings, shard.migration_call_timeout, 300ms, 2s);
   DRAW_PARAMETER(source, settings, shard.fence_decision_delay, 20ms, 1s);
   DRAW_PARAMETER(source, settings, shard.record_retention, 1s, 30min, 30min);

@@ -17,8 +17,8 @@ Status check_dropped(const Catalog& catalog, IncarnationId incarnation) {
 Task<Status> create_incarnation(ShardContext& context,
                                 const messages::CreateIncarnationRequest& request) {
   const IncarnationId incarnation{request.metadata().incarnation()};
-  Transaction transaction(context);
-  const Transaction::Step step = [&]() -> Status {
+  WriteBatch write_batch(context);
+  const WriteBatch::Step step = [&]() -> Status {
     const Catalog& catalog = context.catalog;
     if (catalog.find_collection(incarnation) != nullptr || catalog.is_dropped(incarnation))
       return {};
@@ -26,56 +26,56 @@ Task<Status> create_incarnation(ShardContext& context,
     CollectionRecord record;
     *record.mutable_metadata() = request.metadata();
     record.set_shard_version(request.shard_version());
-    stage_collection(transaction, incarnation, record);
-    stage_ownership(transaction, incarnation,
+    stage_collection(write_batch, incarnation, record);
+    stage_ownership(write_batch, incarnation,
                     {.inserted = decode_intervals(request.owned_intervals())});
     return {};
   };
-  co_return co_await transaction.commit_step(step);
+  co_return co_await write_batch.commit_step(step);
 }
 
 Task<Status> inherit_marks(ShardContext& context, const messages::InheritMarksRequest& request) {
   const IncarnationId incarnation{request.incarnation()};
-  Transaction transaction(context);
-  const Transaction::Step step = [&]() -> Status {
+  WriteBatch write_batch(context);
+  const WriteBatch::Step step = [&]() -> Status {
     if (context.catalog.is_dropped(incarnation)) return {};
     for (const messages::SessionMark& source : request.marks()) {
-      MarkRecord mark;
+      HighWaterMark mark;
       mark.set_transaction_number(source.transaction_number());
-      mark.set_state(MarkRecord::INHERITED);
+      mark.set_state(HighWaterMark::INHERITED);
       mark.set_logged_time_ms(context.catalog.get_logged_time_ms() -
                               static_cast<std::int64_t>(source.age_ms()));
-      RETURN_IF_ERROR(transaction.defer_missing(
-          stage_merged_mark(transaction, make_mark_key(incarnation, source.session()), mark)));
+      RETURN_IF_ERROR(write_batch.defer_missing(stage_merged_mark(
+          write_batch, make_high_water_mark_key(incarnation, source.session()), mark)));
     }
     return {};
   };
-  co_return co_await transaction.commit_step(step);
+  co_return co_await write_batch.commit_step(step);
 }
 
 Task<Status> drop_incarnation(ShardContext& context,
                               const messages::DropIncarnationRequest& request) {
   const IncarnationId incarnation{request.incarnation()};
-  Transaction transaction(context);
-  const Transaction::Step step = [&]() -> Status {
+  WriteBatch write_batch(context);
+  const WriteBatch::Step step = [&]() -> Status {
     if (context.catalog.is_dropped(incarnation)) return {};
     CollectionRecord tombstone;
     tombstone.set_is_dropped(true);
-    stage_collection(transaction, incarnation, tombstone);
+    stage_collection(write_batch, incarnation, tombstone);
     for (const std::string_view tag : {owned_interval_tag, document_tag, index_tag, record_tag}) {
-      transaction.remove_range(make_incarnation_range(tag, incarnation));
+      write_batch.remove_range(make_incarnation_range(tag, incarnation));
     }
-    transaction.remove(make_key(segment_tag, incarnation));
+    write_batch.remove(make_key(segment_tag, incarnation));
     const MigrationRecord& migration = context.catalog.get_migration();
     if (migration.phase() != MigrationRecord::NONE &&
         migration.incarnation() == request.incarnation()) {
       WAYBILL_PROBE(context.runtime, "shard_drop_ended_migration");
-      stage_migration_end(transaction, migration.id());
+      stage_migration_end(write_batch, migration.id());
     }
     context.catalog.block_requests(incarnation);
     return {};
   };
-  co_return co_await transaction.commit_step(step);
+  co_return co_await write_batch.commit_step(step);
 }
 
 Task<Result<messages::ReadMarksReply>> read_marks(ShardContext& context,
@@ -83,7 +83,7 @@ Task<Result<messages::ReadMarksReply>> read_marks(ShardContext& context,
   const IncarnationId incarnation{request.incarnation()};
   CO_RETURN_IF_ERROR(context.replica.check_primary());
   CO_RETURN_IF_ERROR(check_dropped(context.catalog, incarnation));
-  storage::KeyRange range = make_incarnation_range(mark_tag, incarnation);
+  storage::KeyRange range = make_incarnation_range(high_water_mark_tag, incarnation);
   range.begin.append(request.resume_key());
   storage::RangeReader reader(context.store, std::move(range), context.options.mark_chunk_count);
   const std::int64_t logged_time_ms = context.catalog.get_logged_time_ms();
@@ -91,27 +91,27 @@ Task<Result<messages::ReadMarksReply>> read_marks(ShardContext& context,
 
   messages::ReadMarksReply reply;
   for (const auto& [key, value] : entries) {
-    CO_ASSIGN_OR_RETURN(const MarkRecord record, parse_record<MarkRecord>(value));
+    CO_ASSIGN_OR_RETURN(const HighWaterMark record, parse_record<HighWaterMark>(value));
     messages::SessionMark& mark = *reply.add_marks();
-    mark.set_session(std::string(split_key(mark_tag, key).suffix));
+    mark.set_session(std::string(split_key(high_water_mark_tag, key).suffix));
     mark.set_transaction_number(record.transaction_number());
     mark.set_age_ms(std::max<std::int64_t>(0, logged_time_ms - record.logged_time_ms()));
   }
   if (!reader.is_complete()) {
-    reply.set_resume_key(std::string(split_key(mark_tag, reader.get_position()).suffix));
+    reply.set_resume_key(std::string(split_key(high_water_mark_tag, reader.get_position()).suffix));
   }
   co_return reply;
 }
 
 Task<Status> purge_marks(ShardContext& context, const messages::PurgeMarksRequest& request) {
   const IncarnationId incarnation{request.incarnation()};
-  Transaction transaction(context);
-  const Transaction::Step step = [&]() -> Status {
+  WriteBatch write_batch(context);
+  const WriteBatch::Step step = [&]() -> Status {
     RETURN_IF_ERROR(check_dropped(context.catalog, incarnation));
-    transaction.remove_range(make_incarnation_range(mark_tag, incarnation));
+    write_batch.remove_range(make_incarnation_range(high_water_mark_tag, incarnation));
     return {};
   };
-  co_return co_await transaction.commit_step(step);
+  co_return co_await write_batch.commit_step(step);
 }
 
 }  // namespace waybill::shard

@@ -64,8 +64,8 @@ class EntryCollector {
 
   // Stages and forgets the least entries. Omits those of documents that have changed since `batch`
   // was read.
-  void stage_run(Transaction& transaction, const MatchBatch& batch) {
-    const std::size_t slice_bytes = transaction.get_context().options.slice_bytes;
+  void stage_run(WriteBatch& write_batch, const MatchBatch& batch) {
+    const std::size_t slice_bytes = write_batch.get_context().options.slice_bytes;
     std::string run;
     run.reserve(slice_bytes + kibibyte);
     for (std::size_t byte_count = 0; !empty() && byte_count < slice_bytes;) {
@@ -77,7 +77,7 @@ class EntryCollector {
     if (run.empty()) return;
     if (run.size() < slice_bytes) run.shrink_to_fit();
     std::string first_key(storage::SortedRun::load_entry(run.data()).key);
-    transaction.put(std::move(first_key), std::move(run), MutationKind::put_run);
+    write_batch.put(std::move(first_key), std::move(run), MutationKind::put_run);
   }
 
  private:
@@ -98,11 +98,11 @@ class IndexBuild {
       : context_(context),
         metadata_(metadata),
         incarnation_(IncarnationId{metadata.incarnation()}),
-        transaction_(context) {}
+        write_batch_(context) {}
 
   Task<Status> execute() {
-    const Transaction::Step begin = [this] { return stage_index_list(); };
-    CO_RETURN_IF_ERROR(co_await transaction_.commit_step(begin));
+    const WriteBatch::Step begin = [this] { return stage_index_list(); };
+    CO_RETURN_IF_ERROR(co_await write_batch_.commit_step(begin));
     CO_ASSIGN_OR_RETURN(const Collection* collection, find_collection());
     if (collection->record.building_index_ids().empty()) co_return Status();
 
@@ -115,24 +115,24 @@ class IndexBuild {
     const std::vector<Index> indexes = get_building_indexes(*collection);
     EntryCollector collector(*cursor.get_schema(), indexes, context_.options.index_sort_bytes);
     const MatchBatch::Consumer consume = std::bind_front(&EntryCollector::add_document, &collector);
-    const Transaction::Step checkpoint = [&] { return stage_position(cursor.get_position()); };
+    const WriteBatch::Step checkpoint = [&] { return stage_position(cursor.get_position()); };
     std::uint64_t checkpoint_count = 0;
     while (!cursor.is_complete()) {
       const std::uint64_t document_count = cursor.get_examined_document_count();
       if (document_count >= checkpoint_count + context_.options.index_checkpoint_documents) {
-        CO_RETURN_IF_ERROR(co_await transaction_.run_step(checkpoint));
+        CO_RETURN_IF_ERROR(co_await write_batch_.run_step(checkpoint));
         checkpoint_count = document_count;
       }
       MatchBatch batch(consume);
       CO_RETURN_IF_ERROR(co_await read_batch(cursor, batch, collector));
       CO_RETURN_IF_ERROR(co_await log_batch(indexes, batch, collector));
     }
-    CO_RETURN_IF_ERROR(co_await transaction_.wait_for_commit());
+    CO_RETURN_IF_ERROR(co_await write_batch_.wait_for_commit());
     for (const Index& index : indexes) {
       if (index.is_unique()) CO_RETURN_IF_ERROR(co_await check_uniqueness(index));
     }
-    const Transaction::Step finish = [this] { return stage_completion(); };
-    co_return co_await transaction_.commit_step(finish);
+    const WriteBatch::Step finish = [this] { return stage_completion(); };
+    co_return co_await write_batch_.commit_step(finish);
   }
 
  private:
@@ -152,10 +152,10 @@ class IndexBuild {
   // The documents that the runs omit come last, so that each has its latest entries afterwards.
   Task<Status> log_batch(std::span<const Index> indexes, const MatchBatch& batch,
                          EntryCollector& collector) {
-    const Transaction::Step fill = [&] { return stage_entries(indexes, batch, collector); };
+    const WriteBatch::Step fill = [&] { return stage_entries(indexes, batch, collector); };
     for (next_key_.emplace(); next_key_;) {
-      CO_RETURN_IF_ERROR(co_await transaction_.wait_for_commit());
-      CO_RETURN_IF_ERROR(co_await transaction_.run_step(fill));
+      CO_RETURN_IF_ERROR(co_await write_batch_.wait_for_commit());
+      CO_RETURN_IF_ERROR(co_await write_batch_.run_step(fill));
     }
     co_return Status();
   }
@@ -216,10 +216,10 @@ class IndexBuild {
     }
     for (const Index& index : old_schema.indexes.get_indexes()) {
       if (contains_index(*schema, index.get_id())) continue;
-      transaction_.remove_range(
+      write_batch_.remove_range(
           storage::make_prefix_range(old_schema.make_index_prefix(index.get_id())));
     }
-    stage_collection(transaction_, incarnation_, record);
+    stage_collection(write_batch_, incarnation_, record);
     // Every write after this entry must maintain the new list.
     context_.catalog.block_requests(incarnation_);
     return {};
@@ -230,16 +230,16 @@ class IndexBuild {
     ASSIGN_OR_RETURN(const Collection* collection, find_collection());
     const Schema& schema = *collection->schema;
     if (!collector.empty()) {
-      collector.stage_run(transaction_, batch);
+      collector.stage_run(write_batch_, batch);
       return {};
     }
     ASSIGN_OR_RETURN(const MatchBatch::Matches documents, batch.get_latest_matches());
     const auto stage_document = [&](const auto& match) {
       const auto& [key, document] = match;
-      return stage_index_entries(transaction_, schema, indexes, {key, nullptr, document},
+      return stage_index_entries(write_batch_, schema, indexes, {key, nullptr, document},
                                  &collection->owned);
     };
-    ASSIGN_OR_RETURN(const auto next, transaction_.stage_slice(documents.lower_bound(*next_key_),
+    ASSIGN_OR_RETURN(const auto next, write_batch_.stage_slice(documents.lower_bound(*next_key_),
                                                                documents.end(), stage_document));
     next_key_ = next == documents.end() ? std::nullopt : std::optional(next->first);
     return {};
@@ -249,7 +249,7 @@ class IndexBuild {
     ASSIGN_OR_RETURN(const Collection* collection, find_collection());
     CollectionRecord record = collection->record;
     record.set_index_build_position(position);
-    stage_collection(transaction_, incarnation_, record);
+    stage_collection(write_batch_, incarnation_, record);
     return {};
   }
 
@@ -258,14 +258,14 @@ class IndexBuild {
     CollectionRecord record = collection->record;
     record.clear_building_index_ids();
     record.clear_index_build_position();
-    stage_collection(transaction_, incarnation_, record);
+    stage_collection(write_batch_, incarnation_, record);
     return {};
   }
 
   ShardContext& context_;
   const routing::CollectionMetadata& metadata_;
   IncarnationId incarnation_;
-  Transaction transaction_;
+  WriteBatch write_batch_;
   // The document key at which the batch's next step starts; nullopt once the batch is staged.
   std::optional<std::string> next_key_;
 };

@@ -17,7 +17,7 @@ class Rekeying {
       : context_(context),
         request_(request),
         incarnation_(IncarnationId{request.metadata().incarnation()}),
-        transaction_(context) {}
+        write_batch_(context) {}
   Rekeying(const Rekeying&) = delete;
   Rekeying& operator=(const Rekeying&) = delete;
   ~Rekeying() {
@@ -26,16 +26,16 @@ class Rekeying {
 
   Task<Status> execute() {
     CO_ASSIGN_OR_RETURN(new_schema_, Schema::compile(request_.metadata()));
-    const Transaction::Step begin = [this] { return stage_start(); };
+    const WriteBatch::Step begin = [this] { return stage_start(); };
     // This entry follows every admitted write, so its commit makes the Store complete.
-    CO_RETURN_IF_ERROR(co_await transaction_.commit_step(begin));
+    CO_RETURN_IF_ERROR(co_await write_batch_.commit_step(begin));
     if (!old_schema_) co_return Status();
 
     Status status;
     if (changes_layout()) status = co_await copy_documents();
     if (!status.ok() && is_internal_code(status.error().code)) co_return status;
-    const Transaction::Step finish = [&] { return stage_outcome(status); };
-    CO_RETURN_IF_ERROR(co_await transaction_.commit_step(finish));
+    const WriteBatch::Step finish = [&] { return stage_outcome(status); };
+    CO_RETURN_IF_ERROR(co_await write_batch_.commit_step(finish));
     co_return status;
   }
 
@@ -52,8 +52,8 @@ class Rekeying {
 
   void remove_layout(const Schema& schema) {
     if (!changes_layout()) return;
-    transaction_.remove_range(storage::make_prefix_range(schema.document_prefix));
-    transaction_.remove_range(storage::make_prefix_range(schema.indexes_prefix));
+    write_batch_.remove_range(storage::make_prefix_range(schema.document_prefix));
+    write_batch_.remove_range(storage::make_prefix_range(schema.indexes_prefix));
   }
 
   // Leaves old_schema_ null if the switch has already happened.
@@ -73,7 +73,7 @@ class Rekeying {
     is_paused_ = true;
     context_.catalog.set_writes_paused(incarnation_, true);
     remove_layout(*new_schema_);
-    stage_collection(transaction_, incarnation_, record);
+    stage_collection(write_batch_, incarnation_, record);
     return {};
   }
 
@@ -85,17 +85,17 @@ class Rekeying {
       CO_ASSIGN_OR_RETURN(const std::vector<storage::KeyValue> entries,
                           co_await reader.read_chunk());
       auto next = entries.begin();
-      const Transaction::Step step = [&]() -> Status {
+      const WriteBatch::Step step = [&]() -> Status {
         ASSIGN_OR_RETURN(const Collection* collection, find_collection());
         const auto stage_entry = [&](const storage::KeyValue& entry) {
           return stage_copy(entry.value, collection->owned);
         };
-        ASSIGN_OR_RETURN(next, transaction_.stage_slice(next, entries.end(), stage_entry));
+        ASSIGN_OR_RETURN(next, write_batch_.stage_slice(next, entries.end(), stage_entry));
         return {};
       };
       while (next != entries.end()) {
-        CO_RETURN_IF_ERROR(co_await transaction_.wait_for_commit());
-        CO_RETURN_IF_ERROR(co_await transaction_.run_step(step));
+        CO_RETURN_IF_ERROR(co_await write_batch_.wait_for_commit());
+        CO_RETURN_IF_ERROR(co_await write_batch_.run_step(step));
       }
     }
     co_return Status();
@@ -107,8 +107,8 @@ class Rekeying {
                      schema.pattern.extract_document_key(document::DocumentView(document)));
     const DocumentChange change{key, nullptr, storage::make_value(document)};
     RETURN_IF_ERROR(
-        stage_index_entries(transaction_, schema, schema.indexes.get_indexes(), change, &owned));
-    transaction_.put(schema.make_document_key(key), change.new_document,
+        stage_index_entries(write_batch_, schema, schema.indexes.get_indexes(), change, &owned));
+    write_batch_.put(schema.make_document_key(key), change.new_document,
                      MutationKind::put_uncached);
     return {};
   }
@@ -128,14 +128,14 @@ class Rekeying {
       *record.mutable_rekey_error() = messages::encode_write_error(outcome.error());
     }
     remove_layout(outcome.ok() ? *old_schema_ : *new_schema_);
-    stage_collection(transaction_, incarnation_, record);
+    stage_collection(write_batch_, incarnation_, record);
     return {};
   }
 
   ShardContext& context_;
   const messages::RekeyCollectionRequest& request_;
   IncarnationId incarnation_;
-  Transaction transaction_;
+  WriteBatch write_batch_;
   std::shared_ptr<const Schema> old_schema_;
   std::shared_ptr<const Schema> new_schema_;
   bool is_paused_ = false;

@@ -51,26 +51,26 @@ PlanRequest CompiledStatement::make_plan_request() const {
           .hint = get_hint(statement_->hint())};
 }
 
-CompiledStatement::Outcome CompiledStatement::apply_by_key(Transaction& transaction,
+CompiledStatement::Outcome CompiledStatement::apply_by_key(WriteBatch& write_batch,
                                                            const Collection& collection) const {
   const std::string& key = statement_->key();
   StatementResult result;
   if (statement_->kind() == messages::STATEMENT_KIND_NO_MATCH) return result;
   ASSIGN_OR_RETURN(const storage::Value document,
-                   transaction.read(collection.schema->make_document_key(key)));
+                   write_batch.read(collection.schema->make_document_key(key)));
   if (document) {
     ASSIGN_OR_RETURN(const bool is_match, matcher_.matches(DocumentView(*document)));
-    if (is_match) return apply_to_match(transaction, collection, key, document);
+    if (is_match) return apply_to_match(write_batch, collection, key, document);
   }
   if (statement_->attempt() != 0 && !statement_->is_upsert()) {
     // Another document may match, so "no match" is not this shard's to decide.
     result.set_is_attempt_void(true);
     return result;
   }
-  return apply_without_match(transaction, collection);
+  return apply_without_match(write_batch, collection);
 }
 
-CompiledStatement::Outcome CompiledStatement::apply_to_match(Transaction& transaction,
+CompiledStatement::Outcome CompiledStatement::apply_to_match(WriteBatch& write_batch,
                                                              const Collection& collection,
                                                              std::string_view key,
                                                              const storage::Value& document) const {
@@ -87,17 +87,17 @@ CompiledStatement::Outcome CompiledStatement::apply_to_match(Transaction& transa
   RETURN_IF_ERROR(return_document(document, new_document, result));
   if (new_document != document) {
     RETURN_IF_ERROR(
-        stage_document_write(transaction, collection, {key, document, std::move(new_document)}));
+        stage_document_write(write_batch, collection, {key, document, std::move(new_document)}));
   }
   return result;
 }
 
 CompiledStatement::Outcome CompiledStatement::apply_without_match(
-    Transaction& transaction, const Collection& collection) const {
+    WriteBatch& write_batch, const Collection& collection) const {
   StatementResult result;
   if (!update_ || !statement_->is_upsert()) return result;
   const document::ObjectId id =
-      choose_default_id(transaction.get_context().runtime, statement_->default_id());
+      choose_default_id(write_batch.get_context().runtime, statement_->default_id());
   const document::ValueView default_id(document::BsonType::object_id, {id.data(), id.size()});
   ASSIGN_OR_RETURN(std::string upserted, update_->build_upsert(default_id));
   const storage::Value new_document = storage::make_value(std::move(upserted));
@@ -112,20 +112,20 @@ CompiledStatement::Outcome CompiledStatement::apply_without_match(
         collection.schema->name);
   }
   RETURN_IF_ERROR(return_document(nullptr, new_document, result));
-  RETURN_IF_ERROR(apply_insert(transaction, collection, key, new_document));
+  RETURN_IF_ERROR(apply_insert(write_batch, collection, key, new_document));
   result.set_count(1);
   result.set_upserted_id(document::Builder().append_value("_id", view.get("_id")).finish());
   return result;
 }
 
-CompiledStatement::Outcome CompiledStatement::apply_insert(Transaction& transaction,
+CompiledStatement::Outcome CompiledStatement::apply_insert(WriteBatch& write_batch,
                                                            const Collection& collection,
                                                            std::string_view key,
                                                            const storage::Value& document) {
   ASSIGN_OR_RETURN(const storage::Value existing,
-                   transaction.read(collection.schema->make_document_key(key)));
+                   write_batch.read(collection.schema->make_document_key(key)));
   if (existing) return describe_duplicate_id(*collection.schema, DocumentView(*document));
-  RETURN_IF_ERROR(stage_document_write(transaction, collection, {key, nullptr, document}));
+  RETURN_IF_ERROR(stage_document_write(write_batch, collection, {key, nullptr, document}));
   StatementResult result;
   result.set_count(1);
   return result;

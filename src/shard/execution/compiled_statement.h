@@ -7,7 +7,7 @@
 #include "query/projection.h"
 #include "query/update.h"
 #include "shard/ownership/catalog.h"
-#include "shard/state/transaction.h"
+#include "shard/state/write_batch.h"
 
 namespace waybill::shard {
 
@@ -25,15 +25,15 @@ class CompiledStatement {
   PlanRequest make_plan_request() const;
 
   // Executes an insert, which needs no compiling.
-  static Outcome apply_insert(Transaction& transaction, const Collection& collection,
+  static Outcome apply_insert(WriteBatch& write_batch, const Collection& collection,
                               std::string_view key, const storage::Value& document);
   // Executes any other statement that has a key.
-  Outcome apply_by_key(Transaction& transaction, const Collection& collection) const;
+  Outcome apply_by_key(WriteBatch& write_batch, const Collection& collection) const;
   // Updates or deletes `document`, which matches.
-  Outcome apply_to_match(Transaction& transaction, const Collection& collection,
+  Outcome apply_to_match(WriteBatch& write_batch, const Collection& collection,
                          std::string_view key, const storage::Value& document) const;
   // Upserts, if the statement asks for it.
-  Outcome apply_without_match(Transaction& transaction, const Collection& collection) const;
+  Outcome apply_without_match(WriteBatch& write_batch, const Collection& collection) const;
 
  private:
   explicit CompiledStatement(const messages::Statement& statement) : statement_(&statement) {}

@@ -14,9 +14,9 @@ struct ExpiryPass {
 
 // Deletes the matches that are owned and not fenced; a later pass, here or on the recipient of a
 // migration, finds the others. Returns false if the slice was full before the last match.
-Result<bool> delete_matches(Transaction& transaction, const ExpiryPass& pass,
+Result<bool> delete_matches(WriteBatch& write_batch, const ExpiryPass& pass,
                             const MatchBatch& batch, std::uint64_t shard_version) {
-  const Catalog& catalog = transaction.get_context().catalog;
+  const Catalog& catalog = write_batch.get_context().catalog;
   const Collection* collection = catalog.find_collection(pass.schema->incarnation);
   if (collection == nullptr || collection->schema != pass.schema ||
       collection->record.shard_version() != shard_version) {
@@ -28,10 +28,10 @@ Result<bool> delete_matches(Transaction& transaction, const ExpiryPass& pass,
   const auto stage_removal = [&](const auto& match) -> Status {
     const auto& [key, document] = match;
     if (fence != nullptr && fence->contains(key)) return {};
-    return stage_document_write(transaction, *collection, {key, document, nullptr});
+    return stage_document_write(write_batch, *collection, {key, document, nullptr});
   };
   ASSIGN_OR_RETURN(const auto next,
-                   transaction.stage_slice(matches.begin(), matches.end(), stage_removal));
+                   write_batch.stage_slice(matches.begin(), matches.end(), stage_removal));
   return next == matches.end();
 }
 
@@ -48,13 +48,13 @@ Task<Status> run_pass(ShardContext& context, const ExpiryPass& pass) {
     MatchBatch batch;
     CO_RETURN_IF_ERROR(
         co_await batch.read_batch(context, cursor, context.options.slice_documents, no_deadline));
-    Transaction transaction(context);
+    WriteBatch write_batch(context);
     bool is_batch_deleted = false;
-    const Transaction::Step step = [&]() -> Status {
-      ASSIGN_OR_RETURN(is_batch_deleted, delete_matches(transaction, pass, batch, shard_version));
+    const WriteBatch::Step step = [&]() -> Status {
+      ASSIGN_OR_RETURN(is_batch_deleted, delete_matches(write_batch, pass, batch, shard_version));
       return {};
     };
-    while (!is_batch_deleted) CO_RETURN_IF_ERROR(co_await transaction.commit_step(step));
+    while (!is_batch_deleted) CO_RETURN_IF_ERROR(co_await write_batch.commit_step(step));
   }
   co_return Status();
 }

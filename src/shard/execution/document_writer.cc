@@ -26,14 +26,14 @@ struct EntryChanges {
   std::size_t unique_check_count = 0;
 };
 
-Status check_unique(Transaction& transaction, const Schema& schema, const Index& index,
+Status check_unique(WriteBatch& write_batch, const Schema& schema, const Index& index,
                     std::string_view index_key, std::string_view document_key,
                     const IntervalSet& scope) {
   const std::string prefix = schema.make_index_prefix(index.get_id());
   const storage::KeyRange range =
       make_interval_range(prefix, document::make_prefix_interval(index_key));
-  ASSIGN_OR_RETURN(const Transaction::RangeContent content,
-                   transaction.read_range(range, max_unique_entries));
+  ASSIGN_OR_RETURN(const WriteBatch::RangeContent content,
+                   write_batch.read_range(range, max_unique_entries));
   for (const auto& [key, value] : content.entries) {
     const std::string_view holder =
         parse_index_entry(std::string_view(key).substr(prefix.size()), *value).document_key;
@@ -44,7 +44,7 @@ Status check_unique(Transaction& transaction, const Schema& schema, const Index&
   return {};
 }
 
-Status plan_entries(Transaction& transaction, const Schema& schema, const Index& index,
+Status plan_entries(WriteBatch& write_batch, const Schema& schema, const Index& index,
                     const DocumentChange& change, const IntervalSet* unique_scope,
                     EntryChanges& changes) {
   std::vector<std::string> old_keys;
@@ -76,7 +76,7 @@ Status plan_entries(Transaction& transaction, const Schema& schema, const Index&
   Status status;
   for (const std::string& key : new_keys) {
     if (is_checked) {
-      Status checked = check_unique(transaction, schema, index, key, change.key, *unique_scope);
+      Status checked = check_unique(write_batch, schema, index, key, change.key, *unique_scope);
       if (status.ok()) status = std::move(checked);
       if (!status.ok() && status.error().code != ErrorCode::unavailable) break;
     }
@@ -85,17 +85,17 @@ Status plan_entries(Transaction& transaction, const Schema& schema, const Index&
   return status;
 }
 
-void stage_value(Transaction& transaction, const Schema& schema, DocumentChange change,
+void stage_value(WriteBatch& write_batch, const Schema& schema, DocumentChange change,
                  MutationKind put_kind) {
   std::string storage_key = schema.make_document_key(change.key);
   if (change.old_document && change.new_document &&
-      change.old_document->size() >= transaction.get_context().options.min_patched_document_bytes) {
-    transaction.put_as_patch(std::move(storage_key), *change.old_document,
+      change.old_document->size() >= write_batch.get_context().options.min_patched_document_bytes) {
+    write_batch.put_as_patch(std::move(storage_key), *change.old_document,
                              std::move(change.new_document));
   } else if (change.new_document) {
-    transaction.put(std::move(storage_key), std::move(change.new_document), put_kind);
+    write_batch.put(std::move(storage_key), std::move(change.new_document), put_kind);
   } else {
-    transaction.remove(std::move(storage_key));
+    write_batch.remove(std::move(storage_key));
   }
 }
 
@@ -125,12 +125,12 @@ std::string make_index_entry_value(std::size_t document_key_size) {
   return value;
 }
 
-Status stage_index_entries(Transaction& transaction, const Schema& schema,
+Status stage_index_entries(WriteBatch& write_batch, const Schema& schema,
                            std::span<const Index> indexes, const DocumentChange& change,
                            const IntervalSet* unique_scope) {
   EntryChanges changes;
   for (const Index& index : indexes) {
-    RETURN_IF_ERROR(plan_entries(transaction, schema, index, change, unique_scope, changes));
+    RETURN_IF_ERROR(plan_entries(write_batch, schema, index, change, unique_scope, changes));
   }
   std::size_t entry_bytes = 0;
   for (const std::string& key : changes.added_keys) entry_bytes += key.size();
@@ -139,31 +139,31 @@ Status stage_index_entries(Transaction& transaction, const Schema& schema,
                       "the document's index entries take {} bytes; the limit is {}", entry_bytes,
                       document::max_document_bytes);
   }
-  for (std::string& key : changes.removed_keys) transaction.remove(std::move(key));
+  for (std::string& key : changes.removed_keys) write_batch.remove(std::move(key));
   if (changes.added_keys.empty()) return {};
   const storage::Value value = storage::make_value(make_index_entry_value(change.key.size()));
   for (std::string& key : changes.added_keys) {
-    transaction.put(std::move(key), value, MutationKind::put_uncached);
+    write_batch.put(std::move(key), value, MutationKind::put_uncached);
   }
   return {};
 }
 
-Status stage_document_write(Transaction& transaction, const Collection& collection,
+Status stage_document_write(WriteBatch& write_batch, const Collection& collection,
                             DocumentChange change) {
   const Schema& schema = *collection.schema;
-  RETURN_IF_ERROR(stage_index_entries(transaction, schema, schema.indexes.get_indexes(), change,
+  RETURN_IF_ERROR(stage_index_entries(write_batch, schema, schema.indexes.get_indexes(), change,
                                       &collection.owned));
-  transaction.get_context().statistics.record_size_change(
+  write_batch.get_context().statistics.record_size_change(
       schema.incarnation, change.key,
       get_size(change.new_document) - get_size(change.old_document));
-  stage_value(transaction, schema, std::move(change), MutationKind::put);
+  stage_value(write_batch, schema, std::move(change), MutationKind::put);
   return {};
 }
 
-Status stage_document_copy(Transaction& transaction, const Schema& schema, DocumentChange change) {
+Status stage_document_copy(WriteBatch& write_batch, const Schema& schema, DocumentChange change) {
   RETURN_IF_ERROR(
-      stage_index_entries(transaction, schema, schema.indexes.get_indexes(), change, nullptr));
-  stage_value(transaction, schema, std::move(change), MutationKind::put_uncached);
+      stage_index_entries(write_batch, schema, schema.indexes.get_indexes(), change, nullptr));
+  stage_value(write_batch, schema, std::move(change), MutationKind::put_uncached);
   return {};
 }
 

@@ -6,7 +6,7 @@
 #include <string_view>
 
 #include "shard/ownership/catalog.h"
-#include "shard/state/transaction.h"
+#include "shard/state/write_batch.h"
 
 namespace waybill::shard {
 
@@ -30,15 +30,15 @@ std::string make_index_entry_key(const Schema& schema, const Index& index, const
 std::string make_index_entry_value(std::size_t document_key_size);
 
 // A client's write: checks unique indexes and updates the statistics.
-Status stage_document_write(Transaction& transaction, const Collection& collection,
+Status stage_document_write(WriteBatch& write_batch, const Collection& collection,
                             DocumentChange change);
 
 // Copies a change that was already accepted on another shard.
-Status stage_document_copy(Transaction& transaction, const Schema& schema, DocumentChange change);
+Status stage_document_copy(WriteBatch& write_batch, const Schema& schema, DocumentChange change);
 
 // Stages only the entries of `indexes`. Checks uniqueness among the documents in `unique_scope`,
 // unless it is null.
-Status stage_index_entries(Transaction& transaction, const Schema& schema,
+Status stage_index_entries(WriteBatch& write_batch, const Schema& schema,
                            std::span<const Index> indexes, const DocumentChange& change,
                            const IntervalSet* unique_scope);
 

@@ -31,9 +31,9 @@ Result<FirstMatchSearch::Match> FirstMatchSearch::find_best_match() const {
   return best;
 }
 
-Result<bool> FirstMatchSearch::reload_match(Transaction& transaction, Match& match) const {
+Result<bool> FirstMatchSearch::reload_match(WriteBatch& write_batch, Match& match) const {
   ASSIGN_OR_RETURN(match.document,
-                   transaction.read(cursor_->get_schema()->make_document_key(match.key)));
+                   write_batch.read(cursor_->get_schema()->make_document_key(match.key)));
   if (!match.document) return false;
   const DocumentView document(*match.document);
   ASSIGN_OR_RETURN(const std::string sort_key, sort_.get_sort_key(document));
@@ -42,7 +42,7 @@ Result<bool> FirstMatchSearch::reload_match(Transaction& transaction, Match& mat
 }
 
 Result<std::optional<FirstMatchSearch::Match>> FirstMatchSearch::evaluate(
-    Transaction& transaction, const Collection& collection, const KeyAccess& access) {
+    WriteBatch& write_batch, const Collection& collection, const KeyAccess& access) {
   if (!cursor_ || cursor_->get_schema() != collection.schema) {
     RETURN_IF_ERROR(restart_search(collection, access));
     return std::nullopt;
@@ -54,7 +54,7 @@ Result<std::optional<FirstMatchSearch::Match>> FirstMatchSearch::evaluate(
     return std::nullopt;
   }
   if (is_found && !best.document) {
-    ASSIGN_OR_RETURN(const bool is_unchanged, reload_match(transaction, best));
+    ASSIGN_OR_RETURN(const bool is_unchanged, reload_match(write_batch, best));
     if (!is_unchanged) {
       RETURN_IF_ERROR(restart_search(collection, access));
       return std::nullopt;

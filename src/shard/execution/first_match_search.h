@@ -5,8 +5,8 @@
 
 #include "query/sort.h"
 #include "shard/execution/match_batch.h"
-#include "shard/ownership/admission.h"
-#include "shard/state/transaction.h"
+#include "shard/ownership/ownership_check.h"
+#include "shard/state/write_batch.h"
 
 namespace waybill::shard {
 
@@ -26,7 +26,7 @@ class FirstMatchSearch {
       : matcher_(std::move(matcher)), plan_request_(plan_request) {}
 
   // Returns the outcome in the latest state, or nullopt if another batch must be read.
-  Result<std::optional<Match>> evaluate(Transaction& transaction, const Collection& collection,
+  Result<std::optional<Match>> evaluate(WriteBatch& write_batch, const Collection& collection,
                                         const KeyAccess& access);
   // Must start with no suspension after `evaluate`.
   Task<Status> read_batch(ShardContext& context, MonotonicTime deadline);
@@ -34,7 +34,7 @@ class FirstMatchSearch {
  private:
   Status restart_search(const Collection& collection, const KeyAccess& access);
   Result<Match> find_best_match() const;
-  Result<bool> reload_match(Transaction& transaction, Match& match) const;
+  Result<bool> reload_match(WriteBatch& write_batch, Match& match) const;
 
   query::Matcher matcher_;
   PlanRequest plan_request_;

@@ -3,7 +3,7 @@
 #include "query/projection.h"
 #include "shard/execution/read_authority.h"
 #include "shard/execution/reads.h"
-#include "shard/ownership/admission.h"
+#include "shard/ownership/ownership_check.h"
 #include "shard/statistics/statistics.h"
 
 namespace waybill::shard {
@@ -68,7 +68,7 @@ Status add_documents(ShardContext& context, const messages::GetRequest& request,
 }  // namespace
 
 Task<Result<Reply>> get_documents(ShardContext& context, const messages::GetRequest& request) {
-  const MonotonicTime deadline = context.admission.get_deadline(request.header());
+  const MonotonicTime deadline = context.ownership_check.get_deadline(request.header());
   ReadAuthority authority(context.replica, request.options(), deadline);
   CO_RETURN_IF_ERROR(co_await authority.acquire());
 
@@ -80,8 +80,9 @@ Task<Result<Reply>> get_documents(ShardContext& context, const messages::GetRequ
   Documents documents;
   storage::Store::Pin pin;
   while (true) {
-    CO_ASSIGN_OR_RETURN(const Collection* collection, co_await context.admission.admit_request(
-                                                          request.header(), access, deadline));
+    CO_ASSIGN_OR_RETURN(
+        const Collection* collection,
+        co_await context.ownership_check.admit_request(request.header(), access, deadline));
     if (read_cached(context.store, *collection->schema, access, documents)) break;
     std::vector<std::string> keys = make_storage_keys(*collection->schema, access);
     CO_ASSIGN_OR_RETURN(pin, co_await context.store.pin_keys(std::move(keys)));

@@ -24,7 +24,7 @@ void queue_key_prefetches(ShardContext& context, const messages::GetRequest& req
 
 void queue_key_prefetches(ShardContext& context, const messages::WriteRequest& request) {
   const IncarnationId incarnation{request.header().incarnation()};
-  context.store.queue_prefetch(make_mark_key(incarnation, request.identity().session()));
+  context.store.queue_prefetch(make_high_water_mark_key(incarnation, request.identity().session()));
   queue_documents(context, incarnation,
                   request.statements() | std::views::transform(&messages::Statement::key));
 }

@@ -34,7 +34,7 @@ Task<Result<messages::LocateReply>> locate_document(ShardContext& context,
     }
     session.raise_attempt(request.attempt());
     ASSIGN_OR_RETURN(auto match,
-                     search.evaluate(command.get_transaction(), collection, search_access));
+                     search.evaluate(command.get_write_batch(), collection, search_access));
     if (match) {
       reply.emplace().set_key(std::move(match->key));
       reply->set_sort_key(std::move(match->sort_key));

@@ -23,8 +23,8 @@ class MultiWrite {
   MultiWrite(WriteCommand& command, const messages::Statement& statement,
              const CompiledStatement& compiled)
       : command_(command),
-        transaction_(command.get_transaction()),
-        context_(transaction_.get_context()),
+        write_batch_(command.get_write_batch()),
+        context_(write_batch_.get_context()),
         statement_(statement),
         compiled_(compiled) {}
 
@@ -125,14 +125,14 @@ class MultiWrite {
       const auto& [key, document] = *match;
       if (!piece.contains(key)) break;
       if (end_time_ &&
-          (transaction_.is_slice_full() || context_.runtime.get_monotonic_time() >= *end_time_)) {
+          (write_batch_.is_slice_full() || context_.runtime.get_monotonic_time() >= *end_time_)) {
         piece.max = key;
         break;
       }
       if (!end_time_)
         end_time_ = context_.runtime.get_deadline_after(context_.options.slice_duration);
       CompiledStatement::Outcome outcome =
-          compiled_.apply_to_match(transaction_, collection, key, document);
+          compiled_.apply_to_match(write_batch_, collection, key, document);
       if (outcome.ok()) {
         add_result(result, *outcome);
       } else if (command_.is_statement_error(outcome.error())) {
@@ -147,7 +147,7 @@ class MultiWrite {
   }
 
   WriteCommand& command_;
-  Transaction& transaction_;
+  WriteBatch& write_batch_;
   ShardContext& context_;
   const messages::Statement& statement_;
   const CompiledStatement& compiled_;

@@ -7,7 +7,7 @@ namespace waybill::shard {
 
 // A member's right to answer one read from its applied state: as the primary, or as a follower.
 //
-//   acquire -> Admission::admit_request -> read -> confirm
+//   acquire -> OwnershipCheck::admit_request -> read -> confirm
 class ReadAuthority {
  public:
   ReadAuthority(replication::Replica& replica, const messages::ReadOptions& options,

@@ -4,7 +4,7 @@
 #include "shard/execution/read_authority.h"
 #include "shard/execution/reads.h"
 #include "shard/execution/scan_output.h"
-#include "shard/ownership/admission.h"
+#include "shard/ownership/ownership_check.h"
 #include "shard/statistics/statistics.h"
 
 namespace waybill::shard {
@@ -52,7 +52,7 @@ void describe_progress(const DocumentCursor& cursor, messages::ScanReply& reply)
 
 Task<Result<ScanOutput::Reply>> scan_documents(ShardContext& context,
                                                const messages::ScanRequest& request) {
-  const MonotonicTime deadline = context.admission.get_deadline(request.header());
+  const MonotonicTime deadline = context.ownership_check.get_deadline(request.header());
   ReadAuthority authority(context.replica, request.options(), deadline);
   CO_RETURN_IF_ERROR(co_await authority.acquire());
 
@@ -60,8 +60,8 @@ Task<Result<ScanOutput::Reply>> scan_documents(ShardContext& context,
   const KeyAccess access{.intervals = intervals,
                          .restrict_to_owned = request.restrict_to_owned(),
                          .is_follower = authority.is_follower()};
-  CO_ASSIGN_OR_RETURN(const Collection* collection,
-                      co_await context.admission.admit_request(request.header(), access, deadline));
+  CO_ASSIGN_OR_RETURN(const Collection* collection, co_await context.ownership_check.admit_request(
+                                                        request.header(), access, deadline));
   const HybridTime operation_time = context.replica.get_applied_time();
   const query::QueryContext query_context =
       messages::make_query_context(context.runtime, request.let_variables());

@@ -8,40 +8,42 @@ WriteCommand::WriteCommand(ShardContext& context, const messages::RequestHeader&
       header_(header),
       identity_(identity),
       query_context_(messages::make_query_context(context.runtime, let_variables)),
-      deadline_(context.admission.get_deadline(header)),
-      transaction_(context) {}
+      deadline_(context.ownership_check.get_deadline(header)),
+      write_batch_(context) {}
 
 Status WriteCommand::run_session_step(const Collection& collection, Step step) {
-  RETURN_IF_ERROR(transaction_.check_primary());
+  RETURN_IF_ERROR(write_batch_.check_primary());
   ASSIGN_OR_RETURN(WriteSession session,
-                   WriteSession::open(transaction_, *collection.schema, identity_));
+                   WriteSession::open(write_batch_, *collection.schema, identity_));
   Status status = step(collection, session);
   session.stage_mark();
-  transaction_.append_staged(context_.admission.select_write_urgency());
+  write_batch_.append_staged(context_.ownership_check.select_write_urgency());
   return status;
 }
 
 Task<Status> WriteCommand::run_step(const KeyAccess& access, Step step) {
   while (true) {
-    CO_RETURN_IF_ERROR(transaction_.check_primary());
+    CO_RETURN_IF_ERROR(write_batch_.check_primary());
     if (!context_.replica.has_capacity()) {
       CO_RETURN_IF_ERROR(co_await context_.replica.wait_for_capacity(deadline_));
     }
-    CO_ASSIGN_OR_RETURN(const Collection* collection,
-                        co_await context_.admission.admit_request(header_, access, deadline_));
+    CO_ASSIGN_OR_RETURN(
+        const Collection* collection,
+        co_await context_.ownership_check.admit_request(header_, access, deadline_));
     Status status = run_session_step(*collection, step);
-    if (!transaction_.has_missing()) {
-      transaction_.release_loaded();
+    if (!write_batch_.has_missing()) {
+      write_batch_.release_loaded();
       co_return status;
     }
     // One disk job loads all keys that the step is likely to read.
-    if (transaction_.has_missing_key()) {
-      transaction_.request_key(make_mark_key(collection->schema->incarnation, identity_.session()));
+    if (write_batch_.has_missing_key()) {
+      write_batch_.request_key(
+          make_high_water_mark_key(collection->schema->incarnation, identity_.session()));
       for (const std::string_view key : access.keys) {
-        transaction_.request_key(collection->schema->make_document_key(key));
+        write_batch_.request_key(collection->schema->make_document_key(key));
       }
     }
-    CO_RETURN_IF_ERROR(co_await transaction_.load_missing());
+    CO_RETURN_IF_ERROR(co_await write_batch_.load_missing());
   }
 }
 

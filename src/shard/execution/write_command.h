@@ -3,9 +3,9 @@
 #include <absl/functional/function_ref.h>
 
 #include "messages/query_context.h"
-#include "shard/ownership/admission.h"
+#include "shard/ownership/ownership_check.h"
 #include "shard/sessions/write_session.h"
-#include "shard/state/transaction.h"
+#include "shard/state/write_batch.h"
 
 namespace waybill::shard {
 
@@ -18,21 +18,21 @@ class WriteCommand {
   WriteCommand(ShardContext& context, const messages::RequestHeader& header,
                const messages::WriteIdentity& identity, std::string_view let_variables);
 
-  Transaction& get_transaction() { return transaction_; }
+  WriteBatch& get_write_batch() { return write_batch_; }
   MonotonicTime get_deadline() const { return deadline_; }
   const query::QueryContext& get_query_context() const { return query_context_; }
 
-  // Checks version, ownership and the session's mark, runs `step` and appends what it staged, with
-  // no suspension between them. Repeats all of it after each Transaction::load_missing.
+  // Checks version, ownership and the session's high-water mark, runs `step` and appends what it
+  // staged, with no suspension between them. Repeats all of it after each WriteBatch::load_missing.
   Task<Status> run_step(const KeyAccess& access, Step step);
 
   // True if `error` is the outcome of a statement, and not a reason to repeat or refuse it.
   bool is_statement_error(const Error& error) const {
-    return !transaction_.has_missing() && !is_internal_code(error.code);
+    return !write_batch_.has_missing() && !is_internal_code(error.code);
   }
 
   // Suspends until all that the steps wrote or observed is committed.
-  Task<Status> wait_for_commit() { return transaction_.wait_for_commit(deadline_); }
+  Task<Status> wait_for_commit() { return write_batch_.wait_for_commit(deadline_); }
 
  private:
   Status run_session_step(const Collection& collection, Step step);
@@ -42,7 +42,7 @@ class WriteCommand {
   const messages::WriteIdentity& identity_;
   query::QueryContext query_context_;
   MonotonicTime deadline_;
-  Transaction transaction_;
+  WriteBatch write_batch_;
 };
 
 }  // namespace waybill::shard

@@ -38,7 +38,7 @@ class StatementBatch {
       : context_(context),
         request_(request),
         command_(context, request.header(), request.identity(), request.let_variables()),
-        transaction_(command_.get_transaction()) {}
+        write_batch_(command_.get_write_batch()) {}
 
   Task<Result<messages::WriteReply>> execute() {
     Status status = validate_request(request_);
@@ -53,7 +53,7 @@ class StatementBatch {
       }
     }
     if (reply_.results().empty()) {
-      status.error().outcome_unknown |= transaction_.has_appended();
+      status.error().outcome_unknown |= write_batch_.has_appended();
       co_return std::move(status).error();
     }
     status = co_await command_.wait_for_commit();
@@ -99,8 +99,8 @@ class StatementBatch {
                                  : no_deadline;
       while (reply_.results_size() < end && !is_finished()) {
         RETURN_IF_ERROR(execute_keyed(collection, session));
-        transaction_.release_ranges();
-        if (transaction_.is_slice_full()) break;
+        write_batch_.release_ranges();
+        if (write_batch_.is_slice_full()) break;
         if (end_time != no_deadline && runtime.get_monotonic_time() >= end_time) break;
       }
       return {};
@@ -127,13 +127,13 @@ class StatementBatch {
     if (statement.kind() != messages::STATEMENT_KIND_INSERT) {
       ASSIGN_OR_RETURN(const CompiledStatement compiled,
                        CompiledStatement::compile(statement, command_.get_query_context()));
-      return compiled.apply_by_key(transaction_, collection);
+      return compiled.apply_by_key(write_batch_, collection);
     }
     // The request keeps no copy, so a repeated step uses the document that the first one took.
     if (!statement.document().empty()) {
       inserted_document_ = storage::make_value(std::exchange(*statement.mutable_document(), {}));
     }
-    return CompiledStatement::apply_insert(transaction_, collection, statement.key(),
+    return CompiledStatement::apply_insert(write_batch_, collection, statement.key(),
                                            inserted_document_);
   }
 
@@ -153,7 +153,7 @@ class StatementBatch {
       ASSIGN_OR_RETURN(const bool is_repeat, answer_from_record(session));
       if (is_repeat) return {};
       if (!compiled.ok()) return finish_statement(session, compiled.error(), hull.min, hull.max);
-      auto outcome = search->evaluate(transaction_, collection, access);
+      auto outcome = search->evaluate(write_batch_, collection, access);
       if (!outcome.ok()) return finish_statement(session, outcome.error(), hull.min, hull.max);
       if (!outcome->has_value()) return {};
       const FirstMatchSearch::Match& match = **outcome;
@@ -162,8 +162,8 @@ class StatementBatch {
       return finish_statement(
           session,
           match.document
-              ? compiled->apply_to_match(transaction_, collection, match.key, match.document)
-              : compiled->apply_without_match(transaction_, collection),
+              ? compiled->apply_to_match(write_batch_, collection, match.key, match.document)
+              : compiled->apply_without_match(write_batch_, collection),
           hull.min, hull.max);
     };
     while (true) {
@@ -198,7 +198,7 @@ class StatementBatch {
   ShardContext& context_;
   messages::WriteRequest& request_;
   WriteCommand command_;
-  Transaction& transaction_;
+  WriteBatch& write_batch_;
   messages::WriteReply reply_;
   storage::Value inserted_document_;
 };

@@ -16,48 +16,48 @@ ChunkWriter::ChunkWriter(messages::FetchChunkReply& chunk)
   next_item_ = items_.begin();
 }
 
-Status ChunkWriter::stage_items(Transaction& transaction, const Schema& schema) {
-  const auto stage_next = [&](const Item& item) { return stage_item(transaction, schema, item); };
-  ASSIGN_OR_RETURN(next_item_, transaction.stage_slice(next_item_, items_.cend(), stage_next));
+Status ChunkWriter::stage_items(WriteBatch& write_batch, const Schema& schema) {
+  const auto stage_next = [&](const Item& item) { return stage_item(write_batch, schema, item); };
+  ASSIGN_OR_RETURN(next_item_, write_batch.stage_slice(next_item_, items_.cend(), stage_next));
   return {};
 }
 
-Status ChunkWriter::stage_item(Transaction& transaction, const Schema& schema,
+Status ChunkWriter::stage_item(WriteBatch& write_batch, const Schema& schema,
                                const Item& item) const {
   if (item.key.starts_with(schema.document_prefix))
-    return stage_document(transaction, schema, item);
-  if (item.value && item.key.starts_with(mark_tag)) return stage_mark(transaction, item);
-  if (item.value && item.key.starts_with(record_tag)) return stage_record(transaction, item);
+    return stage_document(write_batch, schema, item);
+  if (item.value && item.key.starts_with(high_water_mark_tag)) return stage_mark(write_batch, item);
+  if (item.value && item.key.starts_with(record_tag)) return stage_record(write_batch, item);
   return make_error(ErrorCode::protocol_error, "the donor sent the key 0x{}, which is not in {}",
                     to_hex(item.key), schema.name);
 }
 
-Status ChunkWriter::stage_mark(Transaction& transaction, const Item& item) const {
-  ASSIGN_OR_RETURN(MarkRecord mark, parse_record<MarkRecord>(*item.value));
+Status ChunkWriter::stage_mark(WriteBatch& write_batch, const Item& item) const {
+  ASSIGN_OR_RETURN(HighWaterMark mark, parse_record<HighWaterMark>(*item.value));
   const std::int64_t age_ms = donor_time_ms_ - mark.logged_time_ms();
-  mark.set_logged_time_ms(transaction.get_context().catalog.get_logged_time_ms() - age_ms);
-  return stage_merged_mark(transaction, item.key, std::move(mark));
+  mark.set_logged_time_ms(write_batch.get_context().catalog.get_logged_time_ms() - age_ms);
+  return stage_merged_mark(write_batch, item.key, std::move(mark));
 }
 
-Status ChunkWriter::stage_record(Transaction& transaction, const Item& item) {
+Status ChunkWriter::stage_record(WriteBatch& write_batch, const Item& item) {
   ASSIGN_OR_RETURN(const RetryRecord record, parse_record<RetryRecord>(*item.value));
-  ASSIGN_OR_RETURN(const std::optional<MarkRecord> mark,
-                   read_mark(transaction, get_mark_key_of_record(item.key)));
+  ASSIGN_OR_RETURN(const std::optional<HighWaterMark> mark,
+                   read_high_water_mark(write_batch, get_high_water_mark_key(item.key)));
   if (!is_record_current(record, mark)) return {};
-  WAYBILL_PROBE(transaction.get_context().runtime, "shard_retry_record_migrated");
-  transaction.put(item.key, item.value, MutationKind::put_uncached);
+  WAYBILL_PROBE(write_batch.get_context().runtime, "shard_retry_record_migrated");
+  write_batch.put(item.key, item.value, MutationKind::put_uncached);
   return {};
 }
 
-Status ChunkWriter::stage_document(Transaction& transaction, const Schema& schema,
+Status ChunkWriter::stage_document(WriteBatch& write_batch, const Schema& schema,
                                    const Item& item) const {
   DocumentChange change{.key = std::string_view(item.key).substr(schema.document_prefix.size()),
                         .new_document = item.value};
   // Only changes replace documents, and only index entries depend on the replaced ones.
   if (holds_changes_ && !schema.indexes.get_indexes().empty()) {
-    ASSIGN_OR_RETURN(change.old_document, transaction.read(item.key));
+    ASSIGN_OR_RETURN(change.old_document, write_batch.read(item.key));
   }
-  return stage_document_copy(transaction, schema, std::move(change));
+  return stage_document_copy(write_batch, schema, std::move(change));
 }
 
 }  // namespace waybill::shard

@@ -4,7 +4,7 @@
 
 #include "messages/migration.pb.h"
 #include "shard/ownership/schema.h"
-#include "shard/state/transaction.h"
+#include "shard/state/write_batch.h"
 
 namespace waybill::shard {
 
@@ -16,7 +16,7 @@ class ChunkWriter {
   explicit ChunkWriter(messages::FetchChunkReply& chunk);
 
   // An idempotent step that stages the next slice of items.
-  Status stage_items(Transaction& transaction, const Schema& schema);
+  Status stage_items(WriteBatch& write_batch, const Schema& schema);
   bool is_complete() const { return next_item_ == items_.end(); }
 
  private:
@@ -25,10 +25,10 @@ class ChunkWriter {
     storage::Value value;
   };
 
-  Status stage_item(Transaction& transaction, const Schema& schema, const Item& item) const;
-  Status stage_mark(Transaction& transaction, const Item& item) const;
-  static Status stage_record(Transaction& transaction, const Item& item);
-  Status stage_document(Transaction& transaction, const Schema& schema, const Item& item) const;
+  Status stage_item(WriteBatch& write_batch, const Schema& schema, const Item& item) const;
+  Status stage_mark(WriteBatch& write_batch, const Item& item) const;
+  static Status stage_record(WriteBatch& write_batch, const Item& item);
+  Status stage_document(WriteBatch& write_batch, const Schema& schema, const Item& item) const;
 
   std::vector<Item> items_;
   std::vector<Item>::const_iterator next_item_;

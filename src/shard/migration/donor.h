@@ -4,8 +4,8 @@
 #include <span>
 
 #include "messages/migration.pb.h"
-#include "shard/migration/donation.h"
 #include "shard/migration/migration_resolver.h"
+#include "shard/migration/migration_source.h"
 
 namespace waybill::shard {
 
@@ -15,25 +15,25 @@ class Donor {
   Donor(ShardContext& context, MigrationResolver& resolver)
       : context_(context), resolver_(resolver), releases_(context.runtime) {}
 
-  Task<Result<messages::BeginDonationReply>> begin_donation(
-      const messages::BeginDonationRequest& request);
+  Task<Result<messages::BeginTransferReply>> begin_transfer(
+      const messages::BeginTransferRequest& request);
   Task<Result<messages::FetchChunkReply>> fetch_chunk(const messages::FetchChunkRequest& request);
 
   // See StateMachine::Listener::observe_commit.
   void observe_commit(std::span<const Mutation> mutations);
-  // The primary's task that frees the donation of a finished migration. It never returns.
+  // The primary's task that frees the transfer of a finished migration. It never returns.
   Task<> run_release();
-  // A donation must not outlast the primary's term, because a follower collects no changes.
-  void end_donation();
+  // A transfer must not outlast the primary's term, because a follower collects no changes.
+  void end_transfer();
 
  private:
   struct Transfer {
     Transfer(ShardContext& context, const Collection& collection,
-             const messages::BeginDonationRequest& begin_request);
+             const messages::BeginTransferRequest& begin_request);
 
-    messages::BeginDonationRequest request;
-    std::uint64_t donation_id;
-    Donation donation;
+    messages::BeginTransferRequest request;
+    std::uint64_t transfer_id;
+    MigrationSource source;
     // Held by a fetch, so that its duplicate waits for last_chunk.
     Mutex mutex;
     std::uint64_t last_sequence = 0;
@@ -42,7 +42,7 @@ class Donor {
   };
 
   static Task<> release_transfer(std::shared_ptr<Transfer> transfer);
-  Result<const Collection*> check_donation(const messages::BeginDonationRequest& request) const;
+  Result<const Collection*> check_transfer(const messages::BeginTransferRequest& request) const;
   Status check_current(const std::shared_ptr<Transfer>& transfer) const;
   Task<Status> commit_fence(const std::shared_ptr<Transfer>& transfer);
 

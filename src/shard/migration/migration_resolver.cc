@@ -1,8 +1,8 @@
 #include "shard/migration/migration_resolver.h"
 
 #include "messages/config_methods.h"
-#include "shard/ownership/admission.h"
 #include "shard/ownership/catalog_changes.h"
+#include "shard/ownership/ownership_check.h"
 
 namespace waybill::shard {
 
@@ -11,13 +11,13 @@ MigrationResolver::MigrationResolver(ShardContext& context, rpc::Client& client)
       config_(context.runtime, client, context.options.config_set, context.options.client),
       tasks_(context.runtime) {}
 
-Status MigrationResolver::stage_decision(Transaction& transaction,
+Status MigrationResolver::stage_decision(WriteBatch& write_batch,
                                          const messages::MigrationDecision& decision) const {
   const Catalog& catalog = context_.catalog;
   const MigrationRecord& migration = catalog.get_migration();
   if (!catalog.is_migration_active(decision.id())) {
     if (decision.id() > migration.last_finished_id())
-      stage_migration_end(transaction, decision.id());
+      stage_migration_end(write_batch, decision.id());
     return {};
   }
   if (decision.is_committed() && migration.phase() == MigrationRecord::RECEIVING) {
@@ -31,29 +31,29 @@ Status MigrationResolver::stage_decision(Transaction& transaction,
   const bool is_donor = migration.phase() == MigrationRecord::FENCED;
 
   CollectionRecord record = collection.record;
-  if (is_donor == decision.is_committed()) *record.add_leftover_intervals() = migration.interval();
+  if (is_donor == decision.is_committed()) *record.add_orphaned_ranges() = migration.interval();
   if (decision.is_committed()) {
     record.set_shard_version(decision.routing_version());
     *record.mutable_recent_changes() = decision.recent_changes();
     const IntervalSet::Edit edit = is_donor ? collection.owned.plan_removal(interval)
                                             : collection.owned.plan_addition(interval);
-    stage_ownership(transaction, incarnation, edit);
+    stage_ownership(write_batch, incarnation, edit);
     Collection moved{record, collection.schema, collection.owned};
     moved.owned.apply_edit(edit);
     context_.catalog.anticipate_move(std::move(moved));
-    if (!is_donor) context_.admission.expedite_writes();
+    if (!is_donor) context_.ownership_check.expedite_writes();
   }
-  stage_collection(transaction, incarnation, record);
-  stage_migration_end(transaction, decision.id());
+  stage_collection(write_batch, incarnation, record);
+  stage_migration_end(write_batch, decision.id());
   WAYBILL_LOG(context_.runtime, info, "migration_finished", "id={} role={} is_committed={}",
               decision.id(), is_donor ? "donor" : "recipient", decision.is_committed());
   return {};
 }
 
 Task<Status> MigrationResolver::finish_migration(const messages::MigrationDecision& decision) {
-  Transaction transaction(context_);
-  const Transaction::Step step = [&] { return stage_decision(transaction, decision); };
-  co_return co_await transaction.commit_step(step);
+  WriteBatch write_batch(context_);
+  const WriteBatch::Step step = [&] { return stage_decision(write_batch, decision); };
+  co_return co_await write_batch.commit_step(step);
 }
 
 void MigrationResolver::propose_commit(std::uint64_t id) {

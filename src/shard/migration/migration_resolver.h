@@ -4,7 +4,7 @@
 
 #include "messages/config_records.pb.h"
 #include "replication/replica_set_client.h"
-#include "shard/state/transaction.h"
+#include "shard/state/write_batch.h"
 
 namespace waybill::shard {
 
@@ -28,8 +28,7 @@ class MigrationResolver {
  private:
   Task<> resolve_migration(std::uint64_t id, bool should_commit, std::string reason,
                            Duration delay);
-  Status stage_decision(Transaction& transaction,
-                        const messages::MigrationDecision& decision) const;
+  Status stage_decision(WriteBatch& write_batch, const messages::MigrationDecision& decision) const;
 
   ShardContext& context_;
   replication::ReplicaSetClient config_;

@@ -16,8 +16,8 @@ messages::Interval get_interval(const MigrationDescription& migration) {
   return encode_interval({migration.min(), migration.max()});
 }
 
-messages::BeginDonationRequest make_begin_request(const MigrationDescription& migration) {
-  messages::BeginDonationRequest request;
+messages::BeginTransferRequest make_begin_request(const MigrationDescription& migration) {
+  messages::BeginTransferRequest request;
   request.set_migration_id(migration.id());
   request.set_incarnation(migration.collection().incarnation());
   *request.mutable_interval() = get_interval(migration);
@@ -28,7 +28,7 @@ messages::BeginDonationRequest make_begin_request(const MigrationDescription& mi
 }  // namespace
 
 Recipient::Recipient(ShardContext& context, const rpc::Identity& identity,
-                     MigrationResolver& resolver, LeftoverCleaner& cleaner)
+                     MigrationResolver& resolver, OrphanCleaner& cleaner)
     : context_(context),
       resolver_(resolver),
       cleaner_(cleaner),
@@ -50,9 +50,9 @@ Task<Result<messages::OperationProgress>> Recipient::receive_range(
 }
 
 Task<Status> Recipient::run_migration(MigrationDescription migration) {
-  Transaction transaction(context_);
-  Status status = co_await join_migration(transaction, migration);
-  if (status.ok()) status = co_await copy_range(transaction, migration);
+  WriteBatch write_batch(context_);
+  Status status = co_await join_migration(write_batch, migration);
+  if (status.ok()) status = co_await copy_range(write_batch, migration);
   if (status.ok()) {
     resolver_.propose_commit(migration.id());
     co_return status;
@@ -64,17 +64,16 @@ Task<Status> Recipient::run_migration(MigrationDescription migration) {
                        reason);
 }
 
-Task<Status> Recipient::join_migration(Transaction& transaction,
+Task<Status> Recipient::join_migration(WriteBatch& write_batch,
                                        const MigrationDescription& migration) {
   co_await wait_for_previous_migration(context_, migration.id());
-  CO_RETURN_IF_ERROR(
-      co_await cleaner_.remove_leftovers(IncarnationId{migration.collection().incarnation()}));
-  const Transaction::Step step = [&] { return stage_join(transaction, migration); };
-  co_return co_await transaction.commit_step(step);
+  CO_RETURN_IF_ERROR(co_await cleaner_.remove_orphaned_ranges(
+      IncarnationId{migration.collection().incarnation()}));
+  const WriteBatch::Step step = [&] { return stage_join(write_batch, migration); };
+  co_return co_await write_batch.commit_step(step);
 }
 
-Status Recipient::stage_join(Transaction& transaction,
-                             const MigrationDescription& migration) const {
+Status Recipient::stage_join(WriteBatch& write_batch, const MigrationDescription& migration) const {
   const routing::CollectionMetadata& metadata = migration.collection();
   const IncarnationId incarnation{metadata.incarnation()};
   const KeyInterval interval{migration.min(), migration.max()};
@@ -83,7 +82,7 @@ Status Recipient::stage_join(Transaction& transaction,
 
   const Collection* collection = context_.catalog.find_collection(incarnation);
   CollectionRecord record = collection != nullptr ? collection->record : CollectionRecord();
-  if (!record.leftover_intervals().empty()) {
+  if (!record.orphaned_ranges().empty()) {
     return make_error(ErrorCode::conflicting_operation_in_progress,
                       "the recipient has not deleted an earlier range of {}", metadata.name());
   }
@@ -91,7 +90,7 @@ Status Recipient::stage_join(Transaction& transaction,
     // A shard without ranges has no documents, and hears of no index change or re-keying.
     *record.mutable_metadata() = metadata;
     record.clear_building_index_ids();
-    stage_collection(transaction, incarnation, record);
+    stage_collection(write_batch, incarnation, record);
   } else if (collection->owned.overlaps(interval) || !record.building_index_ids().empty() ||
              record.metadata().key_version() != metadata.key_version() ||
              record.metadata().index_version() != metadata.index_version()) {
@@ -104,25 +103,24 @@ Status Recipient::stage_join(Transaction& transaction,
   joined.set_id(migration.id());
   joined.set_incarnation(metadata.incarnation());
   *joined.mutable_interval() = get_interval(migration);
-  stage_migration(transaction, joined);
+  stage_migration(write_batch, joined);
   context_.statistics.discard_segments(incarnation, interval);
   return {};
 }
 
-Task<Status> Recipient::copy_range(Transaction& transaction,
-                                   const MigrationDescription& migration) {
+Task<Status> Recipient::copy_range(WriteBatch& write_batch, const MigrationDescription& migration) {
   namespace methods = messages::shard_methods;
   const Options& options = context_.options;
   replication::ReplicaSetClient donor(context_.runtime, bulk_client_,
                                       messages::make_replica_set(migration.donor()),
                                       options.client);
-  const messages::BeginDonationRequest begin_request = make_begin_request(migration);
-  CO_ASSIGN_OR_RETURN(const messages::BeginDonationReply donation,
-                      co_await donor.call_primary_idempotent(methods::begin_donation, begin_request,
+  const messages::BeginTransferRequest begin_request = make_begin_request(migration);
+  CO_ASSIGN_OR_RETURN(const messages::BeginTransferReply transfer,
+                      co_await donor.call_primary_idempotent(methods::begin_transfer, begin_request,
                                                              get_call_deadline()));
   messages::FetchChunkRequest request;
   request.set_migration_id(migration.id());
-  request.set_donation_id(donation.donation_id());
+  request.set_transfer_id(transfer.transfer_id());
   CopyPacer pacer(context_, migration.max_bytes_per_second() != 0
                                 ? migration.max_bytes_per_second()
                                 : options.migration_bytes_per_second);
@@ -133,7 +131,7 @@ Task<Status> Recipient::copy_range(Transaction& transaction,
     // The donor reads the next chunk while this one is staged.
     std::vector<Task<Status>> steps;
     steps.push_back(
-        append_paced_chunk(transaction, migration.id(), std::exchange(chunk, {}), pacer));
+        append_paced_chunk(write_batch, migration.id(), std::exchange(chunk, {}), pacer));
     steps.push_back(fetch_next_chunk(donor, request, chunk));
     const std::vector<Status> statuses = co_await when_all(context_.runtime, std::move(steps));
     for (const Status& status : statuses) CO_RETURN_IF_ERROR(status);
@@ -143,10 +141,10 @@ Task<Status> Recipient::copy_range(Transaction& transaction,
     const bool is_close =
         chunk.is_caught_up() && chunk.ByteSizeLong() <= options.fence_threshold_bytes;
     CO_RETURN_IF_ERROR(
-        co_await append_chunk(transaction, migration.id(), chunk, Urgency::immediate));
+        co_await append_chunk(write_batch, migration.id(), chunk, Urgency::immediate));
     if (!request.requires_fence() || chunk.is_final()) {
       // Whatever commits before the fence is requested does not lengthen the pause.
-      CO_RETURN_IF_ERROR(co_await transaction.wait_for_commit());
+      CO_RETURN_IF_ERROR(co_await write_batch.wait_for_commit());
       if (chunk.is_final()) co_return Status();
       request.set_requires_fence(is_close || ++catch_up_count >= options.max_catch_up_chunks);
     }
@@ -165,7 +163,7 @@ Task<Status> Recipient::fetch_next_chunk(replication::ReplicaSetClient& donor,
   co_return Status();
 }
 
-Task<Status> Recipient::append_paced_chunk(Transaction& transaction, std::uint64_t migration_id,
+Task<Status> Recipient::append_paced_chunk(WriteBatch& write_batch, std::uint64_t migration_id,
                                            messages::FetchChunkReply chunk, CopyPacer& pacer) {
   // The request for the next chunk is sent at the end of this turn.
   co_await yield(context_.runtime);
@@ -173,34 +171,34 @@ Task<Status> Recipient::append_paced_chunk(Transaction& transaction, std::uint64
   // A deferred follower would get 20 ms of chunks in one long turn.
   context_.replica.suspend_deferral();
   // The copy shares the clients' log syncs.
-  CO_RETURN_IF_ERROR(co_await append_chunk(transaction, migration_id, chunk, Urgency::batched));
+  CO_RETURN_IF_ERROR(co_await append_chunk(write_batch, migration_id, chunk, Urgency::batched));
   co_return co_await pacer.wait_after_chunk(chunk_bytes);
 }
 
-Task<Status> Recipient::append_chunk(Transaction& transaction, std::uint64_t migration_id,
+Task<Status> Recipient::append_chunk(WriteBatch& write_batch, std::uint64_t migration_id,
                                      messages::FetchChunkReply& chunk, Urgency urgency) {
   if (!context_.replica.has_capacity()) {
     CO_RETURN_IF_ERROR(co_await context_.replica.wait_for_capacity(no_deadline));
   }
   const Catalog& catalog = context_.catalog;
   ChunkWriter writer(chunk);
-  const Transaction::Step step = [&]() -> Status {
+  const WriteBatch::Step step = [&]() -> Status {
     if (!catalog.is_migration_active(migration_id)) {
       return make_error(ErrorCode::migration_finished, "migration {} was aborted", migration_id);
     }
     MigrationRecord record = catalog.get_migration();
     const Collection& collection = *catalog.find_collection(IncarnationId{record.incarnation()});
-    RETURN_IF_ERROR(writer.stage_items(transaction, *collection.schema));
+    RETURN_IF_ERROR(writer.stage_items(write_batch, *collection.schema));
     if (chunk.is_final() && writer.is_complete()) {
       record.set_phase(MigrationRecord::PREPARED);
-      stage_migration(transaction, record);
+      stage_migration(write_batch, record);
     }
     return {};
   };
   while (true) {
-    CO_RETURN_IF_ERROR(co_await transaction.run_step(step, urgency));
+    CO_RETURN_IF_ERROR(co_await write_batch.run_step(step, urgency));
     if (writer.is_complete()) co_return Status();
-    CO_RETURN_IF_ERROR(co_await transaction.wait_for_commit());
+    CO_RETURN_IF_ERROR(co_await write_batch.wait_for_commit());
   }
 }
 

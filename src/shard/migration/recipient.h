@@ -3,8 +3,8 @@
 #include "messages/migration.pb.h"
 #include "shard/administration/operation_runner.h"
 #include "shard/migration/copy_pacer.h"
-#include "shard/migration/leftover_cleaner.h"
 #include "shard/migration/migration_resolver.h"
+#include "shard/migration/orphan_cleaner.h"
 
 namespace waybill::shard {
 
@@ -12,7 +12,7 @@ namespace waybill::shard {
 class Recipient {
  public:
   Recipient(ShardContext& context, const rpc::Identity& identity, MigrationResolver& resolver,
-            LeftoverCleaner& cleaner);
+            OrphanCleaner& cleaner);
 
   // See messages::ReceiveRangeRequest.
   Task<Result<messages::OperationProgress>> receive_range(
@@ -21,24 +21,22 @@ class Recipient {
 
  private:
   Task<Status> run_migration(messages::MigrationDescription migration);
-  Task<Status> join_migration(Transaction& transaction,
+  Task<Status> join_migration(WriteBatch& write_batch,
                               const messages::MigrationDescription& migration);
-  Status stage_join(Transaction& transaction,
-                    const messages::MigrationDescription& migration) const;
-  Task<Status> copy_range(Transaction& transaction,
-                          const messages::MigrationDescription& migration);
+  Status stage_join(WriteBatch& write_batch, const messages::MigrationDescription& migration) const;
+  Task<Status> copy_range(WriteBatch& write_batch, const messages::MigrationDescription& migration);
   Task<Status> fetch_next_chunk(replication::ReplicaSetClient& donor,
                                 messages::FetchChunkRequest& request,
                                 messages::FetchChunkReply& chunk);
-  Task<Status> append_paced_chunk(Transaction& transaction, std::uint64_t migration_id,
+  Task<Status> append_paced_chunk(WriteBatch& write_batch, std::uint64_t migration_id,
                                   messages::FetchChunkReply chunk, CopyPacer& pacer);
-  Task<Status> append_chunk(Transaction& transaction, std::uint64_t migration_id,
+  Task<Status> append_chunk(WriteBatch& write_batch, std::uint64_t migration_id,
                             messages::FetchChunkReply& chunk, replication::Urgency urgency);
   MonotonicTime get_call_deadline() const;
 
   ShardContext& context_;
   MigrationResolver& resolver_;
-  LeftoverCleaner& cleaner_;
+  OrphanCleaner& cleaner_;
   // Its own connections, so that chunks delay no other message.
   rpc::Client bulk_client_;
   Counter& received_bytes_;

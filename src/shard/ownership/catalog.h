@@ -23,7 +23,7 @@ struct Collection {
 
 // The applied catalog keys, parsed. Pointers into it are valid until the next suspension.
 //
-// The primary has at most one catalog change pending (see Transaction::run_step). A change that
+// The primary has at most one catalog change pending (see WriteBatch::run_step). A change that
 // restricts requests takes effect from its append, through block_requests; one that permits
 // requests takes effect when it is applied. The exception is a committed move: the config log has
 // already made it final, so both of its effects start with the append, through anticipate_move.

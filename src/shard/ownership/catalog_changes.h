@@ -1,48 +1,48 @@
 #pragma once
 
-// Stages changes to the Catalog. Call these only inside Transaction::run_step.
+// Stages changes to the Catalog. Call these only inside WriteBatch::run_step.
 
 #include "shard/ownership/catalog.h"
-#include "shard/state/transaction.h"
+#include "shard/state/write_batch.h"
 
 namespace waybill::shard {
 
-inline void stage_collection(Transaction& transaction, IncarnationId incarnation,
+inline void stage_collection(WriteBatch& write_batch, IncarnationId incarnation,
                              const CollectionRecord& record) {
-  transaction.put(make_key(collection_tag, incarnation), record.SerializeAsString(),
+  write_batch.put(make_key(collection_tag, incarnation), record.SerializeAsString(),
                   MutationKind::put_uncached);
 }
 
 // Requires that the collection's record exists or is already staged.
-inline void stage_ownership(Transaction& transaction, IncarnationId incarnation,
+inline void stage_ownership(WriteBatch& write_batch, IncarnationId incarnation,
                             const IntervalSet::Edit& edit) {
   for (const std::string& min : edit.removed_mins) {
-    transaction.remove(make_key(owned_interval_tag, incarnation, min));
+    write_batch.remove(make_key(owned_interval_tag, incarnation, min));
   }
   for (const KeyInterval& interval : edit.inserted) {
-    transaction.put(make_key(owned_interval_tag, incarnation, interval.min), interval.max,
+    write_batch.put(make_key(owned_interval_tag, incarnation, interval.min), interval.max,
                     MutationKind::put_uncached);
   }
 }
 
-inline void stage_migration(Transaction& transaction, const MigrationRecord& record) {
-  transaction.put(std::string(migration_key), record.SerializeAsString(),
+inline void stage_migration(WriteBatch& write_batch, const MigrationRecord& record) {
+  write_batch.put(std::string(migration_key), record.SerializeAsString(),
                   MutationKind::put_uncached);
 }
 
 // Records that migration `id` is over, and leaves it if the shard had joined it.
-inline void stage_migration_end(Transaction& transaction, std::uint64_t id) {
-  const Catalog& catalog = transaction.get_context().catalog;
+inline void stage_migration_end(WriteBatch& write_batch, std::uint64_t id) {
+  const Catalog& catalog = write_batch.get_context().catalog;
   MigrationRecord record;
   if (!catalog.is_migration_active(id)) record = catalog.get_migration();
   record.set_last_finished_id(std::max(catalog.get_migration().last_finished_id(), id));
-  stage_migration(transaction, record);
+  stage_migration(write_batch, record);
 }
 
-inline void stage_logged_time(Transaction& transaction, std::int64_t logged_time_ms) {
+inline void stage_logged_time(WriteBatch& write_batch, std::int64_t logged_time_ms) {
   std::string value;
   append_little_endian(value, logged_time_ms);
-  transaction.put(std::string(logged_time_key), std::move(value), MutationKind::put_uncached);
+  write_batch.put(std::string(logged_time_key), std::move(value), MutationKind::put_uncached);
 }
 
 }  // namespace waybill::shard

@@ -14,37 +14,39 @@ std::string make_record_key(IncarnationId incarnation, std::string_view session,
   return std::move(key.append(session).append(record_id));
 }
 
-std::string get_mark_key_of_record(std::string_view record_key) {
+std::string get_high_water_mark_key(std::string_view record_key) {
   const auto [incarnation, suffix] = split_key(record_tag, record_key);
-  return make_mark_key(incarnation, suffix.substr(1, static_cast<std::uint8_t>(suffix.front())));
+  return make_high_water_mark_key(incarnation,
+                                  suffix.substr(1, static_cast<std::uint8_t>(suffix.front())));
 }
 
-Result<std::optional<MarkRecord>> read_mark(Transaction& transaction, std::string_view mark_key) {
-  ASSIGN_OR_RETURN(const storage::Value value, transaction.read(mark_key));
+Result<std::optional<HighWaterMark>> read_high_water_mark(WriteBatch& write_batch,
+                                                          std::string_view mark_key) {
+  ASSIGN_OR_RETURN(const storage::Value value, write_batch.read(mark_key));
   if (!value) return std::nullopt;
-  ASSIGN_OR_RETURN(MarkRecord mark, parse_record<MarkRecord>(*value));
+  ASSIGN_OR_RETURN(HighWaterMark mark, parse_record<HighWaterMark>(*value));
   return mark;
 }
 
-bool is_record_current(const RetryRecord& record, const std::optional<MarkRecord>& mark) {
-  return mark && mark->state() == MarkRecord::ACTIVE &&
+bool is_record_current(const RetryRecord& record, const std::optional<HighWaterMark>& mark) {
+  return mark && mark->state() == HighWaterMark::ACTIVE &&
          mark->transaction_number() == record.transaction_number();
 }
 
-MarkRecord seal_mark(const MarkRecord& mark, MarkRecord::State state) {
-  MarkRecord sealed;
+HighWaterMark seal_mark(const HighWaterMark& mark, HighWaterMark::State state) {
+  HighWaterMark sealed;
   sealed.set_transaction_number(mark.transaction_number());
   sealed.set_logged_time_ms(mark.logged_time_ms());
   sealed.set_state(state);
   return sealed;
 }
 
-MarkRecord merge_marks(MarkRecord local, MarkRecord incoming) {
+HighWaterMark merge_marks(HighWaterMark local, HighWaterMark incoming) {
   if (incoming.transaction_number() > local.transaction_number()) return incoming;
   if (incoming.transaction_number() < local.transaction_number()) return local;
   // The local time stays, so marks that travel back and forth still expire.
-  const MarkRecord::State state = std::max(local.state(), incoming.state());
-  if (state != MarkRecord::ACTIVE) return seal_mark(local, state);
+  const HighWaterMark::State state = std::max(local.state(), incoming.state());
+  if (state != HighWaterMark::ACTIVE) return seal_mark(local, state);
   merge_packed_results(*local.mutable_packed_results(), incoming.packed_results());
   if (incoming.has_first_result())
     local.mutable_first_result()->Swap(incoming.mutable_first_result());
@@ -56,15 +58,16 @@ MarkRecord merge_marks(MarkRecord local, MarkRecord incoming) {
   return local;
 }
 
-Status stage_merged_mark(Transaction& transaction, std::string_view mark_key, MarkRecord incoming) {
-  ASSIGN_OR_RETURN(std::optional<MarkRecord> local, read_mark(transaction, mark_key));
+Status stage_merged_mark(WriteBatch& write_batch, std::string_view mark_key,
+                         HighWaterMark incoming) {
+  ASSIGN_OR_RETURN(std::optional<HighWaterMark> local, read_high_water_mark(write_batch, mark_key));
   std::optional<std::string> previous;
   if (local) {
     previous = local->SerializeAsString();
     incoming = merge_marks(*std::move(local), std::move(incoming));
   }
   std::string merged = incoming.SerializeAsString();
-  if (merged != previous) transaction.put(std::string(mark_key), std::move(merged));
+  if (merged != previous) write_batch.put(std::string(mark_key), std::move(merged));
   return {};
 }
 

@@ -1,38 +1,40 @@
 #pragma once
 
-// Keys of session marks and retry records, and the rules for combining those of two shards.
+// Keys of high-water marks and retry records, and the rules for combining those of two shards.
 
 #include <string>
 #include <string_view>
 
 #include "shard/records.pb.h"
 #include "shard/state/storage_keys.h"
-#include "shard/state/transaction.h"
+#include "shard/state/write_batch.h"
 
 namespace waybill::shard {
 
 inline constexpr std::size_t max_session_bytes = 64;
 
-inline std::string make_mark_key(IncarnationId incarnation, std::string_view session) {
-  return make_key(mark_tag, incarnation, session);
+inline std::string make_high_water_mark_key(IncarnationId incarnation, std::string_view session) {
+  return make_key(high_water_mark_tag, incarnation, session);
 }
 std::string make_record_key(IncarnationId incarnation, std::string_view session,
                             std::string_view record_id);
 // Returns the key of the mark of the session that owns a retry record.
-std::string get_mark_key_of_record(std::string_view record_key);
+std::string get_high_water_mark_key(std::string_view record_key);
 
 // Returns nullopt if the session has no mark.
-Result<std::optional<MarkRecord>> read_mark(Transaction& transaction, std::string_view mark_key);
+Result<std::optional<HighWaterMark>> read_high_water_mark(WriteBatch& write_batch,
+                                                          std::string_view mark_key);
 
 // True if `record` belongs to the transaction that `mark` can still answer.
-bool is_record_current(const RetryRecord& record, const std::optional<MarkRecord>& mark);
+bool is_record_current(const RetryRecord& record, const std::optional<HighWaterMark>& mark);
 
 // Returns `mark` without the fields that describe its transaction.
-MarkRecord seal_mark(const MarkRecord& mark, MarkRecord::State state);
+HighWaterMark seal_mark(const HighWaterMark& mark, HighWaterMark::State state);
 
 // Returns a mark that refuses and answers all that either argument does.
-MarkRecord merge_marks(MarkRecord local, MarkRecord incoming);
+HighWaterMark merge_marks(HighWaterMark local, HighWaterMark incoming);
 // Stages merge_marks, unless that changes nothing.
-Status stage_merged_mark(Transaction& transaction, std::string_view mark_key, MarkRecord incoming);
+Status stage_merged_mark(WriteBatch& write_batch, std::string_view mark_key,
+                         HighWaterMark incoming);
 
 }  // namespace waybill::shard

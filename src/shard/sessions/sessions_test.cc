@@ -162,12 +162,12 @@ TEST_F(SessionsTest, BatchIsAnsweredFromMarkAloneAfterItsHalvesAreJoined) {
 }
 
 TEST(MergeMarksTest, KeepsHigherNumberAndStricterState) {
-  MarkRecord active;
+  HighWaterMark active;
   active.set_transaction_number(5);
   active.mutable_first_result()->set_count(1);
-  const MarkRecord inherited = seal_mark(active, MarkRecord::INHERITED);
-  EXPECT_EQ(merge_marks(active, inherited).state(), MarkRecord::INHERITED);
-  EXPECT_EQ(merge_marks(inherited, active).state(), MarkRecord::INHERITED);
+  const HighWaterMark inherited = seal_mark(active, HighWaterMark::INHERITED);
+  EXPECT_EQ(merge_marks(active, inherited).state(), HighWaterMark::INHERITED);
+  EXPECT_EQ(merge_marks(inherited, active).state(), HighWaterMark::INHERITED);
   active.set_transaction_number(6);
   EXPECT_TRUE(merge_marks(inherited, active).has_first_result());
   EXPECT_TRUE(merge_marks(active, inherited).has_first_result());

@@ -16,22 +16,23 @@ std::string make_record_id(std::uint32_t statement_index) {
   return record_id;
 }
 
-Error mark_outcome_unknown(Error error) {
+Error set_outcome_unknown(Error error) {
   error.outcome_unknown = true;
   return error;
 }
 
 }  // namespace
 
-Result<WriteSession> WriteSession::open(Transaction& transaction, const Schema& schema,
+Result<WriteSession> WriteSession::open(WriteBatch& write_batch, const Schema& schema,
                                         const messages::WriteIdentity& identity) {
   if (identity.session().empty() || identity.session().size() > max_session_bytes) {
     return make_error(ErrorCode::bad_value, "session has {} bytes, expected 1 to {}",
                       identity.session().size(), max_session_bytes);
   }
-  WriteSession session(transaction, schema, identity);
-  session.mark_key_ = make_mark_key(schema.incarnation, identity.session());
-  ASSIGN_OR_RETURN(std::optional<MarkRecord> mark, read_mark(transaction, session.mark_key_));
+  WriteSession session(write_batch, schema, identity);
+  session.mark_key_ = make_high_water_mark_key(schema.incarnation, identity.session());
+  ASSIGN_OR_RETURN(std::optional<HighWaterMark> mark,
+                   read_high_water_mark(write_batch, session.mark_key_));
   if (mark && mark->transaction_number() >= identity.transaction_number()) {
     session.mark_ = *std::move(mark);
     RETURN_IF_ERROR(session.check_mark());
@@ -42,25 +43,25 @@ Result<WriteSession> WriteSession::open(Transaction& transaction, const Schema& 
 }
 
 Status WriteSession::check_mark() const {
-  Runtime& runtime = transaction_.get_context().runtime;
+  Runtime& runtime = write_batch_.get_context().runtime;
   const std::int64_t number = identity_.transaction_number();
-  if (mark_.state() == MarkRecord::INHERITED) {
+  if (mark_.state() == HighWaterMark::INHERITED) {
     WAYBILL_PROBE(runtime, "shard_inherited_mark_refused");
-    return mark_outcome_unknown(make_error(
+    return set_outcome_unknown(make_error(
         ErrorCode::query_plan_killed, "txnNumber {} was used before the collection {} was dropped",
         number, schema_.name));
   }
   if (mark_.transaction_number() > number) {
     WAYBILL_PROBE(runtime, "shard_superseded_number_refused");
-    return mark_outcome_unknown(make_error(ErrorCode::transaction_too_old,
-                                           "txnNumber {} is below the session's txnNumber {}",
-                                           number, mark_.transaction_number()));
+    return set_outcome_unknown(make_error(ErrorCode::transaction_too_old,
+                                          "txnNumber {} is below the session's txnNumber {}",
+                                          number, mark_.transaction_number()));
   }
-  if (mark_.state() == MarkRecord::EXPIRED) {
+  if (mark_.state() == HighWaterMark::EXPIRED) {
     WAYBILL_PROBE(runtime, "shard_expired_records_refused");
-    return mark_outcome_unknown(make_error(ErrorCode::incomplete_transaction_history,
-                                           "the retry records of txnNumber {} have expired",
-                                           number));
+    return set_outcome_unknown(make_error(ErrorCode::incomplete_transaction_history,
+                                          "the retry records of txnNumber {} have expired",
+                                          number));
   }
   return {};
 }
@@ -83,7 +84,7 @@ Result<std::optional<messages::StatementResult>> WriteSession::find_result(
   if (statement_index == 0 && mark_.has_first_result()) return mark_.first_result();
   const std::string record_id = make_record_id(statement_index);
   if (record_id > mark_.highest_record_id()) return std::nullopt;
-  ASSIGN_OR_RETURN(const storage::Value value, transaction_.read(make_key_of(record_id)));
+  ASSIGN_OR_RETURN(const storage::Value value, write_batch_.read(make_key_of(record_id)));
   if (!value) return std::nullopt;
   ASSIGN_OR_RETURN(RetryRecord record, parse_record<RetryRecord>(*value));
   if (record.transaction_number() != mark_.transaction_number()) return std::nullopt;
@@ -110,7 +111,7 @@ Result<WriteSession::IntervalResults> WriteSession::find_interval_results(
   IntervalResults results{.complete_below = interval.max};
   if (!mark_.has_multi_key_version()) return results;
   if (mark_.multi_key_version() != schema_.key_version) {
-    return mark_outcome_unknown(
+    return set_outcome_unknown(
         make_error(ErrorCode::query_plan_killed,
                    "the shard key of {} changed during a multi-document write", schema_.name));
   }
@@ -119,10 +120,10 @@ Result<WriteSession::IntervalResults> WriteSession::find_interval_results(
 
   const std::string end_id =
       make_interval_record_id(statement_index, get_next_key(document::key_space_max));
-  const std::size_t max_count = transaction_.get_context().options.slice_documents;
+  const std::size_t max_count = write_batch_.get_context().options.slice_documents;
   ASSIGN_OR_RETURN(
-      const Transaction::RangeContent content,
-      transaction_.read_range({make_key_of(first_id), make_key_of(end_id)}, max_count));
+      const WriteBatch::RangeContent content,
+      write_batch_.read_range({make_key_of(first_id), make_key_of(end_id)}, max_count));
   for (const auto& [key, value] : content.entries) {
     ASSIGN_OR_RETURN(results.records.emplace_back(), parse_record<RetryRecord>(*value));
   }
@@ -147,7 +148,7 @@ void WriteSession::stage_record(std::string record_id, const KeyInterval& interv
   record.set_key_version(schema_.key_version);
   *record.mutable_interval() = encode_interval(interval);
   *record.mutable_result() = result;
-  transaction_.put(make_key_of(record_id), record.SerializeAsString(), MutationKind::put_uncached);
+  write_batch_.put(make_key_of(record_id), record.SerializeAsString(), MutationKind::put_uncached);
   if (record_id > mark_.highest_record_id()) mark_.set_highest_record_id(std::move(record_id));
   is_changed_ = true;
 }
@@ -160,8 +161,8 @@ void WriteSession::raise_attempt(std::uint64_t attempt) {
 
 void WriteSession::stage_mark() {
   if (!std::exchange(is_changed_, false)) return;
-  mark_.set_logged_time_ms(transaction_.get_context().catalog.get_logged_time_ms());
-  transaction_.put(mark_key_, mark_.SerializeAsString());
+  mark_.set_logged_time_ms(write_batch_.get_context().catalog.get_logged_time_ms());
+  write_batch_.put(mark_key_, mark_.SerializeAsString());
 }
 
 }  // namespace waybill::shard

@@ -11,7 +11,7 @@
 
 namespace waybill::shard {
 
-// The exactly-once state of one write command during one step of a Transaction.
+// The exactly-once state of one write command during one step of a WriteBatch.
 class WriteSession {
  public:
   // What earlier requests did for a multi-document statement.
@@ -22,8 +22,8 @@ class WriteSession {
     std::string complete_below;
   };
 
-  // Fails if the session's mark refuses the transaction number.
-  static Result<WriteSession> open(Transaction& transaction, const Schema& schema,
+  // Fails if the session's high-water mark refuses the transaction number.
+  static Result<WriteSession> open(WriteBatch& write_batch, const Schema& schema,
                                    const messages::WriteIdentity& identity);
 
   // Returns the recorded result of a single-document statement, if there is one.
@@ -44,9 +44,9 @@ class WriteSession {
   void stage_mark();
 
  private:
-  WriteSession(Transaction& transaction, const Schema& schema,
+  WriteSession(WriteBatch& write_batch, const Schema& schema,
                const messages::WriteIdentity& identity)
-      : transaction_(transaction), schema_(schema), identity_(identity) {}
+      : write_batch_(write_batch), schema_(schema), identity_(identity) {}
 
   Status check_mark() const;
   std::string make_interval_record_id(std::uint32_t statement_index, std::string_view max) const;
@@ -54,11 +54,11 @@ class WriteSession {
   void stage_record(std::string record_id, const KeyInterval& interval,
                     const messages::StatementResult& result);
 
-  Transaction& transaction_;
+  WriteBatch& write_batch_;
   const Schema& schema_;
   const messages::WriteIdentity& identity_;
   std::string mark_key_;
-  MarkRecord mark_;
+  HighWaterMark mark_;
   bool is_changed_ = false;
 };
 

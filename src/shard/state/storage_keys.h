@@ -8,7 +8,7 @@
 //   "ct"                                          logged time in milliseconds
 //   "d" incarnation layout document_key           BSON
 //   "i" incarnation layout index_id index_key document_key    length of document_key, 16 bits
-//   "m" incarnation session                       MarkRecord
+//   "m" incarnation session                       HighWaterMark
 //   "r" incarnation session_length session record_id          RetryRecord
 //   "s" incarnation                               messages.CollectionStatistics (segments)
 //
@@ -34,7 +34,7 @@ inline constexpr std::string_view owned_interval_tag = "co";
 inline constexpr std::string_view logged_time_key = "ct";
 inline constexpr std::string_view document_tag = "d";
 inline constexpr std::string_view index_tag = "i";
-inline constexpr std::string_view mark_tag = "m";
+inline constexpr std::string_view high_water_mark_tag = "m";
 inline constexpr std::string_view record_tag = "r";
 inline constexpr std::string_view segment_tag = "s";
 

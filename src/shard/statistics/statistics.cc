@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "shard/state/transaction.h"
+#include "shard/state/write_batch.h"
 #include "shard/statistics/interval_measurement.h"
 
 namespace waybill::shard {
@@ -163,8 +163,8 @@ Task<Status> Statistics::measure_segments(const Collection& collection, KeyInter
 }
 
 Task<Status> Statistics::log_checkpoint(IncarnationId incarnation) {
-  Transaction transaction(context_);
-  const Transaction::Step step = [&]() -> Status {
+  WriteBatch write_batch(context_);
+  const WriteBatch::Step step = [&]() -> Status {
     const Collection* collection = context_.catalog.find_collection(incarnation);
     if (collection == nullptr || !is_complete(*collection)) return {};
     CollectionUsage& usage = usages_.at(incarnation);
@@ -172,11 +172,11 @@ Task<Status> Statistics::log_checkpoint(IncarnationId incarnation) {
     messages::CollectionStatistics checkpoint;
     checkpoint.set_shard_version(collection->record.shard_version());
     usage.segments.export_segments(checkpoint);
-    transaction.put(make_key(segment_tag, incarnation), checkpoint.SerializeAsString(),
+    write_batch.put(make_key(segment_tag, incarnation), checkpoint.SerializeAsString(),
                     MutationKind::put_uncached);
     return {};
   };
-  co_return co_await transaction.run_step(step);
+  co_return co_await write_batch.run_step(step);
 }
 
 const Statistics::CollectionUsage* Statistics::find_usage(const Collection& collection) const {

@@ -30,9 +30,9 @@ Verdict check_request(const Catalog& catalog, const messages::RequestHeader& hea
                       const KeyAccess& access);
 
 // Runs check_request for every request from a router, and queues those that must wait.
-class Admission {
+class OwnershipCheck {
  public:
-  Admission(Runtime& runtime, const Options& options, Catalog& catalog);
+  OwnershipCheck(Runtime& runtime, const Options& options, Catalog& catalog);
 
   MonotonicTime get_deadline(const messages::RequestHeader& header) const;
 

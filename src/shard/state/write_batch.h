@@ -17,7 +17,7 @@ namespace waybill::shard {
 // that needs the disk fails and is remembered; the caller then awaits load_missing and repeats the
 // step. Staged writes are visible at once and cannot be withdrawn, so a step finishes the reads
 // for a change before it stages any part of that change.
-class Transaction {
+class WriteBatch {
  public:
   using Step = std::function<Status()>;
 
@@ -27,9 +27,9 @@ class Transaction {
     bool is_complete = true;
   };
 
-  explicit Transaction(ShardContext& context) : context_(context) {}
-  Transaction(const Transaction&) = delete;
-  Transaction& operator=(const Transaction&) = delete;
+  explicit WriteBatch(ShardContext& context) : context_(context) {}
+  WriteBatch(const WriteBatch&) = delete;
+  WriteBatch& operator=(const WriteBatch&) = delete;
 
   ShardContext& get_context() const { return context_; }
 
@@ -95,7 +95,7 @@ class Transaction {
   // run_step, then wait_for_commit.
   Task<Status> commit_step(const Step& step);
 
-  // Suspends until everything that this transaction wrote or read is committed.
+  // Suspends until everything that this batch wrote or read is committed.
   Task<Status> wait_for_commit(MonotonicTime deadline = no_deadline);
 
  private:

@@ -17,9 +17,9 @@ namespace waybill::shard {
 //
 // Changes are whole values, so a chunk of the copy may come from any later state: replaying the
 // changes over it converges. A mark always precedes the records of its transaction.
-class Donation {
+class MigrationSource {
  public:
-  Donation(ShardContext& context, const Collection& collection, KeyInterval interval);
+  MigrationSource(ShardContext& context, const Collection& collection, KeyInterval interval);
 
   void collect_changes(std::span<const Mutation> mutations);
   // True if changes were discarded for lack of memory, so that the migration must fail.

@@ -1,10 +1,10 @@
-#include "shard/migration/donation.h"
+#include "shard/migration/migration_source.h"
 
 namespace waybill::shard {
 namespace {
 
 // take_changes relies on this order.
-static_assert(mark_tag < record_tag);
+static_assert(high_water_mark_tag < record_tag);
 
 std::size_t get_change_bytes(std::string_view key, const storage::Value& value) {
   return key.size() + (value ? value->size() : 0);
@@ -12,16 +12,17 @@ std::size_t get_change_bytes(std::string_view key, const storage::Value& value) 
 
 }  // namespace
 
-Donation::Donation(ShardContext& context, const Collection& collection, KeyInterval interval)
+MigrationSource::MigrationSource(ShardContext& context, const Collection& collection,
+                                 KeyInterval interval)
     : context_(context),
       key_version_(collection.schema->key_version),
       interval_(std::move(interval)),
-      marks_(make_incarnation_range(mark_tag, collection.schema->incarnation)),
+      marks_(make_incarnation_range(high_water_mark_tag, collection.schema->incarnation)),
       records_(make_incarnation_range(record_tag, collection.schema->incarnation)),
       documents_(make_interval_range(collection.schema->document_prefix, interval_)),
       reader_(context, {marks_, records_, documents_}) {}
 
-bool Donation::is_transferred(std::string_view key, const std::string* value) const {
+bool MigrationSource::is_transferred(std::string_view key, const std::string* value) const {
   if (documents_.contains(key)) return true;
   // Each shard expires its own marks and records.
   if (value == nullptr) return false;
@@ -32,7 +33,7 @@ bool Donation::is_transferred(std::string_view key, const std::string* value) co
   return interval_.overlaps(decode_interval(record->interval()));
 }
 
-void Donation::collect_changes(std::span<const Mutation> mutations) {
+void MigrationSource::collect_changes(std::span<const Mutation> mutations) {
   if (!is_collecting_) return;
   for (const Mutation& mutation : mutations) {
     if (mutation.kind == MutationKind::remove_range) continue;
@@ -42,15 +43,16 @@ void Donation::collect_changes(std::span<const Mutation> mutations) {
     change->second = mutation.value;
     change_bytes_ += get_change_bytes(change->first, change->second);
   }
-  if (change_bytes_ > context_.options.max_donation_bytes) {
-    WAYBILL_PROBE(context_.runtime, "shard_donation_overflowed");
+  if (change_bytes_ > context_.options.max_migration_backlog_bytes) {
+    WAYBILL_PROBE(context_.runtime, "shard_migration_backlog_overflowed");
     has_overflowed_ = true;
     is_collecting_ = false;
     changes_.clear();
   }
 }
 
-Task<Status> Donation::copy_entries(std::size_t max_bytes, messages::FetchChunkReply& chunk) {
+Task<Status> MigrationSource::copy_entries(std::size_t max_bytes,
+                                           messages::FetchChunkReply& chunk) {
   CO_ASSIGN_OR_RETURN(std::vector<storage::KeyValue> entries,
                       co_await reader_.take_entries(max_bytes));
   for (auto& [key, value] : entries) {
@@ -62,7 +64,7 @@ Task<Status> Donation::copy_entries(std::size_t max_bytes, messages::FetchChunkR
   co_return Status();
 }
 
-void Donation::take_changes(std::size_t max_bytes, messages::FetchChunkReply& chunk) {
+void MigrationSource::take_changes(std::size_t max_bytes, messages::FetchChunkReply& chunk) {
   std::size_t chunk_bytes = 0;
   while (!changes_.empty() && chunk_bytes < max_bytes &&
          std::cmp_less(chunk.items_size(), context_.options.migration_chunk_items)) {
@@ -78,7 +80,7 @@ void Donation::take_changes(std::size_t max_bytes, messages::FetchChunkReply& ch
   chunk.set_is_caught_up(changes_.empty());
 }
 
-Task<Result<messages::FetchChunkReply>> Donation::take_chunk(std::size_t max_bytes) {
+Task<Result<messages::FetchChunkReply>> MigrationSource::take_chunk(std::size_t max_bytes) {
   max_bytes = std::max<std::size_t>(max_bytes, 1);
   messages::FetchChunkReply chunk;
   if (reader_.is_complete()) {

@@ -1,4 +1,4 @@
-#include "shard/ownership/admission.h"
+#include "shard/ownership/ownership_check.h"
 
 #include <algorithm>
 
@@ -49,7 +49,7 @@ std::vector<KeyInterval> get_covered_intervals(const Collection& collection,
   return {access.intervals.begin(), access.intervals.end()};
 }
 
-Admission::Admission(Runtime& runtime, const Options& options, Catalog& catalog)
+OwnershipCheck::OwnershipCheck(Runtime& runtime, const Options& options, Catalog& catalog)
     : runtime_(runtime),
       options_(options),
       catalog_(catalog),
@@ -59,26 +59,26 @@ Admission::Admission(Runtime& runtime, const Options& options, Catalog& catalog)
           "waybill_shard_queue_duration_seconds",
           "Time that requests waited for a fence or for a newer shard version.")) {}
 
-MonotonicTime Admission::get_deadline(const messages::RequestHeader& header) const {
+MonotonicTime OwnershipCheck::get_deadline(const messages::RequestHeader& header) const {
   const Duration requested = std::chrono::milliseconds(header.timeout_ms());
   const bool is_shorter = requested > Duration() && requested < options_.request_timeout;
   return runtime_.get_deadline_after(is_shorter ? requested : options_.request_timeout);
 }
 
-void Admission::expedite_writes() {
+void OwnershipCheck::expedite_writes() {
   expedite_deadline_ = runtime_.get_deadline_after(options_.expedited_write_duration);
 }
 
-replication::Urgency Admission::select_write_urgency() {
+replication::Urgency OwnershipCheck::select_write_urgency() {
   if (expedite_deadline_ && runtime_.get_monotonic_time() >= *expedite_deadline_) {
     expedite_deadline_.reset();
   }
   return expedite_deadline_ ? replication::Urgency::immediate : replication::Urgency::batched;
 }
 
-Task<Result<const Collection*>> Admission::admit_request(const messages::RequestHeader& header,
-                                                         const KeyAccess& access,
-                                                         MonotonicTime deadline) {
+Task<Result<const Collection*>> OwnershipCheck::admit_request(const messages::RequestHeader& header,
+                                                              const KeyAccess& access,
+                                                              MonotonicTime deadline) {
   const auto must_wait = [](Verdict verdict) {
     return verdict == Verdict::fenced || verdict == Verdict::behind;
   };
@@ -106,7 +106,7 @@ Task<Result<const Collection*>> Admission::admit_request(const messages::Request
   co_return catalog_.find_latest_collection(IncarnationId{header.incarnation()});
 }
 
-Error Admission::describe_refusal(Verdict verdict, const messages::RequestHeader& header) {
+Error OwnershipCheck::describe_refusal(Verdict verdict, const messages::RequestHeader& header) {
   const std::uint64_t incarnation = header.incarnation();
   if (verdict == Verdict::dropped) {
     WAYBILL_PROBE(runtime_, "shard_dropped_incarnation_refused");

@@ -8,17 +8,17 @@ namespace waybill::shard {
 
 // Deletes the documents and index entries of ranges that moved away or failed to arrive.
 //
-// An interval is in CollectionRecord.leftover_intervals only while it is neither owned nor being
+// An interval is in CollectionRecord.orphaned_ranges only while it is neither owned nor being
 // received. Each deletion is appended in the step that finds it there, with no catalog change
 // pending, so that still holds when any member applies the deletion.
-class LeftoverCleaner {
+class OrphanCleaner {
  public:
-  explicit LeftoverCleaner(ShardContext& context) : context_(context), mutex_(context.runtime) {}
+  explicit OrphanCleaner(ShardContext& context) : context_(context), mutex_(context.runtime) {}
 
   // The primary's task. It never returns.
   Task<> run_cleanup();
-  // Completes when the incarnation has no leftover interval.
-  Task<Status> remove_leftovers(IncarnationId incarnation);
+  // Completes when the incarnation has no orphaned range.
+  Task<Status> remove_orphaned_ranges(IncarnationId incarnation);
 
  private:
   Task<Status> remove_index_entries(IncarnationId incarnation, const KeyInterval& interval);

@@ -1,4 +1,4 @@
-#include "shard/state/transaction.h"
+#include "shard/state/write_batch.h"
 
 #include <algorithm>
 
@@ -26,7 +26,7 @@ void apply_changes(const Overlay::Changes& changes, const storage::KeyRange* unr
 
 }  // namespace
 
-Status Transaction::check_primary() {
+Status WriteBatch::check_primary() {
   ASSIGN_OR_RETURN(const replication::Term term, context_.replica.check_primary());
   if (term_ == replication::Term{}) term_ = term;
   if (term != term_) {
@@ -36,7 +36,7 @@ Status Transaction::check_primary() {
   return {};
 }
 
-Result<storage::Value> Transaction::read(std::string_view key) {
+Result<storage::Value> WriteBatch::read(std::string_view key) {
   has_read_since_append_ = true;
   std::optional<storage::Value> value = context_.overlay.find_value(key);
   if (!value) value = context_.store.get_cached(key);
@@ -45,8 +45,8 @@ Result<storage::Value> Transaction::read(std::string_view key) {
   return make_missing_error();
 }
 
-Result<Transaction::RangeContent> Transaction::read_range(const storage::KeyRange& range,
-                                                          std::size_t max_entries) {
+Result<WriteBatch::RangeContent> WriteBatch::read_range(const storage::KeyRange& range,
+                                                        std::size_t max_entries) {
   has_read_since_append_ = true;
   ++range_read_count_;
   const auto loaded = std::ranges::find_if(ranges_, [&](const LoadedRange& candidate) {
@@ -69,7 +69,7 @@ Result<Transaction::RangeContent> Transaction::read_range(const storage::KeyRang
   return content;
 }
 
-std::optional<Transaction::RangeContent> Transaction::read_cached_range(
+std::optional<WriteBatch::RangeContent> WriteBatch::read_cached_range(
     const storage::KeyRange& range, std::size_t max_entries) {
   RangeContent content;
   const storage::Visitor add_entry = [&](std::string_view key, std::string_view value) {
@@ -83,14 +83,14 @@ std::optional<Transaction::RangeContent> Transaction::read_cached_range(
   return content;
 }
 
-Task<Status> Transaction::load_range(LoadedRange& range) {
+Task<Status> WriteBatch::load_range(LoadedRange& range) {
   range.watch.emplace(context_.overlay, range.request.range);
   CO_ASSIGN_OR_RETURN(range.result,
                       co_await context_.store.scan(context_.store.get_snapshot(), range.request));
   co_return Status();
 }
 
-Task<Status> Transaction::load_missing() {
+Task<Status> WriteBatch::load_missing() {
   if (!missing_keys_.empty()) {
     std::vector<std::string> keys = std::exchange(missing_keys_, {});
     CO_ASSIGN_OR_RETURN(storage::Store::Pin pin, co_await context_.store.pin_keys(std::move(keys)));
@@ -103,44 +103,43 @@ Task<Status> Transaction::load_missing() {
   co_return check_primary();
 }
 
-void Transaction::release_loaded() {
+void WriteBatch::release_loaded() {
   missing_keys_.clear();
   pins_.clear();
   range_read_count_ = 0;
   release_ranges();
 }
 
-void Transaction::release_ranges() {
+void WriteBatch::release_ranges() {
   ranges_.clear();
   missing_range_count_ = 0;
 }
 
-void Transaction::stage_mutation(Mutation mutation) {
+void WriteBatch::stage_mutation(Mutation mutation) {
   has_staged_catalog_change_ |= mutation.key.starts_with(catalog_tag);
   context_.overlay.stage_mutation(std::move(mutation));
 }
 
-void Transaction::put(std::string key, storage::Value value, MutationKind kind) {
+void WriteBatch::put(std::string key, storage::Value value, MutationKind kind) {
   stage_mutation({kind, std::move(key), std::move(value)});
 }
 
-void Transaction::put_as_patch(std::string key, const std::string& old_value,
-                               storage::Value value) {
+void WriteBatch::put_as_patch(std::string key, const std::string& old_value, storage::Value value) {
   std::string patch = compute_patch(old_value, *value);
   if (patch.size() > value->size() / 2) return put(std::move(key), std::move(value));
   stage_mutation({MutationKind::patch, std::move(key), std::move(value), std::move(patch)});
 }
 
-void Transaction::remove(std::string key) {
+void WriteBatch::remove(std::string key) {
   stage_mutation({MutationKind::remove, std::move(key), nullptr});
 }
 
-void Transaction::remove_range(storage::KeyRange range) {
+void WriteBatch::remove_range(storage::KeyRange range) {
   stage_mutation({MutationKind::remove_range, std::move(range.begin),
                   storage::make_value(std::move(range.end))});
 }
 
-void Transaction::append_staged(replication::Urgency urgency) {
+void WriteBatch::append_staged(replication::Urgency urgency) {
   if (get_staged_bytes() == 0) return;
   // The step began with check_primary, and slices are far below max_payload_bytes.
   last_position_ = context_.replica.append_entry(context_.overlay.encode_staged(), urgency).value();
@@ -149,7 +148,7 @@ void Transaction::append_staged(replication::Urgency urgency) {
   if (std::exchange(has_staged_catalog_change_, false)) context_.catalog.begin_pending_change();
 }
 
-Task<Status> Transaction::run_step(const Step& step, replication::Urgency urgency) {
+Task<Status> WriteBatch::run_step(const Step& step, replication::Urgency urgency) {
   while (true) {
     CO_RETURN_IF_ERROR(check_primary());
     if (context_.catalog.has_pending_change()) {
@@ -166,12 +165,12 @@ Task<Status> Transaction::run_step(const Step& step, replication::Urgency urgenc
   }
 }
 
-Task<Status> Transaction::commit_step(const Step& step) {
+Task<Status> WriteBatch::commit_step(const Step& step) {
   CO_RETURN_IF_ERROR(co_await run_step(step));
   co_return co_await wait_for_commit();
 }
 
-Task<Status> Transaction::wait_for_commit(MonotonicTime deadline) {
+Task<Status> WriteBatch::wait_for_commit(MonotonicTime deadline) {
   if (has_read_since_append_) co_return co_await context_.replica.wait_for_barrier(term_, deadline);
   if (has_appended()) co_return co_await context_.replica.wait_for_commit(last_position_, deadline);
   co_return Status();
