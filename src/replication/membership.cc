@@ -22,6 +22,11 @@ std::size_t count_voters(const ReplicaSet& replica_set) {
                        [](const Member& member) { return !member.is_learner(); });
 }
 
+std::string encode_first_membership(Runtime& runtime, ReplicaSet members) {
+  while (members.id() == 0) members.set_id(runtime.generate_random());
+  return members.SerializeAsString();
+}
+
 Status validate_replica_set(const ReplicaSet& replica_set) {
   if (count_voters(replica_set) == 0 || replica_set.members_size() > max_member_count) {
     return make_error(ErrorCode::invalid_replica_set_config,

@@ -5,6 +5,7 @@
 #include "base/result.h"
 #include "replication/replica_set.pb.h"
 #include "rpc/method.h"
+#include "runtime/runtime.h"
 
 namespace waybill::replication {
 
@@ -22,6 +23,10 @@ inline std::size_t get_quorum_size(const ReplicaSet& replica_set) {
 }
 
 inline rpc::Peer to_peer(const Member& member) { return {member.name(), member.address()}; }
+
+// Returns `members` as the payload of a term's first entry. Assigns the set's identifier if no
+// earlier entry has one.
+std::string encode_first_membership(Runtime& runtime, ReplicaSet members);
 
 // Requires at least one voter, at most max_member_count members, and unique names and addresses.
 Status validate_replica_set(const ReplicaSet& replica_set);

@@ -21,7 +21,7 @@ Primary::Primary(ReplicaState& state, Applier& applier, const UnanimousVotes& un
       round_confirmed_(state.runtime),
       progress_changed_(state.runtime),
       tasks_(state.runtime) {
-  append_entry(EntryKind::membership, state_.members.SerializeAsString(), true);
+  append_entry(EntryKind::membership, encode_first_membership(state.runtime, state.members), true);
   for (const auto& [name, process_id] : unanimous_votes) {
     find_follower(name)->unanimous_process_id = process_id;
   }
@@ -62,7 +62,7 @@ LogPosition Primary::append_entry(EntryKind kind, std::string payload, bool is_u
   CHECK(is_active_);
   Runtime& runtime = state_.runtime;
   const LogPosition position{state_.log->get_last_index() + 1, term_,
-                             runtime.get_hybrid_clock().generate_time(runtime.get_wall_time())};
+                             runtime.generate_hybrid_time()};
   state_.log->append_entry({position, kind, std::move(payload)});
   if (kind == EntryKind::membership) update_followers();
   group_commit_.schedule_release(is_urgent);

@@ -37,6 +37,7 @@ Replica::Replica(Runtime& runtime, Options options, rpc::Server& server, storage
     : consensus_(std::make_unique<Consensus>(runtime, std::move(options), server.get_identity(),
                                              store, state_machine)) {
   register_handlers(server, *this, *consensus_);
+  server.bind_set_id([this] { return get_replica_set().id(); });
 }
 
 Replica::~Replica() = default;

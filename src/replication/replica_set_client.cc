@@ -39,6 +39,7 @@ ReplicaSetClient::ReplicaSetClient(Runtime& runtime, rpc::Client& client, Replic
       attempts_until_connect_(attempts_per_connect / 4 +
                               next_follower_index_ % attempts_per_connect),
       probes_(runtime) {
+  replica_set_.set_id(replica_set.id());
   adopt_members(std::move(replica_set));
   // The first member usually wins the first election, and otherwise its refusal names the primary.
   // Guessing saves a connection to every other member.
@@ -47,6 +48,12 @@ ReplicaSetClient::ReplicaSetClient(Runtime& runtime, rpc::Client& client, Replic
 
 void ReplicaSetClient::update_replica_set(const ReplicaSet& replica_set) {
   if (replica_set.version() > replica_set_.version()) adopt_members(replica_set);
+}
+
+void ReplicaSetClient::expect_set_id(std::uint64_t set_id) {
+  if (replica_set_.id() != 0) return;
+  replica_set_.set_id(set_id);
+  for (const MemberPointer& member : members_) member->peer.set_id = set_id;
 }
 
 Task<Status> ReplicaSetClient::dispatch_call(Call& call, MonotonicTime deadline, Policy policy) {
@@ -238,6 +245,7 @@ Task<> ReplicaSetClient::probe_member(MemberPointer member) {
       // The probe may have waited behind the answers to earlier calls.
       if (reply.error().code != ErrorCode::timeout || member->late_answer_time < start_time) {
         member->unreachable_time = runtime_.get_monotonic_time();
+        member->failure = reply.error();
       }
       notify_watchers();
       co_await sleep_until(runtime_, start_time + options_.discovery_delay);
@@ -267,11 +275,12 @@ void ReplicaSetClient::adopt_members(ReplicaSet replica_set) {
     MemberPointer state = find_member(member.name());
     if (!state || state->peer.address != member.address()) {
       state = std::make_shared<MemberState>();
-      state->peer = {member.name(), member.address()};
+      state->peer = {member.name(), member.address(), replica_set_.id()};
     }
     members.push_back(std::move(state));
   }
   members_ = std::move(members);
+  replica_set.set_id(replica_set_.id());
   replica_set_ = std::move(replica_set);
   if (primary_ && find_member(primary_->peer.name) != primary_) primary_.reset();
   if (!watchers_.empty()) start_probes();
@@ -307,7 +316,17 @@ Status ReplicaSetClient::check_any_reachable(MonotonicTime since) const {
     return member->unreachable_time >= since;
   };
   if (!std::ranges::all_of(members_, is_unreachable)) return {};
-  return make_error(ErrorCode::unavailable, "no member of {} is reachable", replica_set_.name());
+  Error error =
+      make_error(ErrorCode::unavailable, "no member of {} is reachable", replica_set_.name());
+  if (members_.empty()) return error;
+  const auto is_wrong_peer = [](const auto& member) {
+    return member->failure.code == ErrorCode::wrong_peer;
+  };
+  const auto wrong_peer = std::ranges::find_if(members_, is_wrong_peer);
+  const Error& cause = (wrong_peer == members_.end() ? members_.front() : *wrong_peer)->failure;
+  if (std::ranges::all_of(members_, is_wrong_peer)) return cause;
+  error.message += ": " + cause.message;
+  return error;
 }
 
 }  // namespace waybill::replication

@@ -19,7 +19,8 @@ namespace waybill::replication {
 // membership changes from the members, and sends nothing while it has no calls.
 //
 // It must outlive its calls, and `request` must stay valid until the call's task completes. Every
-// call fails with `timeout` at its deadline, or earlier with `unavailable` if no member answers.
+// call fails with `timeout` at its deadline, or earlier with `unavailable` if no member answers,
+// or with wrong_peer if all of them belong to another cluster or to a set with another identifier.
 // Errors other than role refusals and transport failures are the handler's and pass through.
 class ReplicaSetClient {
  public:
@@ -69,6 +70,9 @@ class ReplicaSetClient {
   const ReplicaSet& get_replica_set() const { return replica_set_; }
   // Adopts `replica_set` if its version is higher.
   void update_replica_set(const ReplicaSet& replica_set);
+  // From now on, only the set with this identifier answers. No effect if one is already expected,
+  // from an earlier call or from the constructor's ReplicaSet::id.
+  void expect_set_id(std::uint64_t set_id);
 
  private:
   enum class Policy : std::uint8_t { primary, primary_idempotent, follower, any_member };
@@ -79,6 +83,8 @@ class ReplicaSetClient {
     bool is_connecting = false;
     // When a discovery request last failed, unless one has succeeded since.
     std::optional<MonotonicTime> unreachable_time;
+    // The error of that request.
+    Error failure;
     // When it last answered a call that was older than discovery_delay.
     MonotonicTime late_answer_time = MonotonicTime::min();
     // Follower reads try other members first until then.

@@ -20,7 +20,9 @@ ReplicaState::ReplicaState(Runtime& node_runtime, Options replica_options,
       commit_advanced(runtime),
       log_synced(runtime),
       log_grown(runtime),
-      pull_session_ended(runtime) {}
+      pull_session_ended(runtime) {
+  client.bind_set_id([this] { return committed_members.id(); });
+}
 
 Task<Result<std::shared_ptr<Log>>> ReplicaState::open_log(const std::string& log_name,
                                                           LogPosition anchor) {

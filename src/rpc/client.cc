@@ -65,6 +65,7 @@ class Client::Connection final : StreamHandler {
     hello.set_format_version(format_version);
     hello.set_cluster_id(client_.identity_.cluster_id);
     hello.set_target_name(peer_.name);
+    hello.set_target_set_id(peer_.set_id != 0 ? peer_.set_id : client_.get_default_set_id_());
     hello.set_sender_name(client_.identity_.member_name);
     hello.set_is_member(!client_.identity_.set_name.empty());
     return send_frame({FrameKind::hello}, &hello);

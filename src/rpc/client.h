@@ -69,6 +69,8 @@ class Client {
   }
 
   const Identity& get_identity() const { return identity_; }
+  // For a client that calls only its own replica set: supplies the set_id of peers that have none.
+  void bind_set_id(SetIdSource source) { get_default_set_id_ = std::move(source); }
 
   // The steps of call(), for a caller that waits for other events too. `request` is not used later.
   void start_call(PendingCall& pending, std::uint16_t method_id, const Peer& peer,
@@ -78,6 +80,7 @@ class Client {
   Runtime& runtime_;
   Identity identity_;
   ClientOptions options_;
+  SetIdSource get_default_set_id_ = [] { return 0; };
   std::map<Peer, std::unique_ptr<Connection>> connections_;
 };
 

@@ -2,6 +2,7 @@
 
 #include <compare>
 #include <cstdint>
+#include <functional>
 #include <string>
 
 #include "base/bytes.h"
@@ -22,9 +23,14 @@ struct Method {
 struct Peer {
   std::string name;
   std::string address;
+  // Unless zero, a member of a replica set with another identifier refuses every request.
+  std::uint64_t set_id = 0;
 
   auto operator<=>(const Peer&) const = default;
 };
+
+// Returns the committed identifier of this node's replica set, or zero while it knows none.
+using SetIdSource = std::function<std::uint64_t()>;
 
 // What a node states and checks in the handshake.
 struct Identity {

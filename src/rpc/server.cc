@@ -48,7 +48,8 @@ Result<Hello> parse_hello(const Frame& frame, const Identity& identity) {
                       hello.format_version());
   }
   if (hello.cluster_id() != identity.cluster_id) {
-    return make_error(ErrorCode::wrong_peer, "the node does not belong to cluster_id={}",
+    return make_error(ErrorCode::wrong_peer, "{} has cluster_id={}, but {} has cluster_id={}",
+                      identity.member_name, identity.cluster_id, hello.sender_name(),
                       hello.cluster_id());
   }
   if (hello.target_name() != identity.member_name && hello.target_name() != identity.set_name) {
@@ -79,6 +80,18 @@ class Server::Connection final : StreamHandler, public TurnQueue::Entry {
 
   void record_answer() { --running_request_count_; }
 
+  // A member with an empty disk learns its set's identifier while connections are open, and while
+  // their requests wait. So this precedes both the handler and the reply.
+  Status check_set_id() const {
+    if (target_set_id_ == 0) return {};
+    const std::uint64_t set_id = server_.get_set_id_();
+    if (set_id == 0 || set_id == target_set_id_) return {};
+    return make_error(ErrorCode::wrong_peer,
+                      "replica set {} has id={:016x}, expected id={:016x}: it was formed again "
+                      "from empty data directories; see 'A lost replica set' in operations.md",
+                      server_.identity_.set_name, set_id, target_set_id_);
+  }
+
  private:
   FrameHeader make_header(FrameKind kind, std::uint64_t call_id) const {
     return {kind, 0, call_id, server_.runtime_.get_hybrid_clock().get_time()};
@@ -102,6 +115,10 @@ class Server::Connection final : StreamHandler, public TurnQueue::Entry {
     const FrameKind kind = frame.header.kind;
     if (prepared.request) {
       if (!record_call_id(frame.header.call_id)) return {};
+      if (const Status status = check_set_id(); !status.ok()) {
+        send_error(FrameKind::error, frame.header.call_id, status.error());
+        return {};
+      }
       server_.runtime_.get_hybrid_clock().observe_time(frame.header.time);
       ++running_request_count_;
       server_.handlers_.spawn_inline(*std::move(prepared.request));
@@ -123,6 +140,7 @@ class Server::Connection final : StreamHandler, public TurnQueue::Entry {
     }
     is_accepted_ = true;
     is_member_ = hello->is_member();
+    target_set_id_ = hello->target_set_id();
     return {};
   }
 
@@ -209,6 +227,7 @@ class Server::Connection final : StreamHandler, public TurnQueue::Entry {
   std::unique_ptr<Stream> stream_;
   bool is_accepted_ = false;
   bool is_member_ = false;
+  std::uint64_t target_set_id_ = 0;
   // The next input starts even if the TurnQueue has no capacity.
   bool has_turn_ = false;
   // Quanta started since the connection's input last found the TurnQueue empty.
@@ -262,8 +281,9 @@ void Server::send_reply(Caller caller, const google::protobuf::MessageLite& repl
                         std::span<const SharedField> shared_fields) {
   const auto found = connections_.find(caller.connection_id);
   if (found == connections_.end()) return;
-  Status status =
-      found->second->send_frame(FrameKind::reply, caller.call_id, &reply, shared_fields);
+  Status status = found->second->check_set_id();
+  if (!status.ok()) return send_error(caller, status.error());
+  status = found->second->send_frame(FrameKind::reply, caller.call_id, &reply, shared_fields);
   if (status.ok()) return found->second->record_answer();
   status.error().outcome_unknown = true;
   send_error(caller, status.error());

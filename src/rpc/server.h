@@ -58,6 +58,8 @@ class Server {
   void stop();
 
   const Identity& get_identity() const { return identity_; }
+  // Makes the server refuse, with wrong_peer, callers whose Peer::set_id names another set.
+  void bind_set_id(SetIdSource source) { get_set_id_ = std::move(source); }
 
  private:
   class Connection;
@@ -91,6 +93,7 @@ class Server {
 
   Runtime& runtime_;
   Identity identity_;
+  SetIdSource get_set_id_ = [] { return 0; };
   std::map<std::uint16_t, Dispatcher> dispatchers_;
   TurnQueue turn_queue_;
   std::map<std::uint64_t, std::unique_ptr<Connection>> connections_;

@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <string_view>
 
+#include "base/agreed_clock.h"
 #include "base/hybrid_clock.h"
 #include "base/logger.h"
 #include "base/metrics.h"
@@ -29,7 +30,8 @@ class Runtime {
   // Reads the clock on every call (about 25 ns), so it is valid for a lease check after a pause.
   // In the simulator, time does not advance within a turn: bound a slice of work by a count.
   virtual MonotonicTime get_monotonic_time() = 0;
-  virtual WallTime get_wall_time() = 0;
+  // This host's wall clock, which may be wrong by any amount. Use get_wall_time.
+  virtual WallTime read_host_clock() = 0;
   // Uniform 64 bits: cryptographically secure in the real runtime, seeded in the simulator.
   virtual std::uint64_t generate_random() = 0;
   virtual Network& get_network() = 0;
@@ -46,7 +48,17 @@ class Runtime {
     return minimum + Duration(generate_random_below((maximum - minimum).count() + 1));
   }
   MonotonicTime get_deadline_after(Duration timeout) { return get_monotonic_time() + timeout; }
+  // The wall time on which this node and its peers agree. Until get_agreed_clock().is_confirmed(),
+  // it is the host's, and must not decide anything that cannot be undone.
+  WallTime get_wall_time() {
+    return agreed_clock_.correct_time(read_host_clock(), get_monotonic_time());
+  }
+  // Returns a time greater than every hybrid time that this node has generated or observed.
+  HybridTime generate_hybrid_time() {
+    return hybrid_clock_.generate_time(agreed_clock_.is_confirmed() ? get_wall_time() : WallTime());
+  }
 
+  AgreedClock& get_agreed_clock() { return agreed_clock_; }
   Scheduler& get_scheduler() { return scheduler_; }
   HybridClock& get_hybrid_clock() { return hybrid_clock_; }
   MetricsRegistry& get_metrics() { return metrics_; }
@@ -60,6 +72,7 @@ class Runtime {
 
  private:
   Scheduler scheduler_;
+  AgreedClock agreed_clock_;
   HybridClock hybrid_clock_;
   MetricsRegistry metrics_;
   Logger logger_;

@@ -48,7 +48,7 @@ class SimulatedRuntime final : public Runtime {
   Host& get_host() { return host_; }
 
   MonotonicTime get_monotonic_time() override { return host_.clock.get_monotonic_time(); }
-  WallTime get_wall_time() override { return host_.clock.get_wall_time(); }
+  WallTime read_host_clock() override { return host_.clock.get_wall_time(); }
   std::uint64_t generate_random() override { return random_.generate(); }
   Network& get_network() override { return network_; }
   FileSystem& get_file_system() override { return file_system_; }

@@ -26,7 +26,7 @@ void replace_empty_timestamps(Runtime& runtime, std::string& document) {
   for (const document::Field& field : DocumentView(document)) {
     if (!is_empty_timestamp(field)) continue;
     store_little_endian(document.data() + (field.value.payload().data() - document.data()),
-                        runtime.get_hybrid_clock().generate_time(runtime.get_wall_time()));
+                        runtime.generate_hybrid_time());
   }
 }
 

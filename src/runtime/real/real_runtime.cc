@@ -96,7 +96,7 @@ Task<> RealRuntime::wait_for_termination_signal() {
 
 MonotonicTime RealRuntime::get_monotonic_time() { return read_boot_clock(); }
 
-WallTime RealRuntime::get_wall_time() { return std::chrono::system_clock::now(); }
+WallTime RealRuntime::read_host_clock() { return std::chrono::system_clock::now(); }
 
 std::uint64_t RealRuntime::generate_random() {
   if (random_value_count_ == 0) {

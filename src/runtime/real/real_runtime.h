@@ -43,7 +43,7 @@ class RealRuntime final : public Runtime {
   Task<> wait_for_termination_signal();
 
   MonotonicTime get_monotonic_time() override;
-  WallTime get_wall_time() override;
+  WallTime read_host_clock() override;
   std::uint64_t generate_random() override;
   Network& get_network() override;
   FileSystem& get_file_system() override;
