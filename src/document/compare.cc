@@ -19,9 +19,15 @@ long double to_long_double(ValueView number) {
   return number.is_integer() ? static_cast<long double>(number.to_int64()) : number.as_double();
 }
 
-Decimal to_comparable_decimal(ValueView number) {
-  return number.type() == BsonType::float64 ? Decimal::from_double(number.as_double())
-                                            : Decimal::from_number(number);
+// Compares exact values: a double can have more digits than a decimal. Neither may be NaN.
+int compare_decimal(ValueView decimal_value, ValueView number) {
+  const Decimal decimal = Decimal::from_number(decimal_value);
+  if (number.type() != BsonType::float64) {
+    return compare_ordered(decimal, Decimal::from_number(number));
+  }
+  const double floor = decimal.to_double(Decimal::Rounding::down);
+  if (floor != number.as_double()) return compare_ordered(floor, number.as_double());
+  return decimal.is_exact_double() ? 0 : 1;
 }
 
 int compare_numbers(ValueView left, ValueView right) {
@@ -29,9 +35,8 @@ int compare_numbers(ValueView left, ValueView right) {
     return compare_ordered(left.to_int64(), right.to_int64());
   }
   if (is_nan(left) || is_nan(right)) return compare_ordered(is_nan(right), is_nan(left));
-  if (left.type() == BsonType::decimal128 || right.type() == BsonType::decimal128) {
-    return compare_ordered(to_comparable_decimal(left), to_comparable_decimal(right));
-  }
+  if (left.type() == BsonType::decimal128) return compare_decimal(left, right);
+  if (right.type() == BsonType::decimal128) return -compare_decimal(right, left);
   return compare_ordered(to_long_double(left), to_long_double(right));
 }
 

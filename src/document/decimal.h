@@ -32,7 +32,7 @@ class Decimal {
   // Requires a coefficient of at most 34 digits and an exponent in [-6176, 6111].
   explicit Decimal(const Parts& parts);
   static Decimal from_int64(std::int64_t value);
-  // Rounds `value` to 34 digits, as MongoDB's comparisons do.
+  // Rounds `value` to 34 digits.
   static Decimal from_double(double value);
   // Converts a number of any type as MongoDB's arithmetic does: a double gets 15 digits.
   static Decimal from_number(ValueView number);
@@ -47,6 +47,10 @@ class Decimal {
   Parts get_parts() const;
 
   double to_double(Rounding rounding = Rounding::ties_to_even) const;
+  // True if to_double() does not round, as for NaN and the infinities.
+  bool is_exact_double() const {
+    return is_nan() || to_double(Rounding::down) == to_double(Rounding::up);
+  }
   // Truncates. Returns nothing if the result is outside the range of int64.
   std::optional<std::int64_t> to_int64() const;
   Value to_value() const;

@@ -41,9 +41,8 @@ void append_decimal_form(std::string& key, Decimal::Parts parts) {
 }
 
 void append_decimal(std::string& key, Decimal value) {
-  const double nearest = value.to_double();
-  const bool is_exact = !value.is_finite() || Decimal::from_double(nearest) == value;
-  append_double_form(key, is_exact ? nearest : value.to_double(Decimal::Rounding::down), !is_exact);
+  const bool is_exact = value.is_exact_double();
+  append_double_form(key, value.to_double(Decimal::Rounding::down), !is_exact);
   if (!is_exact) append_decimal_form(key, value.get_parts());
 }
 

@@ -117,6 +117,10 @@ bool exceeds_depth(DocumentView document, int level_count) {
   if (level_count == 0) return true;
   for (const auto& [name, value] : document) {
     if (value.is_container() && exceeds_depth(value.as_document(), level_count - 1)) return true;
+    if (value.type() == BsonType::code_with_scope &&
+        exceeds_depth(split_code_with_scope(value).scope, level_count - 1)) {
+      return true;
+    }
   }
   return false;
 }

@@ -1,6 +1,7 @@
 #include "query/index_specification.h"
 
 #include <algorithm>
+#include <boost/locale/encoding_utf.hpp>
 
 #include "document/builder.h"
 #include "document/compare.h"
@@ -22,7 +23,8 @@ Error refuse_index(fmt::format_string<Arguments...> format, Arguments&&... argum
 
 Result<IndexField> parse_key_field(const Field& field) {
   const auto& [path, value] = field;
-  if (path.ends_with("$**") || (value.is_string() && value.as_string() != "hashed")) {
+  if (path == "$**" || path.ends_with(".$**") ||
+      (value.is_string() && value.as_string() != "hashed")) {
     return refuse_index("the index type {} is not supported",
                         value.is_string() ? value.as_string() : "wildcard");
   }
@@ -98,6 +100,8 @@ Result<bool> parse_option(const Field& option, IndexSpecification& index,
     }
     index.expire_after_seconds = value.to_int64();
     normalized.append_integer(name, value.to_int64());
+  } else if (name == "collation" && is_simple_collation(value)) {
+    return true;
   } else if (name == "collation" || name == "storageEngine" || name == "wildcardProjection" ||
              name == "clustered" || name == "prepareUnique") {
     return make_error(ErrorCode::not_implemented, "the index option {} is not supported", name);
@@ -160,6 +164,12 @@ IndexSpecification make_plain_index(DocumentView key, std::string_view name) {
 
 }  // namespace
 
+bool is_simple_collation(ValueView collation) {
+  if (!collation.is_document()) return false;
+  const ValueView locale = collation.as_document().get("locale");
+  return locale.is_string() && locale.as_string() == "simple";
+}
+
 Result<IndexSpecification> IndexSpecification::parse(DocumentView specification,
                                                      bool ignores_unknown_options) {
   RETURN_IF_ERROR(check_required_field(specification, "key", BsonType::document));
@@ -172,6 +182,10 @@ Result<IndexSpecification> IndexSpecification::parse(DocumentView specification,
   }
   if (index.name == "*" || (index.name == "_id_" && !is_id_index(index))) {
     return make_error(ErrorCode::bad_value, "The index name '{}' is reserved", index.name);
+  }
+  const ValueView version = specification.get("v");
+  if (!version.is_missing() && version.to_exact_int64() != 1 && version.to_exact_int64() != 2) {
+    return refuse_index("the index version v={} is not 1 or 2", document::format_value(version));
   }
   document::Builder normalized;
   normalized.append_int32("v", 2).append_value("key", specification.get("key"));
@@ -216,6 +230,13 @@ Result<bool> check_new_index(const IndexSpecification& index,
     return make_error(ErrorCode::index_options_conflict,
                       "An equivalent index already exists with a different name or options: {}",
                       other.name);
+  }
+  if (index.document.size() > max_index_specification_bytes) {
+    return refuse_index("an index specification of {} bytes exceeds the limit of {}",
+                        index.document.size(), max_index_specification_bytes);
+  }
+  if (boost::locale::conv::utf_to_utf<char>(index.name) != index.name) {
+    return refuse_index("an index name must be valid UTF-8");
   }
   if (existing.size() < max_index_count) return true;
   return refuse_index("a collection has at most {} indexes", max_index_count);

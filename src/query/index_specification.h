@@ -14,6 +14,8 @@
 namespace waybill::query {
 
 inline constexpr std::size_t max_index_count = 64;
+// All specifications of a collection travel with its routing table, and fit in one reply.
+inline constexpr std::size_t max_index_specification_bytes = 64 * kibibyte;
 
 struct IndexField {
   std::string path;
@@ -45,6 +47,9 @@ struct IndexSpecification {
 
 // Returns the specification of the index `_id_`, which every collection lists.
 IndexSpecification make_id_index();
+
+// True for {locale: "simple"}, the binary comparison of strings, which is the only one supported.
+bool is_simple_collation(ValueView collation);
 // Returns the specification that shardCollection adds for `pattern`, unless it is {_id: 1}.
 IndexSpecification make_shard_key_index(const document::ShardKeyPattern& pattern);
 

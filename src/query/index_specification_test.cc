@@ -40,6 +40,20 @@ TEST(IndexSpecificationTest, DetectsConflicts) {
             ErrorCode::index_key_specs_conflict);
 }
 
+TEST(IndexSpecificationTest, RefusesANameThatIsTooLongOrNotUtf8) {
+  IndexSpecification index = parse_index(Json(fmt::format(
+      "{{'name': '{}', 'key': {{'a': 1}}}}", std::string(max_index_specification_bytes, 'n'))));
+  EXPECT_EQ(check_new_index(index, {}).error().code, ErrorCode::cannot_create_index);
+  index = parse_index("{'name': 'a', 'key': {'a': 1}}");
+  index.name = "\xE5";
+  EXPECT_EQ(check_new_index(index, {}).error().code, ErrorCode::cannot_create_index);
+}
+
+TEST(IndexSpecificationTest, EveryShardKeyHasAnIndex) {
+  const auto pattern = document::ShardKeyPattern::parse(Json("{'a$**': 1}")).value();
+  EXPECT_EQ(make_shard_key_index(pattern).name, "a$**_1");
+}
+
 TEST(IndexSpecificationTest, RelatesIndexesToTheShardKey) {
   const auto pattern = document::ShardKeyPattern::parse(Json("{'a': 1, 'b': 1}")).value();
   const IndexSpecification unique = parse_index("{'name': 'u', 'key': {'a': 1}, 'unique': true}");

@@ -61,6 +61,18 @@ TEST(RegexTest, LimitsWork) {
   EXPECT_TRUE(*Regex::compile("a!b$", "")->matches(std::string(mebibyte, 'a') + "!b"));
 }
 
+TEST(RegexTest, MatchesLookaheadsInLongStrings) {
+  const Regex words = Regex::compile("(?=.*parcel)(?=.*dolor)", "").value();
+  const std::string filler(100 * kibibyte, 'x');
+  EXPECT_FALSE(*words.matches(filler + "parcel"));
+  EXPECT_FALSE(*words.matches("dolor\nparcel"));
+  EXPECT_TRUE(*words.matches(filler + "\ndolor" + filler + "parcel"));
+  // These can match in the middle of a line only.
+  EXPECT_TRUE(*Regex::compile("(?=.*c)b", "")->matches("abc"));
+  EXPECT_TRUE(*Regex::compile("(?=.*z|b)", "")->matches("abc"));
+  EXPECT_FALSE(*Regex::compile("(?=.*parcel)x", "")->matches(filler.substr(0, 4000)));
+}
+
 TEST(RegexTest, FindsOnlyRequiredPrefixes) {
   EXPECT_EQ(get_regex_prefix("^RV-1[0-9]", ""), "RV-1");
   EXPECT_EQ(get_regex_prefix("^abé?", ""), "ab");

@@ -37,6 +37,20 @@ Result<std::uint32_t> parse_options(std::string_view options) {
   return flags;
 }
 
+// True for the idiom that requires several words in any order: (?=.*a)(?=.*b), and perhaps .* after
+// it. If that matches anywhere in a line, it matches at its start, but PCRE2 tries every position,
+// which takes quadratic time.
+bool has_only_unanchored_lookaheads(std::string_view pattern, std::uint32_t flags) {
+  constexpr std::string_view opening = "(?=.*";
+  if (!pattern.starts_with(opening) || (flags & PCRE2_EXTENDED) != 0) return false;
+  while (pattern.starts_with(opening)) {
+    const std::size_t end = pattern.find_first_of("()|", opening.size());
+    if (end == std::string_view::npos || pattern[end] != ')') return false;
+    pattern.remove_prefix(end + 1);
+  }
+  return pattern.empty() || pattern == ".*";
+}
+
 struct MatchBudget {
   std::int64_t remaining_steps = 0;
   std::size_t last_position = 0;
@@ -78,8 +92,10 @@ Result<Regex> Regex::compile(std::string_view pattern, std::string_view options)
   program->options = options;
   int error_code = 0;
   PCRE2_SIZE error_offset = 0;
-  program->code.reset(pcre2_compile(reinterpret_cast<PCRE2_SPTR>(program->pattern.c_str()),
-                                    pattern.size(), flags, &error_code, &error_offset, nullptr));
+  const std::string source = fmt::format(
+      "{}{}", has_only_unanchored_lookaheads(pattern, flags) ? R"((?<![^\n]))" : "", pattern);
+  program->code.reset(pcre2_compile(reinterpret_cast<PCRE2_SPTR>(source.c_str()), source.size(),
+                                    flags, &error_code, &error_offset, nullptr));
   if (!program->code) {
     return make_error(ErrorCode{51091}, "Regular expression is invalid: {}",
                       get_error_text(error_code));
@@ -94,14 +110,11 @@ Result<Regex> Regex::compile(std::string_view pattern, std::string_view options)
 Result<bool> Regex::matches(std::string_view subject) const {
   const WorkBudget budget;
   std::int64_t& remaining_steps = WorkBudget::get_remaining().regex_steps;
-  const std::int64_t step_limit = std::min(
-      remaining_steps,
-      static_cast<std::int64_t>(max_regex_base_steps + max_regex_steps_per_byte * subject.size()));
-  program_->budget = {.remaining_steps = step_limit};
+  program_->budget = {.remaining_steps = remaining_steps};
   const int result =
       pcre2_match(program_->code.get(), reinterpret_cast<PCRE2_SPTR>(subject.data()),
                   subject.size(), 0, 0, program_->match_data.get(), program_->match_context.get());
-  remaining_steps -= step_limit - program_->budget.remaining_steps;
+  remaining_steps = program_->budget.remaining_steps;
   if (result >= 0) return true;
   if (result >= PCRE2_ERROR_UTF8_ERR21) return false;
   return make_error(ErrorCode{51156},

@@ -11,12 +11,9 @@
 namespace waybill::query {
 
 inline constexpr std::size_t max_regex_pattern_bytes = 32764;
-// The most steps that one match may take: this many, plus max_regex_steps_per_byte per subject
-// byte, but at most what remains of the WorkBudget.
-inline constexpr std::uint64_t max_regex_base_steps = 200'000;
-inline constexpr std::uint64_t max_regex_steps_per_byte = 8;
 
-// A compiled PCRE2 pattern with a work limit. Copies share the compiled form.
+// A compiled PCRE2 pattern whose steps are charged to the WorkBudget. Copies share the compiled
+// form.
 class Regex {
  public:
   // `options` holds letters of "imsux".

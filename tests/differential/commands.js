@@ -1,10 +1,10 @@
 // Commands whose results the MongoDB manual defines, and how to compare their replies.
 import { generateCallStages, generateSafeExpression } from './expressions.js';
 import {
-  generateCondition,
   generateFieldFilter,
   generateFilter,
   generateFindProjection,
+  generatePathFilter,
   generateProjection,
   generateSort,
   generateTotalSort,
@@ -79,7 +79,7 @@ function generateTiedSort(random) {
  */
 function generatePositionalFind(random) {
   const path = generatePath(random, 0);
-  const filter = { _id: random.choose(ids), [path]: generateCondition(random) };
+  const filter = { _id: random.choose(ids), ...generatePathFilter(random, path) };
   const projected = random.choose([path, path[0]]);
   return { name: 'find', fields: { filter, projection: { [`${projected}.$`]: 1 } } };
 }
@@ -185,13 +185,13 @@ function generateSingleWrite(random) {
 
   const path = generatePath(random, 10);
   const hasCondition = random.drawChance(35);
-  const condition = generateCondition(random);
+  const condition = generatePathFilter(random, path);
   // MongoDB discards the equalities of a filter that it can prove to be always false.
   const upsert = random.drawChance(20) && !/"\$(all|in)":\[\]/.test(JSON.stringify(condition));
   const query = {
     _id,
     ...random.maybe(upsert ? 100 : 50, { k }),
-    ...(hasCondition && { [path]: condition }),
+    ...(hasCondition && condition),
   };
   if (random.drawChance(80)) {
     return { query, upsert, ...generateOperatorUpdate(random, hasCondition ? path[0] : undefined) };
@@ -290,6 +290,7 @@ export function generateIndex(random, uniquePrefix) {
     name: `index${random.drawInteger(20)}`,
     ...(unique && { unique }),
     ...options,
+    ...random.maybe(20, { collation: { locale: 'simple' } }),
   };
   return { name: 'createIndexes', fields: { indexes: [index] }, isIndexBuild: true };
 }
@@ -310,5 +311,9 @@ const generators = [
 
 /** @param {Random} random */
 export function generateCommand(random) {
-  return random.choose(generators)(random);
+  const command = random.choose(generators)(random);
+  if (['find', 'count', 'distinct', 'aggregate', 'findAndModify'].includes(command.name)) {
+    Object.assign(command.fields, random.maybe(3, { collation: { locale: 'simple' } }));
+  }
+  return command;
 }

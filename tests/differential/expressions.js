@@ -6,16 +6,33 @@ import {
   generateNumber,
   generatePath,
   generateValue,
+  longStrings,
   regexes,
   smallNumbers,
   strings,
+  transitionDates,
 } from './values.js';
 
 /** @typedef {import('./random.js').Random} Random */
 
 const comparisons = ['$eq', '$ne', '$gt', '$gte', '$lt', '$lte', '$cmp'];
-const timeZones = ['UTC', '+05:30', '-0800', 'Europe/Warsaw', 'America/New_York'];
-const timeUnits = 'year quarter month week day hour minute second millisecond'.split(' ');
+export const timeZones = [
+  'UTC',
+  '+05:30',
+  '-0800',
+  'Europe/Warsaw',
+  'America/New_York',
+  ...[
+    '+25:00',
+    '-99',
+    '-00:30',
+    'Australia/Lord_Howe',
+    'America/Sao_Paulo',
+    'Asia/Kathmandu',
+    'America/Havana',
+  ],
+];
+export const timeUnits = 'year quarter month week day hour minute second millisecond'.split(' ');
 const dateFields = [
   ...['$year', '$month', '$dayOfMonth', '$hour', '$minute', '$second', '$millisecond'],
   ...['$dayOfYear', '$dayOfWeek', '$week', '$isoDayOfWeek', '$isoWeek', '$isoWeekYear'],
@@ -70,7 +87,7 @@ class CallGenerator {
   addNumber = () => this.addOperand(generateNumber(this.random));
   addIndex = () => this.addOperand(this.random.choose([0, 1, 2, 3, 10, ...smallNumbers]));
   addString = () => this.addOperand(this.random.choose(strings));
-  addDate = () => this.addOperand(this.random.choose(dates));
+  addDate = () => this.addOperand(this.random.choose([...dates, ...transitionDates]));
   addDocument = () => this.addOperand(generateFields(this.random));
   addArray = () => this.addOperand(this.random.repeat(0, 4, () => generateValue(this.random, 3)));
 
@@ -121,7 +138,12 @@ class CallGenerator {
           find: addString(),
           replacement: addString(),
         }),
-      () => ({ $regexMatch: { input: addString(), regex: random.choose(regexes) } }),
+      () => ({
+        $regexMatch: {
+          input: this.addOperand(random.choose([...strings, ...longStrings])),
+          regex: random.choose(regexes),
+        },
+      }),
     );
   }
 
@@ -158,7 +180,7 @@ class CallGenerator {
 
   generateDate() {
     const { random, addDate } = this;
-    const zone = random.maybe(50, { timezone: random.choose(timeZones) });
+    const zone = random.maybe(80, { timezone: random.choose(timeZones) });
     const unit = random.choose(timeUnits);
     const week = random.maybe(30, { startOfWeek: random.choose(['mon', 'Friday']) });
     const format = random.choose([
@@ -166,6 +188,7 @@ class CallGenerator {
       '%H:%M:%S.%L %z %Z',
       '%j %w %u %U %V %G %%',
       '%b %B',
+      '%Y%年',
     ]);
     return random.callOne(
       () => ({ [random.choose(dateFields)]: addDate() }),

@@ -67,6 +67,21 @@ export function generateCondition(random, depth = 0) {
 }
 
 /**
+ * Returns a filter on `path` alone: one condition, or a logical operator over several.
+ * @param {Random} random
+ * @param {string} path
+ * @returns {Document}
+ */
+export function generatePathFilter(random, path, depth = 0) {
+  if (depth > 1 || random.drawChance(depth === 0 ? 65 : 85)) {
+    const isLiteral = depth > 0 && random.drawChance(70);
+    return { [path]: isLiteral ? generateScalar(random) : generateCondition(random) };
+  }
+  const clauses = random.repeat(1, 5, () => generatePathFilter(random, path, depth + 1));
+  return { [random.choose(['$or', '$or', '$or', '$and', '$nor'])]: clauses };
+}
+
+/**
  * Returns a filter on the fields other than `_id` and `k`.
  * @param {Random} random
  * @returns {Document}

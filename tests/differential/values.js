@@ -23,19 +23,38 @@ export const smallNumbers = [
   ...[new Double(1), new Double(2), Long.fromInt(1), Long.fromInt(3)],
   ...['1', '2.0', '2.50'].map(toDecimal),
 ];
+// The doubles 0.1, 0.3 and 1e300, rounded down or up to 34 digits.
+const roundedDoubles = [
+  ...['0.1000000000000000055511151231257827', '0.2999999999999999888977697537484346'],
+  '1.000000000000000052504760255204420E+300',
+].map(toDecimal);
 const extremeNumbers = [
   ...[2147483647, -2147483648, 2 ** 53, 2 ** 63, 1e300, 0.1, -0, NaN, Infinity, -Infinity],
   ...[Long.MAX_VALUE, Long.MIN_VALUE, Long.fromString('9007199254740993')],
-  ...['0.1', '-0', '9007199254740993', '1E+400', 'NaN', '-Infinity'].map(toDecimal),
+  ...['0.1', '-0', '9007199254740993', '1E+400', '1E-400', 'NaN', '-Infinity'].map(toDecimal),
+  ...[0.3, ...roundedDoubles],
 ];
 export const strings = ['', 'a', 'a', 'ab', 'B', 'b', 'a\0b', 'é', ' ab a ', '12', '2.5', 'a\nb'];
 // MongoDB 7.0's $dateAdd is off by a second for fractions of a second before 1970.
 export const dates = [0, -1000, 1706745599999, 1709164800000, 1711846800000, 1735516800123].map(
   (milliseconds) => new Date(milliseconds),
 );
+// Around changes of the zones' offsets: both passes of a repeated hour, a skipped hour or midnight,
+// and the same local times a day and a month away.
+export const transitionDates = [
+  ...['2024-10-27T00:30Z', '2024-10-27T01:30Z', '2024-10-26T00:30Z', '2024-10-28T01:30Z'],
+  ...['2024-03-31T01:30Z', '2024-03-30T01:30Z', '2024-09-27T00:30Z', '2024-11-27T01:30Z'],
+  ...['2024-11-03T05:30Z', '2024-11-03T06:30Z', '2024-11-04T06:30Z', '2024-03-09T07:30Z'],
+  ...['2024-04-06T14:45Z', '2024-04-06T15:15Z', '2018-11-04T12:00Z', '2018-02-18T02:30Z'],
+  ...['2024-04-01T00:30Z', '2024-03-11T06:30Z', '2018-11-05T02:30Z', '2024-03-10T18:00Z'],
+].map((text) => new Date(text));
+export const longStrings = ['lorem ipsum dolor '.repeat(40), `${'ab '.repeat(700)}\nb a`];
 export const regexes = [
   ...['^a', 'b$', '^ab?', 'a.b', '^$', '[0-9]', 'é'].map((pattern) => new BSONRegExp(pattern)),
   ...[new BSONRegExp('^b', 'i'), new BSONRegExp('^b', 'm'), new BSONRegExp('a.b', 's')],
+  ...['(?=.*b)(?=.* a)', '(?=.*parcel)(?=.*dolor)', '(?=.*z)b', '\\w+ \\w+$'].map(
+    (pattern) => new BSONRegExp(pattern),
+  ),
 ];
 const otherScalars = [
   ...[new MinKey(), new MaxKey(), new BSONSymbol('abc'), new Code('f'), regexes[0]],
@@ -97,6 +116,7 @@ export function generatePath(random, indexPercent = 25) {
 export const ids = [
   ...Array.from({ length: 12 }, (_, index) => index),
   ...[new Double(3), Long.fromInt(4), toDecimal('5.0'), 6.5, 'a', 'ab', 'b', null, { a: 1 }],
+  ...[0.1, roundedDoubles[0]],
   ...[dates[2], new ObjectId('65a000000000000000000001'), true, new MinKey(), new MaxKey()],
 ];
 

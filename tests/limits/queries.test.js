@@ -31,6 +31,14 @@ test('limits the size of pipelines, paths and regular expressions', async () => 
   await assert.rejects(parcels.findOne({ a: new BSONRegExp('a'.repeat(30_000)) }), { code: 51091 });
 });
 
+test('matches lookaheads on ordinary strings', async () => {
+  const text = 'lorem ipsum dolor '.repeat(40);
+  const parcels = await createCollection('lookaheads', [{ text }, { text: `${text} parcel` }]);
+  for (const pattern of [/(?=.*parcel)(?=.*dolor)/, /(?=.*parcel)(?=.*dolor)\w/]) {
+    assert.equal(await parcels.countDocuments({ text: pattern }), 1);
+  }
+});
+
 test('limits the work of a regular expression', async () => {
   const parcels = await createCollection('texts', [
     { _id: 1, text: 'x'.repeat(100) },

@@ -7,6 +7,7 @@
 namespace waybill::query {
 namespace {
 
+constexpr std::int64_t ms_per_second = 1000;
 constexpr std::int64_t ms_per_minute = 60'000;
 constexpr std::string_view iso_format = "%Y-%m-%dT%H:%M:%S.%LZ";
 
@@ -22,7 +23,7 @@ struct TimeUnit {
 
 constexpr auto time_units = make_name_table<TimeUnit>({
     {"millisecond", {TimeUnit::Base::millisecond, 1}},
-    {"second", {TimeUnit::Base::millisecond, 1000}},
+    {"second", {TimeUnit::Base::millisecond, ms_per_second}},
     {"minute", {TimeUnit::Base::millisecond, ms_per_minute}},
     {"hour", {TimeUnit::Base::millisecond, 60 * ms_per_minute}},
     {"day", {TimeUnit::Base::day, 1}},
@@ -42,8 +43,8 @@ std::int64_t divide_down(std::int64_t dividend, std::int64_t divisor) {
   return dividend / divisor - (dividend % divisor < 0 ? 1 : 0);
 }
 
-Result<absl::TimeZone> get_zone(const Arguments& arguments, std::size_t index) {
-  if (!arguments.is_given(index)) return absl::UTCTimeZone();
+Result<TimeZone> get_zone(const Arguments& arguments, std::size_t index) {
+  if (!arguments.is_given(index)) return TimeZone();
   if (!arguments[index].is_string())
     return arguments.make_argument_error(40517, "a string timezone", arguments[index]);
   return parse_time_zone(arguments[index].as_string());
@@ -79,7 +80,7 @@ Result<absl::CivilDay> get_first_day(const Arguments& arguments, TimeUnit unit, 
 }
 
 // Returns the number of whole units from the start of `first_day` to `unix_ms`.
-std::int64_t count_units(std::int64_t unix_ms, absl::TimeZone zone, TimeUnit unit,
+std::int64_t count_units(std::int64_t unix_ms, TimeZone zone, TimeUnit unit,
                          absl::CivilDay first_day) {
   const LocalTime time(unix_ms, zone);
   std::int64_t count = unix_ms - time.convert_to_unix_ms(first_day);
@@ -90,8 +91,18 @@ std::int64_t count_units(std::int64_t unix_ms, absl::TimeZone zone, TimeUnit uni
   return divide_down(count, unit.size);
 }
 
+// Counts the multiples of `unit_ms` that the local clock passes from `start` to `end`. Whole units
+// that a change of the zone's offset skips or repeats are corrected for; a fraction of one is not.
+std::int64_t count_clock_boundaries(std::int64_t start, std::int64_t end, TimeZone zone,
+                                    std::int64_t unit_ms) {
+  const std::int64_t start_offset_ms = LocalTime(start, zone).get_offset_seconds() * ms_per_second;
+  const std::int64_t end_offset_ms = LocalTime(end, zone).get_offset_seconds() * ms_per_second;
+  return divide_down(end + end_offset_ms, unit_ms) - divide_down(start + start_offset_ms, unit_ms) +
+         (start_offset_ms - end_offset_ms) / unit_ms;
+}
+
 // Adds `count` of the unit's base. A day beyond the end of the new month becomes its last day.
-std::int64_t add_base_units(std::int64_t unix_ms, absl::TimeZone zone, TimeUnit::Base base,
+std::int64_t add_base_units(std::int64_t unix_ms, TimeZone zone, TimeUnit::Base base,
                             std::int64_t count) {
   if (base == TimeUnit::Base::millisecond) return unix_ms + count;
   const LocalTime time(unix_ms, zone);
@@ -119,7 +130,7 @@ Result<Value> compute_field(const Arguments& arguments) {
   if (arguments[0].is_nullish()) return Value::make_null();
   ASSIGN_OR_RETURN(const std::int64_t date, coerce_to_date(arguments[0]));
   if (arguments.has_nullish()) return Value::make_null();
-  ASSIGN_OR_RETURN(const absl::TimeZone zone, get_zone(arguments, 1));
+  ASSIGN_OR_RETURN(const TimeZone zone, get_zone(arguments, 1));
   const std::int64_t field = LocalTime(date, zone).get_field(specifier).value_or(0);
   return specifier == 'G' ? Value::make_int64(field) : Value::make_integer(field);
 }
@@ -130,16 +141,19 @@ Result<Value> compute_to_string(const Arguments& arguments) {
   if (!format.is_string() && !format.is_nullish())
     return arguments.make_argument_error(18533, "a string format", format);
   const bool has_null_zone = arguments.is_given(2) && arguments[2].is_nullish();
-  ASSIGN_OR_RETURN(const absl::TimeZone zone,
-                   has_null_zone ? absl::UTCTimeZone() : get_zone(arguments, 2));
+  ASSIGN_OR_RETURN(const TimeZone zone, has_null_zone ? TimeZone() : get_zone(arguments, 2));
+  const Result<std::int64_t> date = coerce_to_date(arguments[0]);
+  // An invalid format is an error whatever the date.
+  if (format.is_string() && (!date.ok() || has_null_zone)) {
+    RETURN_IF_ERROR(LocalTime(0, zone).format_time(format.as_string()));
+  }
   if (arguments[0].is_nullish())
     return Value(arguments.is_given(3) ? arguments[3] : document::null_value);
   if (has_null_zone || (arguments.is_given(1) && format.is_nullish())) return Value::make_null();
-  ASSIGN_OR_RETURN(const std::int64_t date, coerce_to_date(arguments[0]));
-
+  if (!date.ok()) return date.error();
   ASSIGN_OR_RETURN(
       const std::string text,
-      LocalTime(date, zone).format_time(format.is_string() ? format.as_string() : iso_format));
+      LocalTime(*date, zone).format_time(format.is_string() ? format.as_string() : iso_format));
   return Value::make_string(text);
 }
 
@@ -147,7 +161,7 @@ Result<Value> compute_to_string(const Arguments& arguments) {
 template <int sign>
 Result<Value> compute_add(const Arguments& arguments) {
   if (arguments.has_nullish()) return Value::make_null();
-  ASSIGN_OR_RETURN(const absl::TimeZone zone, get_zone(arguments, 3));
+  ASSIGN_OR_RETURN(const TimeZone zone, get_zone(arguments, 3));
   ASSIGN_OR_RETURN(const std::int64_t date, get_date(arguments, arguments[0], 5166403));
   ASSIGN_OR_RETURN(const TimeUnit unit, get_unit(arguments, arguments[1]));
   const std::optional<std::int64_t> amount = arguments[2].to_exact_int64();
@@ -160,11 +174,14 @@ Result<Value> compute_add(const Arguments& arguments) {
 // The arguments are startDate, endDate, unit, timezone and startOfWeek.
 Result<Value> compute_difference(const Arguments& arguments) {
   if (arguments.has_nullish()) return Value::make_null();
-  ASSIGN_OR_RETURN(const absl::TimeZone zone, get_zone(arguments, 3));
+  ASSIGN_OR_RETURN(const TimeZone zone, get_zone(arguments, 3));
   ASSIGN_OR_RETURN(const TimeUnit unit, get_unit(arguments, arguments[2]));
   ASSIGN_OR_RETURN(const absl::CivilDay first_day, get_first_day(arguments, unit, 4));
   ASSIGN_OR_RETURN(const std::int64_t start, get_date(arguments, arguments[0], 5166307));
   ASSIGN_OR_RETURN(const std::int64_t end, get_date(arguments, arguments[1], 5166307));
+  if (unit.base == TimeUnit::Base::millisecond) {
+    return Value::make_int64(count_clock_boundaries(start, end, zone, unit.size));
+  }
   return Value::make_int64(count_units(end, zone, unit, first_day) -
                            count_units(start, zone, unit, first_day));
 }
@@ -172,7 +189,7 @@ Result<Value> compute_difference(const Arguments& arguments) {
 // The arguments are date, unit, binSize, timezone and startOfWeek.
 Result<Value> compute_truncation(const Arguments& arguments) {
   if (arguments.has_nullish()) return Value::make_null();
-  ASSIGN_OR_RETURN(const absl::TimeZone zone, get_zone(arguments, 3));
+  ASSIGN_OR_RETURN(const TimeZone zone, get_zone(arguments, 3));
   ASSIGN_OR_RETURN(const TimeUnit unit, get_unit(arguments, arguments[1]));
   ASSIGN_OR_RETURN(const absl::CivilDay first_day, get_first_day(arguments, unit, 4));
   ASSIGN_OR_RETURN(const std::int64_t date, get_date(arguments, arguments[0], 5439012));
@@ -236,7 +253,7 @@ constexpr auto operators = std::to_array<Operator>({
 std::span<const Operator> get_date_operators() { return operators; }
 
 Result<std::string> format_iso_date(std::int64_t unix_ms) {
-  return LocalTime(unix_ms, absl::UTCTimeZone()).format_time(iso_format);
+  return LocalTime(unix_ms, TimeZone()).format_time(iso_format);
 }
 
 }  // namespace waybill::query

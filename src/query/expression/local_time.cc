@@ -30,20 +30,20 @@ bool is_zone_name(std::string_view name) {
 
 }  // namespace
 
-Result<absl::TimeZone> parse_time_zone(std::string_view name) {
+Result<TimeZone> parse_time_zone(std::string_view name) {
   if (const std::optional<int> seconds = parse_offset_seconds(name)) {
-    return absl::FixedTimeZone(*seconds);
+    return TimeZone{.fixed_offset_seconds = *seconds};
   }
-  absl::TimeZone zone;
-  if (is_zone_name(name) && absl::LoadTimeZone(std::string(name), &zone)) return zone;
+  TimeZone zone;
+  if (is_zone_name(name) && absl::LoadTimeZone(std::string(name), &zone.rules)) return zone;
   return make_error(ErrorCode{40485}, "unrecognized time zone identifier: \"{}\"", name);
 }
 
-LocalTime::LocalTime(std::int64_t unix_ms, absl::TimeZone zone) : zone_(zone) {
-  const absl::TimeZone::CivilInfo info = zone.At(absl::FromUnixMillis(unix_ms));
-  civil_time_ = info.cs;
+LocalTime::LocalTime(std::int64_t unix_ms, TimeZone zone) : zone_(zone) {
+  const absl::TimeZone::CivilInfo info = zone.rules.At(absl::FromUnixMillis(unix_ms));
+  civil_time_ = info.cs + zone.fixed_offset_seconds;
   millisecond_ = static_cast<int>(absl::ToInt64Milliseconds(info.subsecond));
-  offset_minutes_ = info.offset / 60;
+  offset_seconds_ = info.offset + zone.fixed_offset_seconds;
 }
 
 std::optional<std::int64_t> LocalTime::get_field(char specifier) const {
@@ -80,7 +80,7 @@ std::optional<std::int64_t> LocalTime::get_field(char specifier) const {
     case 'V':
       return (absl::GetYearDay(thursday) + 6) / days_per_week;
     case 'Z':
-      return offset_minutes_;
+      return offset_seconds_ / 60;
     default:
       return std::nullopt;
   }
@@ -99,9 +99,13 @@ Result<std::string> LocalTime::format_time(std::string_view format) const {
     const char specifier = format[index];
     if (specifier == '%') {
       text.push_back('%');
-    } else if (specifier == 'z' || specifier == 'b' || specifier == 'B') {
+    } else if (specifier == 'z') {
+      const int minutes = std::abs(offset_seconds_) / 60;
       text +=
-          absl::FormatTime(std::string{'%', specifier}, absl::FromCivil(civil_time_, zone_), zone_);
+          fmt::format("{}{:02}{:02}", offset_seconds_ < 0 ? '-' : '+', minutes / 60, minutes % 60);
+    } else if (specifier == 'b' || specifier == 'B') {
+      const absl::TimeZone utc;
+      text += absl::FormatTime(std::string{'%', specifier}, absl::FromCivil(civil_time_, utc), utc);
     } else if (const std::optional<std::int64_t> field = get_field(specifier)) {
       const bool is_year = specifier == 'Y' || specifier == 'G';
       if (is_year && (*field < 0 || *field > 9999)) {
@@ -113,15 +117,19 @@ Result<std::string> LocalTime::format_time(std::string_view format) const {
       if (specifier == 'w' || specifier == 'u' || specifier == 'Z') width = 1;
       text += fmt::format("{:0{}}", *field, width);
     } else {
-      return make_error(ErrorCode{18536}, "Invalid format character '%{}' in format string",
-                        specifier);
+      return make_error(ErrorCode{18536},
+                        "Invalid format character at byte {} of the format string '{}'", index,
+                        format);
     }
   }
   return text;
 }
 
 std::int64_t LocalTime::convert_to_unix_ms(absl::CivilSecond civil_time) const {
-  return absl::ToUnixMillis(zone_.At(civil_time).pre);
+  const absl::TimeZone::TimeInfo info = zone_.rules.At(civil_time - zone_.fixed_offset_seconds);
+  const bool is_second = info.kind == absl::TimeZone::TimeInfo::REPEATED &&
+                         zone_.rules.At(info.post).offset == offset_seconds_;
+  return absl::ToUnixMillis(is_second ? info.post : info.pre);
 }
 
 }  // namespace waybill::query

@@ -66,9 +66,45 @@ void add_child(MatchNode& parent, MatchNode child) {
   }
 }
 
+// Returns an $in, or the simpler predicate that has the same meaning.
+MatchNode make_in_node(std::string_view path, MatchOperands operands) {
+  std::vector<ValueView>& values = operands.values;
+  std::ranges::stable_sort(values, document::ValueLess());
+  if (operands.regexes.empty() && !values.empty() &&
+      document::are_values_equal(values.front(), values.back())) {
+    return {.kind = MatchKind::equal, .path = path, .operand = values.front()};
+  }
+  const bool is_one_regex = values.empty() && operands.regexes.size() == 1;
+  return make_leaf(is_one_regex ? MatchKind::regex : MatchKind::in, path, std::move(operands));
+}
+
+// MongoDB evaluates an $or of equalities and regular expressions on one path as an $in. Unlike an
+// $or, that gives the positional operator an array index.
+std::optional<MatchNode> convert_to_in(const MatchNode& disjunction) {
+  if (disjunction.children.empty()) return std::nullopt;
+  const std::string_view path = disjunction.children.front().path;
+  MatchOperands operands;
+  for (const MatchNode& child : disjunction.children) {
+    if (child.path != path) return std::nullopt;
+    if (child.kind == MatchKind::regex) {
+      operands.regexes.push_back(child.operands->regexes.front());
+    } else if (child.kind == MatchKind::equal && child.operand.type() != BsonType::regex) {
+      operands.values.push_back(child.operand);
+    } else {
+      return std::nullopt;
+    }
+  }
+  // Equal values stay an $in, from which an upsert takes no field.
+  std::ranges::stable_sort(operands.values, document::ValueLess());
+  return make_leaf(MatchKind::in, path, std::move(operands));
+}
+
 MatchNode simplify_parent(MatchNode parent) {
   if (parent.children.size() == 1 && parent.kind != MatchKind::none_of) {
     return std::move(parent.children.front());
+  }
+  if (parent.kind == MatchKind::any_of) {
+    if (std::optional<MatchNode> in = convert_to_in(parent)) return std::move(*in);
   }
   std::ranges::stable_sort(parent.children, {}, [](const MatchNode& child) {
     return std::pair(child.kind, child.path);
@@ -122,12 +158,7 @@ Result<MatchNode> parse_in(std::string_view path, const Field& field) {
       operands.values.push_back(value);
     }
   }
-  std::ranges::stable_sort(operands.values, document::ValueLess());
-  if (operands.regexes.empty() && !operands.values.empty() &&
-      document::are_values_equal(operands.values.front(), operands.values.back())) {
-    return parse_comparison(MatchKind::equal, path, operands.values.front());
-  }
-  return make_leaf(MatchKind::in, path, std::move(operands));
+  return make_in_node(path, std::move(operands));
 }
 
 Result<MatchNode> parse_modulo(std::string_view path, ValueView operand) {

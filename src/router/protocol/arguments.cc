@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "query/index_specification.h"
+
 namespace waybill::router {
 namespace {
 
@@ -93,8 +95,8 @@ void Arguments::refuse_fields(std::initializer_list<std::string_view> names) {
 }
 
 void Arguments::refuse_collation() {
-  const ValueView locale = get_document("collation").get("locale");
-  if (!locale.is_string() || locale.as_string() != "simple") refuse_fields({"collation"});
+  if (!query::is_simple_collation(get_document("collation").as_value()))
+    refuse_fields({"collation"});
 }
 
 void Arguments::record_error(Error error) {
