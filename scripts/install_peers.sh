@@ -28,8 +28,10 @@ install_mongosh() {
   local prefix=$peers_directory/mongosh
   [[ -x $prefix/bin/mongosh ]] && return
   echo "installing mongosh into $prefix"
-  # The install scripts only build optional native add-ons (Kerberos, field encryption).
-  npm install --global --prefix "$prefix" --ignore-scripts --loglevel=error mongosh@2.14.4
+  # The install scripts only build optional native add-ons (Kerberos, field encryption). The package
+  # has no lock file, so --before pins its dependencies to the versions of its release day.
+  npm install --global --prefix "$prefix" --ignore-scripts --loglevel=error --before=2026-12-11 \
+    mongosh@2.14.4
 }
 
 (($# > 0)) || set -- mongodb clients mongosh
