@@ -43,3 +43,25 @@ The healthy shards had no error. In two more runs whose CPUs were shared with co
 
 The first 2 s are not protected, by design. Nor is a shard that is slow but answers within 2 s: it holds its request rate times
 its latency in connections, so a pool needs that many spare.
+
+## Probes in place of a longer timeout
+
+The rule above had three faults. Timely reads kept the one gate of a shard open while its writes hung. The first 2 s were
+unprotected, and the commands that filled the pool in them stayed for 10 s. And a router that reached no shard went on answering
+`hello`, so drivers kept choosing it.
+
+| Option | Assessment |
+|---|---|
+| Separate gates for reads and writes, and 350 ms in place of 2 s | Not enough. Lateness does not show whose fault it is: 100 clients whose requests each take a second would be refused by a healthy shard. |
+| Classify requests as point or bulk in the router, by method and size | Not built. A 100-byte `$push` to an 8 MiB array looks like a point write. |
+| Shards attach their queue delay to replies | Not built. A shard that sends no replies reports nothing. |
+| Ask the shard: a probe that does no work, but waits for the commit of pending writes or for a read confirmation | Chosen. It is sent only after 90 ms without a timely answer. |
+
+- Refusing new commands does not empty a full pool, so a stall also evicts the waiting commands above the limit. An evicted write
+  has an unknown outcome, so only writes with a `txnNumber` are evicted.
+- A fence fails no probe. The commands behind it are limited by a second count, of those whose calls have been failing for 2 s.
+  That replaced the probes by user requests, and other keys of the shard are no longer refused at all.
+- A router cannot tell its own isolation from the death of every shard, and in the second case operators need it. So it asks the
+  config service whether that reaches the shard.
+- First attempt: the retry of a lone command took a new permit, which restarted the gate's timer, so one waiting command never
+  made a stall. `IsolatedRouterFailsHelloAndItsCommandsUntilAShardAnswers` found it.

@@ -41,6 +41,8 @@ ReadService::ReadService(const Context& context, rpc::Server& server)
                           [this](auto&& request) { return list_collections(request); });
   server.register_handler(methods::list_shards,
                           [this](auto&& request) { return list_shards(request); });
+  server.register_handler(methods::reach_shard,
+                          [this](auto&& request) { return context_.shards.reach_shard(request); });
   server.register_handler(methods::list_users,
                           [this](auto&& request) { return list_users(request); });
 }

@@ -5,6 +5,7 @@
 
 #include "messages/shard_record.h"
 #include "replication/methods.h"
+#include "replication/reachability.h"
 
 namespace waybill::config {
 
@@ -12,6 +13,17 @@ Task<Result<replication::MemberStatus>> ShardConnections::get_member_status(cons
   const replication::Empty request;
   co_return co_await client_.call(replication::get_status_method, peer, request,
                                   runtime_.get_deadline_after(options_.shard_call_timeout));
+}
+
+Task<Result<messages::ReachShardReply>> ShardConnections::reach_shard(
+    const messages::ReachShardRequest& request) {
+  messages::ReachShardReply reply;
+  const auto record = catalog_.shards.find(ShardId{request.shard_id()});
+  if (record == catalog_.shards.end()) co_return reply;
+  reply.set_is_reachable(co_await replication::reaches_any_member(
+      runtime_, client_, {messages::make_replica_set(record->second)},
+      runtime_.get_deadline_after(request.timeout_ms() * 1ms)));
+  co_return reply;
 }
 
 Task<Result<replication::ReplicaSet>> ShardConnections::discover_replica_set(

@@ -56,6 +56,8 @@ class ShardConnections {
   // `peer` must outlive the task.
   Task<Result<replication::MemberStatus>> get_member_status(const rpc::Peer& peer);
 
+  Task<Result<messages::ReachShardReply>> reach_shard(const messages::ReachShardRequest& request);
+
   // Asks the nodes at the request's addresses for the members of their replica set.
   Task<Result<replication::ReplicaSet>> discover_replica_set(
       const messages::AddShardRequest& request);

@@ -13,6 +13,7 @@ inline constexpr rpc::Method<ScanRequest, ScanReply> scan_documents{201};
 inline constexpr rpc::Method<WriteRequest, WriteReply> write_documents{202};
 inline constexpr rpc::Method<LocateRequest, LocateReply> locate_document{203};
 inline constexpr rpc::Method<CollectionSizeRequest, CollectionSizeReply> get_collection_size{204};
+inline constexpr rpc::Method<ProgressRequest, ProgressReply> check_progress{209};
 
 // Config to shard.
 inline constexpr rpc::Method<CreateIncarnationRequest, Acknowledgement> create_incarnation{220};

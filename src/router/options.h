@@ -35,10 +35,10 @@ struct Options {
   // A request that made no progress for this long gets a retryable error at its maxTimeMS, not
   // MaxTimeMSExpired.
   Duration stall_threshold = 100ms;
-  // A shard that answers no call within this time, for this long, is stalled. Only this many
-  // commands then wait for it, and further ones are refused as overload. The timeout must exceed a
-  // failover; zero disables the limit.
-  Duration shard_stall_timeout = 2s;
+  // A shard that answers neither a call nor a probe within this time is stalled. Only this many
+  // commands then wait for it, and the others are refused as overload. The timeout must exceed a
+  // failover; zero disables the limit and the detection of an isolated router.
+  Duration shard_stall_timeout = 350ms;
   std::size_t max_stalled_command_count = 32;
   // Least time between two refreshes that unreachable shards cause.
   Duration unreachable_refresh_interval = 1s;

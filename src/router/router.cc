@@ -13,7 +13,7 @@ Task<> serve_connection(std::unique_ptr<Connection> connection) { co_await conne
 
 void enter_phase(Services& services, Lifecycle lifecycle) {
   services.lifecycle = lifecycle;
-  for (Connection& connection : services.connections) connection.wake();
+  services.announce_topology_change();
 }
 
 }  // namespace
@@ -33,11 +33,12 @@ Status Router::start(const std::string& address) {
                                   }));
   port_ = listener_->get_port();
   services_->shards.start_loading();
+  services_->stalls.start();
   return {};
 }
 
 bool Router::is_ready() const {
-  return services_->lifecycle == Lifecycle::serving && services_->shards.is_loaded();
+  return services_->is_selectable() && services_->shards.is_loaded();
 }
 
 void Router::accept_connection(std::unique_ptr<Stream> stream) {

@@ -29,6 +29,8 @@ Services::Services(Runtime& node_runtime, rpc::Identity identity,
       config_client(runtime, rpc_client, std::move(config_set), options.replica_set_client),
       routing_cache(runtime, make_fetcher(config_client), options.routing),
       shards(runtime, options, rpc_client, config_client, routing_cache),
+      stalls(runtime, options, rpc_client, config_client, shards,
+             [this] { announce_topology_change(); }),
       partitioner(options.max_listed_range_count),
       sessions(runtime),
       session_limiter(options.max_session_count),
@@ -37,6 +39,11 @@ Services::Services(Runtime& node_runtime, rpc::Identity identity,
       monitor(runtime, options.slow_operation_threshold),
       buffer_budget(options.max_client_buffer_bytes),
       connection_closed(runtime) {}
+
+void Services::announce_topology_change() {
+  ++topology_counter;
+  for (Connection& connection : connections) connection.wake();
+}
 
 document::ObjectId Services::generate_object_id() {
   return document::make_object_id(get_seconds(make_hybrid_time(runtime.get_wall_time())),

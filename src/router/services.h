@@ -8,6 +8,7 @@
 #include "router/dispatch/collection_view.h"
 #include "router/dispatch/shard_directory.h"
 #include "router/dispatch/shard_partitioner.h"
+#include "router/dispatch/stall_detector.h"
 #include "router/options.h"
 #include "router/protocol/buffer_budget.h"
 #include "router/protocol/command_monitor.h"
@@ -37,6 +38,10 @@ struct Services {
 
   // Returns an ObjectId greater than those that this router generated in the same second.
   document::ObjectId generate_object_id();
+  // False while hello fails, so that drivers select other routers.
+  bool is_selectable() const { return lifecycle == Lifecycle::serving && !stalls.is_isolated(); }
+  // Answers the awaitable hellos of drivers' monitors.
+  void announce_topology_change();
   std::int64_t get_unix_ms() { return to_milliseconds(runtime.get_wall_time().time_since_epoch()); }
 
   Runtime& runtime;
@@ -50,6 +55,7 @@ struct Services {
   replication::ReplicaSetClient config_client;
   routing::RoutingCache routing_cache;
   ShardDirectory shards;
+  StallDetector stalls;
   ShardPartitioner partitioner;
   PatternCache patterns;
   SessionPool sessions;
@@ -61,6 +67,8 @@ struct Services {
   BufferBudget buffer_budget;
 
   Lifecycle lifecycle = Lifecycle::serving;
+  // The counter of topologyVersion.
+  std::int64_t topology_counter = 0;
   IntrusiveList<Connection> connections;
   Condition connection_closed;
   std::size_t connection_count = 0;

@@ -99,6 +99,8 @@ class ShardServer::Components final : StateMachine::Listener {
     register_router_method(server, methods::scan_documents, "scan", scan_documents);
     register_router_method(server, methods::write_documents, "write", write_documents);
     register_router_method(server, methods::locate_document, "locate", locate_document);
+    server.register_handler(methods::check_progress,
+                            [this](auto&& request) { return check_progress(context_, request); });
     server.register_handler(methods::get_collection_size, [this](auto&& request) {
       return statistics_.get_collection_size(request);
     });

@@ -13,11 +13,10 @@ constexpr std::int32_t max_wire_version = 21;
 constexpr std::size_t max_application_name_bytes = 128;
 constexpr std::int64_t max_await_time_ms = 3'600'000;
 
-// The topology changes only once, when the router begins to shut down.
 void append_topology_version(document::Builder& reply, const Services& services) {
   reply.begin_document("topologyVersion")
       .append_object_id("processId", services.process_id)
-      .append_int64("counter", services.lifecycle == Lifecycle::serving ? 0 : 1)
+      .append_int64("counter", services.topology_counter)
       .end_nested();
 }
 
@@ -31,10 +30,9 @@ Task<> wait_for_topology_change(Context& context) {
     co_return;
   // Without a wait, a stream of replies would occupy the loop.
   context.should_repeat = *wait_ms > 0;
-  if (services.lifecycle != Lifecycle::serving) co_return;
   const Duration timeout = std::min(*wait_ms, max_await_time_ms) * 1ms;
   const MonotonicTime deadline = services.runtime.get_deadline_after(timeout);
-  while (services.lifecycle == Lifecycle::serving && !context.connection.is_closed &&
+  while (services.is_selectable() && !context.connection.is_closed &&
          services.runtime.get_monotonic_time() < deadline) {
     co_await context.connection.changed.wait(deadline);
   }
@@ -54,11 +52,13 @@ Task<Status> run_hello(Context& context) {
   Arguments& arguments = context.request.arguments;
   if (!arguments.get_value("maxAwaitTimeMS").is_missing())
     co_await wait_for_topology_change(context);
-  if (services.lifecycle != Lifecycle::serving) {
+  if (!services.is_selectable()) {
     document::Builder details;
     append_topology_version(details, services);
     context.error_details = details.finish();
-    co_return make_error(ErrorCode::shutdown_in_progress, "the router is shutting down");
+    // This is the only code after which drivers both leave a router and retry on another.
+    co_return make_error(ErrorCode::shutdown_in_progress, "the router {}",
+                         services.lifecycle == Lifecycle::serving ? "reaches no shard" : "is shutting down");
   }
   document::Builder& reply = context.reply;
   if (arguments.get_boolean("helloOk")) reply.append_boolean("helloOk", true);

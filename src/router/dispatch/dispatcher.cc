@@ -66,31 +66,81 @@ void Dispatcher::fill_header(const routing::RoutingTable& table, ShardId shard,
   header.set_incarnation(to_underlying(table.get_incarnation()));
   header.set_routing_version(to_underlying(table.get_version()));
   header.set_shard_version(to_underlying(table.get_shard_version(shard)));
-  // The shard gives up first, so a queued request ends as "not applied" and not as a timeout.
-  const Duration queue_timeout = (attempt_deadline_ - attempt_start_time_) * 3 / 4;
+  // The shard gives up first, so a queued request ends as "not applied" and not as a timeout. If
+  // a fence already holds up too many commands, the request does not queue behind it.
+  ShardState* state = context_.services.shards.find_shard(shard);
+  const bool may_queue = state == nullptr || !state->is_full_for_retries() || !retained_waits_.empty();
+  const Duration queue_timeout = may_queue ? (attempt_deadline_ - attempt_start_time_) * 3 / 4 : 0ms;
   header.set_timeout_ms(std::max<std::int64_t>(1, to_milliseconds(queue_timeout)));
 }
 
 bool Dispatcher::is_answer(const Error& error) { return get_significance(error) > 0; }
 
-ShardGate::Permit Dispatcher::acquire_permit(ShardId shard, ShardGate& gate) {
-  std::erase_if(retained_permits_, [&](const auto& permit) { return permit.get() == &gate; });
-  return gate.try_acquire(context_.services.runtime.get_monotonic_time(), [&] {
-    return context_.services.shards.has_unstalled_shard_other_than(shard);
-  });
+bool Dispatcher::is_driver_retryable(const ShardGate& gate) const {
+  const Request& request = context_.request;
+  return gate.get_kind() == RequestKind::write ? request.transaction_number.has_value()
+                                               : request.name != "getMore";
 }
 
-Error Dispatcher::refuse_attempt(ShardId shard) {
+Result<Dispatcher::Wait> Dispatcher::enter_gate(ShardId shard, ShardGate& gate) {
   Services& services = context_.services;
-  WAYBILL_PROBE(services.runtime, "router_refused_for_stalled_shard");
-  services.monitor.record_overload_refusal();
+  Wait wait{&gate};
+  const auto retained = std::ranges::find(retained_waits_, &gate, &Wait::gate);
+  const bool is_retry = retained != retained_waits_.end();
+  if (is_retry) {
+    wait.overdue_permit = std::move(retained->overdue_permit);
+    retained_waits_.erase(retained);
+  }
+  const bool is_full =
+      gate.is_full() || (is_retry && !wait.overdue_permit && gate.is_full_for_retries());
+  const bool is_refused = is_full && services.shards.has_unaffected_traffic(shard);
+  // A write that the driver cannot retry is refused only before it has sent anything.
+  const bool is_unstarted_write =
+      gate.get_kind() == RequestKind::write && !has_answer_ && failure_count_ == 0;
+  if (is_driver_retryable(gate) ? is_refused || services.stalls.is_isolated()
+                                : is_refused && is_unstarted_write) {
+    gate.record_call(attempt_start_time_, attempt_start_time_, /*is_answered=*/false);
+    return make_refusal(shard, /*outcome_unknown=*/false);
+  }
+  wait.permit = gate.acquire_permit(attempt_start_time_, is_retry);
+  services.stalls.record_waiting_command();
+  return wait;
+}
+
+void Dispatcher::leave_gate(Wait wait, bool is_answered) {
+  Services& services = context_.services;
+  const MonotonicTime now = services.runtime.get_monotonic_time();
+  ShardGate& gate = *wait.gate;
+  gate.record_call(attempt_start_time_, now, is_answered);
+  if (is_answered) {
+    has_answer_ = true;
+    services.stalls.record_answer(now);
+    return;
+  }
+  if (is_refused_) return;
+  if (!wait.overdue_permit && !gate.is_full_for_retries() &&
+      now - progress_time_ >= services.options.attempt_timeout) {
+    wait.overdue_permit = gate.acquire_overdue_permit();
+  }
+  retained_waits_.push_back(std::move(wait));
+}
+
+Error Dispatcher::make_refusal(ShardId shard, bool outcome_unknown) {
+  Services& services = context_.services;
   is_refused_ = true;
-  return make_error(ErrorCode::overloaded,
-                    "shard {} has answered nothing within shard_stall_timeout_ms={}, and "
-                    "max_stalled_command_count={} commands wait for it",
-                    services.shards.get_shard_name(shard),
-                    to_milliseconds(services.options.shard_stall_timeout),
-                    services.options.max_stalled_command_count);
+  Error error = make_error(ErrorCode::unavailable, "this router reaches no shard");
+  if (!services.stalls.is_isolated()) {
+    WAYBILL_PROBE(services.runtime, "router_refused_for_stalled_shard");
+    services.monitor.record_overload_refusal();
+    error = make_error(ErrorCode::overloaded,
+                       "shard {} has not served such requests for shard_stall_timeout_ms={}, and "
+                       "max_stalled_command_count={} commands wait for it",
+                       services.shards.get_shard_name(shard),
+                       to_milliseconds(services.options.shard_stall_timeout),
+                       services.options.max_stalled_command_count);
+  }
+  error.outcome_unknown = outcome_unknown;
+  return error;
 }
 
 messages::ReadMode Dispatcher::select_read_mode(const ReadSettings& settings) const {

@@ -7,6 +7,7 @@
 #include "messages/shard_methods.h"
 #include "router/context.h"
 #include "runtime/backoff.h"
+#include "runtime/interruptible.h"
 
 namespace waybill::router {
 
@@ -44,8 +45,10 @@ class Dispatcher {
                                    const Request& request) {
     ShardState* state = context_.services.shards.find_shard(shard);
     if (state == nullptr) return load_unknown_shard<Reply>(shard);
+    constexpr bool is_write = std::is_same_v<Request, messages::WriteRequest> ||
+                              std::is_same_v<Request, messages::LocateRequest>;
     return call_through_gate(
-        shard, state->primary_gate,
+        shard, state->get_gate(is_write ? RequestKind::write : RequestKind::read),
         state->client->call_primary(method, request, deadline_, attempt_deadline_));
   }
 
@@ -56,11 +59,18 @@ class Dispatcher {
     ShardState* state = context_.services.shards.find_shard(shard);
     if (state == nullptr) return load_unknown_shard<Reply>(shard);
     const bool requires_primary = settings.preference == ReadPreference::primary;
-    return call_through_gate(shard, requires_primary ? state->primary_gate : state->follower_gate,
+    return call_through_gate(shard, state->get_gate(requires_primary ? RequestKind::read : RequestKind::follower_read),
                              make_read_call(*state->client, method, request, settings));
   }
 
  private:
+  // The command's wait for one gate.
+  struct Wait {
+    ShardGate* gate;
+    ShardGate::Permit permit;
+    ShardGate::Permit overdue_permit;
+  };
+
   template <typename Request, typename Reply>
   Task<Result<Reply>> make_read_call(replication::ReplicaSetClient& client,
                                      rpc::Method<Request, Reply> method, Request& request,
@@ -83,19 +93,19 @@ class Dispatcher {
     return client.call_primary(method, request, deadline_, attempt_deadline_);
   }
 
-  // Starts `call` unless the gate refuses it.
+  // Starts `call` unless the gate refuses it, and abandons it if the gate evicts it.
   template <typename Reply>
   Task<Result<Reply>> call_through_gate(ShardId shard, ShardGate& gate, Task<Result<Reply>> call) {
-    ShardGate::Permit permit = acquire_permit(shard, gate);
-    if (!permit) co_return refuse_attempt(shard);
-    const MonotonicTime start_time = attempt_start_time_;
-    Result<Reply> reply = co_await call;
-    if (reply.ok() || is_answer(reply.error())) {
-      gate.record_answer(start_time, context_.services.runtime.get_monotonic_time());
+    CO_ASSIGN_OR_RETURN(Wait wait, enter_gate(shard, gate));
+    std::optional<Result<Reply>> reply;
+    if (is_driver_retryable(gate)) {
+      reply = co_await Interruptible(std::move(call), gate.wait_for_eviction());
     } else {
-      retained_permits_.push_back(std::move(permit));
+      reply = co_await call;
     }
-    co_return reply;
+    if (!reply) reply = make_refusal(shard, /*outcome_unknown=*/gate.get_kind() == RequestKind::write);
+    leave_gate(std::move(wait), reply->ok() || is_answer(reply->error()));
+    co_return *std::move(reply);
   }
 
   // Reloads the shards, then fails so that the attempt is repeated.
@@ -106,8 +116,10 @@ class Dispatcher {
   }
 
   static bool is_answer(const Error& error);
-  ShardGate::Permit acquire_permit(ShardId shard, ShardGate& gate);
-  Error refuse_attempt(ShardId shard);
+  bool is_driver_retryable(const ShardGate& gate) const;
+  Result<Wait> enter_gate(ShardId shard, ShardGate& gate);
+  void leave_gate(Wait wait, bool is_answered);
+  Error make_refusal(ShardId shard, bool outcome_unknown);
   messages::ReadMode select_read_mode(const ReadSettings& settings) const;
   MonotonicTime get_primary_read_deadline(const ReadSettings& settings) const;
   Task<Status> recover_from_failure(Error error);
@@ -132,8 +144,10 @@ class Dispatcher {
   int failure_count_ = 0;
   // A gate refused a call of the current attempt, so the attempt is not repeated.
   bool is_refused_ = false;
-  // The permits of failed calls. The command still waits for those shards while it backs off.
-  std::vector<ShardGate::Permit> retained_permits_;
+  // A shard has answered a call, so a refusal could leave a write partly applied.
+  bool has_answer_ = false;
+  // Those of failed calls. The command still waits for those shards while it backs off.
+  std::vector<Wait> retained_waits_;
 };
 
 // Awaits `tasks` concurrently; without further coroutines if there is only one.

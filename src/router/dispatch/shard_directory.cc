@@ -48,7 +48,7 @@ void ShardDirectory::install_shards(const messages::ListShardsReply& reply) {
     const ShardId shard{record.id()};
     replication::ReplicaSet replica_set = messages::make_replica_set(record);
     std::string serialized_set = replica_set.SerializeAsString();
-    ShardState& state = shards_.try_emplace(shard, options_).first->second;
+    ShardState& state = shards_.try_emplace(shard, runtime_, options_, record.name()).first->second;
     if (state.client != nullptr && state.serialized_set == serialized_set) continue;
     state.serialized_set = std::move(serialized_set);
     if (state.client != nullptr) replaced_clients_.push_back(std::move(state.client));
@@ -57,9 +57,11 @@ void ShardDirectory::install_shards(const messages::ListShardsReply& reply) {
   }
 }
 
-bool ShardDirectory::has_unstalled_shard_other_than(ShardId shard) const {
-  return std::ranges::any_of(shards_, [shard](const auto& entry) {
-    return entry.first != shard && !entry.second.primary_gate.is_stalled();
+bool ShardDirectory::has_unaffected_traffic(ShardId shard) {
+  return std::ranges::any_of(shards_, [shard](auto& entry) {
+    auto& [other_shard, state] = entry;
+    return other_shard != shard && !state.get_gate(RequestKind::read).is_failing() &&
+           !state.get_gate(RequestKind::write).is_failing();
   });
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <map>
 #include <memory>
@@ -19,14 +20,22 @@ namespace waybill::router {
 
 // What a router keeps for one shard.
 struct ShardState {
-  explicit ShardState(const Options& options) : primary_gate(options), follower_gate(options) {}
+  ShardState(Runtime& runtime, const Options& options, std::string_view name)
+      : gates{{{runtime, options, name, RequestKind::read},
+               {runtime, options, name, RequestKind::write},
+               {runtime, options, name, RequestKind::follower_read}}} {}
+
+  ShardGate& get_gate(RequestKind kind) { return gates[to_underlying(kind)]; }
+  // True if too many commands for the primary have been failing, for example behind a fence.
+  bool is_full_for_retries() {
+    return get_gate(RequestKind::read).is_full_for_retries() ||
+           get_gate(RequestKind::write).is_full_for_retries();
+  }
 
   std::unique_ptr<replication::ReplicaSetClient> client;
   // The member list from which `client` was created.
   std::string serialized_set;
-  ShardGate primary_gate;
-  // For reads that a follower may serve.
-  ShardGate follower_gate;
+  std::array<ShardGate, 3> gates;
 };
 
 // The shards' names and clients. It loads all shards at once, so a running router can reach each of
@@ -52,8 +61,9 @@ class ShardDirectory {
     const auto found = shards_.find(shard);
     return found == shards_.end() ? nullptr : &found->second;
   }
+  std::map<ShardId, ShardState>& get_shards() { return shards_; }
   // False if refusing one shard's commands would free connections for no other shard.
-  bool has_unstalled_shard_other_than(ShardId shard) const;
+  bool has_unaffected_traffic(ShardId shard);
   // Returns the number as text if the shard is unknown.
   std::string get_shard_name(ShardId shard) const;
 

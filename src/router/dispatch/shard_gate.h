@@ -1,72 +1,84 @@
 #pragma once
 
 #include <cstddef>
+#include <cstdint>
 #include <memory>
+#include <string_view>
 
-#include "base/time.h"
 #include "router/options.h"
+#include "runtime/condition.h"
 
 namespace waybill::router {
 
-// Limits the commands that wait for a stalled shard. Each of them occupies a connection of a
+// Requests that a shard can fail to serve independently of one another.
+enum class RequestKind : std::uint8_t {
+  read,
+  write,
+  // A read that a follower may serve.
+  follower_read,
+};
+
+// The commands of one kind that wait for one shard. Each of them occupies a connection of a
 // driver's bounded pool, so without a limit they would delay the commands for every other shard.
-// See journal/shard_isolation.md.
-//
-// A shard is stalled once at least max_stalled_command_count commands have been waiting for it for
-// shard_stall_timeout, and no call was answered within that timeout meanwhile. The next answer
-// within the timeout ends the stall.
+// The StallDetector decides when the shard is stalled. See journal/shard_isolation.md.
 class ShardGate {
  public:
-  struct Releaser {
-    void operator()(ShardGate* gate) const { --gate->waiting_count_; }
+  struct Decrementer {
+    void operator()(std::size_t* count) const { --*count; }
   };
-  // Counts one waiting command.
-  using Permit = std::unique_ptr<ShardGate, Releaser>;
+  // Counts one command while it exists.
+  using Permit = std::unique_ptr<std::size_t, Decrementer>;
 
-  explicit ShardGate(const Options& options) : options_(options) {}
+  ShardGate(Runtime& runtime, const Options& options, std::string_view shard_name,
+            RequestKind kind);
 
-  // Returns null if the command must be refused, which requires `can_refuse()`.
-  template <typename Predicate>
-  Permit try_acquire(MonotonicTime now, Predicate can_refuse) {
-    if (waiting_count_ < options_.max_stalled_command_count) {
-      progress_time_ = now;
-    } else if (check_stall(now) && can_refuse() && !try_start_probe(now)) {
-      return nullptr;
-    }
-    ++waiting_count_;
-    return Permit(this);
+  // A command holds this permit during a call, and after a failed one until its next call.
+  Permit acquire_permit(MonotonicTime now, bool is_retry) {
+    if (waiting_count_++ == 0 && !is_retry && !is_stalled_) progress_time_ = now;
+    return Permit(&waiting_count_);
+  }
+  // A command also holds this one once its calls have been failing for attempt_timeout. That
+  // happens without a stall if the shard refuses only some keys, as behind a fence.
+  Permit acquire_overdue_permit() {
+    is_failing_ |= ++overdue_count_ >= limit_;
+    return Permit(&overdue_count_);
   }
 
-  void record_answer(MonotonicTime start_time, MonotonicTime now) {
-    if (now - start_time >= options_.shard_stall_timeout) return;
-    progress_time_ = now;
-    is_stalled_ = false;
-  }
+  // Whether a further command, or a further command whose call has failed, exceeds the limit.
+  bool is_full() const { return is_stalled_ && waiting_count_ >= limit_; }
+  bool is_full_for_retries() const { return overdue_count_ >= limit_; }
 
+  void record_call(MonotonicTime start_time, MonotonicTime now, bool is_answered);
+  // Ends a stall.
+  void record_progress(MonotonicTime now);
+  void record_stall();
+
+  // Resumes when the waiting command must give up its call.
+  WaitAwaiter wait_for_eviction() { return evicted_.wait(); }
+  void evict_excess_calls();
+  void evict_all_calls() { evicted_.notify_all(); }
+
+  RequestKind get_kind() const { return kind_; }
+  bool has_waiters() const { return waiting_count_ > 0; }
   bool is_stalled() const { return is_stalled_; }
+  // True from a stall or too many overdue commands until a call is answered in time.
+  bool is_failing() const { return is_failing_; }
+  // When a call or a probe was last answered in time, or the first waiting command arrived.
+  MonotonicTime get_progress_time() const { return progress_time_; }
 
  private:
-  // A stall that affects only some keys, such as a fence, ends with a probe for another key.
-  static constexpr int probes_per_timeout = 8;
-
-  bool check_stall(MonotonicTime now) {
-    const Duration timeout = options_.shard_stall_timeout;
-    is_stalled_ |= timeout > Duration::zero() && now - progress_time_ >= timeout;
-    return is_stalled_;
-  }
-
-  bool try_start_probe(MonotonicTime now) {
-    if (now < next_probe_time_) return false;
-    next_probe_time_ = now + options_.shard_stall_timeout / probes_per_timeout;
-    return true;
-  }
-
-  const Options& options_;
+  const RequestKind kind_;
+  const Duration stall_timeout_;
+  const std::size_t limit_;
   std::size_t waiting_count_ = 0;
-  // When a call was last answered in time, or a command last found fewer than the limit waiting.
+  std::size_t overdue_count_ = 0;
   MonotonicTime progress_time_{};
-  MonotonicTime next_probe_time_{};
   bool is_stalled_ = false;
+  bool is_failing_ = false;
+  Condition evicted_;
+  Histogram& durations_;
+  Counter& error_count_;
+  Gauge& stalled_gauge_;
 };
 
 }  // namespace waybill::router

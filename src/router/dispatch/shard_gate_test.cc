@@ -16,6 +16,14 @@ constexpr int time_limit_code = 262;
 constexpr const char* first_shard_read = "{'find': 'parcels', 'filter': {'_id': 1}, '$db': 'test'}";
 constexpr const char* second_shard_read =
     "{'find': 'parcels', 'filter': {'_id': 200}, '$db': 'test'}";
+constexpr const char* retryable_write =
+    "{'insert': 'parcels', 'documents': [{'_id': 1}], 'txnNumber': {'$numberLong': '1'}, 'lsid': "
+    "{'id': {'$binary': {'base64': 'AAAAAAAAAAAAAAAAAAAAAA==', 'subType': '04'}}}, '$db': 'test'}";
+constexpr const char* unretryable_write =
+    "{'insert': 'parcels', 'documents': [{'_id': 1}], '$db': 'test'}";
+constexpr const char* hello = "{'hello': 1, '$db': 'admin'}";
+constexpr int shutdown_code = 91;
+const int limit = static_cast<int>(Options().max_stalled_command_count);
 
 class ShardGateTest : public ::testing::Test {
  protected:
@@ -30,6 +38,19 @@ class ShardGateTest : public ::testing::Test {
 
   void fail_keys_below(int key) {
     first_available_key_ = document::encode_key(document::Value::make_int32(key));
+  }
+
+  void stall_writes_of_first_shard() {
+    cluster_.write_delay = 1s;
+    cluster_.has_progress = [](std::string_view shard, const messages::ProgressRequest& request) {
+      return shard != "shard1" || !request.awaits_writes();
+    };
+  }
+
+  void make_shards_unreachable() {
+    fail_keys_below(1000);
+    cluster_.has_progress = [](auto, const auto&) { return false; };
+    cluster_.get_status = [](const auto&) { return make_error(ErrorCode::unavailable, "scripted"); };
   }
 
   void start_clients(const char* command, int count = client_count) {
@@ -61,7 +82,6 @@ TEST_F(ShardGateTest, OutageShorterThanTheTimeoutCausesNoError) {
 }
 
 TEST_F(ShardGateTest, StalledShardKeepsOnlyTheLimitWaitingAndRecovers) {
-  const int limit = static_cast<int>(Options().max_stalled_command_count);
   fail_keys_below(100);
   start_clients(first_shard_read);
   cluster_.world.run_for(2500ms);
@@ -102,6 +122,68 @@ TEST_F(ShardGateTest, LastUnstalledShardIsNotLimited) {
   cluster_.world.run_for(11s);
   EXPECT_EQ(reply_counts_[overload_code], 0);
   EXPECT_GE(reply_counts_[time_limit_code], client_count);
+}
+
+TEST_F(ShardGateTest, TimelyReadsDoNotKeepStalledWritesWaiting) {
+  stall_writes_of_first_shard();
+  start_clients(retryable_write);
+  constexpr int read_count = 40;
+  for (int index = 0; index < read_count; ++index) {
+    start_clients(first_shard_read, 1);
+    cluster_.world.run_for(10ms);
+  }
+  // The evicted writes may have been applied, and the later ones were never sent.
+  EXPECT_EQ(reply_counts_[time_limit_code], client_count - limit);
+  start_clients(retryable_write);
+  cluster_.world.run_for(50ms);
+  EXPECT_EQ(reply_counts_[overload_code], client_count);
+  EXPECT_EQ(reply_counts_[success_code], read_count);
+}
+
+TEST_F(ShardGateTest, WriteThatDriversCannotRetryIsNeverAbandoned) {
+  stall_writes_of_first_shard();
+  start_clients(unretryable_write);
+  cluster_.world.run_for(500ms);
+  start_clients(unretryable_write);
+  cluster_.world.run_for(1s);
+  EXPECT_EQ(reply_counts_[success_code], client_count);
+  EXPECT_EQ(reply_counts_[overload_code], client_count);
+}
+
+TEST_F(ShardGateTest, SlowRequestsOfAHealthyShardAreNotRefused) {
+  cluster_.write_delay = 8s;
+  start_clients(retryable_write);
+  cluster_.world.run_for(9s);
+  EXPECT_EQ(reply_counts_[success_code], client_count);
+}
+
+TEST_F(ShardGateTest, IsolatedRouterFailsHelloAndItsCommandsUntilAShardAnswers) {
+  const auto get_status = cluster_.get_status;
+  make_shards_unreachable();
+  cluster_.reach_shard = [](const auto&) {
+    messages::ReachShardReply reply;
+    reply.set_is_reachable(true);
+    return reply;
+  };
+  start_clients(first_shard_read, 1);
+  cluster_.world.run_for(1500ms);
+  start_clients(hello, 1);
+  cluster_.world.run_for(50ms);
+  EXPECT_EQ(reply_counts_[time_limit_code], 1);
+  EXPECT_EQ(reply_counts_[shutdown_code], 1);
+  EXPECT_FALSE(cluster_.router.is_ready());
+
+  cluster_.get_status = get_status;
+  cluster_.world.run_for(500ms);
+  EXPECT_TRUE(cluster_.router.is_ready());
+}
+
+TEST_F(ShardGateTest, RouterStaysSelectableIfTheConfigServiceReachesNoShardEither) {
+  make_shards_unreachable();
+  start_clients(first_shard_read, 1);
+  cluster_.world.run_for(5s);
+  EXPECT_TRUE(cluster_.router.is_ready());
+  EXPECT_TRUE(reply_counts_.empty());
 }
 
 }  // namespace

@@ -30,11 +30,16 @@ class ScriptedCluster {
     rpc::Server& config = add_server("config");
     register_script(config, messages::config_methods::list_shards, list_shards);
     register_script(config, messages::config_methods::get_routing, get_routing);
+    register_script(config, messages::config_methods::reach_shard, reach_shard);
     for (const char* name : {"shard1", "shard2"}) {
       rpc::Server& shard = add_server(name);
       register_script(shard, messages::shard_methods::get_documents, get_documents);
       register_script(shard, messages::shard_methods::scan_documents, scan_documents);
       register_script(shard, messages::shard_methods::write_documents, write_documents);
+      register_script(shard, replication::get_status_method, get_status);
+      shard.register_handler(messages::shard_methods::check_progress, [this, name](auto&& request) {
+        return answer_probe(name, request);
+      });
     }
     CHECK(router.start(router_address).ok());
   }
@@ -67,8 +72,18 @@ class ScriptedCluster {
     return messages::ScanReply();
   };
 
-  // Every script runs this long after its request arrived.
+  Script<replication::Empty, replication::MemberStatus> get_status = [](const auto&) {
+    return replication::MemberStatus();
+  };
+  Script<messages::ReachShardRequest, messages::ReachShardReply> reach_shard = [](const auto&) {
+    return messages::ReachShardReply();
+  };
+  std::function<bool(std::string_view shard, const messages::ProgressRequest&)> has_progress =
+      [](auto, const auto&) { return true; };
+
+  // Every script runs this long after its request arrived, and write_documents this much later.
   Duration answer_delay{};
+  Duration write_delay{};
 
   simulated_runtime::World world;
   // Hosts the client, the config service and the shards.
@@ -138,9 +153,19 @@ class ScriptedCluster {
     co_return replication::FindPrimaryReply();
   }
 
+  Task<Result<messages::ProgressReply>> answer_probe(std::string_view shard,
+                                                     const messages::ProgressRequest& request) {
+    if (has_progress(shard, request)) co_return messages::ProgressReply();
+    co_await sleep_for(runtime, request.timeout_ms() * 1ms);
+    co_return make_error(ErrorCode::timeout, "scripted");
+  }
+
   template <typename Request, typename Reply>
   Task<Result<Reply>> run_script(const Script<Request, Reply>& script, const Request& request) {
     if (answer_delay > Duration::zero()) co_await sleep_for(runtime, answer_delay);
+    if (std::is_same_v<Request, messages::WriteRequest> && write_delay > Duration::zero()) {
+      co_await sleep_for(runtime, write_delay);
+    }
     co_return script(request);
   }
 

@@ -14,4 +14,7 @@ Task<Result<rpc::SharedReply<messages::GetReply>>> get_documents(
 Task<Result<rpc::SharedReply<messages::ScanReply>>> scan_documents(
     ShardContext& context, const messages::ScanRequest& request);
 
+Task<Result<messages::ProgressReply>> check_progress(ShardContext& context,
+                                                     const messages::ProgressRequest& request);
+
 }  // namespace waybill::shard

@@ -1,0 +1,20 @@
+#include "shard/execution/read_authority.h"
+#include "shard/execution/reads.h"
+
+namespace waybill::shard {
+
+Task<Result<messages::ProgressReply>> check_progress(ShardContext& context,
+                                                     const messages::ProgressRequest& request) {
+  const MonotonicTime deadline = context.runtime.get_deadline_after(request.timeout_ms() * 1ms);
+  if (request.awaits_writes()) {
+    CO_ASSIGN_OR_RETURN(const replication::Term term, context.replica.check_primary());
+    CO_RETURN_IF_ERROR(co_await context.replica.wait_for_barrier(term, deadline));
+  } else {
+    ReadAuthority authority(context.replica, request.options(), deadline);
+    CO_RETURN_IF_ERROR(co_await authority.acquire());
+    CO_RETURN_IF_ERROR(co_await authority.confirm());
+  }
+  co_return messages::ProgressReply();
+}
+
+}  // namespace waybill::shard
