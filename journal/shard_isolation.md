@@ -65,3 +65,5 @@ unprotected, and the commands that filled the pool in them stayed for 10 s. And 
   config service whether that reaches the shard.
 - First attempt: the retry of a lone command took a new permit, which restarted the gate's timer, so one waiting command never
   made a stall. `IsolatedRouterFailsHelloAndItsCommandsUntilAShardAnswers` found it.
+- Second attempt: an isolated router failed its commands with 262. The driver retried on the same router, before its monitor saw
+  `hello` fail, and so lost its only retry. Code 91 marks the router as unknown at once.

@@ -17,7 +17,9 @@ class [[nodiscard]] Interruptible {
  public:
   // `interruption` is a temporary of the same co_await expression, which outlives the suspension.
   Interruptible(Task<T> task, WaitAwaiter&& interruption)
-      : task_(std::move(task)), completion_(task_.operator co_await()), interruption_(interruption) {}
+      : task_(std::move(task)),
+        completion_(task_.operator co_await()),
+        interruption_(interruption) {}
 
   bool await_ready() { return completion_.await_ready(); }
   void await_suspend(std::coroutine_handle<> handle) {

@@ -13,7 +13,10 @@ test('a driver leaves a router that reaches no shard, and its write is retried l
   const heartbeatErrors = [];
   client.on('serverHeartbeatFailed', (event) => heartbeatErrors.push(event.failure.message));
 
-  const members = [...(await cluster.getMembers('shard0')), ...(await cluster.getMembers('config'))];
+  const members = [
+    ...(await cluster.getMembers('shard0')),
+    ...(await cluster.getMembers('config')),
+  ];
   members.forEach((member) => cluster.pauseNode(member));
   const write = shipments.updateOne({ _id: 1 }, { $inc: { scanCount: 1 } });
   try {

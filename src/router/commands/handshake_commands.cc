@@ -57,8 +57,9 @@ Task<Status> run_hello(Context& context) {
     append_topology_version(details, services);
     context.error_details = details.finish();
     // This is the only code after which drivers both leave a router and retry on another.
-    co_return make_error(ErrorCode::shutdown_in_progress, "the router {}",
-                         services.lifecycle == Lifecycle::serving ? "reaches no shard" : "is shutting down");
+    co_return make_error(
+        ErrorCode::shutdown_in_progress, "the router {}",
+        services.lifecycle == Lifecycle::serving ? "reaches no shard" : "is shutting down");
   }
   document::Builder& reply = context.reply;
   if (arguments.get_boolean("helloOk")) reply.append_boolean("helloOk", true);

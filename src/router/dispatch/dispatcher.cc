@@ -69,8 +69,10 @@ void Dispatcher::fill_header(const routing::RoutingTable& table, ShardId shard,
   // The shard gives up first, so a queued request ends as "not applied" and not as a timeout. If
   // a fence already holds up too many commands, the request does not queue behind it.
   ShardState* state = context_.services.shards.find_shard(shard);
-  const bool may_queue = state == nullptr || !state->is_full_for_retries() || !retained_waits_.empty();
-  const Duration queue_timeout = may_queue ? (attempt_deadline_ - attempt_start_time_) * 3 / 4 : 0ms;
+  const bool may_queue =
+      state == nullptr || !state->is_full_for_retries() || !retained_waits_.empty();
+  const Duration queue_timeout =
+      may_queue ? (attempt_deadline_ - attempt_start_time_) * 3 / 4 : 0ms;
   header.set_timeout_ms(std::max<std::int64_t>(1, to_milliseconds(queue_timeout)));
 }
 

@@ -59,8 +59,9 @@ class Dispatcher {
     ShardState* state = context_.services.shards.find_shard(shard);
     if (state == nullptr) return load_unknown_shard<Reply>(shard);
     const bool requires_primary = settings.preference == ReadPreference::primary;
-    return call_through_gate(shard, state->get_gate(requires_primary ? RequestKind::read : RequestKind::follower_read),
-                             make_read_call(*state->client, method, request, settings));
+    return call_through_gate(
+        shard, state->get_gate(requires_primary ? RequestKind::read : RequestKind::follower_read),
+        make_read_call(*state->client, method, request, settings));
   }
 
  private:
@@ -103,7 +104,8 @@ class Dispatcher {
     } else {
       reply = co_await call;
     }
-    if (!reply) reply = make_refusal(shard, /*outcome_unknown=*/gate.get_kind() == RequestKind::write);
+    if (!reply)
+      reply = make_refusal(shard, /*outcome_unknown=*/gate.get_kind() == RequestKind::write);
     leave_gate(std::move(wait), reply->ok() || is_answer(reply->error()));
     co_return *std::move(reply);
   }

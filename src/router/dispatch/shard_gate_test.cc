@@ -50,7 +50,9 @@ class ShardGateTest : public ::testing::Test {
   void make_shards_unreachable() {
     fail_keys_below(1000);
     cluster_.has_progress = [](auto, const auto&) { return false; };
-    cluster_.get_status = [](const auto&) { return make_error(ErrorCode::unavailable, "scripted"); };
+    cluster_.get_status = [](const auto&) {
+      return make_error(ErrorCode::unavailable, "scripted");
+    };
   }
 
   void start_clients(const char* command, int count = client_count) {
@@ -169,8 +171,7 @@ TEST_F(ShardGateTest, IsolatedRouterFailsHelloAndItsCommandsUntilAShardAnswers) 
   cluster_.world.run_for(1500ms);
   start_clients(hello, 1);
   cluster_.world.run_for(50ms);
-  EXPECT_EQ(reply_counts_[time_limit_code], 1);
-  EXPECT_EQ(reply_counts_[shutdown_code], 1);
+  EXPECT_EQ(reply_counts_[shutdown_code], 2);
   EXPECT_FALSE(cluster_.router.is_ready());
 
   cluster_.get_status = get_status;

@@ -177,6 +177,10 @@ Task<CommandOutcome> run_command(Services& services, ConnectionState& connection
   if (status.ok()) {
     append_success(context, fault);
   } else {
+    // After 262, a driver's only retry could reach this router before its monitor's hello fails.
+    if (services.stalls.is_isolated() && is_internal_code(status.error().code)) {
+      status.error().code = ErrorCode::shutdown_in_progress;
+    }
     begin_reply(context, message, reply_id);
     append_failure(context, command, translate_error(status.error()), fault);
   }

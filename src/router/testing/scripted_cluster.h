@@ -37,9 +37,8 @@ class ScriptedCluster {
       register_script(shard, messages::shard_methods::scan_documents, scan_documents);
       register_script(shard, messages::shard_methods::write_documents, write_documents);
       register_script(shard, replication::get_status_method, get_status);
-      shard.register_handler(messages::shard_methods::check_progress, [this, name](auto&& request) {
-        return answer_probe(name, request);
-      });
+      shard.register_handler(messages::shard_methods::check_progress,
+                             [this, name](auto&& request) { return answer_probe(name, request); });
     }
     CHECK(router.start(router_address).ok());
   }
