@@ -11,6 +11,16 @@ install(FILES waybill.sysusers DESTINATION lib/sysusers.d RENAME waybill.conf)
 install(FILES alerts.yml DESTINATION "${CMAKE_INSTALL_DATADIR}/waybill")
 install(DIRECTORY examples DESTINATION "${CMAKE_INSTALL_DATADIR}/waybill")
 install(DIRECTORY ../docs/ DESTINATION "${CMAKE_INSTALL_DOCDIR}")
+install(FILES ../CHANGELOG.md DESTINATION "${CMAKE_INSTALL_DOCDIR}")
+
+# The notices of the libraries that the binary contains, as their Debian packages state them.
+foreach(package libabsl-dev libboost1.81-dev libbson-dev libbz2-dev libcli11-dev libfmt-dev
+    libgcc-12-dev libidn-dev libintelrdfpmath-dev libjemalloc-dev liblz4-dev libpcre2-dev
+    libprotobuf-dev librocksdb-dev libsnappy-dev libssl-dev libstdc++-12-dev libtomlplusplus-dev
+    libxxhash-dev libzstd-dev zlib1g-dev)
+  file(REAL_PATH /usr/share/doc/${package}/copyright notice)
+  install(FILES "${notice}" DESTINATION "${CMAKE_INSTALL_DOCDIR}/licenses" RENAME ${package})
+endforeach()
 
 set(CPACK_GENERATOR DEB)
 set(CPACK_PACKAGE_CONTACT "Waybill maintainers")

@@ -20,6 +20,15 @@ test('the packaged binary runs the main job and accepts the units and example se
   assert.deepEqual(libraries.sort(), ['libc', 'libm']);
   assert.equal((await readdir(path.join(root, 'usr/lib/systemd/system'))).length, 3);
 
+  const cache = await readFile(path.join(path.dirname(waybillBinary), 'CMakeCache.txt'), 'utf8');
+  const archives = cache.match(/(?<=^WAYBILL_ARCHIVE_(?!rapidcheck).*=).*/gm);
+  const notices = await readdir(path.join(root, 'usr/share/doc/waybill/licenses'));
+  for (const line of (await runProcess('dpkg-query', ['--search', ...archives]))
+    .trim()
+    .split('\n')) {
+    assert.ok(notices.includes(line.split(':')[0]), `no licence notice for ${line}`);
+  }
+
   const credentials = path.join(root, 'credentials');
   await runProcess(binary, ['generate-credentials', '--directory', credentials]);
   const examples = path.join(root, 'usr/share/waybill/examples');
