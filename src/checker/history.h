@@ -60,6 +60,8 @@ struct Operation {
   std::int64_t copy_count = 1;
   // A read with read preference secondary, in a causally consistent session.
   bool is_follower_read = false;
+  // How much older than the lag bound its state may be, because a follower's clock was stopped.
+  Duration lag_allowance{};
   // Part of an updateMany, so other documents may hold the same event.
   bool is_multi_document = false;
 };

@@ -42,7 +42,7 @@ class Search {
       if (operation->outcome != Outcome::completed) continue;
       const Step* previous_step = std::exchange(last_step_by_session[operation->session], &step);
       if (operation->is_follower_read) {
-        step.earliest_time -= max_follower_lag;
+        step.earliest_time -= max_follower_lag + operation->lag_allowance;
         step.predecessor = previous_step;
       }
     }

@@ -43,6 +43,7 @@ using DiskImage = std::map<std::string, std::optional<std::string>>;
 // The messages of the errors that DiskFaults causes.
 inline constexpr std::string_view full_disk_message = "the simulated disk is full";
 inline constexpr std::string_view sync_failure_message = "simulated sync failure";
+inline constexpr std::string_view read_failure_message = "simulated read failure";
 
 struct DiskFaults {
   // Writes that extend a file fail with out_of_disk_space.
@@ -51,6 +52,8 @@ struct DiskFaults {
   int sync_failure_count = 0;
   // If positive, the process crashes during that following write, sync, rename or removal.
   int operations_until_crash = 0;
+  // Unless empty, reads of the files under this directory fail with io_error.
+  std::string unreadable_directory;
 };
 
 // One host's files. Processes use it through SimulatedFileSystem; tests inject faults here.

@@ -13,6 +13,12 @@ namespace waybill::simulated_runtime {
 // True time since the start of the simulation. No node can observe it.
 using SimulatedTime = Duration;
 
+// Requires bytes_per_second > 0.
+constexpr Duration get_transfer_time(std::uint64_t byte_count, std::uint64_t bytes_per_second) {
+  return Duration(1s) * static_cast<std::int64_t>(byte_count) /
+         static_cast<std::int64_t>(bytes_per_second);
+}
+
 // Callbacks ordered by time, then by insertion.
 class EventQueue {
  public:

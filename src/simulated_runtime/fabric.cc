@@ -67,10 +67,16 @@ void Fabric::send_data(Segment segment) {
 }
 
 void Fabric::send_segment(Segment segment) {
+  const Host* source = segment.get_source().host;
+  segment.send_time = events_.get_time() + (source ? source->turn_cpu_time : 0ns);
+  link_shaper_.send_segment(std::move(segment));
+}
+
+void Fabric::propagate_segment(Segment segment) {
   Connection::End& destination = segment.get_destination();
   const SimulatedTime time =
-      std::max(destination.last_arrival_time,
-               events_.get_time() + conditions_.latency.draw_latency(random_));
+      std::max(destination.last_arrival_time, std::max(events_.get_time(), segment.send_time) +
+                                                  conditions_.latency.draw_latency(random_));
   destination.last_arrival_time = time;
   if (segment.kind == Segment::Kind::data && !destination.first_data_time) {
     destination.first_data_time = time;
@@ -83,9 +89,10 @@ void Fabric::release_held_segments() {
 }
 
 void Fabric::send_unordered(Segment segment) {
+  const SimulatedTime send_time = events_.get_time() + segment.get_source().host->turn_cpu_time;
   const SimulatedTime time =
       std::max(*segment.get_destination().first_data_time,
-               events_.get_time() + random_.draw_duration(0ns, conditions_.max_reordering_delay));
+               send_time + random_.draw_duration(0ns, conditions_.max_reordering_delay));
   schedule_arrival(time, std::move(segment));
 }
 
@@ -115,7 +122,7 @@ void Fabric::deliver_segment(Segment segment) {
   }
   if (destination.receiver != nullptr) {
     destination.receiver->receive_segment(std::move(segment));
-  } else if (segment.kind != Segment::Kind::close) {
+  } else if (segment.kind != Segment::Kind::close && segment.kind != Segment::Kind::drain) {
     send_segment({segment.connection, 1 - segment.destination_index, Segment::Kind::close});
   }
 }
@@ -124,7 +131,7 @@ bool Fabric::is_blocked(const Segment& segment) const {
   const Host* source = segment.get_source().host;
   const Host* destination = segment.get_destination().host;
   if (source == nullptr || destination == nullptr) return false;
-  if (!destination->has_power) return true;
+  if (!destination->has_power || destination->clock.is_frozen()) return true;
   if (source == destination) return false;
   return isolated_hosts_.contains(source->name) || isolated_hosts_.contains(destination->name) ||
          (!blocked_links_.empty() && blocked_links_.contains({source->name, destination->name}));

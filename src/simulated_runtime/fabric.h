@@ -1,6 +1,5 @@
 #pragma once
 
-#include <array>
 #include <functional>
 #include <map>
 #include <memory>
@@ -8,52 +7,9 @@
 #include <string>
 #include <vector>
 
-#include "runtime/network.h"
-#include "simulated_runtime/host.h"
+#include "simulated_runtime/link_shaper.h"
 
 namespace waybill::simulated_runtime {
-
-struct Segment;
-
-// The kernel side of a process's sockets.
-class SegmentReceiver {
- public:
-  virtual void receive_segment(Segment segment) = 0;
-
- protected:
-  ~SegmentReceiver() = default;
-};
-
-// The state of a connection that both ends share. End 0 is the connecting side.
-struct Connection {
-  struct End {
-    // Null if no process ever listened on the address.
-    Host* host = nullptr;
-    std::string address;
-    // Null before the connection is accepted and after this end is closed.
-    SegmentReceiver* receiver = nullptr;
-    // Arrival times of the first data segment and of the last in-order segment to this end.
-    std::optional<SimulatedTime> first_data_time;
-    SimulatedTime last_arrival_time{};
-  };
-
-  std::uint64_t id = 0;
-  Channel channel = Channel::plain;
-  std::array<End, 2> ends;
-};
-
-// A data segment holds one turn's output of one stream.
-struct Segment {
-  enum class Kind : std::uint8_t { connect, accept, data, close };
-
-  Connection::End& get_source() const { return connection->ends[1 - destination_index]; }
-  Connection::End& get_destination() const { return connection->ends[destination_index]; }
-
-  std::shared_ptr<Connection> connection;
-  std::size_t destination_index = 0;
-  Kind kind = Kind::data;
-  std::string bytes;
-};
 
 // Probabilities are per data segment.
 struct NetworkConditions {
@@ -78,9 +34,13 @@ class Fabric {
   // May change or remove the bytes of a data segment, and may pass a copy to send_segment later.
   using Interceptor = std::function<void(Segment&)>;
 
-  Fabric(EventQueue& events, Random random) : events_(events), random_(random) {}
+  Fabric(EventQueue& events, Random random)
+      : events_(events),
+        random_(random),
+        link_shaper_(events, [this](Segment segment) { propagate_segment(std::move(segment)); }) {}
 
   NetworkConditions& get_conditions() { return conditions_; }
+  LinkShaper& get_link_shaper() { return link_shaper_; }
   // Blocks one direction.
   void block_link(const std::string& source_host, const std::string& destination_host);
   // Blocks both directions between `host` and every other host.
@@ -113,6 +73,7 @@ class Fabric {
     SegmentReceiver* receiver = nullptr;
   };
 
+  void propagate_segment(Segment segment);
   void send_unordered(Segment segment);
   void reset_connection(const std::shared_ptr<Connection>& connection);
   void schedule_arrival(SimulatedTime time, Segment segment);
@@ -121,6 +82,7 @@ class Fabric {
 
   EventQueue& events_;
   Random random_;
+  LinkShaper link_shaper_;
   NetworkConditions conditions_;
   Interceptor interceptor_;
   std::map<std::string, Binding> bindings_;

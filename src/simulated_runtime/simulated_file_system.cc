@@ -4,10 +4,15 @@ namespace waybill::simulated_runtime {
 
 class SimulatedFileSystem::OpenFile final : public File {
  public:
-  OpenFile(SimulatedFileSystem& owner, std::shared_ptr<Inode> inode, OpenMode mode)
-      : owner_(owner), inode_(std::move(inode)), mode_(mode) {}
+  OpenFile(SimulatedFileSystem& owner, std::string path, std::shared_ptr<Inode> inode,
+           OpenMode mode)
+      : owner_(owner), path_(std::move(path)), inode_(std::move(inode)), mode_(mode) {}
 
   Result<std::string> read_at(std::uint64_t offset, std::size_t size) override {
+    const std::string& unreadable_directory = get_faults().unreadable_directory;
+    if (!unreadable_directory.empty() && path_.starts_with(unreadable_directory)) {
+      return make_error(ErrorCode::io_error, "{} in {}", read_failure_message, path_);
+    }
     return inode_->content.substr(std::min<std::uint64_t>(offset, inode_->content.size()), size);
   }
 
@@ -55,6 +60,7 @@ class SimulatedFileSystem::OpenFile final : public File {
   }
 
   SimulatedFileSystem& owner_;
+  std::string path_;
   std::shared_ptr<Inode> inode_;
   OpenMode mode_;
 };
@@ -70,7 +76,7 @@ Result<std::unique_ptr<File>> SimulatedFileSystem::open_file(const std::string& 
     ASSIGN_OR_RETURN(inode, disk_.create_file(path));
   }
   if (inode->is_directory) return make_error(ErrorCode::io_error, "{} is a directory", path);
-  return std::make_unique<OpenFile>(*this, std::move(inode), mode);
+  return std::make_unique<OpenFile>(*this, path, std::move(inode), mode);
 }
 
 Status SimulatedFileSystem::create_directories(const std::string& path) {

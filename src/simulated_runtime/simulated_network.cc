@@ -33,7 +33,11 @@ class SimulatedNetwork::SimulatedStream final : public Stream {
     network_.close_socket(get_id(), true);
   }
 
-  std::size_t get_unsent_bytes() const override { return get_pending_bytes(); }
+  std::size_t get_unsent_bytes() const override {
+    const std::size_t queued_bytes = connection_->ends[end_index_].queued_bytes;
+    return get_pending_bytes() + queued_bytes -
+           std::min(queued_bytes, LinkShaper::socket_buffer_bytes);
+  }
   const std::string& get_peer_address() const override {
     return connection_->ends[1 - end_index_].address;
   }
@@ -41,7 +45,7 @@ class SimulatedNetwork::SimulatedStream final : public Stream {
 
   void flush_output() {
     is_flush_requested_ = false;
-    if (send_output()) deliver_drain();
+    if (send_output() && get_unsent_bytes() == 0) deliver_drain();
   }
 
   void handle_segment(const Segment& segment) {
@@ -49,7 +53,10 @@ class SimulatedNetwork::SimulatedStream final : public Stream {
       was_connected_ = true;
       request_flush();
     } else if (segment.kind == Segment::Kind::data) {
+      network_.host_.charge_for_bytes(segment.bytes.size());
       deliver_data(segment.bytes);
+    } else if (segment.kind == Segment::Kind::drain) {
+      if (get_unsent_bytes() == 0) deliver_drain();
     } else {
       network_.close_socket(get_id(), false);
       deliver_close(make_error(ErrorCode::host_unreachable, "connection to {} was {}",
@@ -74,6 +81,7 @@ class SimulatedNetwork::SimulatedStream final : public Stream {
   bool send_output() {
     const bool is_open = connection_->ends[end_index_].receiver != nullptr;
     if (!is_open || !was_connected_ || get_pending_output().empty()) return false;
+    network_.host_.charge_for_bytes(get_pending_bytes());
     network_.fabric_.send_data({connection_, 1 - end_index_, Segment::Kind::data,
                                 std::exchange(get_pending_output(), {})});
     return true;

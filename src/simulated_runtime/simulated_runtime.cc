@@ -36,6 +36,11 @@ void SimulatedRuntime::lose_power() {
   host_.clock.reboot(random_.draw_duration(1s, 20s));
 }
 
+MonotonicTime SimulatedRuntime::get_monotonic_time() {
+  if (host_.is_in_turn) host_.turn_cpu_time += host_.cpu_costs.per_clock_reading;
+  return host_.clock.get_monotonic_time(host_.turn_cpu_time);
+}
+
 void SimulatedRuntime::stop_on_fatal_error(std::string_view reason) {
   if (has_crashed()) return;
   WAYBILL_LOG(*this, error, "fatal_error", "{}", reason);
@@ -51,19 +56,24 @@ void SimulatedRuntime::halt(bool notifies_peers) {
 }
 
 SimulatedTime SimulatedRuntime::get_next_turn_time() {
-  if (is_paused_ || has_crashed()) return SimulatedTime::max();
+  if (is_paused_ || has_crashed() || host_.clock.is_frozen()) return SimulatedTime::max();
   if (!mailbox_->callbacks.empty() || network_.has_unflushed_streams()) return busy_until_;
   return std::max(busy_until_, host_.clock.convert_deadline(get_scheduler().get_next_deadline()));
 }
 
 void SimulatedRuntime::run_turn() {
+  host_.is_in_turn = true;
   for (const EventQueue::Callback& callback : std::exchange(mailbox_->callbacks, {})) {
-    callback();
-    if (has_crashed()) return;
+    host_.turn_cpu_time += host_.cpu_costs.per_resumption;
+    if (!has_crashed()) callback();
   }
-  get_scheduler().run_turn(get_monotonic_time());
-  network_.flush_streams();
-  busy_until_ = world_.get_time() + random_.draw_duration(1us, max_turn_duration);
+  if (!has_crashed()) {
+    get_scheduler().run_turn(get_monotonic_time());
+    network_.flush_streams();
+  }
+  host_.is_in_turn = false;
+  busy_until_ = world_.get_time() + std::exchange(host_.turn_cpu_time, 0ns) +
+                random_.draw_duration(1us, max_turn_duration);
 }
 
 }  // namespace waybill::simulated_runtime

@@ -47,8 +47,8 @@ class SimulatedRuntime final : public Runtime {
   const std::optional<std::string>& get_fatal_error() const { return fatal_error_; }
   Host& get_host() { return host_; }
 
-  MonotonicTime get_monotonic_time() override { return host_.clock.get_monotonic_time(); }
-  WallTime read_host_clock() override { return host_.clock.get_wall_time(); }
+  MonotonicTime get_monotonic_time() override;
+  WallTime read_host_clock() override { return host_.clock.get_wall_time() + host_.turn_cpu_time; }
   std::uint64_t generate_random() override { return random_.generate(); }
   Network& get_network() override { return network_; }
   FileSystem& get_file_system() override { return file_system_; }

@@ -43,6 +43,13 @@ Task<CommandResult> AdministrationClient::create_index(std::string collection, s
                    collection, field, field));
 }
 
+Task<CommandResult> AdministrationClient::create_expiry_index(std::string collection) {
+  return run_command(database_name,
+                     fmt::sprintf("{'createIndexes': '%s', 'indexes': [{'key': {'expiry': 1}, "
+                                  "'name': 'expiry', 'expireAfterSeconds': 0}]}",
+                                  collection));
+}
+
 Task<CommandResult> AdministrationClient::drop_index(std::string collection, std::string field) {
   return run_command(database_name,
                      fmt::sprintf("{'dropIndexes': '%s', 'index': '%s_1'}", collection, field));

@@ -38,6 +38,7 @@ class AdministrationClient {
   // Moves the range from `min`, which is split off if necessary, to its upper bound.
   Task<CommandResult> move_range(std::string collection, std::string min, std::string shard);
   Task<CommandResult> create_index(std::string collection, std::string field);
+  Task<CommandResult> create_expiry_index(std::string collection);
   Task<CommandResult> drop_index(std::string collection, std::string field);
   Task<CommandResult> run_command(std::string database, std::string json);
 

@@ -96,6 +96,10 @@ Task<> AdministrationWorkload::shard_collection(Client& client, std::string coll
       random_.choose_value({"{'_id': 1}", "{'_id': 1}", "{'_id': 'hashed'}", "{'depot': 1}",
                             "{'depot': 1, '_id': 1}", "{'depot': 'hashed'}"});
   co_await client.administration.shard_collection(collection, shard_key);
+  // No recorded document expires, so the history shows any that a wrong clock deletes.
+  if (recorder_.assumes_single_wrong_clock() && random_.draw_boolean()) {
+    co_await client.administration.create_expiry_index(collection);
+  }
 }
 
 Task<> AdministrationWorkload::recreate_collection(Client& client, std::string collection) {

@@ -122,9 +122,8 @@ ClusterOptions draw_cluster_options(ParameterSource& source) {
 }
 
 Duration get_max_true_follower_lag(const node::Settings& settings) {
-  const replication::Options& options = settings.replication;
-  return std::chrono::duration_cast<Duration>(options.max_follower_lag *
-                                              (1 + options.clock_drift_margin / 2));
+  return std::chrono::duration_cast<Duration>(settings.replication.max_follower_lag /
+                                              (1 - max_clock_drift));
 }
 
 }  // namespace waybill::simulation

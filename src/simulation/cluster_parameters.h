@@ -5,6 +5,9 @@
 
 namespace waybill::simulation {
 
+// A monotonic clock runs fast or slow by at most this fraction.
+inline constexpr double max_clock_drift = 0.045;
+
 // The production defaults, with small log files and prompt expiry under TTL indexes.
 node::Settings make_base_settings();
 

@@ -14,7 +14,6 @@ namespace {
 
 struct Arguments {
   SeedRunnerOptions runner;
-  std::vector<std::string> disabled_names;
   std::string log_level = "off";
   std::string history_path;
   bool prints_probes = false;
@@ -84,13 +83,13 @@ int simulate_many_seeds(const Arguments& arguments) {
 int run_command(Arguments& arguments) {
   SimulationOptions& options = arguments.runner.simulation;
   options.log_level = simulated_runtime::parse_log_level(arguments.log_level);
-  for (const std::string& name : arguments.disabled_names) {
-    const std::set<std::string> known_names = list_behavior_names();
-    if (!known_names.contains(name)) {
-      fmt::print(stderr, "--disable: {} is not one of {}\n", name, fmt::join(known_names, ", "));
+  for (const auto& names : {options.behaviors.disabled_names, options.behaviors.emphasized_names}) {
+    for (const std::string& name : names) {
+      const std::set<std::string> known_names = list_behavior_names();
+      if (known_names.contains(name)) continue;
+      fmt::print(stderr, "{} is not one of {}\n", name, fmt::join(known_names, ", "));
       return 2;
     }
-    options.disabled_names.insert(name);
   }
   if (arguments.runner.seed_count == 1) return simulate_one_seed(arguments);
   if (options.log_level != LogLevel::off || !arguments.history_path.empty()) {
@@ -124,7 +123,12 @@ void register_command(CLI::App& parent, int& exit_code) {
                   "administration commands, debug every command and internal message")
       ->check(CLI::IsMember({"debug", "info", "warning", "error", "off"}));
   command.add_option("--history", arguments->history_path, "Write one seed's history to this file");
-  command.add_option("--disable", arguments->disabled_names, "Commands and faults to omit")
+  BehaviorSelection& behaviors = runner.simulation.behaviors;
+  command.add_option("--disable", behaviors.disabled_names, "Commands and faults to omit")
+      ->delimiter(',');
+  command
+      .add_option("--emphasize", behaviors.emphasized_names,
+                  "Commands and faults to make frequent in every seed")
       ->delimiter(',');
   command.add_flag("--probes", arguments->prints_probes,
                    "Print each probe's count: of hits for one seed, otherwise of seeds");

@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "simulated_runtime/host_clock.h"
+
 namespace waybill::simulation {
 namespace {
 
@@ -17,6 +19,12 @@ Selection make_selection(std::string filter, const auto& predicate) {
 
 std::string format_append_operators(checker::Event event) {
   return fmt::sprintf("'$push': {'events': %d}, '$inc': {'event_count': 1}", event);
+}
+
+std::string format_constant_fields(Key key) {
+  const Duration expiry_time = (simulated_runtime::start_wall_time + 10min).time_since_epoch();
+  return fmt::sprintf("'depot': %d, 'tag': %d, 'expiry': {'$date': {'$numberLong': '%d'}}",
+                      get_depot(key), get_tag(key), to_milliseconds(expiry_time));
 }
 
 std::int64_t parse_integer(document::ValueView value) {
@@ -63,9 +71,8 @@ Selection select_all_by(std::string_view field) {
 }
 
 std::string format_new_document(Key key, checker::Event event, std::size_t padding_bytes) {
-  return fmt::sprintf(
-      "{'_id': %d, 'depot': %d, 'tag': %d, 'events': [%d], 'event_count': 1, 'padding': '%s'}", key,
-      get_depot(key), get_tag(key), event, std::string(padding_bytes, '-'));
+  return fmt::sprintf("{'_id': %d, %s, 'events': [%d], 'event_count': 1, 'padding': '%s'}", key,
+                      format_constant_fields(key), event, std::string(padding_bytes, '-'));
 }
 
 std::string format_append_update(checker::Event event) {
@@ -73,8 +80,8 @@ std::string format_append_update(checker::Event event) {
 }
 
 std::string format_upsert_update(Key key, checker::Event event) {
-  return fmt::sprintf("{%s, '$setOnInsert': {'depot': %d, 'tag': %d}}",
-                      format_append_operators(event), get_depot(key), get_tag(key));
+  return fmt::sprintf("{%s, '$setOnInsert': {%s}}", format_append_operators(event),
+                      format_constant_fields(key));
 }
 
 checker::DocumentState parse_document_state(document::DocumentView document) {

@@ -1,7 +1,8 @@
 #pragma once
 
-// The workloads' documents are {_id: key, depot, tag, events, event_count, padding}. `depot` and
-// `tag` are functions of the key, so each filter below selects a known set of keys.
+// The workloads' documents are {_id: key, depot, tag, events, event_count, expiry, padding}.
+// `expiry` is ten minutes after the start, which is later than any run ends. `depot` and `tag`
+// are functions of the key, so each filter below selects a known set of keys.
 
 #include <cstdint>
 #include <string>

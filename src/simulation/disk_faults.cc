@@ -8,6 +8,7 @@ bool is_caused_by_disk_fault(std::string_view reason, bool was_corrupted) {
   };
   return mentions(simulated_runtime::full_disk_message) ||
          mentions(simulated_runtime::sync_failure_message) ||
+         mentions(simulated_runtime::read_failure_message) ||
          (was_corrupted && mentions(get_code_name(ErrorCode::corruption)));
 }
 
@@ -83,10 +84,57 @@ Task<> FaultInjector::corrupt_disk(Process& target) {
   target.start();
 }
 
+// The store opens, and the damage shows only when the document is read or copied.
+Task<> FaultInjector::corrupt_latently(Process& target) {
+  if (!begin_disk_damage(target)) co_return;
+  corrupt_stored_document(target);
+  target.start();
+}
+
+Task<> FaultInjector::fail_reads(Process& target) {
+  if (damage_budget_.reserve_member(target)) co_await make_store_unreadable(target);
+}
+
+// The stores are intact afterwards, so the set recovers unless it has discarded them. A restarted
+// member also fails to apply the entries that it replays.
+Task<> FaultInjector::fail_reads_of_replica_set(Process& target) {
+  if (!damage_budget_.reserve_member(target)) co_return;
+  recorder_.permit_error(ErrorCode::operation_failed);
+  TaskGroup faults(runtime_);
+  for (Process* member : cluster_.get_members(target.get_set_name())) {
+    faults.spawn_inline(make_store_unreadable(*member));
+    if (random_.draw_boolean(0.3)) faults.spawn_inline(crash_process(*member));
+  }
+  co_await faults.wait_until_empty();
+}
+
+Task<> FaultInjector::make_store_unreadable(Process& target) {
+  target.get_host().disk.get_faults().unreadable_directory = store_directory;
+  co_await wait_for_fault_duration();
+  target.get_host().disk.get_faults().unreadable_directory.clear();
+}
+
+bool FaultInjector::corrupt_stored_document(Process& member) {
+  constexpr std::string_view field_name = "event_count";
+  simulated_runtime::Disk& disk = member.get_host().disk;
+  std::vector<std::pair<std::string, std::size_t>> locations;
+  for (const auto& [path, content] : disk.capture_image(store_directory)) {
+    for (std::size_t offset = content ? content->find(field_name) : std::string::npos;
+         offset != std::string::npos; offset = content->find(field_name, offset + 1)) {
+      locations.emplace_back(fmt::format("{}/{}", store_directory, path), offset);
+    }
+  }
+  if (locations.empty()) return false;
+  const auto& [path, offset] = random_.choose_element(locations);
+  WAYBILL_LOG(runtime_, warning, "document_corrupted", "target={} path={} offset={}",
+              member.get_name(), path, offset);
+  corrupted_nodes_.insert(member.get_name());
+  disk.corrupt_byte(path, offset);
+  return true;
+}
+
 bool FaultInjector::begin_disk_damage(Process& target) {
-  if (target.get_set_name().empty()) return false;
-  const auto entry = damaged_member_by_set_.try_emplace(target.get_set_name(), &target).first;
-  if (entry->second != &target) return false;
+  if (!damage_budget_.reserve_member(target)) return false;
   // Without a power loss the marker survives and has to reveal the damage.
   if (random_.draw_boolean()) {
     target.lose_power();

@@ -18,7 +18,8 @@ FaultInjector::FaultInjector(Cluster& cluster, Recorder& recorder, ParameterSour
                        {"pause", 10, &FaultInjector::pause_process},
                        {"step_down", 5, &FaultInjector::step_down_primary},
                        {"clock_drift", 3, &FaultInjector::change_clock_rate},
-                       {"clock_jump", 2, &FaultInjector::jump_wall_clock},
+                       {"freeze", 6, &FaultInjector::freeze_machine},
+                       {"clock_jump", 4, &FaultInjector::jump_wall_clock},
                        {"isolation", 6, &FaultInjector::isolate_process},
                        {"set_isolation", 8, &FaultInjector::isolate_from_replica_set},
                        {"one_way_partition", 6, &FaultInjector::block_one_direction},
@@ -33,7 +34,12 @@ FaultInjector::FaultInjector(Cluster& cluster, Recorder& recorder, ParameterSour
                        {"empty_disk", 4, &FaultInjector::wipe_disk},
                        {"old_disk", 4, &FaultInjector::restore_old_disk},
                        {"replay", 3, &FaultInjector::replay_old_entries},
-                       {"corruption", 2, &FaultInjector::corrupt_disk}}),
+                       {"corruption", 2, &FaultInjector::corrupt_disk},
+                       {"latent_corruption", 3, &FaultInjector::corrupt_latently},
+                       {"read_errors", 2, &FaultInjector::fail_reads},
+                       {"set_read_errors", 1, &FaultInjector::fail_reads_of_replica_set},
+                       {"host_move", 4, &FaultInjector::move_to_other_host}}),
+      damage_budget_(cluster),
       fault_tasks_(runtime_),
       supervisor_(runtime_) {
   DRAW_PARAMETER(source, parameters_, max_fault_gap, 200ms, 500ms, 1s, 3s);
@@ -52,6 +58,8 @@ FaultInjector::FaultInjector(Cluster& cluster, Recorder& recorder, ParameterSour
   DRAW_PARAMETER(source, parameters_, job_latency.maximum, 100us, 1ms, 8ms);
   DRAW_PARAMETER(source, parameters_, job_latency.spike_probability, 0, 0.01);
   DRAW_PARAMETER(source, parameters_, job_latency.spike_maximum, 20ms, 300ms);
+  parameters_.empties_set = source.draw_switch("emptied_set", 0.03);
+  parameters_.corrupts_set = source.draw_switch("corrupted_set", 0.03);
   supervisor_.spawn(supervise_processes());
 }
 
@@ -63,8 +71,14 @@ void FaultInjector::start() {
   fault_tasks_.spawn(schedule_faults());
 }
 
+void FaultInjector::schedule_disasters() {
+  if (parameters_.empties_set) fault_tasks_.spawn(empty_replica_set());
+  if (parameters_.corrupts_set) fault_tasks_.spawn(corrupt_replica_set());
+}
+
 void FaultInjector::stop() {
   fault_tasks_.cancel_all();
+  for (Process& process : cluster_.get_processes()) process.get_host().clock.set_frozen(false);
   fabric_.get_conditions() = {};
   fabric_.heal_all();
   for (Process& process : cluster_.get_processes()) {
@@ -124,8 +138,7 @@ Task<> FaultInjector::supervise_processes() {
   while (true) {
     co_await sleep_for(runtime_, 50ms);
     for (Process& process : cluster_.get_processes()) supervise_process(process);
-    std::erase_if(damaged_member_by_set_,
-                  [](const auto& entry) { return entry.second->is_serving(); });
+    damage_budget_.release_repaired_members();
   }
 }
 

@@ -3,7 +3,7 @@
 #include <map>
 #include <set>
 
-#include "simulation/cluster.h"
+#include "simulation/damage_budget.h"
 #include "simulation/parameter_source.h"
 #include "simulation/recorder.h"
 
@@ -16,15 +16,16 @@ bool is_caused_by_disk_fault(std::string_view reason, bool was_corrupted);
 // Injects overlapping faults at random times, or when a random kind of message is sent, and
 // restarts the nodes that stop by themselves.
 //
-// Any number of nodes may crash, lose power or be cut off. Only one member per replica set has a
-// damaged (empty, old or corrupt) disk at a time, because two could hold the only copies of a
-// write.
+// Any number of nodes may crash, lose power or be cut off. Damage to disks stays within a
+// DamageBudget, except in a disaster.
 class FaultInjector {
  public:
   FaultInjector(Cluster& cluster, Recorder& recorder, ParameterSource& source);
 
   // May follow stop().
   void start();
+  // In a few seeds, makes a whole replica set lose its data before stop().
+  void schedule_disasters();
   // Ends every fault and starts every node. Nodes that stop later are still restarted.
   void stop();
 
@@ -36,6 +37,8 @@ class FaultInjector {
     Duration max_fault_gap{};
     Duration max_fault_duration{};
     double triggered_fault_probability = 0;
+    bool empties_set = false;
+    bool corrupts_set = false;
     simulated_runtime::NetworkConditions network;
     simulated_runtime::LatencyModel job_latency;
   };
@@ -54,9 +57,13 @@ class FaultInjector {
   Task<> shut_down_process(Process& target);
   Task<> pause_process(Process& target);
   Task<> step_down_primary(Process& target);
+  Task<> crash_processes(std::vector<Process*> processes);
+
+  // host_faults.cc
+  Task<> move_to_other_host(Process& target);
+  Task<> freeze_machine(Process& target);
   Task<> change_clock_rate(Process& target);
   Task<> jump_wall_clock(Process& target);
-  Task<> crash_processes(std::vector<Process*> processes);
 
   // network_faults.cc
   Task<> isolate_process(Process& target);
@@ -67,6 +74,7 @@ class FaultInjector {
   Task<> degrade_network(Process& target);
   Task<> disturb_one_method(Process& target);
   Task<> block_links(std::vector<std::pair<std::string, std::string>> links);
+  Task<> block_links(std::vector<std::pair<std::string, std::string>> links, Duration duration);
 
   // disk_faults.cc
   Task<> crash_in_disk_operation(Process& target);
@@ -77,9 +85,21 @@ class FaultInjector {
   Task<> restore_old_disk(Process& target);
   Task<> replay_old_entries(Process& target);
   Task<> corrupt_disk(Process& target);
+  Task<> corrupt_latently(Process& target);
+  Task<> fail_reads(Process& target);
+  Task<> fail_reads_of_replica_set(Process& target);
+  Task<> make_store_unreadable(Process& target);
   Task<> restore_old_directory(Process& target, std::string directory);
   // Stops `target` and returns true, unless another disk of its set is still damaged.
   bool begin_disk_damage(Process& target);
+  // Inverts a byte inside a document of the stopped member's store. Returns false if it has none.
+  bool corrupt_stored_document(Process& member);
+
+  // disasters.cc
+  Task<> empty_replica_set();
+  Task<> corrupt_replica_set();
+  // Waits for a random time, and until one of the sets has no damaged disk.
+  Task<std::string> reserve_replica_set(std::vector<std::string> set_names);
 
   Process& draw_target();
   MessagePattern draw_message_pattern();
@@ -93,7 +113,9 @@ class FaultInjector {
   simulated_runtime::Random random_;
   Parameters parameters_;
   WeightedChoice<Fault> faults_;
-  std::map<std::string, Process*> damaged_member_by_set_;
+  DamageBudget damage_budget_;
+  // If the run has a single wrong wall clock, its process.
+  Process* wrong_clock_process_ = nullptr;
   // The nodes on whose disk a byte was inverted.
   std::set<std::string> corrupted_nodes_;
   TaskGroup fault_tasks_;

@@ -75,8 +75,12 @@ Task<> FaultInjector::separate_replica_sets(Process& target) {
 }
 
 Task<> FaultInjector::block_links(Links links) {
+  return block_links(std::move(links), draw_fault_duration());
+}
+
+Task<> FaultInjector::block_links(Links links, Duration duration) {
   for (const auto& [source, destination] : links) fabric_.block_link(source, destination);
-  co_await wait_for_fault_duration();
+  co_await sleep_for(runtime_, duration);
   for (const auto& [source, destination] : links) fabric_.heal_link(source, destination);
 }
 

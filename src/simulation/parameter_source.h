@@ -12,12 +12,17 @@
 
 namespace waybill::simulation {
 
+// Changes to the seed's choice of commands and faults, by name. They affect no other draw.
+struct BehaviorSelection {
+  std::set<std::string> disabled_names;
+  std::set<std::string> emphasized_names;
+};
+
 // Draws a run's parameters from its seed and keeps a description of them.
 class ParameterSource {
  public:
-  // A name in `disabled_names` gets weight zero, without affecting any other draw.
-  ParameterSource(simulated_runtime::Random random, std::set<std::string> disabled_names)
-      : random_(random), disabled_names_(std::move(disabled_names)) {}
+  ParameterSource(simulated_runtime::Random random, BehaviorSelection selection)
+      : random_(random), selection_(std::move(selection)) {}
 
   template <typename T>
   void draw_value(std::string_view name, T& target,
@@ -34,20 +39,33 @@ class ParameterSource {
   // mixture rarely does (swarm testing).
   int draw_weight(const std::string& name, int typical_weight) {
     const int factor = random_.choose_value({0, 0, 1, 1, 1, 4});
-    const int weight = disabled_names_.contains(name) ? 0 : typical_weight * factor;
+    const int weight = typical_weight * select_value(name, factor, 0, 8);
     description_ += fmt::format("weight.{}={}\n", name, weight);
-    weighted_names_.insert(name);
     return weight;
+  }
+
+  // For a behaviour that a run has or lacks as a whole.
+  bool draw_switch(const std::string& name, double probability) {
+    const bool is_on = select_value(name, random_.draw_boolean(probability), false, true);
+    description_ += fmt::format("{}={}\n", name, is_on);
+    return is_on;
   }
 
   // One "name=value" line per draw.
   const std::string& get_description() const { return description_; }
-  // Every name passed to draw_weight.
+  // Every name passed to draw_weight or draw_switch.
   const std::set<std::string>& get_weighted_names() const { return weighted_names_; }
 
  private:
+  template <typename T>
+  T select_value(const std::string& name, T drawn, T if_disabled, T if_emphasized) {
+    weighted_names_.insert(name);
+    if (selection_.emphasized_names.contains(name)) return if_emphasized;
+    return selection_.disabled_names.contains(name) ? if_disabled : drawn;
+  }
+
   simulated_runtime::Random random_;
-  std::set<std::string> disabled_names_;
+  BehaviorSelection selection_;
   std::set<std::string> weighted_names_;
   std::string description_;
 };

@@ -55,19 +55,4 @@ Task<> FaultInjector::step_down_primary(Process& target) {
           .call_primary(replication::step_down_method, request, runtime_.get_deadline_after(1s));
 }
 
-Task<> FaultInjector::change_clock_rate(Process& target) {
-  // The rates of two clocks then differ by at most 90% of the margin that leases assume.
-  const double max_drift = 0.45 * cluster_.get_settings().replication.clock_drift_margin;
-  const double drift = max_drift * random_.choose_value({-1.0, -0.1, 0.1, 1.0});
-  target.get_host().clock.set_drift_ppm(static_cast<std::int64_t>(drift * 1e6));
-  co_return;
-}
-
-Task<> FaultInjector::jump_wall_clock(Process& target) {
-  const Duration distance = random_.choose_value<Duration>({-24h, -1min, -1s, 1s, 1min, 24h});
-  target.get_host().clock.jump_wall_time(distance);
-  co_await wait_for_fault_duration();
-  if (random_.draw_boolean()) target.get_host().clock.jump_wall_time(-distance);
-}
-
 }  // namespace waybill::simulation

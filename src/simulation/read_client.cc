@@ -129,6 +129,7 @@ std::vector<std::size_t> ReadClient::begin_reads(const std::string& collection,
                                                  .collection = collection,
                                                  .key = key,
                                                  .is_follower_read = may_read_follower(kind)}));
+    recorder_.add_gossiped_time(indexes.back(), session_.get_cluster_time());
   }
   return indexes;
 }

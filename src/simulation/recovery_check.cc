@@ -5,6 +5,7 @@
 #include "messages/config_methods.h"
 #include "shard/state/storage_keys.h"
 #include "simulation/index_workload.h"
+#include "simulation/serial_workload.h"
 #include "storage/store.h"
 
 namespace waybill::simulation {
@@ -29,6 +30,7 @@ RecoveryCheck::RecoveryCheck(Cluster& cluster, Recorder& recorder, ReplicaMonito
       client_(cluster, recorder, {.attempt_timeout = 12s}),
       deadline_(runtime_.get_deadline_after(recovery_timeout)) {
   std::erase(recorded_collections_, label_collection);
+  std::erase(recorded_collections_, serial_collection);
 }
 
 Task<> RecoveryCheck::run() {

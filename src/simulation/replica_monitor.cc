@@ -30,17 +30,13 @@ Task<> ReplicaMonitor::sample_periodically() {
 
 void ReplicaMonitor::sample_member(Process& member) {
   if (member.get_set_name().empty() || !member.is_running()) return;
-  if (member.is_primary()) {
-    const std::uint64_t term = member.get_status().term();
-    const std::string& primary =
-        primary_by_term_.try_emplace({member.get_set_name(), term}, member.get_name())
-            .first->second;
-    if (primary != member.get_name()) {
-      recorder_.add_violation(
-          "single_primary",
-          fmt::format("{} and {} were both primary in term {}", primary, member.get_name(), term));
-    }
-  }
+  // The members of an emptied set start a new history.
+  const auto loss = recorder_.get_lost_sets().find(member.get_set_name());
+  if (loss != recorder_.get_lost_sets().end() && loss->second == SetLoss::emptied) return;
+  const replication::MemberStatus status = member.get_status();
+  if (member.is_primary()) check_primary(member, status);
+  replication::MemberStatus& latest_commit = latest_commit_by_set_[member.get_set_name()];
+  if (status.commit_index() > latest_commit.commit_index()) latest_commit = status;
   const storage::Snapshot snapshot = member.get_node().get_store()->get_snapshot();
   const std::uint64_t index = snapshot.get_position().index;
   if (std::exchange(sampled_index_by_member_[member.get_name()], index) == index) return;
@@ -50,6 +46,25 @@ void ReplicaMonitor::sample_member(Process& member) {
                         fmt::format("{} at {:.6f} s", member.get_name(),
                                     to_seconds(cluster_.get_world().get_time())),
                         index, *digest});
+}
+
+void ReplicaMonitor::check_primary(const Process& member, const replication::MemberStatus& status) {
+  const std::string& primary =
+      primary_by_term_.try_emplace({member.get_set_name(), status.term()}, member.get_name())
+          .first->second;
+  if (primary != member.get_name()) {
+    recorder_.add_violation("single_primary",
+                            fmt::format("{} and {} were both primary in term {}", primary,
+                                        member.get_name(), status.term()));
+  }
+  const replication::MemberStatus& latest_commit = latest_commit_by_set_[member.get_set_name()];
+  if (status.term() >= latest_commit.term() && status.last_index() < latest_commit.commit_index()) {
+    recorder_.add_violation(
+        "leader_completeness",
+        fmt::format("{} is primary in term {} with last_index={}, but {} had commit_index={}",
+                    member.get_name(), status.term(), status.last_index(), latest_commit.name(),
+                    latest_commit.commit_index()));
+  }
 }
 
 bool ReplicaMonitor::has_converged(const std::string& set_name) {

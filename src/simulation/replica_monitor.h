@@ -8,7 +8,7 @@
 namespace waybill::simulation {
 
 // Periodically records the digest of every member's applied state, and checks that no term has two
-// primaries.
+// primaries and that each primary's log reaches every index committed before its term.
 class ReplicaMonitor {
  public:
   ReplicaMonitor(Cluster& cluster, Recorder& recorder);
@@ -20,12 +20,15 @@ class ReplicaMonitor {
  private:
   Task<> sample_periodically();
   void sample_member(Process& member);
+  void check_primary(const Process& member, const replication::MemberStatus& status);
   bool has_converged(const std::string& set_name);
 
   Cluster& cluster_;
   Recorder& recorder_;
   std::map<std::string, std::uint64_t> sampled_index_by_member_;
   std::map<std::pair<std::string, std::uint64_t>, std::string> primary_by_term_;
+  // The status of the member with the highest commit index so far.
+  std::map<std::string, replication::MemberStatus> latest_commit_by_set_;
   TaskGroup tasks_;
 };
 

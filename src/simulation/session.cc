@@ -58,6 +58,11 @@ void Session::hold_retries(bool is_held) {
   retries_released_.notify_all();
 }
 
+HybridTime Session::get_cluster_time() const {
+  if (cluster_time_.empty()) return {};
+  return HybridTime{wire::get_timestamp(DocumentView(cluster_time_).get("clusterTime"))};
+}
+
 std::string Session::add_session_fields(const std::string& database, DocumentView command,
                                         CommandKind kind) {
   document::Builder builder;

@@ -74,6 +74,8 @@ class Session {
   // The highest operationTime of all replies. Any write that a shard logs after it has served the
   // session's next command has a later time.
   std::uint64_t get_operation_time() const { return operation_time_; }
+  // The highest $clusterTime of all replies, which each command carries.
+  HybridTime get_cluster_time() const;
 
  private:
   std::string add_session_fields(const std::string& database, document::DocumentView command,

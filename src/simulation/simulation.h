@@ -7,12 +7,12 @@
 #include "base/logger.h"
 #include "base/probe.h"
 #include "checker/promises.h"
+#include "simulation/parameter_source.h"
 
 namespace waybill::simulation {
 
 struct SimulationOptions {
-  // Names of commands and faults to omit, to narrow a failure down.
-  std::set<std::string> disabled_names;
+  BehaviorSelection behaviors;
   // Prints the parameters, and the log records of this level and above, to standard error.
   LogLevel log_level = LogLevel::off;
 };
@@ -31,7 +31,7 @@ struct SimulationReport {
 // Runs one cluster with workloads and faults drawn from `seed`, then checks every promise.
 SimulationReport run_simulation(std::uint64_t seed, const SimulationOptions& options = {});
 
-// Returns the names that SimulationOptions::disabled_names may hold.
+// Returns the names that a BehaviorSelection may hold.
 std::set<std::string> list_behavior_names();
 
 }  // namespace waybill::simulation

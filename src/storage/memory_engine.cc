@@ -10,40 +10,86 @@
 namespace waybill::storage {
 namespace {
 
-using Table = std::map<std::string, Value, std::less<>>;
+// File layout, little-endian: the values; the index, which has (u32 key size, key, u32 value size,
+// u64 value checksum) for each value; the u64 offset of the index; the u64 checksum of the index
+// and that offset.
+constexpr std::size_t footer_bytes = 16;
 
-// File layout, little-endian: (u32 size, bytes) for each key and value, then a u64 checksum.
-constexpr std::string_view file_name = "/table";
+struct Location {
+  std::uint64_t offset = 0;
+  std::uint32_t size = 0;
+  std::uint64_t checksum = 0;
+};
+using Index = std::map<std::string, Location, std::less<>>;
 
-std::string encode_table(const Table& table) {
-  std::string bytes;
-  for (const auto& [key, value] : table) {
-    for (const std::string* field : {&key, value.get()}) {
-      append_little_endian(bytes, static_cast<std::uint32_t>(field->size()));
-      bytes += *field;
-    }
+// One version of the table file. It stays readable after the file is replaced.
+struct Table {
+  Result<std::string> read_value(const Location& location) const {
+    ASSIGN_OR_RETURN(std::string value, file->read_at(location.offset, location.size));
+    if (compute_checksum(value) == location.checksum) return value;
+    return make_error(ErrorCode::corruption, "checksum mismatch at offset {} of {}",
+                      location.offset, path);
   }
-  append_little_endian(bytes, compute_checksum(bytes));
-  return bytes;
+
+  Result<std::string> read_content() const {
+    return file ? file->read_at(0, file_bytes) : std::string();
+  }
+
+  std::string path;
+  // Null until the first write.
+  std::unique_ptr<File> file;
+  std::uint64_t file_bytes = 0;
+  Index index;
+};
+
+// Returns a table file with the values that `index` locates in `values`.
+std::string encode_table(const Index& index, std::string_view values) {
+  std::string content;
+  std::string encoded_index;
+  for (const auto& [key, location] : index) {
+    content += values.substr(location.offset, location.size);
+    append_little_endian(encoded_index, static_cast<std::uint32_t>(key.size()));
+    encoded_index += key;
+    append_little_endian(encoded_index, location.size);
+    append_little_endian(encoded_index, location.checksum);
+  }
+  append_little_endian(encoded_index, std::uint64_t{content.size()});
+  append_little_endian(encoded_index, compute_checksum(encoded_index));
+  return content + encoded_index;
 }
 
-Result<Table> decode_table(std::string_view bytes, const std::string& path) {
-  std::string_view body = bytes.substr(0, bytes.size() - std::min<std::size_t>(bytes.size(), 8));
-  if (bytes.size() < 8 ||
-      load_little_endian<std::uint64_t>(&bytes[body.size()]) != compute_checksum(body)) {
-    return make_error(ErrorCode::corruption, "checksum mismatch in {}", path);
+Result<Index> decode_index(std::string_view content, std::string_view path) {
+  const Error damaged = make_error(ErrorCode::corruption, "the index of {} is damaged", path);
+  if (content.size() < footer_bytes) return damaged;
+  const std::size_t footer_offset = content.size() - footer_bytes;
+  const auto index_offset = load_little_endian<std::uint64_t>(&content[footer_offset]);
+  if (index_offset > footer_offset ||
+      load_little_endian<std::uint64_t>(&content[footer_offset + 8]) !=
+          compute_checksum(content.substr(index_offset, footer_offset + 8 - index_offset))) {
+    return damaged;
   }
-  const auto take_field = [&body] {
-    std::string field(body.substr(4, load_little_endian<std::uint32_t>(body.data())));
-    body.remove_prefix(4 + field.size());
-    return field;
-  };
-  Table table;
-  while (!body.empty()) {
-    std::string key = take_field();
-    table.emplace_hint(table.end(), std::move(key), make_value(take_field()));
+  Index index;
+  std::uint64_t value_offset = 0;
+  for (std::size_t offset = index_offset; offset < footer_offset;) {
+    std::string key(
+        content.substr(offset + 4, load_little_endian<std::uint32_t>(&content[offset])));
+    offset += 4 + key.size();
+    const Location location = {value_offset, load_little_endian<std::uint32_t>(&content[offset]),
+                               load_little_endian<std::uint64_t>(&content[offset + 4])};
+    offset += 12;
+    value_offset += location.size;
+    index.emplace_hint(index.end(), std::move(key), location);
   }
-  return table;
+  return index;
+}
+
+std::string get_table_path(const std::string& directory) { return directory + "/table"; }
+
+Result<std::shared_ptr<const Table>> open_table(FileSystem& file_system, const std::string& path,
+                                                std::string_view content) {
+  ASSIGN_OR_RETURN(std::unique_ptr<File> file, file_system.open_file(path, OpenMode::read_only));
+  ASSIGN_OR_RETURN(Index index, decode_index(content, path));
+  return std::make_shared<const Table>(path, std::move(file), content.size(), std::move(index));
 }
 
 class MemorySnapshot final : public EngineSnapshot {
@@ -52,20 +98,24 @@ class MemorySnapshot final : public EngineSnapshot {
 
   Result<Value> get(std::string_view key, ReadMode mode, CachePolicy /*policy*/) const override {
     RETURN_IF_ERROR(check_residency(key, mode, 2));
-    const auto entry = table_->find(key);
-    return entry == table_->end() ? Value() : entry->second;
+    const auto entry = table_->index.find(key);
+    if (entry == table_->index.end()) return Value();
+    ASSIGN_OR_RETURN(std::string value, read_value(entry->second, mode));
+    return make_value(std::move(value));
   }
 
   Status visit_range(const KeyRange& range, Direction direction, ReadMode mode,
                      const Visitor& visitor) const override {
     RETURN_IF_ERROR(check_residency(range.begin, mode, 2));
+    const Index& index = table_->index;
     const std::ranges::subrange entries(
-        table_->lower_bound(range.begin),
-        range.end.empty() ? table_->end() : table_->lower_bound(range.end));
+        index.lower_bound(range.begin),
+        range.end.empty() ? index.end() : index.lower_bound(range.end));
     const auto visit_entries = [&](const auto& sequence) -> Status {
-      for (const auto& [key, value] : sequence) {
+      for (const auto& [key, location] : sequence) {
         RETURN_IF_ERROR(check_residency(key, mode, 16));
-        if (!visitor(key, *value)) break;
+        ASSIGN_OR_RETURN(const std::string value, read_value(location, mode));
+        if (!visitor(key, value)) break;
       }
       return {};
     };
@@ -81,32 +131,42 @@ class MemorySnapshot final : public EngineSnapshot {
     return Error{ErrorCode::unavailable};
   }
 
+  // No cache holds an unreadable value, so only a blocking read reports the failure.
+  Result<std::string> read_value(const Location& location, ReadMode mode) const {
+    Result<std::string> value = table_->read_value(location);
+    if (!value.ok() && mode == ReadMode::memory_only) return Error{ErrorCode::unavailable};
+    return value;
+  }
+
   std::shared_ptr<const Table> table_;
   mutable std::atomic<std::uint64_t> read_count_ = 0;
 };
 
 class MemoryEngine final : public Engine {
  public:
-  MemoryEngine(FileSystem& file_system, std::string directory, Table table)
-      : file_system_(file_system),
-        directory_(std::move(directory)),
-        table_(std::make_shared<const Table>(std::move(table))) {}
+  MemoryEngine(FileSystem& file_system, std::shared_ptr<const Table> table)
+      : file_system_(file_system), table_(std::move(table)) {}
 
   Status write(const EngineBatch& batch) override {
     const std::scoped_lock lock(mutex_);
-    Table table = *table_;
+    ASSIGN_OR_RETURN(std::string values, table_->read_content());
+    Index index = table_->index;
     for (const KeyRange& range : batch.removed_ranges) {
-      table.erase(table.lower_bound(range.begin), table.lower_bound(range.end));
+      index.erase(index.lower_bound(range.begin), index.lower_bound(range.end));
     }
     for (const auto& [key, value] : batch.entries) {
-      if (value) {
-        table[std::string(key)] = make_value(std::string(*value));
-      } else {
-        table.erase(std::string(key));
+      if (!value) {
+        index.erase(std::string(key));
+        continue;
       }
+      index[std::string(key)] = {values.size(), static_cast<std::uint32_t>(value->size()),
+                                 compute_checksum(*value)};
+      values += *value;
     }
-    table_ = std::make_shared<const Table>(std::move(table));
-    return write_table(directory_);
+    const std::string content = encode_table(index, values);
+    RETURN_IF_ERROR(replace_file(file_system_, table_->path, content));
+    ASSIGN_OR_RETURN(table_, open_table(file_system_, table_->path, content));
+    return {};
   }
 
   std::unique_ptr<EngineSnapshot> create_snapshot() override {
@@ -117,18 +177,15 @@ class MemoryEngine final : public Engine {
   Status create_checkpoint(const std::string& directory) override {
     const std::scoped_lock lock(mutex_);
     RETURN_IF_ERROR(file_system_.create_directories(directory));
-    return write_table(directory);
+    ASSIGN_OR_RETURN(const std::string values, table_->read_content());
+    return replace_file(file_system_, get_table_path(directory),
+                        encode_table(table_->index, values));
   }
 
   void stop_background_work() override {}
 
  private:
-  Status write_table(const std::string& directory) {
-    return replace_file(file_system_, directory + std::string(file_name), encode_table(*table_));
-  }
-
   FileSystem& file_system_;
-  std::string directory_;
   std::mutex mutex_;
   // Guarded by mutex_.
   std::shared_ptr<const Table> table_;
@@ -139,15 +196,15 @@ class MemoryEngine final : public Engine {
 EngineFactory make_memory_engine_factory(FileSystem& file_system) {
   return [&file_system](const std::string& directory,
                         std::uint64_t /*cache_bytes*/) -> Result<std::unique_ptr<Engine>> {
-    const std::string path = directory + std::string(file_name);
-    Table table;
+    const std::string path = get_table_path(directory);
+    auto table = std::make_shared<const Table>(path);
     if (file_system.path_exists(path)) {
       // The previous process may have died between the rename and the sync of replace_file.
       RETURN_IF_ERROR(file_system.sync_directory(directory));
-      ASSIGN_OR_RETURN(const std::string bytes, read_file(file_system, path));
-      ASSIGN_OR_RETURN(table, decode_table(bytes, path));
+      ASSIGN_OR_RETURN(const std::string content, read_file(file_system, path));
+      ASSIGN_OR_RETURN(table, open_table(file_system, path, content));
     }
-    return std::make_unique<MemoryEngine>(file_system, directory, std::move(table));
+    return std::make_unique<MemoryEngine>(file_system, std::move(table));
   };
 }
 

@@ -1,0 +1,33 @@
+#pragma once
+
+#include <map>
+#include <set>
+#include <string>
+
+#include "simulation/cluster.h"
+
+namespace waybill::simulation {
+
+// Keeps the faults within the assumption that only one member per replica set has a damaged (empty,
+// old, corrupt or unreadable) disk at a time, because two could hold the only copies of a write.
+class DamageBudget {
+ public:
+  explicit DamageBudget(Cluster& cluster) : cluster_(cluster) {}
+
+  // Counts the disk of `process` as damaged from now on. Returns false for a router, or if another
+  // disk of its set is damaged.
+  bool reserve_member(Process& process);
+  // Counts every disk of the set as damaged for good. Returns false if one is damaged already.
+  bool reserve_set(const std::string& set_name);
+  // Forgets the members that serve, have caught up with their set, and can read their whole store.
+  void release_repaired_members();
+
+ private:
+  bool is_repaired(Process& member);
+
+  Cluster& cluster_;
+  // Null stands for every member.
+  std::map<std::string, Process*> damaged_member_by_set_;
+};
+
+}  // namespace waybill::simulation
