@@ -56,3 +56,19 @@ interval and its key version, and a record of an older version accompanies every
 
 A duplicate that found its twin's uncommitted record, and then timed out, reported "not applied" because it had appended
 nothing itself. Any failure to commit what a request has answered now has an unknown outcome.
+
+## Generated values in a shard key
+
+A retry through another router must reach the shard that has the record. The first design derived a generated `_id` from the
+session and the transaction number, so its time part was random, and it overlooked `Timestamp(0, 0)`.
+
+| Option | Cost | Verdict |
+|---|---|---|
+| Look each statement up on every shard, as for a keyless write | A commit on every shard for each document | Too slow for a batch |
+| Record the time in the config service | Such inserts stop while that service is down | Breaks a promise |
+| Record the first router's time as the result of one extra statement, on the owner of a key that depends only on the session | One commit for each command that needs it | Built |
+
+Drivers send their own `_id`, so few commands pay it. None of the three was timed.
+
+An upsert without the shard key is refused, because no shard can order two of them. The router still looks its record up: the
+first attempt may have run before the collection was sharded.

@@ -122,12 +122,21 @@ TEST(RouterWriteTest, WriteWithoutTransactionNumberIsRepeatedUnderOneIdentity) {
 
 TEST(RouterWriteTest, GeneratedIdIsTheSameInADriversRetry) {
   std::vector<std::string> keys;
+  std::optional<messages::Statement> recorded;
   for (const Duration start_delay : {0s, 5s}) {
     ScriptedCluster cluster;
     cluster.world.run_for(start_delay);
     cluster.write_documents = [&](const messages::WriteRequest& request) {
-      keys.push_back(request.statements(0).key());
-      return ScriptedCluster::make_write_reply(request);
+      const messages::Statement& statement = request.statements(0);
+      Result<messages::WriteReply> reply = ScriptedCluster::make_write_reply(request);
+      if (statement.kind() == messages::STATEMENT_KIND_RECORD_VALUE) {
+        if (!recorded) recorded = statement;
+        EXPECT_EQ(statement.key(), recorded->key());
+        reply->mutable_results(0)->set_document(recorded->document());
+      } else {
+        keys.push_back(statement.key());
+      }
+      return reply;
     };
     std::string command = retryable_insert;
     command.replace(command.find("{'_id': 1}, {'_id': 200}"), 24, "{'weight': 3}");

@@ -146,8 +146,7 @@ Task<History> DataWorkload::write_batch(Client& client) {
 }
 
 Task<History> DataWorkload::write_without_key(Client& client) {
-  const Action action =
-      random_.choose_value({Action::append, Action::append, Action::upsert, Action::remove});
+  const Action action = random_.choose_value({Action::append, Action::append, Action::remove});
   return write_document(client, action, true);
 }
 

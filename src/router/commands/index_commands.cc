@@ -63,11 +63,19 @@ Status select_new_indexes(const routing::CollectionMetadata& metadata,
   return {};
 }
 
-bool is_shard_key_index(const routing::CollectionMetadata& metadata,
-                        const query::IndexSpecification& index) {
+// Returns the one index that stands for the shard key and cannot be dropped, or null. Of several on
+// its fields, that is the one which is unique exactly if the shard key is.
+const query::IndexSpecification* find_shard_key_index(const routing::CollectionMetadata& metadata,
+                                                      const Specifications& indexes) {
   const auto pattern = document::ShardKeyPattern::parse(DocumentView(metadata.shard_key()));
-  return metadata.is_sharded() && pattern.ok() && index.partial_filter.empty() &&
-         !index.is_sparse && index.fields == query::make_shard_key_index(*pattern).fields;
+  if (!metadata.is_sharded() || !pattern.ok()) return nullptr;
+  const std::vector<query::IndexField> fields = query::make_shard_key_index(*pattern).fields;
+  const query::IndexSpecification* found = nullptr;
+  for (const query::IndexSpecification& index : indexes) {
+    if (!index.partial_filter.empty() || index.is_sparse || index.fields != fields) continue;
+    if (found == nullptr || index.is_unique == metadata.is_shard_key_unique()) found = &index;
+  }
+  return found;
 }
 
 // Adds the index that `selector`, a name or a key pattern, selects to `request`.
@@ -86,7 +94,7 @@ Status select_dropped_index(const routing::CollectionMetadata& metadata,
   if (*position == 0) return make_error(ErrorCode::invalid_options, "cannot drop _id index");
   const auto definition =
       std::ranges::find(metadata.indexes(), index.name, &routing::IndexDefinition::name);
-  if (definition == metadata.indexes().end() || is_shard_key_index(metadata, index)) {
+  if (definition == metadata.indexes().end() || &index == find_shard_key_index(metadata, indexes)) {
     return make_error(shard_key_index_code, "Cannot drop the index '{}' of the shard key",
                       index.name);
   }
@@ -101,7 +109,8 @@ Status select_dropped_indexes(const routing::CollectionMetadata& metadata, Value
     for (const query::IndexSpecification& index : indexes) {
       const auto definition =
           std::ranges::find(metadata.indexes(), index.name, &routing::IndexDefinition::name);
-      if (definition != metadata.indexes().end() && !is_shard_key_index(metadata, index)) {
+      if (definition != metadata.indexes().end() &&
+          &index != find_shard_key_index(metadata, indexes)) {
         request.add_index_ids(definition->id());
       }
     }
@@ -135,6 +144,9 @@ Task<Status> run_create_indexes(Context& context) {
       Result<messages::CollectionChangeReply> reply =
           co_await call_config(context, methods::create_indexes, request);
       if (!reply.ok() && reply.error().code == ErrorCode::stale_routing) continue;
+      if (!reply.ok() && reply.error().code == ErrorCode::duplicate_key) {
+        context.error_details = reply.error().detail;
+      }
       CO_RETURN_IF_ERROR(std::move(reply));
     }
     const std::int64_t count_before = count_indexes(*metadata);

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "document/value.h"
+#include "document/json.h"
 #include "messages/write_error.h"
 #include "router/write/statement_encoding.h"
 
@@ -32,7 +32,7 @@ class KeylessAttempt {
   // Returns true if every shard answered and none knows an outcome or a higher attempt.
   Task<bool> locate_candidate(const IntervalSet& intervals);
   bool accept_location(Result<messages::LocateReply> reply);
-  Status set_target(const IntervalSet& intervals, messages::Statement& message);
+  void set_target(const IntervalSet& intervals, messages::Statement& message);
   void record_conflict(std::string_view reason);
 
   Context& context_;
@@ -54,20 +54,29 @@ Task<Status> KeylessAttempt::run_attempt() {
   }
   attempt_ = statement_.locate_round << attempt_random_bits |
              context_.services.runtime.generate_random() >> (64 - attempt_random_bits);
-  const IntervalSet intervals = select_routed_keys(statement_.filter, *view_.pattern).intervals;
+  // An upsert is looked up only for its record: it may have run before the collection was sharded.
+  const IntervalSet intervals =
+      statement_.is_upsert ? IntervalSet()
+                           : select_routed_keys(statement_.filter, *view_.pattern).intervals;
   const bool can_write = co_await locate_candidate(intervals);
   if (!can_write) co_return {};
   // The table changes in place, and a shard that gained its first range meanwhile was not asked.
   if (view_.table->get_position() != position_) co_return {};
+  if (statement_.is_upsert) {
+    statement_.result = messages::make_failed_result(make_error(
+        ErrorCode::shard_key_not_found,
+        "the filter of an upsert on {} must have an equality on each field of the shard key {}",
+        context_.request.collection_name,
+        document::format_value(view_.pattern->get_document().as_value())));
+    statement_.is_in_doubt = false;
+    co_return {};
+  }
 
   messages::WriteRequest request;
   messages::Statement& message = *request.add_statements();
   encode_statement(command_, index_, message);
   message.set_attempt(attempt_);
-  if (const Status target = set_target(intervals, message); !target.ok()) {
-    statement_.result = messages::make_failed_result(target.error());
-    co_return {};
-  }
+  set_target(intervals, message);
   const ShardId shard = view_.table->find_owner(message.key());
   fill_write_request(dispatcher_, *view_.table, shard, command_, request);
   Result<messages::WriteReply> reply =
@@ -152,24 +161,16 @@ bool KeylessAttempt::accept_location(Result<messages::LocateReply> reply) {
   return true;
 }
 
-Status KeylessAttempt::set_target(const IntervalSet& intervals, messages::Statement& message) {
+void KeylessAttempt::set_target(const IntervalSet& intervals, messages::Statement& message) {
   if (candidate_) {
     message.set_key(candidate_->key());
-    message.set_is_upsert(false);
-  } else if (statement_.is_upsert) {
-    ASSIGN_OR_RETURN(const query::Update update, compile_update(context_, command_, statement_));
-    ASSIGN_OR_RETURN(
-        const std::string document,
-        update.build_upsert(document::Value::make_object_id(statement_.default_id.value())));
-    ASSIGN_OR_RETURN(*message.mutable_key(),
-                     view_.pattern->extract_document_key(DocumentView(document)));
   } else {
     message.set_kind(messages::STATEMENT_KIND_NO_MATCH);
     // The record must move with the filter's first key, and an empty key would mean "no key".
+    CHECK(!intervals.empty(), "statement {} has no routed keys", index_);
     const std::string& first_key = intervals.front().min;
     message.set_key(first_key.empty() ? std::string(1, '\0') : first_key);
   }
-  return {};
 }
 
 void KeylessAttempt::record_conflict(std::string_view reason) {
@@ -178,6 +179,11 @@ void KeylessAttempt::record_conflict(std::string_view reason) {
 }
 
 }  // namespace
+
+bool is_keyless_upsert(const WriteStatement& statement, const CollectionView& view) {
+  return statement.is_upsert && view.table->get_metadata().is_sharded() &&
+         !query::select_point_key(statement.filter, *view.pattern);
+}
 
 Task<Status> attempt_keyless_write(Context& context, Dispatcher& dispatcher,
                                    const CollectionView& view, WriteCommand& command,

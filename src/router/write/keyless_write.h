@@ -5,6 +5,10 @@
 
 namespace waybill::router {
 
+// True for an upsert on a sharded collection whose filter does not fix the shard key. Two of them
+// could insert on different shards, so attempt_keyless_write refuses it.
+bool is_keyless_upsert(const WriteStatement& statement, const CollectionView& view);
+
 // Makes one attempt at the single-document statement `index`, whose candidates span shards: looks
 // the document up on every shard, then writes it by key (see LocateRequest in shard.proto). Sets
 // the statement's result, or else leaves it to another attempt and records any failure in

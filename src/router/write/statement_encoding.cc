@@ -1,34 +1,12 @@
 #include "router/write/statement_encoding.h"
 
+#include <limits>
+
 #include "document/validation.h"
 #include "document/value.h"
 
 namespace waybill::router {
 namespace {
-
-// A driver may retry through another router, which must send the document to the shard that holds
-// the retry record. So this _id depends only on the statement's identity, not on the time.
-document::ObjectId derive_object_id(const WriteIdentity& identity, std::size_t index) {
-  std::string seed = identity.session;
-  append_little_endian(seed, identity.transaction_number);
-  append_little_endian(seed, index);
-  return document::make_object_id(static_cast<std::uint32_t>(compute_checksum(seed, 1)),
-                                  compute_checksum(seed));
-}
-
-bool is_empty_timestamp(const document::Field& field) {
-  return field.value.type() == BsonType::timestamp && field.value.as_timestamp() == 0 &&
-         field.name != "_id";
-}
-
-// MongoDB stores the current time in place of a top-level Timestamp(0, 0).
-void replace_empty_timestamps(Runtime& runtime, std::string& document) {
-  for (const document::Field& field : DocumentView(document)) {
-    if (!is_empty_timestamp(field)) continue;
-    store_little_endian(document.data() + (field.value.payload().data() - document.data()),
-                        runtime.generate_hybrid_time());
-  }
-}
 
 void set_optional_bytes(DocumentView document, messages::Statement& message,
                         std::string* (messages::Statement::*get_field)()) {
@@ -65,14 +43,17 @@ Result<messages::WriteReply> check_write_reply(Result<messages::WriteReply> repl
   return error;
 }
 
-void encode_statement(const WriteCommand& command, std::size_t index,
-                      messages::Statement& message) {
+void encode_statement(WriteCommand& command, std::size_t index, messages::Statement& message) {
   using messages::Statement;
   const WriteStatement& statement = command.statements[index];
   message.set_index(index);
   message.set_kind(statement.kind);
   if (statement.kind == messages::STATEMENT_KIND_UPDATE) {
     message.mutable_document()->assign(statement.document.bytes());
+    if (command.replaces_empty_timestamps && !statement.is_pipeline &&
+        query::is_replacement_update(statement.document)) {
+      command.generated_values->replace_empty_timestamps(index, *message.mutable_document());
+    }
   }
   message.set_is_pipeline(statement.is_pipeline);
   message.set_is_upsert(statement.is_upsert);
@@ -82,42 +63,47 @@ void encode_statement(const WriteCommand& command, std::size_t index,
   set_optional_bytes(statement.sort, message, &Statement::mutable_sort);
   set_optional_bytes(statement.projection, message, &Statement::mutable_projection);
   if (!statement.hint.empty()) message.set_hint(statement.hint);
-  if (statement.default_id) {
-    message.set_default_id(statement.default_id->data(), statement.default_id->size());
+  if (statement.is_upsert) {
+    const document::ObjectId id = command.generated_values->get_object_id(index);
+    message.set_default_id(id.data(), id.size());
   }
 }
 
-Status encode_insert(Context& context, const WriteCommand& command, std::size_t index,
-                     const document::ShardKeyPattern& pattern, messages::Statement& message) {
-  const WriteStatement& statement = command.statements[index];
+Result<ShardKeyOrigin> encode_insert(WriteCommand& command, std::size_t index,
+                                     const document::ShardKeyPattern& pattern,
+                                     messages::Statement& message) {
+  const DocumentView original = command.statements[index].document;
+  GeneratedValues& generated_values = *command.generated_values;
   message.set_index(index);
   std::string& document = *message.mutable_document();
-  if (statement.default_id) {
-    document = document::move_id_first(statement.document,
-                                       document::Value::make_object_id(*statement.default_id));
+  bool is_changed = !document::has_leading_id(original);
+  if (is_changed) {
+    document = document::move_id_first(
+        original, document::Value::make_object_id(generated_values.get_object_id(index)));
   } else {
-    document.assign(statement.document.bytes());
+    document.assign(original.bytes());
   }
   RETURN_IF_ERROR(document::validate_for_insert(DocumentView(document)));
-  if (command.replaces_empty_timestamps)
-    replace_empty_timestamps(context.services.runtime, document);
+  if (command.replaces_empty_timestamps) {
+    is_changed |= generated_values.replace_empty_timestamps(index, document);
+  }
   ASSIGN_OR_RETURN(*message.mutable_key(), pattern.extract_document_key(DocumentView(document)));
-  return {};
+  if (!is_changed) return ShardKeyOrigin::client;
+  ASSIGN_OR_RETURN(const std::string original_key, pattern.extract_shard_key(original));
+  return original_key == pattern.get_shard_key(message.key()) ? ShardKeyOrigin::client
+                                                              : ShardKeyOrigin::generated;
 }
 
-void assign_default_ids(Context& context, WriteCommand& command) {
-  for (std::size_t index = 0; index < command.statements.size(); ++index) {
-    WriteStatement& statement = command.statements[index];
-    const bool needs_id = statement.kind == messages::STATEMENT_KIND_INSERT &&
-                          !document::has_leading_id(statement.document);
-    if (needs_id && context.request.transaction_number) {
-      statement.default_id = derive_object_id(command.identity, index);
-    } else if (needs_id || statement.is_upsert) {
-      // If this _id decides an upsert's shard, the filter has no shard key, and the look-up of a
-      // retry finds the record on any shard.
-      statement.default_id = context.services.generate_object_id();
-    }
-  }
+void encode_base_proposal(WriteCommand& command, const document::ShardKeyPattern& pattern,
+                          messages::Statement& message) {
+  message.set_index(max_statement_count);
+  message.set_kind(messages::STATEMENT_KIND_RECORD_VALUE);
+  message.set_document(command.generated_values->encode_bases());
+  // The key depends only on the session. Under a ranged `_id` it is in the range of new documents,
+  // and under a hashed key the sessions spread over all shards.
+  const document::ObjectId id = document::make_object_id(
+      std::numeric_limits<std::uint32_t>::max(), compute_checksum(command.identity.session));
+  pattern.append_field_key(*message.mutable_key(), 0, document::Value::make_object_id(id));
 }
 
 Result<query::Update> compile_update(Context& context, const WriteCommand& command,

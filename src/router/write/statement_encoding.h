@@ -17,14 +17,19 @@ Result<messages::WriteReply> check_write_reply(Result<messages::WriteReply> repl
                                                const messages::WriteRequest& request);
 
 // Sets the fields of update or delete statement `index` that do not depend on its target.
-void encode_statement(const WriteCommand& command, std::size_t index, messages::Statement& message);
+void encode_statement(WriteCommand& command, std::size_t index, messages::Statement& message);
+
+enum class ShardKeyOrigin : std::uint8_t { client, generated };
 
 // Sets the fields of insert statement `index`, including its key. Fails if the document is invalid.
-Status encode_insert(Context& context, const WriteCommand& command, std::size_t index,
-                     const document::ShardKeyPattern& pattern, messages::Statement& message);
+Result<ShardKeyOrigin> encode_insert(WriteCommand& command, std::size_t index,
+                                     const document::ShardKeyPattern& pattern,
+                                     messages::Statement& message);
 
-// Sets default_id for each statement that may insert a document without _id.
-void assign_default_ids(Context& context, WriteCommand& command);
+// Sets the statement that proposes this router's GeneratedValues for the command. Its result holds
+// those of the first router that proposed any.
+void encode_base_proposal(WriteCommand& command, const document::ShardKeyPattern& pattern,
+                          messages::Statement& message);
 
 // Compiles an update statement, as the shard does.
 Result<query::Update> compile_update(Context& context, const WriteCommand& command,

@@ -8,6 +8,7 @@
 
 #include "messages/shard.pb.h"
 #include "router/context.h"
+#include "router/write/generated_values.h"
 
 namespace waybill::router {
 
@@ -26,8 +27,6 @@ struct WriteStatement {
   bool is_upsert = false;
   bool is_multi = false;
 
-  // The _id of an inserted document that has none. Constant across attempts.
-  std::optional<document::ObjectId> default_id;
   // The high bits of the last attempt number of a statement without a shard key.
   std::uint64_t locate_round = 0;
   // An attempt may have been applied, and no later one has been answered.
@@ -39,10 +38,13 @@ struct WriteStatement {
 struct WriteCommand {
   absl::InlinedVector<WriteStatement, 1> statements;
   bool is_ordered = true;
-  // False (bypassEmptyTsReplacement) keeps a top-level Timestamp(0, 0) of an inserted document.
+  // False (bypassEmptyTsReplacement) keeps a top-level Timestamp(0, 0) of a whole document.
   bool replaces_empty_timestamps = true;
   DocumentView let_variables;
+
+  // execute_write sets these.
   WriteIdentity identity;
+  std::optional<GeneratedValues> generated_values;
 };
 
 // Each parses the current command and checks that no argument remains.

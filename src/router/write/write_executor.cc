@@ -43,6 +43,7 @@ class WriteExecutor {
   // Returns false if the batch failed.
   bool accept_reply(const ShardBatch& batch, Result<messages::WriteReply> reply);
   Task<Status> run_alone(const CollectionView& view);
+  Task<Status> agree_on_generated_values(const CollectionView& view);
   Task<Status> handle_absent_collection();
   // Has the config service log that a driver's write matched nothing, unless another router's
   // attempt preceded the drop. Returns false if the collection exists again.
@@ -141,10 +142,16 @@ Result<std::optional<ShardId>> WriteExecutor::target_statement(const CollectionV
                                                                messages::Statement& message) {
   const WriteStatement& statement = command_.statements[index];
   if (statement.kind == messages::STATEMENT_KIND_INSERT) {
-    RETURN_IF_ERROR(encode_insert(context_, command_, index, *view.pattern, message));
+    ASSIGN_OR_RETURN(const ShardKeyOrigin origin,
+                     encode_insert(command_, index, *view.pattern, message));
+    // A driver may retry through another router, which must reach the shard with the retry record.
+    if (origin == ShardKeyOrigin::generated && context_.request.transaction_number &&
+        !command_.generated_values->has_adopted_bases()) {
+      return std::nullopt;
+    }
     return view.table->find_owner(message.key());
   }
-  if (statement.is_multi) return std::nullopt;
+  if (statement.is_multi || is_keyless_upsert(statement, view)) return std::nullopt;
   encode_statement(command_, index, message);
   std::optional<query::PointKey> point = query::select_point_key(statement.filter, *view.pattern);
   if (point && point->is_document_key) {
@@ -157,7 +164,7 @@ Result<std::optional<ShardId>> WriteExecutor::target_statement(const CollectionV
   if (point) {
     selection = {{document::make_prefix_interval(point->key)}, false, point->is_exact};
   } else if (statement.is_upsert) {
-    // The inserted document can have any key.
+    // The collection is not sharded, and the inserted document can have any key.
     selection.intervals.emplace_back();
   } else {
     selection = select_routed_keys(statement.filter, *view.pattern);
@@ -198,6 +205,8 @@ bool WriteExecutor::accept_reply(const ShardBatch& batch, Result<messages::Write
   context_.observe_operation_time(reply->operation_time());
   for (int position = 0; position < reply->results_size(); ++position) {
     WriteStatement& statement = command_.statements[messages[position].index()];
+    CHECK(!statement.result, "statement {} was sent after it had a result",
+          messages[position].index());
     statement.result = std::move(*reply->mutable_results(position));
     statement.is_in_doubt = false;
   }
@@ -206,6 +215,9 @@ bool WriteExecutor::accept_reply(const ShardBatch& batch, Result<messages::Write
 
 Task<Status> WriteExecutor::run_alone(const CollectionView& view) {
   WriteStatement& statement = command_.statements[first_pending_index_];
+  if (statement.kind == messages::STATEMENT_KIND_INSERT) {
+    co_return co_await agree_on_generated_values(view);
+  }
   Status syntax = check_syntax(statement);
   if (syntax.ok() && statement.is_multi && context_.request.transaction_number) {
     syntax = make_error(ErrorCode::invalid_options,
@@ -215,7 +227,7 @@ Task<Status> WriteExecutor::run_alone(const CollectionView& view) {
     statement.result = messages::make_failed_result(syntax.error());
     co_return {};
   }
-  if (!statement.is_multi) {
+  if (!statement.is_multi || is_keyless_upsert(statement, view)) {
     co_return co_await attempt_keyless_write(context_, dispatcher_, view, command_,
                                              first_pending_index_);
   }
@@ -227,6 +239,23 @@ Task<Status> WriteExecutor::run_alone(const CollectionView& view) {
     statement.result.reset();
   }
   co_return {};
+}
+
+Task<Status> WriteExecutor::agree_on_generated_values(const CollectionView& view) {
+  messages::WriteRequest request;
+  messages::Statement& message = *request.add_statements();
+  encode_base_proposal(command_, *view.pattern, message);
+  const ShardId shard = view.table->find_owner(message.key());
+  fill_write_request(dispatcher_, *view.table, shard, command_, request);
+  const Result<messages::WriteReply> reply = check_write_reply(
+      co_await dispatcher_.call_primary(messages::shard_methods::write_documents, shard, request),
+      request);
+  if (!reply.ok()) {
+    dispatcher_.record_failure(reply.error());
+    co_return {};
+  }
+  dispatcher_.record_progress();
+  co_return command_.generated_values->adopt_bases(reply->results(0).document());
 }
 
 Task<Status> WriteExecutor::handle_absent_collection() {
@@ -317,11 +346,15 @@ Task<Status> execute_write(Context& context, WriteCommand& command) {
   }
   command.identity =
       uses_pool ? context.services.sessions.acquire_identity() : make_driver_identity(context);
-  assign_default_ids(context, command);
+  command.generated_values.emplace(context.services, command.statements.size());
   WriteExecutor executor(context, command);
   Status status = co_await executor.run_rounds();
   if (uses_pool) context.services.sessions.release_identity(std::move(command.identity));
-  if (status.ok()) co_return status;
+  if (status.ok()) {
+    CHECK(command.statements.front().result, "a write of {} statements succeeded without a result",
+          command.statements.size());
+    co_return status;
+  }
   // The unknown outcome of a look-up or of a config request is not that of the write.
   status.error().outcome_unknown =
       (status.error().outcome_unknown && !is_internal_code(status.error().code)) ||

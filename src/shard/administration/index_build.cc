@@ -168,6 +168,7 @@ class IndexBuild {
     storage::RangeReader reader(context_.store, storage::make_prefix_range(prefix),
                                 context_.options.index_build_documents);
     reader.pin_snapshot();
+    const storage::Snapshot snapshot = context_.store.get_snapshot();
     std::optional<std::string> previous_key;
     while (!reader.is_complete()) {
       CO_ASSIGN_OR_RETURN(const std::vector<storage::KeyValue> entries,
@@ -178,7 +179,13 @@ class IndexBuild {
             parse_index_entry(std::string_view(key).substr(prefix.size()), value);
         if (!collection->owned.contains(entry.document_key)) continue;
         if (previous_key == entry.index_key) {
-          co_return index.describe_duplicate(metadata_.name(), entry.index_key);
+          CO_ASSIGN_OR_RETURN(
+              const storage::Value document,
+              co_await context_.store.get(
+                  snapshot, collection->schema->make_document_key(entry.document_key)));
+          co_return index.describe_duplicate(
+              metadata_.name(), entry.index_key,
+              document ? document::DocumentView(*document) : document::DocumentView());
         }
         previous_key = entry.index_key;
       }

@@ -56,13 +56,17 @@ CompiledStatement::Outcome CompiledStatement::apply_by_key(WriteBatch& write_bat
   const std::string& key = statement_->key();
   StatementResult result;
   if (statement_->kind() == messages::STATEMENT_KIND_NO_MATCH) return result;
+  if (statement_->kind() == messages::STATEMENT_KIND_RECORD_VALUE) {
+    result.set_document(statement_->document());
+    return result;
+  }
   ASSIGN_OR_RETURN(const storage::Value document,
                    write_batch.read(collection.schema->make_document_key(key)));
   if (document) {
     ASSIGN_OR_RETURN(const bool is_match, matcher_.matches(DocumentView(*document)));
     if (is_match) return apply_to_match(write_batch, collection, key, document);
   }
-  if (statement_->attempt() != 0 && !statement_->is_upsert()) {
+  if (statement_->attempt() != 0) {
     // Another document may match, so "no match" is not this shard's to decide.
     result.set_is_attempt_void(true);
     return result;

@@ -44,12 +44,6 @@ void DocumentCursor::set_position(std::string position) {
 
 Task<Status> DocumentCursor::read_batch(ShardContext& context, const Visitor& visitor,
                                         MonotonicTime deadline) {
-  remaining_before_batch_ = remaining_;
-  return extend_batch(context, visitor, deadline);
-}
-
-Task<Status> DocumentCursor::extend_batch(ShardContext& context, const Visitor& visitor,
-                                          MonotonicTime deadline) {
   Batch batch{.store = context.store,
               .snapshot = context.store.get_snapshot(),
               .visitor = visitor,

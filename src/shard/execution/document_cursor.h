@@ -52,8 +52,8 @@ class DocumentCursor {
   // data is read without suspending. A large one fails with `overloaded` if other scans keep it
   // from starting before `deadline`; background work passes no_deadline and does not wait for them.
   Task<Status> read_batch(ShardContext& context, const Visitor& visitor, MonotonicTime deadline);
-  // Like read_batch, but the documents count as a part of the last batch.
-  Task<Status> extend_batch(ShardContext& context, const Visitor& visitor, MonotonicTime deadline);
+  // For is_in_last_batch, the reads from here on form one batch.
+  void begin_batch() { remaining_before_batch_ = remaining_; }
   // True if the last batch would have visited this document, had its state held it.
   Result<bool> is_in_last_batch(std::string_view key, std::string_view document) const;
 

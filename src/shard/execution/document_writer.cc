@@ -27,7 +27,7 @@ struct EntryChanges {
 };
 
 Status check_unique(WriteBatch& write_batch, const Schema& schema, const Index& index,
-                    std::string_view index_key, std::string_view document_key,
+                    std::string_view index_key, const DocumentChange& change,
                     const IntervalSet& scope) {
   const std::string prefix = schema.make_index_prefix(index.get_id());
   const storage::KeyRange range =
@@ -37,8 +37,8 @@ Status check_unique(WriteBatch& write_batch, const Schema& schema, const Index& 
   for (const auto& [key, value] : content.entries) {
     const std::string_view holder =
         parse_index_entry(std::string_view(key).substr(prefix.size()), *value).document_key;
-    if (holder != document_key && scope.contains(holder)) {
-      return index.describe_duplicate(schema.name, index_key);
+    if (holder != change.key && scope.contains(holder)) {
+      return index.describe_duplicate(schema.name, index_key, DocumentView(*change.new_document));
     }
   }
   return {};
@@ -76,7 +76,7 @@ Status plan_entries(WriteBatch& write_batch, const Schema& schema, const Index& 
   Status status;
   for (const std::string& key : new_keys) {
     if (is_checked) {
-      Status checked = check_unique(write_batch, schema, index, key, change.key, *unique_scope);
+      Status checked = check_unique(write_batch, schema, index, key, change, *unique_scope);
       if (status.ok()) status = std::move(checked);
       if (!status.ok() && status.error().code != ErrorCode::unavailable) break;
     }

@@ -40,7 +40,8 @@ class FirstMatchSearch {
   PlanRequest plan_request_;
   query::Sort sort_;
   std::optional<DocumentCursor> cursor_;
-  MatchBatch batch_;
+  // An upsert must see a document that another inserts behind the cursor.
+  MatchBatch batch_{MatchBatch::Scope::all_batches};
   // The best of the earlier batches, without its document, which may since have changed.
   Match earlier_match_;
 };

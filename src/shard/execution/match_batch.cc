@@ -8,6 +8,7 @@ Task<Status> MatchBatch::read_batch(ShardContext& context, DocumentCursor& curso
   watch_.emplace(context.overlay, cursor.get_document_range());
   const DocumentCursor::Visitor collect =
       make_collector(max_matches, context.options.scan_batch_bytes);
+  if (scope_ == Scope::last_batch) cursor.begin_batch();
   filter_status_ = co_await cursor.read_batch(context, collect, deadline);
   if (!filter_status_.ok() && is_internal_code(filter_status_.error().code))
     co_return filter_status_;
@@ -19,7 +20,7 @@ Task<Status> MatchBatch::extend_batch(ShardContext& context, std::size_t max_mat
   CO_RETURN_IF_ERROR(Status(filter_status_));
   const DocumentCursor::Visitor collect =
       make_collector(max_matches, context.options.scan_batch_bytes);
-  co_return co_await cursor_->extend_batch(context, collect, no_deadline);
+  co_return co_await cursor_->read_batch(context, collect, no_deadline);
 }
 
 DocumentCursor::Visitor MatchBatch::make_collector(std::size_t max_matches, std::size_t max_bytes) {

@@ -19,7 +19,11 @@ class MatchBatch {
   // does not keep the document; what the caller derived from it is valid unless is_changed(key).
   using Consumer = std::function<bool(std::string_view key, std::string_view document)>;
 
-  explicit MatchBatch(Consumer consume = {}) : consume_(std::move(consume)) {}
+  // The keys in which a document that changes during a batch counts as a match of that batch.
+  enum class Scope : std::uint8_t { last_batch, all_batches };
+
+  explicit MatchBatch(Scope scope = Scope::last_batch) : scope_(scope) {}
+  explicit MatchBatch(Consumer consume) : consume_(std::move(consume)) {}
 
   // Reads the next batch of `cursor`, which must outlive this object. See
   // DocumentCursor::read_batch for `deadline`. Consumed matches do not count for `max_matches`.
@@ -42,6 +46,7 @@ class MatchBatch {
   // Requires a positive `max_matches`.
   DocumentCursor::Visitor make_collector(std::size_t max_matches, std::size_t max_bytes);
 
+  Scope scope_ = Scope::last_batch;
   Consumer consume_;
   DocumentCursor* cursor_ = nullptr;
   std::optional<Overlay::Watch> watch_;

@@ -45,8 +45,14 @@ Result<std::string> encode_row(const query::IndexSpecification& index,
                     index.name, key.size(), document::max_key_bytes);
 }
 
-void complement_bytes(std::string& bytes) {
-  for (char& byte : bytes) byte = static_cast<char>(~byte);
+// Returns the values that have the key `index_key`. The key itself does not hold their types.
+std::span<const ValueView> find_row(const query::IndexSpecification& index,
+                                    std::span<const ValueView> rows, std::string_view index_key) {
+  for (; !rows.empty(); rows = rows.subspan(index.fields.size())) {
+    const Result<std::string> key = encode_row(index, rows.first(index.fields.size()));
+    if (key.ok() && *key == index_key) return rows.first(index.fields.size());
+  }
+  return {};
 }
 
 }  // namespace
@@ -106,22 +112,22 @@ Result<std::vector<std::string>> Index::get_keys(DocumentView document) const {
   return keys;
 }
 
-Error Index::describe_duplicate(std::string_view collection_name,
-                                std::string_view index_key) const {
+Error Index::describe_duplicate(std::string_view collection_name, std::string_view index_key,
+                                DocumentView document) const {
   const query::IndexSpecification& specification = program_->specification;
   document::Builder details;
   details.append_document("keyPattern", specification.get_key_pattern()).begin_document("keyValue");
   std::string description;
-  for (const query::IndexField& field : specification.fields) {
-    std::string ascending_key(index_key);
-    if (field.direction == document::Direction::descending) complement_bytes(ascending_key);
-    std::string_view remaining = ascending_key;
-    const Result<document::Value> value = document::consume_key(remaining);
-    if (!value.ok()) break;
-    index_key.remove_prefix(ascending_key.size() - remaining.size());
-    details.append_value(field.path, *value);
-    description += fmt::format("{}{}: {}", description.empty() ? "" : ", ", field.path,
-                               document::format_value(*value));
+  const Result<query::PathValues> values = query::extract_path_values(document, program_->paths);
+  const std::span<const ValueView> row = values.ok()
+                                             ? find_row(specification, values->cells, index_key)
+                                             : std::span<const ValueView>();
+  for (std::size_t position = 0; position < row.size(); ++position) {
+    const std::string& path = specification.fields[position].path;
+    const ValueView value = row[position].is_missing() ? document::null_value : row[position];
+    details.append_value(path, value);
+    description +=
+        fmt::format("{}{}: {}", position == 0 ? "" : ", ", path, document::format_value(value));
   }
   Error error = make_error(ErrorCode::duplicate_key,
                            "E11000 duplicate key error collection: {} index: {} dup key: {{ {} }}",

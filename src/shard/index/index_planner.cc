@@ -26,6 +26,11 @@ bool has_numeric_component(std::string_view path) {
   return document::parse_array_index(head) || (tail && has_numeric_component(*tail));
 }
 
+// A sparse index omits the null key of an array element that lacks the field.
+bool can_lack_null_key(const query::IndexSpecification& index, const IndexField& field) {
+  return index.is_sparse && field.path.find('.') != std::string::npos;
+}
+
 // Returns the values of which a matching document has at least one as a key.
 ValueBounds get_predicate_bounds(const MatchNode& predicate) {
   ValueBounds bounds;
@@ -138,7 +143,8 @@ IndexPlanner::KeyBounds IndexPlanner::get_single_key_bounds(
 // With arrays, different elements can satisfy different predicates. So each field uses only one
 // predicate, and of the fields that can share an array only the first is bounded.
 std::vector<ValueBounds> IndexPlanner::get_multikey_bounds(
-    std::span<const IndexField> fields) const {
+    const query::IndexSpecification& specification) const {
+  const std::span<const IndexField> fields = specification.fields;
   std::vector<ValueBounds> bounds(fields.size());
   for (std::size_t index = 0; index < fields.size(); ++index) {
     const std::string& path = fields[index].path;
@@ -150,6 +156,8 @@ std::vector<ValueBounds> IndexPlanner::get_multikey_bounds(
     for (const Constraint& constraint : constraints_) {
       if (constraint.path != path || bounds[index].are_points()) continue;
       ValueBounds values = get_predicate_bounds(*constraint.predicate);
+      if (can_lack_null_key(specification, fields[index]) && values.contains(get_null_key()))
+        continue;
       if (values.are_points() || bounds[index].is_unbounded()) bounds[index] = std::move(values);
     }
     bounds[index] = encode_bounds(std::move(bounds[index]), fields[index]);
@@ -170,9 +178,8 @@ std::optional<std::size_t> IndexPlanner::find_sort_start(
   const bool is_reversed = index.fields[start].direction != sort_fields.front().direction;
   for (std::size_t offset = 0; offset < sort_fields.size(); ++offset) {
     const IndexField& field = index.fields[start + offset];
-    // A sparse index omits the null key of an array element that lacks the field.
-    const bool can_lack_keys = index.is_sparse && field.path.find('.') != std::string::npos;
-    if (field.path != sort_fields[offset].path || field.is_hashed || can_lack_keys ||
+    if (field.path != sort_fields[offset].path || field.is_hashed ||
+        can_lack_null_key(index, field) ||
         (field.direction != sort_fields[offset].direction) != is_reversed) {
       return std::nullopt;
     }
@@ -228,7 +235,7 @@ ScoredPlan IndexPlanner::plan_index_scan(const Index& index) const {
   std::optional<ScoredPlan> result;
   if (single_key.bounds.bounded_field_count == 0) result = plan_union(index);
   if (!result) {
-    std::vector<ValueBounds> multikey = get_multikey_bounds(specification.fields);
+    std::vector<ValueBounds> multikey = get_multikey_bounds(specification);
     const std::optional<std::size_t> sort_start = find_sort_start(specification, multikey);
     if (sort_start) multikey.resize(*sort_start);
     const bool is_reversed = sort_start && specification.fields[*sort_start].direction !=

@@ -58,7 +58,7 @@ class IndexPlanner {
   void add_constraints(const query::MatchNode& node, const std::string& prefix);
   KeyBounds get_single_key_bounds(std::span<const query::IndexField> fields) const;
   std::vector<query::ValueBounds> get_multikey_bounds(
-      std::span<const query::IndexField> fields) const;
+      const query::IndexSpecification& specification) const;
   std::optional<std::size_t> find_sort_start(const query::IndexSpecification& index,
                                              std::span<const query::ValueBounds> bounds) const;
   std::optional<ScoredPlan> plan_union(const Index& index) const;

@@ -59,8 +59,9 @@ TEST(IndexSetTest, RefusesParallelArraysAndDescribesDuplicates) {
   EXPECT_EQ(
       index.get_keys(DocumentView(make_document("{'_id': 1, 'a': [1], 'b': [2]}"))).error().code,
       ErrorCode::cannot_index_parallel_arrays);
-  const auto keys = index.get_keys(DocumentView(make_document("{'_id': 1, 'a': 'x'}"))).value();
-  EXPECT_EQ(index.describe_duplicate("db.c", keys.at(0)).detail,
+  const std::string document = make_document("{'_id': 1, 'a': 'x'}");
+  const auto keys = index.get_keys(DocumentView(document)).value();
+  EXPECT_EQ(index.describe_duplicate("db.c", keys.at(0), DocumentView(document)).detail,
             make_document("{'keyPattern': {'a': -1, 'b': 1}, 'keyValue': {'a': 'x', 'b': null}}"));
 }
 

@@ -39,6 +39,14 @@ class SessionsTest : public ShardFixture {
   }
 };
 
+TEST(HighWaterMarkTest, LoadsAnErrorMessageThatIsNotUtf8) {
+  // transaction_number=1, first_result={error={message="%\xe5"}}, as commit b21c06d stored it.
+  const Result<HighWaterMark> mark =
+      parse_record<HighWaterMark>("\x08\x01\x22\x06\x2a\x04\x12\x02%\xe5");
+  ASSERT_TRUE(mark.ok());
+  EXPECT_EQ(mark->first_result().error().message(), "%\xe5");
+}
+
 TEST_F(SessionsTest, RepeatIsAnsweredAfterRestartAndMigration) {
   insert_documents(1);
   messages::Statement statement = make_increment(0);
