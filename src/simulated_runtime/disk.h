@@ -62,6 +62,9 @@ class Disk {
   explicit Disk(Random random);
 
   DiskFaults& get_faults() { return faults_; }
+  void add_written_bytes(std::size_t byte_count) { written_bytes_ += byte_count; }
+  // Excludes memory-backed files.
+  std::uint64_t get_written_bytes() const { return written_bytes_; }
   // Drops or tears unsynced writes, undoes a suffix of the unsynced directory operations, and
   // deletes the memory-backed files.
   void lose_power();
@@ -98,6 +101,7 @@ class Disk {
 
   Random random_;
   DiskFaults faults_;
+  std::uint64_t written_bytes_ = 0;
   std::shared_ptr<Inode> root_;
   std::vector<DirectoryOperation> unsynced_operations_;
 };

@@ -1,13 +1,18 @@
 #pragma once
 
+#include <set>
 #include <string>
 
 #include "base/bytes.h"
+#include "runtime/executor.h"
 #include "simulated_runtime/disk.h"
 #include "simulated_runtime/host_clock.h"
 
+namespace waybill::simulated_runtime {}
+namespace waybill {
+using ThreadPool = Lane;
+}
 namespace waybill::simulated_runtime {
-
 inline constexpr LatencyModel default_job_latency = {50us, 500us};
 
 // The CPU time that a process's event loop is charged. With these defaults, work takes no time.
@@ -21,8 +26,13 @@ struct CpuCosts {
 
 // A machine: the state that outlives its processes.
 struct Host {
+  void charge_cpu_time(Duration cost) {
+    if (!is_in_turn || cost == 0ns) return;
+    total_cpu_time += cost;
+    turn_cpu_time += std::chrono::round<Duration>(cost / cpu_speed);
+  }
   void charge_for_bytes(std::size_t byte_count) {
-    if (is_in_turn) turn_cpu_time += cpu_costs.per_kibibyte * byte_count / kibibyte;
+    charge_cpu_time(cpu_costs.per_kibibyte * byte_count / kibibyte);
   }
 
   std::string name;
@@ -32,7 +42,16 @@ struct Host {
   LatencyModel job_latency = default_job_latency;
   // False from a power loss until a process starts. Traffic to the host is held meanwhile.
   bool has_power = true;
+  // Jobs of these pools neither start nor end.
+  std::set<ThreadPool> hung_pools;
+  // Limits the writes of all jobs together, unless it is zero.
+  std::uint64_t disk_bytes_per_second = 0;
+  SimulatedTime disk_idle_time{};
   CpuCosts cpu_costs;
+  // Divides the costs.
+  double cpu_speed = 1;
+  // The sum of the undivided costs.
+  Duration total_cpu_time{};
   bool is_in_turn = false;
   // What the running turn has been charged. The process's clocks and output are this much ahead of
   // the world's time. Zero between turns.

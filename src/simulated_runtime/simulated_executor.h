@@ -13,7 +13,7 @@ namespace waybill::simulated_runtime {
 // Lane::read runs its jobs in random order.
 class SimulatedExecutor final : public Executor {
  public:
-  SimulatedExecutor(EventQueue& events, const Host& host, Scheduler& scheduler,
+  SimulatedExecutor(EventQueue& events, Host& host, Scheduler& scheduler,
                     std::shared_ptr<Mailbox> mailbox, Random random)
       : events_(events),
         host_(host),
@@ -33,11 +33,13 @@ class SimulatedExecutor final : public Executor {
 
   void run_next_job(Lane lane);
   void resume_next_job(Lane lane);
+  // Returns when the disk has transferred `byte_count` more bytes.
+  SimulatedTime charge_disk(std::uint64_t byte_count);
   void post_at(SimulatedTime time, void (SimulatedExecutor::*step)(Lane), Lane lane);
   LaneState& get_state(Lane lane) { return lanes_[to_underlying(lane)]; }
 
   EventQueue& events_;
-  const Host& host_;
+  Host& host_;
   Scheduler& scheduler_;
   std::shared_ptr<Mailbox> mailbox_;
   Random random_;

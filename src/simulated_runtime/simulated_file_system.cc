@@ -26,6 +26,7 @@ class SimulatedFileSystem::OpenFile final : public File {
         offset + bytes.size() > inode_->content.size()) {
       return make_error(ErrorCode::out_of_disk_space, "{}", full_disk_message);
     }
+    if (!inode_->is_memory_backed) owner_.disk_.add_written_bytes(bytes.size());
     inode_->apply_change({offset, std::string(bytes)});
     return mode_ == OpenMode::direct_synchronous ? sync() : Status{};
   }

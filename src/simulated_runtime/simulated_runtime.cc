@@ -37,7 +37,7 @@ void SimulatedRuntime::lose_power() {
 }
 
 MonotonicTime SimulatedRuntime::get_monotonic_time() {
-  if (host_.is_in_turn) host_.turn_cpu_time += host_.cpu_costs.per_clock_reading;
+  host_.charge_cpu_time(host_.cpu_costs.per_clock_reading);
   return host_.clock.get_monotonic_time(host_.turn_cpu_time);
 }
 
@@ -64,7 +64,7 @@ SimulatedTime SimulatedRuntime::get_next_turn_time() {
 void SimulatedRuntime::run_turn() {
   host_.is_in_turn = true;
   for (const EventQueue::Callback& callback : std::exchange(mailbox_->callbacks, {})) {
-    host_.turn_cpu_time += host_.cpu_costs.per_resumption;
+    host_.charge_cpu_time(host_.cpu_costs.per_resumption);
     if (!has_crashed()) callback();
   }
   if (!has_crashed()) {

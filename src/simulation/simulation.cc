@@ -6,16 +6,12 @@
 #include "simulation/disaster_check.h"
 #include "simulation/fault_injector.h"
 #include "simulation/index_workload.h"
+#include "simulation/load_simulation.h"
 #include "simulation/recovery_check.h"
 #include "simulation/serial_workload.h"
 
 namespace waybill::simulation {
 namespace {
-
-simulated_runtime::World& configure_log(simulated_runtime::World& world, LogLevel level) {
-  world.set_log_level(level);
-  return world;
-}
 
 // These find faults that are not fixed yet, so they run only with --emphasize.
 BehaviorSelection disable_pending_behaviors(BehaviorSelection selection) {
@@ -42,26 +38,26 @@ std::vector<std::string> draw_collections(ParameterSource& source) {
   return collections;
 }
 
-class Simulation {
+// Closed-loop clients and operators under many overlapping faults, with random settings.
+class FaultSimulation {
  public:
-  Simulation(std::uint64_t seed, const SimulationOptions& options)
-      : world_(seed),
-        source_(world_.get_random().fork(), disable_pending_behaviors(options.behaviors)),
-        collections_(draw_collections(source_)),
-        recorder_(world_, source_.draw_switch("single_wrong_clock", 0.5)),
-        cluster_(configure_log(world_, options.log_level), draw_cluster_options(source_)),
+  FaultSimulation(simulated_runtime::World& world, ParameterSource& source)
+      : world_(world),
+        collections_(draw_collections(source)),
+        recorder_(world_, source.draw_switch("single_wrong_clock", 0.5)),
+        cluster_(world_, draw_cluster_options(source)),
         monitor_(cluster_, recorder_),
-        data_workload_(cluster_, recorder_, source_, collections_),
-        index_workload_(cluster_, recorder_, source_),
-        serial_workload_(cluster_, recorder_, source_),
-        administration_workload_(cluster_, recorder_, source_, list_all_collections()),
-        fault_injector_(cluster_, recorder_, source_) {
-    source_.draw_value("fault_phase_duration", fault_phase_duration_,
-                       {4s, 4s, 8s, 8s, 8s, 12s, 12s, 30s});
-    source_.draw_value("first_start_fault_duration", first_start_fault_duration_, {0s, 0s, 0s, 1s});
-    if (options.log_level != LogLevel::off) fmt::print(stderr, "{}", source_.get_description());
+        data_workload_(cluster_, recorder_, source, collections_),
+        index_workload_(cluster_, recorder_, source),
+        serial_workload_(cluster_, recorder_, source),
+        administration_workload_(cluster_, recorder_, source, list_all_collections()),
+        fault_injector_(cluster_, recorder_, source) {
+    source.draw_value("fault_phase_duration", fault_phase_duration_,
+                      {4s, 4s, 8s, 8s, 8s, 12s, 12s, 30s});
+    source.draw_value("first_start_fault_duration", first_start_fault_duration_, {0s, 0s, 0s, 1s});
   }
 
+  // Returns the report's violations, history and recovery time.
   SimulationReport run() {
     simulated_runtime::SimulatedRuntime& runtime = cluster_.get_client_runtime();
     fault_injector_.start();
@@ -85,13 +81,8 @@ class Simulation {
     report.violations =
         recorder_.find_violations(get_max_true_follower_lag(cluster_.get_settings()));
     report.history = recorder_.get_history();
-    report.trace_hash = world_.get_fabric().get_trace_hash();
-    report.probe_counts = world_.get_probe_counts();
-    report.simulated_time = world_.get_time();
     return report;
   }
-
-  const ParameterSource& get_parameter_source() const { return source_; }
 
  private:
   std::vector<std::string> list_all_collections() const {
@@ -118,8 +109,7 @@ class Simulation {
     index_workload_.stop();
   }
 
-  simulated_runtime::World world_;
-  ParameterSource source_;
+  simulated_runtime::World& world_;
   std::vector<std::string> collections_;
   Recorder recorder_;
   Cluster cluster_;
@@ -133,14 +123,37 @@ class Simulation {
   Duration first_start_fault_duration_{};
 };
 
+template <typename Simulation>
+SimulationReport run_in_world(simulated_runtime::World& world, ParameterSource& source) {
+  Simulation simulation(world, source);
+  if (world.get_log_level() != LogLevel::off) fmt::print(stderr, "{}", source.get_description());
+  SimulationReport report = simulation.run();
+  report.trace_hash = world.get_fabric().get_trace_hash();
+  report.probe_counts = world.get_probe_counts();
+  report.simulated_time = world.get_time();
+  return report;
+}
+
+bool draw_load_switch(ParameterSource& source) { return source.draw_switch("load", 0.1); }
+
 }  // namespace
 
 SimulationReport run_simulation(std::uint64_t seed, const SimulationOptions& options) {
-  return Simulation(seed, options).run();
+  simulated_runtime::World world(seed);
+  world.set_log_level(options.log_level);
+  ParameterSource source(world.get_random().fork(), disable_pending_behaviors(options.behaviors));
+  return draw_load_switch(source) ? run_in_world<LoadSimulation>(world, source)
+                                  : run_in_world<FaultSimulation>(world, source);
 }
 
 std::set<std::string> list_behavior_names() {
-  return Simulation(0, {}).get_parameter_source().get_weighted_names();
+  simulated_runtime::World fault_world;
+  simulated_runtime::World load_world;
+  ParameterSource source(simulated_runtime::Random(0), {});
+  draw_load_switch(source);
+  const FaultSimulation fault_simulation(fault_world, source);
+  const LoadSimulation load_simulation(load_world, source);
+  return source.get_weighted_names();
 }
 
 }  // namespace waybill::simulation

@@ -1,0 +1,211 @@
+#include "simulation/load_faults.h"
+
+#include "checker/stalls.h"
+
+namespace waybill::simulation {
+namespace {
+
+constexpr Duration measurement_duration = 500ms;
+constexpr double ample_bytes_per_second = 1e10;
+
+const std::set<ThreadPool> disk_pools = {ThreadPool::log, ThreadPool::storage, ThreadPool::read,
+                                         ThreadPool::bulk};
+
+}  // namespace
+
+LoadFaults::LoadFaults(Cluster& cluster, ParameterSource& source)
+    : cluster_(cluster),
+      runtime_(cluster.get_client_runtime()),
+      fabric_(cluster.get_world().get_fabric()),
+      random_(cluster.get_world().get_random().fork()),
+      faults_(source, {{"slow_follower_links", 4, &LoadFaults::slow_follower_links},
+                       {"slow_primary_link", 3, &LoadFaults::slow_primary_link},
+                       {"slow_disks", 2, &LoadFaults::slow_disks},
+                       {"slow_processors", 2, &LoadFaults::slow_processors},
+                       {"killed_primary", 1, &LoadFaults::kill_primary},
+                       {"paused_primary", 1, &LoadFaults::pause_primary},
+                       {"isolated_primary", 1, &LoadFaults::isolate_primary},
+                       {"lost_follower", 1, &LoadFaults::lose_follower},
+                       {"hung_store", 1, &LoadFaults::hang_store},
+                       {"hung_disk", 1, &LoadFaults::hang_disk},
+                       {"hung_follower_disk", 1, &LoadFaults::hang_follower_disk},
+                       {"read_only_shard", 1, &LoadFaults::hang_every_log},
+                       {"unreachable_primary", 1, &LoadFaults::cut_primary_from_routers},
+                       {"disconnected_router", 1, &LoadFaults::cut_router_from_shards}}) {
+  source.draw_value("fault_duration", fault_duration_, {2s, 3s, 5s});
+  source.draw_value("utilization", utilization_, {0.6, 0.8});
+  source.draw_value("capacity_fraction", capacity_fraction_, {0.5, 0.64});
+}
+
+Task<StallLimits> LoadFaults::inject_fault() {
+  primary_ = cluster_.find_primary("shard0");
+  members_ = cluster_.get_members("shard0");
+  start_time_ = cluster_.get_world().get_time();
+  const auto* entry = faults_.choose_entry(random_);
+  if (entry == nullptr || primary_ == nullptr) {
+    co_return StallLimits{.max_stall = 0s, .allows_election = false};
+  }
+  fault_name_ = entry->name;
+  const StallLimits limits = co_await (this->*entry->behavior)();
+  WAYBILL_LOG(runtime_, warning, "fault_ended", "{}", fault_name_);
+  co_return limits;
+}
+
+Task<StallLimits> LoadFaults::slow_follower_links() {
+  simulated_runtime::LinkShaper& shaper = fabric_.get_link_shaper();
+  StallLimits limits = co_await reduce_capacity(
+      [&] { return shaper.get_sent_bytes(primary_->get_name(), get_follower().get_name()); },
+      [&](double bytes_per_second) {
+        for (const Process* source : members_) {
+          for (const Process* destination : members_) {
+            shaper.set_bandwidth(source->get_name(), destination->get_name(),
+                                 std::llround(bytes_per_second));
+          }
+        }
+      },
+      ample_bytes_per_second);
+  limits.allows_election = false;
+  co_return limits;
+}
+
+Task<StallLimits> LoadFaults::slow_primary_link() {
+  simulated_runtime::LinkShaper& shaper = fabric_.get_link_shaper();
+  StallLimits limits = co_await reduce_capacity(
+      [&] { return shaper.get_sent_bytes(primary_->get_name(), ""); },
+      [&](double bytes_per_second) {
+        for (const Process* member : members_) {
+          shaper.set_bandwidth(member->get_name(), "", std::llround(bytes_per_second));
+        }
+      },
+      ample_bytes_per_second);
+  limits.allows_election = false;
+  co_return limits;
+}
+
+Task<StallLimits> LoadFaults::slow_disks() {
+  return reduce_capacity([this] { return primary_->get_host().disk.get_written_bytes(); },
+                         [this](double bytes_per_second) {
+                           for (Process* member : members_) {
+                             member->get_host().disk_bytes_per_second =
+                                 std::llround(bytes_per_second);
+                           }
+                         },
+                         ample_bytes_per_second);
+}
+
+// The capacity is a speed relative to the default costs, in which the usage is measured.
+Task<StallLimits> LoadFaults::slow_processors() {
+  return reduce_capacity([this] { return to_seconds(primary_->get_host().total_cpu_time); },
+                         [this](double speed) {
+                           for (Process* member : members_) member->get_host().cpu_speed = speed;
+                         },
+                         1);
+}
+
+Task<StallLimits> LoadFaults::reduce_capacity(std::function<double()> read_usage,
+                                              CapacitySetter set_capacity, double ample_capacity) {
+  set_capacity(ample_capacity);
+  const double initial_usage = read_usage();
+  co_await sleep_for(runtime_, measurement_duration);
+  const double capacity =
+      (read_usage() - initial_usage) / to_seconds(measurement_duration) / utilization_;
+  WAYBILL_LOG(runtime_, warning, "capacity_limited", "capacity={}", capacity);
+  set_capacity(capacity * capacity_fraction_);
+  co_await wait_for_fault_duration();
+  set_capacity(capacity);
+  co_return StallLimits{
+      .normal_latency = 250ms,
+      .max_other_shard_stall = std::nullopt,
+      .drain_time = checker::compute_drain_time(utilization_, capacity_fraction_, fault_duration_)};
+}
+
+Task<StallLimits> LoadFaults::kill_primary() {
+  primary_->kill();
+  co_await wait_for_fault_duration();
+  primary_->start();
+  co_return StallLimits{.max_stall = 75ms};
+}
+
+Task<StallLimits> LoadFaults::pause_primary() {
+  primary_->pause();
+  co_await wait_for_fault_duration();
+  primary_->resume();
+  co_return StallLimits{.max_stall = 300ms};
+}
+
+Task<StallLimits> LoadFaults::isolate_primary() {
+  fabric_.isolate_host(primary_->get_name());
+  co_await wait_for_fault_duration();
+  fabric_.heal_all();
+  co_return StallLimits{.max_stall = 300ms};
+}
+
+// Its address is silent, as it is while a name look-up hangs.
+Task<StallLimits> LoadFaults::lose_follower() {
+  Process& follower = get_follower();
+  follower.lose_power();
+  co_await wait_for_fault_duration();
+  follower.start();
+  co_return StallLimits{.max_stall = 75ms, .allows_election = false};
+}
+
+Task<StallLimits> LoadFaults::hang_store() {
+  co_await hang_jobs({primary_}, {ThreadPool::storage});
+  co_return StallLimits{.max_stall = 500ms};
+}
+
+Task<StallLimits> LoadFaults::hang_disk() {
+  co_await hang_jobs({primary_}, disk_pools);
+  co_return StallLimits{.max_stall = 500ms};
+}
+
+Task<StallLimits> LoadFaults::hang_follower_disk() {
+  co_await hang_jobs({&get_follower()}, disk_pools);
+  co_return StallLimits{.max_stall = 75ms, .allows_election = false};
+}
+
+// The shard answers reads but no writes.
+Task<StallLimits> LoadFaults::hang_every_log() {
+  co_await hang_jobs(members_, {ThreadPool::log});
+  co_return StallLimits{};
+}
+
+Task<StallLimits> LoadFaults::cut_primary_from_routers() {
+  co_await disconnect_process(*primary_, cluster_.get_members(""));
+  co_return StallLimits{.max_stall = 1s};
+}
+
+Task<StallLimits> LoadFaults::cut_router_from_shards() {
+  std::vector<Process*> members;
+  for (Process& process : cluster_.get_processes()) {
+    if (!process.get_set_name().empty()) members.push_back(&process);
+  }
+  co_await disconnect_process(*cluster_.get_members("").front(), members);
+  co_return StallLimits{.max_stall = 2s, .max_other_shard_stall = 2s, .allows_election = false};
+}
+
+Task<> LoadFaults::hang_jobs(std::vector<Process*> members, std::set<ThreadPool> pools) {
+  for (Process* member : members) member->get_host().hung_pools = pools;
+  co_await wait_for_fault_duration();
+  for (Process* member : members) member->get_host().hung_pools.clear();
+}
+
+Task<> LoadFaults::disconnect_process(Process& process, std::vector<Process*> peers) {
+  for (const Process* peer : peers) {
+    fabric_.block_link(process.get_name(), peer->get_name());
+    fabric_.block_link(peer->get_name(), process.get_name());
+  }
+  co_await wait_for_fault_duration();
+  fabric_.heal_all();
+}
+
+WaitAwaiter LoadFaults::wait_for_fault_duration() {
+  start_time_ = cluster_.get_world().get_time();
+  WAYBILL_LOG(runtime_, warning, "fault_started", "{} primary={}", fault_name_,
+              primary_->get_name());
+  return sleep_for(runtime_, fault_duration_);
+}
+
+Process& LoadFaults::get_follower() { return *members_[members_[0] == primary_ ? 1 : 0]; }
+
+}  // namespace waybill::simulation

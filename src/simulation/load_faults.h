@@ -1,0 +1,78 @@
+#pragma once
+
+#include <optional>
+
+#include "simulation/cluster.h"
+#include "simulation/parameter_source.h"
+
+namespace waybill::simulation {
+
+// What the load may suffer from one fault at shard 0.
+struct StallLimits {
+  // A request that takes longer is stalled.
+  Duration normal_latency = 25ms;
+  // The total stall of each shard's requests, from the start of the fault until the recovery.
+  std::optional<Duration> max_stall;
+  std::optional<Duration> max_other_shard_stall = 500ms;
+  // How long after the fault the spare capacity needs to work off the backlog.
+  Duration drain_time{};
+  bool allows_election = true;
+};
+
+// One slow or half-broken machine, or one resource that is briefly too small for the load.
+class LoadFaults {
+ public:
+  LoadFaults(Cluster& cluster, ParameterSource& source);
+
+  // Requires a running load. Returns once the fault has ended.
+  Task<StallLimits> inject_fault();
+  // Valid once inject_fault has returned.
+  const std::string& get_fault_name() const { return fault_name_; }
+  Duration get_start_time() const { return start_time_; }
+
+ private:
+  using Fault = Task<StallLimits> (LoadFaults::*)();
+  // Sets a resource's capacity, in the unit of its demand per second.
+  using CapacitySetter = std::function<void(double)>;
+
+  Task<StallLimits> slow_follower_links();
+  Task<StallLimits> slow_primary_link();
+  Task<StallLimits> slow_disks();
+  Task<StallLimits> slow_processors();
+  // Measures the demand, which `read_usage` accumulates, and sizes the resource for the drawn
+  // utilization. Then it reduces the capacity for a while.
+  Task<StallLimits> reduce_capacity(std::function<double()> read_usage, CapacitySetter set_capacity,
+                                    double ample_capacity);
+
+  Task<StallLimits> kill_primary();
+  Task<StallLimits> pause_primary();
+  Task<StallLimits> isolate_primary();
+  Task<StallLimits> lose_follower();
+  Task<StallLimits> hang_store();
+  Task<StallLimits> hang_disk();
+  Task<StallLimits> hang_follower_disk();
+  Task<StallLimits> hang_every_log();
+  Task<StallLimits> cut_primary_from_routers();
+  Task<StallLimits> cut_router_from_shards();
+  Task<> hang_jobs(std::vector<Process*> members, std::set<ThreadPool> pools);
+  Task<> disconnect_process(Process& process, std::vector<Process*> peers);
+
+  WaitAwaiter wait_for_fault_duration();
+  Process& get_follower();
+
+  Cluster& cluster_;
+  Runtime& runtime_;
+  simulated_runtime::Fabric& fabric_;
+  simulated_runtime::Random random_;
+  WeightedChoice<Fault> faults_;
+  Duration fault_duration_{};
+  double utilization_ = 0;
+  double capacity_fraction_ = 0;
+  std::string fault_name_;
+  Duration start_time_{};
+  // Of shard 0, before the fault.
+  Process* primary_ = nullptr;
+  std::vector<Process*> members_;
+};
+
+}  // namespace waybill::simulation
