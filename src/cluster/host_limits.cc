@@ -133,10 +133,11 @@ Status check_demands(const std::vector<ResourceDemand>& demands) {
   return make_error(ErrorCode::overloaded, "the cluster is too large for this host:{}", shortages);
 }
 
-void raise_open_file_limit() {
+std::uint64_t raise_open_file_limit() {
   rlimit limit = get_resource_limit(RLIMIT_NOFILE);
   limit.rlim_cur = limit.rlim_max;
   setrlimit(RLIMIT_NOFILE, &limit);
+  return get_resource_limit(RLIMIT_NOFILE).rlim_cur;
 }
 
 }  // namespace waybill::cluster

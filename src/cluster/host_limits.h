@@ -31,7 +31,7 @@ std::vector<ResourceDemand> measure_demands(const std::string& directory,
 // Fails, naming each limit, if any demand exceeds it.
 Status check_demands(const std::vector<ResourceDemand>& demands);
 
-// Raises this process's soft limit on open files to the hard limit.
-void raise_open_file_limit();
+// Raises this process's soft limit on open files to the hard limit, and returns it.
+std::uint64_t raise_open_file_limit();
 
 }  // namespace waybill::cluster

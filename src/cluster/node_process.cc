@@ -68,6 +68,20 @@ Status configure_security(RealRuntime& runtime, node::Settings& settings) {
   return require_loopback("metrics_listen", settings.metrics_address);
 }
 
+// Clients must not take the descriptors that the router needs for shards, for its metrics, and to
+// accept the connections that it then refuses.
+void limit_connections(Runtime& runtime, std::uint64_t file_limit, router::Options& options) {
+  constexpr std::uint64_t min_reserved_count = 192;
+  constexpr std::uint64_t max_reserved_count = 4096;
+  const std::uint64_t reserved_count = std::min(
+      file_limit * 3 / 4, std::clamp(file_limit / 2, min_reserved_count, max_reserved_count));
+  if (options.max_connection_count <= file_limit - reserved_count) return;
+  options.max_connection_count = file_limit - reserved_count;
+  WAYBILL_LOG(runtime, warning, "connection_limit_lowered",
+              "max_connection_count={} because the limit on open files is {}",
+              options.max_connection_count, file_limit);
+}
+
 Task<> serve_until_terminated(RealRuntime& runtime, node::Node& node) {
   co_await runtime.wait_for_termination_signal();
   TaskGroup alternatives(runtime);
@@ -104,7 +118,8 @@ Status run_node(node::Settings settings) {
                        .log_level = settings.log_level,
                        .read_thread_count = settings.read_thread_count,
                        .handles_termination_signals = true});
-  raise_open_file_limit();
+  const std::uint64_t file_limit = raise_open_file_limit();
+  if (settings.role == node::Role::router) limit_connections(runtime, file_limit, settings.router);
   RETURN_IF_ERROR(configure_security(runtime, settings));
   if (settings.role != node::Role::router) {
     RETURN_IF_ERROR(prepare_marker_directory(runtime.get_file_system(), settings.marker_directory));

@@ -11,6 +11,7 @@
 #include "config/membership_monitor.h"
 #include "config/migration_coordinator.h"
 #include "config/read_service.h"
+#include "config/router_relay.h"
 
 namespace waybill::config {
 namespace {
@@ -43,6 +44,7 @@ struct ConfigServer::Components {
         shards(runtime, options, client, log.get_catalog()),
         context{runtime, options, log, log.get_catalog(), shards},
         reads(context, server),
+        relay(runtime, server),
         commands(context, server, balancer_round_count) {}
 
   void handle_role_change(bool is_primary) {
@@ -60,6 +62,7 @@ struct ConfigServer::Components {
   Context context;
   std::uint64_t balancer_round_count = 0;
   ReadService reads;
+  RouterRelay relay;
   CommandService commands;
   std::optional<PrimaryTasks> primary_tasks;
 };

@@ -13,6 +13,9 @@ constexpr int avoidance_factor = 2;
 // A busy client contacts one follower per this many attempts, which keeps a connection to each
 // open. Otherwise a successor would perform a TLS handshake with every router during its election.
 constexpr std::size_t attempts_per_connect = 512;
+// The values of localThresholdMS and heartbeatFrequencyMS in MongoDB's server selection.
+constexpr Duration latency_window = 15ms;
+constexpr Duration round_trip_lifetime = 10s;
 
 bool is_transport_failure(ErrorCode code) {
   return code == ErrorCode::unavailable || code == ErrorCode::wrong_peer;
@@ -57,8 +60,8 @@ void ReplicaSetClient::expect_set_id(std::uint64_t set_id) {
 }
 
 Task<Status> ReplicaSetClient::dispatch_call(Call& call, MonotonicTime deadline, Policy policy) {
-  if (policy == Policy::follower || policy == Policy::any_member) {
-    return call_each_member(call, deadline, policy == Policy::any_member);
+  if (policy == Policy::follower || policy == Policy::any_member || policy == Policy::nearest) {
+    return call_each_member(call, deadline, policy);
   }
   return call_until_answered(call, deadline, policy == Policy::primary_idempotent);
 }
@@ -96,8 +99,8 @@ Task<Status> ReplicaSetClient::call_until_answered(Call& call, MonotonicTime dea
   }
 }
 
-Task<Status> ReplicaSetClient::call_each_member(Call& call, MonotonicTime deadline,
-                                                bool includes_primary) {
+Task<Status> ReplicaSetClient::call_each_member(Call& call, MonotonicTime deadline, Policy policy) {
+  const bool includes_primary = policy != Policy::follower;
   const auto is_known_primary = [this](const MemberPointer& member) {
     return member == primary_ && primary_term_ != Term{};
   };
@@ -115,7 +118,9 @@ Task<Status> ReplicaSetClient::call_each_member(Call& call, MonotonicTime deadli
     const auto preferred_end =
         std::partition(untried.begin(), followers_end,
                        [now](const auto& member) { return member->avoid_until <= now; });
-    const auto preferred_count = static_cast<std::size_t>(preferred_end - untried.begin());
+    const auto preferred_count = policy == Policy::nearest
+                                     ? partition_nearest(untried)
+                                     : static_cast<std::size_t>(preferred_end - untried.begin());
     const std::size_t index = preferred_count == 0 ? 0 : next_follower_index_++ % preferred_count;
     const MemberPointer member = untried[index];
     std::erase(untried, member);
@@ -142,6 +147,26 @@ Task<Status> ReplicaSetClient::call_each_member(Call& call, MonotonicTime deadli
                        replica_set_.name(), refusal.value_or(failure).message);
 }
 
+std::size_t ReplicaSetClient::partition_nearest(std::vector<MemberPointer>& members) {
+  const MonotonicTime now = runtime_.get_monotonic_time();
+  std::optional<Duration> shortest;
+  for (const MemberPointer& member : members) {
+    if (now >= member->round_trip_expiry && !std::exchange(member->is_connecting, true)) {
+      probes_.spawn(connect_member(member));
+    }
+    if (member->avoid_until > now || !member->round_trip) continue;
+    shortest = std::min(shortest.value_or(Duration::max()), *member->round_trip);
+  }
+  // The order is stable, so that consecutive reads take the members in turn.
+  std::ranges::sort(members, {}, [](const MemberPointer& member) { return member->peer.name; });
+  const auto others = std::ranges::stable_partition(members, [&](const MemberPointer& member) {
+    return member->avoid_until <= now &&
+           (!shortest ||
+            member->round_trip.value_or(Duration::max()) <= *shortest + latency_window);
+  });
+  return members.size() - others.size();
+}
+
 rpc::Client::PendingCall& ReplicaSetClient::start_attempt(Call& call, MemberPointer member) {
   Attempt& attempt = call.attempt.emplace(runtime_, call.reply);
   attempt.member = std::move(member);
@@ -164,10 +189,14 @@ void ReplicaSetClient::connect_next_follower() {
 
 Task<> ReplicaSetClient::connect_member(MemberPointer member) {
   const FindPrimaryRequest request;
-  const Result<FindPrimaryReply> reply =
-      co_await client_.call(find_primary_method, member->peer, request,
-                            runtime_.get_deadline_after(options_.probe_timeout));
+  const MonotonicTime start_time = runtime_.get_monotonic_time();
+  const Result<FindPrimaryReply> reply = co_await client_.call(
+      find_primary_method, member->peer, request, start_time + options_.probe_timeout);
+  const MonotonicTime now = runtime_.get_monotonic_time();
   member->is_connecting = false;
+  // The first exchange includes the handshake, so a second follows at once.
+  if (member->round_trip) member->round_trip_expiry = now + round_trip_lifetime;
+  member->round_trip = reply.ok() ? now - start_time : options_.probe_timeout;
   if (reply.ok()) observe_reply(*member, *reply);
 }
 

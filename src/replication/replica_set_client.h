@@ -66,6 +66,15 @@ class ReplicaSetClient {
     return run_call(method, request, deadline, Policy::any_member);
   }
 
+  // As call_any_member, but first tries the members, primary or not, whose round trip is within
+  // 15 ms of the shortest.
+  template <typename Request, typename Reply>
+  Task<Result<Reply>> call_nearest_member(rpc::Method<Request, Reply> method,
+                                          const std::type_identity_t<Request>& request,
+                                          MonotonicTime deadline) {
+    return run_call(method, request, deadline, Policy::nearest);
+  }
+
   // The newest membership that this client has learned.
   const ReplicaSet& get_replica_set() const { return replica_set_; }
   // Adopts `replica_set` if its version is higher.
@@ -75,7 +84,7 @@ class ReplicaSetClient {
   void expect_set_id(std::uint64_t set_id);
 
  private:
-  enum class Policy : std::uint8_t { primary, primary_idempotent, follower, any_member };
+  enum class Policy : std::uint8_t { primary, primary_idempotent, follower, any_member, nearest };
 
   struct MemberState {
     rpc::Peer peer;
@@ -89,6 +98,9 @@ class ReplicaSetClient {
     MonotonicTime late_answer_time = MonotonicTime::min();
     // Follower reads try other members first until then.
     MonotonicTime avoid_until{};
+    // Of the last connect_member, which is repeated after round_trip_expiry for nearest reads.
+    std::optional<Duration> round_trip;
+    MonotonicTime round_trip_expiry = MonotonicTime::min();
   };
   using MemberPointer = std::shared_ptr<MemberState>;
 
@@ -145,7 +157,9 @@ class ReplicaSetClient {
   }
   Task<Status> dispatch_call(Call& call, MonotonicTime deadline, Policy policy);
   Task<Status> call_until_answered(Call& call, MonotonicTime deadline, bool is_idempotent);
-  Task<Status> call_each_member(Call& call, MonotonicTime deadline, bool includes_primary);
+  Task<Status> call_each_member(Call& call, MonotonicTime deadline, Policy policy);
+  // Moves the nearest of `members` to the front and returns their count.
+  std::size_t partition_nearest(std::vector<MemberPointer>& members);
   Task<Status> finish_attempt(Attempt& attempt, MonotonicTime deadline, bool requires_primary);
   Task<Status> discover_primary(MonotonicTime deadline);
   Task<> probe_member(MemberPointer member);

@@ -7,6 +7,7 @@
 #include "document/builder.h"
 #include "messages/query_context.h"
 #include "router/auth/login.h"
+#include "router/operations/query_shape.h"
 #include "router/protocol/request.h"
 #include "router/read/memory_charge.h"
 #include "router/services.h"
@@ -16,6 +17,12 @@ namespace waybill::router {
 // What a connection keeps between commands.
 struct ConnectionState {
   explicit ConnectionState(Runtime& runtime) : changed(runtime) {}
+
+  // Equal for the connections of one user from one host with the same driver and application.
+  // Limits are shared fairly among clients.
+  std::uint64_t get_client_id() const {
+    return user_name.empty() ? client_checksum : client_checksum + compute_checksum(user_name);
+  }
 
   // Notified when a request arrives, the connection closes or the router's lifecycle advances.
   Condition changed;
@@ -31,8 +38,14 @@ struct ConnectionState {
   bool is_trusted = true;
   // Accepted above max_connection_count: its first command is refused, then it is closed.
   bool is_over_limit = false;
-  // The client has gone, so reads may be abandoned.
   bool is_closed = false;
+  // The client reaches the router through a load balancer, so its cursors end with the connection.
+  bool is_load_balanced = false;
+  // Of the peer's host and the handshake's `client`.
+  std::uint64_t client_checksum = 0;
+  SessionLimiter::ConnectionUsage session_usage;
+  // Set while a handler runs.
+  Context* running_command = nullptr;
 };
 
 // One command in execution.
@@ -41,13 +54,15 @@ struct Context {
       : services(router_services),
         connection(connection_state),
         start_time(services.runtime.get_monotonic_time()),
+        interrupted(services.runtime),
         query_memory(services.running_query_bytes, services.options.max_running_query_bytes) {}
 
   // Returns the deadline of work that starts at `now`: maxTimeMS bounds the whole command, and
-  // request_timeout each step of a command without it.
+  // request_timeout, or a write's lower wtimeout, each step of a command without it.
   MonotonicTime get_deadline(MonotonicTime now) const {
-    return request.max_time ? start_time + *request.max_time
-                            : now + services.options.request_timeout;
+    if (request.max_time) return start_time + *request.max_time;
+    return now + std::min(services.options.request_timeout,
+                          request.write_timeout.value_or(Duration::max()));
   }
   MonotonicTime get_deadline() const { return get_deadline(services.runtime.get_monotonic_time()); }
 
@@ -59,9 +74,29 @@ struct Context {
     return messages::make_query_context(services.runtime, let_variables.bytes());
   }
 
+  // Cancels the handler. `cause` is a literal that completes "operation was interrupted by".
+  void interrupt(std::string_view cause) {
+    interruption_cause = cause;
+    interrupted.notify_all();
+  }
+
+  std::string format_shape() const {
+    return cursor_shape.empty() ? format_query_shape(request) : cursor_shape;
+  }
+
   Services& services;
   ConnectionState& connection;
   const MonotonicTime start_time;
+  // Null if the request names none that exists.
+  const Command* command = nullptr;
+  // Rises with each command of this router.
+  std::uint64_t operation_number = 0;
+  // False for an unacknowledged write, which continues after its client has gone.
+  bool expects_reply = true;
+  Condition interrupted;
+  std::string_view interruption_cause;
+  // For a getMore, the shape of the query that opened the cursor.
+  std::string cursor_shape;
   // The most that a sort or the blocking stages of this command have held.
   MemoryCharge query_memory;
   Request request;

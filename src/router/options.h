@@ -78,10 +78,8 @@ struct Options {
   Duration max_cluster_time_drift = 60s;
 
   Duration slow_operation_threshold = 100ms;
-  // On shutdown: how long commands are still served after drivers were told to use other routers,
-  // and how long running commands may then take.
+  // On shutdown: how long commands are still served after drivers were told to use other routers.
   Duration quiesce_period = 500ms;
-  Duration drain_timeout = 10s;
   // Enables configureFailPoint, with which any client can make commands fail. Only for tests.
   bool enable_test_commands = false;
   // Reported by buildInfo as waybillVersion.

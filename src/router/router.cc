@@ -6,7 +6,8 @@
 namespace waybill::router {
 namespace {
 
-// Connections above max_connection_count that are kept just long enough to send them an error.
+// Connections above max_connection_count that are kept until their first request, which either
+// displaces another connection or is refused.
 constexpr std::size_t max_refused_connection_count = 64;
 
 Task<> serve_connection(std::unique_ptr<Connection> connection) { co_await connection->serve(); }
@@ -34,6 +35,7 @@ Status Router::start(const std::string& address) {
   port_ = listener_->get_port();
   services_->shards.start_loading();
   services_->stalls.start();
+  services_->peers.start();
   return {};
 }
 
@@ -43,7 +45,8 @@ bool Router::is_ready() const {
 
 void Router::accept_connection(std::unique_ptr<Stream> stream) {
   if (services_->connection_count >=
-      services_->options.max_connection_count + max_refused_connection_count) {
+          services_->options.max_connection_count + max_refused_connection_count &&
+      !displace_connection(*services_, compute_host_checksum(stream->get_peer_address()))) {
     return;
   }
   connection_tasks_.spawn(
@@ -53,17 +56,16 @@ void Router::accept_connection(std::unique_ptr<Stream> stream) {
 Task<> Router::shut_down() {
   Services& services = *services_;
   enter_phase(services, Lifecycle::quiescing);
-  co_await wait_for_connections(services.options.quiesce_period);
+  co_await wait_for_connections(
+      services.runtime.get_deadline_after(services.options.quiesce_period));
 
   listener_.reset();
   enter_phase(services, Lifecycle::draining);
-  co_await wait_for_connections(services.options.drain_timeout);
-  connection_tasks_.cancel_all();
+  co_await wait_for_connections(no_deadline);
 }
 
-Task<> Router::wait_for_connections(Duration timeout) {
+Task<> Router::wait_for_connections(MonotonicTime deadline) {
   Runtime& runtime = services_->runtime;
-  const MonotonicTime deadline = runtime.get_deadline_after(timeout);
   while (services_->connection_count > 0 && runtime.get_monotonic_time() < deadline) {
     co_await services_->connection_closed.wait(deadline);
   }

@@ -30,13 +30,13 @@ class Router {
   bool is_ready() const;
 
   // Tells drivers to use other routers, lets running commands finish and closes all connections.
-  // Takes at most quiesce_period plus drain_timeout.
+  // Waits for as long as a command makes progress, or until killOp ends it.
   Task<> shut_down();
 
  private:
   void accept_connection(std::unique_ptr<Stream> stream);
-  // Suspends until no connection is open, for at most `timeout`.
-  Task<> wait_for_connections(Duration timeout);
+  // Suspends until no connection is open, or until `deadline`.
+  Task<> wait_for_connections(MonotonicTime deadline);
 
   std::unique_ptr<Services> services_;
   std::uint16_t port_ = 0;

@@ -38,7 +38,8 @@ Services::Services(Runtime& node_runtime, rpc::Identity identity,
       users(runtime, config_client, options.root_user),
       monitor(runtime, options.slow_operation_threshold),
       buffer_budget(options.max_client_buffer_bytes),
-      connection_closed(runtime) {}
+      connection_closed(runtime),
+      peers(*this) {}
 
 void Services::announce_topology_change() {
   ++topology_counter;

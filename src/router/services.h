@@ -9,9 +9,11 @@
 #include "router/dispatch/shard_directory.h"
 #include "router/dispatch/shard_partitioner.h"
 #include "router/dispatch/stall_detector.h"
+#include "router/operations/peer_routers.h"
 #include "router/options.h"
 #include "router/protocol/buffer_budget.h"
 #include "router/protocol/command_monitor.h"
+#include "router/protocol/connection_limiter.h"
 #include "router/protocol/fail_point.h"
 #include "router/read/cursor_registry.h"
 #include "router/write/session_limiter.h"
@@ -65,6 +67,7 @@ struct Services {
   FailPoint fail_point;
   CommandMonitor monitor;
   BufferBudget buffer_budget;
+  ConnectionLimiter connection_limiter;
 
   Lifecycle lifecycle = Lifecycle::serving;
   // The counter of topologyVersion.
@@ -75,6 +78,8 @@ struct Services {
   std::int64_t accepted_connection_count = 0;
   std::size_t running_command_count = 0;
   std::size_t running_query_bytes = 0;
+  std::uint64_t last_operation_number = 0;
+  PeerRouters peers;
 };
 
 }  // namespace waybill::router

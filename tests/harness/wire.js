@@ -96,3 +96,40 @@ export function isRefusal(reply) {
   const { ok, writeErrors } = BSON.deserialize(reply, { validation: { utf8: false } });
   return ok === 0 || writeErrors !== undefined;
 }
+
+/**
+ * Opens a connection without a driver, so that a test chooses every field and each session.
+ * `runCommand` resolves with the reply, or rejects if the connection closes first.
+ * @param {number} port
+ */
+export async function openCommandConnection(port) {
+  const socket = await connectSocket(port);
+  /** @type {{resolve: (reply: import('mongodb').Document) => void, reject: (error: Error) => void}[]} */
+  const waiters = [];
+  let input = Buffer.alloc(0);
+  socket.on('data', (chunk) => {
+    input = Buffer.concat([input, chunk]);
+    while (input.length >= 4 && input.length >= input.readInt32LE(0)) {
+      const size = input.readInt32LE(0);
+      waiters.shift()?.resolve(BSON.deserialize(input.subarray(21, size), { promoteLongs: false }));
+      input = input.subarray(size);
+    }
+  });
+  const rejectWaiters = () => {
+    for (const { reject } of waiters.splice(0)) reject(new Error('the connection is closed'));
+  };
+  socket.on('close', rejectWaiters);
+  return {
+    socket,
+    /**
+     * @param {import('mongodb').Document} command
+     * @returns {Promise<import('mongodb').Document>}
+     */
+    runCommand: (command, database = 'test') =>
+      new Promise((resolve, reject) => {
+        waiters.push({ resolve, reject });
+        if (socket.destroyed) rejectWaiters();
+        else socket.write(encodeMessage(BSON.serialize({ ...command, $db: database })));
+      }),
+  };
+}

@@ -4,7 +4,12 @@ import { once } from 'node:events';
 import { test } from 'node:test';
 import { BSON } from 'mongodb';
 import { waitUntil } from '../harness/process.js';
-import { connectSocket, encodeMessage, sendRawMessage } from '../harness/wire.js';
+import {
+  connectSocket,
+  encodeMessage,
+  openCommandConnection,
+  sendRawMessage,
+} from '../harness/wire.js';
 import { mebibyte, useCappedCluster } from './capped_cluster.js';
 
 const settings = {
@@ -35,16 +40,18 @@ async function insertDocuments(collection, count, textBytes) {
   assert.equal((await runCommand({ insert: collection, documents })).n, count);
 }
 
-test('refuses a connection above max_connection_count', async () => {
-  const sockets = [];
-  while (sockets.length < settings.max_connection_count) {
-    const socket = await connectSocket(cluster.basePort);
-    sockets.push(socket);
-    socket.write(encodeCommand({ ping: 1 }));
-    await once(socket, 'data');
+test('holds no more than max_connection_count connections', async () => {
+  const connections = [];
+  const ping = ({ runCommand }) => runCommand({ ping: 1 }).catch(() => ({ ok: 0 }));
+  while (connections.length < settings.max_connection_count + 10) {
+    connections.push(await openCommandConnection(cluster.basePort));
+    // A further connection is refused, or displaces one that has been idle for a second.
+    const reply = await ping(connections.at(-1));
+    assert.ok(reply.ok || reply.code === 462);
   }
-  assert.equal((await runCommand({ ping: 1 })).code, 462);
-  for (const socket of sockets) socket.destroy();
+  const replies = await Promise.all(connections.map(ping));
+  assert.equal(replies.filter((reply) => reply.ok).length, settings.max_connection_count);
+  for (const { socket } of connections) socket.destroy();
   await waitUntil('a connection is served', async () => (await runCommand({ ping: 1 })).ok);
 });
 
@@ -88,10 +95,12 @@ test('limits the memory of sorts and of cursors', async () => {
 });
 
 test('limits open cursors, and closes idle ones', async () => {
-  const openCursor = () => runCommand({ find: 'small', batchSize: 1 });
+  const connection = await openCommandConnection(cluster.basePort);
+  const openCursor = () => connection.runCommand({ find: 'small', batchSize: 1 }, 'limits');
   const { cursor } = await openCursor();
   for (let count = 1; count < settings.max_cursor_count; count++) await openCursor();
   assert.equal((await openCursor()).code, 146);
+  connection.socket.destroy();
   await waitUntil('the cursors are closed', async () => (await countCursors()) === 0);
   assert.equal((await runCommand({ getMore: cursor.id, collection: 'small' })).code, 43);
 });
@@ -100,12 +109,14 @@ test('limits the sessions that write', async () => {
   const sessions = Array.from({ length: settings.max_session_count + 1 }, () => ({
     id: new BSON.UUID(),
   }));
+  const connection = await openCommandConnection(cluster.basePort);
   const insert = (lsid) =>
-    runCommand({ insert: 'sessions', documents: [{}], lsid, txnNumber: BSON.Long.ONE });
+    connection.runCommand({ insert: 'sessions', documents: [{}], lsid, txnNumber: BSON.Long.ONE });
   for (const lsid of sessions.slice(1)) assert.equal((await insert(lsid)).n, 1);
   assert.equal((await insert(sessions[0])).code, 261);
   await runCommand({ endSessions: [sessions[1]] });
   assert.equal((await insert(sessions[0])).n, 1);
+  connection.socket.destroy();
 });
 
 test('closes a connection that sends no request or half of one, but not an idle one', async () => {

@@ -16,13 +16,6 @@ namespace {
 
 namespace methods = messages::config_methods;
 
-Result<std::vector<std::string>> filter_documents(Context& context, DocumentView filter,
-                                                  std::vector<std::string> documents) {
-  messages::ScanRequest scan;
-  scan.mutable_filter()->assign(filter.bytes());
-  return evaluate_scan(scan, context.make_query_context(), std::move(documents));
-}
-
 std::string describe_collection(const Services& services,
                                 const routing::CollectionMetadata& metadata, bool is_name_only) {
   document::Builder builder;
@@ -78,8 +71,16 @@ Task<Status> run_create(Context& context) {
                            "clusteredIndex", "expireAfterSeconds", "changeStreamPreAndPostImages",
                            "encryptedFields", "storageEngine", "indexOptionDefaults"});
   arguments.refuse_collation();
-  arguments.ignore_fields({"idIndex", "validationLevel", "validationAction", "flags"});
+  // There is no validator, and MongoDB ignores `flags` too.
+  arguments.ignore_fields({"validationLevel", "validationAction", "flags"});
+  const DocumentView id_index = arguments.get_document("idIndex");
   CO_RETURN_IF_ERROR(arguments.finish());
+  if (!id_index.empty()) {
+    CO_ASSIGN_OR_RETURN(const auto index, query::IndexSpecification::parse(id_index));
+    if (index.fields != query::make_id_index().fields) {
+      co_return make_error(ErrorCode::bad_value, "create.idIndex must have the key {{_id: 1}}");
+    }
+  }
   CO_RETURN_IF_ERROR(co_await create_collection(context, context.request.collection_name));
   co_return {};
 }
@@ -123,7 +124,8 @@ Task<Status> run_list_collections(Context& context) {
   for (const messages::CollectionSummary& collection : catalog.collections()) {
     documents.push_back(describe_collection(context.services, collection.metadata(), is_name_only));
   }
-  CO_ASSIGN_OR_RETURN(documents, filter_documents(context, filter, std::move(documents)));
+  CO_ASSIGN_OR_RETURN(documents, co_await filter_documents(context, std::string(filter.bytes()),
+                                                           std::move(documents)));
   request.collection_name = fmt::format("{}.$cmd.listCollections", request.database);
   auto cursor = std::make_unique<Cursor>(std::move(documents));
   co_return co_await reply_with_cursor(context, std::move(cursor), options);
@@ -143,7 +145,8 @@ Task<Status> run_list_databases(Context& context) {
   for (const auto& [name, sizes] : databases) {
     documents.push_back(describe_database(context.services, name, sizes, is_name_only));
   }
-  CO_ASSIGN_OR_RETURN(documents, filter_documents(context, filter, std::move(documents)));
+  CO_ASSIGN_OR_RETURN(documents, co_await filter_documents(context, std::string(filter.bytes()),
+                                                           std::move(documents)));
   std::int64_t total_bytes = 0;
   context.reply.begin_array("databases");
   for (const std::string& document : documents) {

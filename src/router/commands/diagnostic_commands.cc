@@ -62,7 +62,7 @@ Task<Status> run_server_status(Context& context) {
   reply.append_string("host", services.rpc_client.get_identity().member_name)
       .append_string("version", mongodb_version)
       .append_string("process", "mongos")
-      .append_double("uptime", to_seconds(uptime))
+      .append_int64("uptime", uptime / 1s)
       .append_int64("uptimeMillis", to_milliseconds(uptime))
       .append_date("localTime", services.get_unix_ms())
       .begin_document("connections")

@@ -28,11 +28,20 @@ Task<Status> run_find_and_modify(Context& context);
 Task<Status> run_hello(Context& context);
 Task<Status> run_ping(Context& context);
 Task<Status> run_build_info(Context& context);
+// Stores what `client` of a hello request says in the connection's state.
+void record_client_metadata(Context& context);
+
+// operation_commands.cc
+Task<Status> run_current_operations(Context& context);
+// Returns the documents of the stage {$currentOp: options}.
+Task<Result<std::vector<std::string>>> run_current_operations_stage(Context& context,
+                                                                    ValueView options);
+Task<Status> run_kill_operation(Context& context);
 Task<Status> run_start_session(Context& context);
+Task<Status> run_refresh_sessions(Context& context);
 Task<Status> run_end_sessions(Context& context);
+Task<Status> run_kill_sessions(Context& context);
 Task<Status> run_kill_all_sessions(Context& context);
-// Stores client.application.name of a hello request in the connection's state.
-void record_application_name(Context& context);
 
 // diagnostic_commands.cc
 Task<Status> run_list_commands(Context& context);

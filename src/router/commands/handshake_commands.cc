@@ -1,8 +1,8 @@
 #include <algorithm>
-#include <set>
 
 #include "document/value.h"
 #include "router/commands/handlers.h"
+#include "router/protocol/connection.h"
 #include "router/write/write_command.h"
 #include "security/scram.h"
 
@@ -40,7 +40,11 @@ Task<> wait_for_topology_change(Context& context) {
 
 }  // namespace
 
-void record_application_name(Context& context) {
+void record_client_metadata(Context& context) {
+  const ValueView client = context.request.body.get("client");
+  if (!client.is_document()) return;
+  context.connection.client_checksum =
+      compute_host_checksum(context.connection.peer_address) + compute_checksum(client.payload());
   const ValueView name = context.request.body.get_path("client.application.name");
   if (name.is_string()) {
     context.connection.application_name = name.as_string().substr(0, max_application_name_bytes);
@@ -66,6 +70,10 @@ Task<Status> run_hello(Context& context) {
   reply.append_boolean(context.request.name == "hello" ? "isWritablePrimary" : "ismaster", true)
       .append_string("msg", "isdbgrid");
   append_topology_version(reply, services);
+  if (arguments.get_boolean("loadBalanced")) {
+    context.connection.is_load_balanced = true;
+    reply.append_object_id("serviceId", services.process_id);
+  }
   reply.append_integer("maxBsonObjectSize", document::max_document_bytes)
       .append_integer("maxMessageSizeBytes", wire::max_message_bytes)
       .append_integer("maxWriteBatchSize", max_statement_count)
@@ -93,46 +101,6 @@ Task<Status> run_build_info(Context& context) {
       .append_int32("bits", 64)
       .append_boolean("debug", false)
       .append_integer("maxBsonObjectSize", document::max_document_bytes);
-  co_return {};
-}
-
-// A router keeps nothing for a session until it writes or opens a cursor.
-Task<Status> run_start_session(Context& context) {
-  constexpr std::size_t uuid_bytes = 16;
-  context.reply.begin_document("id")
-      .append_binary("id", security::generate_random_bytes(context.services.runtime, uuid_bytes),
-                     document::uuid_binary_subtype)
-      .end_nested()
-      .append_integer("timeoutMinutes", logical_session_timeout.count());
-  co_return {};
-}
-
-Task<Status> run_end_sessions(Context& context) {
-  const Request& request = context.request;
-  if (!request.target.is_array()) {
-    co_return make_error(ErrorCode::type_mismatch, "{} requires an array of sessions",
-                         request.name);
-  }
-  std::set<std::string_view> ids;
-  for (const auto& [index, session] : request.target.as_document()) {
-    const ValueView id = session.is_document() ? session.as_document().get("id") : ValueView();
-    if (id.type() == BsonType::binary) ids.insert(id.as_binary());
-  }
-  for (const std::string_view id : ids) context.services.session_limiter.end_session(id);
-  const bool kills_all = request.name == "killSessions" && request.target.as_document().empty();
-  context.services.cursors.kill_cursors([&](const CursorOwner& owner) {
-    return owner.user_name == context.connection.user_name &&
-           (kills_all || ids.contains(owner.session_id));
-  });
-  co_return {};
-}
-
-Task<Status> run_kill_all_sessions(Context& context) {
-  const ValueView users = context.request.target;
-  if (!users.is_array() || !users.as_document().empty()) {
-    co_return make_unsupported_error("killAllSessions with any value but []");
-  }
-  context.services.cursors.kill_cursors([](const CursorOwner&) { return true; });
   co_return {};
 }
 

@@ -24,11 +24,21 @@ Task<Result<routing::CollectionMetadata>> read_metadata(Context& context) {
   co_return std::move(*catalog.mutable_collections(0)->mutable_metadata());
 }
 
+// An index is in the log of a majority, from which every member applies it.
+bool is_commit_quorum_satisfied(ValueView quorum) {
+  constexpr std::int64_t member_count = 3;
+  if (quorum.is_number()) return quorum.to_int64() >= 0 && quorum.to_int64() <= member_count;
+  return quorum.is_string() &&
+         (quorum.as_string() == "majority" || quorum.as_string() == "votingMembers");
+}
+
 Result<Specifications> parse_new_indexes(Arguments& arguments) {
   arguments.require_fields({"indexes"});
   const DocumentView documents = arguments.get_array("indexes");
   const bool ignores_unknown_options = arguments.get_boolean("ignoreUnknownIndexOptions");
-  arguments.ignore_fields({"commitQuorum"});
+  if (!is_commit_quorum_satisfied(arguments.get_value("commitQuorum"))) {
+    arguments.refuse_fields({"commitQuorum"});
+  }
   Specifications indexes;
   for (const auto& [position, document] : documents) {
     if (!document.is_document()) {

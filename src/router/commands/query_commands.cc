@@ -1,5 +1,6 @@
 #include <algorithm>
 
+#include "router/auth/auth.h"
 #include "router/catalog/statistics.h"
 #include "router/commands/handlers.h"
 #include "router/protocol/namespace_name.h"
@@ -113,6 +114,11 @@ Task<Status> run_kill_cursors(Context& context) {
 Task<Status> run_aggregate(Context& context) {
   Request& request = context.request;
   Arguments& arguments = request.arguments;
+  const ValueView operation_options = request.body.get_path("pipeline.0.$currentOp");
+  const bool lists_operations = request.target.is_number() && !operation_options.is_missing();
+  if (!lists_operations) {
+    CO_RETURN_IF_ERROR(auth::authorize(context, security::Privilege::read, request.database));
+  }
   arguments.require_fields({"pipeline"});
   if (arguments.get_boolean("explain")) co_return co_await explain_request(context, false);
   if (arguments.get_value("cursor").is_missing()) {
@@ -133,9 +139,14 @@ Task<Status> run_aggregate(Context& context) {
   const ValueView first_stage = stages.get_first_field().value;
   std::optional<std::vector<std::string>> input;
   std::string remaining_stages;
-  if (first_stage.is_document()) {
+  if (lists_operations) {
+    CO_ASSIGN_OR_RETURN(input, co_await run_current_operations_stage(context, operation_options));
+  } else if (first_stage.is_document()) {
     CO_ASSIGN_OR_RETURN(
         input, co_await run_source_stage(context, first_stage.as_document(), has_collection));
+  }
+  if (input && first_stage.as_document().count_fields() != 1) {
+    co_return make_error(ErrorCode{40323}, "a pipeline stage must be an object with one field");
   }
   if (input) {
     remaining_stages = remove_first_stage(stages);

@@ -112,7 +112,7 @@ Task<Status> run_balancer_stop(Context& context) {
   const auto was_running = [last_id](const messages::ActiveMigration& migration) {
     return migration.id() <= last_id;
   };
-  while (std::ranges::any_of(status.migrations(), was_running) && !context.connection.is_closed) {
+  while (std::ranges::any_of(status.migrations(), was_running)) {
     co_await sleep_for(context.services.runtime, migration_poll_interval);
     CO_ASSIGN_OR_RETURN(status, co_await configure_balancer(context, std::nullopt));
   }

@@ -149,7 +149,8 @@ messages::ReadMode Dispatcher::select_read_mode(const ReadSettings& settings) co
   switch (settings.preference) {
     case ReadPreference::secondary:
       return messages::READ_MODE_FOLLOWER;
-    case ReadPreference::any_member:
+    case ReadPreference::secondary_preferred:
+    case ReadPreference::nearest:
       return messages::READ_MODE_ANY_MEMBER;
     case ReadPreference::primary_preferred:
       return failure_count_ % 2 == 0 ? messages::READ_MODE_PRIMARY : messages::READ_MODE_ANY_MEMBER;

@@ -88,6 +88,9 @@ class Dispatcher {
     if (mode == messages::READ_MODE_FOLLOWER) {
       return client.call_follower(method, request, attempt_deadline_);
     }
+    if (settings.preference == ReadPreference::nearest) {
+      return client.call_nearest_member(method, request, attempt_deadline_);
+    }
     if (mode == messages::READ_MODE_ANY_MEMBER) {
       return client.call_any_member(method, request, attempt_deadline_);
     }

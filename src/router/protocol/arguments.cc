@@ -99,6 +99,18 @@ void Arguments::refuse_collation() {
     refuse_fields({"collation"});
 }
 
+std::vector<document::Field> Arguments::take_unread_fields() {
+  if (entries_.size() == max_field_count) {
+    record_error(
+        make_error(ErrorCode::bad_value, "{} has {} fields or more", path_, max_field_count));
+  }
+  std::vector<document::Field> fields;
+  for (Entry& entry : entries_) {
+    if (!std::exchange(entry.is_read, true)) fields.push_back(entry.field);
+  }
+  return fields;
+}
+
 void Arguments::record_error(Error error) {
   if (status_.ok()) status_ = std::move(error);
 }

@@ -6,6 +6,7 @@
 #include <initializer_list>
 #include <optional>
 #include <string_view>
+#include <vector>
 
 #include "base/result.h"
 #include "document/bson.h"
@@ -46,6 +47,9 @@ class Arguments {
   void refuse_fields(std::initializer_list<std::string_view> names);
   // Accepts only the simple binary collation.
   void refuse_collation();
+
+  // For a command whose further fields are a filter.
+  std::vector<document::Field> take_unread_fields();
 
   void record_error(Error error);
   void record_type_error(std::string_view name, ValueView value, std::string_view expected_type);

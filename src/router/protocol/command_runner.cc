@@ -7,7 +7,10 @@
 #include "router/commands/handlers.h"
 #include "router/protocol/client_error.h"
 #include "router/protocol/cluster_time.h"
+#include "router/protocol/connection.h"
 #include "router/protocol/namespace_name.h"
+#include "router/protocol/stable_api.h"
+#include "runtime/interruptible.h"
 
 namespace waybill::router {
 namespace {
@@ -36,7 +39,12 @@ Status resolve_target(const Command& command, Request& request) {
 
 Status check_capacity(const Command& command, Context& context) {
   const Options& options = context.services.options;
-  if (context.connection.is_over_limit) {
+  ConnectionState& connection = context.connection;
+  if (connection.is_over_limit) {
+    connection.is_over_limit = context.services.connection_count > options.max_connection_count &&
+                               !displace_connection(context.services, connection.get_client_id());
+  }
+  if (connection.is_over_limit) {
     context.services.monitor.record_overload_refusal();
     return make_error(ErrorCode::overloaded, "the router has max_connection_count={} connections",
                       options.max_connection_count);
@@ -61,7 +69,9 @@ Status admit_command(const wire::Message& message, Context& context, const Comma
                              !context.services.options.enable_test_commands)) {
     return make_unknown_command_error(request.name);
   }
-  if (command->has_trait(CommandTrait::handshake)) record_application_name(context);
+  if (command->has_trait(CommandTrait::handshake)) record_client_metadata(context);
+  if (request.is_api_strict) RETURN_IF_ERROR(check_stable_api(*command, request));
+  if (!command->has_trait(CommandTrait::writes_documents)) request.write_timeout.reset();
   RETURN_IF_ERROR(auth::authorize(context, command->privilege, request.database));
   RETURN_IF_ERROR(resolve_target(*command, request));
   return check_capacity(*command, context);
@@ -142,6 +152,35 @@ CommandOutcome finish_reply(Context& context, const wire::Message& message, bool
   return outcome;
 }
 
+// Shows a command to currentOp and killOp while it lives.
+class RunningCommand {
+ public:
+  explicit RunningCommand(Context& context)
+      : connection_(context.connection),
+        count_(context.services.running_command_count,
+               context.command->has_trait(CommandTrait::handshake) ? 0 : 1) {
+    CHECK(connection_.running_command == nullptr, "connection id={} runs two commands",
+          connection_.id);
+    connection_.running_command = &context;
+    context.operation_number = ++context.services.last_operation_number;
+  }
+  RunningCommand(const RunningCommand&) = delete;
+  RunningCommand& operator=(const RunningCommand&) = delete;
+  ~RunningCommand() { connection_.running_command = nullptr; }
+
+ private:
+  ConnectionState& connection_;
+  ScopedCount count_;
+};
+
+// A request that a shard had received may still take effect.
+Error make_interruption_error(const Context& context) {
+  Error error = make_error(ErrorCode::interrupted, "operation was interrupted by {}",
+                           context.interruption_cause);
+  error.outcome_unknown = true;
+  return error;
+}
+
 // Runs the part of `fault` that precedes the command.
 Task<Status> inject_fault(Runtime& runtime, const InjectedFault& fault) {
   if (fault.delay > 0ms) co_await sleep_for(runtime, fault.delay);
@@ -156,7 +195,8 @@ Task<CommandOutcome> run_command(Services& services, ConnectionState& connection
                                  const wire::Message& message, std::int32_t reply_id) {
   Context context(services, connection);
   begin_reply(context, message, reply_id);
-  const Command* command = nullptr;
+  context.expects_reply = (message.flags & wire::more_to_come_flag) == 0;
+  const Command*& command = context.command;
   Status status = admit_command(message, context, command);
   if (status.ok() && connection.is_trusted && !observe_client_times(context))
     status = co_await verify_client_times(context);
@@ -167,10 +207,13 @@ Task<CommandOutcome> run_command(Services& services, ConnectionState& connection
     if (fault) status = co_await inject_fault(services.runtime, *fault);
     if (fault && fault->closes_connection) co_return CommandOutcome{.should_close = true};
   }
+  if (connection.is_closed && context.expects_reply) co_return CommandOutcome();
   if (status.ok()) {
-    const ScopedCount running(services.running_command_count,
-                              command->has_trait(CommandTrait::handshake) ? 0 : 1);
-    status = co_await command->handler(context);
+    const RunningCommand running(context);
+    services.cursors.refresh_session(context.request.session_id);
+    std::optional<Status> result =
+        co_await Interruptible(command->handler(context), context.interrupted.wait());
+    status = result ? *std::move(result) : make_interruption_error(context);
   }
 
   services.monitor.record_command(command, context, status);

@@ -13,10 +13,20 @@ namespace {
 constexpr std::size_t small_buffer_bytes = 16 * kibibyte;
 // A declared size alone allocates nothing: a buffer is at most this many times the received bytes.
 constexpr std::size_t max_reservation_factor = 8;
-// How long a connection above the limit may take to send the request that is refused.
+// How long a connection above the limit may take to send its first request. Also how long
+// a connection must have been idle before one of the same client displaces it.
 constexpr Duration over_limit_timeout = 1s;
 
 }  // namespace
+
+std::uint64_t compute_host_checksum(std::string_view address) {
+  return compute_checksum(address.substr(0, address.rfind(':')));
+}
+
+bool displace_connection(Services& services, std::uint64_t client_id) {
+  return services.connection_limiter.displace_member(
+      client_id, services.runtime.get_monotonic_time() - over_limit_timeout);
+}
 
 Connection::Connection(Services& services, std::unique_ptr<Stream> stream)
     : services_(services), stream_(std::move(stream)), state_(services.runtime) {
@@ -27,11 +37,17 @@ Connection::Connection(Services& services, std::unique_ptr<Stream> stream)
   state_.is_over_limit = services_.connection_count >= services_.options.max_connection_count;
   // The first request is due as if it had begun to arrive.
   partial_request_time_ = services_.runtime.get_monotonic_time();
+  request_time_ = *partial_request_time_;
+  state_.client_checksum = compute_host_checksum(state_.peer_address);
+  services_.connection_limiter.set_client(*this, state_.get_client_id());
   services_.connections.push_back(*this);
   services_.monitor.set_connection_count(++services_.connection_count);
 }
 
 Connection::~Connection() {
+  services_.connection_limiter.remove_member(*this);
+  services_.cursors.handle_closed_connection(state_.get_client_id(), state_.id,
+                                             state_.is_load_balanced);
   services_.buffer_budget.set_charge(*this, 0);
   services_.monitor.set_connection_count(--services_.connection_count);
   services_.connection_closed.notify_all();
@@ -49,11 +65,13 @@ Task<> Connection::serve() {
       close_connection(message.error().message);
       break;
     }
+    request_time_ = services_.runtime.get_monotonic_time();
     CommandOutcome outcome;
     do {
       const std::int32_t reply_id = allocate_reply_id();
       outcome = co_await run_command(services_, state_, *message, reply_id);
       if (outcome.should_close) close_connection("closed by the failCommand fail point");
+      if (!state_.is_closed) services_.connection_limiter.set_client(*this, state_.get_client_id());
       send_reply(std::move(outcome.frame));
       if (!state_.is_closed && stream_->get_unsent_bytes() > small_buffer_bytes) {
         co_await wait_until_sent();
@@ -145,6 +163,10 @@ std::size_t Connection::handle_data(std::string_view data) {
 void Connection::handle_close(const Error& /*error*/) {
   state_.is_closed = true;
   stream_.reset();
+  services_.connection_limiter.remove_member(*this);
+  Context* command = state_.running_command;
+  if (command != nullptr && command->expects_reply)
+    command->interrupt("its client's disconnection");
   state_.changed.notify_one();
 }
 
@@ -156,6 +178,14 @@ void Connection::handle_drain() {
 
 void Connection::handle_eviction() {
   close_connection("the buffers of all clients exceed max_client_buffer_bytes");
+}
+
+MonotonicTime Connection::get_idle_start_time() const {
+  return frame_.empty() ? request_time_ : no_deadline;
+}
+
+void Connection::handle_displacement() {
+  close_connection("the router has max_connection_count connections, and this client has most");
 }
 
 void Connection::close_connection(std::string_view reason) {

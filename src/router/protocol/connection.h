@@ -13,7 +13,10 @@ namespace waybill::router {
 
 // One client connection. It runs one command at a time and reads no further while it does, so a
 // client can hold at most one request and one reply in memory.
-class Connection final : public ListHook<>, StreamHandler, BufferBudget::Holder {
+class Connection final : public ListHook<>,
+                         StreamHandler,
+                         BufferBudget::Holder,
+                         ConnectionLimiter::Member {
  public:
   Connection(Services& services, std::unique_ptr<Stream> stream);
   ~Connection();
@@ -22,12 +25,15 @@ class Connection final : public ListHook<>, StreamHandler, BufferBudget::Holder 
   Task<> serve();
   // Makes serve() check the router's lifecycle.
   void wake() { state_.changed.notify_one(); }
+  const ConnectionState& get_state() const { return state_; }
 
  private:
   std::size_t handle_data(std::string_view data) override;
   void handle_close(const Error& error) override;
   void handle_drain() override;
   void handle_eviction() override;
+  MonotonicTime get_idle_start_time() const override;
+  void handle_displacement() override;
 
   void close_connection(std::string_view reason);
   bool is_finished() const;
@@ -44,9 +50,17 @@ class Connection final : public ListHook<>, StreamHandler, BufferBudget::Holder 
   std::string frame_;
   // When the first bytes of an incomplete request arrived.
   std::optional<MonotonicTime> partial_request_time_;
+  // When the last request arrived, or else the connection was accepted.
+  MonotonicTime request_time_;
   std::int32_t last_reply_id_ = 0;
   bool has_paused_stream_ = false;
   bool is_awaiting_drain_ = false;
 };
+
+// Returns the checksum of the host in "host:port".
+std::uint64_t compute_host_checksum(std::string_view address);
+
+// Closes another connection in favour of a new one of `client_id`, or returns false.
+bool displace_connection(Services& services, std::uint64_t client_id);
 
 }  // namespace waybill::router

@@ -122,6 +122,50 @@ TEST(ConnectionTest, CommandAboveTheLimitIsRefusedAsOverload) {
   EXPECT_EQ(get_code(cluster.run_command("{'ping': 1}")), 0);
 }
 
+// Makes an updateMany take one batch each second, and returns the count of batches so far.
+std::shared_ptr<int> script_slow_update(ScriptedCluster& cluster, int total_batch_count) {
+  cluster.run_command("{'find': 'a'}");
+  auto batch_count = std::make_shared<int>(0);
+  cluster.answer_delay = 1s;
+  cluster.write_documents = [=](const messages::WriteRequest& request) {
+    messages::WriteReply reply = ScriptedCluster::make_write_reply(request);
+    if (++*batch_count < total_batch_count) {
+      reply.mutable_results(0)->set_resume_key(
+          document::encode_key(document::Value::make_int32(*batch_count)));
+    }
+    return reply;
+  };
+  return batch_count;
+}
+
+constexpr std::string_view update_many =
+    "{'update': 'a', '$db': 'test', 'updates': "
+    "[{'q': {'_id': {'$lt': 99}}, 'u': {'$set': {'a': 1}}, 'multi': true}]}";
+
+TEST(ConnectionTest, OnlyAnUnacknowledgedWriteContinuesWithoutItsClient) {
+  for (const std::uint32_t flags : {0U, wire::more_to_come_flag}) {
+    ScriptedCluster cluster;
+    const auto batch_count = script_slow_update(cluster, 60);
+    auto writer = connect_raw_client(cluster);
+    writer->write(make_frame(update_many, flags));
+    cluster.world.run_for(2500ms);
+    writer.reset();
+    cluster.world.run_for(2min);
+    EXPECT_EQ(*batch_count, flags == 0 ? 3 : 60);
+  }
+}
+
+TEST(ConnectionTest, ShutdownWaitsForALongUpdate) {
+  ScriptedCluster cluster;
+  script_slow_update(cluster, 60);
+  const auto writer = connect_raw_client(cluster);
+  writer->write(make_frame(update_many));
+  cluster.world.run_for(100ms);
+  cluster.router_runtime.run_task(cluster.router.shut_down());
+  cluster.world.run_for(100ms);
+  EXPECT_EQ(DocumentView(take_replies(*writer).at(0)).get("n").to_int64(), 60);
+}
+
 TEST(ConnectionTest, ShutdownFailsMonitorsAndFinishesRunningCommands) {
   ScriptedCluster cluster;
   const std::string hello = cluster.run_command("{'hello': 1}");

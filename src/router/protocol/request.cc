@@ -65,7 +65,8 @@ Result<ReadPreference> parse_read_mode(std::string_view mode) {
   if (mode == "primary") return ReadPreference::primary;
   if (mode == "primaryPreferred") return ReadPreference::primary_preferred;
   if (mode == "secondary") return ReadPreference::secondary;
-  if (mode == "secondaryPreferred" || mode == "nearest") return ReadPreference::any_member;
+  if (mode == "secondaryPreferred") return ReadPreference::secondary_preferred;
+  if (mode == "nearest") return ReadPreference::nearest;
   return make_error(ErrorCode::failed_to_parse, "$readPreference.mode='{}' is not valid", mode);
 }
 
@@ -85,7 +86,11 @@ Status parse_read_preference(const document::Field& field, ReadSettings& read) {
     read.max_lag_ms = static_cast<std::uint32_t>(
         std::clamp(staleness.to_double() * 1000, 1.0, double{max_time_limit_ms}));
   }
-  arguments.ignore_fields({"hedge"});
+  if (!staleness.is_number() && !staleness.is_nullish()) {
+    arguments.record_type_error("maxStalenessSeconds", staleness, "number");
+  }
+  const ValueView is_hedged = arguments.get_document("hedge").get("enabled");
+  if (is_hedged.is_missing() || is_hedged.is_truthy()) arguments.refuse_fields({"hedge"});
   return arguments.finish();
 }
 
@@ -119,12 +124,23 @@ Status parse_write_concern(const document::Field& field, Request& request) {
       members.is_missing() || (members.is_string() && members.as_string() == "majority") ||
       (members.is_number() && members.to_int64() <= max_satisfiable_member_count);
   if (!is_satisfiable) request.unsatisfiable_write_concern = members;
-  arguments.ignore_fields({"j", "fsync", "wtimeout", "provenance"});
+  if (const std::int64_t timeout_ms = arguments.get_count("wtimeout").value_or(0); timeout_ms > 0) {
+    request.write_timeout = std::min(timeout_ms, max_time_limit_ms) * 1ms;
+  }
+  arguments.ignore_fields({"j", "fsync", "provenance"});
   return arguments.finish();
 }
 
-Status parse_api_version(const document::Field& field) {
+Status parse_api_option(const document::Field& field, Request& request) {
+  RETURN_IF_ERROR(check_type(field, BsonType::boolean));
+  request.has_api_option = true;
+  request.is_api_strict |= field.name == "apiStrict" && field.value.as_boolean();
+  return {};
+}
+
+Status parse_api_version(const document::Field& field, Request& request) {
   RETURN_IF_ERROR(check_type(field, BsonType::string));
+  request.has_api_version = true;
   if (field.value.as_string() == "1") return {};
   return make_error(api_version_error_code, "apiVersion='{}' is not '1'", field.value.as_string());
 }
@@ -143,13 +159,14 @@ Status parse_field(const document::Field& field, Request& request) {
   if (name == "readConcern") return parse_read_concern(field, request.read);
   if (name == "writeConcern") return parse_write_concern(field, request);
   if (name == "maxTimeMS") return parse_max_time(field, request);
-  if (name == "apiVersion") return parse_api_version(field);
+  if (name == "apiVersion") return parse_api_version(field, request);
+  if (name == "apiStrict" || name == "apiDeprecationErrors")
+    return parse_api_option(field, request);
   if (name == "startTransaction" || name == "autocommit") {
     return make_unsupported_error("a multi-document transaction");
   }
-  if (name != "comment" && name != "apiStrict" && name != "apiDeprecationErrors") {
-    request.arguments.add_field(field);
-  }
+  // currentOp shows the comment.
+  if (name != "comment") request.arguments.add_field(field);
   return {};
 }
 
@@ -199,6 +216,9 @@ Status parse_command_body(DocumentView body, Request& request) {
 
   if (request.database.empty()) {
     return make_error(missing_database_code, "OP_MSG requests require a $db argument");
+  }
+  if (request.has_api_option && !request.has_api_version) {
+    return make_error(ErrorCode{4886600}, "apiStrict and apiDeprecationErrors require apiVersion");
   }
   if (request.transaction_number && request.session_id.empty()) {
     return make_error(ErrorCode::invalid_options, "txnNumber requires lsid");

@@ -16,8 +16,8 @@ enum class ReadPreference : std::uint8_t {
   primary,
   primary_preferred,
   secondary,
-  // secondaryPreferred and nearest.
-  any_member,
+  secondary_preferred,
+  nearest,
 };
 
 // What $readPreference and readConcern ask of a read.
@@ -31,6 +31,11 @@ struct ReadSettings {
 
 // A command with the fields that all commands share parsed. The views point into the frame.
 struct Request {
+  // The collection, or the database if the command names none.
+  std::string_view get_namespace() const {
+    return collection_name.empty() ? database : collection_name;
+  }
+
   DocumentView body;
   std::span<const wire::DocumentSequence> sequences;
   // The first field: the command's name, and usually a collection's name.
@@ -50,6 +55,12 @@ struct Request {
   ReadSettings read;
   // writeConcern.w, if it asks for more than a majority.
   ValueView unsatisfiable_write_concern;
+  // writeConcern.wtimeout.
+  std::optional<Duration> write_timeout;
+  bool has_api_version = false;
+  // apiStrict or apiDeprecationErrors. Version 1 deprecates nothing.
+  bool has_api_option = false;
+  bool is_api_strict = false;
 };
 
 // Validates the BSON of `message` and fills `request`, as far as it can if it fails.

@@ -6,10 +6,18 @@
 #include <string>
 #include <vector>
 
+#include "base/time.h"
 #include "document/builder.h"
 #include "router/read/document_source.h"
 
 namespace waybill::router {
+
+// What a getMore inherits from the command that opened the cursor.
+struct CursorOrigin {
+  std::string shape;
+  // What the batches so far have left of maxTimeMS.
+  std::optional<Duration> remaining_time;
+};
 
 // Applies skip and limit to a source and divides the result into batches.
 class Cursor {
@@ -35,11 +43,15 @@ class Cursor {
     return document_bytes_ + (source_ == nullptr ? 0 : source_->get_buffered_bytes());
   }
 
+  CursorOrigin& get_origin() { return origin_; }
+  const CursorOrigin& get_origin() const { return origin_; }
+
  private:
   void adopt_documents(std::vector<std::string> documents);
   std::string_view get_next_document() const;
   void discard_next_document();
 
+  CursorOrigin origin_;
   std::unique_ptr<DocumentSource> source_;
   std::uint64_t skip_count_ = 0;
   std::optional<std::uint64_t> remaining_count_;

@@ -10,6 +10,17 @@ std::size_t get_max_batch_bytes(const Context& context, bool is_size_requested) 
                            : context.services.options.default_batch_bytes;
 }
 
+CursorOwner make_owner(const Context& context) {
+  return {context.request.collection_name, context.connection.user_name,
+          std::string(context.request.session_id), context.connection.get_client_id(),
+          context.connection.id};
+}
+
+void deduct_elapsed_time(const Context& context, CursorOrigin& origin) {
+  if (!origin.remaining_time) return;
+  *origin.remaining_time -= context.services.runtime.get_monotonic_time() - context.start_time;
+}
+
 }  // namespace
 
 void begin_batch(document::Builder& reply, std::string_view batch_field) {
@@ -39,11 +50,11 @@ Task<Status> reply_with_cursor(Context& context, std::unique_ptr<Cursor> cursor,
   begin_batch(context.reply, first_batch_field);
   CO_RETURN_IF_ERROR(co_await cursor->append_batch(context, context.reply, max_count, max_bytes));
   std::int64_t id = 0;
-  if (!cursor->is_exhausted() && !options.is_single_batch && !context.connection.is_closed) {
-    CursorOwner owner{context.request.collection_name, context.connection.user_name,
-                      std::string(context.request.session_id)};
-    CO_ASSIGN_OR_RETURN(id, context.services.cursors.add_cursor(std::move(cursor), std::move(owner),
-                                                                options.can_time_out));
+  if (!cursor->is_exhausted() && !options.is_single_batch) {
+    cursor->get_origin() = {context.format_shape(), context.request.max_time};
+    deduct_elapsed_time(context, cursor->get_origin());
+    CO_ASSIGN_OR_RETURN(id, context.services.cursors.add_cursor(
+                                std::move(cursor), make_owner(context), options.can_time_out));
   }
   finish_batch(context.reply, id, context.request.collection_name);
   co_return {};
@@ -51,19 +62,24 @@ Task<Status> reply_with_cursor(Context& context, std::unique_ptr<Cursor> cursor,
 
 Task<Status> reply_with_next_batch(Context& context, std::int64_t id,
                                    std::optional<std::uint64_t> batch_size) {
-  CursorRegistry& cursors = context.services.cursors;
-  CO_ASSIGN_OR_RETURN(
-      std::unique_ptr<Cursor> cursor,
-      cursors.check_out_cursor(id, context.connection.user_name, context.request.collection_name));
+  CO_ASSIGN_OR_RETURN(CursorRegistry::Checkout checkout,
+                      context.services.cursors.check_out_cursor(id, make_owner(context)));
+  Cursor& cursor = checkout.get_cursor();
+  CursorOrigin& origin = cursor.get_origin();
+  context.cursor_shape = origin.shape;
+  if (origin.remaining_time) {
+    if (*origin.remaining_time <= Duration::zero()) {
+      co_return make_error(ErrorCode::max_time_ms_expired, "operation exceeded time limit");
+    }
+    std::optional<Duration>& max_time = context.request.max_time;
+    max_time = std::min(max_time.value_or(Duration::max()), *origin.remaining_time);
+  }
   const std::size_t max_bytes = get_max_batch_bytes(context, batch_size.has_value());
   begin_batch(context.reply, next_batch_field);
-  Status batch_status =
-      co_await cursor->append_batch(context, context.reply, batch_size, max_bytes);
-  if (!batch_status.ok() || cursor->is_exhausted()) cursor.reset();
-  finish_batch(context.reply, cursor == nullptr ? 0 : id, context.request.collection_name);
-  Status check_in_status = cursors.check_in_cursor(id, std::move(cursor));
-  if (!batch_status.ok()) co_return batch_status;
-  co_return check_in_status;
+  CO_RETURN_IF_ERROR(co_await cursor.append_batch(context, context.reply, batch_size, max_bytes));
+  finish_batch(context.reply, cursor.is_exhausted() ? 0 : id, context.request.collection_name);
+  deduct_elapsed_time(context, origin);
+  co_return checkout.check_in();
 }
 
 }  // namespace waybill::router

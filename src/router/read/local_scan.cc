@@ -80,6 +80,17 @@ Result<std::vector<std::string>> evaluate_scan(const messages::ScanRequest& scan
   return run_stages(DocumentView(scan.stages()), query_context, output.take_documents());
 }
 
+Task<Result<std::vector<std::string>>> filter_documents(Context& context, std::string filter,
+                                                        std::vector<std::string> documents) {
+  if (DocumentView(filter).empty()) co_return documents;
+  messages::ScanRequest request;
+  request.set_filter(std::move(filter));
+  LocalScan scan(std::move(request), std::move(documents));
+  std::vector<std::string> matches;
+  CO_RETURN_IF_ERROR(co_await scan.fetch_documents(context, 0, matches));
+  co_return matches;
+}
+
 Task<Status> LocalScan::fetch_documents(Context& context, std::size_t /*requested_count*/,
                                         std::vector<std::string>& output) {
   const query::QueryContext query_context =

@@ -12,6 +12,10 @@ Result<std::vector<std::string>> evaluate_scan(const messages::ScanRequest& scan
                                                const query::QueryContext& query_context,
                                                std::vector<std::string> documents);
 
+// Returns those of `documents` that match the BSON `filter`.
+Task<Result<std::vector<std::string>>> filter_documents(Context& context, std::string filter,
+                                                        std::vector<std::string> documents);
+
 // A scan of documents that the router computed, such as those of config.chunks.
 class LocalScan final : public DocumentSource {
  public:

@@ -12,11 +12,8 @@ constexpr std::size_t max_inline_bytes = 128 * kibibyte;
 constexpr Duration inline_step_duration = 1ms;
 constexpr Duration background_step_duration = 50ms;
 
-// A step without a fetch reaches no shard, whose requests make these checks.
-Status check_interruption(const Context& context) {
-  if (context.connection.is_closed) {
-    return make_error(ErrorCode::interrupted, "the client closed its connection");
-  }
+// A step without a fetch reaches no shard, whose requests make this check.
+Status check_deadline(const Context& context) {
   if (context.services.runtime.get_monotonic_time() < context.get_deadline()) return {};
   return make_error(ErrorCode::max_time_ms_expired, "operation exceeded time limit");
 }
@@ -36,7 +33,7 @@ Task<Status> PipelineSource::fetch_documents(Context& context, std::size_t reque
     }
     is_input_exhausted_ = input_->is_exhausted();
   } else {
-    CO_RETURN_IF_ERROR(check_interruption(context));
+    CO_RETURN_IF_ERROR(check_deadline(context));
   }
 
   const std::size_t work_bytes =

@@ -61,10 +61,11 @@ Result<QueryPlan> plan_find(Context& context) {
     plan.limit = limit;
     plan.scan.set_limit(plan.skip + limit);
   }
-  arguments.refuse_fields({"tailable", "awaitData", "min", "max", "returnKey", "showRecordId"});
-  // A result is never partial: an unavailable shard fails the query.
-  arguments.ignore_fields({"allowDiskUse", "allowPartialResults", "oplogReplay", "batchSize",
-                           "singleBatch", "noCursorTimeout"});
+  arguments.refuse_fields(
+      {"tailable", "awaitData", "min", "max", "returnKey", "showRecordId", "allowPartialResults"});
+  // allowDiskUse is a permission that nothing uses, and MongoDB ignores oplogReplay too.
+  arguments.ignore_fields(
+      {"allowDiskUse", "oplogReplay", "batchSize", "singleBatch", "noCursorTimeout"});
   RETURN_IF_ERROR(arguments.finish());
   return plan;
 }

@@ -38,9 +38,6 @@ Task<Status> ShardScan::fetch_documents(Context& context, std::size_t requested_
     CO_RETURN_IF_ERROR(follow_collection(context, std::move(view)));
     CO_RETURN_IF_ERROR(co_await run_round(context, dispatcher, requested_count));
     if (is_ordered_) CO_RETURN_IF_ERROR(co_await sort_buffers(context));
-    if (context.connection.is_closed) {
-      co_return make_error(ErrorCode::interrupted, "the client closed its connection");
-    }
   }
   move_documents(context.services.options.scan_round_bytes, output);
   co_return {};

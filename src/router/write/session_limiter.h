@@ -15,19 +15,32 @@ namespace waybill::router {
 // A session counts for one to two logical_session_timeout periods after its last write.
 class SessionLimiter {
  public:
+  // The sessions that first wrote through one connection, in the period that ends at `period_end`.
+  struct ConnectionUsage {
+    MonotonicTime period_end;
+    std::size_t session_count = 0;
+  };
+
   explicit SessionLimiter(std::size_t max_session_count) : max_session_count_(max_session_count) {}
 
-  // Fails with too_many_logical_sessions if the session is new and the limit is reached.
-  Status admit_session(std::string_view session_id, MonotonicTime now) {
-    if (now >= period_end_) start_period(now);
+  // At the limit, fails with too_many_logical_sessions if the session is new and the connection has
+  // had its equal share. So a client that leaks sessions locks out no other.
+  Status admit_session(std::string_view session_id, MonotonicTime now, ConnectionUsage& usage,
+                       std::size_t connection_count) {
+    // Each new connection has a new share, which must not let the sets grow without bound.
+    if (now >= period_end_ || current_hashes_.size() / 2 > max_session_count_) start_period(now);
     const std::uint64_t hash = compute_checksum(session_id);
     if (current_hashes_.contains(hash)) return {};
-    if (previous_hashes_.erase(hash) == 0 &&
-        current_hashes_.size() + previous_hashes_.size() >= max_session_count_) {
-      return make_error(
-          ErrorCode::too_many_logical_sessions,
-          "max_session_count={} sessions have written recently; reuse or end sessions",
-          max_session_count_);
+    if (previous_hashes_.erase(hash) == 0) {
+      if (usage.period_end != period_end_) usage = {period_end_};
+      if (current_hashes_.size() + previous_hashes_.size() >= max_session_count_ &&
+          usage.session_count * connection_count >= max_session_count_) {
+        return make_error(ErrorCode::too_many_logical_sessions,
+                          "max_session_count={} sessions have written recently, {} of them through "
+                          "this connection; reuse or end sessions",
+                          max_session_count_, usage.session_count);
+      }
+      ++usage.session_count;
     }
     current_hashes_.insert(hash);
     return {};

@@ -341,8 +341,9 @@ bool may_have_been_applied(const WriteStatement& statement) {
 Task<Status> execute_write(Context& context, WriteCommand& command) {
   const bool uses_pool = !context.request.transaction_number;
   if (!uses_pool) {
-    CO_RETURN_IF_ERROR(context.services.session_limiter.admit_session(context.request.session_id,
-                                                                      context.start_time));
+    CO_RETURN_IF_ERROR(context.services.session_limiter.admit_session(
+        context.request.session_id, context.start_time, context.connection.session_usage,
+        context.services.connection_count));
   }
   command.identity =
       uses_pool ? context.services.sessions.acquire_identity() : make_driver_identity(context);
