@@ -50,6 +50,28 @@ export function encodeRawDocument(type, name, payload) {
   return Buffer.concat([encodeInt32(element.length + 5), element, Buffer.of(0)]);
 }
 
+/** Assembles OP_MSG replies, of which only one may be in transit at a time. */
+export class MessageReader {
+  /** @type {Buffer[]} */
+  #chunks = [];
+  #byteCount = 0;
+
+  /** @param {(body: Buffer) => void} handleBody Receives the BSON body of each reply. */
+  constructor(handleBody) {
+    this.handleBody = handleBody;
+  }
+
+  /** @param {Buffer} chunk */
+  addChunk(chunk) {
+    this.#chunks.push(chunk);
+    this.#byteCount += chunk.length;
+    const messageBytes = Buffer.concat(this.#chunks.slice(0, 4), 4).readInt32LE();
+    if (this.#byteCount < Math.max(4, messageBytes)) return;
+    this.#byteCount = 0;
+    this.handleBody(Buffer.concat(this.#chunks.splice(0)).subarray(21, messageBytes));
+  }
+}
+
 /**
  * Opens a loopback connection. A later error only closes it.
  * @param {number} port
@@ -67,20 +89,18 @@ export async function connectSocket(port) {
  * @param {Uint8Array} bytes
  * @returns {Promise<Buffer | null>}
  */
-export async function sendRawMessage(port, bytes, { halfClose = false } = {}) {
+export async function sendRawMessage(port, bytes, { halfClose = false, timeoutMs = 30_000 } = {}) {
   const socket = await connectSocket(port);
   return new Promise((resolve, reject) => {
-    let input = Buffer.alloc(0);
-    socket.setTimeout(30_000, () => {
-      reject(new Error('no reply and no close within 30000 ms'));
+    const reader = new MessageReader((body) => {
+      resolve(body);
       socket.destroy();
     });
-    socket.on('data', (chunk) => {
-      input = Buffer.concat([input, chunk]);
-      if (input.length < 4 || input.length < input.readInt32LE(0)) return;
-      resolve(input.subarray(21, input.readInt32LE(0)));
+    socket.setTimeout(timeoutMs, () => {
+      reject(new Error(`no reply and no close within ${timeoutMs} ms`));
       socket.destroy();
     });
+    socket.on('data', (chunk) => reader.addChunk(chunk));
     socket.on('close', () => resolve(null));
     if (halfClose) socket.end(bytes);
     else socket.write(bytes);

@@ -1,0 +1,419 @@
+// The only writer of one collection, which therefore knows how many documents it must hold.
+import { createHash } from 'node:crypto';
+import { setTimeout as sleep } from 'node:timers/promises';
+import { BSON } from 'mongodb';
+import { Client, Finding, findPayload } from './client.js';
+import { CommandGenerator } from './commands.js';
+import { FieldList, RawValue } from './encoding.js';
+import { ExtremeValues, makeArray } from './values.js';
+
+/** @typedef {import('mongodb').Document} Document */
+/** @typedef {import('./client.js').Reply} Reply */
+/** @typedef {{lsid: Document, txnNumber: bigint}} Session */
+
+const writeNames = ['insert', 'update', 'delete', 'findAndModify'];
+/** Larger collections are emptied, which bounds the time and the disk space of a round. */
+const maxCollectionBytes = 40 * 2 ** 20;
+const maxDocumentCount = 2000;
+/** An attempt whose reply was lost can take effect until request_timeout_ms has passed. */
+const abandonedWriteMs = 10_000;
+
+/**
+ * Returns by how much a successful write changed the number of documents.
+ * @param {string} name
+ * @param {Reply} reply
+ */
+function getCountChange(name, { n, upserted, lastErrorObject }) {
+  if (name === 'insert') return Number(n);
+  if (name === 'delete') return -Number(n);
+  if (name === 'update') return upserted?.length ?? 0;
+  if (!('updatedExisting' in lastErrorObject)) return -Number(lastErrorObject.n);
+  return lastErrorObject.updatedExisting ? 0 : Number(lastErrorObject.n);
+}
+
+/**
+ * Throws unless two lists of document digests are equal.
+ * @param {string[]} expected
+ * @param {string[]} actual
+ * @param {string} cause
+ * @param {boolean} canExpire Whether a TTL index may have deleted documents in between.
+ */
+export function compareDigests(expected, actual, cause, canExpire) {
+  const expectedSet = new Set(expected);
+  const newCount = actual.filter((digest) => !expectedSet.has(digest)).length;
+  if (new Set(actual).size < actual.length)
+    throw new Finding('duplicate document', `after ${cause}`);
+  if (newCount === 0 && (canExpire || actual.length === expected.length)) return;
+  const counts = `${expected.length} before, ${actual.length} after, of which ${newCount} are new`;
+  throw new Finding('changed documents', `${cause}: ${counts}`);
+}
+
+export class CollectionWorker {
+  /** @type {number | undefined} Undefined after a write with an unknown outcome. */
+  #expectedCount = 0;
+  /** @type {Document | undefined} */
+  #shardKey;
+  /** @type {bigint[]} */
+  #cursorIds = [];
+  #byteCount = 0;
+  commandCount = 0;
+
+  /**
+   * @param {import('../differential/random.js').Random} random
+   * @param {string} database A name that no other worker has as a prefix.
+   * @param {{routerPorts: number[], shards: string[], hasInvalidText: boolean, signal: AbortSignal}} round
+   */
+  constructor(random, database, { routerPorts, shards, hasInvalidText, signal }) {
+    this.random = random;
+    this.shards = shards;
+    this.values = new ExtremeValues(random, hasInvalidText);
+    this.generator = new CommandGenerator(this.values);
+    this.client = new Client(routerPorts, database, hasInvalidText, signal);
+    /** Moves ranges while `client` writes. */
+    this.moveClient = new Client(routerPorts, database, hasInvalidText, signal);
+    this.moveClient.history = this.client.history;
+    this.name = 'c';
+    this.sessions = makeArray(3, () => this.#createSession());
+  }
+
+  get namespace() {
+    return `${this.client.database}.${this.name}`;
+  }
+
+  /** @returns {Session} */
+  #createSession() {
+    const id = new BSON.UUID(Buffer.from(makeArray(16, () => this.random.drawInteger(256))));
+    return {
+      lsid: { id },
+      txnNumber: this.random.choose([0n, 2n ** 31n - 3n, 2n ** 63n - 10n ** 6n]),
+    };
+  }
+
+  /** Creates the collection under the first extreme name that the cluster accepts. */
+  async createCollection() {
+    const { random, values, client } = this;
+    const prefix = client.database;
+    for (let attempt = 0; attempt < 4; attempt++) {
+      client.database =
+        prefix +
+        random.choose([
+          '',
+          values.insertFragment(''),
+          values.generateLongText(values.drawNear(63 - prefix.length)),
+        ]);
+      this.name = random.choose([
+        values.insertFragment('c'),
+        values.generateLongText(values.drawNear(254 - client.database.length)),
+      ]);
+      if ((await client.runCommand({ create: this.name }))?.ok) return;
+    }
+    [client.database, this.name] = [prefix, 'c'];
+    await client.requireCommand({ create: this.name });
+  }
+
+  /** Returns a digest of each document. */
+  async readDigests(name = this.name) {
+    this.#byteCount = 0;
+    return this.client.readAll({ find: name }, (document) => {
+      this.#byteCount += document.length;
+      return createHash('sha1').update(document).digest('base64');
+    });
+  }
+
+  /** Compares the number of documents with the replies so far, and returns their digests. */
+  async checkDocuments() {
+    const digests = await this.readDigests();
+    compareDigests(digests, digests, 'writes', false);
+    const surplus = digests.length - (this.#expectedCount ?? digests.length);
+    if (surplus > 0 || (surplus < 0 && !this.generator.hasTtl)) {
+      throw new Finding(
+        'wrong count',
+        `${digests.length} documents, expected ${this.#expectedCount}`,
+      );
+    }
+    this.#expectedCount = digests.length;
+    return digests;
+  }
+
+  /**
+   * @param {string} description
+   * @param {() => Promise<unknown>} action Must change no document.
+   */
+  async checkUnchanged(description, action) {
+    const digests = await this.checkDocuments();
+    await action();
+    compareDigests(digests, await this.readDigests(), description, this.generator.hasTtl);
+  }
+
+  /** @param {Session} session */
+  #beginWrite(session) {
+    return { lsid: session.lsid, txnNumber: ++session.txnNumber };
+  }
+
+  async #runDataCommand() {
+    const { random, client } = this;
+    const { name, fields } = this.generator.generateDataCommand();
+    const isWrite = writeNames.includes(name);
+    const isMultiWrite = (fields.updates ?? fields.deletes)?.some?.(
+      (/** @type {any} */ statement) => statement?.multi || statement?.limit === 0,
+    );
+    const isRetryable = isWrite && !isMultiWrite && random.drawChance(85);
+    /** @type {Document} */
+    const command = {
+      [name]: this.name,
+      ...fields,
+      ...(isRetryable && this.#beginWrite(random.choose(this.sessions))),
+    };
+    // Only a retry tells the outcome of a write that timed out.
+    if (isWrite && !isRetryable) delete command.maxTimeMS;
+    let reply = await client.runCommand(command);
+    let wasRepeated = client.wasRepeated;
+    if (isRetryable && !reply?.ok && 'maxTimeMS' in command) {
+      delete command.maxTimeMS;
+      [reply, wasRepeated] = [await client.runCommand(command), true];
+    }
+    if (reply?.cursor?.id) this.#cursorIds.push(reply.cursor.id);
+    if (!reply || !isWrite) return;
+    if (wasRepeated && !(isRetryable && reply.ok)) {
+      if (client.wasRepeated) await sleep(abandonedWriteMs);
+      this.#expectedCount = undefined;
+    } else if (!reply.ok) {
+      if (!reply.errorLabels?.includes('NoWritesPerformed')) this.#expectedCount = undefined;
+    } else if (this.#expectedCount !== undefined) {
+      this.#expectedCount += getCountChange(name, reply);
+    }
+    if (isRetryable && reply.ok && random.drawChance(15)) await this.#retryWrite(command, reply);
+  }
+
+  /**
+   * @param {Document} command
+   * @param {Reply} firstReply
+   */
+  async #retryWrite(command, firstReply) {
+    const [name] = Object.keys(command);
+    // A statement that failed or matched nothing had no effect, so its retry may have one.
+    const statementCount = (command.documents ?? command.updates ?? command.deletes)?.length ?? 1;
+    if (Number(firstReply.n ?? firstReply.lastErrorObject.n) < statementCount) {
+      await this.client.runCommand(command);
+      this.#expectedCount = undefined;
+      return;
+    }
+    await this.checkUnchanged(`a retried ${name}`, async () => {
+      if (this.random.drawChance(30)) await this.#moveRange(this.client);
+      this.client.port = this.random.choose(this.client.ports);
+      const reply = await this.client.requireCommand({ ...command, maxTimeMS: undefined });
+      if (getCountChange(name, reply) === getCountChange(name, firstReply)) return;
+      throw new Finding('wrong reply', `the retry of ${name} reports other counts`);
+    });
+  }
+
+  /** @param {Client} client */
+  async #listRanges(client) {
+    const [uuid] = await client.readAll(
+      { find: 'collections', filter: { _id: this.namespace }, $db: 'config' },
+      (collection) => findPayload(collection, 'uuid'),
+    );
+    if (!uuid) return [];
+    return client.readAll(
+      { find: 'chunks', filter: { uuid: new RawValue(5, uuid) }, sort: { min: 1 }, $db: 'config' },
+      (range) => {
+        const [min, max] = ['min', 'max'].map(
+          (name) => new RawValue(3, /** @type {Buffer} */ (findPayload(range, name))),
+        );
+        return { min, max, shard: String(findPayload(range, 'shard')?.subarray(4, -1)) };
+      },
+    );
+  }
+
+  /**
+   * Moves one range to the next shard, which must succeed.
+   * @param {Client} client
+   */
+  async #moveRange(client, rangeNumber = this.random.drawInteger(1000)) {
+    const ranges = await this.#listRanges(client);
+    if (ranges.length === 0) return;
+    const { min, max, shard } = ranges[rangeNumber % ranges.length];
+    const toShard = this.shards[(this.shards.indexOf(shard) + 1) % this.shards.length];
+    await client.requireCommand({ moveRange: this.namespace, min, max, toShard, $db: 'admin' });
+  }
+
+  /**
+   * @param {string} name
+   * @param {Document} fields Sometimes mutated.
+   */
+  #runRangeCommand(name, fields) {
+    const options = this.random.drawChance(15) ? this.values.mutateFields(fields) : fields;
+    return this.client.runCommand({ [name]: this.namespace, ...options, $db: 'admin' });
+  }
+
+  async #changeRanges() {
+    const { random, values, generator } = this;
+    if (!this.#shardKey) {
+      const key = generator.generateShardKey();
+      if ((await this.#runRangeCommand('shardCollection', { key }))?.ok) this.#shardKey = key;
+      return;
+    }
+    const fields = Object.entries(this.#shardKey);
+    const generateBound = () => {
+      const known = /** @type {Document} */ (generator.generateKeyFields());
+      return new FieldList(
+        fields.map(([field, kind]) => {
+          if (kind === 'hashed')
+            return [field, BigInt(random.drawInteger(2 ** 16) - 2 ** 15) << 48n];
+          return [
+            field,
+            random.drawChance(60) ? (known[field] ?? null) : values.generateTypedValue(),
+          ];
+        }),
+      );
+    };
+    await random.callOne(
+      () => this.#runRangeCommand('split', { middle: generateBound() }),
+      () => this.#runRangeCommand('split', { middles: random.repeat(1, 8, generateBound) }),
+      () => this.#runRangeCommand('split', { find: generator.generateKeyFields() }),
+      () =>
+        this.#runRangeCommand('moveChunk', {
+          find: generator.generateKeyFields(),
+          to: random.choose(this.shards),
+        }),
+      () =>
+        this.#runRangeCommand('moveRange', {
+          min: generateBound(),
+          toShard: random.choose(this.shards),
+        }),
+      () => this.#moveRange(this.client),
+      async () => {
+        const ranges = (await this.#listRanges(this.client)).slice(random.drawInteger(3));
+        await this.#runRangeCommand('mergeChunks', { bounds: [ranges[0]?.min, ranges[1]?.max] });
+      },
+    );
+  }
+
+  async #changeIndexes() {
+    const { random, values, client } = this;
+    if (random.drawChance(8)) {
+      await client.runCommand({
+        dropIndexes: this.name,
+        index: random.choose(['*', values.generateText(), { [this.generator.arrayField]: 1 }]),
+      });
+      return;
+    }
+    const { fields } = this.generator.generateIndexBuild(this.#shardKey);
+    await client.runCommand({
+      createIndexes: this.name,
+      ...(random.drawChance(15) ? values.mutateFields(fields) : fields),
+    });
+  }
+
+  async #useCursor() {
+    const { random, client } = this;
+    const id = this.#cursorIds.shift();
+    const batchSize = random.choose([1, 1, 2 ** 31 - 1]);
+    const reply = await client.runCommand(
+      id === undefined
+        ? {
+            find: this.name,
+            batchSize: random.drawInteger(2),
+            ...random.maybe(50, { sort: { [this.generator.arrayField]: 1 } }),
+          }
+        : random.choose([
+            { getMore: id, collection: this.name, batchSize },
+            { killCursors: this.name, cursors: [id] },
+          ]),
+    );
+    if (reply?.cursor?.id) this.#cursorIds.push(reply.cursor.id);
+  }
+
+  async #runStep() {
+    const { random, client, generator } = this;
+    this.commandCount++;
+    if (random.drawChance(5)) client.port = random.choose(client.ports);
+    if (random.drawChance(generator.indexPercent)) return this.#changeIndexes();
+    if (random.drawChance(6))
+      return this.checkUnchanged('a change of ranges', () => this.#changeRanges());
+    if (random.drawChance(3)) return this.#useCursor();
+    if (random.drawChance(6)) {
+      return client.runCommand(
+        generator.generateServerCommand(this.name, this.#createSession().lsid),
+      );
+    }
+    if (random.drawInteger(300) === 0) return this.dropCollection();
+    if (random.drawChance(3)) {
+      const move = this.#moveRange(this.moveClient);
+      return Promise.all([move, this.#runDataCommand().then(() => this.#runDataCommand())]);
+    }
+    await this.#runDataCommand();
+    if (random.drawChance(10)) await this.checkDocuments();
+    if (this.#byteCount > maxCollectionBytes || (this.#expectedCount ?? 0) > maxDocumentCount) {
+      await this.deleteDocuments();
+    }
+  }
+
+  /** @param {() => boolean} isFinished */
+  async runSteps(isFinished) {
+    await this.createCollection();
+    while (!isFinished()) await this.#runStep();
+  }
+
+  /** Requires that every session can write, every range can move and every index is complete. */
+  async checkOperations() {
+    const { client } = this;
+    // The collection is absent if the last write followed a drop.
+    await client.requireCommand({ create: this.name }, 48);
+    await this.checkUnchanged('the final moves', async () => {
+      for (const session of this.sessions) {
+        const deletes = [{ q: { _id: { $type: 'objectId' }, absent: 1 }, limit: 1 }];
+        await client.requireCommand({ delete: this.name, deletes, ...this.#beginWrite(session) });
+      }
+      const rangeCount = Math.min((await this.#listRanges(client)).length, 6);
+      for (let index = 0; index < rangeCount; index++) await this.#moveRange(client, index);
+    });
+    const indexes = await client.readAll({ listIndexes: this.name }, (index) => index);
+    for (const index of this.generator.hasTtl ? [] : indexes.slice(-4)) {
+      if (['sparse', 'partialFilterExpression', 'hidden'].some((name) => findPayload(index, name)))
+        continue;
+      const hint = new RawValue(2, /** @type {Buffer} */ (findPayload(index, 'name')));
+      const { n } = await client.requireCommand({
+        count: this.name,
+        query: { absent: null },
+        hint,
+      });
+      if (Number(n) === this.#expectedCount) continue;
+      throw new Finding('wrong count', `${n} documents by index, expected ${this.#expectedCount}`);
+    }
+  }
+
+  /** Deletes a few documents one by one and then the others, which must succeed. */
+  async deleteDocuments() {
+    const { client } = this;
+    for (const session of this.sessions) {
+      await client.requireCommand({
+        delete: this.name,
+        deletes: [{ q: {}, limit: 1 }],
+        ...this.#beginWrite(session),
+      });
+    }
+    await client.requireCommand({ delete: this.name, deletes: [{ q: {}, limit: 0 }] });
+    this.#expectedCount = 0;
+    await this.checkDocuments();
+  }
+
+  async dropCollection() {
+    await this.client.requireCommand(
+      this.random.choose([{ drop: this.name }, { dropDatabase: 1 }]),
+    );
+    [this.#expectedCount, this.#shardKey] = [0, undefined];
+  }
+
+  /** Releases everything that this worker holds in the cluster. */
+  async close() {
+    await this.client.requireCommand({ dropDatabase: 1 });
+    for (const port of this.client.ports) {
+      this.client.port = port;
+      await this.client.requireCommand({
+        endSessions: this.sessions.map(({ lsid }) => lsid),
+        $db: 'admin',
+      });
+    }
+  }
+}

@@ -1,0 +1,145 @@
+// One round: generated commands during node faults, then the checks that the cluster still works.
+import { rm } from 'node:fs/promises';
+import path from 'node:path';
+import { setTimeout as sleep } from 'node:timers/promises';
+import { Random } from '../differential/random.js';
+import { startProcess, waybillBinary } from '../harness/process.js';
+import { Finding, hangTimeoutMs } from './client.js';
+import { CollectionWorker, compareDigests } from './collection_worker.js';
+import { makeArray } from './values.js';
+
+export const shardCount = 2;
+export const routerCount = 2;
+const workerCount = 4;
+
+export class Round {
+  #controller = new AbortController();
+  /** @type {string[]} */
+  faultHistory = [];
+
+  /**
+   * @param {import('./node_monitor.js').NodeMonitor} monitor
+   * @param {number} seed
+   * @param {number} number
+   */
+  constructor(monitor, seed, number) {
+    this.monitor = monitor;
+    const createRandom = (/** @type {number} */ index) =>
+      new Random(seed * 2 ** 20 + number * 8 + index);
+    this.random = createRandom(workerCount);
+    const environment = {
+      routerPorts: makeArray(routerCount, (index) => monitor.cluster.basePort + index),
+      shards: makeArray(shardCount, (index) => `shard${index}`),
+      hasInvalidText: this.random.drawChance(50),
+      signal: this.#controller.signal,
+    };
+    this.workers = makeArray(
+      workerCount,
+      (index) => new CollectionWorker(createRandom(index), `r${number}w${index}`, environment),
+    );
+  }
+
+  /**
+   * Runs `task` on all workers at once, and marks a finding with the index of its worker.
+   * @param {(worker: CollectionWorker) => Promise<unknown>} task
+   */
+  #runWorkers(task) {
+    const runTask = (/** @type {CollectionWorker} */ worker, /** @type {number} */ index) =>
+      task(worker).catch((error) => {
+        if (error instanceof Finding) error.message += ` (worker ${index})`;
+        throw error;
+      });
+    return Promise.all(this.workers.map(runTask));
+  }
+
+  /** @param {string[]} argumentList */
+  async #runOperatorCommand(...argumentList) {
+    const { child, result } = startProcess(waybillBinary, [
+      ...argumentList,
+      '--directory',
+      this.monitor.cluster.directory,
+    ]);
+    const timer = setTimeout(() => child.kill('SIGKILL'), hangTimeoutMs).unref();
+    const { exitCode, stdout, stderr } = await result.finally(() => clearTimeout(timer));
+    if (exitCode === 0) return;
+    throw new Finding(
+      `${argumentList[0]} failed`,
+      `exit code ${exitCode}: ${(stdout + stderr).trim().split('\n').at(-1)}`,
+    );
+  }
+
+  /** Backs up the cluster, and compares one collection with its restored copy. */
+  async #checkBackup() {
+    const directory = path.join(this.monitor.cluster.directory, 'backup');
+    const worker = this.random.choose(this.workers);
+    const digests = await worker.checkDocuments();
+    await this.#runOperatorCommand('backup', '--output', directory);
+    // A program's arguments cannot hold invalid text.
+    if (worker.namespace.isWellFormed()) {
+      const copy = `${worker.client.database}.copy`;
+      await this.#runOperatorCommand(
+        'restore',
+        '--input',
+        directory,
+        '--collection',
+        worker.namespace,
+        '--as',
+        copy,
+      );
+      compareDigests(
+        digests,
+        await worker.readDigests('copy'),
+        'a restore',
+        worker.generator.hasTtl,
+      );
+    }
+    await rm(directory, { recursive: true });
+  }
+
+  /** @param {() => boolean} isFinished */
+  async #injectFaults(isFinished) {
+    const intervalMs = this.random.choose([500, 2000, 5000]);
+    while (await sleep(this.random.drawInteger(2 * intervalMs), true)) {
+      if (isFinished()) return;
+      this.faultHistory.push(await this.monitor.disruptNode(this.random));
+    }
+  }
+
+  /** @param {number} durationMs */
+  async #runPhases(durationMs) {
+    const endMs = performance.now() + durationMs;
+    const isFinished = () => performance.now() > endMs || this.#controller.signal.aborted;
+    this.faults = this.#injectFaults(isFinished);
+    await Promise.all([this.faults, this.#runWorkers((worker) => worker.runSteps(isFinished))]);
+    await this.#runWorkers((worker) => worker.checkOperations());
+    await this.monitor.cluster.waitUntilHealthy().catch((error) => {
+      throw new Finding('hang', error.message);
+    });
+    const comparison = this.#runOperatorCommand('compare-members');
+    if (this.random.drawChance(75)) await comparison;
+    await Promise.all([this.#checkBackup(), comparison]);
+    await this.#runWorkers((worker) => worker.deleteDocuments());
+    await this.#runWorkers((worker) => worker.close());
+    await this.monitor.checkLogs();
+  }
+
+  /**
+   * Throws the first Finding.
+   * @param {number} durationMs How long commands are generated.
+   */
+  async run(durationMs) {
+    const watchNodes = async () => {
+      while (!this.#controller.signal.aborted)
+        await sleep(200).then(() => this.monitor.checkProcesses());
+    };
+    const watcher = watchNodes();
+    try {
+      await Promise.race([this.#runPhases(durationMs), watcher]);
+    } finally {
+      this.#controller.abort();
+      await Promise.allSettled([this.faults]);
+      // An exit explains a failed command better than the command's error does.
+      await watcher;
+    }
+  }
+}
