@@ -153,10 +153,11 @@ void Worker::record_sample(const Sample& sample, const ShipmentClient& client,
     document_count_ += static_cast<std::int64_t>(client.get_target_count());
   }
   Interval& interval = get_interval(second_index);
-  (is_write(sample.operation) ? interval.write_latencies : interval.read_latencies)
-      .record_latency(latency_us);
+  interval.latencies.select_histogram(sample.operation).record_latency(latency_us);
   if (const auto position = client.get_position(); position && workload_.has_positions()) {
-    record_stall(sample, *position, to_microseconds(now - sample.send_time), interval);
+    ShardInterval& shard = interval.shards[workload_.find_shard(*position)];
+    shard.latencies.select_histogram(sample.operation).record_latency(latency_us);
+    record_stall(sample, *position, to_microseconds(now - sample.send_time), shard);
   }
 }
 
@@ -164,16 +165,15 @@ Worker::Interval& Worker::get_interval(std::size_t second_index) {
   const std::size_t index =
       options_.report_interval_seconds == 0 ? 0 : second_index / options_.report_interval_seconds;
   while (index >= intervals_.size()) {
-    intervals_.emplace_back().max_stall_us_by_shard.resize(workload_.layout.shards.size());
+    intervals_.emplace_back().shards.resize(workload_.layout.shards.size());
   }
   return intervals_[index];
 }
 
 // Stalls exclude the wait for a connection, which a stall on another shard can cause.
 void Worker::record_stall(const Sample& sample, std::uint64_t position, std::int64_t stall_us,
-                          Interval& interval) {
-  std::int64_t& max_stall_us = interval.max_stall_us_by_shard[workload_.find_shard(position)];
-  max_stall_us = std::max(max_stall_us, stall_us);
+                          ShardInterval& shard) {
+  shard.max_stall_us = std::max(shard.max_stall_us, stall_us);
   if (options_.move_interval_ms == 0) return;
   if (sample.move_epoch % 2 == 0 && sample.move_epoch == workload_.move_epoch) {
     between_moves_latencies_.record_latency(stall_us);
@@ -197,12 +197,15 @@ Report Worker::make_report() {
   add_latencies("keys_outside_moving_range", other_range_latencies_);
   add_latencies("keys_between_moves", between_moves_latencies_);
   const auto add_interval = [&](const Interval& interval, const std::string& suffix) {
-    add_latencies("all_reads" + suffix, interval.read_latencies);
-    add_latencies("all_writes" + suffix, interval.write_latencies);
-    for (std::size_t shard = 0; shard < interval.max_stall_us_by_shard.size(); ++shard) {
-      if (interval.max_stall_us_by_shard[shard] == 0) continue;
-      std::int64_t& max_stall_us = report.max_stall_us[workload_.layout.shards[shard] + suffix];
-      max_stall_us = std::max(max_stall_us, interval.max_stall_us_by_shard[shard]);
+    add_latencies("all_reads" + suffix, interval.latencies.reads);
+    add_latencies("all_writes" + suffix, interval.latencies.writes);
+    for (std::size_t index = 0; index < interval.shards.size(); ++index) {
+      const ShardInterval& shard = interval.shards[index];
+      if (shard.max_stall_us == 0) continue;
+      const std::string name = workload_.layout.shards[index] + suffix;
+      add_latencies("reads_on_" + name, shard.latencies.reads);
+      add_latencies("writes_on_" + name, shard.latencies.writes);
+      report.max_stall_us[name] = std::max(report.max_stall_us[name], shard.max_stall_us);
     }
   };
   for (std::size_t index = 0; index < intervals_.size(); ++index) {

@@ -48,10 +48,22 @@ class Worker {
     std::int64_t max_latency_us = 0;
   };
 
+  struct Latencies {
+    LatencyHistogram& select_histogram(Operation operation) {
+      return is_write(operation) ? writes : reads;
+    }
+
+    LatencyHistogram reads;
+    LatencyHistogram writes;
+  };
+  // Single-key requests.
+  struct ShardInterval {
+    Latencies latencies;
+    std::int64_t max_stall_us = 0;
+  };
   struct Interval {
-    LatencyHistogram read_latencies;
-    LatencyHistogram write_latencies;
-    std::vector<std::int64_t> max_stall_us_by_shard;
+    Latencies latencies;
+    std::vector<ShardInterval> shards;
   };
 
   Task<> run_clients(Phase phase);
@@ -64,7 +76,7 @@ class Worker {
   MonotonicTime take_scheduled_time();
   void record_sample(const Sample& sample, const ShipmentClient& client, const Status& status);
   void record_stall(const Sample& sample, std::uint64_t position, std::int64_t stall_us,
-                    Interval& interval);
+                    ShardInterval& shard);
   Interval& get_interval(std::size_t second_index);
 
   Workload& workload_;

@@ -17,6 +17,7 @@ export function startBench(flags, options) {
     options,
   );
   return {
+    child,
     /** Resolves when the load has finished and the workload is running. */
     waitUntilRunning: (timeoutMs = 600_000) =>
       waitUntil(

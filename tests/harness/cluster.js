@@ -30,6 +30,7 @@ import { killProcesses, runProcess, waitUntil, waybillBinary } from './process.j
  * @property {boolean} [isSecure] Generates credentials. Every URI then uses TLS and logs in as root.
  * @property {string[]} [resourceLimits] Options of prlimit, which apply to every node.
  * @property {string} [binary]
+ * @property {NodeJS.ProcessEnv} [environment] Added to the environment of every node.
  * @property {string} [cpus] A taskset CPU list for every node.
  */
 
@@ -102,11 +103,11 @@ export class Cluster extends TemporaryCluster {
    * @param {(string | number)[]} argumentList
    */
   runCommand(subcommand, ...argumentList) {
-    const { binary = waybillBinary, cpus, resourceLimits } = this.options;
+    const { binary = waybillBinary, cpus, resourceLimits, environment: env } = this.options;
     const command = ['cluster', subcommand, '--directory', this.directory, ...argumentList];
     if (resourceLimits)
-      return runProcess('prlimit', [...resourceLimits, binary, ...command], { cpus });
-    return runProcess(binary, command, { cpus });
+      return runProcess('prlimit', [...resourceLimits, binary, ...command], { cpus, env });
+    return runProcess(binary, command, { cpus, env });
   }
 
   /** @param {string} [name] A file of the credentials directory. */
