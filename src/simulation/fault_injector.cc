@@ -4,12 +4,14 @@
 
 namespace waybill::simulation {
 
-FaultInjector::FaultInjector(Cluster& cluster, Recorder& recorder, ParameterSource& source)
+FaultInjector::FaultInjector(Cluster& cluster, Recorder& recorder, ParameterSource& source,
+                             std::vector<std::string> collections)
     : cluster_(cluster),
       recorder_(recorder),
       runtime_(cluster.get_client_runtime()),
       fabric_(cluster.get_world().get_fabric()),
       random_(cluster.get_world().get_random().fork()),
+      collections_(std::move(collections)),
       faults_(source, {{"crash", 10, &FaultInjector::crash_process},
                        {"power_loss", 5, &FaultInjector::cut_power},
                        {"replica_set_crash", 2, &FaultInjector::crash_replica_set},

@@ -20,7 +20,9 @@ bool is_caused_by_disk_fault(std::string_view reason, bool was_corrupted);
 // DamageBudget, except in a disaster.
 class FaultInjector {
  public:
-  FaultInjector(Cluster& cluster, Recorder& recorder, ParameterSource& source);
+  // `collections` are the recorded ones.
+  FaultInjector(Cluster& cluster, Recorder& recorder, ParameterSource& source,
+                std::vector<std::string> collections);
 
   // May follow stop().
   void start();
@@ -62,6 +64,7 @@ class FaultInjector {
   // host_faults.cc
   Task<> move_to_other_host(Process& target);
   Task<> freeze_machine(Process& target);
+  Task<> read_from_resumed_machine(Process& target, Duration freeze_duration);
   Task<> change_clock_rate(Process& target);
   Task<> jump_wall_clock(Process& target);
 
@@ -111,6 +114,7 @@ class FaultInjector {
   Runtime& runtime_;
   simulated_runtime::Fabric& fabric_;
   simulated_runtime::Random random_;
+  std::vector<std::string> collections_;
   Parameters parameters_;
   WeightedChoice<Fault> faults_;
   DamageBudget damage_budget_;

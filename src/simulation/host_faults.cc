@@ -1,3 +1,4 @@
+#include "simulation/client.h"
 #include "simulation/cluster_parameters.h"
 #include "simulation/fault_injector.h"
 
@@ -43,27 +44,50 @@ Task<> FaultInjector::freeze_machine(Process& target) {
   const Duration duration = draw_fault_duration() + random_.choose_value<Duration>({0s, 700ms, 2s});
   recorder_.add_clock_freeze(duration);
   clock.set_frozen(true);
-  // A router that reaches no other member cannot learn of a new primary either.
-  TaskGroup retransmissions(runtime_);
-  const std::vector<Process*> routers = cluster_.get_members("");
-  const std::string& router_name = random_.choose_element(routers)->get_name();
-  const bool isolates_router = random_.draw_boolean();
-  for (const Process* member : cluster_.get_members(target.get_set_name())) {
-    if (member == &target || !isolates_router) continue;
-    retransmissions.spawn_inline(
-        block_links({{member->get_name(), router_name}}, duration + 400ms));
+  TaskGroup tasks(runtime_);
+  if (!target.get_set_name().empty() && random_.draw_boolean(0.7)) {
+    tasks.spawn(read_from_resumed_machine(target, duration));
   }
   co_await sleep_for(runtime_, duration);
   for (const Process& peer : cluster_.get_processes()) {
     const Duration max_delay = peer.get_set_name().empty() ? 1ms : 400ms;
-    retransmissions.spawn_inline(
+    tasks.spawn_inline(
         block_links({{peer.get_name(), target.get_name()}}, random_.draw_duration(0s, max_delay)));
   }
   clock.set_frozen(false);
   fabric_.release_held_segments();
   clock.jump_wall_time(-duration);
-  co_await retransmissions.wait_until_empty();
+  co_await tasks.wait_until_empty();
   clock.jump_wall_time(duration);
+}
+
+// The reading router hears no other member of the set, so it cannot learn of a new primary.
+Task<> FaultInjector::read_from_resumed_machine(Process& target, Duration freeze_duration) {
+  const MonotonicTime resume_time = runtime_.get_deadline_after(freeze_duration);
+  const std::vector<Process*> routers = cluster_.get_members("");
+  const std::size_t router_index = random_.draw_below(routers.size());
+  TaskGroup partitions(runtime_);
+  for (const Process* member : cluster_.get_members(target.get_set_name())) {
+    if (member == &target) continue;
+    partitions.spawn_inline(block_links({{member->get_name(), routers[router_index]->get_name()}},
+                                        freeze_duration + 200ms));
+  }
+  const std::string& collection = random_.choose_element(collections_);
+  Client client(cluster_, recorder_, {.max_attempt_count = 1, .attempt_timeout = 200ms});
+  client.session.select_router((router_index + 1) % routers.size());
+  co_await sleep_until(runtime_, resume_time - random_.draw_duration(0s, freeze_duration / 2));
+  co_await client.writes.write_documents(collection, select_all().keys, checker::Action::upsert,
+                                         {.is_ordered = false});
+  co_await sleep_until(runtime_, resume_time);
+  client.session.select_router(router_index);
+  const CommandKind kind =
+      target.is_primary() ? CommandKind::primary_read : CommandKind::any_member_read;
+  for (int count = 0; count < 4; ++count) {
+    client.session.restart_session(recorder_.allocate_session_id());
+    co_await client.reads.read_documents(
+        collection, select_key(random_.draw_between(0, key_count - 1)), {.kind = kind});
+  }
+  co_await partitions.wait_until_empty();
 }
 
 Task<> FaultInjector::change_clock_rate(Process& target) {

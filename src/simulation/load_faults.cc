@@ -27,27 +27,31 @@ LoadFaults::LoadFaults(Cluster& cluster, ParameterSource& source)
                        {"isolated_primary", 1, &LoadFaults::isolate_primary},
                        {"lost_follower", 1, &LoadFaults::lose_follower},
                        {"hung_store", 1, &LoadFaults::hang_store},
+                       {"unreadable_store", 1, &LoadFaults::fail_store_reads},
                        {"hung_disk", 1, &LoadFaults::hang_disk},
                        {"hung_follower_disk", 1, &LoadFaults::hang_follower_disk},
                        {"read_only_shard", 1, &LoadFaults::hang_every_log},
                        {"unreachable_primary", 1, &LoadFaults::cut_primary_from_routers},
-                       {"disconnected_router", 1, &LoadFaults::cut_router_from_shards}}) {
+                       {"disconnected_router", 1, &LoadFaults::cut_router_from_shards}}),
+      fault_(faults_.choose_entry(random_)) {
   source.draw_value("fault_duration", fault_duration_, {2s, 3s, 5s});
   source.draw_value("utilization", utilization_, {0.6, 0.8});
   source.draw_value("capacity_fraction", capacity_fraction_, {0.5, 0.64});
+  // 4 ms gives 1.5 MB/s on shard 0. A light load can hide a fault from the nodes, but would make
+  // the resources that are sized for it unrealistically slow.
+  source.draw_value("request_interval", request_interval_, {4ms, 25ms});
+  if (get_fault_name().starts_with("slow_")) request_interval_ = 4ms;
 }
 
 Task<StallLimits> LoadFaults::inject_fault() {
   primary_ = cluster_.find_primary("shard0");
   members_ = cluster_.get_members("shard0");
   start_time_ = cluster_.get_world().get_time();
-  const auto* entry = faults_.choose_entry(random_);
-  if (entry == nullptr || primary_ == nullptr) {
+  if (fault_ == nullptr || primary_ == nullptr) {
     co_return StallLimits{.max_stall = 0s, .allows_election = false};
   }
-  fault_name_ = entry->name;
-  const StallLimits limits = co_await (this->*entry->behavior)();
-  WAYBILL_LOG(runtime_, warning, "fault_ended", "{}", fault_name_);
+  const StallLimits limits = co_await (this->*fault_->behavior)();
+  WAYBILL_LOG(runtime_, warning, "fault_ended", "{}", fault_->name);
   co_return limits;
 }
 
@@ -154,6 +158,15 @@ Task<StallLimits> LoadFaults::hang_store() {
   co_return StallLimits{.max_stall = 500ms};
 }
 
+Task<StallLimits> LoadFaults::fail_store_reads() {
+  std::string& unreadable_directory = primary_->get_host().disk.get_faults().unreadable_directory;
+  unreadable_directory = store_directory;
+  co_await wait_for_fault_duration();
+  unreadable_directory.clear();
+  primary_->start();
+  co_return StallLimits{.max_stall = 500ms};
+}
+
 Task<StallLimits> LoadFaults::hang_disk() {
   co_await hang_jobs({primary_}, disk_pools);
   co_return StallLimits{.max_stall = 500ms};
@@ -201,7 +214,7 @@ Task<> LoadFaults::disconnect_process(Process& process, std::vector<Process*> pe
 
 WaitAwaiter LoadFaults::wait_for_fault_duration() {
   start_time_ = cluster_.get_world().get_time();
-  WAYBILL_LOG(runtime_, warning, "fault_started", "{} primary={}", fault_name_,
+  WAYBILL_LOG(runtime_, warning, "fault_started", "{} primary={}", fault_->name,
               primary_->get_name());
   return sleep_for(runtime_, fault_duration_);
 }

@@ -26,8 +26,10 @@ class LoadFaults {
 
   // Requires a running load. Returns once the fault has ended.
   Task<StallLimits> inject_fault();
+  std::string get_fault_name() const { return fault_ == nullptr ? "none" : fault_->name; }
+  // The mean time between the load's requests.
+  Duration get_request_interval() const { return request_interval_; }
   // Valid once inject_fault has returned.
-  const std::string& get_fault_name() const { return fault_name_; }
   Duration get_start_time() const { return start_time_; }
 
  private:
@@ -49,6 +51,7 @@ class LoadFaults {
   Task<StallLimits> isolate_primary();
   Task<StallLimits> lose_follower();
   Task<StallLimits> hang_store();
+  Task<StallLimits> fail_store_reads();
   Task<StallLimits> hang_disk();
   Task<StallLimits> hang_follower_disk();
   Task<StallLimits> hang_every_log();
@@ -65,10 +68,12 @@ class LoadFaults {
   simulated_runtime::Fabric& fabric_;
   simulated_runtime::Random random_;
   WeightedChoice<Fault> faults_;
+  // Null if every weight is zero.
+  const WeightedChoice<Fault>::Entry* fault_;
   Duration fault_duration_{};
   double utilization_ = 0;
   double capacity_fraction_ = 0;
-  std::string fault_name_;
+  Duration request_interval_{};
   Duration start_time_{};
   // Of shard 0, before the fault.
   Process* primary_ = nullptr;

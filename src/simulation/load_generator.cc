@@ -10,8 +10,7 @@ namespace {
 constexpr const char* collection = "shipments";
 constexpr Key keys_per_shard = key_count / LoadGenerator::shard_count;
 // Few large writes load a link or a disk as many small ones do, at a fraction of the simulator's
-// CPU time: 1.5 MB/s on shard 0.
-constexpr Duration request_interval = 4ms;
+// CPU time.
 constexpr std::array<std::size_t, LoadGenerator::shard_count> payload_bytes = {12 * kibibyte, 100};
 struct RequestKind {
   std::size_t shard_index;
@@ -54,8 +53,8 @@ Task<Status> LoadGenerator::create_collection() {
                        client.session.get_last_failure());
 }
 
-void LoadGenerator::start() {
-  tasks_.spawn(generate_requests());
+void LoadGenerator::start(Duration request_interval) {
+  tasks_.spawn(generate_requests(request_interval));
   for (std::size_t index = 0; index < routers_.size(); ++index) tasks_.spawn(monitor_router(index));
 }
 
@@ -93,7 +92,7 @@ Task<> LoadGenerator::check_counters() {
   }
 }
 
-Task<> LoadGenerator::generate_requests() {
+Task<> LoadGenerator::generate_requests(Duration request_interval) {
   const MonotonicTime start_time = runtime_.get_monotonic_time();
   for (std::int64_t index = 0;; ++index) {
     co_await sleep_until(runtime_, start_time + index * request_interval +

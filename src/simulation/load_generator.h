@@ -19,7 +19,7 @@ class LoadGenerator {
   LoadGenerator(Cluster& cluster, Recorder& recorder, std::size_t pool_size);
 
   Task<Status> create_collection();
-  void start();
+  void start(Duration request_interval);
   // Requests that are still outstanding count as failed now.
   void stop();
   // Records a violation if a counter misses an acknowledged write or exceeds the writes sent.
@@ -44,7 +44,7 @@ class LoadGenerator {
     std::int64_t acknowledged_count = 0;
   };
 
-  Task<> generate_requests();
+  Task<> generate_requests(Duration request_interval);
   Task<> monitor_router(std::size_t router_index);
   Task<> run_request(std::size_t shard_index, bool is_write);
   std::size_t select_router();

@@ -13,7 +13,7 @@ constexpr Duration observation_duration = 1500ms;
 constexpr simulated_runtime::CpuCosts cpu_costs = {
     .per_resumption = 1us, .per_clock_reading = 30ns, .per_kibibyte = 500ns};
 
-ClusterOptions make_cluster_options() {
+ClusterOptions draw_load_options(ParameterSource& source) {
   ClusterOptions options = {.shard_count = LoadGenerator::shard_count,
                             .router_count = 2,
                             .settings = make_base_settings()};
@@ -21,6 +21,8 @@ ClusterOptions make_cluster_options() {
   options.settings.replication.max_segment_bytes = 256 * kibibyte;
   // The store then writes about once a second.
   options.settings.storage.max_replay_bytes = 2 * mebibyte;
+  // With the small cache, a store that cannot write soon stops accepting entries.
+  DRAW_PARAMETER(source, options.settings, storage.cache_bytes, mebibyte, gibibyte);
   return options;
 }
 
@@ -35,7 +37,7 @@ std::size_t draw_pool_size(ParameterSource& source) {
 LoadSimulation::LoadSimulation(simulated_runtime::World& world, ParameterSource& source)
     : world_(world),
       recorder_(world),
-      cluster_(world, make_cluster_options()),
+      cluster_(world, draw_load_options(source)),
       monitor_(cluster_, recorder_),
       generator_(cluster_, recorder_, draw_pool_size(source)),
       faults_(cluster_, source) {
@@ -56,7 +58,7 @@ Duration LoadSimulation::run_load() {
     recorder_.add_violation("startup", started.error().to_string() + describe_members(cluster_));
     return {};
   }
-  generator_.start();
+  generator_.start(faults_.get_request_interval());
   world_.run_for(warm_up_duration + world_.get_random().draw_duration(0s, 500ms));
   const std::uint64_t initial_term_sum = sum_terms();
   const StallLimits limits = runtime.run_task(faults_.inject_fault());

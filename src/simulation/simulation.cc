@@ -24,7 +24,6 @@ BehaviorSelection disable_pending_behaviors(BehaviorSelection selection) {
       "freeze",
       "emptied_set",
       "single_wrong_clock",
-      "serial_writes",
       "load",
   });
   return selection;
@@ -51,7 +50,7 @@ class FaultSimulation {
         index_workload_(cluster_, recorder_, source),
         serial_workload_(cluster_, recorder_, source),
         administration_workload_(cluster_, recorder_, source, list_all_collections()),
-        fault_injector_(cluster_, recorder_, source) {
+        fault_injector_(cluster_, recorder_, source, collections_) {
     source.draw_value("fault_phase_duration", fault_phase_duration_,
                       {4s, 4s, 8s, 8s, 8s, 12s, 12s, 30s});
     source.draw_value("first_start_fault_duration", first_start_fault_duration_, {0s, 0s, 0s, 1s});
