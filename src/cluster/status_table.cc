@@ -36,6 +36,7 @@ std::string format_note(DocumentView node) {
                        total.to_int64() / mebibyte);
   }
   if (node.get("pid").is_null()) return "not running";
+  if (node.get("damage").is_string()) return "damaged data: " + format_cell(node.get("damage"));
   const std::string waiting_for = format_cell(node.get("waiting_for"));
   return waiting_for.empty() ? format_cell(node.get("error")) : "waiting for " + waiting_for;
 }

@@ -87,6 +87,7 @@ void append_member_fields(document::Builder& builder, const MemberReport& report
     append_count("rebuild_total_bytes", status.rebuild_total_bytes());
   }
   if (!status.waiting_for().empty()) builder.append_string("waiting_for", status.waiting_for());
+  if (!status.damage().empty()) builder.append_string("damage", status.damage());
 }
 
 }  // namespace waybill::node

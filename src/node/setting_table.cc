@@ -23,6 +23,8 @@ std::vector<Setting> list_process_settings(Settings& settings) {
        mebibyte},
       {"range_removal_delay_ms", &settings.storage.range_removal_delay,
        "Longest time until a dropped collection or index is written back, which frees its space"},
+      {"scrub_interval_ms", &settings.storage.scrub_interval,
+       "A member reads and verifies all of its stored data once in this time", 1},
       {"read_thread_count", &settings.read_thread_count, "Threads for reads that wait for the disk",
        1, 256},
   };

@@ -13,9 +13,11 @@ std::string get_membership_key() { return reserved_key_prefix + std::string("mem
 
 }  // namespace
 
-Applier::Applier(ReplicaState& state, StateMachine& state_machine)
+Applier::Applier(ReplicaState& state, StateMachine& state_machine,
+                 std::function<void()> handle_failure)
     : state_(state),
       state_machine_(state_machine),
+      handle_failure_(std::move(handle_failure)),
       snapshot_holder_(state),
       mutex_(state.runtime),
       tasks_(state.runtime) {}
@@ -30,8 +32,19 @@ Task<Status> Applier::load_state() {
   state_.applied_position = to_log_position(state_.store.get_applied_position());
   state_.commit_index = std::max(state_.commit_index, state_.applied_position.index);
   state_.runtime.get_hybrid_clock().observe_time(state_.applied_position.time);
+  co_return co_await state_machine_.load_state();
+}
+
+void Applier::start() {
   state_.refresh_members();
-  CO_RETURN_IF_ERROR(co_await state_machine_.load_state());
+  finish_slice();
+  tasks_.spawn(run_loop());
+}
+
+Task<Status> Applier::resume_from_checkpoint() {
+  CO_RETURN_IF_ERROR(co_await load_state());
+  failure_.reset();
+  state_.refresh_members();
   finish_slice();
   co_return Status();
 }
@@ -68,20 +81,37 @@ Task<> Applier::run_loop() {
     }
     if (state_.store.is_overloaded()) co_await state_.store.wait_for_capacity();
     const Status applied = co_await apply_slice();
-    if (!applied.ok()) {
-      state_.runtime.stop_on_fatal_error(fmt::format("cannot apply the entry after index {}: {}",
-                                                     state_.applied_position.index,
-                                                     applied.error().to_string()));
-      co_return;
-    }
+    if (!applied.ok()) co_await halt_on_failure(applied.error());
     if (state_.applied_position.index < state_.commit_index) co_await yield(state_.runtime);
   }
+}
+
+Task<> Applier::halt_on_failure(const Error& error) {
+  Runtime& runtime = state_.runtime;
+  const std::string message = fmt::format("cannot apply the entry after index {}: {}",
+                                          state_.applied_position.index, error.to_string());
+  // No peer's data would help: the operator must change the program or its settings.
+  if (error.code == ErrorCode::unsupported_format ||
+      error.code == ErrorCode::invalid_replica_set_config) {
+    runtime.stop_on_fatal_error(message);
+  }
+  if (!std::exchange(failure_, Error{ErrorCode::corruption, message})) {
+    WAYBILL_PROBE(runtime, "entry_failed_to_apply");
+    WAYBILL_LOG(runtime, error, "apply_failed", "{}", message);
+    state_.store.get_damage_condition().notify_all();
+  }
+  handle_failure_();
+  do {
+    co_await sleep_for(runtime, state_.options.election_timeout);
+  } while (failure_ && state_.role == Role::primary);
 }
 
 Task<Status> Applier::apply_slice() {
   const Mutex::Lock lock = co_await mutex_.lock();
   const LogIndex applied_index = state_.applied_position.index;
   if (applied_index >= state_.commit_index) co_return Status();
+  // The failed attempt may have changed the state machine's memory.
+  if (failure_) CO_RETURN_IF_ERROR(co_await state_machine_.load_state());
   const LogIndex last_index = std::min(state_.commit_index, applied_index + max_slice_entries);
   CO_ASSIGN_OR_RETURN(
       const std::vector<EntryPointer> entries,
@@ -93,6 +123,9 @@ Task<Status> Applier::apply_slice() {
       if (count > 1) state_machine_.prefetch_entries(std::span(entries).subspan(offset, count));
     }
     const EntryPointer& entry = entries[offset];
+    CHECK(entry->position.index == state_.applied_position.index + 1,
+          "index={} does not follow applied_index={}", entry->position.index,
+          state_.applied_position.index);
     snapshot_holder_.capture_before(entry->position.time);
     if (entry->kind == EntryKind::command) {
       CO_RETURN_IF_ERROR(co_await state_machine_.apply_entry(*entry));
@@ -103,6 +136,7 @@ Task<Status> Applier::apply_slice() {
       state_.store.apply({}, to_applied_position(entry->position));
     }
     state_.applied_position = entry->position;
+    failure_.reset();
   }
   finish_slice();
   co_return Status();

@@ -1,6 +1,8 @@
 #pragma once
 
+#include <functional>
 #include <map>
+#include <optional>
 
 #include "replication/replica_state.h"
 #include "replication/snapshot_holder.h"
@@ -9,14 +11,24 @@
 namespace waybill::replication {
 
 // Applies committed entries to the state machine, in order and in short slices.
+//
+// An entry that cannot be read or applied halts it before that entry. It repeats the attempt while
+// the member is not primary, until that succeeds or a repair replaces the state.
 class Applier {
  public:
-  Applier(ReplicaState& state, StateMachine& state_machine);
+  // `handle_failure` runs when an attempt fails, before any other task. A primary must stop
+  // serving.
+  Applier(ReplicaState& state, StateMachine& state_machine, std::function<void()> handle_failure);
 
   // Takes the applied position and the membership from the Store, then reloads the state machine.
-  // Call before start(), or while holding the result of pause().
+  // Call before start(), or while holding the result of pause(). Needs no log.
   Task<Status> load_state();
-  void start() { tasks_.spawn(run_loop()); }
+  // Requires the log.
+  void start();
+  // Call, while holding the result of pause(), after the Store's content has been replaced.
+  Task<Status> resume_from_checkpoint();
+  // Null unless the applier is halted.
+  const Error* find_failure() const { return failure_ ? &*failure_ : nullptr; }
   // No entry is applied while the lock lives.
   Task<Mutex::Lock> pause() { return mutex_.lock(); }
 
@@ -31,12 +43,15 @@ class Applier {
 
  private:
   Task<> run_loop();
+  Task<> halt_on_failure(const Error& error);
   Task<Status> apply_slice();
   Status apply_membership(const Entry& entry);
   void finish_slice();
 
   ReplicaState& state_;
   StateMachine& state_machine_;
+  std::function<void()> handle_failure_;
+  std::optional<Error> failure_;
   SnapshotHolder snapshot_holder_;
   std::map<LogIndex, Condition> waiters_by_index_;
 

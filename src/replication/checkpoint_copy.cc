@@ -36,9 +36,11 @@ CheckpointCopy::CheckpointCopy(Runtime& runtime, const Options& options, rpc::Cl
           runtime.get_metrics().get_counter("waybill_rebuild_transferred_bytes_total",
                                             "Checkpoint bytes received from other members")) {}
 
-Task<Result<LogPosition>> CheckpointCopy::request_checkpoint(const std::string& member_name) {
+Task<Result<LogPosition>> CheckpointCopy::request_checkpoint(const std::string& member_name,
+                                                             LogIndex minimum_index) {
   CheckpointRequest request;
   request.set_member_name(member_name);
+  request.set_minimum_index(minimum_index);
   request.set_checkpoint_id(checkpoint_id_);
   for (int attempt = 1;; ++attempt) {
     const MonotonicTime deadline = runtime_.get_deadline_after(get_call_timeout(options_));
@@ -51,6 +53,10 @@ Task<Result<LogPosition>> CheckpointCopy::request_checkpoint(const std::string& 
     if (manifest.error().code != ErrorCode::timeout || attempt == max_creation_attempts) {
       co_return std::move(manifest).error();
     }
+  }
+  if (manifest_.index() < minimum_index) {
+    co_return make_error(ErrorCode::protocol_error, "checkpoint index={} is below minimum_index={}",
+                         manifest_.index(), minimum_index);
   }
   for (const CheckpointFile& file : manifest_.files()) {
     if (file.name().empty() || file.name().starts_with('.') ||
@@ -74,8 +80,9 @@ Task<Status> CheckpointCopy::copy_files() {
   co_return Status();
 }
 
-Task<> CheckpointCopy::release_checkpoint() {
+Task<> CheckpointCopy::release_checkpoint(bool was_damaged) {
   CheckpointRequest request;
+  request.set_was_damaged(was_damaged);
   request.set_checkpoint_id(checkpoint_id_);
   const MonotonicTime deadline = runtime_.get_deadline_after(options_.election_timeout);
   // A lost request only delays the deletion until checkpoint_timeout.

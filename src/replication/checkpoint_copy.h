@@ -22,12 +22,14 @@ class CheckpointCopy {
   CheckpointCopy(Runtime& runtime, const Options& options, rpc::Client& client, rpc::Peer source,
                  std::string directory);
 
-  // Asks the source to create the checkpoint.
-  Task<Result<LogPosition>> request_checkpoint(const std::string& member_name);
+  // Asks the source to create a checkpoint of at least `minimum_index`.
+  Task<Result<LogPosition>> request_checkpoint(const std::string& member_name,
+                                               LogIndex minimum_index);
   // On success, the directory holds exactly the checkpoint's files, each synced.
   Task<Status> copy_files();
-  // Lets the source delete the checkpoint before it expires.
-  Task<> release_checkpoint();
+  // Lets the source delete the checkpoint before it expires. With `was_damaged`, the source also
+  // verifies its own files.
+  Task<> release_checkpoint(bool was_damaged);
 
   std::uint64_t get_copied_bytes() const { return copied_bytes_; }
   std::uint64_t get_total_bytes() const { return total_bytes_; }

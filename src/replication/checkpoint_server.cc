@@ -22,7 +22,7 @@ CheckpointManifest make_manifest(const storage::Checkpoint& checkpoint) {
   manifest.set_index(checkpoint.position.index);
   manifest.set_term(checkpoint.position.term);
   manifest.set_time(to_underlying(checkpoint.position.time));
-  for (const storage::Checkpoint::File& file : checkpoint.files) {
+  for (const storage::EngineFile& file : checkpoint.files) {
     CheckpointFile& listed = *manifest.add_files();
     listed.set_name(file.name);
     listed.set_size(file.size);
@@ -51,11 +51,14 @@ Task<Result<CheckpointManifest>> CheckpointServer::create_checkpoint(
     const CheckpointRequest& request) {
   const std::uint64_t checkpoint_id = request.checkpoint_id();
   if (!sessions_.contains(checkpoint_id)) {
-    if (state_.role != Role::primary) {
-      co_return state_.make_refusal(ErrorCode::not_primary, "is not the primary");
+    if (!state_.is_started || state_.is_rebuilding ||
+        state_.applied_position.index < request.minimum_index()) {
+      co_return make_error(ErrorCode::recovering,
+                           "{} is starting or rebuilding, or has not applied minimum_index={}",
+                           state_.name, request.minimum_index());
     }
     for (const auto& [id, session] : sessions_) {
-      if (session.member_name == request.member_name()) release_checkpoint(id);
+      if (session.member_name == request.member_name()) end_session(id);
     }
     if (sessions_.size() >= max_session_count) {
       co_return make_error(ErrorCode::overloaded, "{} checkpoints exist", sessions_.size());
@@ -88,11 +91,18 @@ Task<Result<ChunkReply>> CheckpointServer::read_chunk(const ChunkRequest& reques
   }
   const std::string path = checkpoint.directory + "/" + checkpoint.files[request.file_index()].name;
   FileSystem& file_system = state_.runtime.get_file_system();
-  co_return co_await run_in_background(state_.runtime, Lane::bulk,
-                                       [&] { return read_file_chunk(file_system, path, request); });
+  Result<ChunkReply> reply = co_await run_in_background(
+      state_.runtime, Lane::bulk, [&] { return read_file_chunk(file_system, path, request); });
+  if (!reply.ok() && reply.error().code == ErrorCode::io_error) state_.store.request_scrub();
+  co_return reply;
 }
 
-void CheckpointServer::release_checkpoint(std::uint64_t checkpoint_id) {
+void CheckpointServer::release_checkpoint(const CheckpointRequest& request) {
+  if (request.was_damaged()) state_.store.request_scrub();
+  end_session(request.checkpoint_id());
+}
+
+void CheckpointServer::end_session(std::uint64_t checkpoint_id) {
   const auto found = sessions_.find(checkpoint_id);
   if (found == sessions_.end()) return;
   found->second.is_released = true;

@@ -9,14 +9,14 @@
 namespace waybill::replication {
 
 // Creates checkpoints of the Store for members that rebuild, and serves their files in chunks. It
-// keeps one checkpoint per member, also after this member has lost the primary's role.
+// keeps one checkpoint per member. Any role serves, because a Store holds only committed entries.
 class CheckpointServer {
  public:
   explicit CheckpointServer(ReplicaState& state);
 
   Task<Result<CheckpointManifest>> create_checkpoint(const CheckpointRequest& request);
   Task<Result<ChunkReply>> read_chunk(const ChunkRequest& request);
-  void release_checkpoint(std::uint64_t checkpoint_id);
+  void release_checkpoint(const CheckpointRequest& request);
 
   // The log must keep the entries after this index, because a member is about to pull them.
   LogIndex get_pinned_index() const;
@@ -32,6 +32,7 @@ class CheckpointServer {
     bool is_released = false;
   };
 
+  void end_session(std::uint64_t checkpoint_id);
   Task<> run_session(std::uint64_t checkpoint_id);
 
   ReplicaState& state_;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "replication/administration.h"
 #include "replication/disk_monitor.h"
 #include "replication/log_trimmer.h"
 #include "runtime/executor.h"
@@ -20,10 +21,18 @@ Consensus::Consensus(Runtime& runtime, Options options, const rpc::Identity& ide
                      storage::Store& store, StateMachine& state_machine)
     : state_(runtime, std::move(options), identity, store),
       state_machine_(state_machine),
-      applier_(state_, state_machine),
+      applier_(state_, state_machine,
+               [this] {
+                 if (primary_ && primary_->is_serving()) primary_->deactivate();
+               }),
       freshness_(state_, applier_),
       checkpoint_server_(state_),
       rebuild_(state_, applier_),
+      repair_(state_, applier_, rebuild_,
+              {[this](std::string name) {
+                 return transfer_to_follower(state_, primary_, std::move(name));
+               },
+               [this] { primary_->deactivate(); }}),
       won_elections_(runtime.get_metrics().get_counter("waybill_elections_total",
                                                        "Elections that this process won")),
       tasks_(runtime) {
@@ -49,16 +58,17 @@ Task<Status> Consensus::start() {
   const std::string staging_directory = options.directory + "/" + staging_log_name;
   CO_RETURN_IF_ERROR(co_await run_in_background(
       runtime, Lane::log, [&] { return file_system.remove_path(staging_directory); }));
+  CO_RETURN_IF_ERROR(co_await repair_.load_store());
   const std::string log_name = active_log_name;
   const LogPosition applied = to_log_position(state_.store.get_applied_position());
   CO_ASSIGN_OR_RETURN(state_.log, co_await state_.open_log(log_name, applied));
   CO_RETURN_IF_ERROR(co_await state_.ballot.open(state_.log->get_outline(), applied.index));
-  CO_RETURN_IF_ERROR(co_await applier_.load_state());
 
   state_.log->start_maintenance();
   state_.contact_deadline = state_.promise_deadline;
   state_.is_started = true;
   applier_.start();
+  repair_.start();
   tasks_.spawn(run_log_trimmer(state_, checkpoint_server_));
   tasks_.spawn(run_roles());
   co_return Status();
@@ -230,6 +240,10 @@ Task<std::optional<UnanimousVotes>> Consensus::run_election(ElectionTiming& timi
   const Term term = state_.get_term();
   const bool is_transfer = std::exchange(take_over_term_, std::nullopt) == term;
   if (!is_voter(state_.members, state_.name)) co_return std::nullopt;
+  // A halted member cannot serve, but it may have to pass its log to the others.
+  if (applier_.find_failure() != nullptr && outdated_candidate_term_ != term) {
+    co_return std::nullopt;
+  }
   Runtime& runtime = state_.runtime;
   Duration round_trip_time{};
   if (!is_transfer) {

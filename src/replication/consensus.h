@@ -6,6 +6,7 @@
 #include "replication/checkpoint_server.h"
 #include "replication/election.h"
 #include "replication/follower.h"
+#include "replication/repair.h"
 
 namespace waybill::replication {
 
@@ -60,6 +61,7 @@ class Consensus {
   Freshness freshness_;
   CheckpointServer checkpoint_server_;
   Rebuild rebuild_;
+  Repair repair_;
   std::optional<Follower> follower_;
   std::shared_ptr<Primary> primary_;
   // The primary of this term has asked this member to succeed it.

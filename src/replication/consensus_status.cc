@@ -9,6 +9,7 @@ namespace {
 
 const char* get_state_name(const ReplicaState& state) {
   if (state.is_rebuilding) return "rebuilding";
+  if (state.damage && state.role != Role::primary) return "damaged";
   if (!state.is_started || state.ballot.is_recovering()) return "recovering";
   if (state.primary_name.empty()) return "candidate";
   return state.role == Role::primary ? "primary" : "follower";
@@ -17,8 +18,9 @@ const char* get_state_name(const ReplicaState& state) {
 }  // namespace
 
 std::string Consensus::describe_wait() const {
-  if (!state_.is_started) return "its log to be read";
   if (state_.is_rebuilding) return "a checkpoint to be copied and installed";
+  if (state_.damage) return "a member with undamaged data";
+  if (!state_.is_started) return "its log to be read";
   const bool is_recovering = state_.ballot.is_recovering();
   const std::string cause = is_recovering ? " because " + state_.ballot.get_recovery_reason() : "";
   if (!state_.primary_name.empty()) {
@@ -44,6 +46,11 @@ MemberStatus Consensus::describe_status() {
   status.set_waiting_for(describe_wait());
   *status.mutable_replica_set() = state_.members;
   status.set_is_recovering(!state_.is_started || state_.ballot.is_recovering());
+  if (state_.damage) status.set_damage(state_.damage->message);
+  if (const CheckpointCopy* copy = rebuild_.get_copy()) {
+    status.set_rebuild_copied_bytes(copy->get_copied_bytes());
+    status.set_rebuild_total_bytes(copy->get_total_bytes());
+  }
   if (!state_.is_started) return status;
 
   const Log& log = *state_.log;
@@ -55,10 +62,6 @@ MemberStatus Consensus::describe_status() {
   status.set_commit_index(state_.commit_index);
   status.set_applied_index(state_.applied_position.index);
   status.set_log_bytes(log.get_file_bytes_after(0));
-  if (const CheckpointCopy* copy = rebuild_.get_copy()) {
-    status.set_rebuild_copied_bytes(copy->get_copied_bytes());
-    status.set_rebuild_total_bytes(copy->get_total_bytes());
-  }
   if (state_.role != Role::primary) {
     status.set_lag_ms(to_milliseconds(freshness_.estimate_lag()));
   }

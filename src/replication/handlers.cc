@@ -194,7 +194,7 @@ Task<Result<ChunkReply>> serve_chunk(CheckpointServer& checkpoints, const ChunkR
 }
 
 Task<Result<Empty>> serve_release(CheckpointServer& checkpoints, const CheckpointRequest& request) {
-  checkpoints.release_checkpoint(request.checkpoint_id());
+  checkpoints.release_checkpoint(request);
   co_return Empty();
 }
 

@@ -10,12 +10,15 @@ namespace waybill::replication {
 inline constexpr const char* active_log_name = "log";
 inline constexpr const char* staging_log_name = "staging-log";
 
-// Replaces the state of a follower that has fallen off the primary's log.
+// Replaces the member's state with a peer's checkpoint, after verifying every block of the copy.
 //
-// It copies a checkpoint while the follower pulls the entries after it into a staging log. The
-// Store's atomic install is the commit point. Before it, the old state and log are intact and
-// decide votes. After it, a restart discards whichever log does not continue the Store; the
-// staging log's entries have not been acknowledged yet, so losing them is safe.
+// A follower that has fallen off the primary's log pulls the entries after the checkpoint into a
+// staging log meanwhile. The Store's atomic install is the commit point. Before it, the old state
+// and log are intact and decide votes. After it, a restart discards whichever log does not continue
+// the Store; the staging log's entries have not been acknowledged yet, so losing them is safe.
+//
+// A damaged member keeps its log instead, and goes on acknowledging entries. It applies none, so
+// the log stays untrimmed until the install.
 class Rebuild {
  public:
   Rebuild(ReplicaState& state, Applier& applier);
@@ -23,15 +26,24 @@ class Rebuild {
   // Call when `source` lacks the entries that get_pull_log() needs next. Keeps a running rebuild
   // that can still succeed, and otherwise starts a new one.
   void start(const rpc::Peer& source);
+  // Starts to replace damaged data with a checkpoint of at least `minimum_index`, unless an attempt
+  // is running.
+  void start_repair(const rpc::Peer& source, LogIndex minimum_index);
+  Task<> wait_until_idle() { return tasks_.wait_until_empty(); }
   // Returns false, and does nothing, once the install has begun.
   bool cancel();
   // Null unless a checkpoint is being requested or copied.
   const CheckpointCopy* get_copy() const { return copy_ ? &*copy_ : nullptr; }
 
  private:
-  Task<> run_attempt();
-  Task<Status> stage_checkpoint();
-  Task<Status> install_checkpoint();
+  void start_attempt(const rpc::Peer& source, Task<Status> attempt);
+  Task<> run_attempt(Task<Status> attempt);
+  Task<Status> replace_state_and_log();
+  Task<Status> replace_state(LogIndex minimum_index);
+  Task<Status> open_staging_log(LogPosition position);
+  Task<Status> copy_checkpoint();
+  Task<Status> install_checkpoint(LogPosition position);
+  Task<Status> adopt_staging_log();
   void set_staging_log(std::shared_ptr<Log> log);
   void finish_attempt();
 
@@ -41,6 +53,7 @@ class Rebuild {
   rpc::Client bulk_client_;
   rpc::Peer source_;
   std::optional<CheckpointCopy> copy_;
+  bool is_repair_ = false;
   bool is_installing_ = false;
   Counter& completed_count_;
   TaskGroup tasks_;

@@ -142,7 +142,8 @@ Task<Status> Replica::prepare_follower_read(HybridTime after_time, MonotonicTime
 
 bool Replica::is_serving() const {
   const ReplicaState& state = consensus_->get_state();
-  return state.is_started && !state.is_rebuilding && !state.ballot.is_recovering();
+  return state.is_started && !state.is_rebuilding && !state.ballot.is_recovering() &&
+         (!state.damage || state.role == Role::primary);
 }
 
 LogIndex Replica::get_applied_index() const {

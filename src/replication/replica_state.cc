@@ -107,6 +107,9 @@ void ReplicaState::refresh_members() {
 
 Status ReplicaState::check_serving() const {
   if (is_rebuilding) return make_refusal(ErrorCode::recovering, "is rebuilding");
+  if (damage && role != Role::primary) {
+    return make_refusal(ErrorCode::recovering, "has damaged data: " + damage->message);
+  }
   if (!is_started || ballot.is_recovering())
     return make_refusal(ErrorCode::recovering, "is recovering");
   return {};

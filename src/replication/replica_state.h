@@ -2,6 +2,7 @@
 
 #include <functional>
 #include <memory>
+#include <optional>
 #include <string>
 
 #include "replication/administration.pb.h"
@@ -83,6 +84,8 @@ struct ReplicaState {
 
   bool is_started = false;
   bool is_rebuilding = false;
+  // Why the applied state cannot be trusted. Set by Repair.
+  std::optional<Error> damage;
   Role role = Role::follower;
   // The primary of the current term while it is believed to be alive, otherwise empty.
   std::string primary_name;

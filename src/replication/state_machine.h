@@ -12,7 +12,8 @@ namespace waybill::replication {
 inline constexpr char reserved_key_prefix = '\0';
 
 // The replicated state, kept in the storage::Store that the Replica was given. No callback runs
-// inside a call to the Replica, and each may call the Replica. An error stops the node.
+// inside a call to the Replica, and each may call the Replica. An error counts as damage, and
+// the member replaces its state with that of a peer.
 class StateMachine {
  public:
   // Discards all in-memory state and reloads it from the Store. Called by Replica::start and after

@@ -37,6 +37,30 @@ std::optional<std::uint64_t> parse_generation(const std::string& name) {
   return generation;
 }
 
+class FailedEngine final : public Engine, public EngineSnapshot {
+ public:
+  explicit FailedEngine(Error error) : error_(std::move(error)) {}
+
+  Result<Value> get(std::string_view /*key*/, ReadMode /*mode*/,
+                    CachePolicy /*policy*/) const override {
+    return error_;
+  }
+  Status visit_range(const KeyRange& /*range*/, Direction /*direction*/, ReadMode /*mode*/,
+                     const Visitor& /*visitor*/) const override {
+    return error_;
+  }
+  Status write(const EngineBatch& /*batch*/) override { return error_; }
+  std::unique_ptr<EngineSnapshot> create_snapshot() override {
+    return std::make_unique<FailedEngine>(error_);
+  }
+  Status create_checkpoint(const std::string& /*directory*/) override { return error_; }
+  std::vector<EngineFile> list_files() override { return {}; }
+  void stop_background_work() override {}
+
+ private:
+  Error error_;
+};
+
 }  // namespace
 
 std::string encode_metadata(const AppliedPosition& position) {
@@ -76,16 +100,15 @@ Result<OpenedEngine> DataDirectory::open_current_engine() {
     generation_ = std::max(generation_, parse_generation(name).value_or(0));
   }
   RETURN_IF_ERROR(remove_obsolete_generations());
-  RETURN_IF_ERROR(file_system_.create_directories(get_engine_path()));
+  RETURN_IF_ERROR(file_system_.create_directories(get_engine_path(generation_)));
 
-  if (!file_system_.path_exists(get_damage_marker_path(generation_))) {
-    Result<OpenedEngine> opened = open_engine(get_engine_path());
-    if (opened.ok() || opened.error().code != ErrorCode::corruption) return opened;
-  }
-  RETURN_IF_ERROR(replace_corrupt_generation());
-  ASSIGN_OR_RETURN(OpenedEngine opened, open_engine(get_engine_path()));
-  opened.was_reset_after_corruption = true;
-  return opened;
+  Result<OpenedEngine> opened = open_engine(get_engine_path(generation_));
+  if (opened.ok() || opened.error().code != ErrorCode::corruption) return opened;
+  const auto engine = std::make_shared<FailedEngine>(opened.error());
+  return OpenedEngine{.engine = engine,
+                      .snapshot = engine->create_snapshot(),
+                      .generation = generation_,
+                      .open_error = opened.error()};
 }
 
 Result<Checkpoint> DataDirectory::create_checkpoint(Engine& engine) {
@@ -103,7 +126,7 @@ Result<Checkpoint> DataDirectory::create_checkpoint(Engine& engine) {
   return checkpoint;
 }
 
-Status DataDirectory::verify_staged_checkpoint() {
+Status DataDirectory::open_staged_checkpoint(const AppliedPosition& position) {
   // Opening may rewrite files, so a resumed copy must not find them in the staging directory.
   const std::string path = path_ + "/installing";
   RETURN_IF_ERROR(file_system_.remove_path(path));
@@ -114,32 +137,38 @@ Status DataDirectory::verify_staged_checkpoint() {
   ASSIGN_OR_RETURN(const Value metadata,
                    opened.snapshot->get({}, ReadMode::blocking, CachePolicy::bypass));
   if (!metadata) return make_error(ErrorCode::corruption, "checkpoint {} has no metadata", path);
+  if (opened.position != position) {
+    return make_error(ErrorCode::corruption, "checkpoint {} opens at index {}, expected {}", path,
+                      opened.position.index, position.index);
+  }
   return {};
 }
 
 Result<OpenedEngine> DataDirectory::install_verified_checkpoint() {
   ++generation_;
-  RETURN_IF_ERROR(file_system_.rename_path(path_ + "/installing", get_engine_path()));
+  RETURN_IF_ERROR(file_system_.rename_path(path_ + "/installing", get_engine_path(generation_)));
   RETURN_IF_ERROR(file_system_.sync_directory(path_));
-  return open_engine(get_engine_path());
+  return open_engine(get_engine_path(generation_));
 }
 
 Status DataDirectory::remove_obsolete_generations() {
   ASSIGN_OR_RETURN(const auto names, file_system_.list_directory(path_));
   for (const std::string& name : names) {
-    if (parse_generation(name).value_or(generation_) < generation_) {
-      RETURN_IF_ERROR(file_system_.remove_path(path_ + "/" + name));
-    }
+    const std::uint64_t generation = parse_generation(name).value_or(generation_);
+    if (generation >= generation_) continue;
+    RETURN_IF_ERROR(set_damage_marker(generation, false));
+    RETURN_IF_ERROR(file_system_.remove_path(get_engine_path(generation)));
   }
   return {};
 }
 
-Status DataDirectory::mark_damaged(std::uint64_t generation) const {
-  return replace_file(file_system_, get_damage_marker_path(generation), "");
+Status DataDirectory::set_damage_marker(std::uint64_t generation, bool is_damaged) const {
+  const std::string path = get_damage_marker_path(generation);
+  return is_damaged ? replace_file(file_system_, path, "") : file_system_.remove_path(path);
 }
 
-std::string DataDirectory::get_engine_path() const {
-  return fmt::format("{}/{}{}", path_, engine_prefix, generation_);
+std::string DataDirectory::get_engine_path(std::uint64_t generation) const {
+  return fmt::format("{}/{}{}", path_, engine_prefix, generation);
 }
 
 std::string DataDirectory::get_damage_marker_path(std::uint64_t generation) const {
@@ -147,8 +176,10 @@ std::string DataDirectory::get_damage_marker_path(std::uint64_t generation) cons
 }
 
 Result<OpenedEngine> DataDirectory::open_engine(const std::string& path) {
-  OpenedEngine opened{.generation = generation_};
-  ASSIGN_OR_RETURN(opened.engine, engine_factory_(path, engine_cache_bytes_));
+  OpenedEngine opened{
+      .generation = generation_,
+      .has_damage_marker = file_system_.path_exists(get_damage_marker_path(generation_))};
+  ASSIGN_OR_RETURN(opened.engine, engine_factory_.open_engine(path, engine_cache_bytes_));
   opened.snapshot = create_owning_snapshot(opened.engine);
   ASSIGN_OR_RETURN(const Value metadata,
                    opened.snapshot->get({}, ReadMode::blocking, CachePolicy::bypass));
@@ -156,15 +187,6 @@ Result<OpenedEngine> DataDirectory::open_engine(const std::string& path) {
     ASSIGN_OR_RETURN(opened.position, decode_metadata(*metadata, path));
   }
   return opened;
-}
-
-Status DataDirectory::replace_corrupt_generation() {
-  RETURN_IF_ERROR(file_system_.remove_path(path_ + "/corrupt"));
-  RETURN_IF_ERROR(file_system_.rename_path(get_engine_path(), path_ + "/corrupt"));
-  RETURN_IF_ERROR(file_system_.sync_directory(path_));
-  RETURN_IF_ERROR(file_system_.remove_path(get_damage_marker_path(generation_)));
-  ++generation_;
-  return file_system_.create_directories(get_engine_path());
 }
 
 }  // namespace waybill::storage

@@ -14,8 +14,8 @@
 
 namespace waybill::storage {
 
-// The blocking, thread-safe key-value interface beneath Store. Damaged data gives
-// ErrorCode::corruption.
+// The blocking, thread-safe key-value interface beneath Store. Damaged data, and data that the
+// disk cannot read, give ErrorCode::corruption.
 
 enum class ReadMode : std::uint8_t {
   blocking,
@@ -60,14 +60,24 @@ struct EngineBatch {
   WriteHints hints;
 };
 
+struct EngineFile {
+  std::string name;
+  std::uint64_t size = 0;
+};
+
 class Engine {
  public:
   virtual ~Engine() = default;
-  // Atomic, and durable when it returns. Meant for large batches: each costs several syncs.
+  // Atomic, and durable when it returns. Meant for large batches: each costs several syncs. After a
+  // failure, the next call must repeat the batch.
   virtual Status write(const EngineBatch& batch) = 0;
   virtual std::unique_ptr<EngineSnapshot> create_snapshot() = 0;
   // Creates `directory` with regular files that an EngineFactory can open.
   virtual Status create_checkpoint(const std::string& directory) = 0;
+  // The files in the engine's directory that hold its current state.
+  virtual std::vector<EngineFile> list_files() = 0;
+  // Returns the damage, if any, that background work has found since the last call. Does not block.
+  virtual Status take_background_damage() { return {}; }
   // Memory beyond the `cache_bytes` of the EngineFactory, for data that cannot be evicted. Does not
   // block.
   virtual std::uint64_t get_excess_cache_bytes() const { return 0; }
@@ -75,9 +85,15 @@ class Engine {
   virtual void stop_background_work() = 0;
 };
 
-// Opens the engine in an existing `directory`; an empty directory gives an empty engine.
-// `cache_bytes` bounds the engine's own caches.
-using EngineFactory = std::function<Result<std::unique_ptr<Engine>>(const std::string& directory,
-                                                                    std::uint64_t cache_bytes)>;
+struct EngineFactory {
+  // Opens the engine in an existing `directory`; an empty directory gives an empty engine.
+  // `cache_bytes` bounds the engine's own caches. A failure deletes nothing.
+  std::function<Result<std::unique_ptr<Engine>>(const std::string& directory,
+                                                std::uint64_t cache_bytes)>
+      open_engine;
+  // Reads a file of an engine or of a checkpoint from the disk, and compares each block with the
+  // checksum that it was written with.
+  std::function<Status(const std::string& directory, const std::string& name)> verify_file;
+};
 
 }  // namespace waybill::storage

@@ -14,6 +14,7 @@ namespace {
 // u64 value checksum) for each value; the u64 offset of the index; the u64 checksum of the index
 // and that offset.
 constexpr std::size_t footer_bytes = 16;
+constexpr std::string_view table_name = "table";
 
 struct Location {
   std::uint64_t offset = 0;
@@ -22,17 +23,25 @@ struct Location {
 };
 using Index = std::map<std::string, Location, std::less<>>;
 
+Result<std::string> treat_unreadable_as_damaged(Result<std::string> bytes) {
+  if (!bytes.ok() && bytes.error().code == ErrorCode::io_error) {
+    bytes.error().code = ErrorCode::corruption;
+  }
+  return bytes;
+}
+
 // One version of the table file. It stays readable after the file is replaced.
 struct Table {
   Result<std::string> read_value(const Location& location) const {
-    ASSIGN_OR_RETURN(std::string value, file->read_at(location.offset, location.size));
+    ASSIGN_OR_RETURN(std::string value,
+                     treat_unreadable_as_damaged(file->read_at(location.offset, location.size)));
     if (compute_checksum(value) == location.checksum) return value;
     return make_error(ErrorCode::corruption, "checksum mismatch at offset {} of {}",
                       location.offset, path);
   }
 
   Result<std::string> read_content() const {
-    return file ? file->read_at(0, file_bytes) : std::string();
+    return file ? treat_unreadable_as_damaged(file->read_at(0, file_bytes)) : std::string();
   }
 
   std::string path;
@@ -83,13 +92,27 @@ Result<Index> decode_index(std::string_view content, std::string_view path) {
   return index;
 }
 
-std::string get_table_path(const std::string& directory) { return directory + "/table"; }
+std::string get_table_path(const std::string& directory) {
+  return fmt::format("{}/{}", directory, table_name);
+}
 
 Result<std::shared_ptr<const Table>> open_table(FileSystem& file_system, const std::string& path,
                                                 std::string_view content) {
   ASSIGN_OR_RETURN(std::unique_ptr<File> file, file_system.open_file(path, OpenMode::read_only));
   ASSIGN_OR_RETURN(Index index, decode_index(content, path));
   return std::make_shared<const Table>(path, std::move(file), content.size(), std::move(index));
+}
+
+Result<std::shared_ptr<const Table>> load_table(FileSystem& file_system, const std::string& path) {
+  ASSIGN_OR_RETURN(const std::string content,
+                   treat_unreadable_as_damaged(read_file(file_system, path)));
+  return open_table(file_system, path, content);
+}
+
+Status verify_table(FileSystem& file_system, const std::string& path) {
+  ASSIGN_OR_RETURN(const auto table, load_table(file_system, path));
+  for (const auto& [key, location] : table->index) RETURN_IF_ERROR(table->read_value(location));
+  return {};
 }
 
 class MemorySnapshot final : public EngineSnapshot {
@@ -182,6 +205,12 @@ class MemoryEngine final : public Engine {
                         encode_table(table_->index, values));
   }
 
+  std::vector<EngineFile> list_files() override {
+    const std::scoped_lock lock(mutex_);
+    if (!table_->file) return {};
+    return {{std::string(table_name), table_->file_bytes}};
+  }
+
   void stop_background_work() override {}
 
  private:
@@ -194,18 +223,21 @@ class MemoryEngine final : public Engine {
 }  // namespace
 
 EngineFactory make_memory_engine_factory(FileSystem& file_system) {
-  return [&file_system](const std::string& directory,
-                        std::uint64_t /*cache_bytes*/) -> Result<std::unique_ptr<Engine>> {
+  const auto open_engine = [&file_system](
+                               const std::string& directory,
+                               std::uint64_t /*cache_bytes*/) -> Result<std::unique_ptr<Engine>> {
     const std::string path = get_table_path(directory);
     auto table = std::make_shared<const Table>(path);
     if (file_system.path_exists(path)) {
       // The previous process may have died between the rename and the sync of replace_file.
       RETURN_IF_ERROR(file_system.sync_directory(directory));
-      ASSIGN_OR_RETURN(const std::string content, read_file(file_system, path));
-      ASSIGN_OR_RETURN(table, open_table(file_system, path, content));
+      ASSIGN_OR_RETURN(table, load_table(file_system, path));
     }
     return std::make_unique<MemoryEngine>(file_system, std::move(table));
   };
+  return {open_engine, [&file_system](const std::string& directory, const std::string& name) {
+            return verify_table(file_system, fmt::format("{}/{}", directory, name));
+          }};
 }
 
 }  // namespace waybill::storage

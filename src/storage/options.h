@@ -16,6 +16,8 @@ struct Options {
   std::uint64_t max_replay_bytes = 512 * mebibyte;
   // A removed range is written back at most this much later, so that its disk space is freed.
   Duration range_removal_delay = 60s;
+  // Every file is read and verified once in this time.
+  Duration scrub_interval = 24h;
   // Entries per copy-on-write page of a write-back layer, from 2 to 64.
   std::uint32_t layer_page_entries = 64;
   // Above 1, a standby batch caches only a key that is written twice in one layer, and one in this

@@ -5,6 +5,7 @@
 #include <rocksdb/db.h>
 #include <rocksdb/filter_policy.h>
 #include <rocksdb/sst_file_manager.h>
+#include <rocksdb/sst_file_reader.h>
 #include <rocksdb/table.h>
 #include <rocksdb/utilities/checkpoint.h>
 
@@ -16,6 +17,7 @@
 
 #include "base/bytes.h"
 #include "runtime/real/posix.h"
+#include "storage/background_error_listener.h"
 #include "storage/block_cache.h"
 #include "storage/block_read_monitor.h"
 #include "storage/rocksdb_status.h"
@@ -59,6 +61,7 @@ constexpr std::int64_t deletion_speed_factor = 2;
 constexpr std::uint64_t min_trash_limit_bytes = 2 * gibibyte;
 constexpr std::uint64_t min_block_cache_bytes = 512 * kibibyte;
 constexpr std::size_t block_bytes = 16 * kibibyte;
+constexpr std::string_view current_file_name = "CURRENT";
 
 rocksdb::Options make_options(rocksdb::Env& environment,
                               std::shared_ptr<rocksdb::Cache> block_cache) {
@@ -116,8 +119,31 @@ Status check_current_file(const std::string& directory) {
   std::vector<std::string> names;
   RETURN_IF_ERROR(convert_status(rocksdb::Env::Default()->GetChildren(directory, &names)));
   const auto is_table = [](const std::string& name) { return name.ends_with(".sst"); };
-  if (std::ranges::count(names, "CURRENT") > 0 || std::ranges::none_of(names, is_table)) return {};
+  if (std::ranges::count(names, current_file_name) > 0 || std::ranges::none_of(names, is_table))
+    return {};
   return make_error(ErrorCode::corruption, "{} has table files but no CURRENT file", directory);
+}
+
+Status verify_file(const std::string& directory, const std::string& name) {
+  TablePolicy policy;
+  const auto environment = rocksdb::NewCompositeEnv(make_table_file_system(policy));
+  rocksdb::Options options;
+  options.env = environment.get();
+  if (name == current_file_name) {
+    // This reads every record of the manifest that the file names.
+    std::vector<std::string> families;
+    return convert_status(rocksdb::DB::ListColumnFamilies(options, directory, &families));
+  }
+  if (!name.ends_with(".sst")) return {};
+  rocksdb::BlockBasedTableOptions table;
+  table.no_block_cache = true;
+  options.table_factory.reset(rocksdb::NewBlockBasedTableFactory(table));
+  const DirectReadScope direct_scope(true);
+  rocksdb::SstFileReader reader(options);
+  RETURN_IF_ERROR(convert_status(reader.Open(fmt::format("{}/{}", directory, name))));
+  rocksdb::ReadOptions read_options;
+  read_options.readahead_size = burst_bytes;
+  return convert_status(reader.VerifyChecksum(read_options));
 }
 
 class RocksDbSnapshot final : public EngineSnapshot {
@@ -199,6 +225,7 @@ class RocksDbEngine final : public Engine {
     RETURN_IF_ERROR(convert_status(rocksdb::GetOptionsFromString(
         make_options(*environment_, block_cache_), option_overrides, &options)));
     options.table_properties_collector_factories.push_back(make_yielding_collector(policy_));
+    options.listeners.push_back(error_listener_);
     RETURN_IF_ERROR(check_current_file(directory));
     rocksdb::DB* database = nullptr;
     RETURN_IF_ERROR(convert_status(rocksdb::DB::Open(options, directory, &database)));
@@ -220,10 +247,7 @@ class RocksDbEngine final : public Engine {
     RETURN_IF_ERROR(write_table_file(database_->GetOptions(), batch, path));
     set_background_speed(choose_compaction_pause(batch));
     wait_for_compaction();
-    rocksdb::IngestExternalFileOptions options;
-    options.move_files = true;
-    options.write_global_seqno = false;
-    RETURN_IF_ERROR(convert_status(database_->IngestExternalFile({path}, options)));
+    RETURN_IF_ERROR(ingest_file(path));
     reclaimer_->record_removals(batch.removed_ranges);
     if (reclaimer_->is_running()) {
       set_background_speed(std::min(policy_.compaction_pause.load(), choose_reclaiming_pause()));
@@ -243,6 +267,16 @@ class RocksDbEngine final : public Engine {
         std::unique_ptr<rocksdb::Checkpoint>(checkpoint)->CreateCheckpoint(directory));
   }
 
+  std::vector<EngineFile> list_files() override {
+    std::vector<rocksdb::LiveFileMetaData> tables;
+    database_->GetLiveFilesMetaData(&tables);
+    std::vector<EngineFile> files{{std::string(current_file_name)}};
+    for (const auto& table : tables) files.push_back({table.relative_filename, table.size});
+    return files;
+  }
+
+  Status take_background_damage() override { return error_listener_->take_damage(); }
+
   std::uint64_t get_excess_cache_bytes() const override { return excess_cache_bytes_; }
 
   void stop_background_work() override {
@@ -254,6 +288,20 @@ class RocksDbEngine final : public Engine {
   }
 
  private:
+  // Without a snapshot, RocksDB 7.8 may give the file an old sequence number, and a compaction then
+  // keeps the overwritten values. See journal/rocksdb_version.md.
+  Status ingest_file(const std::string& path) {
+    const rocksdb::ManagedSnapshot snapshot(database_.get());
+    const rocksdb::SequenceNumber previous_number = database_->GetLatestSequenceNumber();
+    rocksdb::IngestExternalFileOptions options;
+    options.move_files = true;
+    options.write_global_seqno = false;
+    RETURN_IF_ERROR(convert_status(database_->IngestExternalFile({path}, options)));
+    CHECK(database_->GetLatestSequenceNumber() > previous_number,
+          "an ingested file got no sequence number above {}", previous_number);
+    return {};
+  }
+
   // Keeps half of cache_bytes_ for index and data blocks, however large the pinned filters are.
   void resize_block_cache() {
     const std::uint64_t capacity =
@@ -316,6 +364,8 @@ class RocksDbEngine final : public Engine {
   TablePolicy policy_;
   std::unique_ptr<rocksdb::Env> environment_ =
       rocksdb::NewCompositeEnv(make_table_file_system(policy_));
+  std::shared_ptr<BackgroundErrorListener> error_listener_ =
+      std::make_shared<BackgroundErrorListener>();
   std::atomic<std::uint64_t> excess_cache_bytes_ = 0;
   // These four are set by open.
   std::uint64_t cache_bytes_ = 0;
@@ -329,13 +379,14 @@ class RocksDbEngine final : public Engine {
 }  // namespace
 
 EngineFactory make_rocksdb_engine_factory(std::string option_overrides) {
-  return [overrides = std::move(option_overrides)](
-             const std::string& directory,
-             std::uint64_t cache_bytes) -> Result<std::unique_ptr<Engine>> {
+  const auto open_engine = [overrides = std::move(option_overrides)](
+                               const std::string& directory,
+                               std::uint64_t cache_bytes) -> Result<std::unique_ptr<Engine>> {
     auto engine = std::make_unique<RocksDbEngine>();
     RETURN_IF_ERROR(engine->open(directory, cache_bytes, overrides));
     return std::unique_ptr<Engine>(std::move(engine));
   };
+  return {open_engine, verify_file};
 }
 
 }  // namespace waybill::storage

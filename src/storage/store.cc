@@ -76,19 +76,15 @@ Result<std::unique_ptr<Store>> Store::open(Runtime& runtime, const std::string& 
                                get_engine_cache_bytes(options));
   ASSIGN_OR_RETURN(OpenedEngine opened, data_directory.open_current_engine());
   std::unique_ptr<Store> store(new Store(runtime, std::move(data_directory), options));
-  if (opened.was_reset_after_corruption) {
-    WAYBILL_LOG(runtime, error, "store_corrupt",
-                "starting empty; the corrupt data is in {}/corrupt", directory);
-    store->was_reset_after_corruption_ = true;
-  }
   store->adopt_engine(std::move(opened));
   store->tasks_.spawn(store->run_write_back());
+  if (!store->is_open()) store->tasks_.spawn(store->retry_open());
   return store;
 }
 
 Store::Store(Runtime& runtime, DataDirectory directory, const Options& options)
     : runtime_(runtime),
-      directory_(std::move(directory)),
+      directory_(std::make_shared<DataDirectory>(std::move(directory))),
       options_(options),
       layer_limit_bytes_(get_layer_limit_bytes(options)),
       write_back_threshold_bytes_(choose_first_layer_bytes(runtime, layer_limit_bytes_)),
@@ -97,6 +93,8 @@ Store::Store(Runtime& runtime, DataDirectory directory, const Options& options)
       engine_mutex_(runtime),
       write_back_due_(runtime),
       layer_written_(runtime),
+      damage_changed_(runtime),
+      scrubber_(runtime, directory_, options.scrub_interval, damage_changed_),
       cache_hits_(get_read_counter(runtime, "cache")),
       cache_misses_(get_read_counter(runtime, "engine")),
       disk_reads_(get_read_counter(runtime, "background")),
@@ -116,6 +114,7 @@ Store::~Store() { is_write_back_paced_ = false; }
 void Store::apply(WriteBatch batch, const AppliedPosition& position) {
   CHECK(position.index >= get_applied_index(), "index={} precedes applied_index={}", position.index,
         get_applied_index());
+  CHECK(is_open(), "index={} is applied to a store that did not open", position.index);
   if (!batch.is_empty()) is_standby_ = batch.is_standby() && options_.standby_cache_interval > 1;
   const std::span mutations(batch.get_mutations());
   for (std::size_t offset = 0; offset < mutations.size(); ++offset) {
@@ -192,6 +191,7 @@ Task<Status> Store::flush(FlushSpeed speed) {
   const bool is_unchanged = state_.position_ == durable_position_ && state_.position_.index > 0 &&
                             state_.active_.get_byte_count() + state_.frozen_.get_byte_count() == 0;
   if (is_unchanged) co_return Status();
+  if (open_error_) co_return *open_error_;
   const std::uint64_t flush_number = ++requested_flush_count_;
   if (speed == FlushSpeed::full) {
     full_speed_flush_number_ = flush_number;
@@ -203,10 +203,14 @@ Task<Status> Store::flush(FlushSpeed speed) {
 }
 
 Task<Result<Checkpoint>> Store::create_checkpoint() {
+  co_await scrubber_.wait_for_requested_pass();
+  if (const Error* damage = find_damage()) co_return *damage;
   CO_RETURN_IF_ERROR(co_await flush());
   const Mutex::Lock lock = co_await engine_mutex_.lock();
+  // A failed write-back may have changed the engine.
+  if (write_back_error_) co_return *write_back_error_;
   Result<Checkpoint> checkpoint = co_await run_in_background(
-      runtime_, Lane::storage, [&] { return directory_.create_checkpoint(*engine_); });
+      runtime_, Lane::storage, [&] { return directory_->create_checkpoint(*engine_); });
   if (checkpoint.ok()) checkpoint->position = durable_position_;
   co_return checkpoint;
 }
@@ -217,15 +221,28 @@ Task<Status> Store::remove_checkpoint(std::string checkpoint_directory) {
       runtime_, Lane::bulk, [&] { return file_system.remove_path(checkpoint_directory); });
 }
 
-Task<Status> Store::install_checkpoint() {
+Task<Status> Store::verify_staged_files() {
+  const std::string path = get_staging_directory();
+  CO_ASSIGN_OR_RETURN(const std::vector<std::string> names,
+                      co_await run_in_background(runtime_, Lane::bulk,
+                                                 [&file_system = runtime_.get_file_system(), path] {
+                                                   return file_system.list_directory(path);
+                                                 }));
+  for (const std::string& name : names) {
+    CO_RETURN_IF_ERROR(co_await scrubber_.verify_file(path, name));
+  }
+  co_return Status();
+}
+
+Task<Status> Store::install_checkpoint(AppliedPosition position) {
   const Mutex::Lock lock = co_await engine_mutex_.lock();
   CO_RETURN_IF_ERROR(co_await run_in_background(
-      runtime_, Lane::storage, [&] { return directory_.verify_staged_checkpoint(); }));
+      runtime_, Lane::storage, [&] { return directory_->open_staged_checkpoint(position); }));
   Result<OpenedEngine> opened =
       co_await run_in_background(runtime_, Lane::storage, [&]() -> Result<OpenedEngine> {
         engine_->stop_background_work();
-        ASSIGN_OR_RETURN(OpenedEngine installed, directory_.install_verified_checkpoint());
-        RETURN_IF_ERROR(directory_.remove_obsolete_generations());
+        ASSIGN_OR_RETURN(OpenedEngine installed, directory_->install_verified_checkpoint());
+        RETURN_IF_ERROR(directory_->remove_obsolete_generations());
         return installed;
       });
   if (!opened.ok()) {
@@ -238,10 +255,17 @@ Task<Status> Store::install_checkpoint() {
 }
 
 void Store::adopt_engine(OpenedEngine opened) {
+  scrubber_.watch_engine(opened);
+  open_error_ = std::move(opened.open_error);
+  if (open_error_) WAYBILL_LOG(runtime_, error, "store_damaged", "{}", open_error_->message);
+  write_back_.reset();
+  write_back_error_.reset();
+  damage_changed_.notify_all();
   engine_ = std::move(opened.engine);
   state_.base_ = std::move(opened.snapshot);
   state_.base_version_ = scan_cache_.invalidate_all();
   state_.active_.take_content();
+  state_.frozen_ = Layer();
   state_.position_ = durable_position_ = opened.position;
   state_.generation_ = opened.generation;
   was_opened_with_data_ = opened.position.index > 0;
@@ -262,20 +286,40 @@ bool Store::is_write_back_due() const {
          requested_flush_count_ > completed_flush_count_;
 }
 
-Task<> Store::run_write_back() {
+Task<> Store::retry_open() {
+  Backoff backoff = make_damage_backoff();
   while (true) {
-    while (!is_write_back_due() && runtime_.get_monotonic_time() < write_back_deadline_) {
-      co_await write_back_due_.wait(write_back_deadline_);
-    }
-    Status status = co_await write_active_layer();
-    if (!status.ok()) co_return stop_on_engine_error(status.error());
+    co_await backoff.wait(runtime_);
+    const Mutex::Lock lock = co_await engine_mutex_.lock();
+    if (is_open()) co_return;
+    Result<OpenedEngine> opened = co_await run_in_background(
+        runtime_, Lane::storage,
+        [directory = directory_] { return directory->open_current_engine(); });
+    if (opened.ok() && !opened->open_error) adopt_engine(*std::move(opened));
   }
 }
 
-Task<Status> Store::write_active_layer() {
-  const Mutex::Lock lock = co_await engine_mutex_.lock();
-  const std::uint64_t flush_number = requested_flush_count_;
-  const AppliedPosition position = state_.position_;
+Task<> Store::run_write_back() {
+  Backoff backoff = make_damage_backoff();
+  while (true) {
+    while (!write_back_ && !is_write_back_due() &&
+           runtime_.get_monotonic_time() < write_back_deadline_) {
+      co_await write_back_due_.wait(write_back_deadline_);
+    }
+    const Status status = co_await write_frozen_layer();
+    if (status.ok()) {
+      backoff.reset();
+    } else if (status.error().code == ErrorCode::corruption) {
+      co_await backoff.wait(runtime_);
+    } else {
+      co_return runtime_.stop_on_fatal_error("storage failed: " + status.error().to_string());
+    }
+  }
+}
+
+void Store::freeze_active_layer() {
+  CHECK(state_.frozen_.get_byte_count() == 0, "an unwritten layer of {} bytes is still frozen",
+        state_.frozen_.get_byte_count());
   const bool is_layer_full = state_.active_.get_byte_count() >= write_back_threshold_bytes_;
   if (is_layer_full) write_back_threshold_bytes_ = layer_limit_bytes_;
   replay_bytes_ = 0;
@@ -285,24 +329,48 @@ Task<Status> Store::write_active_layer() {
   const Duration fill_duration = now - std::exchange(last_write_back_time_, now);
   is_write_back_paced_ = full_speed_flush_number_ <= completed_flush_count_ &&
                          fill_duration >= min_paced_fill_duration;
+  write_back_ = WriteBack{
+      state_.position_,
+      requested_flush_count_,
+      {.is_paced = &is_write_back_paced_,
+       .is_bulk = is_layer_full && fill_duration < max_bulk_fill_duration,
+       .is_read_expected = !is_standby_ && (was_opened_with_data_ || cache_.has_evicted())}};
+}
 
-  const WriteHints hints{
-      .is_paced = &is_write_back_paced_,
-      .is_bulk = is_layer_full && fill_duration < max_bulk_fill_duration,
-      .is_read_expected = !is_standby_ && (was_opened_with_data_ || cache_.has_evicted())};
+// Repeats a failed write-back, and otherwise freezes the active layer first.
+Task<Status> Store::write_frozen_layer() {
+  const Mutex::Lock lock = co_await engine_mutex_.lock();
+  if (!write_back_) freeze_active_layer();
+  const WriteBack write_back = *write_back_;
+  CHECK(write_back.position.index >= durable_position_.index,
+        "the write-back's index={} precedes durable_index={}", write_back.position.index,
+        durable_position_.index);
   Layer layer = state_.frozen_;
   std::shared_ptr<const EngineSnapshot> base;
   ScanCache::Version version{};
-  CO_RETURN_IF_ERROR(co_await run_in_background(runtime_, Lane::storage, [&]() -> Status {
-    ASSIGN_OR_RETURN(version, write_layer(*engine_, scan_cache_, layer, position, hints));
+  const Status status = co_await run_in_background(runtime_, Lane::storage, [&]() -> Status {
+    ASSIGN_OR_RETURN(
+        version, write_layer(*engine_, scan_cache_, layer, write_back.position, write_back.hints));
     base = create_owning_snapshot(engine_);
     return {};
-  }));
-  durable_position_ = position;
-  completed_flush_count_ = flush_number;
+  });
+  if (!status.ok()) {
+    WAYBILL_LOG(runtime_, error, "write_back_failed", "{}", status.error().to_string());
+    write_back_error_ = status.error();
+    damage_changed_.notify_all();
+    co_return status;
+  }
+  if (std::exchange(write_back_error_, std::nullopt)) damage_changed_.notify_all();
+  if (const Status damage = engine_->take_background_damage(); !damage.ok()) {
+    scrubber_.report_damage(damage.error());
+  }
+  write_back_.reset();
+  durable_position_ = write_back.position;
+  completed_flush_count_ = write_back.flush_number;
   written_bytes_.increment(layer.get_byte_count());
   retire_frozen_layer(std::move(base), version);
-  co_await run_in_background(runtime_, Lane::storage, [&] { layer.free_content(hints); });
+  co_await run_in_background(runtime_, Lane::storage,
+                             [&] { layer.free_content(write_back.hints); });
   co_return Status();
 }
 
@@ -318,11 +386,9 @@ void Store::retire_frozen_layer(std::shared_ptr<const EngineSnapshot> base,
   layer_written_.notify_all();
 }
 
-void Store::stop_on_engine_error(const Error& error) {
-  // This blocks the loop, so that no caller can stop the node before the marker exists. If it
-  // cannot be written, the next process finds the damage again.
-  if (error.code == ErrorCode::corruption) (void)directory_.mark_damaged(state_.generation_);
-  runtime_.stop_on_fatal_error("storage failed: " + error.to_string());
+const Error* Store::find_damage() const {
+  if (open_error_) return &*open_error_;
+  return write_back_error_ ? &*write_back_error_ : scrubber_.find_damage();
 }
 
 }  // namespace waybill::storage

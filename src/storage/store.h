@@ -12,6 +12,7 @@
 #include "runtime/task_group.h"
 #include "storage/data_directory.h"
 #include "storage/options.h"
+#include "storage/scrubber.h"
 #include "storage/snapshot.h"
 #include "storage/value_cache.h"
 #include "storage/write_batch.h"
@@ -30,15 +31,15 @@ enum class FlushSpeed : std::uint8_t {
 // apply() changes memory only. Background jobs write the changes to the engine in atomic batches
 // that carry their AppliedPosition, so after a crash the store holds exactly the state at some
 // position between get_durable_index() and the last one applied; the log supplies the rest.
-// A failed write or damaged data stops the node through Runtime::stop_on_fatal_error.
+// Damaged data fails only the reads that need it, and stays until install_checkpoint replaces it.
 class Store {
  public:
   // While it lives, get_cached succeeds for its keys, also across later applies and installs.
   // Destroy it before the Store.
   class Pin;
 
-  // Opens or creates the store in `directory`. Blocks, so call it during start-up. Corrupt data is
-  // set aside and the store opens empty, with was_reset_after_corruption() true.
+  // Opens or creates the store in `directory`. Blocks, so call it during start-up. If damage
+  // prevents that, the result has is_open() false, fails every read and keeps trying to open.
   static Result<std::unique_ptr<Store>> open(Runtime& runtime, const std::string& directory,
                                              EngineFactory engine_factory, Options options = {});
   ~Store();
@@ -50,7 +51,15 @@ class Store {
   std::uint64_t get_applied_index() const { return state_.position_.index; }
   // The log may be trimmed through this index. flush() raises it.
   std::uint64_t get_durable_index() const { return durable_position_.index; }
-  bool was_reset_after_corruption() const { return was_reset_after_corruption_; }
+  bool is_open() const { return !open_error_; }
+
+  // Returns null unless the store does not open, cannot write back, or has failed a read or a
+  // scrub. Damage ends with an install, or when its cause is gone.
+  const Error* find_damage() const;
+  // Notified when find_damage may have changed.
+  Condition& get_damage_condition() { return damage_changed_; }
+  // Verifies all files now, because a copy of them was damaged.
+  void request_scrub() { scrubber_.request_pass(); }
 
   // True while unwritten changes exceed their share of cache_bytes. apply() still works, but the
   // caller should wait first.
@@ -73,36 +82,44 @@ class Store {
   Task<Result<Pin>> pin_keys(std::vector<std::string> keys);
 
   Snapshot get_snapshot() const;
-  // These read `snapshot`, and suspend only for disk I/O or a large scan. An error means that the
-  // node is stopping or that an install removed the snapshot's files.
+  // These read `snapshot`, and suspend only for disk I/O or a large scan. An error means damage,
+  // or that an install removed the snapshot's files.
   Task<Result<Value>> get(Snapshot snapshot, std::string key);
   Task<Result<ScanResult>> scan(Snapshot snapshot, ScanRequest request);
   Task<Result<std::uint64_t>> compute_digest(Snapshot snapshot, KeyRange range);
   // Gives the value cache the memory that the layers and the scan cache do not use. Call it after a
   // scan with CachePolicy::keep.
   void resize_value_cache();
-  // Stops the node if `error`, from a direct read of `snapshot`, shows that the data is corrupt.
+  // Records the damage, if any, that `error` from a direct read of `snapshot` shows.
   void report_read_error(const Snapshot& snapshot, const Error& error);
 
   // Writes a state at or after the current position as immutable files (hard links in RocksDB).
-  // They exist until remove_checkpoint or the next open.
+  // They exist until remove_checkpoint or the next open. Awaits a requested scrub, and fails if
+  // there is damage.
   Task<Result<Checkpoint>> create_checkpoint();
   Task<Status> remove_checkpoint(std::string checkpoint_directory);
   // Where the caller assembles another member's checkpoint. The caller creates, fills and clears
   // the directory; it survives restarts, so a copy can resume.
-  std::string get_staging_directory() const { return directory_.get_staging_path(); }
-  // Atomically and durably replaces the whole state with the checkpoint in the staging directory,
-  // which must hold exactly its files, each synced. The directory is gone after success. Reads see
-  // the old state until the task completes. Do not call apply() meanwhile, and do not cancel the
-  // task unless the Store is destroyed next. On failure, the old state remains and the copy must
-  // start again.
-  Task<Status> install_checkpoint();
+  std::string get_staging_directory() const { return directory_->get_staging_path(); }
+  // Verifies every block in the staging directory.
+  Task<Status> verify_staged_files();
+  // Atomically and durably replaces the whole state with the checkpoint of `position` in the
+  // staging directory, which must hold exactly its files, each synced and verified. The directory
+  // is gone after success. Reads see the old state until the task completes. Do not call apply()
+  // meanwhile, and do not cancel the task unless the Store is destroyed next. On failure, the old
+  // state remains and the copy must start again.
+  Task<Status> install_checkpoint(AppliedPosition position);
 
  private:
   struct PinnedKey {
     std::size_t pin_count = 0;
     // The key's value in the state beneath both layers; nullopt until it is loaded.
     std::optional<Value> base_value;
+  };
+  struct WriteBack {
+    AppliedPosition position;
+    std::uint64_t flush_number = 0;
+    WriteHints hints;
   };
   using PinnedKeys = std::map<std::string, PinnedKey, std::less<>>;
 
@@ -115,12 +132,13 @@ class Store {
   Task<Status> load_pinned_keys(const Pin& pin);
   bool is_write_back_due() const;
   Task<> run_write_back();
-  void stop_on_engine_error(const Error& error);
-  Task<Status> write_active_layer();
+  Task<> retry_open();
+  void freeze_active_layer();
+  Task<Status> write_frozen_layer();
   void retire_frozen_layer(std::shared_ptr<const EngineSnapshot> base, ScanCache::Version version);
 
   Runtime& runtime_;
-  DataDirectory directory_;
+  std::shared_ptr<DataDirectory> directory_;
   Options options_;
   std::uint64_t layer_limit_bytes_;
   // The size at which the active layer is written back.
@@ -149,11 +167,17 @@ class Store {
   std::uint64_t completed_flush_count_ = 0;
   // The value of requested_flush_count_ after the last request with FlushSpeed::full.
   std::uint64_t full_speed_flush_number_ = 0;
-  bool was_reset_after_corruption_ = false;
+  // Set from when a layer is frozen until it is written.
+  std::optional<WriteBack> write_back_;
+  // Of the last attempt.
+  std::optional<Error> write_back_error_;
+  std::optional<Error> open_error_;
   // Held while the engine is written or replaced.
   Mutex engine_mutex_;
   Condition write_back_due_;
   Condition layer_written_;
+  Condition damage_changed_;
+  Scrubber scrubber_;
   Counter& cache_hits_;
   Counter& cache_misses_;
   Counter& disk_reads_;

@@ -202,7 +202,7 @@ Task<Result<std::uint64_t>> Store::compute_digest(Snapshot snapshot, KeyRange ra
 void Store::report_read_error(const Snapshot& snapshot, const Error& error) {
   if (error.code != ErrorCode::corruption) return;
   if (snapshot.generation_ != state_.generation_) return;
-  stop_on_engine_error(error);
+  scrubber_.report_damage(error);
 }
 
 }  // namespace waybill::storage

@@ -200,7 +200,7 @@ class ModelChecker {
 
 void stage_checkpoint(FileSystem& file_system, const Checkpoint& checkpoint, const Store& target) {
   ASSERT_TRUE(file_system.create_directories(target.get_staging_directory()).ok());
-  for (const Checkpoint::File& file : checkpoint.files) {
+  for (const EngineFile& file : checkpoint.files) {
     const std::string bytes = *read_file(file_system, checkpoint.directory + "/" + file.name);
     EXPECT_EQ(bytes.size(), file.size);
     ASSERT_TRUE(
@@ -249,12 +249,13 @@ TEST(StoreTest, PowerLossDuringInstallLeavesTheOldOrTheNewState) {
       put_value(*source, "new", "1");
       put_value(*target, "old", "1");
       ASSERT_TRUE(runtime.run_task(target->flush()).ok());
-      stage_checkpoint(runtime.get_file_system(), *runtime.run_task(source->create_checkpoint()),
-                       *target);
+      const Checkpoint checkpoint = *runtime.run_task(source->create_checkpoint());
+      stage_checkpoint(runtime.get_file_system(), checkpoint, *target);
       runtime.get_host().disk.get_faults().operations_until_crash = crash_point;
       std::optional<Status> status;
       TaskGroup tasks(runtime);
-      tasks.spawn(task_internal::store_result(target->install_checkpoint(), status, nullptr));
+      tasks.spawn(task_internal::store_result(target->install_checkpoint(checkpoint.position),
+                                              status, nullptr));
       world.run_for(10s);
       runtime.lose_power();
       runtime.get_host().disk.get_faults() = {};
@@ -294,21 +295,61 @@ TEST(StoreTest, StopsTheNodeWhenAFlushFails) {
   EXPECT_EQ(store->get_durable_index(), 0);
 }
 
-TEST(StoreTest, OpensEmptyAfterAReadReportedCorruption) {
+// The first value of the memory engine's file is the metadata.
+constexpr std::uint64_t second_value_offset = 28;
+
+TEST(StoreTest, DamageFailsOnlyItsKeyAndIsKnownAfterARestart) {
   World world(1);
-  {
+  for (int restart = 0; restart < 3; ++restart) {
     SimulatedRuntime runtime(world, "host");
+    const auto store = open_memory_store(runtime, "/data");
+    if (restart == 0) {
+      put_value(*store, "damaged", "1");
+      put_value(*store, "intact", "2");
+      ASSERT_TRUE(runtime.run_task(store->flush()).ok());
+      runtime.get_host().disk.corrupt_byte("/data/engine-1/table", second_value_offset);
+      continue;
+    }
+    EXPECT_EQ(store->find_damage() != nullptr, restart == 2);
+    EXPECT_EQ(runtime.run_task(store->get("damaged")).error().code, ErrorCode::corruption);
+    EXPECT_EQ(to_optional(*runtime.run_task(store->get("intact"))), "2");
+    EXPECT_EQ(runtime.run_task(store->create_checkpoint()).error().code, ErrorCode::corruption);
+    world.run_for(10s);
+    EXPECT_NE(store->find_damage(), nullptr);
+    EXPECT_FALSE(runtime.get_fatal_error());
+  }
+}
+
+TEST(StoreTest, TheScrubFindsUnreadDamageAndClearsDamageThatIsGone) {
+  World world(1);
+  SimulatedRuntime runtime(world, "host");
+  const auto store = open_memory_store(runtime, "/data", {.scrub_interval = 1min});
+  put_value(*store, "key", "value");
+  ASSERT_TRUE(runtime.run_task(store->flush()).ok());
+  for (const bool is_damaged : {true, false}) {
+    runtime.get_host().disk.corrupt_byte("/data/engine-1/table", second_value_offset);
+    world.run_for(121s);
+    EXPECT_EQ(store->find_damage() != nullptr, is_damaged);
+    EXPECT_EQ(runtime.get_file_system().path_exists("/data/damaged-1"), is_damaged);
+  }
+}
+
+TEST(StoreTest, OpensLaterIfItsDamageWasTemporary) {
+  World world(1);
+  SimulatedRuntime runtime(world, "host");
+  {
     const auto store = open_memory_store(runtime, "/data");
     put_value(*store, "key", "value");
     ASSERT_TRUE(runtime.run_task(store->flush()).ok());
-    store->report_read_error(store->get_snapshot(), Error{ErrorCode::corruption});
-    EXPECT_TRUE(runtime.get_fatal_error());
-    runtime.lose_power();
   }
-  SimulatedRuntime runtime(world, "host");
+  runtime.get_host().disk.corrupt_byte("/data/engine-1/table", 0);
   const auto store = open_memory_store(runtime, "/data");
-  EXPECT_TRUE(store->was_reset_after_corruption());
-  EXPECT_EQ(read_content(*store), Model());
+  world.run_for(10s);
+  EXPECT_FALSE(store->is_open());
+  runtime.get_host().disk.corrupt_byte("/data/engine-1/table", 0);
+  world.run_for(1min);
+  EXPECT_EQ(store->find_damage(), nullptr);
+  EXPECT_EQ(read_content(*store), (Model{{"key", "value"}}));
 }
 
 TEST(StoreTest, RefusesAnUnknownFormatVersion) {
@@ -316,7 +357,7 @@ TEST(StoreTest, RefusesAnUnknownFormatVersion) {
   SimulatedRuntime runtime(world, "host");
   const EngineFactory factory = make_memory_engine_factory(runtime.get_file_system());
   ASSERT_TRUE(runtime.get_file_system().create_directories("/data/engine-1").ok());
-  const auto engine = *factory("/data/engine-1", 0);
+  const auto engine = *factory.open_engine("/data/engine-1", 0);
   std::string metadata = encode_metadata({});
   metadata[0] = 99;
   ASSERT_TRUE(engine->write({.entries = {{"", metadata}}}).ok());
@@ -376,7 +417,7 @@ TEST_F(RocksDbStoreTest, RecoversLargeWriteBacksWithAndWithoutPrecedingReads) {
 }
 
 TEST_F(RocksDbStoreTest, ReportsFiltersThatExceedTheBlockCache) {
-  const auto engine = *make_rocksdb_engine_factory()(directory_, mebibyte);
+  const auto engine = *make_rocksdb_engine_factory().open_engine(directory_, mebibyte);
   EXPECT_EQ(engine->get_excess_cache_bytes(), 0);
   std::vector<std::string> keys;
   for (int number = 1'000'000; number < 2'000'000; ++number) keys.push_back(std::to_string(number));
@@ -392,7 +433,7 @@ TEST_F(RocksDbStoreTest, AStoppedEngineLeavesItsObsoleteFiles) {
     return std::ranges::count_if(list_files(),
                                  [](const auto& name) { return name.ends_with(".trash"); });
   };
-  const auto engine = *make_rocksdb_engine_factory()(directory_, mebibyte);
+  const auto engine = *make_rocksdb_engine_factory().open_engine(directory_, mebibyte);
   const std::string value(12 * mebibyte, 'x');
   for (int count = 0; count < 8; ++count) {
     ASSERT_TRUE(engine->write({.entries = {{"key", value}}}).ok());
@@ -419,7 +460,7 @@ TEST_F(RocksDbStoreTest, InstallReplacesDataCacheAndPinnedKeys) {
     put_value(*target, "pinned", "1");
     const auto pin = runtime_.run_task(target->pin_keys({"pinned"}));
     stage_checkpoint(get_file_system(), checkpoint, *target);
-    ASSERT_TRUE(runtime_.run_task(target->install_checkpoint()).ok());
+    ASSERT_TRUE(runtime_.run_task(target->install_checkpoint(checkpoint.position)).ok());
     EXPECT_EQ(target->get_cached("pinned"), Value());
     EXPECT_EQ(*runtime_.run_task(target->get("cached")), Value());
     EXPECT_EQ(*target->get_snapshot().compute_digest(), *source->get_snapshot().compute_digest());
@@ -433,8 +474,64 @@ TEST_F(RocksDbStoreTest, KeepsTheOldStateIfTheCheckpointIsEmpty) {
   const auto store = open_store("store");
   put_value(*store, "key", "value");
   stage_checkpoint(get_file_system(), {}, *store);
-  EXPECT_EQ(runtime_.run_task(store->install_checkpoint()).error().code, ErrorCode::corruption);
+  EXPECT_EQ(runtime_.run_task(store->install_checkpoint({})).error().code, ErrorCode::corruption);
   EXPECT_EQ(read_content(*store), (Model{{"key", "value"}}));
+}
+
+TEST_F(RocksDbStoreTest, ACopyWithAnyInvertedByteOfATableIsRefused) {
+  const auto source = open_store("source");
+  for (int index = 0; index < 20; ++index) put_value(*source, std::to_string(index), "value");
+  const Checkpoint checkpoint = *runtime_.run_task(source->create_checkpoint());
+  const auto target = open_store("target");
+  stage_checkpoint(get_file_system(), checkpoint, *target);
+  ASSERT_TRUE(runtime_.run_task(target->verify_staged_files()).ok());
+  for (const EngineFile& listed : checkpoint.files) {
+    if (!listed.name.ends_with(".sst")) continue;
+    const auto file = *get_file_system().open_file(
+        target->get_staging_directory() + "/" + listed.name, OpenMode::read_write);
+    for (std::uint64_t offset = 0; offset < listed.size; ++offset) {
+      const std::string byte = *file->read_at(offset, 1);
+      ASSERT_TRUE(file->write_at(offset, std::string(1, char(~byte[0]))).ok());
+      EXPECT_FALSE(runtime_.run_task(target->verify_staged_files()).ok()) << offset;
+      ASSERT_TRUE(file->write_at(offset, byte).ok());
+    }
+  }
+}
+
+// RocksDB 7.8.3 reuses an old sequence number for a file that is ingested without a snapshot.
+TEST_F(RocksDbStoreTest, AnEngineWithoutSnapshotsKeepsTheNewestValues) {
+  const auto engine = *make_rocksdb_engine_factory().open_engine(directory_, mebibyte);
+  std::mt19937_64 random(1);
+  Model expected;
+  for (int count = 0; count < 200; ++count) {
+    const std::string key = std::to_string(random() % 20);
+    expected[key] = std::to_string(count);
+    ASSERT_TRUE(engine->write({.entries = {{key, expected[key]}}}).ok());
+  }
+  const auto snapshot = engine->create_snapshot();
+  for (const auto& [key, value] : expected) {
+    EXPECT_EQ(to_optional(*snapshot->get(key, ReadMode::blocking, CachePolicy::keep)), value);
+  }
+}
+
+TEST_F(RocksDbStoreTest, WriteBacksContinueAfterACompactionMeetsDamage) {
+  std::mt19937_64 random(1);
+  const auto store = open_store("store");
+  for (int index = 0; index < 10'000; ++index) {
+    put_value(*store, std::to_string(index), std::to_string(random()));
+  }
+  ASSERT_TRUE(runtime_.run_task(store->flush()).ok());
+  const auto table = *get_file_system().open_file(list_tables("store").at(0), OpenMode::read_write);
+  ASSERT_TRUE(table->write_at(*table->get_size() / 2, "damage").ok());
+  int count_after_damage = 0;
+  for (int count = 0; count < 1000 && count_after_damage < 2; ++count) {
+    for (int index = 0; index < 10'000; ++index) {
+      put_value(*store, fmt::format("a{}", index), std::to_string(random()));
+    }
+    ASSERT_TRUE(runtime_.run_task(store->flush()).ok());
+    if (store->find_damage() != nullptr) ++count_after_damage;
+  }
+  EXPECT_EQ(count_after_damage, 2);
 }
 
 TEST_F(RocksDbStoreTest, AScanUnderARangeTombstoneReportsACorruptBlock) {
@@ -493,7 +590,7 @@ TEST_F(RocksDbStoreTest, FreesTheDiskSpaceOfARemovedRangeWithoutFurtherWrites) {
   EXPECT_EQ(read_content(*store), (Model{{"b", "kept"}}));
 }
 
-TEST_F(RocksDbStoreTest, OpensEmptyIfAFileIsTruncatedOrMissing) {
+TEST_F(RocksDbStoreTest, KeepsItsFilesIfOneIsTruncatedOrMissing) {
   for (const std::string_view suffix : {".sst", "CURRENT"}) {
     for (const bool is_removed : {false, true}) {
       const std::string name = fmt::format("{}-{}", suffix, is_removed);
@@ -510,9 +607,11 @@ TEST_F(RocksDbStoreTest, OpensEmptyIfAFileIsTruncatedOrMissing) {
         ASSERT_TRUE(is_removed ? get_file_system().remove_path(engine_path + file).ok()
                                : replace_file(get_file_system(), engine_path + file, "x").ok());
       }
+      const std::vector<std::string> tables = list_tables(name);
       const auto store = open_store(name);
-      EXPECT_TRUE(store->was_reset_after_corruption());
-      EXPECT_EQ(store->get_applied_index(), 0);
+      EXPECT_FALSE(store->is_open());
+      EXPECT_EQ(runtime_.run_task(store->get("key")).error().code, ErrorCode::corruption);
+      EXPECT_EQ(list_tables(name), tables);
     }
   }
 }

@@ -9,6 +9,7 @@
 
 #include "runtime/real/posix.h"
 #include "runtime/real/thread_priority.h"
+#include "storage/table_tail.h"
 
 namespace waybill::storage {
 namespace {
@@ -20,6 +21,10 @@ constexpr int uncached_read_flag = 0x80;
 
 IOStatus make_would_block_status() {
   return rocksdb::status_to_io_status(rocksdb::Status::Incomplete());
+}
+
+bool is_table_path(std::string_view path) {
+  return path.ends_with(".sst") || path.ends_with(batch_file_name);
 }
 
 class TableFile final : public rocksdb::FSRandomAccessFile {
@@ -99,15 +104,20 @@ class TableFileSystem final : public rocksdb::FileSystemWrapper {
       return error.code == ErrorCode::not_found ? IOStatus::PathNotFound(error.message)
                                                 : IOStatus::IOError(error.message);
     }
-    *result = std::make_unique<TableFile>(std::move(file), path, policy_);
+    const int file_descriptor = file.get();
+    auto table = std::make_unique<TableFile>(std::move(file), path, policy_);
+    if (is_table_path(path)) {
+      const Status verified = verify_table_tail(file_descriptor, path);
+      if (!verified.ok()) return IOStatus::Corruption(verified.error().message);
+    }
+    *result = std::move(table);
     return IOStatus::OK();
   }
 
   IOStatus NewWritableFile(const std::string& path, const rocksdb::FileOptions& options,
                            std::unique_ptr<rocksdb::FSWritableFile>* result,
                            rocksdb::IODebugContext* context) override {
-    if (policy_.bypasses_page_cache &&
-        (path.ends_with(".sst") || path.ends_with(batch_file_name))) {
+    if (policy_.bypasses_page_cache && is_table_path(path)) {
       rocksdb::FileOptions direct_options = options;
       direct_options.use_direct_writes = true;
       // This fails on a file system without direct I/O. Any other error recurs below.

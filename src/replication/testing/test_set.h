@@ -2,6 +2,7 @@
 
 #include <map>
 #include <memory>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -28,6 +29,9 @@ class TestMember final : StateMachine {
   bool is_stepped_up() const { return is_stepped_up_; }
   // The applied commands by log index.
   std::map<LogIndex, std::string> read_commands() const;
+  storage::Store& get_store() { return *store_; }
+  // Until the member restarts, applying this command fails.
+  void reject_command(std::string command) { rejected_command_ = std::move(command); }
   std::uint64_t get_counter(std::string_view name);
 
  private:
@@ -43,6 +47,7 @@ class TestMember final : StateMachine {
   std::unique_ptr<storage::Store> store_;
   std::unique_ptr<Replica> replica_;
   bool is_stepped_up_ = false;
+  std::optional<std::string> rejected_command_;
   TaskGroup tasks_;
 };
 

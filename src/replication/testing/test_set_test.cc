@@ -73,6 +73,7 @@ Task<Status> TestMember::load_state() { co_return Status(); }
 Task<Status> TestMember::apply_entry(const Entry& entry) {
   EXPECT_EQ(entry.position.index, store_->get_applied_index() + 1);
   EXPECT_GT(entry.position.time, store_->get_applied_position().time);
+  if (entry.payload == rejected_command_) co_return make_error(ErrorCode::bad_value, "rejected");
   std::string key(1, command_prefix);
   append_big_endian(key, entry.position.index);
   storage::WriteBatch batch;

@@ -22,6 +22,10 @@ bool is_retryable_code(ErrorCode code) {
 Error translate_error(Error error) {
   if (!is_internal_code(error.code)) return error;
   error.message = error.to_string();
+  if (error.code == ErrorCode::corruption) {
+    error.code = ErrorCode::operation_failed;
+    return error;
+  }
   // Drivers repeat any command after an overload refusal, so it must not follow a possible write.
   error.code = error.code == ErrorCode::overloaded && !error.outcome_unknown
                    ? ErrorCode::ingress_request_rate_limit_exceeded

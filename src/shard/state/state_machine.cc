@@ -107,11 +107,7 @@ Task<Status> StateMachine::apply_entry(const replication::Entry& entry) {
     batch.mark_as_standby();
     CO_ASSIGN_OR_RETURN(mutations, decode_payload(entry.payload));
     if (std::ranges::any_of(*mutations, is_patch)) {
-      const Status status = co_await resolve_patches(context_, *mutations);
-      // A predecessor that the patch does not name is damage too, so the member must rebuild.
-      if (!status.ok())
-        context_.store.report_read_error(context_.store.get_snapshot(), status.error());
-      CO_RETURN_IF_ERROR(status);
+      CO_RETURN_IF_ERROR(co_await resolve_patches(context_, *mutations));
     }
   }
   CO_RETURN_IF_ERROR(context_.catalog.apply_mutations(*mutations));

@@ -1,0 +1,157 @@
+#include "replication/repair.h"
+
+#include <absl/strings/numbers.h>
+
+#include <algorithm>
+
+#include "replication/methods.h"
+#include "runtime/executor.h"
+
+namespace waybill::replication {
+namespace {
+
+// Returns the lowest index of a state that the log in `directory` continues. The lost state was at
+// or after it, and the log holds the rest. Without a log, any state but an empty one will do.
+Result<LogIndex> find_log_base(FileSystem& file_system, const std::string& directory) {
+  RETURN_IF_ERROR(file_system.create_directories(directory));
+  ASSIGN_OR_RETURN(const auto names, file_system.list_directory(directory));
+  for (const std::string& name : names) {
+    LogIndex first_index = 0;
+    if (is_segment_name(name) && absl::SimpleAtoi(name.substr(0, name.find('.')), &first_index) &&
+        first_index > 0) {
+      return first_index - 1;
+    }
+  }
+  return 1;
+}
+
+}  // namespace
+
+Repair::Repair(ReplicaState& state, Applier& applier, Rebuild& rebuild, Leadership leadership)
+    : state_(state),
+      applier_(applier),
+      rebuild_(rebuild),
+      leadership_(std::move(leadership)),
+      damaged_gauge_(state.runtime.get_metrics().get_gauge(
+          "waybill_member_damaged", "1 while the member's stored data is damaged")),
+      tasks_(state.runtime) {}
+
+Task<Status> Repair::load_store() {
+  Runtime& runtime = state_.runtime;
+  while (true) {
+    const Status loaded = co_await applier_.load_state();
+    if (loaded.ok() || loaded.error().code != ErrorCode::corruption) co_return loaded;
+    publish_damage(&loaded.error());
+    CO_ASSIGN_OR_RETURN(
+        const LogIndex log_base,
+        co_await run_in_background(runtime, Lane::log,
+                                   [&file_system = runtime.get_file_system(),
+                                    directory = state_.options.directory + "/" + active_log_name] {
+                                     return find_log_base(file_system, directory);
+                                   }));
+    co_await copy_from_peer(log_base);
+    co_await sleep_for(runtime, state_.options.election_timeout);
+  }
+}
+
+void Repair::start() {
+  tasks_.spawn_inline(watch_damage());
+  tasks_.spawn(run_repairs());
+}
+
+const Error* Repair::find_damage() const {
+  const Error* failure = applier_.find_failure();
+  return failure != nullptr ? failure : state_.store.find_damage();
+}
+
+void Repair::publish_damage(const Error* damage) {
+  state_.damage = damage != nullptr ? std::optional(*damage) : std::nullopt;
+  damaged_gauge_.set_value(damage != nullptr ? 1 : 0);
+}
+
+Task<> Repair::watch_damage() {
+  while (true) {
+    publish_damage(find_damage());
+    // The applier does not notify when it resumes.
+    co_await state_.store.get_damage_condition().wait(
+        state_.damage ? state_.runtime.get_deadline_after(state_.options.get_heartbeat_interval())
+                      : no_deadline);
+  }
+}
+
+Task<> Repair::run_repairs() {
+  while (true) {
+    while (find_damage() == nullptr) co_await state_.store.get_damage_condition().wait();
+    if (state_.role == Role::primary) {
+      co_await hand_over();
+    } else {
+      // The checkpoint must include an entry that fails to apply.
+      const bool is_halted = applier_.find_failure() != nullptr;
+      co_await copy_from_peer(state_.applied_position.index + (is_halted ? 1 : 0));
+    }
+    co_await sleep_for(state_.runtime, state_.options.election_timeout);
+  }
+}
+
+Task<> Repair::hand_over() {
+  Runtime& runtime = state_.runtime;
+  if (applier_.find_failure() != nullptr) {
+    // The followers first get this member's log, without which none of them could be elected.
+    co_await sleep_for(runtime, state_.options.election_timeout);
+    if (state_.role == Role::primary && applier_.find_failure() != nullptr) leadership_.step_down();
+    co_return;
+  }
+  for (const Source& source : co_await find_sources(0)) {
+    if (state_.role != Role::primary || find_damage() == nullptr) co_return;
+    if (source.status.is_recovering()) continue;
+    const Status transferred = co_await leadership_.transfer_to(source.peer.name);
+    if (transferred.ok()) {
+      WAYBILL_PROBE(runtime, "damaged_primary_handed_over");
+      co_return;
+    }
+    WAYBILL_LOG(runtime, warning, "transfer_failed", "{}", transferred.error().message);
+  }
+}
+
+Task<> Repair::copy_from_peer(LogIndex minimum_index) {
+  if (state_.runtime.get_monotonic_time() < next_copy_time_) co_return;
+  const std::vector<Source> sources = co_await find_sources(minimum_index);
+  const bool is_needed = !state_.is_started || find_damage() != nullptr;
+  if (sources.empty() || !is_needed || state_.role != Role::follower) co_return;
+  rebuild_.start_repair(sources[attempt_count_++ % sources.size()].peer, minimum_index);
+  co_await rebuild_.wait_until_idle();
+  // Each copy costs its source a write-back, so failing ones are not repeated at once.
+  const bool has_tried_all = attempt_count_ % sources.size() == 0;
+  if (has_tried_all && find_damage() != nullptr) {
+    next_copy_time_ = state_.runtime.get_deadline_after(state_.options.checkpoint_timeout / 2);
+  }
+}
+
+Task<std::vector<Repair::Source>> Repair::find_sources(LogIndex minimum_index) {
+  std::vector<rpc::Peer> peers;
+  for (const Member& member : state_.members.members()) {
+    if (member.name() != state_.name) peers.push_back(to_peer(member));
+  }
+  const Empty request;
+  const MonotonicTime deadline = state_.runtime.get_deadline_after(ClientOptions().probe_timeout);
+  std::vector<Task<Result<MemberStatus>>> calls;
+  calls.reserve(peers.size());
+  for (const rpc::Peer& peer : peers) {
+    calls.push_back(state_.client.call(get_status_method, peer, request, deadline));
+  }
+  const auto replies = co_await when_all(state_.runtime, std::move(calls));
+  std::vector<Source> sources;
+  for (std::size_t index = 0; index < peers.size(); ++index) {
+    const Result<MemberStatus>& status = replies[index];
+    if (status.ok() && status->damage().empty() && status->state() != "rebuilding" &&
+        status->applied_index() >= minimum_index) {
+      sources.push_back({peers[index], *status});
+    }
+  }
+  // A copy loads its source, so a follower is tried first.
+  std::ranges::stable_partition(
+      sources, [](const Source& source) { return source.status.state() != "primary"; });
+  co_return sources;
+}
+
+}  // namespace waybill::replication

@@ -1,0 +1,130 @@
+#include <gtest/gtest.h>
+
+#include "replication/testing/test_set.h"
+
+namespace waybill::replication::testing {
+namespace {
+
+constexpr const char* table_path = "/data/store/engine-1/table";
+constexpr std::uint64_t metadata_offset = 0;
+constexpr std::uint64_t command_offset = 5000;
+constexpr std::array member_names = {"a", "b", "c"};
+
+// Starts with commands that are in every member's table file and in no log.
+class RepairTest : public ::testing::Test {
+ protected:
+  RepairTest() : set_(make_small_log_options()) {
+    set_.write_commands(100, 1000);
+    primary_ = set_.wait_until_converged();
+    follower_ = set_.list_others(primary_).front();
+    set_.get_world().run_for(1s);
+  }
+
+  void damage_command(const std::string& name) {
+    set_.get_disk(name).corrupt_byte(table_path, command_offset);
+  }
+  void scrub_member(const std::string& name) { set_.get_member(name).get_store().request_scrub(); }
+  std::string get_damage(const std::string& name) {
+    return set_.get_replica(name).get_status().damage();
+  }
+  std::uint64_t count_repairs() { return set_.get_world().get_probe_count("store_repaired"); }
+  void expect_one_repair() {
+    ASSERT_TRUE(set_.get_world().run_until([&] { return count_repairs() == 1; }));
+    set_.write_commands(3);
+    EXPECT_TRUE(set_.check_commands().ok());
+    EXPECT_EQ(count_repairs(), 1);
+  }
+
+  TestSet set_;
+  std::string primary_;
+  std::string follower_;
+};
+
+TEST_F(RepairTest, DamagedPrimaryHandsOverAndIsRepaired) {
+  damage_command(primary_);
+  scrub_member(primary_);
+  expect_one_repair();
+  EXPECT_NE(set_.find_primary(), primary_);
+}
+
+TEST_F(RepairTest, DamageDoesNotSpreadThroughARebuild) {
+  damage_command(primary_);
+  set_.kill_member(follower_);
+  set_.write_commands(100, 1000);
+  set_.start_member(follower_);
+  expect_one_repair();
+  EXPECT_EQ(set_.get_world().get_probe_count("damaged_checkpoint_refused"), 1);
+}
+
+TEST_F(RepairTest, DamagedFollowerKeepsTheQuorumWhileItIsRepaired) {
+  set_.kill_member(set_.list_others(primary_).back());
+  damage_command(follower_);
+  scrub_member(follower_);
+  ASSERT_TRUE(
+      set_.get_world().run_until([&] { return set_.get_state(follower_) == "rebuilding"; }));
+  ASSERT_TRUE(set_.get_replica(primary_).append_entry("x").ok());
+  const LogIndex index = set_.get_replica(primary_).get_last_position().index;
+  ASSERT_TRUE(set_.get_world().run_until(
+      [&] { return set_.get_replica(primary_).get_applied_index() == index; }));
+  EXPECT_EQ(count_repairs(), 0);
+  expect_one_repair();
+}
+
+TEST_F(RepairTest, StoreThatDoesNotOpenIsReplacedAfterAPowerCutOfTheSet) {
+  for (const char* name : member_names) set_.cut_power(name);
+  set_.get_disk(primary_).corrupt_byte(table_path, metadata_offset);
+  for (const char* name : member_names) set_.start_member(name);
+  expect_one_repair();
+}
+
+TEST_F(RepairTest, StoreThatDoesNotOpenIsNotReplacedByAnEmptyOne) {
+  for (const char* name : member_names) set_.cut_power(name);
+  set_.get_disk(primary_).corrupt_byte(table_path, metadata_offset);
+  const auto image = set_.get_disk(primary_).capture_image(TestSet::data_directory);
+  for (const char* name : member_names) {
+    if (name != primary_) set_.wipe_disk(name);
+    set_.start_member(name);
+  }
+  set_.get_world().run_for(30s);
+  EXPECT_EQ(set_.find_primary(), "");
+  EXPECT_EQ(set_.get_state(primary_), "damaged");
+  EXPECT_EQ(set_.get_disk(primary_).capture_image(TestSet::data_directory), image);
+}
+
+TEST_F(RepairTest, SetWhoseCopiesAreAllDamagedKeepsThemAndAcceptsWrites) {
+  for (const char* name : member_names) damage_command(name);
+  scrub_member(primary_);
+  set_.get_world().run_for(30s);
+  set_.write_commands(3);
+  for (const char* name : member_names) EXPECT_NE(get_damage(name), "");
+  EXPECT_EQ(count_repairs(), 0);
+  for (const char* name : member_names) damage_command(name);
+  set_.get_world().run_for(2min);
+  EXPECT_TRUE(set_.check_commands().ok());
+}
+
+TEST_F(RepairTest, MemberOnWhichAnEntryFailsCopiesAStateAfterIt) {
+  set_.get_member(follower_).reject_command("poison");
+  ASSERT_TRUE(set_.get_client_runtime().run_task(set_.write_command("poison")).ok());
+  expect_one_repair();
+}
+
+TEST_F(RepairTest, EntryThatFailsOnEveryMemberDeletesNothing) {
+  for (const char* name : member_names) set_.get_member(name).reject_command("poison");
+  ASSERT_TRUE(set_.get_replica(primary_).append_entry("poison").ok());
+  set_.get_world().run_for(30s);
+  EXPECT_EQ(set_.find_primary(), "");
+  for (const char* name : member_names) {
+    EXPECT_NE(get_damage(name).find("rejected"), std::string::npos);
+    EXPECT_FALSE(set_.get_member(name).get_runtime().get_fatal_error());
+  }
+  for (const char* name : member_names) {
+    set_.kill_member(name);
+    set_.start_member(name);
+  }
+  EXPECT_TRUE(set_.check_commands().ok());
+  EXPECT_EQ(set_.get_member("a").read_commands().rbegin()->second, "poison");
+}
+
+}  // namespace
+}  // namespace waybill::replication::testing

@@ -1,0 +1,154 @@
+// Damaged table files neither spread nor make a member discard its data.
+import assert from 'node:assert/strict';
+import { randomBytes } from 'node:crypto';
+import { open, readdir, stat } from 'node:fs/promises';
+import path from 'node:path';
+import { test } from 'node:test';
+import { startCluster } from '../harness/cluster.js';
+import { runProcess, waitUntil, waybillBinary } from '../harness/process.js';
+
+const documentCount = 2000;
+const logWindowBytes = 8 << 20;
+
+/**
+ * Starts one shard whose members have all documents in table files.
+ * `damageFiles` runs while the members are stopped, so that no cache holds the intact bytes.
+ */
+async function startLoadedCluster(context, { settings, damageFiles } = {}) {
+  const cluster = await startCluster({
+    shards: 1,
+    routers: 1,
+    settings: { log_window_bytes: logWindowBytes, ...settings },
+  });
+  context.after(() => cluster.destroy());
+  const database = (await cluster.connect()).db('test');
+  const parcels = database.collection('parcels');
+  await parcels.insertMany(
+    Array.from({ length: documentCount }, (_, _id) => ({ _id, label: randomBytes(2000) })),
+  );
+  await waitUntil('every member has applied the documents', async () => {
+    const members = await cluster.getMembers('shard0');
+    return new Set(members.map((member) => member.applied_index)).size === 1;
+  });
+  const members = await cluster.getMembers('shard0');
+  await cluster.runCommand('stop');
+  await damageFiles?.(members);
+  await cluster.start();
+  if (!damageFiles) await cluster.waitUntilHealthy();
+  return { cluster, database, parcels, members };
+}
+
+async function findLargestTable(member) {
+  const store = path.join(member.data_directory, 'store');
+  const names = await readdir(store, { recursive: true });
+  const paths = names
+    .filter((name) => /^engine-.*\.sst$/.test(name))
+    .map((name) => path.join(store, name));
+  const sizes = await Promise.all(paths.map(async (file) => (await stat(file)).size));
+  const size = Math.max(...sizes);
+  return { file: paths[sizes.indexOf(size)], size };
+}
+
+/** Inverts the byte at `fraction` of the member's largest table file, and returns the file's path. */
+async function invertByte(member, fraction = 0.5) {
+  const { file, size } = await findLargestTable(member);
+  const offset = Math.floor((size - 1) * fraction);
+  const handle = await open(file, 'r+');
+  const { buffer } = await handle.read(Buffer.alloc(1), 0, 1, offset);
+  await handle.write(Buffer.from([~buffer[0]]), 0, 1, offset);
+  await handle.close();
+  return file;
+}
+
+const countByScan = async (parcels) => (await parcels.find().toArray()).length;
+
+const compareMembers = (cluster) =>
+  runProcess(waybillBinary, ['compare-members', '--directory', cluster.directory]);
+
+const waitForRepair = (cluster, member) =>
+  waitUntil(
+    `${member.name} is repaired`,
+    () => cluster.sumMetric([member], 'waybill_snapshot_rebuilds_total'),
+    20_000,
+  );
+
+async function assertIntact(cluster, parcels) {
+  await cluster.waitUntilHealthy();
+  assert.equal(await countByScan(parcels), documentCount);
+  await compareMembers(cluster);
+}
+
+test('followers that rebuild do not copy a damaged byte of the primary', async (context) => {
+  const { cluster, database, parcels } = await startLoadedCluster(context);
+  const primary = await cluster.waitForPrimary('shard0');
+  await invertByte(primary);
+  for (const follower of await cluster.getMembers('shard0')) {
+    if (follower.name === primary.name) continue;
+    await cluster.killNodes(follower);
+    // One document is overwritten, so that the log moves on and the damaged file stays.
+    for (let count = 0; count < 16; count++) {
+      const padding = randomBytes(logWindowBytes / 8);
+      await database.collection('padding').replaceOne({ _id: 0 }, { padding }, { upsert: true });
+    }
+    await cluster.startNode(follower);
+    await waitForRepair(cluster, follower);
+    await cluster.waitUntilHealthy();
+  }
+  await assertIntact(cluster, parcels);
+  await waitForRepair(cluster, primary);
+});
+
+test('reads succeed and two damaged members are repaired from the third', async (context) => {
+  const { cluster, parcels, members } = await startLoadedCluster(context, {
+    damageFiles: (members) => Promise.all(members.slice(0, 2).map((member) => invertByte(member))),
+  });
+  const ids = Array.from({ length: documentCount }, (_, id) => id);
+  assert.equal((await parcels.find({ _id: { $in: ids } }).toArray()).length, documentCount);
+  // Each member reads every block for this.
+  await compareMembers(cluster).catch(() => {});
+  for (const member of members.slice(0, 2)) await waitForRepair(cluster, member);
+  await assertIntact(cluster, parcels);
+});
+
+test('the scrub repairs damage that nothing reads', async (context) => {
+  const { cluster, parcels } = await startLoadedCluster(context, {
+    settings: { scrub_interval_ms: 500 },
+  });
+  const follower = (await cluster.getMembers('shard0')).find(({ state }) => state === 'follower');
+  await invertByte(follower);
+  await waitForRepair(cluster, follower);
+  await assertIntact(cluster, parcels);
+});
+
+test('a store that does not open is replaced', async (context) => {
+  const { cluster, parcels } = await startLoadedCluster(context);
+  const [member] = await cluster.getMembers('shard0');
+  await cluster.killNodes(member);
+  await invertByte(member, 1);
+  await cluster.startNode(member);
+  await waitForRepair(cluster, member);
+  await assertIntact(cluster, parcels);
+});
+
+test('if every copy is damaged, only requests that touch the damage fail', async (context) => {
+  let files = [];
+  const { cluster, parcels, members } = await startLoadedCluster(context, {
+    damageFiles: async (members) => {
+      files = await Promise.all(members.map((member) => invertByte(member)));
+    },
+  });
+  await assert.rejects(countByScan(parcels), { code: 96, message: /test.parcels is damaged/ });
+  await waitUntil(
+    'every member reports damage',
+    async () => (await cluster.sumMetric(members, 'waybill_member_damaged')) === 3,
+  );
+  await cluster.killNodes(...(await cluster.getMembers('shard0')));
+  await cluster.start();
+
+  assert.equal((await parcels.findOne({ _id: 0 }))._id, 0);
+  await parcels.insertOne({ _id: -1 });
+  await assert.rejects(compareMembers(cluster), /damaged/);
+  const table = await cluster.runCommand('status').catch((error) => error.message);
+  assert.equal(table.match(/damaged data: .*checksum mismatch/g).length, 3);
+  await Promise.all(files.map((file) => stat(file)));
+});
