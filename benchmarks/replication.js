@@ -16,7 +16,6 @@ const defaultVariants = [
   'use_direct_io=false',
   'use_direct_io=false,prewrite_log_segments=false',
   'prewrite_log_segments=false',
-  'use_leases=false',
 ];
 const { values: options, positionals } = parseArgs({
   allowPositionals: true,

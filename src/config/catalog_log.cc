@@ -31,7 +31,7 @@ Task<Status> CatalogLog::prepare_linearizable_read(MonotonicTime deadline) {
     CO_RETURN_IF_ERROR(co_await wait_until_writable(deadline));
   }
   CO_ASSIGN_OR_RETURN(const Term term, replica_.check_primary());
-  co_return co_await replica_.confirm_primary(term, replication::Confirmation::quorum, deadline);
+  co_return co_await replica_.confirm_primary(term, deadline);
 }
 
 Task<Status> CatalogLog::load_state() {
@@ -89,8 +89,7 @@ Task<Status> CatalogLog::commit_change(const CatalogChange& change, MonotonicTim
 }
 
 Task<Status> CatalogLog::confirm_primary(Term term) {
-  return replica_.confirm_primary(term, replication::Confirmation::lease,
-                                  runtime_.get_deadline_after(confirmation_timeout_));
+  return replica_.confirm_primary(term, runtime_.get_deadline_after(confirmation_timeout_));
 }
 
 }  // namespace waybill::config

@@ -37,12 +37,6 @@ std::vector<Setting> list_replication_settings(replication::Options& options) {
       {"election_backoff_interval_ms", &options.election_backoff_interval,
        "How long each doubling of the election timeout lasts; 0 disables the backoff", 0,
        3'600'000},
-      {"clock_drift_margin", &options.clock_drift_margin,
-       "Largest relative difference between two members' clock rates that leases tolerate", 0.001,
-       0.9},
-      {"use_leases", &options.use_leases,
-       "Serve primary reads under a lease; false confirms each with a quorum and relies on no "
-       "clock"},
       {"max_follower_lag_ms", &options.max_follower_lag, "A follower further behind refuses reads",
        1},
       {"log_window_bytes", Bytes{&options.log_window_bytes}, "Most log that a member retains",

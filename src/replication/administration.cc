@@ -57,9 +57,11 @@ Result<std::optional<ReplicaSet>> plan_next_step(ReplicaSet members,
   if (request.has_added() && (existing == nullptr || existing->is_learner()) &&
       (removed == nullptr || !removed->is_learner())) {
     const bool is_learner = existing == nullptr;
+    const std::uint64_t disk_epoch = get_disk_epoch(members, request.added().name());
     members = remove_member(std::move(members), request.added().name());
     Member& added = *members.add_members() = request.added();
     added.set_is_learner(is_learner);
+    added.set_disk_epoch(disk_epoch);
   } else if (removed != nullptr) {
     members = remove_member(std::move(members), request.removed_name());
   } else {
@@ -115,8 +117,6 @@ Task<Status> transfer_leadership(ReplicaState& state, std::shared_ptr<Primary> p
 
   WAYBILL_LOG(runtime, info, "leadership_transfer", "term={} successor={} is_drained={}",
               primary->get_term(), successor->peer.name, drained.ok());
-  // The lease ends here, before any member may vote early.
-  primary->surrender_lease();
   TermMessage request;
   request.set_term(to_underlying(primary->get_term()));
   deadline = std::min(deadline, runtime.get_deadline_after(3 * state.options.election_timeout));
@@ -181,7 +181,7 @@ Task<Status> change_members(ReplicaState& state, std::shared_ptr<Primary> primar
       break;
     }
 
-    const std::uint64_t version = state.members.version();
+    const std::string planned_members = state.members.SerializeAsString();
     const LogIndex commit_index = state.commit_index;
     const MonotonicTime attempt_deadline =
         std::min(deadline, state.runtime.get_deadline_after(state.options.election_timeout));
@@ -190,7 +190,8 @@ Task<Status> change_members(ReplicaState& state, std::shared_ptr<Primary> primar
            !can_adopt(state, *primary, *next, commit_index)) {
       is_notified = co_await primary->get_progress_condition().wait(attempt_deadline);
     }
-    if (is_notified && primary->is_serving() && state.members.version() == version) {
+    if (is_notified && primary->is_serving() &&
+        state.members.SerializeAsString() == planned_members) {
       WAYBILL_LOG(state.runtime, info, "membership_changed", "version={} members={} voters={}",
                   next->version(), next->members_size(), count_voters(*next));
       primary->append_entry(EntryKind::membership, next->SerializeAsString(), true);

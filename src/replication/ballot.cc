@@ -5,8 +5,10 @@
 namespace waybill::replication {
 namespace {
 
-// The marker's body is term:8 vote_hash:8 entry_index:8 entry_term:8.
-constexpr std::size_t marker_body_bytes = 32;
+// The marker's body is term:8 vote_hash:8 entry_index:8 entry_term:8 commit_index:8 disk_epoch:8.
+constexpr std::size_t marker_body_bytes = 48;
+// A marker of release b21c06d ends after entry_term.
+constexpr std::size_t first_marker_body_bytes = 32;
 // The vote file has two slots, overwritten in turn, so a torn write leaves the previous vote and a
 // sync changes no file system metadata. A slot's body is term:8 voted_name, padded with zeros.
 constexpr std::size_t slot_count = 2;
@@ -38,8 +40,7 @@ Task<Status> Ballot::open(const LogOutline& log, LogIndex applied_index) {
   } else if (marker_status.error().code == ErrorCode::unsupported_format) {
     co_return marker_status;
   } else {
-    recovery_reason_ = marker_status.error().message;
-    WAYBILL_LOG(runtime_, info, "recovery_started", "{}", recovery_reason_);
+    begin_recovery(marker_status.error().message);
   }
   // The vote file may be older than the log, or lost.
   if (durable_entry_.term > current_.term) set_vote(durable_entry_.term, {});
@@ -78,7 +79,8 @@ Status Ballot::check_marker(const LogOutline& log, LogIndex applied_index) {
                    marker_file_->read_at(0, sealed_header_bytes + marker_body_bytes));
   const Result<std::string_view> body = unseal_bytes(bytes);
   if (!body.ok() && body.error().code != ErrorCode::corruption) return body.error();
-  if (!body.ok() || body->size() != marker_body_bytes) {
+  if (!body.ok() ||
+      (body->size() != marker_body_bytes && body->size() != first_marker_body_bytes)) {
     return make_error(ErrorCode::recovering,
                       "there is no restart marker, as after a reboot or at the first start");
   }
@@ -86,6 +88,15 @@ Status Ballot::check_marker(const LogOutline& log, LogIndex applied_index) {
   const auto vote_hash = load_little_endian<std::uint64_t>(body->data() + 8);
   const EntryId entry{load_little_endian<LogIndex>(body->data() + 16),
                       load_little_endian<Term>(body->data() + 24)};
+  marker_evidence_.set_entry_index(entry.index);
+  marker_evidence_.set_entry_term(to_underlying(entry.term));
+  if (body->size() == first_marker_body_bytes) {
+    return make_error(ErrorCode::recovering,
+                      "the restart marker is from an earlier release and has no disk epoch");
+  }
+  commit_index_ = load_little_endian<LogIndex>(body->data() + 32);
+  disk_epoch_ = load_little_endian<std::uint64_t>(body->data() + 40);
+  marker_evidence_.set_commit_index(commit_index_);
   const bool has_vote = vote_hash == 0 || vote_hash == hash_vote(durable_.voted_name);
   if (durable_.term < term || (durable_.term == term && !has_vote)) {
     WAYBILL_PROBE(runtime_, "marker_detected_lost_vote");
@@ -110,9 +121,37 @@ Task<> Ballot::wait_until_durable() {
   while (durable_ != current_) co_await vote_written_.wait();
 }
 
+void Ballot::begin_recovery(std::string reason) {
+  is_recovering_ = true;
+  recovery_reason_ = std::move(reason);
+  WAYBILL_LOG(runtime_, info, "recovery_started", "{}", recovery_reason_);
+}
+
 void Ballot::end_recovery() {
   is_recovering_ = false;
+  marker_evidence_.Clear();
   write_marker();
+}
+
+void Ballot::trust_disk() {
+  is_trusted_by_operator_ = true;
+  commit_index_ = 0;
+  ++disk_epoch_;
+  end_recovery();
+}
+
+void Ballot::observe_disk_epoch(std::uint64_t disk_epoch) {
+  if (disk_epoch == disk_epoch_) is_trusted_by_operator_ = false;
+  if (disk_epoch <= disk_epoch_) return;
+  const std::uint64_t own_epoch = std::exchange(disk_epoch_, disk_epoch);
+  if (is_trusted_by_operator_) {
+    trust_disk();
+  } else if (!is_recovering_) {
+    WAYBILL_PROBE(runtime_, "superseded_disk_refused");
+    begin_recovery(fmt::format(
+        "this disk has epoch {}, and the member has since run on another disk with epoch {}",
+        own_epoch, disk_epoch));
+  }
 }
 
 void Ballot::set_durable_entry(EntryId id) {
@@ -127,6 +166,8 @@ void Ballot::write_marker() {
   append_little_endian(body, hash_vote(durable_.voted_name));
   append_little_endian(body, durable_entry_.index);
   append_little_endian(body, durable_entry_.term);
+  append_little_endian(body, commit_index_);
+  append_little_endian(body, disk_epoch_);
   const Status written = marker_file_->write_at(0, seal_bytes(body));
   if (!written.ok()) {
     runtime_.stop_on_fatal_error("cannot write the restart marker: " + written.error().message);

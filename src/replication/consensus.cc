@@ -51,8 +51,6 @@ Task<Status> Consensus::start() {
   Runtime& runtime = state_.runtime;
   const Options& options = state_.options;
   CO_RETURN_IF_ERROR(validate_replica_set(options.initial_set));
-  // An earlier process may have granted a lease just before it ended.
-  state_.promise_deadline = runtime.get_deadline_after(options.election_timeout);
 
   FileSystem& file_system = runtime.get_file_system();
   const std::string staging_directory = options.directory + "/" + staging_log_name;
@@ -65,7 +63,7 @@ Task<Status> Consensus::start() {
   CO_RETURN_IF_ERROR(co_await state_.ballot.open(state_.log->get_outline(), applied.index));
 
   state_.log->start_maintenance();
-  state_.contact_deadline = state_.promise_deadline;
+  state_.contact_deadline = runtime.get_deadline_after(options.election_timeout);
   state_.is_started = true;
   applier_.start();
   repair_.start();
@@ -152,6 +150,10 @@ Task<Result<VoteReply>> Consensus::handle_vote_request(const VoteRequest& reques
   reply.set_is_new_term(Term{request.term()} > state_.get_term());
   reply.set_is_recovering(state_.ballot.is_recovering());
   reply.set_process_id(state_.process_id);
+  reply.set_disk_epoch(state_.ballot.get_disk_epoch());
+  reply.set_candidate_disk_epoch(get_disk_epoch(state_.members, request.candidate_name()));
+  *reply.mutable_marker() = state_.ballot.get_marker_evidence();
+  reply.set_is_trusted_by_operator(state_.ballot.is_trusted_by_operator());
   reply.set_is_granted(grant_vote(request));
   reply.set_term(to_underlying(state_.get_term()));
   if (reply.is_granted() && !request.is_pre_vote()) co_await state_.ballot.wait_until_durable();
@@ -160,13 +162,8 @@ Task<Result<VoteReply>> Consensus::handle_vote_request(const VoteRequest& reques
 
 bool Consensus::grant_vote(const VoteRequest& request) {
   const Term term{request.term()};
-  const MonotonicTime now = state_.runtime.get_monotonic_time();
   if (state_.role == Role::primary) {
     primary_->announce_to(request.candidate_name());
-    return false;
-  }
-  if (now < state_.promise_deadline && !request.is_transfer()) {
-    WAYBILL_PROBE(state_.runtime, "vote_withheld_for_lease");
     return false;
   }
   if (request.is_pre_vote()) {
@@ -204,7 +201,7 @@ Task<> Consensus::wait_for_election_timeout() {
   const Duration jitter = state_.runtime.generate_random_duration(Duration::zero(), step / 2);
   while (take_over_term_ != state_.get_term()) {
     const Duration delay = get_election_rank() * step + jitter;
-    MonotonicTime deadline = std::max(state_.contact_deadline, state_.promise_deadline) + delay;
+    MonotonicTime deadline = state_.contact_deadline + delay;
     if (deadline < state_.slow_disk_deadline && outdated_candidate_term_ != state_.get_term()) {
       deadline += slow_disk_delay_timeouts * state_.options.election_timeout;
     }
@@ -254,6 +251,8 @@ Task<std::optional<UnanimousVotes>> Consensus::run_election(ElectionTiming& timi
     const ElectionResult result = co_await collect_votes(state_, pre_vote, timing);
     round_trip_time = runtime.get_monotonic_time() - start_time;
     unreachable_names_ = result.unreachable_names;
+    lost_index_ = result.lost_index;
+    if (lost_index_ > 0) WAYBILL_PROBE(runtime, "marker_prevented_unanimous_election");
     observe_term(result.highest_term);
     // A later contact_deadline means that a primary or another candidate was heard meanwhile.
     if (!result.is_won || state_.get_term() != term ||
@@ -264,7 +263,6 @@ Task<std::optional<UnanimousVotes>> Consensus::run_election(ElectionTiming& timi
   if (!rebuild_.cancel()) co_return std::nullopt;
 
   VoteRequest request = make_vote_request(state_);
-  request.set_is_transfer(is_transfer);
   enter_term(Term{request.term()}, state_.name);
   state_.role = Role::candidate;
   // This member's vote is synced while the others sync theirs. It counts only afterwards.
@@ -289,15 +287,14 @@ Task<> Consensus::run_primary(UnanimousVotes unanimous_votes) {
   WAYBILL_LOG(runtime, info, "election_won", "term={} last_index={}", term,
               state_.log->get_last_index());
   won_elections_.increment();
-  if (state_.ballot.is_recovering()) {
-    WAYBILL_PROBE(runtime, "recovered_by_unanimous_election");
-    state_.ballot.end_recovery();
-  }
+  if (state_.ballot.is_recovering()) WAYBILL_PROBE(runtime, "recovered_by_unanimous_election");
   state_.role = Role::primary;
   primary_ = std::make_shared<Primary>(state_, applier_, unanimous_votes,
                                        [this](Term reported) { observe_term(reported); });
-  const Status caught_up =
-      co_await primary_->wait_for_commit(primary_->get_first_index(), no_deadline);
+  Status caught_up;
+  while (caught_up.ok() && state_.applied_position.index < state_.log->get_last_index()) {
+    caught_up = co_await primary_->wait_for_commit(state_.log->get_last_index(), no_deadline);
+  }
   if (caught_up.ok() && primary_->is_active()) {
     primary_->set_serving(true);
     state_.primary_name = state_.name;

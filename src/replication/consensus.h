@@ -72,6 +72,8 @@ class Consensus {
   int lost_vote_count_ = 0;
   // The voters that did not answer the last election.
   std::vector<std::string> unreachable_names_;
+  // ElectionResult::lost_index of the last election.
+  LogIndex lost_index_ = 0;
   Counter& won_elections_;
   TaskGroup tasks_;
 };

@@ -29,6 +29,12 @@ std::string Consensus::describe_wait() const {
   }
   if (state_.role == Role::primary) return "a quorum to store the first entry of its term";
   if (!is_voter(state_.members, state_.name)) return "a primary that lists it as a member";
+  if (lost_index_ > 0) {
+    return fmt::format(
+        "a disk with acknowledged entry {}: the longest log of the set ends at {}; restore a "
+        "member's data directory, or accept the loss with trust-disk",
+        lost_index_, state_.log->get_last_index());
+  }
   const std::string silence =
       unreachable_names_.empty()
           ? ""

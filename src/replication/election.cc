@@ -25,6 +25,29 @@ struct VoteCount {
   bool is_complete = true;
 };
 
+// Returns an index beyond this member's log that the markers of all voters show to have been
+// committed, or acknowledged by a quorum. Returns zero if there is none or an operator accepts the
+// loss. One marker's last entry proves nothing: no other member may have received it.
+LogIndex find_lost_index(const ReplicaState& state, const UnanimousVotes& votes) {
+  if (state.ballot.is_trusted_by_operator()) return 0;
+  std::vector<MarkerEvidence> markers{state.ballot.get_marker_evidence()};
+  for (const auto& [name, vote] : votes) {
+    if (vote.is_trusted_by_operator()) return 0;
+    markers.push_back(vote.marker());
+  }
+  const LogPosition& last = state.log->get_last_position();
+  std::size_t ahead_count = 0;
+  for (const MarkerEvidence& marker : markers) {
+    if (marker.commit_index() > last.index) return marker.commit_index();
+    if (std::pair(Term{marker.entry_term()}, marker.entry_index()) >
+            std::pair(last.term, last.index) &&
+        ++ahead_count > markers.size() / 2) {
+      return marker.entry_index();
+    }
+  }
+  return 0;
+}
+
 VoteCount count_votes(const ReplicaState& state, const std::vector<Voter>& voters) {
   VoteCount count;
   std::size_t trusted_count = state.ballot.is_recovering() ? 0 : 1;
@@ -42,10 +65,11 @@ VoteCount count_votes(const ReplicaState& state, const std::vector<Voter>& voter
     }
     if (!reply.is_recovering()) ++trusted_count;
     // A repeated grant could be for a term that this member won and then forgot.
-    if (reply.is_new_term())
-      count.result.unanimous_votes.emplace(voter.peer.name, reply.process_id());
+    if (reply.is_new_term()) count.result.unanimous_votes.emplace(voter.peer.name, reply);
   }
-  const bool is_unanimous = count.result.unanimous_votes.size() == voters.size();
+  bool is_unanimous = count.result.unanimous_votes.size() == voters.size();
+  if (is_unanimous) count.result.lost_index = find_lost_index(state, count.result.unanimous_votes);
+  is_unanimous &= count.result.lost_index == 0;
   if (!is_unanimous) count.result.unanimous_votes.clear();
   const bool has_quorum = !state.ballot.is_recovering() && trusted_count > (voters.size() + 1) / 2;
   count.result.is_won = is_unanimous || has_quorum;
@@ -55,6 +79,13 @@ VoteCount count_votes(const ReplicaState& state, const std::vector<Voter>& voter
 Task<> request_vote(ReplicaState& state, const VoteRequest& request, MonotonicTime deadline,
                     Voter& voter, Condition& reply_arrived) {
   voter.reply = co_await state.client.call(vote_method, voter.peer, request, deadline);
+  if (voter.reply->ok()) {
+    VoteReply& reply = **voter.reply;
+    state.observe_disk_epoch(reply.candidate_disk_epoch());
+    if (reply.disk_epoch() < get_disk_epoch(state.members, voter.peer.name)) {
+      reply.set_is_recovering(true);
+    }
+  }
   reply_arrived.notify_all();
 }
 

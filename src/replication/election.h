@@ -15,6 +15,9 @@ struct ElectionResult {
   Term highest_term{};
   // The voters that did not answer.
   std::vector<std::string> unreachable_names;
+  // If only restart markers prevented a unanimous win: an index that the set has acknowledged and
+  // this member lacks. Otherwise zero.
+  LogIndex lost_index = 0;
 };
 
 struct ElectionTiming {

@@ -104,53 +104,29 @@ TEST_F(ElectionTest, DeposedPrimaryCannotConfirmAnAnswer) {
   get_world().get_fabric().isolate_host(primary_);
   set_.write_commands(1);
   ASSERT_TRUE(replica.is_primary()) << "it has not noticed yet";
-  EXPECT_FALSE(replica.has_lease(term));
   EXPECT_FALSE(run_on_primary(replica.wait_for_barrier(term, get_primary_deadline())).ok());
 }
 
-TEST_F(ElectionTest, QuorumConfirmationIgnoresTheLease) {
+TEST_F(ElectionTest, EachReadNeedsAQuorumExchangeOfItsOwn) {
   Replica& replica = set_.get_replica(primary_);
   const Term term = *replica.check_primary();
-  EXPECT_TRUE(
-      run_on_primary(replica.confirm_primary(term, Confirmation::quorum, get_primary_deadline()))
-          .ok());
+  EXPECT_TRUE(run_on_primary(replica.confirm_primary(term, get_primary_deadline())).ok());
   get_world().get_fabric().isolate_host(primary_);
-  ASSERT_TRUE(replica.has_lease(term));
-  EXPECT_FALSE(
-      run_on_primary(replica.confirm_primary(term, Confirmation::quorum, get_primary_deadline()))
-          .ok());
+  EXPECT_FALSE(run_on_primary(replica.confirm_primary(term, get_primary_deadline())).ok());
 }
 
-TEST_F(ElectionTest, RestartedMemberWithholdsItsVoteForALease) {
-  get_world().get_fabric().block_link(primary_, followers_[0]);
-  set_.kill_member(followers_[0]);
-  set_.start_member(followers_[0]);
-  get_world().run_for(50ms);
-  VoteRequest request;
-  request.set_candidate_name(followers_[1]);
-  request.set_term(100);
-  request.set_last_term(99);
-  EXPECT_FALSE(set_.call_member(followers_[0], vote_method, request)->is_granted());
-  get_world().run_for(Options().election_timeout);
-  EXPECT_TRUE(set_.call_member(followers_[0], vote_method, request)->is_granted());
-}
-
-TEST_F(ElectionTest, TransferEndsTheLeaseAndPausesWritesBriefly) {
+TEST_F(ElectionTest, TransferPausesWritesBriefly) {
   Replica& replica = set_.get_replica(primary_);
-  const Term term = *replica.check_primary();
   const auto start_time = get_world().get_time();
   ASSERT_TRUE(run_on_primary(replica.transfer_leadership(get_primary_deadline())).ok());
-  EXPECT_FALSE(replica.has_lease(term));
   set_.write_commands(1);
   EXPECT_LT(get_world().get_time() - start_time, 20ms);
   EXPECT_NE(set_.find_primary(), primary_);
 }
 
-TEST_F(ElectionTest, TakeOverIsSentAfterTheLeaseEndsAndBeforeTheRoleDoes) {
+TEST_F(ElectionTest, TakeOverIsSentBeforeTheRoleEnds) {
   set_.write_commands(1);
   Replica& replica = set_.get_replica(primary_);
-  const Term term = *replica.check_primary();
-  ASSERT_TRUE(replica.has_lease(term));
   int request_count = 0;
   get_world().get_fabric().set_interceptor([&](simulated_runtime::Segment& segment) {
     if (segment.get_source().host->name != primary_) return;
@@ -158,7 +134,6 @@ TEST_F(ElectionTest, TakeOverIsSentAfterTheLeaseEndsAndBeforeTheRoleDoes) {
         take_over_method.id)
       return;
     ++request_count;
-    EXPECT_FALSE(replica.has_lease(term));
     EXPECT_TRUE(set_.get_member(primary_).is_stepped_up());
   });
   EXPECT_TRUE(run_on_primary(replica.transfer_leadership(no_deadline)).ok());

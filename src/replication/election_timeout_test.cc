@@ -128,17 +128,6 @@ TEST_P(ElectionTimeoutTest, RefusedConnectionOverridesTheBackoff) {
   EXPECT_LT(measure_failover(primary), 300ms);
 }
 
-TEST_P(ElectionTimeoutTest, BackoffDoesNotExtendTheLease) {
-  stall_primary_repeatedly(20);
-  const std::string primary = set_.wait_for_primary();
-  Replica& replica = set_.get_replica(primary);
-  const Term term = *replica.check_primary();
-  ASSERT_TRUE(replica.has_lease(term));
-  get_world().get_fabric().isolate_host(primary);
-  get_world().run_for(Options().election_timeout);
-  EXPECT_FALSE(replica.has_lease(term));
-}
-
 TEST_P(ElectionTimeoutTest, MemberThatReportedASlowDiskLosesTheNextElection) {
   const std::string slow_member = set_.wait_for_primary();
   get_world().get_host(slow_member).job_latency = {400ms, 401ms};

@@ -66,24 +66,35 @@ class FaultRun {
     }
   }
 
-  // No primary holds a lease while a later term has a primary. Returns true on a violation.
+  // No member confirms a read that arrived after a later term had a primary.
+  Task<> check_confirmation(Replica& replica, Term term) {
+    EXPECT_FALSE((co_await replica.confirm_primary(term, no_deadline)).ok())
+        << "term=" << to_underlying(term);
+  }
+
+  // Returns true on a violation.
   bool check_invariants() {
     const std::string newest = set_.find_primary();
     for (const std::string& name : set_.list_others(newest)) {
-      Replica& replica = set_.get_replica(name);
-      if (set_.get_member(name).get_runtime().has_crashed()) continue;
-      if (replica.is_primary() && replica.has_lease(*replica.check_primary())) {
-        ADD_FAILURE() << name << " holds a lease while " << newest << " is primary";
-        return true;
-      }
+      TestMember& member = set_.get_member(name);
+      if (member.get_runtime().has_crashed() || !member.get_replica().is_primary()) continue;
+      const Term term = *member.get_replica().check_primary();
+      if (std::exchange(checked_terms_[name], term) == term) continue;
+      member.spawn_task(check_confirmation(member.get_replica(), term));
     }
-    return false;
+    return ::testing::Test::HasFailure();
+  }
+
+  bool has_current_disk(const std::string& name) {
+    const std::string primary = set_.find_primary();
+    return !primary.empty() && set_.get_replica(name).get_applied_time() >=
+                                   set_.get_replica(primary).get_applied_time();
   }
 
   // A disk may lose data only while no other disk is missing what it acknowledged.
   bool may_lose_disk() {
     if (!damaged_name_.empty() && set_.is_running(damaged_name_) &&
-        set_.get_replica(damaged_name_).is_serving()) {
+        set_.get_replica(damaged_name_).is_serving() && has_current_disk(damaged_name_)) {
       damaged_name_.clear();
     }
     return damaged_name_.empty();
@@ -93,7 +104,7 @@ class FaultRun {
     auto& fabric = set_.get_world().get_fabric();
     if (!set_.is_running(name)) return set_.start_member(name);
     TestMember& member = set_.get_member(name);
-    switch (draw_below(12)) {
+    switch (draw_below(13)) {
       case 0:
         return set_.kill_member(name);
       case 1:
@@ -115,6 +126,8 @@ class FaultRun {
         return replace_disk(name);
       case 8:
         return start_transfer();
+      case 9:
+        return move_member(name);
       default:
         return heal_faults();
     }
@@ -125,6 +138,14 @@ class FaultRun {
     damaged_name_ = name;
     draw_below(2) == 0 ? set_.kill_member(name) : set_.cut_power(name);
     set_.get_disk(name).restore_image(TestSet::data_directory, old_disks_[name]);
+  }
+
+  // Exchanges the disk and the marker for those of the member's other host.
+  void move_member(const std::string& name) {
+    if (!may_lose_disk() || (!moved_name_.empty() && moved_name_ != name)) return;
+    damaged_name_ = moved_name_ = name;
+    set_.kill_member(name);
+    other_host_ = set_.exchange_host(name, other_host_);
   }
 
   void start_transfer() { writers_.spawn(request_step_down()); }
@@ -158,7 +179,10 @@ class FaultRun {
   const std::vector<std::string> names_{"a", "b", "c"};
   TestSet set_;
   std::map<std::string, simulated_runtime::DiskImage> old_disks_;
+  std::map<std::string, Term> checked_terms_;
   std::string damaged_name_;
+  std::string moved_name_;
+  TestSet::HostImage other_host_;
   TaskGroup writers_;
 };
 

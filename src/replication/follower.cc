@@ -18,7 +18,7 @@ Follower::Follower(ReplicaState& state, Freshness& freshness, Rebuild& rebuild, 
       announced_(state.runtime),
       tasks_(state.runtime) {
   tasks_.spawn(run_sessions());
-  if (state_.ballot.is_recovering()) tasks_.spawn(run_recovery());
+  tasks_.spawn(run_recoveries());
 }
 
 Task<> Follower::run_sessions() {
@@ -68,8 +68,9 @@ Task<> Follower::run_pulls(TaskGroup& session_tasks, std::uint64_t session_id, b
     } else if (!append_records(*reply)) {
       WAYBILL_PROBE(state_.runtime, "pull_reply_out_of_order");
       state_.restart_pulls();
-    } else if (reply->has_lease()) {
-      freshness_.add_sample(request_time, reply->commit_index());
+    } else if (reply->is_commit_current() && !state_.ballot.is_recovering()) {
+      freshness_.add_sample(
+          {request_time, HybridTime{reply->hybrid_time()}, reply->commit_index()});
     }
     if (std::exchange(is_first, false)) {
       for (std::uint32_t count = 1; count < options.pull_window; ++count) {
@@ -106,13 +107,13 @@ PullRequest Follower::make_request(bool starts_session) const {
   request.set_session_id(state_.pull_session_id);
   request.set_durable_index(get_acknowledged_index());
   request.set_is_recovering(state_.ballot.is_recovering());
+  request.set_disk_epoch(state_.ballot.get_disk_epoch());
   request.set_is_saturated(log.get_cache().get_bytes_after(log.get_durable_index()) >=
                            state_.options.max_pending_bytes);
   request.set_election_backoff_ns(state_.election_timeout.get_remaining_backoff().count());
   if (primary_send_time_ns_) {
     request.set_round(round_);
     request.set_send_time_ns(*primary_send_time_ns_);
-    request.set_promise_ns(state_.options.election_timeout.count());
   }
   if (starts_session) {
     for (const EntryId& id : log.get_outline().get_term_ends()) {
@@ -140,7 +141,6 @@ void Follower::record_heartbeat(const PullReply& reply) {
   }
   reply_deadline_ = reply_deadline;
   state_.record_contact(interval - options.get_heartbeat_interval());
-  state_.promise_deadline = now + options.election_timeout;
   unanswered_session_count_ = 0;
   round_ = std::max(round_, reply.round());
   primary_send_time_ns_ = std::max(primary_send_time_ns_, std::optional(reply.send_time_ns()));
@@ -187,15 +187,22 @@ void Follower::handle_pull_error(const Error& error) {
   has_failed_ = true;
   if (error.code != ErrorCode::cancelled) state_.suspect_primary();
   if (error.code == ErrorCode::not_primary) state_.forget_primary();
-  // A refused connection is no delay, so the backoff does not apply. The lease still does: a
-  // firewall can refuse connections to a primary that serves reads.
+  // A refused connection is no delay: the primary's process has ended.
+  const MonotonicTime now = state_.runtime.get_monotonic_time();
   if (error.code == ErrorCode::unavailable && !error.outcome_unknown &&
-      state_.promise_deadline < state_.contact_deadline && primary_send_time_ns_) {
+      now < state_.contact_deadline && primary_send_time_ns_) {
     WAYBILL_PROBE(state_.runtime, "refused_connection_shortened_election_timeout");
-    state_.contact_deadline = state_.promise_deadline;
+    state_.contact_deadline = now;
     state_.role_changed.notify_all();
   }
   state_.restart_pulls();
+}
+
+Task<> Follower::run_recoveries() {
+  while (true) {
+    while (!state_.ballot.is_recovering()) co_await state_.role_changed.wait();
+    co_await run_recovery();
+  }
 }
 
 Task<> Follower::run_recovery() {
@@ -205,16 +212,18 @@ Task<> Follower::run_recovery() {
   request.set_member_name(state_.name);
   request.set_term(to_underlying(state_.get_term()));
   request.set_process_id(state_.process_id);
-  std::optional<LogIndex> recovery_index;
-  while (!recovery_index) {
+  request.set_disk_epoch(state_.ballot.get_disk_epoch());
+  std::optional<RecoveryReply> admission;
+  while (!admission) {
+    if (!state_.ballot.is_recovering()) co_return;
     const MonotonicTime retry_time = runtime.get_deadline_after(options.election_timeout);
     // The answer takes two round trips.
     const MonotonicTime deadline =
         runtime.get_deadline_after(3 * state_.election_timeout.get_duration());
-    const Result<IndexReply> reply =
+    const Result<RecoveryReply> reply =
         co_await state_.client.call(get_recovery_index_method, primary_, request, deadline);
     if (reply.ok()) {
-      recovery_index = reply->index();
+      admission = *reply;
     } else {
       co_await sleep_until(runtime, retry_time);
     }
@@ -225,13 +234,15 @@ Task<> Follower::run_recovery() {
     state_.ballot.set_vote(state_.get_term(), primary_.name);
   co_await state_.ballot.wait_until_durable();
   // The log may need no further sync: a reply can show that it already matches.
-  while (get_acknowledged_index() < *recovery_index) {
+  while (get_acknowledged_index() < admission->index()) {
     co_await state_.log_synced.wait(runtime.get_deadline_after(options.get_heartbeat_interval()));
   }
-  if (!state_.ballot.is_recovering()) co_return;
+  if (!state_.ballot.is_recovering() || state_.ballot.get_disk_epoch() != admission->disk_epoch()) {
+    co_return;
+  }
   WAYBILL_PROBE(runtime, "recovered_from_primary");
   WAYBILL_LOG(runtime, info, "recovery_finished", "holds the log of {} through index {}",
-              primary_.name, *recovery_index);
+              primary_.name, admission->index());
   state_.ballot.end_recovery();
   state_.restart_pulls();
 }

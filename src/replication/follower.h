@@ -24,6 +24,7 @@ class Follower {
   Task<> run_sessions();
   Task<> run_pulls(TaskGroup& session_tasks, std::uint64_t session_id, bool is_first);
   Task<> wait_for_sync();
+  Task<> run_recoveries();
   Task<> run_recovery();
 
   PullRequest make_request(bool starts_session) const;

@@ -17,17 +17,23 @@ struct FollowerProgress {
   bool is_voter = false;
   // Set when the member is removed from the set.
   bool is_removed = false;
-  // The process whose vote made this term's election unanimous.
-  std::optional<std::uint64_t> unanimous_process_id;
+  // Its disk counted in this term's unanimous election, so the first entry must reach that disk
+  // before any other member ends its recovery.
+  bool is_witness = false;
+  // The membership entry of this term that assigned a disk epoch to one process of the member.
+  struct Admission {
+    std::uint64_t process_id = 0;
+    std::uint64_t disk_epoch = 0;
+    LogIndex index = 0;
+  } admission;
 
-  // From the member's pulls. The last four do not advance while it is recovering.
+  // From the member's pulls. The last three do not advance while it is recovering.
   std::uint64_t process_id = 0;
   bool is_recovering = true;
   LogIndex durable_index = 0;
   std::uint64_t confirmed_round = 0;
   // When the newest reply that the member has acknowledged was sent; at first, the term's start.
   MonotonicTime confirmed_time{};
-  MonotonicTime lease_deadline = MonotonicTime::min();
 
   // The member is announced to if it has not pulled again by then.
   MonotonicTime pull_deadline{};
@@ -40,6 +46,8 @@ struct FollowerProgress {
   // The last entry sent. Nullopt if the member needs entries that have been trimmed.
   std::optional<LogIndex> sent_index;
   std::uint64_t sent_round = 0;
+  // A reply is due, even without entries, while this exceeds sent_round.
+  std::uint64_t due_round = 0;
   MonotonicTime heartbeat_deadline{};
   Duration heartbeat_interval{};
   bool is_reading_log = false;

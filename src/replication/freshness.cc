@@ -19,18 +19,19 @@ Freshness::Freshness(ReplicaState& state, Applier& applier)
       request_finished_(state.runtime),
       tasks_(state.runtime) {}
 
-void Freshness::add_sample(MonotonicTime request_time, LogIndex commit_index) {
+void Freshness::add_sample(const Sample& sample) {
   drop_applied_samples();
   if (unapplied_samples_.size() == max_sample_count) unapplied_samples_.pop_back();
   const auto next =
-      std::ranges::upper_bound(unapplied_samples_, commit_index, {}, &Sample::commit_index);
-  unapplied_samples_.insert(next, {request_time, commit_index});
+      std::ranges::upper_bound(unapplied_samples_, sample.commit_index, {}, &Sample::commit_index);
+  unapplied_samples_.insert(next, sample);
 }
 
 void Freshness::drop_applied_samples() {
   while (!unapplied_samples_.empty() &&
          unapplied_samples_.front().commit_index <= state_.applied_position.index) {
     current_time_ = std::max(current_time_, std::optional(unapplied_samples_.front().request_time));
+    current_hybrid_time_ = std::max(current_hybrid_time_, unapplied_samples_.front().hybrid_time);
     unapplied_samples_.pop_front();
   }
 }
@@ -39,6 +40,13 @@ std::optional<Duration> Freshness::measure_lag() {
   drop_applied_samples();
   if (!current_time_) return std::nullopt;
   return state_.runtime.get_monotonic_time() - *current_time_;
+}
+
+Duration Freshness::measure_hybrid_lag() {
+  drop_applied_samples();
+  const std::int64_t seconds = get_seconds(state_.runtime.get_hybrid_clock().get_time());
+  // Hybrid times have a resolution of one second.
+  return std::max<std::int64_t>(seconds - get_seconds(current_hybrid_time_) - 1, 0) * 1s;
 }
 
 Duration Freshness::estimate_lag() {
@@ -83,7 +91,7 @@ Task<Result<LogIndex>> Freshness::request_commit_index() {
       const IndexReply reply,
       co_await state_.client.call(get_commit_index_method, peer, request,
                                   request_time + state_.election_timeout.get_duration()));
-  add_sample(request_time, reply.index());
+  add_sample({request_time, HybridTime{reply.hybrid_time()}, reply.index()});
   if (state_.get_term() == term) state_.observe_primary_commit(reply.index());
   co_return reply.index();
 }

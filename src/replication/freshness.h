@@ -12,11 +12,20 @@ class Freshness {
  public:
   Freshness(ReplicaState& state, Applier& applier);
 
-  // Records that a confirmed primary had committed no more than `commit_index` at some time after
-  // `request_time`.
-  void add_sample(MonotonicTime request_time, LogIndex commit_index);
+  // A confirmed primary had committed no more than `commit_index` at some time after
+  // `request_time`, when its hybrid clock showed `hybrid_time`.
+  struct Sample {
+    MonotonicTime request_time;
+    HybridTime hybrid_time{};
+    LogIndex commit_index = 0;
+  };
+
+  void add_sample(const Sample& sample);
   // Returns how long ago the applied state was last known to be current, or nullopt if never.
   std::optional<Duration> measure_lag();
+  // Returns the least time by which this node's hybrid clock is ahead of the last applied sample.
+  // Requests carry the hybrid time, so this reveals a pause during which all local clocks stopped.
+  Duration measure_hybrid_lag();
   // For operators: zero while the primary is in contact and all its commits are applied, which
   // measure_lag cannot prove in an idle set.
   Duration estimate_lag();
@@ -26,11 +35,6 @@ class Freshness {
   Task<Status> catch_up(HybridTime time, MonotonicTime deadline);
 
  private:
-  struct Sample {
-    MonotonicTime request_time;
-    LogIndex commit_index;
-  };
-
   void drop_applied_samples();
   Task<> run_requests();
   Task<Result<LogIndex>> request_commit_index();
@@ -40,6 +44,7 @@ class Freshness {
   MonotonicTime start_time_;
   std::deque<Sample> unapplied_samples_;
   std::optional<MonotonicTime> current_time_;
+  HybridTime current_hybrid_time_{};
 
   HybridTime requested_time_{};
   // Requests to the primary are numbered, and at most one is in flight.

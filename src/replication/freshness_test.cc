@@ -55,6 +55,17 @@ TEST_F(FollowerReadTest, CutOffFollowerServesUntilTheBoundAndThenRefuses) {
   EXPECT_EQ(prepare_read(follower_).error().code, ErrorCode::follower_lagging);
 }
 
+TEST_F(FollowerReadTest, CutOffFollowerRefusesWhenTheGossipedTimeIsPastTheBound) {
+  ASSERT_TRUE(prepare_read(follower_).ok());
+  set_.get_world().get_fabric().isolate_host(follower_);
+  Runtime& runtime = set_.get_member(follower_).get_runtime();
+  runtime.get_hybrid_clock().observe_time(make_hybrid_time(runtime.get_wall_time() + 4s));
+  EXPECT_EQ(prepare_read(follower_).error().code, ErrorCode::follower_lagging);
+  set_.get_world().get_fabric().heal_all();
+  set_.get_world().run_for(1s);
+  EXPECT_TRUE(prepare_read(follower_).ok());
+}
+
 TEST_F(FollowerReadTest, PrimaryRefuses) { EXPECT_FALSE(prepare_read(primary_).ok()); }
 
 }  // namespace

@@ -54,8 +54,17 @@ bool GroupCommit::should_defer() const {
          state_.log->get_cache().get_bytes_after(deferred_.index) < max_deferred_bytes;
 }
 
+MonotonicTime GroupCommit::get_next_release_time() const {
+  if (remaining_delayed_batches_ == 0) return MonotonicTime::min();
+  return released_.time + state_.options.group_commit_interval;
+}
+
+Duration GroupCommit::get_late_delay() const {
+  return std::max(state_.options.group_commit_interval, 2 * typical_latency_);
+}
+
 MonotonicTime GroupCommit::get_late_time(const Release& batch) const {
-  return batch.time + std::max(state_.options.group_commit_interval, 2 * typical_latency_);
+  return batch.time + get_late_delay();
 }
 
 bool GroupCommit::is_late(const Release& batch, LogIndex reached_index) const {

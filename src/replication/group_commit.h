@@ -28,6 +28,10 @@ class GroupCommit {
   LogIndex get_released_index() const { return released_.index; }
   // The last entry released to the deferred follower.
   LogIndex get_deferred_index() const { return deferred_.index; }
+  // While writers overlap, when their next batch is due. Otherwise a time in the past.
+  MonotonicTime get_next_release_time() const;
+  // A batch is late this long after its release.
+  Duration get_late_delay() const;
   Task<> run_loop();
 
  private:

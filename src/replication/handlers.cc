@@ -17,13 +17,6 @@ Status check_started(const ReplicaState& state) {
   return state.make_refusal(ErrorCode::recovering, "is starting");
 }
 
-Result<IndexReply> make_index_reply(Result<LogIndex> index) {
-  if (!index.ok()) return std::move(index).error();
-  IndexReply reply;
-  reply.set_index(*index);
-  return reply;
-}
-
 Task<Result<MemberStatus>> serve_status(Replica& replica, const Empty& /*request*/) {
   co_return replica.get_status();
 }
@@ -165,13 +158,13 @@ Task<Result<Empty>> serve_take_over(Consensus& consensus, const TermMessage& req
   co_return Empty();
 }
 
-Task<Result<IndexReply>> serve_recovery_index(Consensus& consensus,
-                                              const RecoveryRequest& request) {
+Task<Result<RecoveryReply>> serve_recovery_index(Consensus& consensus,
+                                                 const RecoveryRequest& request) {
   CO_ASSIGN_OR_RETURN(const auto primary, consensus.find_primary_of(Term{request.term()}));
   const ReplicaState& state = consensus.get_state();
   const MonotonicTime deadline =
       state.runtime.get_deadline_after(2 * state.election_timeout.get_duration());
-  co_return make_index_reply(co_await primary->find_recovery_index(request, deadline));
+  co_return co_await primary->admit_member(request, deadline);
 }
 
 Task<Result<IndexReply>> serve_commit_index(Consensus& consensus, const CommitRequest& request) {
@@ -180,8 +173,12 @@ Task<Result<IndexReply>> serve_commit_index(Consensus& consensus, const CommitRe
   const MonotonicTime deadline =
       state.runtime.get_deadline_after(state.election_timeout.get_duration());
   primary->suspend_deferral();
-  co_return make_index_reply(
-      co_await primary->commit_through_time(HybridTime{request.time()}, deadline));
+  IndexReply reply;
+  reply.set_hybrid_time(to_underlying(state.runtime.get_hybrid_clock().get_time()));
+  CO_ASSIGN_OR_RETURN(const LogIndex index,
+                      co_await primary->commit_through_time(HybridTime{request.time()}, deadline));
+  reply.set_index(index);
+  co_return reply;
 }
 
 Task<Result<CheckpointManifest>> serve_checkpoint(CheckpointServer& checkpoints,

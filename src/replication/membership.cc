@@ -17,6 +17,17 @@ bool is_voter(const ReplicaSet& replica_set, const std::string& name) {
   return member != nullptr && !member->is_learner();
 }
 
+std::uint64_t get_disk_epoch(const ReplicaSet& replica_set, const std::string& name) {
+  const Member* member = find_member(replica_set, name);
+  return member == nullptr ? 0 : member->disk_epoch();
+}
+
+void set_disk_epoch(ReplicaSet& replica_set, const std::string& name, std::uint64_t disk_epoch) {
+  for (Member& member : *replica_set.mutable_members()) {
+    if (member.name() == name) member.set_disk_epoch(disk_epoch);
+  }
+}
+
 std::size_t count_voters(const ReplicaSet& replica_set) {
   return std::count_if(replica_set.members().begin(), replica_set.members().end(),
                        [](const Member& member) { return !member.is_learner(); });

@@ -16,6 +16,9 @@ inline constexpr int max_member_count = 4;
 // Returns null if `name` is not a member.
 const Member* find_member(const ReplicaSet& replica_set, const std::string& name);
 bool is_voter(const ReplicaSet& replica_set, const std::string& name);
+// Returns zero if `name` is not a member.
+std::uint64_t get_disk_epoch(const ReplicaSet& replica_set, const std::string& name);
+void set_disk_epoch(ReplicaSet& replica_set, const std::string& name, std::uint64_t disk_epoch);
 std::size_t count_voters(const ReplicaSet& replica_set);
 
 inline std::size_t get_quorum_size(const ReplicaSet& replica_set) {

@@ -19,18 +19,11 @@ struct Options {
   // unique to this cluster and member. Its parent directory is created if missing.
   std::string marker_path;
 
-  // A follower campaigns after this long without a message from an active primary. It is also how
-  // long a member withholds its vote after granting a lease or restarting.
+  // A follower campaigns after this long without a message from an active primary.
   Duration election_timeout = 200ms;
   // After repeated avoidable elections, followers wait up to 4 times longer (see
   // election_timeout.h). Each doubling lasts this long. Zero disables that.
   Duration election_backoff_interval = 30s;
-  // A lease is this fraction shorter than election_timeout. Safe while the rates of two members'
-  // monotonic clocks differ by less.
-  double clock_drift_margin = 0.1;
-  // False confirms every primary read with a quorum exchange. That removes the assumption about
-  // clock rates, and adds a round trip to each read. See journal/leases.md.
-  bool use_leases = true;
   // The primary of a set without requests for this long sends heartbeats only at this interval.
   Duration idle_heartbeat_interval = 1s;
   Duration max_follower_lag = 2s;

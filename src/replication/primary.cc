@@ -14,25 +14,33 @@ Primary::Primary(ReplicaState& state, Applier& applier, const UnanimousVotes& un
       group_commit_(state,
                     [this] {
                       last_request_time_ = state_.runtime.get_monotonic_time();
+                      round_ = std::max(round_, requested_round_);
                       state_.log->request_sync();
                       wake_pulls();
                     }),
       last_request_time_(state.runtime.get_monotonic_time()),
+      round_requested_(state.runtime),
       round_confirmed_(state.runtime),
       progress_changed_(state.runtime),
       tasks_(state.runtime) {
-  append_entry(EntryKind::membership, encode_first_membership(state.runtime, state.members), true);
-  for (const auto& [name, process_id] : unanimous_votes) {
-    find_follower(name)->unanimous_process_id = process_id;
+  ReplicaSet members = state_.members;
+  const Ballot& ballot = state_.ballot;
+  set_disk_epoch(members, state_.name, ballot.get_disk_epoch() + (ballot.is_recovering() ? 1 : 0));
+  for (const auto& [name, vote] : unanimous_votes) {
+    const std::uint64_t disk_epoch = std::max(vote.disk_epoch(), get_disk_epoch(members, name));
+    set_disk_epoch(members, name, disk_epoch + (vote.is_recovering() ? 1 : 0));
+  }
+  append_entry(EntryKind::membership, encode_first_membership(state.runtime, members), true);
+  for (const auto& [name, vote] : unanimous_votes) {
+    FollowerProgress& follower = *find_follower(name);
+    follower.is_witness = !vote.is_recovering();
+    if (vote.is_recovering()) {
+      follower.admission = {vote.process_id(), get_disk_epoch(members, name), first_index_};
+    }
   }
   tasks_.spawn(group_commit_.run_loop());
+  tasks_.spawn(run_confirmations());
   tasks_.spawn(supervise_followers());
-}
-
-void Primary::surrender_lease() {
-  is_lease_surrendered_ = true;
-  lease_deadline_ = MonotonicTime::min();
-  for (const FollowerPointer& follower : followers_) follower->lease_deadline = lease_deadline_;
 }
 
 void Primary::deactivate() {
@@ -40,7 +48,6 @@ void Primary::deactivate() {
   state_.role = Role::follower;
   state_.primary_name.clear();
   state_.role_changed.notify_all();
-  lease_deadline_ = MonotonicTime::min();
   wake_pulls();
   round_confirmed_.notify_all();
   progress_changed_.notify_all();
@@ -112,28 +119,21 @@ Task<Status> Primary::wait_for_commit(LogIndex index, MonotonicTime deadline) {
 
 void Primary::advance_commit() {
   if (!is_active_) return;
-  const LogIndex index = find_quorum_value(followers_, state_.log->get_durable_index(),
-                                           &FollowerProgress::durable_index);
+  Ballot& ballot = state_.ballot;
+  if (ballot.is_recovering() && is_first_entry_witnessed()) ballot.end_recovery();
+  const LogIndex own_index = ballot.is_recovering() ? 0 : state_.log->get_durable_index();
+  const LogIndex index = find_quorum_value(followers_, own_index, &FollowerProgress::durable_index);
   // An entry of an earlier term can be replaced even when a majority holds it.
   if (index >= first_index_) state_.advance_commit_index(index);
   group_commit_.observe_progress();
   progress_changed_.notify_all();
 }
 
-bool Primary::has_lease() {
+Task<Status> Primary::confirm_leadership(MonotonicTime deadline) {
   last_request_time_ = state_.runtime.get_monotonic_time();
-  return last_request_time_ < lease_deadline_;
-}
-
-Task<Status> Primary::confirm_with_quorum(MonotonicTime deadline) {
-  last_request_time_ = state_.runtime.get_monotonic_time();
-  if (std::exchange(is_round_sent_, false)) {
-    ++round_;
-    wake_pulls();
-  }
-  const std::uint64_t round = round_;
-  while (is_active_ &&
-         find_quorum_value(followers_, round, &FollowerProgress::confirmed_round) < round) {
+  const std::uint64_t round = requested_round_ = round_ + 1;
+  round_requested_.notify_all();
+  while (is_active_ && confirmed_round_ < round) {
     const bool is_notified = co_await round_confirmed_.wait(deadline);
     if (!is_notified) {
       co_return make_error(ErrorCode::timeout, "no quorum confirmed {} as primary in time",
@@ -144,10 +144,37 @@ Task<Status> Primary::confirm_with_quorum(MonotonicTime deadline) {
   co_return Status();
 }
 
-Task<Status> Primary::confirm_leadership(MonotonicTime deadline) {
-  if (has_lease()) co_return Status();
-  WAYBILL_PROBE(state_.runtime, "expired_lease_replaced_by_quorum");
-  co_return co_await confirm_with_quorum(deadline);
+void Primary::update_confirmed_round() {
+  const std::uint64_t round =
+      find_quorum_value(followers_, round_, &FollowerProgress::confirmed_round);
+  if (round <= confirmed_round_) return;
+  confirmed_round_ = round;
+  round_confirmed_.notify_all();
+}
+
+// Keeps one exchange in flight for all waiting reads. While writers overlap, their next batch
+// carries it. It involves only the fastest follower, unless its answer is late.
+Task<> Primary::run_confirmations() {
+  Runtime& runtime = state_.runtime;
+  while (is_active_) {
+    while (confirmed_round_ >= requested_round_) co_await round_requested_.wait();
+    const std::uint64_t round = requested_round_;
+    while (round_ < round && runtime.get_monotonic_time() < group_commit_.get_next_release_time()) {
+      co_await round_confirmed_.wait(group_commit_.get_next_release_time());
+    }
+    co_await wait_for_end_of_turn(runtime);
+    round_ = std::max(round_, round);
+    update_confirmed_round();
+    MonotonicTime late_time = runtime.get_deadline_after(group_commit_.get_late_delay());
+    bool is_late = fastest_follower_ == nullptr || followers_.size() != 2;
+    while (is_active_ && confirmed_round_ < round) {
+      for (const FollowerPointer& follower : followers_) {
+        if (is_late || follower.get() == fastest_follower_) follower->due_round = round;
+        if (follower->due_round > follower->sent_round) follower->reply_due.notify_all();
+      }
+      is_late = !co_await round_confirmed_.wait(is_late ? no_deadline : late_time);
+    }
+  }
 }
 
 Task<Result<LogIndex>> Primary::commit_through_time(HybridTime time, MonotonicTime deadline) {
@@ -165,15 +192,50 @@ Task<Result<LogIndex>> Primary::commit_through_time(HybridTime time, MonotonicTi
   co_return applied_index;
 }
 
-Task<Result<LogIndex>> Primary::find_recovery_index(const RecoveryRequest& request,
-                                                    MonotonicTime deadline) {
+LogIndex Primary::append_disk_epoch(const std::string& member_name, std::uint64_t disk_epoch) {
+  ReplicaSet members = state_.members;
+  set_disk_epoch(members, member_name, disk_epoch);
+  return append_entry(EntryKind::membership, members.SerializeAsString(), true).index;
+}
+
+bool Primary::is_first_entry_witnessed() const {
+  return state_.log->get_durable_index() >= first_index_ &&
+         std::ranges::none_of(followers_, [this](const FollowerPointer& follower) {
+           return follower->is_witness && follower->durable_index < first_index_;
+         });
+}
+
+Task<Result<RecoveryReply>> Primary::admit_member(const RecoveryRequest& request,
+                                                  MonotonicTime deadline) {
   const FollowerPointer follower = find_follower(request.member_name());
+  if (!follower) {
+    co_return make_error(ErrorCode::node_not_found, "{} is not a member of replica set {}",
+                         request.member_name(), state_.members.name());
+  }
+  const std::uint64_t disk_epoch =
+      std::max(request.disk_epoch(), get_disk_epoch(state_.members, request.member_name()));
+  if (follower->admission.process_id != request.process_id() ||
+      follower->admission.disk_epoch != disk_epoch || follower->admission.index == 0) {
+    follower->admission = {request.process_id(), disk_epoch + 1,
+                           append_disk_epoch(request.member_name(), disk_epoch + 1)};
+  }
+  RecoveryReply reply;
+  reply.set_index(follower->admission.index);
+  reply.set_disk_epoch(follower->admission.disk_epoch);
+  if (reply.index() != first_index_) {
+    // No earlier process of the requester counts from that entry on, so every other voter stores
+    // it.
+    CO_RETURN_IF_ERROR(co_await wait_for_commit(reply.index(), deadline));
+    co_return reply;
+  }
   // The election compared this log with that of every voter, after that process had started.
-  if (follower && follower->unanimous_process_id == request.process_id()) co_return first_index_;
-  // The requester is recovering, so it is not part of this quorum. The last index, unlike the
-  // commit index, covers an acknowledgement of its earlier process that is still in flight.
-  CO_RETURN_IF_ERROR(co_await confirm_with_quorum(deadline));
-  co_return state_.log->get_last_index();
+  while (is_active_ && !is_first_entry_witnessed()) {
+    if (!co_await progress_changed_.wait(deadline)) {
+      co_return make_error(ErrorCode::timeout, "a voter has not stored index {}", first_index_);
+    }
+  }
+  if (!is_active_) co_return make_inactive_error();
+  co_return reply;
 }
 
 FollowerPointer Primary::find_follower(const std::string& member_name) const {
@@ -204,7 +266,6 @@ void Primary::update_followers() {
   wake_pulls();
   followers_ = std::move(followers);
   fastest_follower_ = nullptr;
-  lease_deadline_ = find_quorum_value(followers_, no_deadline, &FollowerProgress::lease_deadline);
   round_confirmed_.notify_all();
 }
 

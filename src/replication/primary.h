@@ -13,10 +13,10 @@
 
 namespace waybill::replication {
 
-// The process of each other voter, if all of them granted their vote. Otherwise empty.
-using UnanimousVotes = std::map<std::string, std::uint64_t>;
+// The vote of each other voter, if all of them granted it. Otherwise empty.
+using UnanimousVotes = std::map<std::string, VoteReply>;
 
-// The primary's role for one term: appends entries, answers pulls, commits, and tracks its lease.
+// The primary's role for one term: appends entries, answers pulls, commits, and confirms reads.
 // Callers that suspend in a method hold a shared pointer to it.
 class Primary {
  public:
@@ -31,8 +31,6 @@ class Primary {
   // True from the time the term's first entry is applied until a transfer or the role's end.
   bool is_serving() const { return is_serving_; }
   void set_serving(bool is_serving) { is_serving_ = is_serving && is_active_; }
-  // Ends the lease for the rest of the term.
-  void surrender_lease();
   // Ends the role and fails its waiters. The owner then calls cancel_tasks from its own task.
   void deactivate();
   // As deactivate, for an end that no transfer has caused.
@@ -50,19 +48,14 @@ class Primary {
   // Fails with not_primary or timeout, both with outcome_unknown.
   Task<Status> wait_for_commit(LogIndex index, MonotonicTime deadline);
 
-  // Also counts as a request that keeps the set from becoming idle.
-  bool has_lease();
   // Succeeds once a quorum has acknowledged this term after the call began.
-  Task<Status> confirm_with_quorum(MonotonicTime deadline);
-  // has_lease, or else confirm_with_quorum.
   Task<Status> confirm_leadership(MonotonicTime deadline);
   // Returns the applied index, once it is known to be current and to reach the hybrid time `time`.
   Task<Result<LogIndex>> commit_through_time(HybridTime time, MonotonicTime deadline);
 
   // These require a request of this term.
   Task<Result<rpc::SharedReply<PullReply>>> serve_pull(const PullRequest& request);
-  Task<Result<LogIndex>> find_recovery_index(const RecoveryRequest& request,
-                                             MonotonicTime deadline);
+  Task<Result<RecoveryReply>> admit_member(const RecoveryRequest& request, MonotonicTime deadline);
 
   // Tells a member that is not pulling who is primary.
   void announce_to(const std::string& member_name);
@@ -76,7 +69,11 @@ class Primary {
 
  private:
   void update_followers();
+  LogIndex append_disk_epoch(const std::string& member_name, std::uint64_t disk_epoch);
+  bool is_first_entry_witnessed() const;
+  Task<> run_confirmations();
   void wake_pulls();
+  void update_confirmed_round();
   void record_pull(FollowerProgress& follower, const PullRequest& request);
   Status join_session(FollowerProgress& follower, const PullRequest& request);
   bool has_entries_for(const FollowerProgress& follower) const;
@@ -94,16 +91,16 @@ class Primary {
   LogIndex first_index_;
   bool is_active_ = true;
   bool is_serving_ = false;
-  bool is_lease_surrendered_ = false;
   std::vector<FollowerPointer> followers_;
   // The voter that was last the first to acknowledge an entry. It is never deferred.
   const FollowerProgress* fastest_follower_ = nullptr;
   GroupCommit group_commit_;
   MonotonicTime last_request_time_;
-  MonotonicTime lease_deadline_ = MonotonicTime::min();
-  // Quorum exchanges are numbered. Callers share one until a reply has carried its number.
+  // Quorum exchanges are numbered. A reader needs the one after round_, which every reply carries.
   std::uint64_t round_ = 0;
-  bool is_round_sent_ = true;
+  std::uint64_t requested_round_ = 0;
+  std::uint64_t confirmed_round_ = 0;
+  Condition round_requested_;
   Condition round_confirmed_;
   Condition progress_changed_;
   TaskGroup tasks_;

@@ -49,7 +49,7 @@ Task<Result<rpc::SharedReply<PullReply>>> Primary::serve_pull(const PullRequest&
     return {};
   };
   while (follower->is_reading_log ||
-         (follower->sent_round == round_ &&
+         (follower->sent_round >= follower->due_round &&
           (request.is_saturated() || !has_entries_for(*follower)) &&
           state_.runtime.get_monotonic_time() < follower->heartbeat_deadline)) {
     co_await follower->reply_due.wait(follower->is_reading_log ? no_deadline
@@ -74,27 +74,32 @@ void Primary::record_pull(FollowerProgress& follower, const PullRequest& request
     follower.session_id = 0;
     follower.durable_index = 0;
   }
-  follower.is_recovering = request.is_recovering();
+  const std::uint64_t disk_epoch = get_disk_epoch(state_.members, follower.peer.name);
+  follower.is_recovering = request.is_recovering() || request.disk_epoch() < disk_epoch;
   state_.election_timeout.adopt_backoff(Duration(request.election_backoff_ns()));
   follower.pull_deadline = now + follower.heartbeat_interval + options.get_heartbeat_interval();
   // A member that recovers through a unanimous election needs only this primary to do so.
-  if (!request.is_recovering() || follower.unanimous_process_id == request.process_id()) {
+  if (!follower.is_recovering || (follower.admission.index == first_index_ &&
+                                  follower.admission.process_id == request.process_id())) {
     follower.support_deadline =
         now + follower.heartbeat_interval + 2 * state_.election_timeout.get_duration();
   }
-  if (request.is_recovering()) return;
+  if (follower.is_recovering) {
+    if (std::exchange(follower.is_witness, false)) advance_commit();
+    return;
+  }
+  // trust-disk has chosen this epoch.
+  if (request.disk_epoch() > disk_epoch)
+    append_disk_epoch(follower.peer.name, request.disk_epoch());
 
   const MonotonicTime send_time = std::min(MonotonicTime(Duration(request.send_time_ns())), now);
-  if (request.promise_ns() > 0) follower.confirmed_time = send_time;
-  if (request.promise_ns() > 0 && options.use_leases && !is_lease_surrendered_) {
-    const Duration promise = std::min(Duration(request.promise_ns()), options.election_timeout);
-    const auto margin = std::chrono::duration_cast<Duration>(promise * options.clock_drift_margin);
-    follower.lease_deadline = std::max(follower.lease_deadline, send_time + promise - margin);
-    lease_deadline_ = find_quorum_value(followers_, no_deadline, &FollowerProgress::lease_deadline);
-  }
+  follower.confirmed_time = std::max(follower.confirmed_time, send_time);
   if (request.round() > follower.confirmed_round) {
     follower.confirmed_round = std::min(request.round(), round_);
-    round_confirmed_.notify_all();
+    if (follower.is_voter && follower.confirmed_round > confirmed_round_) {
+      fastest_follower_ = &follower;
+    }
+    update_confirmed_round();
   }
   const auto is_behind = [&](const FollowerPointer& other) {
     return other->durable_index < request.durable_index();
@@ -169,8 +174,11 @@ rpc::SharedReply<PullReply> Primary::build_reply(FollowerProgress& follower,
   follower.heartbeat_interval = choose_heartbeat_interval(now);
   follower.heartbeat_deadline = now + follower.heartbeat_interval;
   follower.sent_round = round_;
-  is_round_sent_ = true;
-  reply.set_has_lease(state_.applied_position.index >= first_index_ && now < lease_deadline_);
+  const Entry* last_change = state_.log->get_outline().find_last_membership();
+  reply.set_is_commit_current(
+      follower.is_voter && !follower.is_recovering &&
+      (last_change == nullptr || last_change->position.index <= state_.applied_position.index));
+  reply.set_hybrid_time(to_underlying(state_.runtime.get_hybrid_clock().get_time()));
   reply.set_round(round_);
   reply.set_send_time_ns(now.time_since_epoch().count());
   reply.set_heartbeat_interval_ns(follower.heartbeat_interval.count());

@@ -12,8 +12,8 @@ inline constexpr rpc::Method<VoteRequest, VoteReply> vote_method{111};
 inline constexpr rpc::Method<Announcement, TermMessage> announce_method{112};
 // From a primary that has stepped down in that term to its chosen successor.
 inline constexpr rpc::Method<TermMessage, Empty> take_over_method{113};
-// Returns the index through which a recovering member must hold the primary's log.
-inline constexpr rpc::Method<RecoveryRequest, IndexReply> get_recovery_index_method{114};
+// Returns the entry through which a recovering member must hold the primary's log.
+inline constexpr rpc::Method<RecoveryRequest, RecoveryReply> get_recovery_index_method{114};
 // Returns a commit index that was current after the request arrived.
 inline constexpr rpc::Method<CommitRequest, IndexReply> get_commit_index_method{115};
 inline constexpr rpc::Method<CheckpointRequest, CheckpointManifest> create_checkpoint_method{116};

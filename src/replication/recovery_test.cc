@@ -124,8 +124,94 @@ TEST_F(RecoveryTest, RecoveryCoversEntriesWhoseAcknowledgementIsStillInFlight) {
   RecoveryRequest request;
   request.set_member_name(holder_);
   request.set_term(to_underlying(position.term));
-  EXPECT_EQ(set_.call_member(primary_, get_recovery_index_method, request)->index(),
-            position.index);
+  get_world().get_host(laggard_).job_latency = {};
+  std::optional<RecoveryReply> admission;
+  for (int attempt = 0; attempt < 30 && !admission; ++attempt) {
+    const auto reply = set_.call_member(primary_, get_recovery_index_method, request);
+    if (reply.ok()) admission = *reply;
+  }
+  ASSERT_TRUE(admission);
+  EXPECT_GT(admission->index(), position.index);
+}
+
+class FormerHostTest : public RecoveryTest {
+ protected:
+  // Leaves commands only on the stopped primary and on a host that holder_ has left again.
+  FormerHostTest() {
+    set_.kill_member(holder_);
+    const TestSet::HostImage former_host = set_.exchange_host(holder_, {});
+    set_.start_member(holder_);
+    set_.wait_until_converged();
+    commit_without_laggard();
+    set_.exchange_host(holder_, former_host);
+  }
+};
+
+TEST_F(FormerHostTest, SupersededDiskWaitsForTheOnlyCurrentVoter) {
+  expect_wait_for_primary();
+  EXPECT_EQ(get_world().get_probe_count("superseded_disk_refused"), 1);
+}
+
+TEST_F(FormerHostTest, TrustDiskOverridesTheDiskEpoch) {
+  set_.start_member(holder_);
+  get_world().run_for(2s);
+  EXPECT_THAT(set_.get_replica(holder_).get_status().waiting_for(), HasSubstr("another disk"));
+  ASSERT_TRUE(set_.call_member(holder_, trust_disk_method, Empty()).ok());
+  set_.write_commands(1);
+}
+
+TEST_F(RecoveryTest, UnanimousElectionEndsNoRecoveryBeforeTheTrustedVoterHasItsFirstEntry) {
+  set_.cut_power(primary_);
+  set_.kill_member(holder_);
+  set_.exchange_host(holder_, {});
+  set_.kill_member(laggard_);
+  // laggard_ votes, but receives no entries.
+  get_world().get_fabric().set_interceptor([&](simulated_runtime::Segment& segment) {
+    if (segment.get_destination().host->name == laggard_ && segment.destination_index == 0) {
+      segment.bytes.clear();
+    }
+  });
+  for (const char* name : {"a", "b", "c"}) set_.start_member(name);
+  get_world().run_for(3s);
+  ASSERT_GT(get_world().get_probe_count("recovered_by_unanimous_election"), 1);
+  EXPECT_EQ(set_.get_state(holder_), "recovering");
+  get_world().get_fabric().set_interceptor({});
+  EXPECT_TRUE(set_.check_commands().ok());
+}
+
+TEST_F(RecoveryTest, SetThatLostAcknowledgedEntriesElectsNobodyUntilTrustDisk) {
+  for (const char* name : {"a", "b", "c"}) {
+    set_.kill_member(name);
+    set_.wipe_disk(name);
+  }
+  set_.start_member(primary_);
+  set_.start_member(holder_);
+  // One marker is enough.
+  set_.cut_power(holder_);
+  set_.exchange_host(laggard_, {});
+  set_.start_member(holder_);
+  set_.start_member(laggard_);
+  get_world().run_for(10s);
+  EXPECT_EQ(set_.find_primary(), "");
+  for (const char* name : {"a", "b", "c"}) {
+    EXPECT_THAT(set_.get_replica(name).get_status().waiting_for(),
+                HasSubstr("a disk with acknowledged entry"));
+  }
+  ASSERT_TRUE(set_.call_member(laggard_, trust_disk_method, Empty()).ok());
+  set_.wait_until_converged();
+}
+
+TEST_F(RecoveryTest, EntryThatOnlyALostDiskHeldDoesNotPreventAUnanimousElection) {
+  get_world().get_fabric().isolate_host(primary_);
+  ASSERT_TRUE(set_.get_replica(primary_).append_entry("uncommitted").ok());
+  get_world().run_for(20ms);
+  set_.kill_member(primary_);
+  set_.wipe_disk(primary_);
+  set_.cut_power(holder_);
+  get_world().get_fabric().heal_all();
+  set_.start_member(primary_);
+  set_.start_member(holder_);
+  EXPECT_TRUE(set_.check_commands().ok());
 }
 
 TEST_F(RecoveryTest, PowerCutOfTheWholeSetNeedsEveryMember) {

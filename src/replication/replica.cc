@@ -94,16 +94,9 @@ Task<Status> Replica::wait_for_capacity(MonotonicTime deadline) {
   co_return co_await primary->wait_for_capacity(deadline);
 }
 
-bool Replica::has_lease(Term term) {
-  Primary* primary = consensus_->get_primary().get();
-  return primary != nullptr && primary->get_term() == term && primary->has_lease();
-}
-
-Task<Status> Replica::confirm_primary(Term term, Confirmation confirmation,
-                                      MonotonicTime deadline) {
+Task<Status> Replica::confirm_primary(Term term, MonotonicTime deadline) {
   CO_ASSIGN_OR_RETURN(const auto primary, find_role(*consensus_, term));
-  if (confirmation == Confirmation::lease) co_return co_await primary->confirm_leadership(deadline);
-  co_return co_await primary->confirm_with_quorum(deadline);
+  co_return co_await primary->confirm_leadership(deadline);
 }
 
 Status Replica::check_follower_read(Duration max_lag) {
@@ -123,18 +116,21 @@ Task<Status> Replica::prepare_follower_read(HybridTime after_time, MonotonicTime
   const Options& options = state.options;
   const Duration bound = choose_lag_bound(options, max_lag);
   CO_RETURN_IF_ERROR(check_follower(state));
-  const std::optional<Duration> lag = consensus_->get_freshness().measure_lag();
+  Freshness& freshness = consensus_->get_freshness();
+  const std::optional<Duration> lag = freshness.measure_lag();
+  const bool is_behind_gossip = freshness.measure_hybrid_lag() >= bound;
   // The slack keeps the bound from passing between this check and the one after the read.
-  if (lag && *lag <= bound / 2 && get_applied_time() >= after_time) {
+  if (lag && *lag <= bound / 2 && !is_behind_gossip && get_applied_time() >= after_time) {
     co_return Status();
   }
-  const bool is_within_bound = lag && *lag <= bound;
+  const bool is_within_bound = lag && *lag <= bound && !is_behind_gossip;
   const Duration timeout = is_within_bound && get_applied_time() < after_time
                                ? std::max(bound, options.election_timeout)
                                : options.election_timeout;
   deadline = std::min(deadline, state.runtime.get_deadline_after(timeout));
   const Status caught_up = co_await consensus_->catch_up(after_time, deadline);
-  if (get_applied_time() < after_time) co_return caught_up;
+  if (is_behind_gossip && !caught_up.ok()) WAYBILL_PROBE(state.runtime, "gossip_revealed_lag");
+  if (get_applied_time() < after_time || (is_behind_gossip && !caught_up.ok())) co_return caught_up;
   Status readable = check_follower_read(max_lag);
   if (!readable.ok()) WAYBILL_PROBE(state.runtime, "lagging_follower_refused_read");
   co_return readable;
@@ -176,7 +172,7 @@ Task<Status> Replica::trust_disk() {
   if (!state.ballot.is_recovering()) co_return Status();
   WAYBILL_LOG(state.runtime, warning, "disk_trusted", "an operator ended the recovery at index {}",
               state.log->get_last_index());
-  state.ballot.end_recovery();
+  state.ballot.trust_disk();
   state.restart_pulls();
   co_return Status();
 }

@@ -22,13 +22,6 @@ enum class Urgency : std::uint8_t {
   immediate,
 };
 
-enum class Confirmation : std::uint8_t {
-  // The lease if it is valid, otherwise a quorum exchange.
-  lease,
-  // Always a quorum exchange, shared by concurrent callers. Relies on no clock.
-  quorum,
-};
-
 // One member of a replica set. It replicates opaque commands and applies the committed ones to a
 // StateMachine. The member's name is the Server's identity.
 //
@@ -36,7 +29,7 @@ enum class Confirmation : std::uint8_t {
 // `follower_lagging`. Handlers return these unchanged, and ReplicaSetClient acts on them.
 //
 // Write:         [has_capacity] -> check_primary -> evaluate -> append_entry -> wait_for_commit
-// Primary read:  term = check_primary -> read -> has_lease(term), or else confirm_primary(term)
+// Primary read:  term = check_primary -> read -> confirm_primary(term)
 // Follower read: prepare_follower_read -> check ownership -> read -> check_follower_read
 class Replica {
  public:
@@ -73,10 +66,9 @@ class Replica {
   // Fails with `overloaded` at `deadline`, or with not_primary.
   Task<Status> wait_for_capacity(MonotonicTime deadline);
 
-  // True if no other member can have become primary since `term` began. Call after reading.
-  bool has_lease(Term term);
   // Succeeds once it is known that, at the time of the call, no later term had a primary.
-  Task<Status> confirm_primary(Term term, Confirmation confirmation, MonotonicTime deadline);
+  // Concurrent callers share one quorum exchange. Relies on no clock.
+  Task<Status> confirm_primary(Term term, MonotonicTime deadline);
 
   // Succeeds if this member is a follower that may serve reads: not recovering, not rebuilding and
   // within max_follower_lag. A primary refuses with follower_lagging.

@@ -38,6 +38,7 @@ Task<Result<std::shared_ptr<Log>>> ReplicaState::open_log(const std::string& log
 void ReplicaState::advance_commit_index(LogIndex index) {
   if (index <= commit_index) return;
   commit_index = index;
+  ballot.set_commit_index(index);
   commit_advanced.notify_all();
 }
 
@@ -100,9 +101,16 @@ void ReplicaState::refresh_members() {
   Result<ReplicaSet> parsed = entry == nullptr ? committed_members : parse_members(entry->payload);
   if (parsed.ok()) {
     members = *std::move(parsed);
+    observe_disk_epoch(get_disk_epoch(members, name));
   } else {
     runtime.stop_on_fatal_error(parsed.error().message);
   }
+}
+
+void ReplicaState::observe_disk_epoch(std::uint64_t disk_epoch) {
+  const bool was_recovering = ballot.is_recovering();
+  ballot.observe_disk_epoch(disk_epoch);
+  if (ballot.is_recovering() != was_recovering) role_changed.notify_all();
 }
 
 Status ReplicaState::check_serving() const {

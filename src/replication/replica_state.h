@@ -56,6 +56,8 @@ struct ReplicaState {
   Result<ReplicaSet> parse_members(const std::string& payload) const;
   // Recomputes `members`. Call after the log or committed_members has changed.
   void refresh_members();
+  // Starts a recovery if `disk_epoch`, from some member's log, supersedes this member's disk.
+  void observe_disk_epoch(std::uint64_t disk_epoch);
 
   // Fails with `recovering` while the applied state must not be served.
   Status check_serving() const;
@@ -90,8 +92,6 @@ struct ReplicaState {
   // The primary of the current term while it is believed to be alive, otherwise empty.
   std::string primary_name;
   PrimaryContact contact;
-  // This member grants no vote before then, because a primary may hold a lease from it.
-  MonotonicTime promise_deadline{};
   // The primary counts as failed if nothing more arrives from it by then.
   MonotonicTime contact_deadline{};
   // The time of the last record_contact, and whether its idle_delay was positive.

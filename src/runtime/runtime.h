@@ -27,7 +27,7 @@ class Runtime {
   Runtime& operator=(const Runtime&) = delete;
   virtual ~Runtime() = default;
 
-  // Reads the clock on every call (about 25 ns), so it is valid for a lease check after a pause.
+  // Reads the clock on every call (about 25 ns).
   // In the simulator, time does not advance within a turn: bound a slice of work by a count.
   virtual MonotonicTime get_monotonic_time() = 0;
   // This host's wall clock, which may be wrong by any amount. Use get_wall_time.

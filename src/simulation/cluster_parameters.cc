@@ -29,7 +29,6 @@ void draw_replication_options(ParameterSource& source, node::Settings& settings)
   DRAW_PARAMETER(source, settings, replication.group_commit_entries, 2, 64);
   DRAW_PARAMETER(source, settings, replication.deferred_follower_interval, 0ms, 20ms, 200ms);
   DRAW_PARAMETER(source, settings, replication.slow_disk_timeout, 0ms, 10ms, 150ms);
-  DRAW_PARAMETER(source, settings, replication.use_leases, true, true, true, false);
   DRAW_PARAMETER(source, settings, replication.max_pull_bytes, 1, 2 * kibibyte, mebibyte);
   DRAW_PARAMETER(source, settings, replication.pull_window, 1, 2, 4);
   DRAW_PARAMETER(source, settings, replication.rebuild_chunk_bytes, kibibyte, mebibyte);

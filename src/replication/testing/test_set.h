@@ -26,6 +26,8 @@ class TestMember final : StateMachine {
 
   simulated_runtime::SimulatedRuntime& get_runtime() { return runtime_; }
   Replica& get_replica() { return *replica_; }
+  // `task` ends with the process.
+  void spawn_task(Task<> task) { tasks_.spawn(std::move(task)); }
   bool is_stepped_up() const { return is_stepped_up_; }
   // The applied commands by log index.
   std::map<LogIndex, std::string> read_commands() const;
@@ -70,6 +72,13 @@ class TestSet {
   void cut_power(const std::string& name);
   // Requires a stopped member. Keeps its marker.
   void wipe_disk(const std::string& name) { get_disk(name).restore_image(data_directory, {}); }
+
+  struct HostImage {
+    simulated_runtime::DiskImage data;
+    simulated_runtime::DiskImage marker;
+  };
+  // Moves a stopped member to the host `image`, and returns the host that it leaves.
+  HostImage exchange_host(const std::string& name, const HostImage& image);
 
   // Returns the serving primary of the highest term, or an empty string.
   std::string find_primary();

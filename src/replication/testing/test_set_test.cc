@@ -12,12 +12,13 @@ namespace waybill::replication::testing {
 namespace {
 
 constexpr char command_prefix = 'c';
+constexpr const char* marker_directory = "/dev/shm/waybill";
 
 Options add_initial_set(Options options) {
   options.initial_set.set_name("set");
   for (const char* name : {"a", "b", "c"}) *options.initial_set.add_members() = make_member(name);
   options.directory = std::string(TestSet::data_directory) + "/replication";
-  options.marker_path = "/dev/shm/waybill/marker";
+  options.marker_path = std::string(marker_directory) + "/marker";
   return options;
 }
 
@@ -127,6 +128,14 @@ void TestSet::kill_member(const std::string& name) {
 void TestSet::cut_power(const std::string& name) {
   get_member(name).get_runtime().lose_power();
   members_.erase(name);
+}
+
+TestSet::HostImage TestSet::exchange_host(const std::string& name, const HostImage& image) {
+  simulated_runtime::Disk& disk = get_disk(name);
+  HostImage former{disk.capture_image(data_directory), disk.capture_image(marker_directory)};
+  disk.restore_image(data_directory, image.data);
+  disk.restore_image(marker_directory, image.marker);
+  return former;
 }
 
 std::string TestSet::find_primary() {

@@ -157,7 +157,7 @@ messages::ReadMode Dispatcher::select_read_mode(const ReadSettings& settings) co
     case ReadPreference::primary:
       break;
   }
-  return settings.is_linearizable ? messages::READ_MODE_LINEARIZABLE : messages::READ_MODE_PRIMARY;
+  return messages::READ_MODE_PRIMARY;
 }
 
 MonotonicTime Dispatcher::get_primary_read_deadline(const ReadSettings& settings) const {

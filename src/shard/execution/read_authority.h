@@ -33,11 +33,7 @@ class ReadAuthority {
 
   Task<Status> confirm() {
     if (is_follower_) co_return replica_.check_follower_read(options_.max_lag_ms() * 1ms);
-    const bool needs_quorum = options_.mode() == messages::READ_MODE_LINEARIZABLE;
-    if (!needs_quorum && replica_.has_lease(term_)) co_return Status();
-    const auto confirmation =
-        needs_quorum ? replication::Confirmation::quorum : replication::Confirmation::lease;
-    co_return co_await replica_.confirm_primary(term_, confirmation, deadline_);
+    co_return co_await replica_.confirm_primary(term_, deadline_);
   }
 
  private:

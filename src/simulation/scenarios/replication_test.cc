@@ -77,7 +77,7 @@ TEST_F(ReplicationScenario, Interleaving12DelayedLeadershipTransferArrivesDuring
       replication::step_down_method, request,
       cluster_.get_client_runtime().get_deadline_after(1s)));
   wait_for_match(take_over);
-  // The transfer has timed out or been superseded, and some member serves reads under a lease.
+  // The transfer has timed out or been superseded, and some member serves reads.
   EXPECT_EQ(run_task(read_key(connect_client(1), moved_key)).existed, true);
   Process& reader = wait_for_primary("shard0");
   take_over.release();
