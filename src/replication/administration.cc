@@ -122,7 +122,7 @@ Task<Status> transfer_leadership(ReplicaState& state, std::shared_ptr<Primary> p
   deadline = std::min(deadline, runtime.get_deadline_after(3 * state.options.election_timeout));
   Empty reply;
   rpc::Client::PendingCall call(runtime, reply);
-  state.client.start_call(call, take_over_method.id, successor->peer, request);
+  state.client.start_call(call, take_over_method, successor->peer, request, deadline);
   // The request must leave first: the role's end cancels the primary's tasks, which blocks the loop
   // until their running disk jobs return.
   co_await yield(runtime);

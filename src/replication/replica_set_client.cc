@@ -41,7 +41,7 @@ ReplicaSetClient::ReplicaSetClient(Runtime& runtime, rpc::Client& client, Replic
       next_follower_index_(runtime.generate_random()),
       attempts_until_connect_(attempts_per_connect / 4 +
                               next_follower_index_ % attempts_per_connect),
-      probes_(runtime) {
+      probes_(runtime, WorkClass::point) {
   replica_set_.set_id(replica_set.id());
   adopt_members(std::move(replica_set));
   // The first member usually wins the first election, and otherwise its refusal names the primary.
@@ -172,7 +172,8 @@ rpc::Client::PendingCall& ReplicaSetClient::start_attempt(Call& call, MemberPoin
   attempt.member = std::move(member);
   attempt.term = primary_term_;
   attempt.start_time = runtime_.get_monotonic_time();
-  client_.start_call(attempt.pending, call.method_id, attempt.member->peer, call.request);
+  client_.start_call(attempt.pending, call.method, attempt.member->peer, call.request,
+                     call.deadline);
   if (--attempts_until_connect_ == 0) connect_next_follower();
   return attempt.pending;
 }
@@ -212,7 +213,7 @@ Task<Status> ReplicaSetClient::finish_attempt(Attempt& attempt, MonotonicTime de
   }
   Watcher watcher(pending.finished);
   MonotonicTime verification_time = runtime_.get_deadline_after(options_.probe_timeout);
-  while (!pending.is_finished && runtime_.get_monotonic_time() < deadline) {
+  while (!pending.is_finished && runtime_.get_monotonic_time() < pending.get_deadline()) {
     if (!watcher.is_linked()) start_watching(watcher);
     if (requires_primary && primary_ && primary_ != member) {
       WAYBILL_PROBE(runtime_, "client_abandoned_former_primary");
@@ -225,7 +226,7 @@ Task<Status> ReplicaSetClient::finish_attempt(Attempt& attempt, MonotonicTime de
     }
     Status reachable = check_any_reachable(start_time);
     if (!reachable.ok()) co_return merge_outcome(std::move(reachable).error(), true);
-    co_await pending.finished.wait(std::min(deadline, verification_time));
+    co_await pending.finished.wait(std::min(pending.get_deadline(), verification_time));
     if (runtime_.get_monotonic_time() >= verification_time) {
       pending.verify_delivery();
       verification_time = runtime_.get_deadline_after(options_.probe_timeout);

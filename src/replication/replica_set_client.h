@@ -117,9 +117,10 @@ class ReplicaSetClient {
 
   // A request and its reply, without their types.
   struct Call {
-    std::uint16_t method_id;
+    const rpc::MethodDescriptor& method;
     const google::protobuf::MessageLite& request;
     google::protobuf::MessageLite& reply;
+    MonotonicTime deadline;
     MonotonicTime search_deadline;
     std::optional<Attempt> attempt;
   };
@@ -135,7 +136,7 @@ class ReplicaSetClient {
                                MonotonicTime deadline, Policy policy,
                                MonotonicTime search_deadline = no_deadline) {
     Reply reply;
-    Call call{method.id, request, reply, std::min(deadline, search_deadline)};
+    Call call{method, request, reply, deadline, std::min(deadline, search_deadline)};
     // A known primary that answers promptly costs no further coroutine and one timer.
     if (primary_ && (policy == Policy::primary || policy == Policy::primary_idempotent)) {
       rpc::Client::PendingCall& pending = start_attempt(call, primary_);

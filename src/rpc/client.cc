@@ -5,9 +5,10 @@
 #include <algorithm>
 #include <optional>
 
-#include "rpc/frame.h"
-#include "rpc/frame.pb.h"
-#include "runtime/network.h"
+#include "rpc/fragments.h"
+#include "rpc/handshake.h"
+#include "runtime/executor.h"
+#include "runtime/task_group.h"
 
 namespace waybill::rpc {
 namespace {
@@ -15,28 +16,43 @@ namespace {
 constexpr std::size_t max_unsent_bytes = 64 * mebibyte;
 constexpr Duration min_verification_interval = 100ms;
 
+Error make_malformed_reply_error() { return {ErrorCode::protocol_error, "malformed reply", true}; }
+
 }  // namespace
 
 // The calls to one peer, and the stream that carries them when there is one.
 class Client::Connection final : StreamHandler {
  public:
   Connection(Client& client, Peer peer)
-      : client_(client), runtime_(client.runtime_), peer_(std::move(peer)) {}
+      : client_(client),
+        runtime_(client.runtime_),
+        peer_(std::move(peer)),
+        parsing_tasks_(runtime_, WorkClass::bulk) {}
   ~Connection() { close_stream(make_error(ErrorCode::cancelled, "the client was destroyed")); }
 
-  Status send_request(PendingCall& call, std::uint16_t method_id,
-                      const google::protobuf::MessageLite& request) {
-    if (ping_deadline_ && runtime_.get_monotonic_time() > *ping_deadline_) {
+  Status send_request(PendingCall& call, const google::protobuf::MessageLite& request) {
+    const MonotonicTime now = runtime_.get_monotonic_time();
+    if (ping_deadline_ && now > *ping_deadline_) {
       close_stream(make_error(ErrorCode::unavailable, "no answer to a ping"));
     }
     if (!stream_) RETURN_IF_ERROR(open_stream());
-    if (stream_->get_unsent_bytes() > max_unsent_bytes) {
+    FrameHeader header{FrameKind::request, call.method.id, last_call_id_ + 1,
+                       runtime_.get_hybrid_clock().get_time()};
+    if (call.deadline != no_deadline) header.timeout = std::max(call.deadline, now) - now;
+    header.version = version_;
+    header.work_class = call.method.work_class == WorkClass::control
+                            ? WorkClass::control
+                            : std::max(call.method.work_class, get_work_class(runtime_));
+    ASSIGN_OR_RETURN(const OutgoingFrame frame, OutgoingFrame::create(header, &request));
+    const bool is_urgent = FrameWriter::is_urgent(frame, header.work_class);
+    if ((is_urgent ? stream_->get_unsent_bytes() : writer_->get_queued_bytes()) >
+        max_unsent_bytes) {
       send_ping();
       return make_error(ErrorCode::overloaded, "more than {} bytes are queued for {}",
                         max_unsent_bytes, peer_.address);
     }
+    writer_->write_frame(frame, header.work_class);
     call.id = ++last_call_id_;
-    RETURN_IF_ERROR(send_frame({FrameKind::request, method_id, call.id}, &request));
     call.connection = this;
     calls_.push_back(call);
     calls_by_id_.emplace(call.id, &call);
@@ -45,6 +61,10 @@ class Client::Connection final : StreamHandler {
 
   void abandon_call(PendingCall& call) {
     calls_by_id_.erase(call.id);
+    // A control request is often a notification, whose caller does not wait for the reply.
+    if (call.method.work_class != WorkClass::control && !writer_->withdraw_frame(call.id)) {
+      std::ignore = send_frame({FrameKind::cancel, 0, call.id}, nullptr);
+    }
     send_ping();
   }
 
@@ -52,22 +72,27 @@ class Client::Connection final : StreamHandler {
     const MonotonicTime now = runtime_.get_monotonic_time();
     if (now < next_verification_time_) return;
     next_verification_time_ = now + min_verification_interval;
-    std::ignore = send_frame({FrameKind::ping, 0, last_call_id_}, nullptr);
+    const std::uint64_t first_unsent_id =
+        writer_->find_lowest_call_id().value_or(last_call_id_ + 1);
+    std::ignore = send_frame({FrameKind::ping, 0, first_unsent_id - 1}, nullptr);
   }
 
+  MonotonicTime get_silence_deadline() const {
+    return last_input_time_ + client_.options_.silence_timeout;
+  }
   const Peer& get_peer() const { return peer_; }
+  std::uint16_t get_version() const { return version_; }
 
  private:
+  using MessagePointer = std::unique_ptr<google::protobuf::MessageLite>;
+  using ReplyStage = PendingCall::ReplyStage;
+
   Status open_stream() {
     stream_ = runtime_.get_network().connect(peer_.address, Channel::internal);
     stream_->set_handler(*this);
-    Hello hello;
-    hello.set_format_version(format_version);
-    hello.set_cluster_id(client_.identity_.cluster_id);
-    hello.set_target_name(peer_.name);
-    hello.set_target_set_id(peer_.set_id != 0 ? peer_.set_id : client_.get_default_set_id_());
-    hello.set_sender_name(client_.identity_.member_name);
-    hello.set_is_member(!client_.identity_.set_name.empty());
+    writer_.emplace(*stream_);
+    Hello hello = make_hello(client_.identity_, peer_);
+    if (peer_.set_id == 0) hello.set_target_set_id(client_.get_default_set_id_());
     return send_frame({FrameKind::hello}, &hello);
   }
 
@@ -92,7 +117,10 @@ class Client::Connection final : StreamHandler {
 
   void fail_calls(const Error& error) {
     while (!calls_.empty()) finish_call(calls_.front(), error);
+    writer_.reset();
     stream_.reset();
+    assembler_ = {};
+    version_ = client_.identity_.versions.oldest;
     ping_deadline_.reset();
   }
 
@@ -103,58 +131,124 @@ class Client::Connection final : StreamHandler {
     fail_calls(error);
   }
 
-  void handle_reply(const Frame& frame) {
-    const auto found = calls_by_id_.find(frame.header.call_id);
-    if (found == calls_by_id_.end()) return;
-    PendingCall& call = *found->second;
-    if (frame.header.kind == FrameKind::error) {
-      finish_call(call, parse_error_body(frame.body));
-    } else if (call.reply.ParseFromArray(frame.body.data(), static_cast<int>(frame.body.size()))) {
-      finish_call(call, {});
-    } else {
-      finish_call(call, Error{ErrorCode::protocol_error, "malformed reply", true});
+  PendingCall* find_call(std::uint64_t call_id) const {
+    const auto found = calls_by_id_.find(call_id);
+    return found == calls_by_id_.end() ? nullptr : found->second;
+  }
+
+  void handle_answer(const Frame& frame) {
+    runtime_.get_hybrid_clock().observe_time(frame.header.time);
+    PendingCall* call = find_call(frame.header.call_id);
+    if (call == nullptr) return;
+    if (frame.header.kind == FrameKind::error)
+      return finish_call(*call, parse_error_body(frame.body));
+    finish_call(*call,
+                parse_body(frame.body, call->reply) ? Status() : make_malformed_reply_error());
+  }
+
+  Task<> parse_large_reply(MessagePointer empty_reply, AssembledFrame assembled) {
+    const std::uint64_t call_id = assembled.frame.header.call_id;
+    runtime_.get_hybrid_clock().observe_time(assembled.frame.header.time);
+    const MessagePointer reply = co_await run_in_background(
+        runtime_, ThreadPool::compute,
+        [message = std::move(empty_reply), owned = std::move(assembled)]() mutable {
+          const AssembledFrame freed_on_return = std::move(owned);
+          return parse_body(freed_on_return.frame.body, *message) ? std::move(message) : nullptr;
+        });
+    PendingCall* call = find_call(call_id);
+    if (call == nullptr) co_return;
+    if (reply) call->method.swap_replies(call->reply, *reply);
+    finish_call(*call, reply ? Status() : make_malformed_reply_error());
+  }
+
+  Status handle_fragment(const Frame& fragment) {
+    ASSIGN_OR_RETURN(std::optional<AssembledFrame> assembled, assembler_.add_fragment(fragment));
+    PendingCall* call = find_call(fragment.header.call_id);
+    if (call == nullptr || call->reply_stage == ReplyStage::parsing) return {};
+    call->reply_stage = ReplyStage::arriving;
+    if (!assembled) return {};
+    const FrameKind kind = assembled->frame.header.kind;
+    if (kind == FrameKind::reply && assembled->requires_background_parsing()) {
+      call->reply_stage = ReplyStage::parsing;
+      parsing_tasks_.spawn_inline(
+          parse_large_reply(MessagePointer(call->reply.New()), *std::move(assembled)));
+    } else if (kind == FrameKind::reply || kind == FrameKind::error) {
+      handle_answer(assembled->frame);
     }
+    return {};
   }
 
   // A pong follows the replies to all earlier requests that the server is no longer running.
-  bool reveals_lost_frame(const Frame& frame) const {
+  Status handle_pong(const Frame& frame) const {
+    const auto unanswered_count = std::ranges::count_if(calls_, [&](const PendingCall& call) {
+      return call.id <= frame.header.call_id && call.reply_stage != ReplyStage::parsing;
+    });
     Pong pong;
-    if (!pong.ParseFromArray(frame.body.data(), static_cast<int>(frame.body.size()))) return true;
-    const auto unanswered_count = std::ranges::count_if(
-        calls_, [&](const PendingCall& call) { return call.id <= frame.header.call_id; });
-    return std::cmp_greater(unanswered_count, pong.running_request_count());
+    if (parse_body(frame.body, pong) &&
+        std::cmp_less_equal(unanswered_count, pong.running_request_count())) {
+      return {};
+    }
+    WAYBILL_PROBE(runtime_, "pong_revealed_lost_frame");
+    return make_error(ErrorCode::unavailable, "a request or a reply was lost");
+  }
+
+  Status handle_acceptance(const Frame& frame) {
+    Acceptance acceptance;
+    if (!parse_body(frame.body, acceptance) ||
+        !client_.identity_.versions.contains(acceptance.version())) {
+      return make_error(ErrorCode::protocol_error, "the server chose protocol version {}",
+                        acceptance.version());
+    }
+    version_ = acceptance.version();
+    return {};
+  }
+
+  Status handle_frame(const Frame& frame) {
+    switch (frame.header.kind) {
+      case FrameKind::reply:
+      case FrameKind::error:
+        handle_answer(frame);
+        return {};
+      case FrameKind::fragment:
+        return handle_fragment(frame);
+      case FrameKind::pong:
+        return handle_pong(frame);
+      case FrameKind::acceptance:
+        return handle_acceptance(frame);
+      default:
+        return make_error(ErrorCode::protocol_error, "unexpected frame kind={}",
+                          to_underlying(frame.header.kind));
+    }
+  }
+
+  // Returns the number of bytes consumed.
+  Result<std::size_t> handle_frames(std::string_view data) {
+    for (std::size_t offset = 0;;) {
+      ASSIGN_OR_RETURN(const std::optional<Frame> frame,
+                       parse_frame(data.substr(offset), max_body_bytes));
+      if (!frame) {
+        stream_->reserve_input(get_frame_size(data.substr(offset)));
+        return offset;
+      }
+      if (frame->header.kind == FrameKind::refusal) {
+        fail_calls(parse_error_body(frame->body));
+        return offset;
+      }
+      RETURN_IF_ERROR(handle_frame(*frame));
+      offset += frame->get_size();
+    }
   }
 
   std::size_t handle_data(std::string_view data) override {
     ping_deadline_.reset();
-    std::size_t offset = 0;
-    while (true) {
-      const Result<std::optional<Frame>> parsed = parse_frame(data.substr(offset), max_body_bytes);
-      if (!parsed.ok()) {
-        close_stream(parsed.error());
-        return offset;
-      }
-      if (!parsed->has_value()) {
-        stream_->reserve_input(get_frame_size(data.substr(offset)));
-        return offset;
-      }
-      const Frame& frame = **parsed;
-      if (frame.header.kind == FrameKind::refusal) {
-        fail_calls(parse_error_body(frame.body));
-        return offset;
-      }
-      if (frame.header.kind == FrameKind::pong && reveals_lost_frame(frame)) {
-        WAYBILL_PROBE(runtime_, "pong_revealed_lost_frame");
-        close_stream(make_error(ErrorCode::unavailable, "a request or a reply was lost"));
-        return offset;
-      }
-      if (frame.header.kind == FrameKind::reply || frame.header.kind == FrameKind::error) {
-        runtime_.get_hybrid_clock().observe_time(frame.header.time);
-        handle_reply(frame);
-      }
-      offset += frame.get_size();
-    }
+    last_input_time_ = runtime_.get_scheduler().get_recent_time();
+    const Result<std::size_t> consumed_bytes = handle_frames(data);
+    if (consumed_bytes.ok()) return *consumed_bytes;
+    close_stream(consumed_bytes.error());
+    return 0;
   }
+
+  void handle_drain() override { writer_->write_fragments(); }
 
   void handle_close(const Error& error) override { close_stream(error); }
 
@@ -162,16 +256,28 @@ class Client::Connection final : StreamHandler {
   Runtime& runtime_;
   Peer peer_;
   std::unique_ptr<Stream> stream_;
+  // Set while stream_ is.
+  std::optional<FrameWriter> writer_;
+  FrameAssembler assembler_;
+  std::uint16_t version_ = client_.identity_.versions.oldest;
+  MonotonicTime last_input_time_;
   IntrusiveList<PendingCall> calls_;
   absl::flat_hash_map<std::uint64_t, PendingCall*> calls_by_id_;
   std::uint64_t last_call_id_ = 0;
   // Set while a ping is unanswered and nothing else has arrived.
   std::optional<MonotonicTime> ping_deadline_;
   MonotonicTime next_verification_time_ = MonotonicTime::min();
+  TaskGroup parsing_tasks_;
 };
 
 Client::PendingCall::~PendingCall() {
   if (connection != nullptr) connection->abandon_call(*this);
+}
+
+MonotonicTime Client::PendingCall::get_deadline() const {
+  if (connection == nullptr || reply_stage == ReplyStage::awaited) return deadline;
+  if (reply_stage == ReplyStage::parsing) return no_deadline;
+  return std::max(deadline, connection->get_silence_deadline());
 }
 
 void Client::PendingCall::verify_delivery() const {
@@ -183,11 +289,18 @@ Client::Client(Runtime& runtime, Identity identity, ClientOptions options)
 
 Client::~Client() = default;
 
-void Client::start_call(PendingCall& pending, std::uint16_t method_id, const Peer& peer,
-                        const google::protobuf::MessageLite& request) {
+std::uint16_t Client::get_protocol_version(const Peer& peer) const {
+  const auto found = connections_.find(peer);
+  return found == connections_.end() ? identity_.versions.oldest : found->second->get_version();
+}
+
+void Client::start_call(PendingCall& pending, const MethodDescriptor& method, const Peer& peer,
+                        const google::protobuf::MessageLite& request, MonotonicTime deadline) {
+  pending.method = method;
+  pending.deadline = deadline;
   std::unique_ptr<Connection>& connection = connections_[peer];
   if (!connection) connection = std::make_unique<Connection>(*this, peer);
-  pending.status = connection->send_request(pending, method_id, request);
+  pending.status = connection->send_request(pending, request);
   pending.is_finished = !pending.status.ok();
 }
 

@@ -16,6 +16,7 @@ namespace waybill::rpc {
 struct ClientOptions {
   // An abandoned or timed-out call sends a ping. If nothing arrives within this time, the next call
   // replaces the connection, so a healed partition does not wait for TCP's retransmission back-off.
+  // A reply that has begun to arrive is awaited until its connection is silent for this long.
   Duration silence_timeout = 1s;
 };
 
@@ -25,12 +26,14 @@ class Client {
   class Connection;
 
  public:
-  // One request in flight. Destroying it abandons the request.
+  // One request in flight. Destroying it cancels the request: see Cancellation.
   struct PendingCall : ListHook<> {
     PendingCall(Runtime& runtime, google::protobuf::MessageLite& reply_message)
         : reply(reply_message), finished(runtime) {}
     ~PendingCall();
 
+    // When to stop waiting: the call's deadline, or later while its reply is arriving.
+    MonotonicTime get_deadline() const;
     // Returns the outcome, or the timeout error if there is none yet.
     Status take_status();
     // Asks the server how many requests it is running. If that reveals a lost request or reply, the
@@ -42,6 +45,10 @@ class Client {
     // Null once finished.
     Connection* connection = nullptr;
     std::uint64_t id = 0;
+    MethodDescriptor method{};
+    MonotonicTime deadline = no_deadline;
+    enum class ReplyStage : std::uint8_t { awaited, arriving, parsing };
+    ReplyStage reply_stage = ReplyStage::awaited;
     bool is_finished = false;
     Status status;
   };
@@ -50,31 +57,39 @@ class Client {
   ~Client();
 
   // Sends `request` once. `peer` and `request` must be valid when the task starts and are not used
-  // after its first suspension. Destroying the task abandons the call.
+  // after its first suspension. Destroying the task cancels the call. The server drops the request
+  // if it has not started by `deadline`.
   //
   // Returns the handler's result, or:
   //   unavailable  the connection failed; outcome_unknown unless it was never established
-  //   timeout      no reply by `deadline`; outcome_unknown
-  //   wrong_peer   the node at peer.address has another identity or format version
+  //   timeout      no reply has begun to arrive by `deadline`; outcome_unknown
+  //   wrong_peer   the node at peer.address has another identity, or no protocol version in common
   //   overloaded   too much is queued for the peer; the request was not executed
   template <typename Request, typename Reply>
   Task<Result<Reply>> call(Method<Request, Reply> method, const Peer& peer,
                            const std::type_identity_t<Request>& request, MonotonicTime deadline) {
     Reply reply;
     PendingCall pending(runtime_, reply);
-    start_call(pending, method.id, peer, request);
-    if (!pending.is_finished) co_await pending.finished.wait(deadline);
+    start_call(pending, method, peer, request, deadline);
+    while (!pending.is_finished) {
+      const bool is_notified = co_await pending.finished.wait(deadline);
+      if (!is_notified && pending.get_deadline() <= deadline) break;
+      deadline = pending.get_deadline();
+    }
     CO_RETURN_IF_ERROR(pending.take_status());
     co_return std::move(reply);
   }
 
   const Identity& get_identity() const { return identity_; }
+  // The version in which to write the next request to `peer`: the agreed one, or this node's oldest
+  // until the peer has answered the handshake.
+  std::uint16_t get_protocol_version(const Peer& peer) const;
   // For a client that calls only its own replica set: supplies the set_id of peers that have none.
   void bind_set_id(SetIdSource source) { get_default_set_id_ = std::move(source); }
 
   // The steps of call(), for a caller that waits for other events too. `request` is not used later.
-  void start_call(PendingCall& pending, std::uint16_t method_id, const Peer& peer,
-                  const google::protobuf::MessageLite& request);
+  void start_call(PendingCall& pending, const MethodDescriptor& method, const Peer& peer,
+                  const google::protobuf::MessageLite& request, MonotonicTime deadline);
 
  private:
   Runtime& runtime_;

@@ -2,8 +2,6 @@
 
 #include <gmock/gmock.h>
 
-#include <deque>
-
 #include "rpc/frame.pb.h"
 #include "rpc/server.h"
 #include "runtime/buffered_stream.h"
@@ -35,14 +33,6 @@ class RpcTest : public testing::Test {
     request.set_code(code);
     request.set_message(std::move(text));
     co_return co_await client.call(echo_method, peer, request, runtime.get_deadline_after(timeout));
-  }
-
-  Task<> measure_executions_per_turn(int& max_count) {
-    while (true) {
-      const int previous_count = execution_count;
-      co_await yield(runtime);
-      max_count = std::max(max_count, execution_count - previous_count);
-    }
   }
 
   RealRuntime runtime{{.log_level = LogLevel::off}};
@@ -95,85 +85,72 @@ TEST_F(RpcTest, MergesSharedFieldsIntoTheReply) {
   }
 }
 
-TEST_F(RpcTest, PreviewsABatchButStartsOnlyWhatTheReplyBacklogAllows) {
-  constexpr Method<ErrorBody, ErrorBody> large_reply_method{2};
-  constexpr int call_count = 3;
+TEST_F(RpcTest, PreviewsABatchBeforeItsFirstRequestStarts) {
+  constexpr Method<ErrorBody, ErrorBody> previewed_method{2};
   int preview_count = 0;
   std::vector<int> preview_counts_at_start;
-  const auto reply_at_once = [](int byte_count) -> Task<Result<ErrorBody>> {
-    ErrorBody reply;
-    reply.mutable_message()->resize(byte_count, 'x');
-    co_return reply;
-  };
   server.register_handler(
-      large_reply_method,
+      previewed_method,
       [&](ErrorBody&& request) {
         preview_counts_at_start.push_back(preview_count);
-        return reply_at_once(request.code());
+        return echo(request);
       },
       [&](const ErrorBody& /*request*/) { ++preview_count; });
-  ErrorBody request;
-  request.set_code(20 * mebibyte);
+  const ErrorBody request;
   std::vector<Task<Result<ErrorBody>>> calls;
-  calls.reserve(call_count);
-  for (int index = 0; index < call_count; ++index) {
-    calls.push_back(client.call(large_reply_method, peer, request, no_deadline));
+  calls.reserve(3);
+  for (int index = 0; index < 3; ++index) {
+    calls.push_back(client.call(previewed_method, peer, request, no_deadline));
   }
-  for (const auto& reply : runtime.run_task(when_all(runtime, std::move(calls)))) {
-    EXPECT_EQ(reply->message().size(), 20 * mebibyte);
-  }
-  // Each reply pauses the connection, so the remaining requests are previewed again.
-  EXPECT_THAT(preview_counts_at_start, testing::ElementsAre(3, 3 + 2, 3 + 2 + 1));
-}
-
-TEST_F(RpcTest, ServesABacklogOverSeveralTurns) {
-  constexpr int call_count = 5000;
-  std::vector<Task<Result<ErrorBody>>> calls;
-  calls.reserve(call_count);
-  for (int index = 0; index < call_count; ++index) calls.push_back(call_echo(-1, ""));
-  int max_count_per_turn = 0;
-  TaskGroup tasks(runtime);
-  tasks.spawn(measure_executions_per_turn(max_count_per_turn));
   runtime.run_task(when_all(runtime, std::move(calls)));
-  EXPECT_EQ(execution_count, call_count);
-  EXPECT_LE(max_count_per_turn, 2048);
+  EXPECT_THAT(preview_counts_at_start, testing::ElementsAre(3, 3, 3));
 }
 
-TEST_F(RpcTest, MemberOvertakesTheBacklogOfManyRouters) {
-  constexpr int router_count = 200;
-  constexpr int calls_per_router = 20;
-  constexpr Method<ErrorBody, ErrorBody> count_method{2};
-  const auto reply_with_count = [](int count) -> Task<Result<ErrorBody>> {
+TEST_F(RpcTest, BothSidesLearnTheNewestCommonVersion) {
+  constexpr Method<ErrorBody, ErrorBody> version_method{2};
+  const auto reply_with_version = [](int version) -> Task<Result<ErrorBody>> {
     ErrorBody reply;
-    reply.set_code(count);
+    reply.set_code(version);
     co_return reply;
   };
-  server.register_handler(
-      count_method, [&](ErrorBody&& /*request*/) { return reply_with_count(execution_count); });
-  std::deque<Client> clients;
-  for (int index = 0; index < router_count; ++index) {
-    clients.emplace_back(runtime, Identity{"cluster", "router", ""});
-  }
-  Client& member = clients.emplace_back(runtime, Identity{"cluster", "shard0-1", "shard0"});
-  ErrorBody request;
-  request.set_code(-1);
-  for (Client& sender : clients) {
-    ASSERT_TRUE(runtime.run_task(sender.call(count_method, peer, request, no_deadline)).ok());
-  }
+  Server newer_server(runtime, {"cluster", "shard0-1", "shard0", {3, 5}});
+  newer_server.register_handler(version_method, [&](ErrorBody&& /*request*/) {
+    return reply_with_version(runtime.get_scheduler().get_context().protocol_version);
+  });
+  ASSERT_TRUE(newer_server.listen("127.0.0.1:0").ok());
+  peer.address = fmt::format("127.0.0.1:{}", newer_server.get_port());
+  const ErrorBody request;
+  const auto call_version = [&](Client& caller) {
+    return runtime.run_task(caller.call(version_method, peer, request, no_deadline));
+  };
 
-  std::vector<Task<Result<ErrorBody>>> calls;
-  // A turn sends the output of the last connection first, so the member's request arrives last.
-  calls.push_back(member.call(count_method, peer, request, no_deadline));
-  for (int index = 0; index < router_count * calls_per_router; ++index) {
-    calls.push_back(clients[index % router_count].call(echo_method, peer, request, no_deadline));
+  Client newest_client(runtime, {"cluster", "router0", "", {4, 6}});
+  EXPECT_EQ(call_version(newest_client)->code(), 4);
+  EXPECT_EQ(newest_client.get_protocol_version(peer), 5);
+  EXPECT_EQ(call_version(newest_client)->code(), 5);
+
+  // Its first request is written in a version that the server no longer reads.
+  Client older_client(runtime, {"cluster", "router0", "", {2, 3}});
+  const Error error = call_version(older_client).error();
+  EXPECT_EQ(error.code, ErrorCode::unavailable);
+  EXPECT_FALSE(error.outcome_unknown);
+  EXPECT_EQ(call_version(older_client)->code(), 3);
+}
+
+TEST_F(RpcTest, RefusalNamesBothVersionRanges) {
+  const ErrorBody request;
+  for (const VersionRange range : {VersionRange{1, 1}, VersionRange{1000, 1001}}) {
+    Client other_client(runtime, {"cluster", "router7", "", range});
+    const Error error =
+        runtime.run_task(other_client.call(echo_method, peer, request, no_deadline)).error();
+    EXPECT_EQ(error.code, ErrorCode::wrong_peer);
+    EXPECT_THAT(
+        error.message,
+        testing::HasSubstr(fmt::format(
+            "shard0-0 supports protocol versions {} to {}, but router7 supports {} to {}",
+            supported_versions.oldest, supported_versions.newest, range.oldest, range.newest)));
   }
-  int max_count_per_turn = 0;
-  TaskGroup tasks(runtime);
-  tasks.spawn(measure_executions_per_turn(max_count_per_turn));
-  const auto replies = runtime.run_task(when_all(runtime, std::move(calls)));
-  EXPECT_EQ(execution_count, router_count * calls_per_router);
-  EXPECT_LE(replies.front()->code(), 300);
-  EXPECT_LE(max_count_per_turn, 300);
+  EXPECT_EQ(execution_count, 0);
 }
 
 TEST_F(RpcTest, CarriesErrorsWithTheirDetail) {

@@ -2,10 +2,11 @@
 
 #include <google/protobuf/wire_format_lite.h>
 
+#include <algorithm>
 #include <array>
+#include <limits>
 
 #include "base/bytes.h"
-#include "rpc/frame.pb.h"
 #include "rpc/method.h"
 
 namespace waybill::rpc {
@@ -13,6 +14,9 @@ namespace {
 
 using google::protobuf::internal::WireFormatLite;
 using google::protobuf::io::CodedOutputStream;
+
+constexpr std::size_t request_header_bytes = frame_header_bytes + 8;
+constexpr std::uint32_t no_timeout = std::numeric_limits<std::uint32_t>::max();
 
 // The tag and the length that precede the bytes of a field.
 class FieldPrefix {
@@ -38,7 +42,34 @@ Status check_body_size(std::size_t body_bytes, std::size_t limit_bytes) {
                     limit_bytes);
 }
 
+std::size_t get_header_size(FrameKind kind) {
+  return kind == FrameKind::request ? request_header_bytes : frame_header_bytes;
+}
+
+// Rounds up, so that the server's deadline does not precede the caller's.
+std::uint32_t encode_timeout(std::optional<Duration> timeout) {
+  if (!timeout) return no_timeout;
+  return std::clamp<std::int64_t>(to_milliseconds(*timeout) + 1, 0, no_timeout);
+}
+
+Status parse_request_header(Frame& frame) {
+  constexpr std::size_t extension_bytes = request_header_bytes - frame_header_bytes;
+  const char* fields = frame.body.data();
+  if (frame.body.size() < extension_bytes ||
+      load_little_endian<std::uint16_t>(fields + 6) >= work_classes.size()) {
+    return make_error(ErrorCode::protocol_error, "malformed request header");
+  }
+  const auto timeout_ms = load_little_endian<std::uint32_t>(fields);
+  if (timeout_ms != no_timeout) frame.header.timeout = 1ms * timeout_ms;
+  frame.header.version = load_little_endian<std::uint16_t>(fields + 4);
+  frame.header.work_class = load_little_endian<WorkClass>(fields + 6);
+  frame.body.remove_prefix(extension_bytes);
+  return {};
+}
+
 }  // namespace
+
+std::size_t Frame::get_size() const { return get_header_size(header.kind) + body.size(); }
 
 std::size_t get_frame_size(std::string_view data) {
   if (data.size() < frame_header_bytes) return frame_header_bytes;
@@ -49,55 +80,110 @@ Result<std::optional<Frame>> parse_frame(std::string_view data, std::size_t body
   const std::size_t body_bytes = get_frame_size(data) - frame_header_bytes;
   RETURN_IF_ERROR(check_body_size(body_bytes, body_limit_bytes));
   if (data.size() < frame_header_bytes + body_bytes) return std::nullopt;
-  return Frame{{.kind = load_little_endian<FrameKind>(data.data() + 4),
-                .method_id = load_little_endian<std::uint16_t>(data.data() + 6),
-                .call_id = load_little_endian<std::uint64_t>(data.data() + 8),
-                .time = load_little_endian<HybridTime>(data.data() + 16)},
-               data.substr(frame_header_bytes, body_bytes)};
+  Frame frame{{.kind = load_little_endian<FrameKind>(data.data() + 4),
+               .method_id = load_little_endian<std::uint16_t>(data.data() + 6),
+               .call_id = load_little_endian<std::uint64_t>(data.data() + 8),
+               .time = load_little_endian<HybridTime>(data.data() + 16)},
+              data.substr(frame_header_bytes, body_bytes)};
+  if (frame.header.kind == FrameKind::request) RETURN_IF_ERROR(parse_request_header(frame));
+  return frame;
 }
 
-Status write_frame(Stream& stream, const FrameHeader& header,
-                   const google::protobuf::MessageLite* body,
-                   std::span<const SharedField> shared_fields) {
-  const std::size_t message_bytes = body == nullptr ? 0 : body->ByteSizeLong();
-  std::size_t body_bytes = message_bytes;
+void append_frame_header(std::string& output, const FrameHeader& header, std::size_t body_bytes) {
+  const std::size_t header_bytes = get_header_size(header.kind);
+  std::array<char, request_header_bytes> bytes;
+  store_little_endian(&bytes[0],
+                      static_cast<std::uint32_t>(header_bytes - frame_header_bytes + body_bytes));
+  store_little_endian(&bytes[4], header.kind);
+  store_little_endian(&bytes[6], header.method_id);
+  store_little_endian(&bytes[8], header.call_id);
+  store_little_endian(&bytes[16], header.time);
+  store_little_endian(&bytes[24], encode_timeout(header.timeout));
+  store_little_endian(&bytes[28], header.version);
+  store_little_endian(&bytes[30], static_cast<std::uint16_t>(header.work_class));
+  output.append(bytes.data(), header_bytes);
+}
+
+Result<OutgoingFrame> OutgoingFrame::create(const FrameHeader& header,
+                                            const google::protobuf::MessageLite* body,
+                                            std::span<const SharedField> shared_fields) {
+  OutgoingFrame frame;
+  frame.header_ = &header;
+  frame.body_ = body;
+  frame.shared_fields_ = shared_fields;
+  frame.body_bytes_ = frame.message_bytes_ = body == nullptr ? 0 : body->ByteSizeLong();
   for (const SharedField& field : shared_fields) {
-    body_bytes += FieldPrefix(field).get_bytes().size() + field.get_size();
+    frame.body_bytes_ += FieldPrefix(field).get_bytes().size() + field.get_size();
   }
-  RETURN_IF_ERROR(check_body_size(body_bytes, max_body_bytes));
-  std::string& output = stream.get_output_buffer();
+  RETURN_IF_ERROR(check_body_size(
+      get_header_size(header.kind) - frame_header_bytes + frame.body_bytes_, max_body_bytes));
+  return frame;
+}
+
+void OutgoingFrame::append_message(std::string& output) const {
+  append_frame_header(output, *header_, body_bytes_);
+  if (body_ == nullptr) return;
   const std::size_t offset = output.size();
-  output.resize(offset + frame_header_bytes + message_bytes);
-  char* frame = output.data() + offset;
-  store_little_endian(frame, static_cast<std::uint32_t>(body_bytes));
-  store_little_endian(frame + 4, header.kind);
-  store_little_endian(frame + 6, header.method_id);
-  store_little_endian(frame + 8, header.call_id);
-  store_little_endian(frame + 16, header.time);
-  if (body != nullptr) {
-    body->SerializeWithCachedSizesToArray(
-        reinterpret_cast<std::uint8_t*>(frame + frame_header_bytes));
-  }
-  for (const SharedField& field : shared_fields) {
+  output.resize(offset + message_bytes_);
+  body_->SerializeWithCachedSizesToArray(reinterpret_cast<std::uint8_t*>(output.data() + offset));
+}
+
+void OutgoingFrame::write_to(Stream& stream) const {
+  std::string& output = stream.get_output_buffer();
+  append_message(output);
+  for (const SharedField& field : shared_fields_) {
     output.append(FieldPrefix(field).get_bytes());
     for (const SharedBytes& part : field.parts) stream.write_shared(part);
   }
+}
+
+std::vector<SharedBytes> OutgoingFrame::encode_parts() const {
+  std::vector<SharedBytes> parts;
+  std::string copied;
+  const auto finish_copied_part = [&] {
+    if (!copied.empty()) parts.push_back(std::make_shared<std::string>(std::exchange(copied, {})));
+  };
+  append_message(copied);
+  // An append could reallocate the message.
+  finish_copied_part();
+  for (const SharedField& field : shared_fields_) {
+    copied.append(FieldPrefix(field).get_bytes());
+    for (const SharedBytes& part : field.parts) {
+      if (part->size() < Stream::min_shared_output_bytes) {
+        copied.append(*part);
+      } else {
+        finish_copied_part();
+        parts.push_back(part);
+      }
+    }
+  }
+  finish_copied_part();
+  return parts;
+}
+
+Status write_frame(Stream& stream, const FrameHeader& header,
+                   const google::protobuf::MessageLite* body) {
+  ASSIGN_OR_RETURN(const OutgoingFrame frame, OutgoingFrame::create(header, body));
+  frame.write_to(stream);
   return {};
 }
 
-void write_error_frame(Stream& stream, const FrameHeader& header, const Error& error) {
+bool parse_body(std::string_view body, google::protobuf::MessageLite& message) {
+  return message.ParseFromArray(body.data(), static_cast<int>(body.size()));
+}
+
+ErrorBody make_error_body(const Error& error) {
   ErrorBody body;
   body.set_code(to_underlying(error.code));
   body.set_message(error.message);
   body.set_outcome_unknown(error.outcome_unknown);
   body.set_detail(error.detail);
-  const Status status = write_frame(stream, header, &body);
-  CHECK(status.ok(), "{}", status.error().message);
+  return body;
 }
 
 Error parse_error_body(std::string_view body) {
   ErrorBody parsed;
-  if (!parsed.ParseFromArray(body.data(), static_cast<int>(body.size()))) {
+  if (!parse_body(body, parsed)) {
     return Error{ErrorCode::protocol_error, "malformed error reply", true};
   }
   return Error{ErrorCode{parsed.code()}, parsed.message(), parsed.outcome_unknown(),

@@ -7,27 +7,34 @@
 #include <span>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "base/hybrid_clock.h"
 #include "base/result.h"
+#include "rpc/frame.pb.h"
 #include "rpc/shared_reply.h"
+#include "runtime/work_class.h"
 
 namespace waybill::rpc {
 
-// Covers the framing and every internal message schema.
-inline constexpr std::uint32_t format_version = 1;
-
-// Layout, little-endian: body size (4 bytes), kind (2), method (2), call (8), hybrid time (8).
+// Layout, little-endian: size of the rest (4 bytes), kind (2), method (2), call (8), hybrid time
+// (8). A request continues with: timeout in milliseconds (4), version (2), class (2).
 inline constexpr std::size_t frame_header_bytes = 24;
 
 enum class FrameKind : std::uint16_t {
-  hello = 1,    // Client; the body is a Hello.
-  request = 2,  // Client.
-  ping = 3,     // Client; no body. The call is the last one sent, or zero.
-  reply = 4,    // Server.
-  error = 5,    // Server; the body is an ErrorBody.
-  refusal = 6,  // Server; the body is an ErrorBody. No request on the connection was executed.
-  pong = 7,     // Server; the call is the ping's, and the body is a Pong.
+  hello = 1,       // Client; the body is a Hello.
+  request = 2,     // Client.
+  ping = 3,        // Client; no body. Every call up to this one has been sent.
+  reply = 4,       // Server.
+  error = 5,       // Server; the body is an ErrorBody.
+  refusal = 6,     // Server; the body is an ErrorBody. No request on the connection was executed.
+  pong = 7,        // Server; the call is the ping's, and the body is a Pong.
+  acceptance = 8,  // Server; the body is an Acceptance.
+  cancel = 9,      // Client; no body. The caller has given up.
+  // Both. The body is the next part of another frame, whose channel is in the method field and
+  // whose call is in the call field. The time field counts the connection's fragments in this
+  // direction.
+  fragment = 10,
 };
 
 struct FrameHeader {
@@ -35,13 +42,17 @@ struct FrameHeader {
   std::uint16_t method_id = 0;
   std::uint64_t call_id = 0;
   HybridTime time{};
+  // The remaining fields are those of a request. The timeout is the time left when it was sent.
+  std::optional<Duration> timeout;
+  std::uint16_t version = 0;
+  WorkClass work_class = WorkClass::point;
 };
 
 struct Frame {
   FrameHeader header;
   std::string_view body;
 
-  std::size_t get_size() const { return frame_header_bytes + body.size(); }
+  std::size_t get_size() const;
 };
 
 // Returns the size of the first frame of `data`, or that of its header if that is incomplete.
@@ -50,12 +61,40 @@ std::size_t get_frame_size(std::string_view data);
 // Returns the first frame of `data`, or nullopt if it is incomplete.
 Result<std::optional<Frame>> parse_frame(std::string_view data, std::size_t body_limit_bytes);
 
-// Writes a frame; `body` may be null. Fails, writing nothing, past max_body_bytes.
-Status write_frame(Stream& stream, const FrameHeader& header,
-                   const google::protobuf::MessageLite* body,
-                   std::span<const SharedField> shared_fields = {});
+// Appends the header of a frame whose body has `body_bytes`.
+void append_frame_header(std::string& output, const FrameHeader& header, std::size_t body_bytes);
 
-void write_error_frame(Stream& stream, const FrameHeader& header, const Error& error);
+// A frame before it is encoded. It refers to the arguments of create().
+class OutgoingFrame {
+ public:
+  // `body` may be null. Fails past max_body_bytes.
+  static Result<OutgoingFrame> create(const FrameHeader& header,
+                                      const google::protobuf::MessageLite* body,
+                                      std::span<const SharedField> shared_fields = {});
+
+  const FrameHeader& get_header() const { return *header_; }
+  std::size_t get_body_bytes() const { return body_bytes_; }
+  void write_to(Stream& stream) const;
+  // The frame is the concatenation of the result, none of which is empty.
+  std::vector<SharedBytes> encode_parts() const;
+
+ private:
+  OutgoingFrame() = default;
+  void append_message(std::string& output) const;
+
+  const FrameHeader* header_ = nullptr;
+  const google::protobuf::MessageLite* body_ = nullptr;
+  std::span<const SharedField> shared_fields_;
+  std::size_t message_bytes_ = 0;
+  std::size_t body_bytes_ = 0;
+};
+
+// Writes a whole frame; `body` may be null. Fails, writing nothing, past max_body_bytes.
+Status write_frame(Stream& stream, const FrameHeader& header,
+                   const google::protobuf::MessageLite* body);
+
+bool parse_body(std::string_view body, google::protobuf::MessageLite& message);
+ErrorBody make_error_body(const Error& error);
 Error parse_error_body(std::string_view body);
 
 }  // namespace waybill::rpc

@@ -2,7 +2,7 @@
 
 #include "rpc/client.h"
 #include "rpc/frame.h"
-#include "rpc/frame.pb.h"
+#include "rpc/handshake.h"
 #include "rpc/server.h"
 #include "runtime/buffered_stream.h"
 #include "simulated_runtime/simulated_runtime.h"
@@ -22,10 +22,7 @@ void run_case(std::string_view input) {
   server.register_handler(echo_method, echo_request);
   CHECK(server.listen("host:1").ok());
 
-  Hello hello;
-  hello.set_format_version(format_version);
-  hello.set_cluster_id("cluster");
-  hello.set_target_name("set");
+  const Hello hello = make_hello({"cluster", "client", ""}, {"set", "host:1"});
   BufferedStream anonymous(runtime, network.connect("host:1", Channel::plain));
   BufferedStream accepted(runtime, network.connect("host:1", Channel::plain));
   CHECK(write_frame(accepted.get_stream(), {FrameKind::hello}, &hello).ok());

@@ -6,16 +6,42 @@
 #include <string>
 
 #include "base/bytes.h"
+#include "runtime/work_class.h"
+
+namespace google::protobuf {
+class MessageLite;
+}
 
 namespace waybill::rpc {
 
+// What the server does when a caller gives up or disconnects. A request that is still queued is
+// always dropped.
+enum class Cancellation : std::uint8_t {
+  before_start,  // A handler that has started runs to completion.
+  at_any_time,   // The handler's task is destroyed. For methods without effects.
+};
+
+// A method, without its types.
+struct MethodDescriptor {
+  std::uint16_t id;
+  // A call has this class or its caller's, whichever has the smaller share. Control stays control.
+  WorkClass work_class;
+  Cancellation cancellation;
+  void (*swap_replies)(google::protobuf::MessageLite&, google::protobuf::MessageLite&);
+};
+
 // Binds a method identifier to its Protocol Buffers request and reply types:
-//   inline constexpr rpc::Method<PullRequest, PullReply> pull_method{100};
+//   inline constexpr rpc::Method<VoteRequest, VoteReply> vote_method{111, WorkClass::control};
 template <typename RequestType, typename ReplyType>
-struct Method {
+struct Method : MethodDescriptor {
   using Request = RequestType;
   using Reply = ReplyType;
-  std::uint16_t id;
+
+  constexpr explicit Method(std::uint16_t method_id, WorkClass method_class = WorkClass::point,
+                            Cancellation method_cancellation = Cancellation::before_start)
+      : MethodDescriptor{method_id, method_class, method_cancellation, [](auto& left, auto& right) {
+                           static_cast<Reply&>(left).Swap(&static_cast<Reply&>(right));
+                         }} {}
 };
 
 // A node to call. The server refuses the connection unless `name` is its member name or the name
@@ -32,12 +58,25 @@ struct Peer {
 // Returns the committed identifier of this node's replica set, or zero while it knows none.
 using SetIdSource = std::function<std::uint64_t()>;
 
+// Versions of the internal protocol, which covers the framing and every message schema.
+struct VersionRange {
+  std::uint16_t oldest;
+  std::uint16_t newest;
+
+  bool contains(std::uint32_t version) const { return version >= oldest && version <= newest; }
+};
+// A release that changes a message raises `newest`, and uses the change only where
+// Client::get_protocol_version or TaskContext::protocol_version has reached it. `oldest` never
+// exceeds the previous release's `newest`. Version 1 had no negotiation.
+inline constexpr VersionRange supported_versions{2, 2};
+
 // What a node states and checks in the handshake.
 struct Identity {
   std::string cluster_id;
   std::string member_name;
   // Empty for a router.
   std::string set_name;
+  VersionRange versions = supported_versions;
 };
 
 inline constexpr std::size_t max_body_bytes = 128 * mebibyte;

@@ -1,100 +1,106 @@
 #include "rpc/server.h"
 
-#include <absl/container/inlined_vector.h>
-
 #include <algorithm>
 #include <bitset>
 
-#include "rpc/frame.h"
-#include "rpc/frame.pb.h"
+#include "rpc/fragments.h"
+#include "rpc/handshake.h"
+#include "rpc/request_task.h"
+#include "runtime/executor.h"
 
 namespace waybill::rpc {
 namespace {
 
 constexpr std::size_t max_hello_bytes = 4 * kibibyte;
-// Past this backlog of replies, the connection's requests are not read until it drains.
+// Past this backlog of a connection's replies, only its control and point requests start.
 constexpr std::size_t max_unsent_bytes = 16 * mebibyte;
 // This many requests are parsed and previewed before the first of them starts.
 constexpr std::size_t max_batch_frames = 32;
-
-struct PreparedFrame {
-  explicit PreparedFrame(const Frame& parsed) : frame(parsed) {}
-
-  Frame frame;
-  // Serves a request frame. It has no effect unless it is started.
-  std::optional<Task<>> request;
-};
-using FrameBatch = absl::InlinedVector<PreparedFrame, max_batch_frames>;
-
-// Returns the number of complete frames at the start of `data`, up to `max_count`.
-std::size_t count_frames(std::string_view data, std::size_t max_count) {
-  std::size_t count = 0;
-  for (; count < max_count; ++count) {
-    const Result<std::optional<Frame>> frame = parse_frame(data, max_body_bytes);
-    if (!frame.ok() || !frame->has_value()) break;
-    data.remove_prefix((*frame)->get_size());
-  }
-  return count;
-}
-
-Result<Hello> parse_hello(const Frame& frame, const Identity& identity) {
-  Hello hello;
-  if (!hello.ParseFromArray(frame.body.data(), static_cast<int>(frame.body.size()))) {
-    return make_error(ErrorCode::wrong_peer, "malformed handshake");
-  }
-  if (hello.format_version() != format_version) {
-    return make_error(ErrorCode::wrong_peer, "{} supports format_version={}, but {} sent {}",
-                      identity.member_name, format_version, hello.sender_name(),
-                      hello.format_version());
-  }
-  if (hello.cluster_id() != identity.cluster_id) {
-    return make_error(ErrorCode::wrong_peer, "{} has cluster_id={}, but {} has cluster_id={}",
-                      identity.member_name, identity.cluster_id, hello.sender_name(),
-                      hello.cluster_id());
-  }
-  if (hello.target_name() != identity.member_name && hello.target_name() != identity.set_name) {
-    return make_error(ErrorCode::wrong_peer, "{} expected {}, but reached {}", hello.sender_name(),
-                      hello.target_name(), identity.member_name);
-  }
-  return hello;
-}
+// About the size of a queued request's coroutine frames.
+constexpr std::size_t request_overhead_bytes = kibibyte;
 
 }  // namespace
 
-class Server::Connection final : StreamHandler, public TurnQueue::Entry {
+// Owns its requests, and cancels them when it is destroyed.
+class Server::RequestList : public IntrusiveList<RequestTask> {
+ public:
+  RequestList() = default;
+  RequestList(const RequestList&) = delete;
+  RequestList& operator=(const RequestList&) = delete;
+  ~RequestList() { cancel_all(); }
+
+  void cancel_all() {
+    while (!empty()) back().get_handle().destroy();
+  }
+  RequestTask* find_request(std::uint64_t call_id) {
+    const auto found = std::ranges::find(*this, call_id, &RequestTask::call_id);
+    return found == end() ? nullptr : &*found;
+  }
+};
+
+class Server::Connection final : StreamHandler {
  public:
   Connection(Server& server, std::uint64_t id, std::unique_ptr<Stream> stream)
-      : server_(server), id_(id), stream_(std::move(stream)) {
+      : server_(server),
+        runtime_(server.runtime_),
+        id_(id),
+        stream_(std::move(stream)),
+        writer_(*stream_),
+        drained_(runtime_),
+        queue_tasks_(runtime_) {
     stream_->set_handler(*this);
   }
 
-  Status send_frame(FrameKind kind, std::uint64_t call_id,
-                    const google::protobuf::MessageLite* body,
-                    std::span<const SharedField> shared_fields = {}) {
-    return write_frame(*stream_, make_header(kind, call_id), body, shared_fields);
+  void send_reply(Caller caller, const google::protobuf::MessageLite& reply,
+                  std::span<const SharedField> shared_fields) {
+    Status status = check_set_id();
+    if (!status.ok()) return send_error(caller, status.error());
+    status = send_answer(FrameKind::reply, caller, reply, shared_fields);
+    if (status.ok()) return;
+    status.error().outcome_unknown = true;
+    send_error(caller, status.error());
   }
 
-  void send_error(FrameKind kind, std::uint64_t call_id, const Error& error) {
-    write_error_frame(*stream_, make_header(kind, call_id), error);
+  void send_error(Caller caller, const Error& error) {
+    const Status status = send_answer(FrameKind::error, caller, make_error_body(error), {});
+    CHECK(status.ok(), "{}", status.error().message);
   }
 
-  void record_answer() { --running_request_count_; }
+ private:
+  // The requests of one class that have not started.
+  struct Queue {
+    RequestList requests;
+    std::size_t byte_count = 0;
+    // A task of queue_tasks_ starts them.
+    bool has_task = false;
+  };
+
+  FrameHeader make_header(FrameKind kind, std::uint64_t call_id) const {
+    return {kind, 0, call_id, runtime_.get_hybrid_clock().get_time()};
+  }
+
+  Status send_answer(FrameKind kind, Caller caller, const google::protobuf::MessageLite& body,
+                     std::span<const SharedField> shared_fields) {
+    const FrameHeader header = make_header(kind, caller.call_id);
+    ASSIGN_OR_RETURN(const OutgoingFrame frame,
+                     OutgoingFrame::create(header, &body, shared_fields));
+    const bool is_large = frame.get_body_bytes() > mebibyte;
+    writer_.write_frame(
+        frame, is_large ? std::max(caller.work_class, WorkClass::bulk) : caller.work_class);
+    --unanswered_count_;
+    return {};
+  }
 
   // A member with an empty disk learns its set's identifier while connections are open, and while
   // their requests wait. So this precedes both the handler and the reply.
   Status check_set_id() const {
-    if (target_set_id_ == 0) return {};
+    if (hello_->target_set_id == 0) return {};
     const std::uint64_t set_id = server_.get_set_id_();
-    if (set_id == 0 || set_id == target_set_id_) return {};
+    if (set_id == 0 || set_id == hello_->target_set_id) return {};
     return make_error(ErrorCode::wrong_peer,
                       "replica set {} has id={:016x}, expected id={:016x}: it was formed again "
                       "from empty data directories; see 'A lost replica set' in operations.md",
-                      server_.identity_.set_name, set_id, target_set_id_);
-  }
-
- private:
-  FrameHeader make_header(FrameKind kind, std::uint64_t call_id) const {
-    return {kind, 0, call_id, server_.runtime_.get_hybrid_clock().get_time()};
+                      server_.identity_.set_name, set_id, hello_->target_set_id);
   }
 
   // Returns false for a duplicate. Executing one would apply a request whose first copy was
@@ -110,112 +116,241 @@ class Server::Connection final : StreamHandler, public TurnQueue::Entry {
     return true;
   }
 
-  Status handle_frame(PreparedFrame& prepared) {
-    const Frame& frame = prepared.frame;
-    const FrameKind kind = frame.header.kind;
-    if (prepared.request) {
-      if (!record_call_id(frame.header.call_id)) return {};
-      if (const Status status = check_set_id(); !status.ok()) {
-        send_error(FrameKind::error, frame.header.call_id, status.error());
-        return {};
-      }
-      server_.runtime_.get_hybrid_clock().observe_time(frame.header.time);
-      ++running_request_count_;
-      server_.handlers_.spawn_inline(*std::move(prepared.request));
-      return {};
+  Result<const Registration*> find_registration(const FrameHeader& header) const {
+    const Identity& identity = server_.identity_;
+    if (!identity.versions.contains(header.version)) {
+      return make_error(ErrorCode::unavailable,
+                        "a request in protocol version {} preceded the agreement on version {}",
+                        header.version, hello_->version);
     }
-    if (is_accepted_ && kind == FrameKind::ping) {
-      Pong pong;
-      pong.set_running_request_count(running_request_count_);
-      return send_frame(FrameKind::pong, frame.header.call_id, &pong);
+    const auto found = server_.registrations_.find(header.method_id);
+    if (found != server_.registrations_.end()) return &found->second;
+    return make_error(ErrorCode::command_not_found, "{} does not serve method_id={}",
+                      identity.member_name, header.method_id);
+  }
+
+  static Result<MessagePointer> parse_request(const google::protobuf::MessageLite& prototype,
+                                              std::string_view body) {
+    MessagePointer message(prototype.New());
+    if (parse_body(body, *message)) return message;
+    return make_error(ErrorCode::protocol_error, "malformed {}", message->GetTypeName());
+  }
+
+  static Task<> serve_large_request(Server& server, const Registration& registration, Caller caller,
+                                    AssembledFrame assembled) {
+    Result<MessagePointer> message = co_await run_in_background(
+        server.runtime_, ThreadPool::compute,
+        [prototype = registration.request_prototype, owned = std::move(assembled)]() mutable {
+          const AssembledFrame freed_on_return = std::move(owned);
+          return parse_request(*prototype, freed_on_return.frame.body);
+        });
+    if (!message.ok()) co_return server.send_error(caller, message.error());
+    co_await registration.create_task(caller, *std::move(message), false);
+  }
+
+  // `assembled` is null unless it holds `frame`.
+  Status enqueue_request(const Frame& frame, AssembledFrame* assembled) {
+    const FrameHeader& header = frame.header;
+    ASSIGN_OR_RETURN(const Registration* registration, find_registration(header));
+    const bool is_large = assembled != nullptr && assembled->requires_background_parsing();
+    const WorkClass work_class = std::max(header.work_class, registration->method.work_class);
+    const Caller caller{id_, header.call_id,
+                        is_large ? std::max(work_class, WorkClass::bulk) : work_class};
+    Queue& queue = queues_[caller.work_class];
+    if (queue.byte_count > max_body_bytes) {
+      return make_error(ErrorCode::overloaded, "{} bytes of {} requests are queued on {}",
+                        queue.byte_count, get_class_name(caller.work_class),
+                        server_.identity_.member_name);
     }
-    if (kind != FrameKind::hello) {
-      return make_error(ErrorCode::protocol_error, "unexpected frame kind={}", to_underlying(kind));
+    std::optional<Task<>> task;
+    if (is_large) {
+      task = serve_large_request(server_, *registration, caller, std::move(*assembled));
+    } else {
+      ASSIGN_OR_RETURN(MessagePointer message,
+                       parse_request(*registration->request_prototype, frame.body));
+      task = registration->create_task(caller, std::move(message),
+                                       assembled == nullptr && !queue.has_task);
     }
-    if (is_accepted_) return {};
-    Result<Hello> hello = parse_hello(frame, server_.identity_);
-    if (!hello.ok()) {
-      send_error(FrameKind::refusal, 0, hello.error());
-      return std::move(hello).error();
-    }
-    is_accepted_ = true;
-    is_member_ = hello->is_member();
-    target_set_id_ = hello->target_set_id();
+    RequestTask& request = RequestTask::create(*std::move(task)).request;
+    request.call_id = header.call_id;
+    request.cancellation = registration->method.cancellation;
+    request.arrival_time = runtime_.get_scheduler().get_recent_time();
+    request.byte_count = frame.body.size() + request_overhead_bytes;
+    request.context = {caller.work_class, true, header.version,
+                       header.timeout ? request.arrival_time + *header.timeout : no_deadline};
+    queue.requests.push_back(request);
+    queue.byte_count += request.byte_count;
     return {};
   }
 
-  // Parses up to `max_count` frames from the start of `data`. The handshake is a batch by itself.
-  Status prepare_batch(std::string_view data, std::size_t max_count, FrameBatch& batch) {
-    while (batch.size() < (is_accepted_ ? max_count : 1)) {
-      ASSIGN_OR_RETURN(const std::optional<Frame> frame,
-                       parse_frame(data, is_accepted_ ? max_body_bytes : max_hello_bytes));
-      if (!frame) break;
-      PreparedFrame& prepared = batch.emplace_back(*frame);
-      if (is_accepted_ && frame->header.kind == FrameKind::request) {
-        prepared.request = server_.prepare_request({id_, frame->header.call_id},
-                                                   frame->header.method_id, frame->body);
-      }
-      data.remove_prefix(frame->get_size());
+  void receive_request(const Frame& frame, AssembledFrame* assembled) {
+    runtime_.get_hybrid_clock().observe_time(frame.header.time);
+    ++unanswered_count_;
+    const Status status = enqueue_request(frame, assembled);
+    if (!status.ok()) send_error({id_, frame.header.call_id, WorkClass::point}, status.error());
+  }
+
+  // The size of a reply is unknown until its request has run. Point requests have the higher limit,
+  // so that a few readers of large documents do not hold back the others.
+  bool is_output_blocked(WorkClass work_class) const {
+    return work_class != WorkClass::control &&
+           writer_.get_queued_bytes() >
+               (work_class == WorkClass::point ? 2 * max_body_bytes : max_unsent_bytes);
+  }
+
+  void start_first_request(Queue& queue) {
+    RequestTask& request = queue.requests.front();
+    request.unlink();
+    queue.byte_count -= request.byte_count;
+    Scheduler& scheduler = runtime_.get_scheduler();
+    const MonotonicTime now = scheduler.get_recent_time();
+    scheduler.record_queue_delay(request.context.work_class, now - request.arrival_time);
+    Status status = check_set_id();
+    if (now > request.context.deadline) {
+      status =
+          make_error(ErrorCode::timeout, "the request expired after {} ms in the queue of {}",
+                     to_milliseconds(now - request.arrival_time), server_.identity_.member_name);
     }
+    if (!status.ok()) {
+      send_error({id_, request.call_id, WorkClass::point}, status.error());
+      return request.get_handle().destroy();
+    }
+    (request.cancellation == Cancellation::at_any_time ? cancellable_requests_
+                                                       : *server_.uncancellable_requests_)
+        .push_back(request);
+    scheduler.run_inline(request.get_handle(), request.context);
+  }
+
+  // The scheduler serves these tasks of all connections in rotation, a quantum each. So every
+  // caller's oldest requests start soon, and their replies share a system call. See
+  // journal/scheduler.md.
+  Task<> serve_queue(WorkClass work_class) {
+    co_await TurnAwaiter<&Scheduler::wake_last>(runtime_.get_scheduler());
+    Queue& queue = queues_[work_class];
+    while (!queue.requests.empty()) {
+      if (is_output_blocked(work_class)) {
+        co_await drained_.wait();
+        continue;
+      }
+      start_first_request(queue);
+      if (!queue.requests.empty()) co_await yield_if_needed(runtime_);
+    }
+    queue.has_task = false;
+  }
+
+  void start_requests() {
+    for (const WorkClass work_class : work_classes) {
+      Queue& queue = queues_[work_class];
+      while (!queue.has_task && !queue.requests.empty()) {
+        if (runtime_.get_scheduler().should_queue(work_class) || is_output_blocked(work_class)) {
+          queue.has_task = true;
+          queue_tasks_.spawn_inline(serve_queue(work_class), work_class);
+        } else {
+          start_first_request(queue);
+        }
+      }
+    }
+  }
+
+  void cancel_request(std::uint64_t call_id) {
+    RequestTask* request = cancellable_requests_.find_request(call_id);
+    for (Queue& queue : queues_) {
+      if (request != nullptr) break;
+      request = queue.requests.find_request(call_id);
+      if (request != nullptr) queue.byte_count -= request->byte_count;
+    }
+    if (request == nullptr) {
+      writer_.withdraw_frame(call_id);
+      drained_.notify_all();
+      return;
+    }
+    request->get_handle().destroy();
+    --unanswered_count_;
+  }
+
+  Status handle_hello(const Frame& frame) {
+    const Result<AcceptedHello> hello = check_hello(frame.body, server_.identity_);
+    if (!hello.ok()) {
+      const ErrorBody body = make_error_body(hello.error());
+      RETURN_IF_ERROR(write_frame(*stream_, make_header(FrameKind::refusal, 0), &body));
+      return hello.error();
+    }
+    hello_ = *hello;
+    Acceptance acceptance;
+    acceptance.set_version(hello->version);
+    return write_frame(*stream_, make_header(FrameKind::acceptance, 0), &acceptance);
+  }
+
+  Status handle_fragment(const Frame& fragment) {
+    ASSIGN_OR_RETURN(std::optional<AssembledFrame> assembled, assembler_.add_fragment(fragment));
+    if (!assembled) return {};
+    if (assembled->frame.header.kind != FrameKind::request) return reject_frame(assembled->frame);
+    // The assembler has discarded duplicates, and later calls may have overtaken this one.
+    receive_request(assembled->frame, &*assembled);
     return {};
+  }
+
+  static Error reject_frame(const Frame& frame) {
+    return make_error(ErrorCode::protocol_error, "unexpected frame kind={}",
+                      to_underlying(frame.header.kind));
+  }
+
+  Status handle_frame(const Frame& frame) {
+    if (frame.header.kind == FrameKind::hello) return hello_ ? Status() : handle_hello(frame);
+    if (!hello_) return reject_frame(frame);
+    switch (frame.header.kind) {
+      case FrameKind::request:
+        if (record_call_id(frame.header.call_id)) receive_request(frame, nullptr);
+        return {};
+      case FrameKind::fragment:
+        return handle_fragment(frame);
+      case FrameKind::cancel:
+        cancel_request(frame.header.call_id);
+        return {};
+      case FrameKind::ping: {
+        Pong pong;
+        pong.set_running_request_count(unanswered_count_ + writer_.get_queued_count());
+        return write_frame(*stream_, make_header(FrameKind::pong, frame.header.call_id), &pong);
+      }
+      default:
+        return reject_frame(frame);
+    }
   }
 
   // Returns the number of bytes consumed.
   Result<std::size_t> handle_frames(std::string_view data) {
-    TurnQueue& queue = server_.turn_queue_;
-    const bool has_capacity = queue.has_capacity() || is_member_ || !is_accepted_;
-    const bool has_turn = std::exchange(has_turn_, false);
-    if (has_capacity && !has_turn) pass_count_ = 0;
-    std::size_t remaining_frame_count = has_capacity || has_turn ? get_quantum() : 0;
-    if (remaining_frame_count > 0) ++pass_count_;
-    std::size_t offset = 0;
-    while (remaining_frame_count > 0) {
-      FrameBatch batch;
-      RETURN_IF_ERROR(prepare_batch(data.substr(offset),
-                                    std::min(remaining_frame_count, max_batch_frames), batch));
-      if (batch.empty()) {
-        stream_->reserve_input(get_frame_size(data.substr(offset)));
-        return offset;
-      }
-      queue.record_frames(batch.size());
-      for (PreparedFrame& prepared : batch) {
-        if (stream_->get_unsent_bytes() > max_unsent_bytes) {
-          stream_->pause_reading();
-          return offset;
-        }
-        RETURN_IF_ERROR(handle_frame(prepared));
-        offset += prepared.frame.get_size();
-      }
-      remaining_frame_count -= batch.size();
-    }
-    if (offset < data.size()) {
+    // Only small frames accumulate in the stream, so the peer has stopped reading.
+    if (stream_->get_unsent_bytes() > max_unsent_bytes) {
       stream_->pause_reading();
-      queue.enqueue(*this);
+      return std::size_t{0};
     }
+    std::size_t offset = 0;
+    for (std::size_t frame_count = 1;; ++frame_count) {
+      ASSIGN_OR_RETURN(const std::optional<Frame> frame,
+                       parse_frame(data.substr(offset), hello_ ? max_body_bytes : max_hello_bytes));
+      if (!frame) break;
+      RETURN_IF_ERROR(handle_frame(*frame));
+      offset += frame->get_size();
+      if (frame_count % max_batch_frames == 0) start_requests();
+    }
+    start_requests();
+    stream_->reserve_input(get_frame_size(data.substr(offset)));
     return offset;
-  }
-
-  std::size_t get_quantum() const {
-    return TurnQueue::get_quantum(server_.connections_.size(), pass_count_);
-  }
-
-  std::size_t handle_turn() override {
-    has_turn_ = true;
-    stream_->resume_reading();
-    return std::max<std::size_t>(1, count_frames(stream_->get_unconsumed_input(), get_quantum()));
   }
 
   std::size_t handle_data(std::string_view data) override {
     const Result<std::size_t> consumed_bytes = handle_frames(data);
     if (consumed_bytes.ok()) return *consumed_bytes;
-    WAYBILL_LOG(server_.runtime_, warning, "internal_connection_refused", "peer={} cause={}",
+    WAYBILL_LOG(runtime_, warning, "internal_connection_refused", "peer={} cause={}",
                 stream_->get_peer_address(), consumed_bytes.error().message);
     handle_close(consumed_bytes.error());
     return 0;
   }
 
   void handle_drain() override {
-    if (!is_linked()) stream_->resume_reading();
+    writer_.write_fragments();
+    stream_->resume_reading();
+    drained_.notify_all();
   }
 
   void handle_close(const Error& /*error*/) override {
@@ -223,25 +358,29 @@ class Server::Connection final : StreamHandler, public TurnQueue::Entry {
   }
 
   Server& server_;
+  Runtime& runtime_;
   std::uint64_t id_;
   std::unique_ptr<Stream> stream_;
-  bool is_accepted_ = false;
-  bool is_member_ = false;
-  std::uint64_t target_set_id_ = 0;
-  // The next input starts even if the TurnQueue has no capacity.
-  bool has_turn_ = false;
-  // Quanta started since the connection's input last found the TurnQueue empty.
-  std::size_t pass_count_ = 0;
-  std::uint64_t running_request_count_ = 0;
+  std::optional<AcceptedHello> hello_;
+  // Requests that are queued or running.
+  std::uint64_t unanswered_count_ = 0;
   std::uint64_t highest_call_id_ = 0;
   // Bit i is set if call highest_call_id_ - i has arrived. Older calls count as lost.
   std::bitset<128> recent_calls_;
+  PerWorkClass<Queue> queues_;
+  FrameWriter writer_;
+  FrameAssembler assembler_;
+  RequestList cancellable_requests_;
+  Condition drained_;
+  TaskGroup queue_tasks_;
 };
 
 Server::Server(Runtime& runtime, Identity identity)
-    : runtime_(runtime), identity_(std::move(identity)), turn_queue_(runtime), handlers_(runtime) {}
+    : runtime_(runtime),
+      identity_(std::move(identity)),
+      uncancellable_requests_(std::make_unique<RequestList>()) {}
 
-Server::~Server() = default;
+Server::~Server() { stop(); }
 
 Status Server::listen(const std::string& address) {
   const auto handle_accept = [this](std::unique_ptr<Stream> stream) {
@@ -255,45 +394,25 @@ Status Server::listen(const std::string& address) {
 
 void Server::stop() {
   listener_.reset();
-  handlers_.cancel_all();
+  uncancellable_requests_->cancel_all();
   connections_.clear();
 }
 
-void Server::add_dispatcher(std::uint16_t method_id, Dispatcher dispatcher) {
-  const bool is_new = dispatchers_.emplace(method_id, std::move(dispatcher)).second;
+void Server::add_registration(Registration registration) {
+  const std::uint16_t method_id = registration.method.id;
+  const bool is_new = registrations_.emplace(method_id, std::move(registration)).second;
   CHECK(is_new, "method_id={} is already registered", method_id);
-}
-
-Task<> Server::prepare_request(Caller caller, std::uint16_t method_id, std::string_view body) {
-  const auto found = dispatchers_.find(method_id);
-  if (found != dispatchers_.end()) return found->second(caller, body);
-  return refuse_request(caller,
-                        make_error(ErrorCode::command_not_found, "{} does not serve method_id={}",
-                                   identity_.member_name, method_id));
-}
-
-Task<> Server::refuse_request(Caller caller, Error error) {
-  send_error(caller, error);
-  co_return;
 }
 
 void Server::send_reply(Caller caller, const google::protobuf::MessageLite& reply,
                         std::span<const SharedField> shared_fields) {
   const auto found = connections_.find(caller.connection_id);
-  if (found == connections_.end()) return;
-  Status status = found->second->check_set_id();
-  if (!status.ok()) return send_error(caller, status.error());
-  status = found->second->send_frame(FrameKind::reply, caller.call_id, &reply, shared_fields);
-  if (status.ok()) return found->second->record_answer();
-  status.error().outcome_unknown = true;
-  send_error(caller, status.error());
+  if (found != connections_.end()) found->second->send_reply(caller, reply, shared_fields);
 }
 
 void Server::send_error(Caller caller, const Error& error) {
   const auto found = connections_.find(caller.connection_id);
-  if (found == connections_.end()) return;
-  found->second->send_error(FrameKind::error, caller.call_id, error);
-  found->second->record_answer();
+  if (found != connections_.end()) found->second->send_error(caller, error);
 }
 
 }  // namespace waybill::rpc

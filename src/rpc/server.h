@@ -7,21 +7,21 @@
 #include <memory>
 #include <span>
 #include <string>
-#include <string_view>
 #include <type_traits>
 
 #include "base/result.h"
 #include "rpc/method.h"
 #include "rpc/shared_reply.h"
-#include "rpc/turn_queue.h"
 #include "runtime/network.h"
 #include "runtime/task_group.h"
 
 namespace waybill::rpc {
 
-// Dispatches each request at most once. A handler starts as soon as its request is read, runs
-// concurrently with others, and runs to completion even if its connection closes. Handlers bound
-// their own concurrency and waiting time.
+// Dispatches each request at most once. A request starts as soon as it is read, unless the
+// scheduler has a backlog: then it waits in its connection's queue for its class, and is dropped if
+// it expires or its caller gives up meanwhile. A handler runs concurrently with others, in a
+// TaskContext with the call's class and deadline. Handlers bound their own concurrency and waiting
+// time.
 //
 // Running handlers refer to their owners, so call stop() before destroying those.
 class Server {
@@ -33,22 +33,18 @@ class Server {
   // member coroutine's task. The request outlives that task, which may take it by reference.
   // It may return a SharedReply<Reply> in place of the Reply.
   //
-  // `preview` sees each of the requests that arrived together before the first of them starts, so
-  // that it can prefetch their data. It must have no other effect: it may see a request twice, or
-  // one that never starts.
+  // `preview` sees each of the small requests that arrived together before the first of them
+  // starts, so that it can prefetch their data. It must have no other effect: it may see a request
+  // that never starts.
   template <typename Request, typename Reply, typename Handler>
   void register_handler(Method<Request, Reply> method, Handler handler,
                         std::type_identity_t<std::function<void(const Request&)>> preview = {}) {
-    add_dispatcher(method.id, [this, handler = std::move(handler), preview = std::move(preview)](
-                                  Caller caller, std::string_view body) {
-      auto request = std::make_unique<Request>();
-      if (!request->ParseFromArray(body.data(), static_cast<int>(body.size()))) {
-        return refuse_request(
-            caller, make_error(ErrorCode::protocol_error, "malformed {}", request->GetTypeName()));
-      }
-      if (preview) preview(*request);
-      return serve_request<Reply>(handler, caller, std::move(request));
-    });
+    add_registration({method, &Request::default_instance(),
+                      [this, handler = std::move(handler), preview = std::move(preview)](
+                          Caller caller, MessagePointer message, bool should_preview) {
+                        if (preview && should_preview) preview(static_cast<Request&>(*message));
+                        return serve_request<Reply, Request>(handler, caller, std::move(message));
+                      }});
   }
 
   Status listen(const std::string& address);
@@ -63,17 +59,24 @@ class Server {
 
  private:
   class Connection;
+  class RequestList;
+  using MessagePointer = std::unique_ptr<google::protobuf::MessageLite>;
 
   struct Caller {
     std::uint64_t connection_id;
     std::uint64_t call_id;
+    WorkClass work_class;
   };
-  // Parses a request, and returns the task that serves it.
-  using Dispatcher = std::function<Task<>(Caller, std::string_view body)>;
+  struct Registration {
+    MethodDescriptor method;
+    const google::protobuf::MessageLite* request_prototype;
+    // Returns the task that serves a parsed request.
+    std::function<Task<>(Caller, MessagePointer, bool should_preview)> create_task;
+  };
 
   template <typename Reply, typename Request, typename Handler>
-  Task<> serve_request(const Handler& handler, Caller caller, std::unique_ptr<Request> request) {
-    const auto reply = co_await handler(std::move(*request));
+  Task<> serve_request(const Handler& handler, Caller caller, MessagePointer request) {
+    const auto reply = co_await handler(static_cast<Request&&>(*request));
     if (!reply.ok()) {
       send_error(caller, reply.error());
     } else if constexpr (std::is_same_v<decltype(reply), const Result<Reply>>) {
@@ -84,9 +87,7 @@ class Server {
     }
   }
 
-  void add_dispatcher(std::uint16_t method_id, Dispatcher dispatcher);
-  Task<> prepare_request(Caller caller, std::uint16_t method_id, std::string_view body);
-  Task<> refuse_request(Caller caller, Error error);
+  void add_registration(Registration registration);
   void send_reply(Caller caller, const google::protobuf::MessageLite& reply,
                   std::span<const SharedField> shared_fields);
   void send_error(Caller caller, const Error& error);
@@ -94,12 +95,12 @@ class Server {
   Runtime& runtime_;
   Identity identity_;
   SetIdSource get_set_id_ = [] { return 0; };
-  std::map<std::uint16_t, Dispatcher> dispatchers_;
-  TurnQueue turn_queue_;
+  std::map<std::uint16_t, Registration> registrations_;
   std::map<std::uint64_t, std::unique_ptr<Connection>> connections_;
   std::uint64_t last_connection_id_ = 0;
   std::unique_ptr<Listener> listener_;
-  TaskGroup handlers_;
+  // The running requests that outlive their connections.
+  std::unique_ptr<RequestList> uncancellable_requests_;
 };
 
 }  // namespace waybill::rpc

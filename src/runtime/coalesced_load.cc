@@ -10,7 +10,7 @@ CoalescedLoad::CoalescedLoad(Runtime& runtime, Backoff backoff,
       backoff_(backoff),
       attempt_load_(std::move(attempt_load)),
       loaded_(runtime),
-      attempts_(runtime) {}
+      attempts_(runtime, WorkClass::point) {}
 
 void CoalescedLoad::request_load() {
   const bool is_running = served_request_count_ < request_count_;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <coroutine>
+#include <optional>
 #include <utility>
 
 #include "runtime/runtime.h"
@@ -18,7 +19,7 @@ class [[nodiscard]] WaitAwaiter {
 
   bool await_ready() const noexcept { return false; }
   void await_suspend(std::coroutine_handle<> handle) {
-    waiter_.handle = handle;
+    scheduler_.suspend_task(waiter_, handle);
     if (list_ != nullptr) list_->push_back(waiter_);
     if (waiter_.deadline != no_deadline) scheduler_.add_timer(waiter_);
   }
@@ -30,8 +31,8 @@ class [[nodiscard]] WaitAwaiter {
   Waiter waiter_;
 };
 
-// A condition variable for coroutines. Notification only queues the waiters, which resume later
-// in the same turn, so a waiter must check its predicate again:
+// A condition variable for coroutines. Notification only queues the waiters, which resume
+// later, so a waiter must check its predicate again:
 //
 //   while (!is_ready()) {
 //     const bool notified = co_await condition.wait(deadline);
@@ -72,27 +73,78 @@ inline WaitAwaiter sleep_for(Runtime& runtime, Duration duration) {
 template <void (Scheduler::*enqueue)(Waiter&)>
 class [[nodiscard]] TurnAwaiter {
  public:
-  explicit TurnAwaiter(Scheduler& scheduler) : scheduler_(scheduler) {}
+  explicit TurnAwaiter(Scheduler& scheduler, bool should_suspend = true)
+      : scheduler_(scheduler), should_suspend_(should_suspend) {}
 
-  bool await_ready() const noexcept { return false; }
+  bool await_ready() const noexcept { return !should_suspend_; }
   void await_suspend(std::coroutine_handle<> handle) {
-    waiter_.handle = handle;
-    (scheduler_.*enqueue)(waiter_);
+    scheduler_.suspend_task(waiter_.emplace(), handle);
+    (scheduler_.*enqueue)(*waiter_);
   }
   void await_resume() const noexcept {}
 
  private:
   Scheduler& scheduler_;
-  Waiter waiter_;
+  bool should_suspend_;
+  std::optional<Waiter> waiter_;
 };
 
-// Resumes after the loop has sent its output and polled for I/O. Ends a slice of long work.
+// Counts `work_unit_count` (see WorkClock), and returns whether the running task has used its
+// quantum. It costs one reading of the clock. For a loop that cannot suspend by itself.
+inline bool should_yield(Runtime& runtime, std::uint64_t work_unit_count = 1) {
+  return runtime.get_scheduler().should_yield(work_unit_count);
+}
+
+// Suspends only if should_yield. Await it in every loop whose length depends on data:
+//
+//   for (const Document& document : documents) {
+//     process_document(document);
+//     co_await yield_if_needed(runtime, count_work_units(document.size()));
+//   }
+inline auto yield_if_needed(Runtime& runtime, std::uint64_t work_unit_count = 1) {
+  return TurnAwaiter<&Scheduler::wake_last>(runtime.get_scheduler(),
+                                            should_yield(runtime, work_unit_count));
+}
+
+// The work units of handling one item of `byte_count` bytes.
+constexpr std::uint64_t count_work_units(std::size_t byte_count) { return 1 + byte_count / 1024; }
+
+inline WorkClass get_work_class(Runtime& runtime) {
+  return runtime.get_scheduler().get_context().work_class;
+}
+
+// Changes the class of the running task, including the coroutines that await this one, from its
+// next suspension on. A request stays in that class however long it runs.
+inline void set_work_class(Runtime& runtime, WorkClass work_class) {
+  TaskContext context = runtime.get_scheduler().get_context();
+  context.work_class = work_class;
+  context.is_request = false;
+  runtime.get_scheduler().set_context(context);
+}
+
+// When the caller of the running request stops waiting, or no_deadline.
+inline MonotonicTime get_request_deadline(Runtime& runtime) {
+  return runtime.get_scheduler().get_context().deadline;
+}
+
+// Makes the running task a new request of class point. While the loop has a backlog, it suspends
+// until the requests in progress and the earlier new ones have run. rpc::Server does this itself.
+inline auto begin_request(Runtime& runtime) {
+  Scheduler& scheduler = runtime.get_scheduler();
+  scheduler.set_context({.is_request = true});
+  return TurnAwaiter<&Scheduler::wake_last>(scheduler, scheduler.should_queue(WorkClass::point));
+}
+
+// Restores the default context, so that the task's next request does not inherit a demotion.
+inline void end_request(Runtime& runtime) { runtime.get_scheduler().set_context({}); }
+
+// Always suspends, and resumes after the loop has sent its output and polled for I/O.
 inline auto yield(Runtime& runtime) {
   return TurnAwaiter<&Scheduler::wake_in_next_turn>(runtime.get_scheduler());
 }
 
-// Resumes once no other coroutine is ready, before the loop sends its output. Batches the work of
-// one turn without adding latency. A loop that awaits only this never lets the turn end.
+// Resumes after the turn's control and point tasks, before the loop sends its output. Batches the
+// work of one turn without adding latency. A loop that awaits only this never lets the turn end.
 inline auto wait_for_end_of_turn(Runtime& runtime) {
   return TurnAwaiter<&Scheduler::wake_at_end_of_turn>(runtime.get_scheduler());
 }

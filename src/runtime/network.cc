@@ -19,13 +19,13 @@ void Stream::resume_reading() {
   if (std::exchange(is_paused_, false)) request_delivery();
 }
 
-void Stream::write_shared(const SharedBytes& bytes) {
-  if (bytes->size() < min_shared_output_bytes || shared_output_.size() == max_shared_output_count) {
-    return write(*bytes);
+void Stream::write_shared(const SharedBytes& owner, std::string_view part) {
+  if (part.size() < min_shared_output_bytes || shared_output_.size() == max_shared_output_count) {
+    return write(part);
   }
   request_flush();
-  shared_output_.push_back({output_.size(), bytes});
-  shared_output_bytes_ += bytes->size();
+  shared_output_.push_back({output_.size(), part, owner});
+  shared_output_bytes_ += part.size();
 }
 
 std::vector<std::string_view> Stream::list_pending_output(std::size_t sent_bytes) const {
@@ -38,9 +38,9 @@ std::vector<std::string_view> Stream::list_pending_output(std::size_t sent_bytes
     if (skipped_bytes < piece.size()) pieces.push_back(piece.substr(skipped_bytes));
   };
   std::size_t start = 0;
-  for (const auto& [offset, bytes] : shared_output_) {
+  for (const auto& [offset, bytes, owner] : shared_output_) {
     add_piece(output.substr(start, offset - start));
-    add_piece(*bytes);
+    add_piece(bytes);
     start = offset;
   }
   add_piece(output.substr(start));
@@ -52,10 +52,10 @@ std::size_t Stream::discard_shared_output(std::size_t sent_bytes) {
   std::size_t shared_bytes = 0;
   auto unsent = shared_output_.begin();
   for (; unsent != shared_output_.end() &&
-         unsent->offset + shared_bytes + unsent->bytes->size() <= sent_bytes;
+         unsent->offset + shared_bytes + unsent->bytes.size() <= sent_bytes;
        ++unsent) {
     buffer_bytes = unsent->offset;
-    shared_bytes += unsent->bytes->size();
+    shared_bytes += unsent->bytes.size();
   }
   shared_output_.erase(shared_output_.begin(), unsent);
   shared_output_bytes_ -= shared_bytes;
@@ -68,11 +68,11 @@ std::size_t Stream::discard_shared_output(std::size_t sent_bytes) {
 void Stream::copy_shared_output() {
   std::size_t end = output_.size();
   output_.resize(get_pending_bytes());
-  for (const auto& [offset, bytes] : shared_output_ | std::views::reverse) {
+  for (const auto& [offset, bytes, owner] : shared_output_ | std::views::reverse) {
     char* position = output_.data() + offset;
     std::memmove(position + shared_output_bytes_, position, end - offset);
-    shared_output_bytes_ -= bytes->size();
-    bytes->copy(position + shared_output_bytes_, bytes->size());
+    shared_output_bytes_ -= bytes.size();
+    bytes.copy(position + shared_output_bytes_, bytes.size());
     end = offset;
   }
   shared_output_.clear();
@@ -106,6 +106,15 @@ bool Stream::deliver_data(std::string_view data) {
   } else {
     input_.append(data.substr(consumed_bytes), reserved_input_bytes_);
   }
+  return true;
+}
+
+bool Stream::deliver_drain() {
+  bool is_destroyed = false;
+  is_destroyed_ = &is_destroyed;
+  handler_->handle_drain();
+  if (is_destroyed) return false;
+  is_destroyed_ = nullptr;
   return true;
 }
 

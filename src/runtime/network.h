@@ -57,7 +57,9 @@ class Stream {
   }
   void write(std::string_view bytes) { get_output_buffer().append(bytes); }
   // Like write, but a large string is passed to the kernel without a copy.
-  void write_shared(const SharedBytes& bytes);
+  void write_shared(const SharedBytes& bytes) { write_shared(bytes, *bytes); }
+  // Writes only `part`, which lies within `owner`.
+  void write_shared(const SharedBytes& owner, std::string_view part);
 
   // For handle_data. If it leaves input unconsumed, that input and what follows it are
   // received directly into one buffer, up to `byte_count` bytes in all.
@@ -82,10 +84,10 @@ class Stream {
   // Must arrange for a later deliver_data({}), and for reading to continue.
   virtual void request_delivery() = 0;
 
-  // Each invokes the handler. deliver_data returns false if the handler destroyed the stream.
+  // Each invokes the handler. The result is false if the handler destroyed the stream.
   bool deliver_data(std::string_view data);
   void deliver_close(const Error& error) { handler_->handle_close(error); }
-  void deliver_drain() { handler_->handle_drain(); }
+  bool deliver_drain();
 
   // Returns where to receive the rest of the input that reserve_input announced, if any.
   std::span<char> get_reserved_input() { return input_.get_space(reserved_input_bytes_); }
@@ -113,7 +115,8 @@ class Stream {
   // Output that belongs before the byte at `offset` of output_.
   struct SharedOutput {
     std::size_t offset;
-    SharedBytes bytes;
+    std::string_view bytes;
+    SharedBytes owner;
   };
 
   void copy_shared_output();

@@ -9,6 +9,7 @@
 #include "base/metrics.h"
 #include "base/probe.h"
 #include "base/time.h"
+#include "runtime/delay_gauge.h"
 #include "runtime/scheduler.h"
 #include "runtime/task.h"
 
@@ -20,7 +21,7 @@ class Network;
 
 // Everything that one process of one node may observe or affect. It outlives the node's objects.
 // All methods are for the loop thread; background jobs may use only the FileSystem.
-class Runtime {
+class Runtime : public WorkClock {
  public:
   Runtime() = default;
   Runtime(const Runtime&) = delete;
@@ -28,7 +29,7 @@ class Runtime {
   virtual ~Runtime() = default;
 
   // Reads the clock on every call (about 25 ns).
-  // In the simulator, time does not advance within a turn: bound a slice of work by a count.
+  // Bound long work with yield_if_needed, which also has an effect in the simulator.
   virtual MonotonicTime get_monotonic_time() = 0;
   // This host's wall clock, which may be wrong by any amount. Use get_wall_time.
   virtual WallTime read_host_clock() = 0;
@@ -62,6 +63,7 @@ class Runtime {
   Scheduler& get_scheduler() { return scheduler_; }
   HybridClock& get_hybrid_clock() { return hybrid_clock_; }
   MetricsRegistry& get_metrics() { return metrics_; }
+  IntrusiveList<DelayGauge>& get_delay_gauges() { return delay_gauges_; }
   Logger& get_logger() { return logger_; }
 
   // `counts` has one element per probe name and outlives the runtime.
@@ -71,7 +73,8 @@ class Runtime {
   }
 
  private:
-  Scheduler scheduler_;
+  Scheduler scheduler_{*this};
+  IntrusiveList<DelayGauge> delay_gauges_;
   AgreedClock agreed_clock_;
   HybridClock hybrid_clock_;
   MetricsRegistry metrics_;

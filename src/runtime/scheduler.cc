@@ -1,10 +1,17 @@
 #include "runtime/scheduler.h"
 
+#include <utility>
+
 #include "base/prefetch.h"
 
 namespace waybill {
 namespace {
 
+// The time after which a task should yield, and after which bulk and maintenance tasks together end
+// a turn. See journal/scheduler.md for both values.
+constexpr Duration quantum = 250us;
+// The time after which any turn ends. A longer turn shares its system calls among more requests.
+constexpr Duration turn_budget = 4 * quantum;
 // Most of a typical coroutine frame, which leaves the CPU's cache while it waits for a reply.
 constexpr std::size_t prefetched_frame_bytes = 896;
 
@@ -17,32 +24,180 @@ void prefetch_next_waiters(const WaiterList& queue) {
 
 }  // namespace
 
+void Scheduler::suspend_task(Waiter& waiter, std::coroutine_handle<> handle) {
+  advance_time();
+  is_step_measured_ = true;
+  waiter.handle = handle;
+  waiter.context = context_;
+}
+
 void Scheduler::wake(Waiter& waiter) {
   waiter.unlink();
   waiter.timer_hook.unlink();
-  ready_.push_back(waiter);
+  waiter.ready_time = time_;
+  // The other classes' tasks are long, so their wake-ups could starve new work.
+  const WorkClass work_class = waiter.context.work_class;
+  (work_class == WorkClass::point ? woken_point_tasks_ : ready_[work_class]).push_back(waiter);
 }
 
-void Scheduler::run_turn(MonotonicTime now) {
+void Scheduler::wake_last(Waiter& waiter) {
+  waiter.unlink();
+  waiter.ready_time = time_;
+  ready_[waiter.context.work_class].push_back(waiter);
+}
+
+void Scheduler::run_inline(std::coroutine_handle<> handle, const TaskContext& context) {
+  advance_time();
+  const TaskContext outer_context = context_;
+  const MonotonicTime outer_resume_time = resume_time_;
+  const bool was_task_running = is_task_running_;
+  resume_task(handle, context);
+  context_ = outer_context;
+  resume_time_ = outer_resume_time;
+  is_task_running_ = was_task_running;
+}
+
+void Scheduler::set_context(const TaskContext& context) {
+  if (context.work_class != context_.work_class || context.is_request) advance_time();
+  context_ = context;
+}
+
+bool Scheduler::should_yield(std::uint64_t work_unit_count) {
+  advance_time(work_unit_count);
+  return time_ - resume_time_ >= quantum;
+}
+
+bool Scheduler::should_queue(WorkClass work_class) const {
+  if (!ready_[work_class].empty()) return true;
+  if (work_class == WorkClass::point && has_point_backlog_) return true;
+  // A running task has been selected already, and its request begins with its step.
+  if (is_task_running_ && work_class == context_.work_class) return false;
+  if (work_class >= WorkClass::bulk) return true;
+  if (work_class == WorkClass::point && is_turn_exhausted()) return true;
+  return work_class != shares_.find_next_class([&](WorkClass candidate) {
+    return candidate == work_class || has_ready_task(candidate);
+  });
+}
+
+Duration Scheduler::get_queue_delay(WorkClass work_class) const {
+  const auto get_delay = [&](const WaiterList& queue) {
+    return queue.empty() ? Duration() : std::max(Duration(), time_ - queue.front().ready_time);
+  };
+  const Duration delay = get_delay(ready_[work_class]);
+  return work_class == WorkClass::point ? std::max(delay, get_delay(woken_point_tasks_)) : delay;
+}
+
+void Scheduler::begin_turn() {
   ++turn_count_;
+  advance_time();
+  turn_start_time_ = budget_start_time_ = time_;
+  long_work_time_ = {};
+}
+
+void Scheduler::run_tasks(MonotonicTime now) {
+  advance_time();
   while (!timers_.empty() && timers_.begin()->deadline <= now) {
     Waiter& waiter = *timers_.begin();
     waiter.timed_out = true;
     wake(waiter);
   }
-  ready_.splice(ready_.end(), next_turn_);
-  while (!ready_.empty() || !end_of_turn_.empty()) {
-    WaiterList& queue = ready_.empty() ? end_of_turn_ : ready_;
-    const std::coroutine_handle<> handle = queue.front().handle;
-    queue.pop_front();
-    prefetch_next_waiters(queue);
-    handle.resume();
+  while (!next_turn_.empty()) wake_last(next_turn_.front());
+  // Input callbacks may have used the budget, but must not keep the tasks from running.
+  if (is_turn_exhausted()) {
+    budget_start_time_ = time_;
+    long_work_time_ = {};
   }
+  while (WaiterList* queue = select_queue()) resume_first_task(*queue);
+  context_ = {};
+  has_point_backlog_ = has_ready_task(WorkClass::point);
+  if (!has_ready_task()) shares_ = {};
+}
+
+void Scheduler::end_turn() {
+  advance_time();
+  statistics_.max_turn_duration = std::max(statistics_.max_turn_duration, time_ - turn_start_time_);
+}
+
+Duration Scheduler::get_quantum() { return quantum; }
+
+SchedulerStatistics Scheduler::take_statistics() {
+  for (const WorkClass work_class : work_classes) {
+    record_queue_delay(work_class, get_queue_delay(work_class));
+  }
+  return std::exchange(statistics_, {});
 }
 
 MonotonicTime Scheduler::get_next_deadline() const {
-  if (!ready_.empty() || !end_of_turn_.empty() || !next_turn_.empty()) return MonotonicTime::min();
+  if (has_ready_task() || !end_of_turn_.empty() || !next_turn_.empty()) return MonotonicTime::min();
   return timers_.empty() ? no_deadline : timers_.begin()->deadline;
+}
+
+bool Scheduler::has_ready_task(WorkClass work_class) const {
+  return !ready_[work_class].empty() ||
+         (work_class == WorkClass::point && !woken_point_tasks_.empty());
+}
+
+bool Scheduler::has_ready_task() const {
+  return std::ranges::any_of(work_classes, [&](WorkClass each) { return has_ready_task(each); });
+}
+
+bool Scheduler::is_turn_exhausted() const {
+  return time_ - budget_start_time_ >= turn_budget || long_work_time_ >= quantum;
+}
+
+// Returns null at the end of the turn.
+WaiterList* Scheduler::select_queue() {
+  const std::optional<WorkClass> next =
+      is_turn_exhausted()
+          ? std::nullopt
+          : shares_.find_next_class([&](WorkClass each) { return has_ready_task(each); });
+  if ((!next || *next >= WorkClass::bulk) && !end_of_turn_.empty()) {
+    end_of_turn_.front().ready_time = time_;
+    return &end_of_turn_;
+  }
+  if (!next) return nullptr;
+  shares_.begin_service(*next);
+  return *next == WorkClass::point && !woken_point_tasks_.empty() ? &woken_point_tasks_
+                                                                  : &ready_[*next];
+}
+
+void Scheduler::resume_first_task(WaiterList& queue) {
+  const Waiter& waiter = queue.front();
+  queue.pop_front();
+  prefetch_next_waiters(queue);
+  record_queue_delay(waiter.context.work_class, time_ - waiter.ready_time);
+  resume_task(waiter.handle, waiter.context);
+  is_task_running_ = false;
+}
+
+void Scheduler::resume_task(std::coroutine_handle<> handle, const TaskContext& context) {
+  context_ = context;
+  resume_time_ = time_;
+  is_task_running_ = true;
+  ++unmeasured_task_count_;
+  handle.resume();
+  if (!std::exchange(is_step_measured_, false)) advance_time();
+}
+
+void Scheduler::advance_time(std::uint64_t work_unit_count) {
+  const MonotonicTime now =
+      clock_.measure_work(std::exchange(unmeasured_task_count_, 0), work_unit_count);
+  const Duration elapsed = std::max(Duration(), now - std::exchange(time_, now));
+  if (!is_task_running_) return;
+  context_.cpu_time += elapsed;
+  if (context_.is_request && context_.work_class == WorkClass::point &&
+      context_.cpu_time >= quantum) {
+    context_.work_class = WorkClass::bulk;
+    ++statistics_.demoted_request_count;
+  }
+  statistics_.cpu_times[context_.work_class] += elapsed;
+  if (context_.work_class >= WorkClass::bulk) {
+    long_work_time_ += elapsed;
+    shares_.charge_cost(context_.work_class, elapsed.count());
+  } else {
+    // A step that the kernel interrupted must not cost its class the following turns.
+    shares_.charge_cost(context_.work_class, std::min(elapsed, turn_budget).count());
+  }
 }
 
 }  // namespace waybill

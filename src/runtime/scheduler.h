@@ -6,6 +6,7 @@
 #include <cstdint>
 
 #include "base/time.h"
+#include "runtime/work_class.h"
 
 namespace waybill {
 
@@ -17,48 +18,147 @@ template <typename Element, typename Tag = void>
 using IntrusiveList = boost::intrusive::list<Element, boost::intrusive::base_hook<ListHook<Tag>>,
                                              boost::intrusive::constant_time_size<false>>;
 
-// A suspended coroutine. It is in at most one list (a wait list or the ready queue), and may also
+// What a task carries across its suspensions.
+struct TaskContext {
+  WorkClass work_class = WorkClass::point;
+  // A request of class point becomes bulk work once its cpu_time exceeds the quantum.
+  bool is_request = false;
+  // For a request from another node: the protocol version in which it is written.
+  std::uint16_t protocol_version = 0;
+  // When the request's caller stops waiting. The scheduler does not enforce it.
+  MonotonicTime deadline = no_deadline;
+  // Time on the loop thread.
+  Duration cpu_time{};
+};
+
+// A suspended coroutine. It is in at most one list (a wait list or a ready queue), and may also
 // have a timer. It lives in the coroutine's frame, so cancellation withdraws both.
 struct Waiter : ListHook<> {
   bool operator<(const Waiter& other) const { return deadline < other.deadline; }
 
   std::coroutine_handle<> handle;
+  TaskContext context;
+  // When it entered a ready queue.
+  MonotonicTime ready_time;
   boost::intrusive::set_member_hook<AutoUnlink> timer_hook;
   MonotonicTime deadline = no_deadline;
   bool timed_out = false;
 };
 using WaiterList = IntrusiveList<Waiter>;
 
-// One node's ready queue and timers, shared by the real and the simulated runtime. Coroutines
-// resume in first-in, first-out order, so a run is deterministic.
+// The scheduler's clock, which advances while tasks run.
+class WorkClock {
+ public:
+  // Returns the monotonic time after the given work, which was done since the previous call. The
+  // real runtime ignores the arguments; the simulator derives the elapsed time from them. A work
+  // unit takes about a microsecond: one small document or key, or one KiB of a large one.
+  virtual MonotonicTime measure_work(std::uint64_t resumed_task_count,
+                                     std::uint64_t work_unit_count) = 0;
+
+ protected:
+  ~WorkClock() = default;
+};
+
+// Measurements since the previous call of Scheduler::take_statistics.
+struct SchedulerStatistics {
+  // The longest time from a poll to the end of its turn.
+  Duration max_turn_duration{};
+  // The longest time that a ready task waited, or has been waiting.
+  PerWorkClass<Duration> max_queue_delays{};
+  PerWorkClass<Duration> cpu_times{};
+  std::uint64_t demoted_request_count = 0;
+};
+
+// One node's ready queues and timers, shared by the real and the simulated runtime. Classes share
+// the loop by FairShares. Within a class the order is first in, first out, except that woken point
+// tasks precede those that are new or have yielded. Given the WorkClock, a run is deterministic.
 class Scheduler {
  public:
-  // Removes `waiter` from its wait list, cancels its timer and appends it to the ready queue.
+  explicit Scheduler(WorkClock& clock) : clock_(clock) {}
+
+  // Stores `handle` and the running task's context in `waiter`. Every awaiter calls it first.
+  void suspend_task(Waiter& waiter, std::coroutine_handle<> handle);
+  // Removes `waiter` from its wait list, cancels its timer and makes it ready.
   void wake(Waiter& waiter);
+  // Makes `waiter` ready behind all ready tasks of its class.
+  void wake_last(Waiter& waiter);
   // Wakes `waiter`, with timed_out set, at waiter.deadline.
   void add_timer(Waiter& waiter) { timers_.insert(waiter); }
   void wake_at_end_of_turn(Waiter& waiter) { end_of_turn_.push_back(waiter); }
   void wake_in_next_turn(Waiter& waiter) { next_turn_.push_back(waiter); }
+  // Runs a new task until its first suspension.
+  void run_inline(std::coroutine_handle<> handle, const TaskContext& context);
 
-  // Runs one turn of the event loop: fires the timers due at `now`, then resumes coroutines until
-  // none is ready.
-  void run_turn(MonotonicTime now);
+  // That of the running task, or the default outside tasks.
+  const TaskContext& get_context() const { return context_; }
+  void set_context(const TaskContext& context);
+  // Counts the work, and returns whether the running task has used its quantum since it resumed.
+  bool should_yield(std::uint64_t work_unit_count);
+  // Whether new work of `work_class` has to wait: it would overtake earlier work of its class,
+  // exceed its share, or extend a turn that has used its budget.
+  bool should_queue(WorkClass work_class) const;
+  // How long the first ready task of `work_class` has been waiting.
+  Duration get_queue_delay(WorkClass work_class) const;
+  // Adds the wait of work that was queued elsewhere to the statistics.
+  void record_queue_delay(WorkClass work_class, Duration delay) {
+    Duration& max_delay = statistics_.max_queue_delays[work_class];
+    max_delay = std::max(max_delay, delay);
+  }
+  // The latest reading of the clock, which is at most one task's step old.
+  MonotonicTime get_recent_time() const { return time_; }
 
+  // A turn of the event loop is: begin_turn, input callbacks, run_tasks, output, end_turn.
+  void begin_turn();
+  // Fires the timers that are due at `now`, then resumes tasks until none is ready or the turn has
+  // used its budget.
+  void run_tasks(MonotonicTime now);
+  void end_turn();
+
+  static Duration get_quantum();
   std::uint64_t get_turn_count() const { return turn_count_; }
+  SchedulerStatistics take_statistics();
 
-  // Returns when run_turn is next required: MonotonicTime::min() for at once, or no_deadline.
+  // Returns when a turn is next required: MonotonicTime::min() for at once, or no_deadline.
   MonotonicTime get_next_deadline() const;
 
  private:
   using TimerHook =
       boost::intrusive::member_hook<Waiter, decltype(Waiter::timer_hook), &Waiter::timer_hook>;
 
+  bool has_ready_task(WorkClass work_class) const;
+  bool has_ready_task() const;
+  bool is_turn_exhausted() const;
+  WaiterList* select_queue();
+  void resume_first_task(WaiterList& queue);
+  void resume_task(std::coroutine_handle<> handle, const TaskContext& context);
+  // Reads the clock, and charges the elapsed time to the running task, if there is one.
+  void advance_time(std::uint64_t work_unit_count = 0);
+
+  WorkClock& clock_;
+  TaskContext context_;
+  MonotonicTime time_;
+  // When the running task resumed.
+  MonotonicTime resume_time_;
+  MonotonicTime turn_start_time_;
+  MonotonicTime budget_start_time_;
+  // Time of bulk and maintenance tasks in this turn.
+  Duration long_work_time_{};
   std::uint64_t turn_count_ = 0;
-  WaiterList ready_;
+  // Resumptions that the clock has not been told of.
+  std::uint64_t unmeasured_task_count_ = 0;
+  bool is_task_running_ = false;
+  // The running task has suspended, so time_ is the end of its step.
+  bool is_step_measured_ = false;
+  // The previous turn ended before it had run all point tasks.
+  bool has_point_backlog_ = false;
+  FairShares shares_;
+  WaiterList woken_point_tasks_;
+  PerWorkClass<WaiterList> ready_;
   WaiterList end_of_turn_;
   WaiterList next_turn_;
   boost::intrusive::multiset<Waiter, TimerHook, boost::intrusive::constant_time_size<false>>
       timers_;
+  SchedulerStatistics statistics_;
 };
 
 }  // namespace waybill

@@ -27,7 +27,7 @@ struct TaskGroup::RootPromise {
   [[noreturn]] void unhandled_exception() const noexcept { std::terminate(); }
 
   TaskGroup& group;
-  Waiter membership;
+  Membership membership;
   Waiter start;
 };
 
@@ -37,10 +37,22 @@ TaskGroup::Root TaskGroup::run_root(Task<> task) {
   co_await owned_task;
 }
 
-void TaskGroup::spawn(Task<> task) { scheduler_.wake(run_root(std::move(task)).promise.start); }
+void TaskGroup::spawn(Task<> task) { spawn(std::move(task), select_class()); }
 
-void TaskGroup::spawn_inline(Task<> task) {
-  run_root(std::move(task)).promise.start.handle.resume();
+void TaskGroup::spawn(Task<> task, WorkClass work_class) {
+  Waiter& start = run_root(std::move(task)).promise.start;
+  start.context.work_class = work_class;
+  scheduler_.wake(start);
+}
+
+void TaskGroup::spawn_inline(Task<> task) { spawn_inline(std::move(task), select_class()); }
+
+void TaskGroup::spawn_inline(Task<> task, WorkClass work_class) {
+  scheduler_.run_inline(run_root(std::move(task)).promise.start.handle, {work_class});
+}
+
+void TaskGroup::spawn_subrequest(Task<> task) {
+  scheduler_.run_inline(run_root(std::move(task)).promise.start.handle, scheduler_.get_context());
 }
 
 void TaskGroup::cancel_all() {

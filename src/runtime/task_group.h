@@ -13,15 +13,23 @@ namespace waybill {
 // after every member that its tasks use, so that it is destroyed first.
 class TaskGroup {
  public:
-  explicit TaskGroup(Runtime& runtime) : scheduler_(runtime.get_scheduler()), finished_(runtime) {}
+  // Each task has `work_class`, or else the class of the task that spawns it. Give a class to a
+  // group whose tasks serve others than their creator.
+  explicit TaskGroup(Runtime& runtime, std::optional<WorkClass> work_class = std::nullopt)
+      : scheduler_(runtime.get_scheduler()), work_class_(work_class), finished_(runtime) {}
   TaskGroup(const TaskGroup&) = delete;
   TaskGroup& operator=(const TaskGroup&) = delete;
   ~TaskGroup() { cancel_all(); }
 
-  // Starts `task` later in this turn.
+  // Makes `task` ready.
   void spawn(Task<> task);
+  void spawn(Task<> task, WorkClass work_class);
   // Runs `task` until its first suspension before returning.
   void spawn_inline(Task<> task);
+  void spawn_inline(Task<> task, WorkClass work_class);
+  // As spawn_inline, for a part of the running request: it also inherits the deadline and the
+  // demotion to bulk work.
+  void spawn_subrequest(Task<> task);
 
   // Destroys every task. Neither this nor the destructor may be called by a task of this group.
   void cancel_all();
@@ -34,12 +42,19 @@ class TaskGroup {
  private:
   struct Root;
   struct RootPromise;
+  struct Membership : ListHook<> {
+    std::coroutine_handle<> handle;
+  };
 
   Root run_root(Task<> task);
+  WorkClass select_class() const {
+    return work_class_.value_or(scheduler_.get_context().work_class);
+  }
 
   Scheduler& scheduler_;
+  std::optional<WorkClass> work_class_;
   Condition finished_;
-  WaiterList roots_;
+  IntrusiveList<Membership> roots_;
   std::size_t task_count_ = 0;
 };
 
@@ -59,7 +74,8 @@ Task<std::vector<T>> when_all(Runtime& runtime, std::vector<Task<T>> tasks) {
   std::vector<std::optional<T>> slots(tasks.size());
   TaskGroup group(runtime);
   for (std::size_t index = 0; index < tasks.size(); ++index) {
-    group.spawn_inline(task_internal::store_result(std::move(tasks[index]), slots[index], nullptr));
+    group.spawn_subrequest(
+        task_internal::store_result(std::move(tasks[index]), slots[index], nullptr));
   }
   co_await group.wait_until_empty();
   std::vector<T> results;
@@ -74,7 +90,7 @@ Task<std::optional<T>> run_with_deadline(Runtime& runtime, Task<T> task, Monoton
   std::optional<T> result;
   Condition finished(runtime);
   TaskGroup group(runtime);
-  group.spawn_inline(task_internal::store_result(std::move(task), result, &finished));
+  group.spawn_subrequest(task_internal::store_result(std::move(task), result, &finished));
   if (!result) co_await finished.wait(deadline);
   co_return result;
 }

@@ -2,10 +2,6 @@
 
 #include <gmock/gmock.h>
 
-#include <atomic>
-#include <thread>
-
-#include "runtime/executor.h"
 #include "runtime/real/real_runtime.h"
 
 namespace waybill {
@@ -50,34 +46,6 @@ TEST(RunWithDeadline, CancellationRunsDestructorsAndWithdrawsTimers) {
   EXPECT_EQ(result, std::nullopt);
   EXPECT_FALSE(mutex.is_locked());
   EXPECT_EQ(runtime.get_scheduler().get_next_deadline(), no_deadline);
-}
-
-Task<> advance_stage_in_background(Runtime& runtime, std::atomic<int>& stage) {
-  co_await run_in_background(runtime, Lane::log, [&] {
-    stage = 1;
-    std::this_thread::sleep_for(50ms);
-    stage = 2;
-  });
-  stage = 3;
-}
-
-TEST(RunInBackground, CancellationWaitsForARunningJobAndDoesNotResume) {
-  RealRuntime runtime;
-  std::atomic<int> stage = 0;
-  TaskGroup group(runtime);
-  group.spawn_inline(advance_stage_in_background(runtime, stage));
-  while (stage == 0) std::this_thread::yield();
-  group.cancel_all();
-  EXPECT_EQ(stage, 2);
-  runtime.run_task(return_after(runtime, 1ms, 0));
-  EXPECT_EQ(stage, 2);
-}
-
-TEST(RunInBackground, ResumesAfterTheJob) {
-  RealRuntime runtime;
-  std::atomic<int> stage = 0;
-  runtime.run_task(advance_stage_in_background(runtime, stage));
-  EXPECT_EQ(stage, 3);
 }
 
 }  // namespace

@@ -8,10 +8,6 @@
 #include "simulated_runtime/disk.h"
 #include "simulated_runtime/host_clock.h"
 
-namespace waybill::simulated_runtime {}
-namespace waybill {
-using ThreadPool = Lane;
-}
 namespace waybill::simulated_runtime {
 inline constexpr LatencyModel default_job_latency = {50us, 500us};
 

@@ -7,35 +7,50 @@ constexpr Duration hang_poll_interval = 50ms;
 
 }  // namespace
 
-void SimulatedExecutor::submit_job(BackgroundJob& job) {
-  LaneState& state = get_state(job.lane);
-  state.queued_jobs.push_back(job);
-  const SimulatedTime start_time =
-      job.lane == Lane::read ? events_.get_time() : std::max(events_.get_time(), state.idle_time);
-  state.idle_time = start_time + host_.job_latency.draw_latency(random_);
-  post_at(state.idle_time, &SimulatedExecutor::run_next_job, job.lane);
+SimulatedExecutor::~SimulatedExecutor() {
+  for (PoolState& state : pools_) {
+    state.queued_jobs.clear_and_dispose(std::default_delete<BackgroundJob>());
+    state.finished_jobs.clear_and_dispose(std::default_delete<BackgroundJob>());
+  }
 }
 
-void SimulatedExecutor::run_next_job(Lane lane) {
-  LaneState& state = get_state(lane);
+void SimulatedExecutor::submit_job(BackgroundJob& job) {
+  PoolState& state = get_state(job.pool);
+  state.queued_jobs.push_back(job);
+  const SimulatedTime start_time =
+      !is_ordered(job.pool) ? events_.get_time() : std::max(events_.get_time(), state.idle_time);
+  state.idle_time = start_time + host_.job_latency.draw_latency(random_);
+  post_at(state.idle_time, &SimulatedExecutor::run_next_job, job.pool);
+}
+
+void SimulatedExecutor::detach_job(std::unique_ptr<BackgroundJob> job) {
+  const IntrusiveList<BackgroundJob>& queue = get_state(job->pool).queued_jobs;
+  const auto is_job = [&](const BackgroundJob& queued) { return &queued == job.get(); };
+  const bool may_be_running = is_ordered(job->pool) ? !queue.empty() && is_job(queue.front())
+                                                    : std::ranges::any_of(queue, is_job);
+  if (may_be_running && random_.draw_boolean()) job.release()->is_detached = true;
+}
+
+void SimulatedExecutor::run_next_job(ThreadPool pool) {
+  PoolState& state = get_state(pool);
   if (state.queued_jobs.empty()) return;
   BackgroundJob& job =
-      lane == Lane::read ? random_.choose_element(state.queued_jobs) : state.queued_jobs.front();
+      !is_ordered(pool) ? random_.choose_element(state.queued_jobs) : state.queued_jobs.front();
   job.unlink();
   state.finished_jobs.push_back(job);
   const std::uint64_t written_bytes = host_.disk.get_written_bytes();
   job.run();
   const SimulatedTime end_time = charge_disk(host_.disk.get_written_bytes() - written_bytes);
   const Duration delay = host_.job_latency.draw_latency(random_) / 4;
-  post_at(end_time + delay, &SimulatedExecutor::resume_next_job, lane);
+  post_at(end_time + delay, &SimulatedExecutor::resume_next_job, pool);
 }
 
-void SimulatedExecutor::resume_next_job(Lane lane) {
-  LaneState& state = get_state(lane);
+void SimulatedExecutor::resume_next_job(ThreadPool pool) {
+  PoolState& state = get_state(pool);
   if (state.finished_jobs.empty()) return;
   BackgroundJob& job = state.finished_jobs.front();
   job.unlink();
-  scheduler_.wake(job.waiter);
+  finish_job(scheduler_, job);
 }
 
 SimulatedTime SimulatedExecutor::charge_disk(std::uint64_t byte_count) {
@@ -45,14 +60,14 @@ SimulatedTime SimulatedExecutor::charge_disk(std::uint64_t byte_count) {
   return host_.disk_idle_time;
 }
 
-void SimulatedExecutor::post_at(SimulatedTime time, void (SimulatedExecutor::*step)(Lane),
-                                Lane lane) {
-  events_.schedule_at(time, [this, step, lane, mailbox = mailbox_] {
-    mailbox->post([this, step, lane] {
-      if (host_.hung_pools.contains(lane)) {
-        post_at(events_.get_time() + hang_poll_interval, step, lane);
+void SimulatedExecutor::post_at(SimulatedTime time, void (SimulatedExecutor::*step)(ThreadPool),
+                                ThreadPool pool) {
+  events_.schedule_at(time, [this, step, pool, mailbox = mailbox_] {
+    mailbox->post([this, step, pool] {
+      if (host_.hung_pools.contains(pool)) {
+        post_at(events_.get_time() + hang_poll_interval, step, pool);
       } else {
-        (this->*step)(lane);
+        (this->*step)(pool);
       }
     });
   });

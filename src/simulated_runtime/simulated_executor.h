@@ -10,7 +10,7 @@
 namespace waybill::simulated_runtime {
 
 // Runs each job atomically after the host's job latency, and resumes its coroutine a little later.
-// Lane::read runs its jobs in random order.
+// An unordered pool runs its jobs in random order.
 class SimulatedExecutor final : public Executor {
  public:
   SimulatedExecutor(EventQueue& events, Host& host, Scheduler& scheduler,
@@ -20,30 +20,33 @@ class SimulatedExecutor final : public Executor {
         scheduler_(scheduler),
         mailbox_(std::move(mailbox)),
         random_(random) {}
+  ~SimulatedExecutor() override;
 
   void submit_job(BackgroundJob& job) override;
+  // Half of the jobs that a thread could have started still run.
+  void detach_job(std::unique_ptr<BackgroundJob> job) override;
   void cancel_job(BackgroundJob& job) override { job.unlink(); }
 
  private:
-  struct LaneState {
+  struct PoolState {
     IntrusiveList<BackgroundJob> queued_jobs;
     IntrusiveList<BackgroundJob> finished_jobs;
     SimulatedTime idle_time{};
   };
 
-  void run_next_job(Lane lane);
-  void resume_next_job(Lane lane);
+  void run_next_job(ThreadPool pool);
+  void resume_next_job(ThreadPool pool);
   // Returns when the disk has transferred `byte_count` more bytes.
   SimulatedTime charge_disk(std::uint64_t byte_count);
-  void post_at(SimulatedTime time, void (SimulatedExecutor::*step)(Lane), Lane lane);
-  LaneState& get_state(Lane lane) { return lanes_[to_underlying(lane)]; }
+  void post_at(SimulatedTime time, void (SimulatedExecutor::*step)(ThreadPool), ThreadPool pool);
+  PoolState& get_state(ThreadPool pool) { return pools_[to_underlying(pool)]; }
 
   EventQueue& events_;
   Host& host_;
   Scheduler& scheduler_;
   std::shared_ptr<Mailbox> mailbox_;
   Random random_;
-  std::array<LaneState, lane_count> lanes_;
+  std::array<PoolState, thread_pool_count> pools_;
 };
 
 }  // namespace waybill::simulated_runtime

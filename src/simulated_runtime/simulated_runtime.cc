@@ -61,15 +61,29 @@ SimulatedTime SimulatedRuntime::get_next_turn_time() {
   return std::max(busy_until_, host_.clock.convert_deadline(get_scheduler().get_next_deadline()));
 }
 
+MonotonicTime SimulatedRuntime::measure_work(std::uint64_t resumed_task_count,
+                                             std::uint64_t work_unit_count) {
+  // On a host without costs, only the scheduler's clock advances, so that tasks still yield.
+  if (host_.is_in_turn && host_.cpu_costs.per_resumption > 0ns) {
+    host_.charge_cpu_time(host_.cpu_costs.per_resumption * (resumed_task_count + work_unit_count));
+  } else {
+    uncharged_time_ += 1us * (resumed_task_count + work_unit_count);
+  }
+  return host_.clock.get_monotonic_time(host_.turn_cpu_time) + uncharged_time_;
+}
+
 void SimulatedRuntime::run_turn() {
   host_.is_in_turn = true;
+  uncharged_time_ = {};
+  get_scheduler().begin_turn();
   for (const EventQueue::Callback& callback : std::exchange(mailbox_->callbacks, {})) {
     host_.charge_cpu_time(host_.cpu_costs.per_resumption);
     if (!has_crashed()) callback();
   }
   if (!has_crashed()) {
-    get_scheduler().run_turn(get_monotonic_time());
+    get_scheduler().run_tasks(get_monotonic_time());
     network_.flush_streams();
+    get_scheduler().end_turn();
   }
   host_.is_in_turn = false;
   busy_until_ = world_.get_time() + std::exchange(host_.turn_cpu_time, 0ns) +

@@ -48,6 +48,8 @@ class SimulatedRuntime final : public Runtime {
   Host& get_host() { return host_; }
 
   MonotonicTime get_monotonic_time() override;
+  MonotonicTime measure_work(std::uint64_t resumed_task_count,
+                             std::uint64_t work_unit_count) override;
   WallTime read_host_clock() override { return host_.clock.get_wall_time() + host_.turn_cpu_time; }
   std::uint64_t generate_random() override { return random_.generate(); }
   Network& get_network() override { return network_; }
@@ -76,6 +78,8 @@ class SimulatedRuntime final : public Runtime {
   SimulatedFileSystem file_system_;
   SimulatedExecutor executor_;
   SimulatedTime busy_until_{};
+  // The cost of the work in this turn that the host does not charge for.
+  Duration uncharged_time_{};
   bool is_paused_ = false;
   std::optional<std::string> fatal_error_;
 };

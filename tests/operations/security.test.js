@@ -255,10 +255,10 @@ test("internal ports accept only the cluster's certificate", async () => {
   for (const { port } of (await cluster.getNodes()).filter((node) => node.role !== 'router')) {
     const host = '127.0.0.1';
     const send = (identity) => sendInternalHandshake(tls.connect({ host, port, ca, ...identity }));
-    assert.match(await send(await getIdentity('own')), /format_version/);
+    assert.match(await send(await getIdentity('own')), /protocol versions/);
     assert.equal(await send(await getIdentity('foreign')), '');
     assert.equal(await send({}), '');
-    assert.doesNotMatch(await sendInternalHandshake(net.connect(port, host)), /format_version/);
+    assert.doesNotMatch(await sendInternalHandshake(net.connect(port, host)), /protocol versions/);
   }
 });
 

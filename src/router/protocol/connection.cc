@@ -60,6 +60,7 @@ Task<> Connection::serve() {
       if (!is_notified && frame_.empty()) close_connection("timeout while waiting for a request");
       continue;
     }
+    co_await begin_request(services_.runtime);
     Result<wire::Message> message = wire::parse_message(frame_);
     if (!message.ok()) {
       close_connection(message.error().message);
@@ -123,6 +124,7 @@ Task<> Connection::wait_until_sent() {
 }
 
 void Connection::finish_request() {
+  end_request(services_.runtime);
   services_.buffer_budget.set_charge(*this, 0);
   frame_.clear();
   frame_.shrink_to_fit();

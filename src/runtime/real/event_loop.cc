@@ -107,6 +107,7 @@ void EventLoop::read_priority_descriptors() {
 
 void EventLoop::run_turn() {
   poll_events();
+  scheduler_.begin_turn();
   while (!pending_events_.empty()) {
     const epoll_event event = pending_events_.front();
     pending_events_ = pending_events_.subspan(1);
@@ -118,7 +119,7 @@ void EventLoop::run_turn() {
     }
   }
   if (is_saturated_) read_priority_descriptors();
-  scheduler_.run_turn(read_boot_clock());
+  scheduler_.run_tasks(read_boot_clock());
   run_deferred_call();
 
   IntrusiveList<Pollable> owners;
@@ -129,6 +130,7 @@ void EventLoop::run_turn() {
     if (!owners.empty()) prefetch_bytes(&owners.front(), prefetched_owner_bytes);
     owner.handle_end_of_turn();
   }
+  scheduler_.end_turn();
 }
 
 }  // namespace waybill

@@ -64,9 +64,10 @@ struct RealRuntime::Components {
   }
 
   EventLoop loop;
+  // Detached jobs use it until the executor is destroyed.
+  PosixFileSystem file_system;
   ThreadExecutor executor;
   SocketNetwork network;
-  PosixFileSystem file_system;
   std::optional<SignalWatcher> signal_watcher;
 };
 
@@ -95,6 +96,11 @@ Task<> RealRuntime::wait_for_termination_signal() {
 }
 
 MonotonicTime RealRuntime::get_monotonic_time() { return read_boot_clock(); }
+
+MonotonicTime RealRuntime::measure_work(std::uint64_t /*resumed_task_count*/,
+                                        std::uint64_t /*work_unit_count*/) {
+  return read_boot_clock();
+}
 
 WallTime RealRuntime::read_host_clock() { return std::chrono::system_clock::now(); }
 

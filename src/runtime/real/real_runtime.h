@@ -43,6 +43,8 @@ class RealRuntime final : public Runtime {
   Task<> wait_for_termination_signal();
 
   MonotonicTime get_monotonic_time() override;
+  MonotonicTime measure_work(std::uint64_t resumed_task_count,
+                             std::uint64_t work_unit_count) override;
   WallTime read_host_clock() override;
   std::uint64_t generate_random() override;
   Network& get_network() override;

@@ -11,6 +11,7 @@ namespace {
 
 constexpr Duration tls_handshake_timeout = 10s;
 constexpr int client_keep_alive_seconds = 5;
+constexpr int max_kernel_unsent_bytes = 128 * kibibyte;
 // A drained output buffer keeps at most this capacity.
 constexpr std::size_t max_idle_buffer_bytes = 256 * kibibyte;
 
@@ -56,8 +57,8 @@ Task<Status> SocketStream::start_connect(Channel channel, const TlsContext* tls_
   CO_ASSIGN_OR_RETURN(const HostAndPort target, parse_address(peer_address_));
   Result<SocketAddress> address = resolve_address(target, true);
   if (!address.ok()) {
-    address = co_await run_in_background(environment_.runtime, Lane::read,
-                                         [&] { return resolve_address(target, false); });
+    address = co_await run_in_background(environment_.runtime, ThreadPool::resolver,
+                                         [target] { return resolve_address(target, false); });
   }
   if (!address.ok()) co_return address.error();
   FileDescriptor socket(
@@ -92,6 +93,8 @@ void SocketStream::attach_socket(FileDescriptor socket, std::uint32_t events) {
   set_option(socket_.get(), SOL_SOCKET, SO_KEEPALIVE, 1);
   set_option(socket_.get(), IPPROTO_TCP, TCP_KEEPIDLE, 120);
   set_option(socket_.get(), IPPROTO_TCP, TCP_KEEPINTVL, 10);
+  // Output that the kernel holds can no longer be overtaken by more urgent output.
+  set_option(socket_.get(), IPPROTO_TCP, TCP_NOTSENT_LOWAT, max_kernel_unsent_bytes);
   interest_ = events;
   environment_.loop.add_descriptor(socket_.get(), events, *this);
 }
@@ -221,11 +224,19 @@ void SocketStream::handle_end_of_turn() {
     is_input_blocked_ = false;
     if (!deliver_data({})) return;
   }
-  const bool had_output = get_unsent_bytes() > 0;
-  Status status = send_output();
-  if (!status.ok()) return fail_stream(std::move(status).error());
-  update_interest();
-  if (had_output && get_unsent_bytes() == 0) deliver_drain();
+  // The handler may answer a drain with more output, which is sent too for up to one quantum.
+  std::optional<MonotonicTime> deadline;
+  while (true) {
+    const bool had_output = get_unsent_bytes() > 0;
+    Status status = send_output();
+    if (!status.ok()) return fail_stream(std::move(status).error());
+    update_interest();
+    if (!had_output || get_unsent_bytes() > 0 || !deliver_drain()) return;
+    if (get_unsent_bytes() == 0) return;
+    const MonotonicTime now = read_boot_clock();
+    if (!deadline) deadline = now + Scheduler::get_quantum();
+    if (now >= *deadline) return;
+  }
 }
 
 }  // namespace waybill

@@ -4,79 +4,168 @@
 #include <sys/eventfd.h>
 
 #include <algorithm>
+#include <array>
+#include <condition_variable>
+#include <limits>
+#include <mutex>
 
 #include "runtime/real/thread_priority.h"
 
 namespace waybill {
 
-ThreadExecutor::ThreadExecutor(Scheduler& scheduler, EventLoop& loop, std::size_t read_thread_count)
+struct ThreadExecutor::Pool {
+  std::optional<WorkClass> find_next_class() const {
+    return shares.find_next_class([&](WorkClass each) { return !queues[each].empty(); });
+  }
+  std::size_t count_queued_jobs(std::size_t max_count) const {
+    std::size_t count = 0;
+    for (const IntrusiveList<BackgroundJob>& queue : queues) {
+      for (auto job = queue.begin(); job != queue.end() && count < max_count; ++job) ++count;
+    }
+    return count;
+  }
+
+  // An ordered pool uses only that of class point.
+  PerWorkClass<IntrusiveList<BackgroundJob>> queues;
+  FairShares shares;
+  std::condition_variable has_work;
+  std::size_t thread_count = 0;
+  std::size_t running_count = 0;
+};
+
+struct ThreadExecutor::State {
+  bool is_running(const BackgroundJob& job) const {
+    return std::ranges::count(running_jobs, &job) > 0;
+  }
+
+  FileDescriptor completion_event{::eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK)};
+  // Guards all members below, and the list hooks of submitted jobs.
+  std::mutex mutex;
+  std::array<Pool, thread_pool_count> pools;
+  std::vector<const BackgroundJob*> running_jobs;
+  IntrusiveList<BackgroundJob> completed_jobs;
+  std::condition_variable job_completed;
+  bool is_stopping = false;
+};
+
+ThreadExecutor::ThreadExecutor(Scheduler& scheduler, EventLoop& loop, std::size_t pool_thread_count)
     : scheduler_(scheduler),
-      read_thread_count_(read_thread_count),
-      completion_event_(::eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK)) {
+      pool_thread_count_(pool_thread_count),
+      state_(std::make_shared<State>()) {
   // Edge-triggered, so the counter never has to be read.
-  loop.add_descriptor(completion_event_.get(), EPOLLIN | EPOLLET, *this);
+  loop.add_descriptor(state_->completion_event.get(), EPOLLIN | EPOLLET, *this);
 }
 
 ThreadExecutor::~ThreadExecutor() {
   {
-    const std::lock_guard lock(mutex_);
-    is_stopping_ = true;
+    const std::lock_guard lock(state_->mutex);
+    state_->is_stopping = true;
   }
-  for (LaneState& lane : lanes_) {
-    lane.has_work.notify_all();
-    for (std::thread& thread : lane.threads) thread.join();
+  for (Pool& pool : state_->pools) pool.has_work.notify_all();
+  for (std::thread& thread : threads_) thread.join();
+  // Only detached jobs remain.
+  IntrusiveList<BackgroundJob> jobs;
+  {
+    const std::lock_guard lock(state_->mutex);
+    jobs.swap(state_->completed_jobs);
+    for (Pool& pool : state_->pools) {
+      for (IntrusiveList<BackgroundJob>& queue : pool.queues) jobs.splice(jobs.end(), queue);
+    }
   }
+  jobs.clear_and_dispose(std::default_delete<BackgroundJob>());
+}
+
+std::size_t ThreadExecutor::get_max_thread_count(ThreadPool pool) const {
+  if (pool == ThreadPool::resolver) return std::numeric_limits<std::size_t>::max();
+  return is_ordered(pool) ? 1 : pool_thread_count_;
 }
 
 void ThreadExecutor::submit_job(BackgroundJob& job) {
-  LaneState& lane = lanes_[to_underlying(job.lane)];
+  const ThreadPool pool_id = job.pool;
+  Pool& pool = state_->pools[to_underlying(pool_id)];
+  bool needs_thread = false;
   {
-    const std::lock_guard lock(mutex_);
-    const bool is_saturated = !lane.queue.empty() || lane.running_count == lane.threads.size();
-    if (is_saturated && lane.threads.size() < (job.lane == Lane::read ? read_thread_count_ : 1)) {
-      lane.threads.emplace_back(&ThreadExecutor::run_worker, this, job.lane);
-    }
-    lane.queue.push_back(job);
+    const std::lock_guard lock(state_->mutex);
+    const std::size_t idle_count = pool.thread_count - pool.running_count;
+    needs_thread = pool.thread_count < get_max_thread_count(pool_id) &&
+                   pool.count_queued_jobs(idle_count) == idle_count;
+    if (needs_thread) ++pool.thread_count;
+    pool.queues[is_ordered(pool_id) ? WorkClass::point : job.waiter.context.work_class].push_back(
+        job);
   }
-  lane.has_work.notify_one();
+  pool.has_work.notify_one();
+  if (!needs_thread) return;
+  std::thread thread(run_worker, state_, pool_id);
+  if (pool_id == ThreadPool::resolver) {
+    thread.detach();
+  } else {
+    threads_.push_back(std::move(thread));
+  }
+}
+
+void ThreadExecutor::detach_job(std::unique_ptr<BackgroundJob> job) {
+  const std::lock_guard lock(state_->mutex);
+  if (state_->is_running(*job)) {
+    job.release()->is_detached = true;
+  } else {
+    job->unlink();
+  }
 }
 
 void ThreadExecutor::cancel_job(BackgroundJob& job) {
-  std::unique_lock lock(mutex_);
-  job_completed_.wait(lock, [&] { return std::ranges::count(running_jobs_, &job) == 0; });
+  std::unique_lock lock(state_->mutex);
+  state_->job_completed.wait(lock, [&] { return !state_->is_running(job); });
   job.unlink();
 }
 
-void ThreadExecutor::run_worker(Lane lane_id) {
-  constexpr const char* thread_names[lane_count] = {"log", "storage", "read", "bulk"};
-  ::pthread_setname_np(::pthread_self(), thread_names[to_underlying(lane_id)]);
-  if (lane_id == Lane::storage || lane_id == Lane::bulk) mark_thread_as_background();
-  LaneState& lane = lanes_[to_underlying(lane_id)];
-  std::unique_lock lock(mutex_);
+void ThreadExecutor::run_worker(const std::shared_ptr<State>& state, ThreadPool pool_id) {
+  constexpr const char* thread_names[thread_pool_count] = {
+      "log", "storage", "bulk", "read", "compute", "maintenance", "resolver"};
+  ::pthread_setname_np(::pthread_self(), thread_names[to_underlying(pool_id)]);
+  if (pool_id != ThreadPool::log && pool_id != ThreadPool::read) mark_thread_as_background();
+  Pool& pool = state->pools[to_underlying(pool_id)];
+  std::unique_lock lock(state->mutex);
   while (true) {
-    lane.has_work.wait(lock, [&] { return is_stopping_ || !lane.queue.empty(); });
-    if (is_stopping_) return;
-    BackgroundJob& job = lane.queue.front();
-    lane.queue.pop_front();
-    running_jobs_.push_back(&job);
-    ++lane.running_count;
+    pool.has_work.wait(lock, [&] { return state->is_stopping || pool.find_next_class(); });
+    if (state->is_stopping) return;
+    const WorkClass work_class = *pool.find_next_class();
+    pool.shares.begin_service(work_class);
+    BackgroundJob& job = pool.queues[work_class].front();
+    job.unlink();
+    state->running_jobs.push_back(&job);
+    ++pool.running_count;
     lock.unlock();
+    const MonotonicTime start_time = read_boot_clock();
     job.run();
+    const Duration duration = read_boot_clock() - start_time;
     lock.lock();
-    --lane.running_count;
-    std::erase(running_jobs_, &job);
-    const bool is_signalled = !completed_jobs_.empty();
-    completed_jobs_.push_back(job);
+    pool.shares.charge_cost(work_class, to_microseconds(duration));
+    --pool.running_count;
+    std::erase(state->running_jobs, &job);
+    if (state->is_stopping && pool_id == ThreadPool::resolver) {
+      delete &job;
+      return;
+    }
+    const bool is_signalled = !state->completed_jobs.empty();
+    state->completed_jobs.push_back(job);
     lock.unlock();
-    job_completed_.notify_all();
-    if (!is_signalled) ::eventfd_write(completion_event_.get(), 1);
+    state->job_completed.notify_all();
+    if (!is_signalled) ::eventfd_write(state->completion_event.get(), 1);
     lock.lock();
   }
 }
 
 void ThreadExecutor::handle_events(std::uint32_t /*events*/) {
-  const std::lock_guard lock(mutex_);
-  completed_jobs_.clear_and_dispose([&](BackgroundJob* job) { scheduler_.wake(job->waiter); });
+  IntrusiveList<BackgroundJob> jobs;
+  {
+    const std::lock_guard lock(state_->mutex);
+    jobs.swap(state_->completed_jobs);
+  }
+  while (!jobs.empty()) {
+    BackgroundJob& job = jobs.front();
+    jobs.pop_front();
+    finish_job(scheduler_, job);
+  }
 }
 
 }  // namespace waybill

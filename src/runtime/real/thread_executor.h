@@ -1,8 +1,6 @@
 #pragma once
 
-#include <array>
-#include <condition_variable>
-#include <mutex>
+#include <memory>
 #include <thread>
 #include <vector>
 
@@ -11,37 +9,31 @@
 
 namespace waybill {
 
-// Runs each lane's jobs on its own threads and reports completions through an eventfd.
+// Runs each pool's jobs on its own threads and reports completions through an eventfd.
 class ThreadExecutor final : public Executor, Pollable {
  public:
-  ThreadExecutor(Scheduler& scheduler, EventLoop& loop, std::size_t read_thread_count);
+  // Each pool with several threads has `pool_thread_count` threads.
+  ThreadExecutor(Scheduler& scheduler, EventLoop& loop, std::size_t pool_thread_count);
+  // Waits for the running jobs, except name look-ups.
   ~ThreadExecutor() override;
 
   void submit_job(BackgroundJob& job) override;
+  void detach_job(std::unique_ptr<BackgroundJob> job) override;
   void cancel_job(BackgroundJob& job) override;
 
  private:
-  struct LaneState {
-    IntrusiveList<BackgroundJob> queue;
-    std::condition_variable has_work;
-    std::vector<std::thread> threads;
-    std::size_t running_count = 0;
-  };
+  struct Pool;
+  // Shared with the threads, because those of the resolver pool may outlive the executor.
+  struct State;
 
-  void run_worker(Lane lane);
+  static void run_worker(const std::shared_ptr<State>& state, ThreadPool pool_id);
+  std::size_t get_max_thread_count(ThreadPool pool) const;
   void handle_events(std::uint32_t events) override;
 
   Scheduler& scheduler_;
-  std::size_t read_thread_count_;
-  FileDescriptor completion_event_;
-
-  // Guards all members below, and the list hooks of submitted jobs.
-  std::mutex mutex_;
-  std::array<LaneState, lane_count> lanes_;
-  std::vector<const BackgroundJob*> running_jobs_;
-  IntrusiveList<BackgroundJob> completed_jobs_;
-  std::condition_variable job_completed_;
-  bool is_stopping_ = false;
+  std::size_t pool_thread_count_;
+  std::shared_ptr<State> state_;
+  std::vector<std::thread> threads_;
 };
 
 }  // namespace waybill

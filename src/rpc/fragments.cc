@@ -1,0 +1,136 @@
+#include "rpc/fragments.h"
+
+#include <algorithm>
+
+#include "rpc/method.h"
+
+namespace waybill::rpc {
+namespace {
+
+// A channel carries one frame at a time. The large frames of a class use the class's number.
+constexpr std::size_t channel_count = work_classes.size();
+constexpr std::uint16_t small_frame_channel = 0;
+
+}  // namespace
+
+void FrameWriter::write_frame(const OutgoingFrame& frame, WorkClass work_class) {
+  const bool is_small = frame.get_body_bytes() <= fragment_bytes;
+  if (is_urgent(frame, work_class) ||
+      (is_small && queued_bytes_ == 0 && stream_.get_unsent_bytes() < fragment_bytes)) {
+    return frame.write_to(stream_);
+  }
+  QueuedFrame queued{frame.get_header().call_id, frame.encode_parts()};
+  for (const SharedBytes& part : queued.parts) queued.remaining_bytes += part->size();
+  queued_bytes_ += queued.remaining_bytes;
+  if (!queues_) queues_ = std::make_unique<PerWorkClass<ClassQueues>>();
+  ClassQueues& queues = (*queues_)[std::max(work_class, WorkClass::point)];
+  (is_small ? queues.small_frames : queues.large_frames).push_back(std::move(queued));
+  write_fragments();
+}
+
+void FrameWriter::write_fragments() {
+  while (queued_bytes_ > 0 && stream_.get_unsent_bytes() < fragment_bytes) {
+    const WorkClass work_class = *shares_.find_next_class([&](WorkClass each) {
+      return !(*queues_)[each].small_frames.empty() || !(*queues_)[each].large_frames.empty();
+    });
+    shares_.begin_service(work_class);
+    const std::size_t previous_bytes = queued_bytes_;
+    ClassQueues& queues = (*queues_)[work_class];
+    // The two kinds alternate, by about a fragment each.
+    while (!queues.small_frames.empty() && previous_bytes - queued_bytes_ < fragment_bytes) {
+      write_fragment(queues.small_frames, small_frame_channel);
+    }
+    if (!queues.large_frames.empty())
+      write_fragment(queues.large_frames, to_underlying(work_class));
+    shares_.charge_cost(work_class, previous_bytes - queued_bytes_);
+  }
+}
+
+void FrameWriter::write_fragment(std::deque<QueuedFrame>& queue, std::uint16_t channel) {
+  QueuedFrame& frame = queue.front();
+  std::size_t byte_count = channel == small_frame_channel
+                               ? frame.remaining_bytes
+                               : std::min(frame.remaining_bytes, fragment_bytes);
+  append_frame_header(stream_.get_output_buffer(),
+                      {FrameKind::fragment, channel, frame.call_id, HybridTime{fragment_count_++}},
+                      byte_count);
+  frame.remaining_bytes -= byte_count;
+  queued_bytes_ -= byte_count;
+  while (byte_count > 0) {
+    SharedBytes& part = frame.parts[frame.part_index];
+    const std::string_view bytes = std::string_view(*part).substr(frame.part_offset, byte_count);
+    stream_.write_shared(part, bytes);
+    byte_count -= bytes.size();
+    frame.part_offset += bytes.size();
+    if (frame.part_offset == part->size()) {
+      part.reset();
+      ++frame.part_index;
+      frame.part_offset = 0;
+    }
+  }
+  if (frame.remaining_bytes == 0) queue.pop_front();
+}
+
+bool FrameWriter::withdraw_frame(std::uint64_t call_id) {
+  if (queued_bytes_ == 0) return false;
+  for (ClassQueues& queues : *queues_) {
+    for (std::deque<QueuedFrame>* queue : {&queues.small_frames, &queues.large_frames}) {
+      const auto frame = std::ranges::find(*queue, call_id, &QueuedFrame::call_id);
+      if (frame == queue->end()) continue;
+      if (frame->part_index > 0 || frame->part_offset > 0) return false;
+      queued_bytes_ -= frame->remaining_bytes;
+      queue->erase(frame);
+      return true;
+    }
+  }
+  return false;
+}
+
+std::size_t FrameWriter::get_queued_count() const {
+  if (queued_bytes_ == 0) return 0;
+  std::size_t count = 0;
+  for (const ClassQueues& queues : *queues_) {
+    count += queues.small_frames.size() + queues.large_frames.size();
+  }
+  return count;
+}
+
+std::optional<std::uint64_t> FrameWriter::find_lowest_call_id() const {
+  if (queued_bytes_ == 0) return std::nullopt;
+  std::uint64_t lowest = std::numeric_limits<std::uint64_t>::max();
+  for (const ClassQueues& queues : *queues_) {
+    for (const std::deque<QueuedFrame>* queue : {&queues.small_frames, &queues.large_frames}) {
+      for (const QueuedFrame& frame : *queue) lowest = std::min(lowest, frame.call_id);
+    }
+  }
+  return lowest;
+}
+
+Result<std::optional<AssembledFrame>> FrameAssembler::add_fragment(const Frame& fragment) {
+  const std::uint64_t number = to_underlying(fragment.header.time);
+  const std::uint16_t channel = fragment.header.method_id;
+  if (number < fragment_count_) return std::nullopt;
+  if (number > fragment_count_ || channel >= channel_count) {
+    return make_error(ErrorCode::protocol_error,
+                      "received fragment {} on channel {}, expected fragment {}", number, channel,
+                      fragment_count_);
+  }
+  ++fragment_count_;
+  partial_frames_.resize(channel_count);
+  InputBuffer& buffer = partial_frames_[channel];
+  const std::size_t frame_bytes =
+      get_frame_size(buffer.empty() ? fragment.body : buffer.get_bytes());
+  if (frame_bytes > frame_header_bytes + max_body_bytes ||
+      buffer.size() + fragment.body.size() > frame_bytes) {
+    return make_error(ErrorCode::protocol_error,
+                      "a fragment of {} bytes does not fit a frame of {} bytes",
+                      fragment.body.size(), frame_bytes);
+  }
+  buffer.append(fragment.body, frame_bytes);
+  ASSIGN_OR_RETURN(const std::optional<Frame> frame,
+                   parse_frame(buffer.get_bytes(), max_body_bytes));
+  if (!frame) return std::nullopt;
+  return AssembledFrame{std::move(buffer), *frame};
+}
+
+}  // namespace waybill::rpc

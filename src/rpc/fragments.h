@@ -1,0 +1,86 @@
+#pragma once
+
+#include <cstdint>
+#include <deque>
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "base/bytes.h"
+#include "rpc/frame.h"
+#include "runtime/input_buffer.h"
+
+namespace waybill::rpc {
+
+inline constexpr std::size_t fragment_bytes = 64 * kibibyte;
+
+// Orders the output of one connection. A small frame of class control or point goes to the stream
+// at once. The others follow as fragments when the stream has drained, so that such a frame waits
+// for one fragment at most.
+class FrameWriter {
+ public:
+  explicit FrameWriter(Stream& stream) : stream_(stream) {}
+
+  static bool is_urgent(const OutgoingFrame& frame, WorkClass work_class) {
+    return work_class <= WorkClass::point && frame.get_body_bytes() <= fragment_bytes;
+  }
+
+  void write_frame(const OutgoingFrame& frame, WorkClass work_class);
+  // Call it when the stream has drained.
+  void write_fragments();
+  // Removes the call's frame if none of it has been written, and returns whether it did.
+  bool withdraw_frame(std::uint64_t call_id);
+
+  // Each covers the frames that have not been written completely.
+  std::size_t get_queued_bytes() const { return queued_bytes_; }
+  std::size_t get_queued_count() const;
+  std::optional<std::uint64_t> find_lowest_call_id() const;
+
+ private:
+  struct QueuedFrame {
+    std::uint64_t call_id = 0;
+    std::vector<SharedBytes> parts;
+    std::size_t remaining_bytes = 0;
+    // The position of the next byte to write.
+    std::size_t part_index = 0;
+    std::size_t part_offset = 0;
+  };
+  // A frame of one fragment has its own queue, so that it does not wait for a larger one.
+  struct ClassQueues {
+    std::deque<QueuedFrame> small_frames;
+    std::deque<QueuedFrame> large_frames;
+  };
+
+  void write_fragment(std::deque<QueuedFrame>& queue, std::uint16_t channel);
+
+  Stream& stream_;
+  // Null until a frame is queued.
+  std::unique_ptr<PerWorkClass<ClassQueues>> queues_;
+  FairShares shares_;
+  std::size_t queued_bytes_ = 0;
+  std::uint64_t fragment_count_ = 0;
+};
+
+// A frame with the buffer that it refers to.
+struct AssembledFrame {
+  InputBuffer buffer;
+  Frame frame;
+
+  // Whether parsing it on the loop thread could exceed the scheduler's quantum.
+  bool requires_background_parsing() const { return buffer.size() > mebibyte; }
+};
+
+// Joins the fragments of one connection.
+class FrameAssembler {
+ public:
+  // Returns the frame that `fragment` completes, if any. Ignores a duplicate. Fails if a fragment
+  // is missing or malformed, after which the connection must be closed.
+  Result<std::optional<AssembledFrame>> add_fragment(const Frame& fragment);
+
+ private:
+  // Indexed by channel.
+  std::vector<InputBuffer> partial_frames_;
+  std::uint64_t fragment_count_ = 0;
+};
+
+}  // namespace waybill::rpc

@@ -1,0 +1,22 @@
+#pragma once
+
+#include <string_view>
+
+#include "base/result.h"
+#include "rpc/frame.pb.h"
+#include "rpc/method.h"
+
+namespace waybill::rpc {
+
+Hello make_hello(const Identity& sender, const Peer& target);
+
+struct AcceptedHello {
+  // The newest version that both sides support.
+  std::uint16_t version;
+  std::uint64_t target_set_id;
+};
+
+// Checks the body of a hello frame against the server's identity. Fails with wrong_peer.
+Result<AcceptedHello> check_hello(std::string_view body, const Identity& identity);
+
+}  // namespace waybill::rpc

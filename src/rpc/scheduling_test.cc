@@ -1,0 +1,213 @@
+// The order in which a server starts requests and a connection carries messages.
+
+#include <gmock/gmock.h>
+
+#include <deque>
+
+#include "base/scoped_count.h"
+#include "rpc/client.h"
+#include "rpc/fragments.h"
+#include "rpc/server.h"
+#include "simulated_runtime/simulated_runtime.h"
+
+namespace waybill::rpc {
+namespace {
+
+using simulated_runtime::Segment;
+using simulated_runtime::SimulatedRuntime;
+using TestMethod = Method<ErrorBody, ErrorBody>;
+
+// Each takes 20 us of the loop, and replies with `code` bytes and with its start's rank.
+constexpr TestMethod control_method{1, WorkClass::control};
+constexpr TestMethod point_method{2};
+constexpr TestMethod bulk_method{3, WorkClass::bulk};
+// Each takes a second.
+constexpr TestMethod slow_read_method{4, WorkClass::point, Cancellation::at_any_time};
+constexpr TestMethod slow_write_method{5};
+
+class RpcSchedulingTest : public testing::Test {
+ protected:
+  RpcSchedulingTest() {
+    for (const TestMethod method : {control_method, point_method, bulk_method}) {
+      server.register_handler(method, [this](ErrorBody&& request) { return compute(request); });
+    }
+    for (const TestMethod method : {slow_read_method, slow_write_method}) {
+      server.register_handler(method, [this](ErrorBody&& /*request*/) { return wait_a_second(); });
+    }
+    EXPECT_TRUE(server.listen(peer.address).ok());
+    connect_client(client);
+  }
+
+  Task<Result<ErrorBody>> compute(const ErrorBody& request) {
+    ErrorBody reply;
+    reply.set_code(start_count++);
+    reply.mutable_message()->resize(request.code(), 'x');
+    last_context = server_runtime.get_scheduler().get_context();
+    max_turn_start_count = std::max(
+        max_turn_start_count, ++start_counts[server_runtime.get_scheduler().get_turn_count()]);
+    should_yield(server_runtime, 20);
+    co_return reply;
+  }
+
+  Task<Result<ErrorBody>> wait_a_second() {
+    const ScopedCount running(running_count);
+    co_await sleep_for(server_runtime, 1s);
+    ++completion_count;
+    co_return ErrorBody();
+  }
+
+  // Stores the result, and appends its address to `finished`.
+  Task<> call_method(Client& caller, TestMethod method, std::optional<Result<ErrorBody>>& result,
+                     std::size_t reply_bytes = 0, std::size_t request_bytes = 0,
+                     Duration timeout = 60s) {
+    ErrorBody request;
+    request.set_code(static_cast<int>(reply_bytes));
+    request.mutable_message()->resize(request_bytes, 'x');
+    result = co_await caller.call(method, peer, request, runtime.get_deadline_after(timeout));
+    finished.push_back(&result);
+  }
+
+  void connect_client(Client& caller) {
+    runtime.run_task(call_method(caller, point_method, results.emplace_back()));
+    results.clear();
+    finished.clear();
+    start_count = 0;
+  }
+  void wait_for_calls() { runtime.run_task(calls.wait_until_empty()); }
+
+  simulated_runtime::World world{1};
+  SimulatedRuntime server_runtime{world, "server"};
+  SimulatedRuntime runtime{world, "client"};
+  std::size_t running_count = 0;
+  Server server{server_runtime, {"cluster", "shard0-0", "shard0"}};
+  Client client{runtime, {"cluster", "router0", ""}};
+  std::deque<Client> routers;
+  Peer peer{"shard0", "server:1"};
+  int start_count = 0;
+  int completion_count = 0;
+  std::map<std::uint64_t, int> start_counts;
+  int max_turn_start_count = 0;
+  TaskContext last_context;
+  std::deque<std::optional<Result<ErrorBody>>> results;
+  std::vector<const void*> finished;
+  TaskGroup calls{runtime};
+};
+
+TEST_F(RpcSchedulingTest, ControlRequestAndEveryRoutersOldestOvertakeABacklog) {
+  constexpr int router_count = 50;
+  constexpr int calls_per_router = 100;
+  for (int index = 0; index < router_count; ++index) {
+    connect_client(routers.emplace_back(runtime, Identity{"cluster", "router", ""}));
+  }
+  server_runtime.pause();
+  for (int index = 0; index < router_count * calls_per_router; ++index) {
+    calls.spawn(call_method(routers[index % router_count], point_method, results.emplace_back()));
+  }
+  world.run_for(100ms);
+  calls.spawn(call_method(client, control_method, results.emplace_back()));
+  world.run_for(100ms);
+  server_runtime.resume();
+  wait_for_calls();
+  EXPECT_EQ(start_count, router_count * calls_per_router + 1);
+  EXPECT_LE((*results.back())->code(), 100);
+  EXPECT_LE(max_turn_start_count, 150);
+  for (int index = 0; index < router_count; ++index) {
+    EXPECT_LE((*results[index])->code(), start_count / 4) << index;
+  }
+}
+
+TEST_F(RpcSchedulingTest, HandlerHasTheCallsDeadlineAndTheClassWithTheSmallerShare) {
+  calls.spawn(call_method(client, point_method, results.emplace_back(), 0, 0, 3s),
+              WorkClass::maintenance);
+  wait_for_calls();
+  EXPECT_EQ(last_context.work_class, WorkClass::maintenance);
+  EXPECT_NEAR(to_seconds(last_context.deadline - server_runtime.get_monotonic_time()), 3, 0.01);
+  calls.spawn(call_method(client, control_method, results.emplace_back()), WorkClass::bulk);
+  wait_for_calls();
+  EXPECT_EQ(last_context.work_class, WorkClass::control);
+}
+
+TEST_F(RpcSchedulingTest, DropsRequestsThatExpireInTheQueue) {
+  for (int index = 0; index < 200; ++index) {
+    calls.spawn(call_method(client, bulk_method, results.emplace_back()));
+  }
+  calls.spawn(call_method(client, bulk_method, results.emplace_back(), 0, 0, 100ms));
+  ASSERT_TRUE(world.run_until([&] { return start_count > 0; }, 1s));
+  // The server does not learn that the caller has given up.
+  world.get_fabric().block_link("client", "server");
+  server_runtime.pause();
+  world.run_for(1s);
+  server_runtime.resume();
+  wait_for_calls();
+  world.run_for(1s);
+  EXPECT_EQ(start_count, 200);
+  EXPECT_EQ(results.back()->error().code, ErrorCode::timeout);
+}
+
+TEST_F(RpcSchedulingTest, CallerThatGivesUpCancelsOnlyACancellableHandler) {
+  calls.spawn(call_method(client, slow_read_method, results.emplace_back()));
+  calls.spawn(call_method(client, slow_write_method, results.emplace_back()));
+  world.run_for(100ms);
+  EXPECT_EQ(running_count, 2);
+  calls.cancel_all();
+  world.run_for(100ms);
+  EXPECT_EQ(running_count, 1);
+  world.run_for(2s);
+  EXPECT_EQ(completion_count, 1);
+}
+
+TEST_F(RpcSchedulingTest, SmallMessagesOvertakeLargeOnesInBothDirections) {
+  for (const bool is_request_large : {true, false}) {
+    finished.clear();
+    calls.spawn(call_method(client, point_method, results.emplace_back(),
+                            is_request_large ? 0 : 15 * mebibyte,
+                            is_request_large ? 15 * mebibyte : 0));
+    const void* large_call = &results.back();
+    calls.spawn(call_method(client, point_method, results.emplace_back()));
+    calls.spawn(call_method(client, bulk_method, results.emplace_back()));
+    wait_for_calls();
+    EXPECT_EQ(finished.back(), large_call);
+  }
+  for (const auto& result : results) EXPECT_TRUE(result->ok());
+}
+
+TEST_F(RpcSchedulingTest, TimeoutDoesNotDiscardAReplyThatIsArriving) {
+  std::deque<Segment> held_segments;
+  world.get_fabric().set_interceptor([&](Segment& segment) {
+    if (segment.destination_index != 0) return;
+    held_segments.push_back(segment);
+    segment.bytes.clear();
+  });
+  calls.spawn(call_method(client, bulk_method, results.emplace_back(), 2 * mebibyte, 0, 1s));
+  world.run_for(500ms);
+  ASSERT_GT(held_segments.size(), 10);
+  for (Segment& segment : std::exchange(held_segments, {})) {
+    world.get_fabric().send_segment(std::move(segment));
+    world.run_for(500ms);
+  }
+  wait_for_calls();
+  EXPECT_EQ((*results.back())->message().size(), 2 * mebibyte);
+}
+
+TEST_F(RpcSchedulingTest, ReplyThatStopsArrivingTimesOut) {
+  int segment_count = 0;
+  world.get_fabric().set_interceptor([&](Segment& segment) {
+    if (segment.destination_index == 0 && ++segment_count > 3) segment.bytes.clear();
+  });
+  calls.spawn(call_method(client, bulk_method, results.emplace_back(), 2 * mebibyte, 0, 100ms));
+  world.run_for(1200ms);
+  EXPECT_EQ(results.back().value().error().code, ErrorCode::timeout);
+}
+
+TEST_F(RpcSchedulingTest, LostFragmentFailsTheCall) {
+  int segment_count = 0;
+  world.get_fabric().set_interceptor([&](Segment& segment) {
+    if (segment.destination_index == 0 && ++segment_count == 3) segment.bytes.clear();
+  });
+  runtime.run_task(call_method(client, bulk_method, results.emplace_back(), 2 * mebibyte));
+  EXPECT_EQ(results.back()->error().code, ErrorCode::unavailable);
+  EXPECT_TRUE(results.back()->error().outcome_unknown);
+}
+
+}  // namespace
+}  // namespace waybill::rpc
