@@ -1,11 +1,12 @@
 #include "backup/cluster_snapshot.h"
 
 #include <algorithm>
+#include <limits>
 
 #include "config/catalog_storage.h"
+#include "config/cluster_plans.h"
 #include "messages/config_methods.h"
 #include "messages/shard_record.h"
-#include "replication/membership.h"
 
 namespace waybill::backup {
 namespace {
@@ -34,26 +35,48 @@ Task<Status> ClusterSnapshot::acquire() {
 Task<> ClusterSnapshot::release() {
   renewal_.cancel_all();
   // A member that misses this request drops the snapshot after hold_duration.
-  std::ignore = co_await hold_on_members(Duration::zero());
+  std::ignore = co_await hold_on_members(Duration::zero(), hold_call_timeout);
 }
 
 Task<Result<std::string>> ClusterSnapshot::try_acquire(Duration margin) {
   Runtime& runtime = cluster_.runtime;
   CO_ASSIGN_OR_RETURN(const HybridTime latest_time, co_await find_latest_time());
-  const WallTime latest_wall_time{get_seconds(latest_time) * 1s};
-  time_ = make_hybrid_time(std::max(latest_wall_time, runtime.get_wall_time()) + margin);
+  for (const auto& [id, shard] : shards_) {
+    const replication::ReplicaSet& replica_set = shard->get_replica_set();
+    if (replica_set.id() != 0) continue;
+    co_await sleep_for(runtime, margin);
+    co_return fmt::format("the config service has not confirmed the identity of {}; see its log",
+                          replica_set.name());
+  }
+  // Members tell holds apart by their time, so jobs that start in one second need different ones.
+  time_ =
+      HybridTime{to_underlying(make_hybrid_time(WallTime(get_seconds(latest_time) * 1s) + margin)) +
+                 runtime.generate_random_below(std::numeric_limits<std::int32_t>::max())};
   const MonotonicTime passed_time = runtime.get_deadline_after(margin);
-  const Status held = co_await hold_on_members(hold_duration);
+  const Status held = co_await hold_on_members(hold_duration, margin);
   if (!held.ok()) co_return held.error().message;
   renewal_.spawn(renew_holds());
   // Reading pushes the members' clocks past the time, so wait until they get there anyway.
   co_await sleep_until(runtime, passed_time);
+  CO_RETURN_IF_ERROR(co_await capture_on_sets());
 
   config::ScanFunction scan = [this](const storage::ScanRequest& request) {
     return scan_set(cluster_.config, request.range);
   };
   CO_ASSIGN_OR_RETURN(catalog_, co_await config::load_catalog(std::move(scan)));
+  CO_RETURN_IF_ERROR(config::require_shards(catalog_));
   co_return find_unstable_collection();
+}
+
+Task<Status> ClusterSnapshot::capture_on_sets() {
+  // No key is this small, so the scan only waits for the snapshot.
+  const storage::KeyRange no_keys{"", std::string(1, '\0')};
+  std::vector<Task<Result<storage::ScanResult>>> scans;
+  for (replication::ReplicaSetClient* set : list_sets()) scans.push_back(scan_set(*set, no_keys));
+  for (const auto& scan : co_await when_all(cluster_.runtime, std::move(scans))) {
+    CO_RETURN_IF_ERROR(scan);
+  }
+  co_return Status();
 }
 
 std::string ClusterSnapshot::find_unstable_collection() const {
@@ -83,6 +106,7 @@ Task<Result<HybridTime>> ClusterSnapshot::find_latest_time() {
   CO_ASSIGN_OR_RETURN(const messages::ListShardsReply listed,
                       co_await call_with_retries(runtime, cluster_.config,
                                                  messages::config_methods::list_shards, request));
+  cluster_.config.expect_set_id(listed.config_set_id());
   shards_.clear();
   for (const messages::ShardRecord& shard : listed.shards()) {
     shards_.emplace(ShardId{shard.id()},
@@ -92,7 +116,8 @@ Task<Result<HybridTime>> ClusterSnapshot::find_latest_time() {
   std::vector<Task<Result<replication::LogTimeReply>>> calls;
   for (replication::ReplicaSetClient* set : list_sets()) calls.push_back(get_log_time(*set));
   const auto replies = co_await when_all(runtime, std::move(calls));
-  HybridTime latest_time{};
+  // The logs of an idle cluster end long before the time of its next write.
+  CO_ASSIGN_OR_RETURN(HybridTime latest_time, co_await read_cluster_time(cluster_));
   for (const auto& reply : replies) {
     if (!reply.ok()) co_return reply.error();
     latest_time = std::max(latest_time, HybridTime{reply->time()});
@@ -109,16 +134,15 @@ Task<Result<replication::LogTimeReply>> ClusterSnapshot::get_log_time(
   co_return reply;
 }
 
-Task<Status> ClusterSnapshot::hold_on_members(Duration duration) {
+Task<Status> ClusterSnapshot::hold_on_members(Duration duration, Duration timeout) {
   replication::HoldSnapshotRequest request;
   request.set_time(to_underlying(time_));
   request.set_duration_ms(to_milliseconds(duration));
   std::vector<rpc::Peer> peers;
   for (const replication::ReplicaSetClient* set : list_sets()) {
-    std::ranges::transform(set->get_replica_set().members(), std::back_inserter(peers),
-                           replication::to_peer);
+    std::ranges::copy(list_peers(set->get_replica_set()), std::back_inserter(peers));
   }
-  const MonotonicTime deadline = cluster_.runtime.get_deadline_after(hold_call_timeout);
+  const MonotonicTime deadline = cluster_.runtime.get_deadline_after(timeout);
   std::vector<Task<Result<replication::Empty>>> calls;
   calls.reserve(peers.size());
   for (const rpc::Peer& peer : peers) {
@@ -139,7 +163,7 @@ Task<> ClusterSnapshot::renew_holds() {
   while (true) {
     co_await sleep_for(cluster_.runtime, hold_duration / 10);
     // A member that has restarted refuses. The others still serve the snapshot.
-    std::ignore = co_await hold_on_members(hold_duration);
+    std::ignore = co_await hold_on_members(hold_duration, hold_call_timeout);
   }
 }
 

@@ -20,7 +20,8 @@ class ClusterSnapshot {
  public:
   explicit ClusterSnapshot(ClusterAccess cluster) : cluster_(cluster), renewal_(cluster.runtime) {}
 
-  // Chooses a time after every write acknowledged so far, and has the members hold it.
+  // Chooses a time after every write acknowledged so far, and has the members hold it. This
+  // process's wall clock has no part in that.
   Task<Status> acquire();
   // Lets the members drop the snapshot before it expires.
   Task<> release();
@@ -40,8 +41,11 @@ class ClusterSnapshot {
   Task<Result<HybridTime>> find_latest_time();
   Task<Result<replication::LogTimeReply>> get_log_time(replication::ReplicaSetClient& set);
   // Returns the first refusal by a member that is up.
-  Task<Status> hold_on_members(Duration duration);
+  Task<Status> hold_on_members(Duration duration, Duration timeout);
   Task<> renew_holds();
+  // Moves every set past the time at once. Cluster time that leads the wall clocks would otherwise
+  // pass it only on the sets that are read first.
+  Task<Status> capture_on_sets();
   Task<Result<storage::ScanResult>> scan_set(replication::ReplicaSetClient& set,
                                              storage::KeyRange range);
   std::string find_unstable_collection() const;

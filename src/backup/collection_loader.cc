@@ -44,21 +44,49 @@ Task<Status> CollectionLoader::refresh_routing() {
   co_return Status();
 }
 
-CollectionLoader::Session CollectionLoader::create_session() const {
+Status CollectionLoader::restrict_to_shard(std::string_view shard_name) {
+  for (const auto& [id, shard] : shards_) {
+    if (shard.get_replica_set().name() == shard_name) only_shard_ = id;
+  }
+  if (only_shard_) return {};
+  return make_error(ErrorCode::shard_not_found, "shard '{}' does not exist", shard_name);
+}
+
+Task<Status> CollectionLoader::load_files(const std::string& directory,
+                                          const CollectionBackup& backup, Progress& progress,
+                                          ExpiryGuard* guard) {
+  std::vector<Task<Status>> loads;
+  for (const DocumentFile& file : backup.files()) {
+    loads.push_back(load_file(directory, file, progress, guard));
+  }
+  return run_in_parallel(cluster_.runtime, std::move(loads));
+}
+
+Task<Status> CollectionLoader::load_file(const std::string& directory, const DocumentFile& file,
+                                         Progress& progress, ExpiryGuard* guard) {
   Runtime& runtime = cluster_.runtime;
-  return {fmt::format("restore-{:x}-{:x}", runtime.generate_random(), runtime.generate_random())};
+  Session session{
+      fmt::format("restore-{:x}-{:x}", runtime.generate_random(), runtime.generate_random())};
+  const DocumentHandler handler = [&](std::vector<std::string> documents) {
+    return insert_documents(session, std::move(documents), guard);
+  };
+  co_return co_await read_document_file(runtime, directory, file, progress, &handler);
 }
 
 Task<Status> CollectionLoader::insert_documents(Session& session,
-                                                std::vector<std::string> documents) {
+                                                std::vector<std::string> documents,
+                                                ExpiryGuard* guard) {
+  if (guard != nullptr) CO_RETURN_IF_ERROR(guard->count_expired(documents));
   ++session.transaction_number;
-  std::vector<messages::Statement> statements(documents.size());
+  std::vector<messages::Statement> statements;
   for (std::size_t index = 0; index < documents.size(); ++index) {
     CO_ASSIGN_OR_RETURN(std::string key,
                         pattern_.extract_document_key(document::DocumentView(documents[index])));
-    statements[index].set_index(index);
-    statements[index].set_key(std::move(key));
-    statements[index].set_document(std::move(documents[index]));
+    if (only_shard_ && table_->find_owner(key) != *only_shard_) continue;
+    messages::Statement& statement = statements.emplace_back();
+    statement.set_index(index);
+    statement.set_key(std::move(key));
+    statement.set_document(std::move(documents[index]));
   }
   std::span<const messages::Statement> remaining = statements;
   while (!remaining.empty()) {
@@ -97,7 +125,9 @@ Task<Result<int>> CollectionLoader::send_statements(
       co_await call_with_retries(cluster_.runtime, shard->second,
                                  messages::shard_methods::write_documents, request));
   for (const messages::StatementResult& result : reply.results()) {
-    if (result.has_error()) {
+    if (!result.has_error()) {
+      ++inserted_count_;
+    } else if (!only_shard_ || ErrorCode{result.error().code()} != ErrorCode::duplicate_key) {
       co_return make_error(ErrorCode{result.error().code()}, "cannot insert into {}: {}", name_,
                            result.error().message());
     }

@@ -4,6 +4,7 @@
 #include <memory>
 #include <optional>
 
+#include "backup/expiry_guard.h"
 #include "backup/job.h"
 #include "document/shard_key_pattern.h"
 #include "messages/collection_metadata.h"
@@ -16,12 +17,6 @@ namespace waybill::backup {
 // Inserts documents into one existing collection, exactly once, directly on the owning shards.
 class CollectionLoader {
  public:
-  // One sequence of insert_documents calls, with at most one in progress.
-  struct Session {
-    std::string id;
-    std::int64_t transaction_number = 0;
-  };
-
   CollectionLoader(ClusterAccess cluster, std::string name, document::ShardKeyPattern pattern)
       : cluster_(cluster), name_(std::move(name)), pattern_(std::move(pattern)) {}
 
@@ -36,11 +31,26 @@ class CollectionLoader {
     return available_shard_names_;
   }
 
-  Session create_session() const;
-  // Fastest if the documents are in key order.
-  Task<Status> insert_documents(Session& session, std::vector<std::string> documents);
+  // From now on, skips the documents that another shard owns, and those with a duplicate key.
+  Status restrict_to_shard(std::string_view shard_name);
+
+  // Inserts the documents of `backup`, and shows them to `guard` unless it is null.
+  Task<Status> load_files(const std::string& directory, const CollectionBackup& backup,
+                          Progress& progress, ExpiryGuard* guard);
+  std::uint64_t get_inserted_count() const { return inserted_count_; }
 
  private:
+  // One sequence of insert_documents calls, with at most one in progress.
+  struct Session {
+    std::string id;
+    std::int64_t transaction_number = 0;
+  };
+
+  Task<Status> load_file(const std::string& directory, const DocumentFile& file, Progress& progress,
+                         ExpiryGuard* guard);
+  // Fastest if the documents are in key order.
+  Task<Status> insert_documents(Session& session, std::vector<std::string> documents,
+                                ExpiryGuard* guard);
   // Sends the leading statements that have one owner, and returns how many were executed.
   Task<Result<int>> send_statements(const Session& session,
                                     std::span<const messages::Statement> statements);
@@ -51,6 +61,8 @@ class CollectionLoader {
   std::optional<routing::RoutingTable> table_;
   std::map<ShardId, replication::ReplicaSetClient> shards_;
   std::vector<std::string> available_shard_names_;
+  std::optional<ShardId> only_shard_;
+  std::uint64_t inserted_count_ = 0;
 };
 
 }  // namespace waybill::backup

@@ -1,6 +1,7 @@
 #include "backup/job.h"
 
 #include "backup/backup_files.h"
+#include "messages/clock_methods.h"
 #include "runtime/executor.h"
 
 namespace waybill::backup {
@@ -31,6 +32,20 @@ Task<Status> read_document_file(Runtime& runtime, const std::string& directory,
     for (const std::string& document : documents) progress.byte_count += document.size();
     if (handler != nullptr) CO_RETURN_IF_ERROR(co_await (*handler)(std::move(documents)));
   }
+}
+
+Task<Result<HybridTime>> read_cluster_time(ClusterAccess cluster) {
+  CO_RETURN_IF_ERROR(
+      co_await call_with_retries(cluster.runtime, cluster.config, messages::read_clock_method, {}));
+  co_return cluster.runtime.get_hybrid_clock().get_time();
+}
+
+std::vector<rpc::Peer> list_peers(const replication::ReplicaSet& replica_set) {
+  std::vector<rpc::Peer> peers;
+  for (const replication::Member& member : replica_set.members()) {
+    peers.push_back({member.name(), member.address(), replica_set.id()});
+  }
+  return peers;
 }
 
 Task<Status> run_in_parallel(Runtime& runtime, std::vector<Task<Status>> tasks) {

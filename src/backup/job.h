@@ -17,9 +17,11 @@ struct Progress {
   std::uint64_t byte_count = 0;
   // Zero if unknown.
   std::uint64_t total_byte_count = 0;
+  // What the operator must know when the job has ended.
+  std::vector<std::string> notices;
 
   void start_step(std::string name, std::uint64_t total_bytes = 0) {
-    *this = {std::move(name), 0, 0, total_bytes};
+    *this = {std::move(name), 0, 0, total_bytes, std::move(notices)};
   }
 };
 
@@ -32,6 +34,13 @@ struct ClusterAccess {
 
 // How long one request is retried through elections and restarts.
 inline constexpr Duration request_timeout = 60s;
+
+// Returns the hybrid time after the config primary has advanced it to its agreed wall time.
+Task<Result<HybridTime>> read_cluster_time(ClusterAccess cluster);
+
+// Returns the members as peers that answer only while their set has the identifier of
+// `replica_set`.
+std::vector<rpc::Peer> list_peers(const replication::ReplicaSet& replica_set);
 
 // Runs `tasks`, a few at a time. At the first failure, cancels the others and returns it.
 Task<Status> run_in_parallel(Runtime& runtime, std::vector<Task<Status>> tasks);
@@ -57,7 +66,7 @@ Task<Result<Reply>> call_with_retries(Runtime& runtime, replication::ReplicaSetC
     Result<Reply> reply = co_await set.call_primary_idempotent(method, request, attempt_deadline);
     if (reply.ok() || !is_internal_code(reply.error().code) ||
         reply.error().code == ErrorCode::stale_routing ||
-        runtime.get_monotonic_time() >= deadline) {
+        reply.error().code == ErrorCode::wrong_peer || runtime.get_monotonic_time() >= deadline) {
       co_return reply;
     }
     co_await sleep_for(runtime, 100ms);

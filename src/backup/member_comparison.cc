@@ -1,7 +1,6 @@
 #include "backup/member_comparison.h"
 
 #include "backup/cluster_snapshot.h"
-#include "replication/membership.h"
 
 namespace waybill::backup {
 namespace {
@@ -33,9 +32,8 @@ Task<Result<std::vector<MemberDigest>>> compute_member_digests(ClusterAccess clu
   std::vector<Task<MemberDigest>> requests;
   for (const replication::ReplicaSetClient* set : snapshot.list_sets()) {
     const replication::ReplicaSet& replica_set = set->get_replica_set();
-    for (const replication::Member& member : replica_set.members()) {
-      requests.push_back(request_digest(cluster, replica_set.name(), replication::to_peer(member),
-                                        snapshot.get_time()));
+    for (const rpc::Peer& peer : list_peers(replica_set)) {
+      requests.push_back(request_digest(cluster, replica_set.name(), peer, snapshot.get_time()));
     }
   }
   std::vector<MemberDigest> digests = co_await when_all(cluster.runtime, std::move(requests));

@@ -46,8 +46,9 @@ std::vector<std::string> choose_part_bounds(const CollectionBackup& backup,
 class CollectionRestore {
  public:
   CollectionRestore(ClusterAccess cluster, const CollectionBackup& backup,
-                    document::ShardKeyPattern pattern)
+                    document::ShardKeyPattern pattern, ExpiryPolicy expiry_policy)
       : cluster_(cluster),
+        expiry_policy_(expiry_policy),
         backup_(backup),
         metadata_(backup.metadata()),
         loader_(cluster, metadata_.name(), std::move(pattern)) {}
@@ -59,10 +60,10 @@ class CollectionRestore {
     CO_RETURN_IF_ERROR(co_await loader_.refresh_routing());
 
     progress.step = "loading " + metadata_.name();
-    std::vector<Task<Status>> loads;
-    for (const DocumentFile& file : backup_.files())
-      loads.push_back(load_file(directory, file, progress));
-    CO_RETURN_IF_ERROR(co_await run_in_parallel(cluster_.runtime, std::move(loads)));
+    CO_ASSIGN_OR_RETURN(const HybridTime now, co_await read_cluster_time(cluster_));
+    CO_ASSIGN_OR_RETURN(ExpiryGuard guard, ExpiryGuard::create(metadata_, now));
+    CO_RETURN_IF_ERROR(co_await loader_.load_files(directory, backup_, progress, &guard));
+    CO_RETURN_IF_ERROR(apply_expiry_policy(guard.get_expired_count(), progress));
 
     progress.step = "indexing " + metadata_.name();
     CO_RETURN_IF_ERROR(co_await create_indexes());
@@ -126,14 +127,19 @@ class CollectionRestore {
     co_return Status();
   }
 
-  Task<Status> load_file(const std::string& directory, const DocumentFile& file,
-                         Progress& progress) {
-    CollectionLoader::Session session = loader_.create_session();
-    const DocumentHandler insert_documents = [&](std::vector<std::string> documents) {
-      return loader_.insert_documents(session, std::move(documents));
-    };
-    co_return co_await read_document_file(cluster_.runtime, directory, file, progress,
-                                          &insert_documents);
+  Status apply_expiry_policy(std::uint64_t expired_count, Progress& progress) {
+    if (expiry_policy_ == ExpiryPolicy::always ||
+        (expiry_policy_ == ExpiryPolicy::unless_documents_expired && expired_count == 0)) {
+      return {};
+    }
+    ASSIGN_OR_RETURN(const std::vector<std::string> commands, remove_expiry(metadata_));
+    for (const std::string& command : commands) {
+      progress.notices.push_back(fmt::format(
+          "A TTL index of {} is restored without expiry; {} documents have expired. To delete "
+          "them and resume expiry, run {}",
+          metadata_.name(), expired_count, command));
+    }
+    return {};
   }
 
   Task<Status> create_indexes() {
@@ -145,8 +151,9 @@ class CollectionRestore {
   }
 
   ClusterAccess cluster_;
+  ExpiryPolicy expiry_policy_;
   const CollectionBackup& backup_;
-  const routing::CollectionMetadata& metadata_;
+  routing::CollectionMetadata metadata_;
   CollectionLoader loader_;
 };
 
@@ -166,6 +173,11 @@ Task<Status> check_no_conflict(ClusterAccess cluster, const Manifest& manifest) 
         existing.metadata().name());
   }
   co_return Status();
+}
+
+Result<document::ShardKeyPattern> parse_shard_key(const CollectionBackup& backup) {
+  RETURN_IF_ERROR(document::validate_document(backup.metadata().shard_key()));
+  return document::ShardKeyPattern::parse(document::DocumentView(backup.metadata().shard_key()));
 }
 
 // A user that exists keeps the current password and roles.
@@ -198,7 +210,8 @@ Result<Manifest> select_collection(const Manifest& manifest, const std::string& 
 }
 
 Task<Status> restore_backup(ClusterAccess cluster, const std::string& directory,
-                            const Manifest& manifest, Progress& progress) {
+                            const Manifest& manifest, ExpiryPolicy expiry_policy,
+                            Progress& progress) {
   progress.start_step("checking the cluster", count_bytes(manifest));
   CO_RETURN_IF_ERROR(co_await check_no_conflict(cluster, manifest));
   for (const std::string& name : manifest.database_names()) {
@@ -207,14 +220,41 @@ Task<Status> restore_backup(ClusterAccess cluster, const std::string& directory,
     CO_RETURN_IF_ERROR(co_await run_command(cluster, methods::enable_sharding, request));
   }
   for (const CollectionBackup& backup : manifest.collections()) {
-    CO_RETURN_IF_ERROR(document::validate_document(backup.metadata().shard_key()));
-    CO_ASSIGN_OR_RETURN(auto pattern, document::ShardKeyPattern::parse(
-                                          document::DocumentView(backup.metadata().shard_key())));
-    CollectionRestore restore(cluster, backup, std::move(pattern));
+    CO_ASSIGN_OR_RETURN(auto pattern, parse_shard_key(backup));
+    CollectionRestore restore(cluster, backup, std::move(pattern), expiry_policy);
     CO_RETURN_IF_ERROR(co_await restore.run_steps(directory, progress));
   }
   for (const messages::UserRecord& user : manifest.users())
     CO_RETURN_IF_ERROR(co_await restore_user(cluster, user));
+  co_return Status();
+}
+
+Task<Status> restore_shard(ClusterAccess cluster, const std::string& directory,
+                           const Manifest& manifest, std::string shard_name, Progress& progress) {
+  progress.start_step("checking the cluster", count_bytes(manifest));
+  CO_ASSIGN_OR_RETURN(
+      const messages::ListCollectionsReply listed,
+      co_await call_with_retries(cluster.runtime, cluster.config, methods::list_collections, {}));
+  for (const CollectionBackup& backup : manifest.collections()) {
+    const routing::CollectionMetadata& metadata = backup.metadata();
+    if (std::ranges::none_of(listed.collections(), [&](const auto& current) {
+          return current.metadata().incarnation() == metadata.incarnation() &&
+                 current.metadata().name() == metadata.name() &&
+                 current.metadata().key_version() == metadata.key_version();
+        })) {
+      progress.notices.push_back(fmt::format(
+          "{} is skipped: it was dropped, renamed or sharded after the backup.", metadata.name()));
+      continue;
+    }
+    progress.step = "loading " + metadata.name();
+    CO_ASSIGN_OR_RETURN(auto pattern, parse_shard_key(backup));
+    CollectionLoader loader(cluster, metadata.name(), std::move(pattern));
+    CO_RETURN_IF_ERROR(co_await loader.refresh_routing());
+    CO_RETURN_IF_ERROR(loader.restrict_to_shard(shard_name));
+    CO_RETURN_IF_ERROR(co_await loader.load_files(directory, backup, progress, nullptr));
+    progress.notices.push_back(fmt::format("{}: inserted {} documents on {}.", metadata.name(),
+                                           loader.get_inserted_count(), shard_name));
+  }
   co_return Status();
 }
 

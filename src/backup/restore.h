@@ -11,9 +11,18 @@ namespace waybill::backup {
 Result<Manifest> select_collection(const Manifest& manifest, const std::string& name,
                                    const std::string& new_name);
 
+// When restored TTL indexes keep their expireAfterSeconds.
+enum class ExpiryPolicy : std::uint8_t { always, unless_documents_expired, never };
+
 // Creates the manifest's databases, collections, indexes and users in a running cluster, with any
 // number of shards. Changes nothing if one of the collections exists. Call verify_backup first.
 Task<Status> restore_backup(ClusterAccess cluster, const std::string& directory,
-                            const Manifest& manifest, Progress& progress);
+                            const Manifest& manifest, ExpiryPolicy expiry_policy,
+                            Progress& progress);
+
+// Inserts the documents whose keys `shard_name` owns now into the existing collections, except for
+// those that the shard has. Skips a collection that was dropped or re-keyed since the backup.
+Task<Status> restore_shard(ClusterAccess cluster, const std::string& directory,
+                           const Manifest& manifest, std::string shard_name, Progress& progress);
 
 }  // namespace waybill::backup

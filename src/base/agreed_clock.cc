@@ -5,6 +5,7 @@
 namespace waybill {
 
 void AgreedClock::record_round(std::vector<Offset> offsets) {
+  has_peer_reading_ |= offsets.size() > 1;
   // Of two clocks that disagree, either may be the wrong one.
   if (offsets.size() < 2 || (offsets.size() == 2 && !are_close(offsets[0], offsets[1]))) return;
   std::ranges::sort(offsets);

@@ -29,6 +29,8 @@ class AgreedClock {
 
   // False until a round has found an agreement.
   bool is_confirmed() const { return offset_ || !requires_agreement_; }
+  // True until a round has included another host's clock, whether or not they agreed.
+  bool is_pending() const { return requires_agreement_ && !has_peer_reading_; }
 
   // Returns `host_time` unless it disagrees with the agreed time at `now`, and otherwise that time.
   WallTime correct_time(WallTime host_time, MonotonicTime now) const {
@@ -42,6 +44,7 @@ class AgreedClock {
   }
 
   bool requires_agreement_ = false;
+  bool has_peer_reading_ = false;
   std::optional<Offset> offset_;
   // The result of the last round that had one, whether or not it was adopted.
   Offset last_median_{};

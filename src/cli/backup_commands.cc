@@ -24,7 +24,9 @@ struct Arguments {
   std::string backup_directory;
   std::string collection;
   std::string new_name;
+  std::string shard_name;
   bool is_verification = false;
+  bool keeps_ttl = false;
   cluster::StartOptions start;
 };
 
@@ -108,6 +110,30 @@ Result<backup::Manifest> open_backup(RealRuntime& runtime, const Arguments& argu
   return manifest;
 }
 
+backup::ExpiryPolicy choose_expiry_policy(const Arguments& arguments) {
+  if (arguments.keeps_ttl) return backup::ExpiryPolicy::always;
+  return arguments.new_name.empty() ? backup::ExpiryPolicy::unless_documents_expired
+                                    : backup::ExpiryPolicy::never;
+}
+
+Status load_backup(Administrator& administrator, const Arguments& arguments,
+                   const backup::Manifest& manifest) {
+  backup::Progress progress;
+  const backup::ClusterAccess cluster = get_access(administrator);
+  const std::string& directory = arguments.backup_directory;
+  const bool is_whole = arguments.shard_name.empty();
+  const Status status = run_with_progress(
+      administrator.get_runtime(), progress,
+      is_whole
+          ? backup::restore_backup(cluster, directory, manifest, choose_expiry_policy(arguments),
+                                   progress)
+          : backup::restore_shard(cluster, directory, manifest, arguments.shard_name, progress));
+  for (const std::string& notice : progress.notices) fmt::print("{}\n", notice);
+  RETURN_IF_ERROR(status);
+  print_summary(is_whole ? "Restored" : "Read", manifest);
+  return {};
+}
+
 Status run_restore(const Arguments& arguments) {
   RealRuntime runtime({.log_level = LogLevel::off});
   ASSIGN_OR_RETURN(const backup::Manifest manifest, open_backup(runtime, arguments));
@@ -118,17 +144,11 @@ Status run_restore(const Arguments& arguments) {
     print_summary("Verified", manifest);
     return {};
   }
-  const auto restore = [&](Administrator& administrator) -> Status {
-    backup::Progress progress;
-    RETURN_IF_ERROR(
-        run_with_progress(administrator.get_runtime(), progress,
-                          backup::restore_backup(get_access(administrator),
-                                                 arguments.backup_directory, manifest, progress)));
-    print_summary("Restored", manifest);
-    return {};
+  const auto restore = [&](Administrator& administrator) {
+    return load_backup(administrator, arguments, manifest);
   };
   cluster::StartOptions start = arguments.start;
-  if (!arguments.target.directory.empty()) {
+  if (!arguments.target.directory.empty() && arguments.shard_name.empty()) {
     const auto layout = cluster::load_layout(runtime.get_file_system(), arguments.target.directory);
     if (!layout.ok() && layout.error().code == ErrorCode::not_found) {
       start.shard_count = start.shard_count.value_or(std::max(manifest.shard_count(), 1U));
@@ -179,6 +199,13 @@ void register_backup_commands(CLI::App& app, int& exit_code) {
   restore.add_option("--as", arguments->new_name, "Give that collection another name")
       ->type_name("DATABASE.NAME")
       ->needs(collection);
+  restore.add_flag("--keep-ttl", arguments->keeps_ttl,
+                   "Let TTL indexes delete restored documents that have expired");
+  restore
+      .add_option("--shard", arguments->shard_name,
+                  "After 'cluster reset-shard': insert only the documents that this shard owns")
+      ->type_name("NAME")
+      ->excludes("--as", "--keep-ttl");
   restore.add_flag("--verify-only", arguments->is_verification,
                    "Check the checksums and list the collections; needs no cluster");
   add_start_options(restore, arguments->start);

@@ -145,6 +145,27 @@ Status trust_disk(const Arguments& arguments) {
       });
 }
 
+Status reset_shard(const Arguments& arguments) {
+  return run_on_replica_set(
+      arguments, [&](Administrator& administrator, replication::ReplicaSet shard) -> Status {
+        if (!arguments.replacement.empty()) {
+          ASSIGN_OR_RETURN(replication::ReplicaSet successor,
+                           node::parse_members(arguments.replacement));
+          shard.mutable_members()->Swap(successor.mutable_members());
+        }
+        RETURN_IF_ERROR(confirm_action(
+            arguments,
+            fmt::format("If the members of {0} were started with empty data directories, "
+                        "they take over its ranges without documents, and the balancer "
+                        "stops. The former disks of {0} can never be used again.",
+                        shard.name())));
+        RETURN_IF_ERROR(administrator.register_shard(shard, true));
+        fmt::print("{0} is serving. Next, run 'waybill restore --shard {0}', then balancerStart.\n",
+                   shard.name());
+        return {};
+      });
+}
+
 Status step_down(const Arguments& arguments) {
   return run_on_replica_set(arguments, &Administrator::step_down);
 }
@@ -209,6 +230,16 @@ class ClusterCommands {
     add_target_options(trust, arguments_->target);
     add_name(trust, "The member");
     add_yes_flag(trust);
+
+    CLI::App& reset =
+        add_command("reset-shard", "Accept that a shard's data is lost, and serve its ranges empty",
+                    reset_shard);
+    add_target_options(reset, arguments_->target);
+    add_name(reset, "The shard");
+    reset
+        .add_option("--with", arguments_->replacement, "The new members, if their addresses differ")
+        ->type_name("NAME=HOST:PORT,...");
+    add_yes_flag(reset);
 
     CLI::App& transfer =
         add_command("step-down", "Make a primary hand its leadership to a follower", step_down);

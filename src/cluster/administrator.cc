@@ -66,8 +66,9 @@ Result<replication::ReplicaSet> Administrator::find_replica_set(const std::strin
                     name);
 }
 
-Status Administrator::register_shard(const replication::ReplicaSet& shard) {
+Status Administrator::register_shard(const replication::ReplicaSet& shard, bool accepts_data_loss) {
   messages::AddShardRequest request;
+  request.set_accepts_data_loss(accepts_data_loss);
   request.set_name(shard.name());
   for (const auto& member : shard.members()) request.add_addresses(member.address());
   return discard_value(runtime_.run_task(observer_.get_config_client().call_primary_idempotent(

@@ -24,7 +24,8 @@ class Administrator {
   // Returns the config set or the registered shard that has this name or a member with this name.
   Result<replication::ReplicaSet> find_replica_set(const std::string& name);
 
-  Status register_shard(const replication::ReplicaSet& shard);
+  // See AddShardRequest for `accepts_data_loss`.
+  Status register_shard(const replication::ReplicaSet& shard, bool accepts_data_loss = false);
   // `member_name` is a member of `replica_set`.
   Status trust_disk(const replication::ReplicaSet& replica_set, const std::string& member_name);
   // Makes the set's primary hand its leadership to a follower.

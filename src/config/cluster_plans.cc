@@ -20,6 +20,17 @@ void put_shard(const Catalog& catalog, ShardRecord shard, CatalogChange& change)
   *change.add_shards() = std::move(shard);
 }
 
+// `previous` is empty for a new shard.
+CatalogChange record_membership(const Catalog& catalog, const ShardRecord& previous,
+                                const replication::ReplicaSet& replica_set) {
+  ShardRecord shard = messages::make_shard_record(replica_set);
+  shard.set_id(previous.id());
+  shard.set_is_draining(previous.is_draining());
+  CatalogChange change;
+  put_shard(catalog, std::move(shard), change);
+  return change;
+}
+
 void put_database(std::string_view name, ShardId primary_shard, CatalogChange& change) {
   messages::DatabaseRecord& database = *change.add_databases();
   database.set_name(std::string(name));
@@ -28,6 +39,7 @@ void put_database(std::string_view name, ShardId primary_shard, CatalogChange& c
 
 // Returns the one of `candidates` that is the primary shard of the fewest databases.
 ShardId choose_primary_shard(const Catalog& catalog, const std::vector<ShardId>& candidates) {
+  CHECK(!candidates.empty(), "all {} shards are draining", catalog.shards.size());
   std::map<ShardId, std::size_t> database_counts;
   for (const auto& [name, database] : catalog.databases) {
     ++database_counts[ShardId{database.primary_shard_id()}];
@@ -63,15 +75,32 @@ CatalogChange make_initialization(const Catalog& catalog, const Options& options
 }
 
 Plan plan_shard_registration(const Catalog& catalog, const replication::ReplicaSet& replica_set) {
-  CatalogChange change;
-  ShardRecord shard = messages::make_shard_record(replica_set);
-  if (const auto existing = catalog.resolve_shard(shard.name()); existing.ok()) {
-    if ((*existing)->membership_version() >= shard.membership_version()) return change;
-    shard.set_id((*existing)->id());
-    shard.set_is_draining((*existing)->is_draining());
+  const auto existing = catalog.resolve_shard(replica_set.name());
+  if (!existing.ok()) return record_membership(catalog, {}, replica_set);
+  const ShardRecord& shard = **existing;
+  if (shard.set_id() != 0 && shard.set_id() != replica_set.id()) {
+    return make_error(ErrorCode::illegal_operation,
+                      "shard '{}' is registered with id={:016x}, but this replica set has "
+                      "id={:016x}; see 'A lost replica set' in operations.md",
+                      shard.name(), shard.set_id(), replica_set.id());
   }
-  put_shard(catalog, std::move(shard), change);
-  return change;
+  if (shard.set_id() == replica_set.id() && shard.membership_version() >= replica_set.version()) {
+    return CatalogChange();
+  }
+  return record_membership(catalog, shard, replica_set);
+}
+
+Plan plan_shard_replacement(const Catalog& catalog, const replication::ReplicaSet& replica_set) {
+  ASSIGN_OR_RETURN(const ShardRecord* shard, catalog.resolve_shard(replica_set.name()));
+  if (shard->set_id() == replica_set.id()) return CatalogChange();
+  return record_membership(catalog, *shard, replica_set);
+}
+
+Status require_shards(const Catalog& catalog) {
+  if (!catalog.shards.empty()) return {};
+  return make_error(ErrorCode::shard_not_found,
+                    "the cluster has no shard; run addShard. If it had shards, the config members "
+                    "have lost their data; see 'A lost replica set' in operations.md");
 }
 
 Plan plan_shard_removal(const Catalog& catalog, std::string_view name,
@@ -100,11 +129,8 @@ Result<ShardId> assign_primary_shard(const Catalog& catalog, std::string_view da
   if (const auto found = catalog.databases.find(database); found != catalog.databases.end()) {
     return ShardId{found->second.primary_shard_id()};
   }
-  const std::vector<ShardId> available = catalog.get_available_shards();
-  if (available.empty()) {
-    return make_error(ErrorCode::shard_not_found, "the cluster has no shard; run addShard");
-  }
-  const ShardId shard = choose_primary_shard(catalog, available);
+  RETURN_IF_ERROR(require_shards(catalog));
+  const ShardId shard = choose_primary_shard(catalog, catalog.get_available_shards());
   put_database(database, shard, change);
   return shard;
 }

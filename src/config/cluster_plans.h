@@ -12,8 +12,16 @@ namespace waybill::config {
 // Returns the first change of an empty catalog.
 CatalogChange make_initialization(const Catalog& catalog, const Options& options);
 
-// Goal: the shard is registered, with a membership at least as new as `replica_set`.
+// Goal: the shard is registered, with a membership at least as new as `replica_set`. Fails if
+// its name is registered with another identifier.
 Plan plan_shard_registration(const Catalog& catalog, const replication::ReplicaSet& replica_set);
+
+// Goal: the registered shard of that name has the identifier of `replica_set`.
+Plan plan_shard_replacement(const Catalog& catalog, const replication::ReplicaSet& replica_set);
+
+// Fails while no shard has ever been registered. Such a catalog may be the successor of a lost one,
+// so it cannot prove that a collection does not exist.
+Status require_shards(const Catalog& catalog);
 
 // Returns the change of one removeShard command, and sets its `reply`. The first starts draining.
 // A later one removes the shard if it owns no range and has finished its migrations.

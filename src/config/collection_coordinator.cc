@@ -11,24 +11,6 @@ namespace {
 namespace shard_methods = messages::shard_methods;
 using messages::OperationProgress;
 
-messages::CreateIncarnationRequest make_creation_request(const Collection& collection,
-                                                         ShardId owner) {
-  messages::CreateIncarnationRequest request;
-  *request.mutable_metadata() = collection.record.metadata();
-  request.set_shard_version(to_underlying(collection.get_table().get_shard_version(owner)));
-  auto& intervals = *request.mutable_owned_intervals();
-  collection.get_table().visit_ranges(
-      document::key_space_min, document::key_space_max, [&](const routing::RangeView& range) {
-        if (range.shard != owner) return true;
-        if (intervals.empty() || intervals.rbegin()->max() != range.min) {
-          intervals.Add()->set_min(std::string(range.min));
-        }
-        intervals.rbegin()->set_max(std::string(range.max));
-        return true;
-      });
-  return request;
-}
-
 // A removed shard is skipped: its last migration handed over its session marks.
 std::vector<ShardId> get_named_shards(const Catalog& catalog, const Collection& collection) {
   std::vector<ShardId> shards;

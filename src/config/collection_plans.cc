@@ -16,6 +16,9 @@ using document::ShardKeyPattern;
 using routing::CollectionMetadata;
 
 constexpr std::size_t default_hashed_ranges_per_shard = 2;
+// Incarnations follow the time, so that a catalog that was lost or rolled back cannot allocate one
+// under which a shard still stores documents. They stay below 2^53, which JSON numbers can hold.
+constexpr std::uint64_t incarnations_per_second = 1 << 20;
 
 Status validate_name(std::string_view name) {
   const std::size_t database_size = messages::get_database_part(name).size();
@@ -64,7 +67,8 @@ Plan start_incarnation(const Catalog& catalog, CollectionMetadata metadata,
   owners.resize(std::min(owners.size(), split_keys.size() + 1));
 
   ClusterRecord& cluster = edit_cluster(catalog, change);
-  cluster.set_last_incarnation(cluster.last_incarnation() + 1);
+  cluster.set_last_incarnation(std::max(cluster.last_incarnation() + 1,
+                                        std::uint64_t{get_seconds(now)} * incarnations_per_second));
   metadata.set_incarnation(cluster.last_incarnation());
   metadata.set_key_version(1);
   CollectionChange& created = *change.add_collections();
@@ -194,6 +198,24 @@ Plan plan_database_drop(const Catalog& catalog, const messages::DropDatabaseRequ
     change.add_removed_databases(request.name());
   }
   return change;
+}
+
+messages::CreateIncarnationRequest make_creation_request(const Collection& collection,
+                                                         ShardId owner) {
+  messages::CreateIncarnationRequest request;
+  *request.mutable_metadata() = collection.record.metadata();
+  request.set_shard_version(to_underlying(collection.get_table().get_shard_version(owner)));
+  auto& intervals = *request.mutable_owned_intervals();
+  collection.get_table().visit_ranges(
+      document::key_space_min, document::key_space_max, [&](const routing::RangeView& range) {
+        if (range.shard != owner) return true;
+        if (intervals.empty() || intervals.rbegin()->max() != range.min) {
+          intervals.Add()->set_min(std::string(range.min));
+        }
+        intervals.rbegin()->set_max(std::string(range.max));
+        return true;
+      });
+  return request;
 }
 
 CatalogChange finish_rekeying(const Collection& collection,

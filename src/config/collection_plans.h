@@ -9,6 +9,7 @@
 
 #include "base/hybrid_clock.h"
 #include "config/plan.h"
+#include "messages/shard_administration.pb.h"
 
 namespace waybill::config {
 
@@ -29,5 +30,9 @@ Plan plan_database_drop(const Catalog& catalog, const messages::DropDatabaseRequ
 // Returns the change that ends a re-keying, which failed if there is an `error`.
 CatalogChange finish_rekeying(const Collection& collection,
                               const std::optional<messages::WriteError>& error);
+
+// Returns the request that gives `owner` the collection's metadata and its current ranges.
+messages::CreateIncarnationRequest make_creation_request(const Collection& collection,
+                                                         ShardId owner);
 
 }  // namespace waybill::config

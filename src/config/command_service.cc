@@ -10,6 +10,7 @@
 #include "config/index_plans.h"
 #include "config/range_plans.h"
 #include "config/session_marks.h"
+#include "config/shard_registration.h"
 #include "messages/config_methods.h"
 #include "messages/shard_methods.h"
 
@@ -122,7 +123,7 @@ CommandService::ChangeReply CommandService::change_referenced(
 CommandService::ChangeReply CommandService::create_collection(
     const messages::CreateCollectionRequest& request) {
   co_return co_await change_collection(request.name(), [&] {
-    return plan_creation(catalog_, request.name(), context_.runtime.get_hybrid_clock().get_time());
+    return plan_creation(catalog_, request.name(), context_.runtime.generate_hybrid_time());
   });
 }
 
@@ -130,8 +131,7 @@ CommandService::ChangeReply CommandService::shard_collection(
     const messages::ShardCollectionRequest& request) {
   std::uint64_t operation_id = 0;
   co_return co_await change_collection(request.name(), [&] {
-    return plan_sharding(catalog_, request, context_.runtime.get_hybrid_clock().get_time(),
-                         operation_id);
+    return plan_sharding(catalog_, request, context_.runtime.generate_hybrid_time(), operation_id);
   });
 }
 
@@ -206,16 +206,7 @@ Task<Result<messages::AbsentWriteReply>> CommandService::record_absent_write(
 
 Task<Result<messages::ShardRecord>> CommandService::add_shard(
     const messages::AddShardRequest& request) {
-  CO_RETURN_IF_ERROR(context_.log.get_replica().check_primary());
-  CO_ASSIGN_OR_RETURN(const replication::ReplicaSet replica_set,
-                      co_await context_.shards.discover_replica_set(request));
-  messages::ShardRecord shard;
-  CO_RETURN_IF_ERROR(co_await context_.log.reach_goal(get_request_deadline(), [&] {
-    Plan plan = plan_shard_registration(catalog_, replica_set);
-    if (is_goal_reached(plan)) shard = **catalog_.resolve_shard(request.name());
-    return plan;
-  }));
-  co_return std::move(shard);
+  return register_shard(context_, request);
 }
 
 Task<Result<messages::RemoveShardReply>> CommandService::remove_shard(

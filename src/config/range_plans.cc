@@ -239,6 +239,14 @@ void abort_migrations(const Catalog& catalog, const Collection& collection, std:
   }
 }
 
+void abort_shard_migration(const Catalog& catalog, ShardId shard, std::string_view reason,
+                           CatalogChange& change) {
+  const MigrationRecord* migration = catalog.find_unfinished_migration(shard);
+  if (migration != nullptr && migration->state() == MigrationRecord::UNDECIDED) {
+    abort_migration(*migration, reason, change);
+  }
+}
+
 messages::MigrationDecision describe_decision(const Catalog& catalog,
                                               const MigrationRecord& migration,
                                               std::size_t max_carried_ranges) {

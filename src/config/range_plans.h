@@ -43,6 +43,10 @@ Plan plan_migration_finish(const Catalog& catalog, MigrationId id, ShardId shard
 void abort_migrations(const Catalog& catalog, const Collection& collection, std::string_view reason,
                       CatalogChange& change);
 
+// The same for the undecided migration in which `shard` takes part, if any.
+void abort_shard_migration(const Catalog& catalog, ShardId shard, std::string_view reason,
+                           CatalogChange& change);
+
 // Requires a decided migration.
 messages::MigrationDecision describe_decision(const Catalog& catalog,
                                               const MigrationRecord& migration,

@@ -1,5 +1,6 @@
 #include "config/read_service.h"
 
+#include "config/cluster_plans.h"
 #include "config/index_plans.h"
 #include "messages/config_methods.h"
 
@@ -50,6 +51,8 @@ ReadService::ReadService(const Context& context, rpc::Server& server)
 Task<Result<routing::RoutingReply>> ReadService::get_routing(
     const routing::RoutingRequest& request) {
   CO_RETURN_IF_ERROR(co_await prepare_read(request.is_linearizable()));
+  // A follower may not have applied the first shard's record. It answers that nothing exists.
+  if (request.is_linearizable()) CO_RETURN_IF_ERROR(require_shards(context_.catalog));
   co_await wait_for_minimum_position(request);
   const RoutingPosition known{IncarnationId{request.known_incarnation()},
                               RoutingVersion{request.known_version()}};
@@ -81,6 +84,7 @@ Task<Result<messages::ListCollectionsReply>> ReadService::list_collections(
     const messages::ListCollectionsRequest& request) {
   CO_RETURN_IF_ERROR(co_await prepare_read(true));
   const Catalog& catalog = context_.catalog;
+  CO_RETURN_IF_ERROR(require_shards(catalog));
   const auto is_selected = [&](std::string_view database) {
     return request.database().empty() || request.database() == database;
   };
@@ -103,6 +107,7 @@ Task<Result<messages::ListShardsReply>> ReadService::list_shards(
   CO_RETURN_IF_ERROR(co_await prepare_read(request.is_linearizable()));
   messages::ListShardsReply reply;
   reply.set_version(context_.catalog.cluster.shards_version());
+  reply.set_config_set_id(context_.log.get_replica().get_replica_set().id());
   for (const auto& [id, shard] : context_.catalog.shards) *reply.add_shards() = shard;
   co_return std::move(reply);
 }

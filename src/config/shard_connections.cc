@@ -49,8 +49,11 @@ Task<Result<replication::ReplicaSet>> ShardConnections::discover_replica_set(
 Result<ShardConnections::Connection> ShardConnections::get_connection(ShardId shard) {
   if (const std::uint64_t version = catalog_.cluster.shards_version();
       std::exchange(shards_version_, version) != version) {
-    std::erase_if(connections_,
-                  [&](const auto& entry) { return !catalog_.shards.contains(entry.first); });
+    std::erase_if(connections_, [&](const auto& entry) {
+      const auto record = catalog_.shards.find(entry.first);
+      return record == catalog_.shards.end() ||
+             record->second.set_id() != entry.second->get_replica_set().id();
+    });
     for (const auto& [id, connection] : connections_) {
       connection->update_replica_set(messages::make_replica_set(catalog_.shards.at(id)));
     }

@@ -62,6 +62,11 @@ class ShardConnections {
   Task<Result<replication::ReplicaSet>> discover_replica_set(
       const messages::AddShardRequest& request);
 
+  // For a set that the catalog does not name yet.
+  replication::ReplicaSetClient connect_to_set(replication::ReplicaSet replica_set) {
+    return {runtime_, client_, std::move(replica_set), options_.shard_client};
+  }
+
  private:
   using Connection = std::shared_ptr<replication::ReplicaSetClient>;
 

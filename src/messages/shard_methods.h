@@ -3,6 +3,7 @@
 #include "messages/migration.pb.h"
 #include "messages/shard.pb.h"
 #include "messages/shard_administration.pb.h"
+#include "replication/replica_set.pb.h"
 #include "rpc/method.h"
 
 namespace waybill::messages::shard_methods {
@@ -27,6 +28,8 @@ inline constexpr rpc::Method<RekeyCollectionRequest, OperationProgress> rekey_co
 inline constexpr rpc::Method<SetIndexesRequest, OperationProgress> set_indexes{228};
 inline constexpr rpc::Method<StatisticsRequest, StatisticsReply> get_statistics{229};
 inline constexpr rpc::Method<SplitKeysRequest, SplitKeysReply> find_split_keys{230};
+// Replies with the committed membership.
+inline constexpr rpc::Method<ClaimShardRequest, replication::ReplicaSet> claim_shard{239};
 
 // Recipient to donor.
 inline constexpr rpc::Method<BeginTransferRequest, BeginTransferReply> begin_transfer{240};

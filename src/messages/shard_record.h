@@ -9,6 +9,7 @@ namespace waybill::messages {
 inline ShardRecord make_shard_record(const replication::ReplicaSet& replica_set) {
   ShardRecord shard;
   shard.set_name(replica_set.name());
+  shard.set_set_id(replica_set.id());
   shard.set_membership_version(replica_set.version());
   for (const replication::Member& member : replica_set.members()) {
     ShardMember& added = *shard.add_members();
@@ -21,6 +22,7 @@ inline ShardRecord make_shard_record(const replication::ReplicaSet& replica_set)
 inline replication::ReplicaSet make_replica_set(const ShardRecord& shard) {
   replication::ReplicaSet replica_set;
   replica_set.set_name(shard.name());
+  replica_set.set_id(shard.set_id());
   replica_set.set_version(shard.membership_version());
   for (const ShardMember& member : shard.members()) {
     replication::Member& added = *replica_set.add_members();

@@ -21,7 +21,9 @@ Task<Result<messages::ListShardsReply>> ClusterObserver::list_shards() {
   const MonotonicTime deadline = runtime_.get_deadline_after(3 * status_timeout);
   auto reply = co_await config_client_.call_any_member(messages::config_methods::list_shards,
                                                        request, deadline);
-  if (reply.ok()) known_shards_ = *reply;
+  if (!reply.ok()) co_return reply;
+  config_client_.expect_set_id(reply->config_set_id());
+  known_shards_ = *reply;
   co_return reply;
 }
 

@@ -1,6 +1,7 @@
 #include "node/node.h"
 
 #include "config/config_server.h"
+#include "node/clock_monitor.h"
 #include "node/identity_file.h"
 #include "node/monitor.h"
 #include "node/version.h"
@@ -18,6 +19,7 @@ Result<std::unique_ptr<Node>> Node::create(Runtime& runtime, Settings settings,
                       : node->start_member(std::move(engine_factory)));
   node->monitor_ = std::make_unique<Monitor>(runtime, *node, *node->client_);
   RETURN_IF_ERROR(node->monitor_->start());
+  node->start_clock_monitor();
   WAYBILL_LOG(runtime, info, "node_started", "role={} address={} version={}",
               get_role_name(node->settings_.role), node->settings_.listen_address,
               get_product_version());
@@ -69,6 +71,15 @@ Status Node::start_member(storage::EngineFactory engine_factory) {
     tasks_.spawn(await_recovery(config_server_->start()));
   }
   return {};
+}
+
+void Node::start_clock_monitor() {
+  runtime_.get_agreed_clock().require_agreement();
+  if (server_) register_clock_handler(runtime_, *server_);
+  tasks_.spawn(run_clock_monitor(runtime_, *client_, [this]() -> const replication::ReplicaSet& {
+    return router_ ? monitor_->get_observer().get_config_client().get_replica_set()
+                   : replica_->get_replica_set();
+  }));
 }
 
 replication::Options Node::make_replication_options() const {

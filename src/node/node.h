@@ -56,6 +56,7 @@ class Node {
 
   Status start_router();
   Status start_member(storage::EngineFactory engine_factory);
+  void start_clock_monitor();
   replication::Options make_replication_options() const;
   Task<> await_recovery(Task<Status> recovery);
 

@@ -204,6 +204,15 @@ Result<IndexSpecification> IndexSpecification::parse(DocumentView specification,
   return index;
 }
 
+std::string IndexSpecification::replace_expiry(std::optional<std::int64_t> seconds) const {
+  document::Builder builder;
+  for (const document::Field& field : DocumentView(document)) {
+    if (field.name != "expireAfterSeconds") builder.append_value(field.name, field.value);
+  }
+  if (seconds) builder.append_integer("expireAfterSeconds", *seconds);
+  return builder.finish();
+}
+
 IndexSpecification make_id_index() { return make_shard_key_index(ShardKeyPattern()); }
 
 IndexSpecification make_shard_key_index(const ShardKeyPattern& pattern) {

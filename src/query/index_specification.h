@@ -42,6 +42,8 @@ struct IndexSpecification {
   std::string partial_filter;
   std::optional<std::int64_t> expire_after_seconds;
 
+  // Returns `document` with another expireAfterSeconds, or with none.
+  std::string replace_expiry(std::optional<std::int64_t> seconds) const;
   DocumentView get_key_pattern() const { return DocumentView(document).get("key").as_document(); }
 };
 

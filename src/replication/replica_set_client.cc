@@ -250,8 +250,8 @@ Task<Status> ReplicaSetClient::discover_primary(MonotonicTime deadline) {
     CO_RETURN_IF_ERROR(check_any_reachable(start_time));
     const bool is_notified = co_await watcher.changed.wait(deadline);
     if (!is_notified) {
-      co_return make_error(ErrorCode::timeout, "found no primary of {} before the deadline",
-                           replica_set_.name());
+      co_return add_cause(make_error(
+          ErrorCode::timeout, "found no primary of {} before the deadline", replica_set_.name()));
     }
   }
   co_return Status();
@@ -346,16 +346,22 @@ Status ReplicaSetClient::check_any_reachable(MonotonicTime since) const {
     return member->unreachable_time >= since;
   };
   if (!std::ranges::all_of(members_, is_unreachable)) return {};
-  Error error =
-      make_error(ErrorCode::unavailable, "no member of {} is reachable", replica_set_.name());
-  if (members_.empty()) return error;
-  const auto is_wrong_peer = [](const auto& member) {
-    return member->failure.code == ErrorCode::wrong_peer;
-  };
-  const auto wrong_peer = std::ranges::find_if(members_, is_wrong_peer);
-  const Error& cause = (wrong_peer == members_.end() ? members_.front() : *wrong_peer)->failure;
-  if (std::ranges::all_of(members_, is_wrong_peer)) return cause;
-  error.message += ": " + cause.message;
+  return add_cause(
+      make_error(ErrorCode::unavailable, "no member of {} is reachable", replica_set_.name()));
+}
+
+Error ReplicaSetClient::add_cause(Error error) const {
+  const Error* cause = nullptr;
+  std::size_t wrong_peer_count = 0;
+  for (const MemberPointer& member : members_) {
+    if (!member->unreachable_time) continue;
+    const bool is_wrong_peer = member->failure.code == ErrorCode::wrong_peer;
+    if (is_wrong_peer) ++wrong_peer_count;
+    if (is_wrong_peer || cause == nullptr) cause = &member->failure;
+  }
+  if (cause == nullptr) return error;
+  if (wrong_peer_count == members_.size()) return *cause;
+  error.message += ": " + cause->message;
   return error;
 }
 

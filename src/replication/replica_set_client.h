@@ -175,6 +175,8 @@ class ReplicaSetClient {
   void observe_refusal(const MemberState& sender, const Error& error);
   MemberPointer find_member(const std::string& name) const;
   Status check_any_reachable(MonotonicTime since) const;
+  // Adds why a member did not answer discovery. Returns wrong_peer instead if all of them did so.
+  Error add_cause(Error error) const;
 
   Runtime& runtime_;
   rpc::Client& client_;

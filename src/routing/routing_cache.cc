@@ -43,7 +43,9 @@ struct RoutingCache::Entry {
   std::uint64_t last_linearizable_round = 0;
   // The last linearizable round that found no collection.
   std::uint64_t last_absent_round = 0;
-  std::string last_failure;
+  // The outcome of the last round that has finished.
+  std::uint64_t last_finished_round = 0;
+  Status last_status;
 };
 
 RoutingCache::RoutingCache(Runtime& runtime, Fetcher fetcher, Options options)
@@ -118,9 +120,14 @@ Task<Result<TablePointer>> RoutingCache::wait_for_table(std::string name, Routin
   while (!entry->is_satisfied(demand)) {
     if (!std::exchange(entry->is_refreshing, true)) refreshes_.spawn(run_refreshes(entry));
     const bool has_changed = co_await entry->changed.wait(deadline);
+    const Status& status = entry->last_status;
     if (!has_changed) {
-      co_return make_error(ErrorCode::timeout, "timed out refreshing the routing table of {}{}{}",
-                           name, entry->last_failure.empty() ? "" : ": ", entry->last_failure);
+      co_return make_error(ErrorCode::timeout, "timed out refreshing the routing table of {}{}",
+                           name, status.ok() ? "" : ": " + status.error().to_string());
+    }
+    if (!status.ok() && status.error().code == ErrorCode::shard_not_found &&
+        entry->last_finished_round >= demand.first_round) {
+      co_return status.error();
     }
   }
   if (!entry->table) {
@@ -139,7 +146,8 @@ Task<> RoutingCache::run_refreshes(std::shared_ptr<Entry> entry) {
     const Result<RoutingReply> reply =
         co_await fetcher_(request, runtime_.get_deadline_after(options_.fetch_timeout));
     const Status status = reply.ok() ? install_reply(*entry, request, *reply) : reply.error();
-    entry->last_failure = status.ok() ? "" : status.error().to_string();
+    entry->last_finished_round = entry->last_started_round;
+    entry->last_status = status;
     entry->changed.notify_all();
 
     // A follower's answer that leaves a demand open is followed by the primary's, which can prove

@@ -4,6 +4,7 @@
 #include "messages/shard_methods.h"
 #include "shard/administration/incarnations.h"
 #include "shard/administration/schema_changes.h"
+#include "shard/administration/shard_claim.h"
 #include "shard/execution/document_expiry.h"
 #include "shard/execution/key_prefetch.h"
 #include "shard/execution/reads.h"
@@ -116,6 +117,8 @@ class ShardServer::Components final : StateMachine::Listener {
     register_command(methods::inherit_marks, inherit_marks);
     register_command(methods::drop_incarnation, drop_incarnation);
     register_command(methods::purge_marks, purge_marks);
+    server.register_handler(methods::claim_shard,
+                            [this](auto&& request) { return claim_shard(context_, request); });
     server.register_handler(methods::read_marks,
                             [this](auto&& request) { return read_marks(context_, request); });
     server.register_handler(methods::receive_range,

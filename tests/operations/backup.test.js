@@ -138,6 +138,21 @@ describe('backup and restore', () => {
     }
   });
 
+  test("jobs that start together do not release each other's cut", async () => {
+    const target = ['--directory', restored.directory];
+    await Promise.all([
+      runProcess(waybillBinary, ['compare-members', ...target]),
+      ...['first', 'second'].map((name) =>
+        runProcess(waybillBinary, [
+          'backup',
+          ...target,
+          '--output',
+          path.join(workDirectory, name),
+        ]),
+      ),
+    ]);
+  });
+
   test('restores shard keys, ranges, indexes, users and other collections', async () => {
     const describeCatalog = async (client) => ({
       keys: (

@@ -42,6 +42,7 @@ Task<Status> ShardDirectory::load_shards() {
 }
 
 void ShardDirectory::install_shards(const messages::ListShardsReply& reply) {
+  config_client_.expect_set_id(reply.config_set_id());
   if (reply.version() < version_) return;
   version_ = reply.version();
   for (const messages::ShardRecord& record : reply.shards()) {

@@ -2,14 +2,16 @@
 
 #include <array>
 
+#include "runtime/backoff.h"
+
 namespace waybill::router {
 namespace {
 
 // How far a client's time may lead the router's hybrid clock when that is ahead of the wall clock:
 // enough for the writes of other routers, and 1/65,536 of a second.
 constexpr std::uint64_t max_lead_ticks = std::uint64_t{1} << 16;
-// No node's wall clock is assumed to be further ahead, so a later time is refused at once.
-constexpr Duration max_wall_clock_error = 365 * 24h;
+// As in MongoDB, a time that leads the cluster's by more is refused and not awaited.
+constexpr std::chrono::seconds max_awaited_lead = 365 * 24h;
 constexpr Duration clock_poll_interval = 250ms;
 
 // Returns false, and leaves the clock unchanged, if `time` is implausible.
@@ -22,6 +24,35 @@ bool observe_client_time(Services& services, HybridTime time) {
                                services.options.max_cluster_time_drift);
   if (is_plausible) clock.observe_time(time);
   return is_plausible;
+}
+
+// Returns false if a follower would wait for an implausible time.
+bool observe_read_time(Context& context) {
+  ReadSettings& read = context.request.read;
+  if (observe_client_time(context.services, read.after_time)) return true;
+  if (read.preference != ReadPreference::primary) return false;
+  // A primary's answer is linearizable, so it needs no time.
+  read.after_time = {};
+  return true;
+}
+
+// $$NOW and generated identifiers take the router's time.
+bool uses_wall_time(const Command& command) {
+  return command.has_trait(CommandTrait::names_collection);
+}
+
+// A router that has just started needs the clock of a config member, as it needs its maps.
+Task<Status> wait_for_peer_clock(Runtime& runtime, MonotonicTime deadline) {
+  Backoff backoff(1ms, clock_poll_interval);
+  while (runtime.get_agreed_clock().is_pending()) {
+    if (runtime.get_monotonic_time() >= deadline) {
+      co_return make_error(ErrorCode::unavailable,
+                           "no config member has answered since the router started; its log "
+                           "names the cause");
+    }
+    co_await backoff.wait(runtime, deadline);
+  }
+  co_return {};
 }
 
 // The element signature: {hash: <20 zero bytes>, keyId: 0}, as MongoDB sends without signing keys.
@@ -38,34 +69,42 @@ std::string make_signature_element() {
 
 }  // namespace
 
-bool observe_client_times(Context& context) {
-  ReadSettings& read = context.request.read;
-  observe_client_time(context.services, context.request.cluster_time);
-  if (observe_client_time(context.services, read.after_time)) return true;
-  if (read.preference != ReadPreference::primary) return false;
-  // A primary's answer is linearizable, so it needs no time.
-  read.after_time = {};
-  return true;
+bool observe_client_times(Context& context, const Command& command) {
+  Services& services = context.services;
+  const bool is_write = command.has_trait(CommandTrait::writes_documents);
+  if (services.runtime.get_agreed_clock().is_pending() && uses_wall_time(command)) return false;
+  const bool is_observed = observe_client_time(services, context.request.cluster_time);
+  return observe_read_time(context) && (is_observed || !is_write);
 }
 
-Task<Status> verify_client_times(Context& context) {
+Task<Status> verify_client_times(Context& context, const Command& command) {
   Services& services = context.services;
-  const HybridTime after_time = context.request.read.after_time;
-  if (after_time > make_hybrid_time(services.runtime.get_wall_time() + max_wall_clock_error)) {
-    co_return make_error(ErrorCode::cluster_time_fails_rate_limiter,
-                         "afterClusterTime={} s is more than a year ahead of the router's clock",
-                         get_seconds(after_time));
-  }
+  Runtime& runtime = services.runtime;
   const MonotonicTime deadline = context.get_deadline();
-  while (services.runtime.get_monotonic_time() < deadline && !context.connection.is_closed) {
+  if (uses_wall_time(command)) CO_RETURN_IF_ERROR(co_await wait_for_peer_clock(runtime, deadline));
+  const HybridTime after_time = context.request.read.after_time;
+  while (!observe_client_time(services, context.request.cluster_time) ||
+         !observe_read_time(context)) {
     const MonotonicTime round_end =
-        std::min(deadline, services.runtime.get_deadline_after(clock_poll_interval));
+        std::min(deadline, runtime.get_deadline_after(clock_poll_interval));
     co_await services.shards.synchronize_clock(round_end);
-    if (observe_client_times(context)) co_return {};
-    co_await sleep_until(services.runtime, round_end);
+    // If that is still implausible, no primary has issued it, so nothing needs to follow it.
+    observe_client_time(services, context.request.cluster_time);
+    if (observe_read_time(context)) break;
+    const std::uint32_t seconds = get_seconds(
+        std::max(runtime.get_hybrid_clock().get_time(), make_hybrid_time(runtime.get_wall_time())));
+    if (get_seconds(after_time) * 1s > seconds * 1s + max_awaited_lead) {
+      co_return make_error(ErrorCode::cluster_time_fails_rate_limiter,
+                           "afterClusterTime={} s is more than a year ahead of cluster time {} s",
+                           get_seconds(after_time), seconds);
+    }
+    co_await sleep_until(runtime, round_end);
+    if (round_end == deadline || context.connection.is_closed) {
+      co_return make_error(ErrorCode::unavailable, "no member has reached afterClusterTime={} s",
+                           get_seconds(after_time));
+    }
   }
-  co_return make_error(ErrorCode::unavailable, "no member has reached afterClusterTime={} s",
-                       get_seconds(after_time));
+  co_return {};
 }
 
 void append_cluster_times(Context& context) {

@@ -198,8 +198,8 @@ Task<CommandOutcome> run_command(Services& services, ConnectionState& connection
   context.expects_reply = (message.flags & wire::more_to_come_flag) == 0;
   const Command*& command = context.command;
   Status status = admit_command(message, context, command);
-  if (status.ok() && connection.is_trusted && !observe_client_times(context))
-    status = co_await verify_client_times(context);
+  if (status.ok() && connection.is_trusted && !observe_client_times(context, *command))
+    status = co_await verify_client_times(context, *command);
 
   std::optional<InjectedFault> fault;
   if (status.ok() && services.fail_point.is_enabled()) {

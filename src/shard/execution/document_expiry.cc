@@ -77,6 +77,7 @@ std::vector<ExpiryPass> plan_passes(ShardContext& context) {
 Task<> run_document_expiry(ShardContext& context) {
   while (true) {
     co_await sleep_for(context.runtime, context.options.document_expiry_interval);
+    if (!context.runtime.get_agreed_clock().is_confirmed()) continue;
     const std::vector<ExpiryPass> passes = plan_passes(context);
     for (const ExpiryPass& pass : passes) {
       const Status status = co_await run_pass(context, pass);

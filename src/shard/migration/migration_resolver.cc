@@ -81,6 +81,7 @@ Task<> MigrationResolver::resolve_migration(std::uint64_t id, bool should_commit
   // The pending change may be the entry by which the shard joins.
   while (context_.catalog.has_pending_change()) co_await context_.catalog.wait_for_change();
 
+  config_.expect_set_id(context_.catalog.get_config_set_id());
   messages::DecideMigrationRequest request;
   request.set_id(id);
   request.set_should_commit(should_commit);

@@ -53,6 +53,10 @@ Status Catalog::apply_mutation(const Mutation& mutation) {
     return apply_collection(split_key(collection_tag, key).incarnation, *mutation.value);
   }
   if (key == migration_key) return apply_migration(*mutation.value);
+  if (key == config_set_id_key) {
+    config_set_id_ = load_little_endian<std::uint64_t>(mutation.value->data());
+    return {};
+  }
   if (key == logged_time_key) {
     logged_time_ms_ = load_little_endian<std::int64_t>(mutation.value->data());
     return {};
@@ -92,6 +96,7 @@ void Catalog::clear() {
   tombstones_.clear();
   migration_.Clear();
   logged_time_ms_ = 0;
+  config_set_id_ = 0;
   applied_fence_.reset();
   end_pending_change();
 }

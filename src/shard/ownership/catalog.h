@@ -44,6 +44,8 @@ class Catalog {
   }
   // Advances only through the log, and never faster than a primary's monotonic clock.
   std::int64_t get_logged_time_ms() const { return logged_time_ms_; }
+  // Zero until a config service has claimed the shard.
+  std::uint64_t get_config_set_id() const { return config_set_id_; }
 
   // Returns the keys of `incarnation` whose requests must wait, or null.
   const KeyInterval* find_fence(IncarnationId incarnation, bool is_write) const;
@@ -83,6 +85,7 @@ class Catalog {
   std::set<IncarnationId> tombstones_;
   MigrationRecord migration_;
   std::int64_t logged_time_ms_ = 0;
+  std::uint64_t config_set_id_ = 0;
   std::optional<Fence> applied_fence_;
 
   bool has_pending_change_ = false;

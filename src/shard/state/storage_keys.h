@@ -5,6 +5,7 @@
 //   "cc" incarnation                              CollectionRecord
 //   "cm"                                          MigrationRecord
 //   "co" incarnation min                          max of an owned interval
+//   "cs"                                          the config service's ReplicaSet.id
 //   "ct"                                          logged time in milliseconds
 //   "d" incarnation layout document_key           BSON
 //   "i" incarnation layout index_id index_key document_key    length of document_key, 16 bits
@@ -31,6 +32,7 @@ inline constexpr std::string_view catalog_tag = "c";
 inline constexpr std::string_view collection_tag = "cc";
 inline constexpr std::string_view migration_key = "cm";
 inline constexpr std::string_view owned_interval_tag = "co";
+inline constexpr std::string_view config_set_id_key = "cs";
 inline constexpr std::string_view logged_time_key = "ct";
 inline constexpr std::string_view document_tag = "d";
 inline constexpr std::string_view index_tag = "i";

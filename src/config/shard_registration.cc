@@ -1,0 +1,123 @@
+#include "config/shard_registration.h"
+
+#include "config/cluster_plans.h"
+#include "config/collection_plans.h"
+#include "config/range_plans.h"
+#include "messages/shard_methods.h"
+#include "messages/shard_record.h"
+
+namespace waybill::config {
+namespace {
+
+namespace shard_methods = messages::shard_methods;
+using replication::ReplicaSet;
+using replication::ReplicaSetClient;
+
+// `shard` is the record that the claimed set must match, or null.
+messages::ClaimShardRequest make_claim(const Context& context, const messages::ShardRecord* shard) {
+  messages::ClaimShardRequest claim;
+  claim.set_config_set_id(context.log.get_replica().get_replica_set().id());
+  claim.set_is_new(shard == nullptr);
+  if (shard == nullptr || shard->set_id() != 0) return claim;
+  // Format 1 has no identifiers, so only its collections tell the shard from an emptied one.
+  for (const auto& [name, collection] : context.catalog.collections) {
+    if (collection.is_visible() &&
+        collection.get_table().get_range_count(ShardId{shard->id()}) > 0) {
+      claim.add_required_incarnations(to_underlying(collection.get_incarnation()));
+    }
+  }
+  return claim;
+}
+
+template <typename Request, typename Reply>
+Task<Result<Reply>> call_set(const Context& context, ReplicaSetClient& set,
+                             rpc::Method<Request, Reply> method, Request request) {
+  Result<Reply> reply = co_await set.call_primary_idempotent(
+      method, request, context.runtime.get_deadline_after(context.options.shard_call_timeout));
+  // A timeout would tell the caller that the registration is in progress.
+  if (!reply.ok() && is_internal_code(reply.error().code)) {
+    co_return make_error(ErrorCode::unavailable, "the primary of {} did not answer: {}",
+                         set.get_replica_set().name(), reply.error().message);
+  }
+  co_return reply;
+}
+
+// Gives `successor` the ownership and the tombstones that the lost shard had. They cannot change
+// meanwhile, because a migration needs the shard's answer, and the catalog still names the old set.
+Task<Status> recreate_collections(const Context& context, ShardId shard,
+                                  ReplicaSetClient& successor) {
+  std::vector<Task<Result<messages::Acknowledgement>>> calls;
+  for (const auto& [name, collection] : context.catalog.collections) {
+    if (std::ranges::count(collection.record.named_shard_ids(), to_underlying(shard)) == 0)
+      continue;
+    if (collection.record.state() == CollectionRecord::DROPPING) {
+      messages::DropIncarnationRequest drop;
+      drop.set_incarnation(to_underlying(collection.get_incarnation()));
+      calls.push_back(call_set(context, successor, shard_methods::drop_incarnation, drop));
+    } else {
+      calls.push_back(call_set(context, successor, shard_methods::create_incarnation,
+                               make_creation_request(collection, shard)));
+    }
+  }
+  for (auto& call : calls) CO_RETURN_IF_ERROR(co_await call);
+  co_return Status();
+}
+
+Task<Status> replace_lost_shard(const Context& context, const ReplicaSet& replica_set) {
+  const Catalog& catalog = context.catalog;
+  CO_ASSIGN_OR_RETURN(const messages::ShardRecord* lost, catalog.resolve_shard(replica_set.name()));
+  if (lost->set_id() == replica_set.id()) co_return Status();
+  const ShardId shard{lost->id()};
+  WAYBILL_LOG(context.runtime, warning, "shard_loss_accepted",
+              "shard={} lost_id={:016x} id={:016x} ranges={}", lost->name(), lost->set_id(),
+              replica_set.id(), catalog.count_owned_ranges(shard));
+  CO_RETURN_IF_ERROR(co_await context.log.reach_goal(no_deadline, [&]() -> Plan {
+    CatalogChange change;
+    abort_shard_migration(catalog, shard, "the shard's data is lost", change);
+    // The balancer would mix the emptied ranges with intact ones before they are restored.
+    if (catalog.cluster.is_balancer_enabled()) {
+      edit_cluster(catalog, change).set_is_balancer_enabled(false);
+    }
+    return change;
+  }));
+  ReplicaSetClient successor = context.shards.connect_to_set(replica_set);
+  CO_RETURN_IF_ERROR(co_await recreate_collections(context, shard, successor));
+  co_return co_await context.log.reach_goal(
+      no_deadline, [&] { return plan_shard_replacement(catalog, replica_set); });
+}
+
+}  // namespace
+
+Task<Result<messages::ShardRecord>> register_shard(const Context& context,
+                                                   const messages::AddShardRequest& request) {
+  const Catalog& catalog = context.catalog;
+  CO_RETURN_IF_ERROR(context.log.get_replica().check_primary());
+  CO_ASSIGN_OR_RETURN(ReplicaSet discovered, co_await context.shards.discover_replica_set(request));
+  // The member that answered may have reported an identifier that is not committed.
+  discovered.clear_id();
+  ReplicaSetClient set = context.shards.connect_to_set(std::move(discovered));
+  const auto registered = catalog.resolve_shard(request.name());
+  if (request.accepts_data_loss()) CO_RETURN_IF_ERROR(registered);
+  const bool is_new = !registered.ok() || request.accepts_data_loss();
+  CO_ASSIGN_OR_RETURN(const ReplicaSet replica_set,
+                      co_await call_set(context, set, shard_methods::claim_shard,
+                                        make_claim(context, is_new ? nullptr : *registered)));
+  if (request.accepts_data_loss()) {
+    CO_RETURN_IF_ERROR(co_await replace_lost_shard(context, replica_set));
+  }
+  messages::ShardRecord shard;
+  const MonotonicTime deadline = context.runtime.get_deadline_after(context.options.request_wait);
+  CO_RETURN_IF_ERROR(co_await context.log.reach_goal(deadline, [&] {
+    Plan plan = plan_shard_registration(catalog, replica_set);
+    if (is_goal_reached(plan)) shard = **catalog.resolve_shard(request.name());
+    return plan;
+  }));
+  co_return std::move(shard);
+}
+
+Task<Result<ReplicaSet>> claim_registered_shard(const Context& context, ShardId shard) {
+  const messages::ClaimShardRequest claim = make_claim(context, &context.catalog.shards.at(shard));
+  co_return co_await context.shards.call_shard(shard, shard_methods::claim_shard, claim);
+}
+
+}  // namespace waybill::config

@@ -1,0 +1,166 @@
+// All three members of a replica set restart with empty data directories.
+import assert from 'node:assert/strict';
+import { cp, rm } from 'node:fs/promises';
+import path from 'node:path';
+import { test } from 'node:test';
+import { startCluster } from '../harness/cluster.js';
+import { runProcess, waitUntil, waybillBinary } from '../harness/process.js';
+import { createShardedCollection, listRanges, moveRange } from '../harness/sharding.js';
+
+const namespace = 'tracking.shipments';
+const lostSet = /A lost replica set/;
+
+/** Returns a cluster with the documents 0 to 49 on shard0, and 50 to 99 on shard1. */
+async function startLoadedCluster(context) {
+  const cluster = await startCluster({ settings: { request_timeout_ms: 2000 } });
+  context.after(() => cluster.destroy());
+  const client = await cluster.connect({ router: 0, retryReads: false, retryWrites: false });
+  const shipments = await createShardedCollection(client, namespace, { _id: 1 }, [{ _id: 50 }]);
+  await shipments.createIndex({ depot: 1 });
+  await shipments.insertMany(Array.from({ length: 100 }, (_, _id) => ({ _id, depot: _id % 2 })));
+  return { cluster, client, shipments };
+}
+
+/** Restarts the set's members after `replaceData(member)` has changed their data directories. */
+async function restartSet(cluster, setName, replaceData) {
+  const members = await cluster.getMembers(setName);
+  await cluster.killNodes(...members);
+  for (const member of members) await replaceData(member);
+  for (const member of members) await cluster.startNode(member);
+  await cluster.waitForPrimary(setName);
+}
+
+const removeData = (member) => rm(member.data_directory, { recursive: true });
+const saveData = (member) =>
+  cp(member.data_directory, `${member.data_directory}.saved`, { recursive: true });
+
+async function restoreData(member) {
+  await removeData(member);
+  await cp(`${member.data_directory}.saved`, member.data_directory, { recursive: true });
+}
+
+async function connectToRestartedRouter(cluster) {
+  const router = await cluster.getRouter(1);
+  await cluster.killNodes(router);
+  await cluster.startNode(router);
+  return cluster.connect({ router: 1, retryReads: false });
+}
+
+function runTool(cluster, tool, ...argumentList) {
+  return runProcess(waybillBinary, [tool, '--directory', cluster.directory, ...argumentList]);
+}
+
+async function addShard(cluster, client, name) {
+  const addresses = (await cluster.getMembers(name)).map(({ port }) => `127.0.0.1:${port}`);
+  return client.db('admin').command({ addShard: `${name}/${addresses}` });
+}
+
+test('an emptied shard fails every path, until it is reset and restored', async (context) => {
+  const { cluster, client, shipments } = await startLoadedCluster(context);
+  const backup = path.join(cluster.directory, 'backup');
+  await runTool(cluster, 'backup', '--output', backup);
+  await shipments.deleteOne({ _id: 0 });
+  await restartSet(cluster, 'shard1', removeData);
+
+  await assert.rejects(runTool(cluster, 'backup', '--output', `${backup}2`), lostSet);
+  await assert.rejects(runTool(cluster, 'compare-members'), lostSet);
+  const fresh = (await connectToRestartedRouter(cluster)).db('tracking').collection('shipments');
+  const ranges = await listRanges(client, namespace);
+  await Promise.all([
+    ...[shipments, fresh].flatMap((collection) =>
+      [
+        collection.countDocuments(),
+        collection.estimatedDocumentCount(),
+        collection.findOne({ _id: 70 }, { readPreference: 'secondary' }),
+        collection.insertOne({ _id: 200 }),
+      ].map((request) => assert.rejects(request, lostSet)),
+    ),
+    assert.rejects(addShard(cluster, client, 'shard1'), lostSet),
+    assert.rejects(
+      client
+        .db('admin')
+        .command({ moveRange: namespace, min: ranges[1].min, toShard: 'shard0', maxTimeMS: 2000 }),
+    ),
+  ]);
+  assert.deepEqual(await fresh.findOne({ _id: 1 }), { _id: 1, depot: 1 });
+
+  await cluster.runCommand('reset-shard', 'shard1', '--yes');
+  assert.equal(await shipments.countDocuments(), 49);
+  await fresh.insertOne({ _id: 50, depot: 'new' });
+  const output = await runTool(cluster, 'restore', '--input', backup, '--shard', 'shard1');
+  assert.match(output, /inserted 49 documents on shard1/);
+  // Writes after the backup survive on both shards.
+  assert.equal(await fresh.countDocuments({}, { hint: { depot: 1 } }), 99);
+  assert.equal(await fresh.findOne({ _id: 0 }), null);
+  assert.equal((await fresh.findOne({ _id: 50 })).depot, 'new');
+  await moveRange(client, namespace, ranges[1], 'shard0');
+  await runTool(cluster, 'compare-members');
+});
+
+test('reset-shard leaves an intact shard alone, and lets a lost one be removed', async (context) => {
+  const { cluster, client, shipments } = await startLoadedCluster(context);
+  await cluster.runCommand('reset-shard', 'shard1', '--yes');
+  assert.equal(await shipments.countDocuments(), 100);
+
+  await restartSet(cluster, 'shard1', removeData);
+  await cluster.runCommand('reset-shard', 'shard1', '--yes');
+  const admin = client.db('admin');
+  await admin.command({ balancerStart: 1 });
+  await waitUntil(
+    'the shard is removed',
+    async () => (await admin.command({ removeShard: 'shard1' })).state === 'completed',
+  );
+  assert.equal(await shipments.countDocuments(), 50);
+});
+
+test('an emptied config service gives errors, and cannot adopt the old shards', async (context) => {
+  const { cluster, client, shipments } = await startLoadedCluster(context);
+  await restartSet(cluster, 'config', removeData);
+  const fresh = await connectToRestartedRouter(cluster);
+
+  await assert.rejects(fresh.db('tracking').collection('shipments').countDocuments(), lostSet);
+  await assert.rejects(fresh.db('tracking').listCollections().toArray(), lostSet);
+  await assert.rejects(fresh.db('admin').command({ listDatabases: 1 }), lostSet);
+  await assert.rejects(addShard(cluster, fresh, 'shard0'), lostSet);
+  await assert.rejects(client.db('tracking').listCollections().toArray(), lostSet);
+  await assert.rejects(client.db('other').collection('unknown').findOne(), lostSet);
+  const backup = path.join(cluster.directory, 'backup');
+  await assert.rejects(runTool(cluster, 'backup', '--output', backup), lostSet);
+  // A router that holds the collection's map goes on serving it.
+  assert.equal(await shipments.countDocuments(), 100);
+});
+
+test("a config service that was rolled back gives no new collection an old one's documents", async (context) => {
+  const { cluster, client } = await startLoadedCluster(context);
+  const createCollection = async (owner, database) => {
+    await owner.db('admin').command({ enableSharding: database, primaryShard: 'shard0' });
+    return owner.db(database).createCollection('parcels');
+  };
+  await restartSet(cluster, 'config', saveData);
+  await (await createCollection(client, 'first')).insertOne({ _id: 'first' });
+  const creationSecond = Math.floor(Date.now() / 1000);
+  await waitUntil('the second has passed', () => Date.now() / 1000 >= creationSecond + 1);
+  await restartSet(cluster, 'config', restoreData);
+
+  const parcels = await createCollection(await connectToRestartedRouter(cluster), 'second');
+  assert.deepEqual(await parcels.find().toArray(), []);
+});
+
+test('a disk of the lost set cannot join its successor', async (context) => {
+  const { cluster, shipments } = await startLoadedCluster(context);
+  await restartSet(cluster, 'shard1', (member) => saveData(member).then(() => removeData(member)));
+  await cluster.runCommand('reset-shard', 'shard1', '--yes');
+  await shipments.insertOne({ _id: 500 });
+  const member = (await cluster.getMembers('shard1')).find(({ state }) => state !== 'primary');
+  await cluster.killNodes(member);
+  await restoreData(member);
+  await cluster.startNode(member);
+
+  for (let _id = 501; _id < 700; _id++) await shipments.insertOne({ _id });
+  const filter = { _id: { $gte: 50 } };
+  for (const readPreference of ['primary', 'secondaryPreferred', 'secondaryPreferred']) {
+    assert.equal(await shipments.findOne({ _id: 70 }, { readPreference }), null);
+  }
+  assert.equal(await shipments.countDocuments(filter), 200);
+  await assert.rejects(runTool(cluster, 'compare-members'), lostSet);
+});
