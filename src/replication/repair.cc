@@ -42,6 +42,9 @@ Task<Status> Repair::load_store() {
     const Status loaded = co_await applier_.load_state();
     if (loaded.ok() || loaded.error().code != ErrorCode::corruption) co_return loaded;
     publish_damage(&loaded.error());
+    // The replacement may be older than what the attempt has loaded.
+    state_.applied_position = {};
+    state_.commit_index = 0;
     CO_ASSIGN_OR_RETURN(
         const LogIndex log_base,
         co_await run_in_background(runtime, Lane::log,
@@ -66,6 +69,7 @@ const Error* Repair::find_damage() const {
 
 void Repair::publish_damage(const Error* damage) {
   state_.damage = damage != nullptr ? std::optional(*damage) : std::nullopt;
+  if (damage == nullptr) state_.store.set_is_last_copy(false);
   damaged_gauge_.set_value(damage != nullptr ? 1 : 0);
 }
 
@@ -140,6 +144,8 @@ Task<std::vector<Repair::Source>> Repair::find_sources(LogIndex minimum_index) {
     calls.push_back(state_.client.call(get_status_method, peer, request, deadline));
   }
   const auto replies = co_await when_all(state_.runtime, std::move(calls));
+  state_.store.set_is_last_copy(std::ranges::all_of(
+      replies, [](const auto& status) { return status.ok() && !status->damage().empty(); }));
   std::vector<Source> sources;
   for (std::size_t index = 0; index < peers.size(); ++index) {
     const Result<MemberStatus>& status = replies[index];

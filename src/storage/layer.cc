@@ -9,6 +9,7 @@
 #include "base/bytes.h"
 #include "base/prefetch.h"
 #include "storage/periodic_yield.h"
+#include "storage/tombstone_limit.h"
 
 namespace waybill::storage {
 namespace {
@@ -61,7 +62,9 @@ class Layer::Cursor {
   bool visit_until(std::optional<std::string_view> limit, const Visitor& visitor) {
     for (const Record* record = get_record(); record != nullptr; record = get_record()) {
       if (limit && !is_before(record->get_key(), *limit)) break;
-      if (record->value && !visitor(record->get_key(), *record->value)) return false;
+      const bool is_continuing = record->value ? visitor(record->get_key(), *record->value)
+                                               : TombstoneLimit::count_skipped_keys();
+      if (!is_continuing) return false;
       advance();
     }
     return true;

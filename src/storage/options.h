@@ -18,6 +18,9 @@ struct Options {
   Duration range_removal_delay = 60s;
   // Every file is read and verified once in this time.
   Duration scrub_interval = 24h;
+  // A scan that meets this many removed keys in a row leaves the loop thread, and a range tombstone
+  // replaces them. At least 1.
+  std::uint32_t max_inline_tombstones = 1000;
   // Entries per copy-on-write page of a write-back layer, from 2 to 64.
   std::uint32_t layer_page_entries = 64;
   // Above 1, a standby batch caches only a key that is written twice in one layer, and one in this

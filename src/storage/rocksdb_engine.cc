@@ -24,6 +24,7 @@
 #include "storage/space_reclaimer.h"
 #include "storage/table_file.h"
 #include "storage/table_file_system.h"
+#include "storage/tombstone_limit.h"
 #include "storage/yielding_collector.h"
 
 #ifdef __SANITIZE_THREAD__
@@ -34,8 +35,6 @@ extern "C" const char* __tsan_default_suppressions() { return "race:rocksdb::\nm
 namespace waybill::storage {
 namespace {
 
-// Bounds the time that a memory_only scan spends on removed keys.
-constexpr std::uint64_t max_inline_skipped_keys = 1000;
 // The rest of a longer scan would only evict other blocks; ScanCache serves repeated scans.
 constexpr std::size_t max_block_cached_scan_entries = 128;
 
@@ -174,9 +173,7 @@ class RocksDbSnapshot final : public EngineSnapshot {
     options.iterate_lower_bound = &lower_bound;
     if (!range.end.empty()) options.iterate_upper_bound = &upper_bound;
     if (mode == ReadMode::streaming) options.readahead_size = burst_bytes;
-    if (mode == ReadMode::memory_only) {
-      options.max_skippable_internal_keys = max_inline_skipped_keys;
-    }
+    options.max_skippable_internal_keys = TombstoneLimit::get_current_limit();
 
     const bool is_ascending = direction == Direction::ascending;
     const std::unique_ptr<rocksdb::Iterator> iterator(database_.NewIterator(options));
@@ -196,6 +193,10 @@ class RocksDbSnapshot final : public EngineSnapshot {
       failure_count = get_failed_block_read_count();
       const TransientBlockScope block_scope(entry_count > max_block_cached_scan_entries);
       is_ascending ? iterator->Next() : iterator->Prev();
+    }
+    // The other Incomplete status, of a read that would block, has no message.
+    if (iterator->status().IsIncomplete() && iterator->status().getState() != nullptr) {
+      TombstoneLimit::count_skipped_keys(options.max_skippable_internal_keys);
     }
     RETURN_IF_ERROR(convert_status(iterator->status()));
     if (failure_count == get_failed_block_read_count()) return {};

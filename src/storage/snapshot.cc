@@ -1,5 +1,10 @@
 #include "storage/snapshot.h"
 
+#include <absl/container/inlined_vector.h>
+
+#include "storage/store.h"
+#include "storage/tombstone_limit.h"
+
 namespace waybill::storage {
 
 Result<Value> Snapshot::get(std::string_view key, ReadMode mode) const {
@@ -16,6 +21,35 @@ Status Snapshot::visit_range(const KeyRange& range, Direction direction, const V
     return visit_range({std::string(1, '\0'), range.end}, direction, visitor, mode, policy);
   }
   if (range.is_empty()) return {};
+  return mode == ReadMode::memory_only ? visit_inline(range, direction, visitor, policy)
+                                       : visit_merged(range, direction, visitor, mode, policy);
+}
+
+Status Snapshot::visit_inline(const KeyRange& range, Direction direction, const Visitor& visitor,
+                              CachePolicy policy) const {
+  TombstoneLimit limit(store_->options_.max_inline_tombstones);
+  absl::InlinedVector<char, 64> last_key;
+  const auto visit = [&](std::string_view key, std::string_view value) {
+    // An older source has ended early, so keys before this one may be missing.
+    if (limit.is_reached()) return false;
+    limit.restart_count();
+    last_key.assign(key.begin(), key.end());
+    return visitor(key, value);
+  };
+  Status status = visit_merged(range, direction, std::cref(visit), ReadMode::memory_only, policy);
+  if (!limit.is_reached()) return status;
+  TombstoneSpan span{range, direction};
+  if (!last_key.empty()) {
+    const std::string key(last_key.data(), last_key.size());
+    span.range = direction == Direction::ascending ? KeyRange{key + '\0', range.end}
+                                                   : KeyRange{range.begin, key};
+  }
+  store_->report_tombstones(std::move(span));
+  return Error{ErrorCode::unavailable};
+}
+
+Status Snapshot::visit_merged(const KeyRange& range, Direction direction, const Visitor& visitor,
+                              ReadMode mode, CachePolicy policy) const {
   const auto visit_base = [&](const KeyRange& part, const Visitor& next) {
     if (direction == Direction::descending) return base_->visit_range(part, direction, mode, next);
     return scan_cache_->visit_range({*base_, base_version_, part, mode, policy}, next);

@@ -14,6 +14,8 @@
 
 namespace waybill::storage {
 
+class Store;
+
 struct ScanRequest {
   KeyRange range;
   Direction direction = Direction::ascending;
@@ -57,12 +59,18 @@ class Snapshot {
  private:
   friend class Store;
 
+  Status visit_inline(const KeyRange& range, Direction direction, const Visitor& visitor,
+                      CachePolicy policy) const;
+  Status visit_merged(const KeyRange& range, Direction direction, const Visitor& visitor,
+                      ReadMode mode, CachePolicy policy) const;
+
   AppliedPosition position_;
   // `active_` overrides `frozen_`, which overrides `base_`.
   Layer active_;
   Layer frozen_;
   std::shared_ptr<const EngineSnapshot> base_;
   ValueCache::View cached_values_;
+  Store* store_ = nullptr;
   ScanCache* scan_cache_ = nullptr;
   ScanCache::Version base_version_{};
   // Of the engine; rises when a checkpoint replaces it.

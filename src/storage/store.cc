@@ -90,6 +90,7 @@ Store::Store(Runtime& runtime, DataDirectory directory, const Options& options)
       write_back_threshold_bytes_(choose_first_layer_bytes(runtime, layer_limit_bytes_)),
       scan_cache_(get_scan_cache_bytes(options), options),
       cache_(options.cache_bytes, options.tracked_range_removals),
+      pending_reads_(runtime),
       engine_mutex_(runtime),
       write_back_due_(runtime),
       layer_written_(runtime),
@@ -105,6 +106,7 @@ Store::Store(Runtime& runtime, DataDirectory directory, const Options& options)
       scan_cache_bytes_(runtime.get_metrics().get_gauge("waybill_storage_scan_cache_bytes",
                                                         "Memory that the scan cache uses.")),
       tasks_(runtime) {
+  state_.store_ = this;
   state_.scan_cache_ = &scan_cache_;
   state_.active_ = Layer(options.layer_page_entries);
 }
@@ -133,6 +135,7 @@ void Store::apply(WriteBatch batch, const AppliedPosition& position) {
     if (const auto* run = std::get_if<std::shared_ptr<const SortedRun>>(&mutation)) {
       for (std::size_t index = 0; index < (*run)->size(); ++index) {
         cache_.invalidate_key((**run)[index].key);
+        if (tombstone_span_) tombstone_span_->exclude_key((**run)[index].key);
       }
       replay_bytes_ += (*run)->get_allocated_bytes();
       state_.active_.put_run(*run);
@@ -146,12 +149,14 @@ void Store::apply(WriteBatch batch, const AppliedPosition& position) {
     is_write_back_paced_ = false;
   }
   if (is_write_back_due()) write_back_due_.notify_all();
+  if (!overload_time_ && is_overloaded()) overload_time_ = runtime_.get_monotonic_time();
 }
 
 void Store::apply_mutation(WriteBatch::KeyMutation& mutation) {
   auto& [key, value, cache_policy] = mutation;
   CHECK(!key.empty());
   replay_bytes_ += key.size() + (value ? value->size() : 0);
+  if (tombstone_span_ && value) tombstone_span_->exclude_key(key);
   Layer& layer = state_.active_;
   if (cache_policy == CachePolicy::bypass) {
     cache_.invalidate_key(key);
@@ -181,6 +186,11 @@ void Store::resize_value_cache() {
 bool Store::is_overloaded() const {
   return state_.active_.get_byte_count() + state_.frozen_.get_byte_count() >=
          layers_per_limit * layer_limit_bytes_;
+}
+
+Duration Store::get_write_back_stall() const {
+  if (!overload_time_ || !is_overloaded()) return {};
+  return runtime_.get_monotonic_time() - *overload_time_;
 }
 
 Task<> Store::wait_for_capacity() {
@@ -260,6 +270,7 @@ void Store::adopt_engine(OpenedEngine opened) {
   if (open_error_) WAYBILL_LOG(runtime_, error, "store_damaged", "{}", open_error_->message);
   write_back_.reset();
   write_back_error_.reset();
+  overload_time_.reset();
   damage_changed_.notify_all();
   engine_ = std::move(opened.engine);
   state_.base_ = std::move(opened.snapshot);
@@ -380,6 +391,7 @@ void Store::retire_frozen_layer(std::shared_ptr<const EngineSnapshot> base,
     if (auto value = state_.frozen_.find(key)) pinned.base_value = std::move(value);
   }
   state_.frozen_ = Layer();
+  if (!is_overloaded()) overload_time_.reset();
   state_.base_ = std::move(base);
   state_.base_version_ = version;
   resize_value_cache();

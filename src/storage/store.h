@@ -12,8 +12,10 @@
 #include "runtime/task_group.h"
 #include "storage/data_directory.h"
 #include "storage/options.h"
+#include "storage/pending_reads.h"
 #include "storage/scrubber.h"
 #include "storage/snapshot.h"
+#include "storage/tombstone_span.h"
 #include "storage/value_cache.h"
 #include "storage/write_batch.h"
 
@@ -58,6 +60,9 @@ class Store {
   const Error* find_damage() const;
   // Notified when find_damage may have changed.
   Condition& get_damage_condition() { return damage_changed_; }
+  // While true, the errors of damaged reads have a non-empty `detail`, which tells a router that no
+  // other member would do better.
+  void set_is_last_copy(bool is_last_copy) { is_last_copy_ = is_last_copy; }
   // Verifies all files now, because a copy of them was damaged.
   void request_scrub() { scrubber_.request_pass(); }
 
@@ -65,6 +70,10 @@ class Store {
   // caller should wait first.
   bool is_overloaded() const;
   Task<> wait_for_capacity();
+  // How long is_overloaded() has been true, because the write-back is slow, hangs or fails.
+  Duration get_write_back_stall() const;
+  // How long the oldest read by key has been waiting for the disk.
+  Duration get_read_stall() const { return pending_reads_.get_oldest_age(); }
   // Makes everything applied before the call durable.
   Task<Status> flush(FlushSpeed speed = FlushSpeed::full);
 
@@ -91,7 +100,7 @@ class Store {
   // scan with CachePolicy::keep.
   void resize_value_cache();
   // Records the damage, if any, that `error` from a direct read of `snapshot` shows.
-  void report_read_error(const Snapshot& snapshot, const Error& error);
+  void report_read_error(const Snapshot& snapshot, Error& error);
 
   // Writes a state at or after the current position as immutable files (hard links in RocksDB).
   // They exist until remove_checkpoint or the next open. Awaits a requested scrub, and fails if
@@ -111,6 +120,8 @@ class Store {
   Task<Status> install_checkpoint(AppliedPosition position);
 
  private:
+  friend class Snapshot;
+
   struct PinnedKey {
     std::size_t pin_count = 0;
     // The key's value in the state beneath both layers; nullopt until it is loaded.
@@ -130,6 +141,8 @@ class Store {
   std::optional<Value> find_in_layers(std::string_view key) const;
   PinnedKeys::value_type& add_pinned_key(Pin& pin, std::string key);
   Task<Status> load_pinned_keys(const Pin& pin);
+  void report_tombstones(TombstoneSpan span);
+  Task<> collapse_tombstones();
   bool is_write_back_due() const;
   Task<> run_write_back();
   Task<> retry_open();
@@ -151,6 +164,12 @@ class Store {
   // The last key that get_cached could not read without the disk, until a load begins. Its caller
   // pins it next, which would otherwise repeat the engine's lookup.
   std::string uncached_key_;
+  PendingReads pending_reads_;
+  // While collapse_tombstones runs. It excludes every key that has been put since then.
+  std::optional<TombstoneSpan> tombstone_span_;
+  // Set while is_overloaded().
+  std::optional<MonotonicTime> overload_time_;
+  bool is_last_copy_ = false;
   AppliedPosition durable_position_;
   // Applied since the last write-back began.
   std::uint64_t replay_bytes_ = 0;

@@ -142,6 +142,7 @@ Task<Status> Store::load_pinned_keys(const Pin& pin) {
 
   uncached_key_.clear();
   disk_reads_.increment(keys.size());
+  const PendingReads::Read pending(pending_reads_);
   // Without the layers, whose pages a snapshot would make the next apply() copy.
   Snapshot snapshot;
   snapshot.base_ = state_.base_;
@@ -172,6 +173,7 @@ Task<Result<Value>> Store::get(Snapshot snapshot, std::string key) {
   Result<Value> value = snapshot.get(key, ReadMode::memory_only);
   if (value.ok()) co_return value;
   disk_reads_.increment();
+  const PendingReads::Read pending(pending_reads_);
   value = co_await run_in_background(runtime_, Lane::read, [&] { return snapshot.get(key); });
   if (!value.ok()) report_read_error(snapshot, value.error());
   co_return value;
@@ -199,10 +201,41 @@ Task<Result<std::uint64_t>> Store::compute_digest(Snapshot snapshot, KeyRange ra
   co_return digest;
 }
 
-void Store::report_read_error(const Snapshot& snapshot, const Error& error) {
+void Store::report_read_error(const Snapshot& snapshot, Error& error) {
   if (error.code != ErrorCode::corruption) return;
   if (snapshot.generation_ != state_.generation_) return;
   scrubber_.report_damage(error);
+  if (is_last_copy_) error.detail = "last copy";
+}
+
+void Store::report_tombstones(TombstoneSpan span) {
+  if (tombstone_span_) return;
+  tombstone_span_ = std::move(span);
+  tasks_.spawn(collapse_tombstones());
+}
+
+Task<> Store::collapse_tombstones() {
+  const std::uint64_t generation = state_.generation_;
+  Result<TombstoneSpan> absent = co_await run_in_background(
+      runtime_, Lane::bulk,
+      [snapshot = get_snapshot(), span = *tombstone_span_]() -> Result<TombstoneSpan> {
+        TombstoneSpan result = span;
+        RETURN_IF_ERROR(snapshot.visit_range(span.range, span.direction,
+                                             [&](std::string_view key, std::string_view) {
+                                               result.exclude_key(key);
+                                               return false;
+                                             }));
+        return result;
+      });
+  KeyRange range = std::exchange(tombstone_span_, std::nullopt)->range;
+  if (!absent.ok() || generation != state_.generation_) co_return;
+  range.begin = std::max(range.begin, absent->range.begin);
+  if (!absent->range.end.empty() && range.is_below_end(absent->range.end)) {
+    range.end = absent->range.end;
+  }
+  if (range.end.empty()) co_return;
+  WAYBILL_PROBE(runtime_, "tombstones_collapsed");
+  state_.active_.remove_range(range);
 }
 
 }  // namespace waybill::storage

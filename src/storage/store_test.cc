@@ -45,6 +45,7 @@ class ModelChecker {
   Options draw_options() {
     return {.cache_bytes = 1ULL << (8 + random_() % 12),
             .max_replay_bytes = 1ULL << (10 + random_() % 10),
+            .max_inline_tombstones = std::uint32_t(1 + random_() % 6),
             .layer_page_entries = std::uint32_t(2 + random_() % 8),
             .tracked_range_removals = std::uint32_t(random_() % 8),
             .scan_segment_bytes = 1U << (4 + random_() % 6),
@@ -532,6 +533,40 @@ TEST_F(RocksDbStoreTest, WriteBacksContinueAfterACompactionMeetsDamage) {
     if (store->find_damage() != nullptr) ++count_after_damage;
   }
   EXPECT_EQ(count_after_damage, 2);
+}
+
+TEST_F(RocksDbStoreTest, AScanOverManyRemovedKeysLeavesTheLoopOnlyOnce) {
+  for (const bool is_written_back : {false, true}) {
+    for (const Direction direction : {Direction::ascending, Direction::descending}) {
+      const auto store = open_store(fmt::format("{}-{}", is_written_back, int(direction)));
+      WriteBatch removals;
+      for (int number = 10'000; number < 20'000; ++number) {
+        put_value(*store, std::to_string(number), "value");
+        if (number != 15'000) removals.remove(std::to_string(number));
+      }
+      ASSERT_TRUE(runtime_.run_task(store->flush()).ok());
+      store->apply(std::move(removals), store->get_applied_position());
+      if (is_written_back) ASSERT_TRUE(runtime_.run_task(store->flush()).ok());
+      // Fills the page cache.
+      EXPECT_EQ(read_content(*store).size(), 1);
+      std::string first_key;
+      const auto read_first_key = [&] {
+        const auto stop = [&](std::string_view key, std::string_view /*value*/) {
+          first_key = key;
+          return false;
+        };
+        return store->get_snapshot().visit_range({"1", "2"}, direction, stop,
+                                                 ReadMode::memory_only);
+      };
+      ASSERT_FALSE(read_first_key().ok());
+      for (int count = 0; count < 10'000 && !read_first_key().ok(); ++count) {
+        runtime_.run_task(
+            [](Runtime& runtime) -> Task<> { co_await sleep_for(runtime, 1ms); }(runtime_));
+      }
+      EXPECT_EQ(first_key, "15000");
+      EXPECT_EQ(read_content(*store).size(), 1);
+    }
+  }
 }
 
 TEST_F(RocksDbStoreTest, AScanUnderARangeTombstoneReportsACorruptBlock) {

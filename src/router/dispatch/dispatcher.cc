@@ -171,9 +171,8 @@ Task<Status> Dispatcher::recover_from_failure(Error error) {
   const bool is_refused = std::exchange(is_refused_, false);
   if (!is_internal_code(error.code)) co_return error;
   if (is_refused && error.code != ErrorCode::stale_routing) co_return error;
-  // By then a damaged primary has handed over, if any other member is undamaged.
-  if (error.code == ErrorCode::corruption &&
-      services.runtime.get_monotonic_time() - progress_time_ >= services.options.attempt_timeout) {
+  // A damaged primary hands over, unless its `detail` says that every other member is damaged too.
+  if (error.code == ErrorCode::corruption && !error.detail.empty()) {
     error.message =
         fmt::format("stored data of {} is damaged: {}", collection_name_, error.message);
     co_return error;

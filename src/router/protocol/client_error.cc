@@ -22,7 +22,7 @@ bool is_retryable_code(ErrorCode code) {
 Error translate_error(Error error) {
   if (!is_internal_code(error.code)) return error;
   error.message = error.to_string();
-  if (error.code == ErrorCode::corruption) {
+  if (error.code == ErrorCode::corruption && !error.detail.empty()) {
     error.code = ErrorCode::operation_failed;
     return error;
   }

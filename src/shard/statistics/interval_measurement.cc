@@ -39,7 +39,7 @@ Task<Result<std::vector<MeasuredInterval>>> measure_interval(ShardContext& conte
   while (is_batch_full) {
     is_batch_full = false;
     batch_bytes = 0;
-    const Status status = co_await run_in_background(context.runtime, Lane::bulk, read);
+    Status status = co_await run_in_background(context.runtime, Lane::bulk, read);
     if (!status.ok()) context.store.report_read_error(snapshot, status.error());
     CO_RETURN_IF_ERROR(status);
     remaining.begin = get_next_key(schema->make_document_key(last_key));

@@ -1,0 +1,47 @@
+#pragma once
+
+#include "runtime/runtime.h"
+
+namespace waybill::storage {
+
+// The reads by key that are waiting for the disk, and their metrics.
+class PendingReads {
+ public:
+  // Counts as pending while it exists.
+  class Read : public ListHook<> {
+   public:
+    explicit Read(PendingReads& owner)
+        : owner_(owner), start_time_(owner.runtime_.get_monotonic_time()) {
+      owner_.reads_.push_back(*this);
+      owner_.count_.add_value(1);
+    }
+    ~Read() {
+      owner_.count_.add_value(-1);
+      owner_.durations_.record_duration(get_age());
+    }
+
+    Duration get_age() const { return owner_.runtime_.get_monotonic_time() - start_time_; }
+
+   private:
+    PendingReads& owner_;
+    MonotonicTime start_time_;
+  };
+
+  explicit PendingReads(Runtime& runtime)
+      : runtime_(runtime),
+        count_(runtime.get_metrics().get_gauge("waybill_storage_pending_reads",
+                                               "Reads by key that are waiting for the disk.")),
+        durations_(runtime.get_metrics().get_histogram(
+            "waybill_storage_read_seconds", "Time that reads by key waited for the disk.")) {}
+
+  Duration get_oldest_age() const { return reads_.empty() ? Duration() : reads_.front().get_age(); }
+  const Histogram& get_durations() const { return durations_; }
+
+ private:
+  Runtime& runtime_;
+  IntrusiveList<Read> reads_;
+  Gauge& count_;
+  Histogram& durations_;
+};
+
+}  // namespace waybill::storage
