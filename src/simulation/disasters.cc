@@ -22,7 +22,6 @@ Task<> FaultInjector::empty_replica_set() {
 
 Task<> FaultInjector::corrupt_replica_set() {
   const std::string set_name = co_await reserve_replica_set(cluster_.get_shard_names());
-  recorder_.permit_error(ErrorCode::operation_failed);
   for (Process* member : cluster_.get_members(set_name)) {
     member->kill();
     if (corrupt_stored_document(*member)) recorder_.add_lost_set(set_name, SetLoss::corrupted);

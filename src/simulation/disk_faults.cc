@@ -2,14 +2,15 @@
 
 namespace waybill::simulation {
 
-bool is_caused_by_disk_fault(std::string_view reason, bool was_corrupted) {
+bool is_caused_by_disk_fault(std::string_view reason, bool was_log_corrupted) {
   const auto mentions = [reason](std::string_view text) {
     return reason.find(text) != std::string_view::npos;
   };
+  const bool is_installing = mentions("cannot finish a rebuild") || mentions("checkpoint install");
   return mentions(simulated_runtime::full_disk_message) ||
          mentions(simulated_runtime::sync_failure_message) ||
-         mentions(simulated_runtime::read_failure_message) ||
-         (was_corrupted && mentions(get_code_name(ErrorCode::corruption)));
+         (mentions(simulated_runtime::read_failure_message) && is_installing) ||
+         (was_log_corrupted && mentions(get_code_name(ErrorCode::corruption)));
 }
 
 Task<> FaultInjector::crash_in_disk_operation(Process& target) {
@@ -66,7 +67,6 @@ Task<> FaultInjector::restore_old_directory(Process& target, std::string directo
 
 Task<> FaultInjector::corrupt_disk(Process& target) {
   if (!begin_disk_damage(target)) co_return;
-  corrupted_nodes_.insert(target.get_name());
   // Each file with the length of its content before any zero padding.
   std::vector<std::pair<std::string, std::size_t>> files;
   for (const auto& [path, content] : target.capture_disk()) {
@@ -79,6 +79,11 @@ Task<> FaultInjector::corrupt_disk(Process& target) {
     WAYBILL_LOG(runtime_, warning, "byte_corrupted", "path={} offset={} used_bytes={}", path,
                 offset, used_bytes);
     target.get_host().disk.corrupt_byte(path, offset);
+    if (path.starts_with(store_directory)) {
+      recorder_.permit_error(ErrorCode::operation_failed);
+    } else {
+      corrupted_log_nodes_.insert(target.get_name());
+    }
   }
   co_await wait_for_fault_duration();
   target.start();
@@ -99,7 +104,6 @@ Task<> FaultInjector::fail_reads(Process& target) {
 // member also fails to apply the entries that it replays.
 Task<> FaultInjector::fail_reads_of_replica_set(Process& target) {
   if (!damage_budget_.reserve_member(target)) co_return;
-  recorder_.permit_error(ErrorCode::operation_failed);
   TaskGroup faults(runtime_);
   for (Process* member : cluster_.get_members(target.get_set_name())) {
     faults.spawn_inline(make_store_unreadable(*member));
@@ -109,6 +113,7 @@ Task<> FaultInjector::fail_reads_of_replica_set(Process& target) {
 }
 
 Task<> FaultInjector::make_store_unreadable(Process& target) {
+  recorder_.permit_error(ErrorCode::operation_failed);
   target.get_host().disk.get_faults().unreadable_directory = store_directory;
   co_await wait_for_fault_duration();
   target.get_host().disk.get_faults().unreadable_directory.clear();
@@ -128,7 +133,7 @@ bool FaultInjector::corrupt_stored_document(Process& member) {
   const auto& [path, offset] = random_.choose_element(locations);
   WAYBILL_LOG(runtime_, warning, "document_corrupted", "target={} path={} offset={}",
               member.get_name(), path, offset);
-  corrupted_nodes_.insert(member.get_name());
+  recorder_.permit_error(ErrorCode::operation_failed);
   disk.corrupt_byte(path, offset);
   return true;
 }

@@ -73,7 +73,9 @@ void FaultInjector::start() {
   fault_tasks_.spawn(schedule_faults());
 }
 
-void FaultInjector::schedule_disasters() {
+void FaultInjector::start_with_shards() {
+  has_registered_shards_ = true;
+  start();
   if (parameters_.empties_set) fault_tasks_.spawn(empty_replica_set());
   if (parameters_.corrupts_set) fault_tasks_.spawn(corrupt_replica_set());
 }
@@ -147,7 +149,8 @@ Task<> FaultInjector::supervise_processes() {
 void FaultInjector::supervise_process(Process& process) {
   if (!process.has_stopped()) return;
   const std::optional<std::string>& reason = process.get_fatal_error();
-  if (reason && !is_caused_by_disk_fault(*reason, corrupted_nodes_.contains(process.get_name()))) {
+  if (reason &&
+      !is_caused_by_disk_fault(*reason, corrupted_log_nodes_.contains(process.get_name()))) {
     recorder_.add_violation("fatal_error",
                             fmt::format("{} stopped: {}", process.get_name(), *reason));
     process.retire();

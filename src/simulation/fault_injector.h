@@ -9,9 +9,9 @@
 
 namespace waybill::simulation {
 
-// True if the fatal error `reason` reports an injected disk error or, on a node whose disk
-// `was_corrupted`, a failed integrity check.
-bool is_caused_by_disk_fault(std::string_view reason, bool was_corrupted);
+// True if the fatal error `reason` reports an injected disk error or, if `was_log_corrupted`,
+// a failed integrity check. Damage to the store stops no node, except between a rebuild's steps.
+bool is_caused_by_disk_fault(std::string_view reason, bool was_log_corrupted);
 
 // Injects overlapping faults at random times, or when a random kind of message is sent, and
 // restarts the nodes that stop by themselves.
@@ -26,8 +26,9 @@ class FaultInjector {
 
   // May follow stop().
   void start();
-  // In a few seeds, makes a whole replica set lose its data before stop().
-  void schedule_disasters();
+  // Like start(), for a cluster that has its shards. Faults may then send commands of their own,
+  // and in a few seeds a whole replica set loses its data.
+  void start_with_shards();
   // Ends every fault and starts every node. Nodes that stop later are still restarted.
   void stop();
 
@@ -120,8 +121,9 @@ class FaultInjector {
   DamageBudget damage_budget_;
   // If the run has a single wrong wall clock, its process.
   Process* wrong_clock_process_ = nullptr;
-  // The nodes on whose disk a byte was inverted.
-  std::set<std::string> corrupted_nodes_;
+  // The nodes on whose disk a byte outside the store was inverted.
+  std::set<std::string> corrupted_log_nodes_;
+  bool has_registered_shards_ = false;
   TaskGroup fault_tasks_;
   TaskGroup supervisor_;
 };

@@ -45,7 +45,7 @@ Task<> FaultInjector::freeze_machine(Process& target) {
   recorder_.add_clock_freeze(duration);
   clock.set_frozen(true);
   TaskGroup tasks(runtime_);
-  if (!target.get_set_name().empty() && random_.draw_boolean(0.7)) {
+  if (has_registered_shards_ && !target.get_set_name().empty() && random_.draw_boolean(0.7)) {
     tasks.spawn(read_from_resumed_machine(target, duration));
   }
   co_await sleep_for(runtime_, duration);

@@ -16,12 +16,6 @@ namespace {
 // These find faults that are not fixed yet, so they run only with --emphasize.
 BehaviorSelection disable_pending_behaviors(BehaviorSelection selection) {
   selection.disabled_names.insert({
-      "latent_corruption",
-      "read_errors",
-      "set_read_errors",
-      "corrupted_set",
-      "host_move",
-      "freeze",
       "emptied_set",
       "single_wrong_clock",
       "load",
@@ -96,8 +90,7 @@ class FaultSimulation {
     serial_workload_.start();
     data_workload_.start();
     administration_workload_.start();
-    fault_injector_.start();
-    fault_injector_.schedule_disasters();
+    fault_injector_.start_with_shards();
     world_.run_for(fault_phase_duration_);
     WAYBILL_LOG(cluster_.get_client_runtime(), warning, "recovery_started",
                 "all faults have ended");

@@ -23,6 +23,7 @@ TEST(Simulation, DiskFaultExcusesOnlyTheErrorsThatItCauses) {
   EXPECT_TRUE(is_caused_by_disk_fault("cannot write the log: simulated sync failure", false));
   EXPECT_TRUE(is_caused_by_disk_fault("storage failed: " + corruption, true));
   EXPECT_FALSE(is_caused_by_disk_fault("storage failed: " + corruption, false));
+  EXPECT_FALSE(is_caused_by_disk_fault("cannot apply an entry: simulated read failure", false));
   EXPECT_FALSE(is_caused_by_disk_fault("the log of primary a lacks the committed entry 7", true));
 }
 
