@@ -66,6 +66,18 @@ KeySelection select_disjunction(const MatchNode& filter,
   return result;
 }
 
+// Under the shard key {_id: "hashed"}, each value has one document key: its hash and itself.
+CompoundBounds pair_ids_with_hashes(const ValueBounds& ids) {
+  CompoundBounds result{.bounded_field_count = 2, .point_field_count = 2};
+  for (const std::string& id : ids.get_points()) {
+    const std::string hash =
+        document::encode_key(Value::make_int64(document::hash_encoded_value(id)));
+    result.intervals.push_back(document::make_prefix_interval(hash + id));
+  }
+  std::ranges::sort(result.intervals, {}, &KeyInterval::min);
+  return result;
+}
+
 KeySelection select_conjunction(const MatchNode& filter,
                                 std::span<const ShardKeyPattern::KeyField> fields) {
   const std::span<const MatchNode> conjuncts = get_conjuncts(filter);
@@ -82,7 +94,10 @@ KeySelection select_conjunction(const MatchNode& filter,
     }
     if (fields[index].is_hashed) bounds[index] = bounds[index].hash_values();
   }
-  CompoundBounds combined = combine_bounds(bounds);
+  const bool lists_hashed_ids = fields.size() == 2 && is_hashed_id(fields[0]) &&
+                                fields[1].path == "_id" && bounds[1].are_points();
+  CompoundBounds combined =
+      lists_hashed_ids ? pair_ids_with_hashes(bounds[1]) : combine_bounds(bounds);
   std::size_t exact_count = 0;
   for (std::size_t index = 0; index < combined.bounded_field_count; ++index) {
     exact_count += exact_counts[index];

@@ -63,12 +63,12 @@ ValueBounds get_range_bounds(MatchKind kind, ValueView operand) {
   return ValueBounds::from_intervals({range});
 }
 
-ValueBounds get_regex_bounds(const Regex& regex) {
+void add_regex_intervals(const Regex& regex, std::vector<KeyInterval>& intervals) {
   std::string prefix = get_rank_prefix(TypeRank::string);
   document::append_escaped_text(
       prefix, get_regex_prefix(regex.get_pattern(), regex.get_options()).value_or(""));
-  return ValueBounds::from_intervals(
-      {get_prefix_range(prefix), get_prefix_range(get_rank_prefix(TypeRank::regex))});
+  intervals.push_back(get_prefix_range(prefix));
+  intervals.push_back(get_prefix_range(get_rank_prefix(TypeRank::regex)));
 }
 
 }  // namespace
@@ -117,8 +117,15 @@ std::optional<ValueBounds> ValueBounds::find_exact(const MatchNode& predicate) {
 
 ValueBounds ValueBounds::find_superset(const MatchNode& predicate) {
   if (std::optional<ValueBounds> exact = find_exact(predicate)) return *std::move(exact);
-  if (predicate.kind != MatchKind::regex) return {};
-  return get_regex_bounds(predicate.operands->regexes.front());
+  if (predicate.kind != MatchKind::regex && predicate.kind != MatchKind::in) return {};
+  std::vector<KeyInterval> intervals;
+  for (const ValueView value : predicate.operands->values) {
+    // A null also matches undefined, which only a list of points accounts for.
+    if (value.is_array() || value.is_null()) return {};
+    intervals.push_back(get_prefix_range(encode_key(value)));
+  }
+  for (const Regex& regex : predicate.operands->regexes) add_regex_intervals(regex, intervals);
+  return from_intervals(std::move(intervals));
 }
 
 bool ValueBounds::is_unbounded() const {

@@ -123,6 +123,16 @@ function generateKeyFilter(random) {
 export function generateFilter(random) {
   if (random.drawChance(8)) return {};
   if (random.drawChance(5)) return { $expr: generateSafeExpression(random) };
+  if (random.drawChance(10)) {
+    // Branches that different indexes can bound.
+    const generateBranch = () =>
+      random.callOne(
+        () => generateKeyFilter(random),
+        () => ({ [random.choose(fieldNames)]: generateCondition(random) }),
+        () => ({ [random.choose(fieldNames)]: generateScalar(random) }),
+      );
+    return { $or: random.repeat(2, 3, generateBranch) };
+  }
   if (random.drawChance(75)) return generateFieldFilter(random);
   return { ...generateKeyFilter(random), ...random.maybe(30, generateFieldFilter(random)) };
 }

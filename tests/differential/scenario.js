@@ -93,7 +93,7 @@ export class Scenario {
       for (let step = 0; step < commandsPerScenario; step++) {
         let command = generateCommand(random);
         if (step % 100 === 0) command = generateInsert(random, 30);
-        if (step % 100 === 2 && this.seed % 2 === 0)
+        if (step % 50 === 2 && this.seed % 2 === 0)
           command = generateIndex(random, Object.keys(key ?? {}));
         await this.checkCommand(step, command);
       }

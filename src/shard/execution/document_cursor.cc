@@ -70,6 +70,7 @@ Task<Status> DocumentCursor::read_batch(ShardContext& context, const Visitor& vi
     }
     // On its own lane, so that long scans never delay the cache misses of point reads.
     batch.max_entries = context.options.scan_batch_entries;
+    batch.is_last_read = true;
     batch.end_time = context.runtime.get_deadline_after(context.options.scan_batch_duration);
     status = co_await run_in_background(context.runtime, Lane::bulk, read);
   }
@@ -128,27 +129,63 @@ Status DocumentCursor::read_single_document(ShardContext& context, Batch& batch)
   return {};
 }
 
-Result<bool> DocumentCursor::has_multikey_marker(const Batch& batch) const {
+Result<bool> DocumentCursor::has_multikey_marker(const Batch& batch, const ScanPlan& plan) const {
   bool is_found = false;
   const storage::Visitor note_entry = [&](std::string_view /*key*/, std::string_view /*value*/) {
     is_found = true;
     return false;
   };
-  for (const KeyInterval& markers : plan_.multikey_markers) {
-    RETURN_IF_ERROR(batch.snapshot.visit_range(make_interval_range(prefix_, markers),
+  for (const KeyInterval& markers : plan.multikey_markers) {
+    const std::string prefix = schema_->make_index_prefix(plan.index->get_id());
+    RETURN_IF_ERROR(batch.snapshot.visit_range(make_interval_range(prefix, markers),
                                                storage::Direction::ascending, note_entry,
                                                batch.mode));
   }
   return is_found;
 }
 
+Result<std::optional<std::vector<KeyInterval>>> DocumentCursor::find_candidates(
+    const Batch& batch) {
+  std::vector<KeyInterval> candidates;
+  std::size_t entry_count = 0;
+  for (const ScanPlan& branch : plan_.branches) {
+    if (branch.index == nullptr) {
+      candidates.insert(candidates.end(), branch.intervals.begin(), branch.intervals.end());
+      continue;
+    }
+    const std::string prefix = schema_->make_index_prefix(branch.index->get_id());
+    const storage::Visitor add_candidate = [&](std::string_view key, std::string_view value) {
+      const std::string_view document_key =
+          parse_index_entry(key.substr(prefix.size()), value).document_key;
+      candidates.push_back(document::make_prefix_interval(document_key));
+      return ++entry_count <= batch.max_entries;
+    };
+    ASSIGN_OR_RETURN(const bool is_multikey, has_multikey_marker(batch, branch));
+    for (const KeyInterval& interval : is_multikey ? branch.multikey_intervals : branch.intervals) {
+      RETURN_IF_ERROR(batch.snapshot.visit_range(make_interval_range(prefix, interval),
+                                                 storage::Direction::ascending, add_candidate,
+                                                 batch.mode));
+      if (++entry_count > batch.max_entries) return std::nullopt;
+    }
+  }
+  document::normalize_intervals(candidates);
+  return document::intersect_interval_sets(intervals_, candidates);
+}
+
 Status DocumentCursor::read_entries(Batch& batch) {
+  // The scan stays in key order, so its position is valid whether or not a batch has candidates.
+  if (!plan_.branches.empty() && !batch.candidates) {
+    ASSIGN_OR_RETURN(batch.candidates, find_candidates(batch));
+    if (!batch.candidates && !batch.is_last_read) return {};
+  }
   if (!batch.is_multikey) {
-    ASSIGN_OR_RETURN(batch.is_multikey, has_multikey_marker(batch));
+    ASSIGN_OR_RETURN(batch.is_multikey, has_multikey_marker(batch, plan_));
   }
   const std::vector<KeyInterval>& index_intervals =
       *batch.is_multikey ? plan_.multikey_intervals : plan_.intervals;
-  const std::vector<KeyInterval>& intervals = plan_.index != nullptr ? index_intervals : intervals_;
+  const std::vector<KeyInterval>& key_intervals = batch.candidates ? *batch.candidates : intervals_;
+  const std::vector<KeyInterval>& intervals =
+      plan_.index != nullptr ? index_intervals : key_intervals;
   for (std::size_t count = 0; count < intervals.size(); ++count) {
     const KeyInterval& interval = intervals[is_ascending() ? count : intervals.size() - 1 - count];
     if (!interval.overlaps(remaining_)) continue;

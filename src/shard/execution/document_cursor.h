@@ -72,6 +72,10 @@ class DocumentCursor {
     std::size_t entry_count = 0;
     // Unknown until the index's markers have been read.
     std::optional<bool> is_multikey;
+    // What ScanPlan::branches leave of the cursor's intervals; unknown until they have been read.
+    std::optional<std::vector<KeyInterval>> candidates;
+    // False while a call of read_entries with a higher max_entries can follow.
+    bool is_last_read = false;
     bool is_ended = false;
 
     // Counts an entry. Returns false at max_entries, which it lowers once `end_time` has passed.
@@ -83,7 +87,9 @@ class DocumentCursor {
   Status read_single_document(ShardContext& context, Batch& batch);
   Status read_entries(Batch& batch);
   Status read_interval(Batch& batch, const KeyInterval& interval);
-  Result<bool> has_multikey_marker(const Batch& batch) const;
+  Result<bool> has_multikey_marker(const Batch& batch, const ScanPlan& plan) const;
+  // Returns nullopt if the branches have more than batch.max_entries index entries.
+  Result<std::optional<std::vector<KeyInterval>>> find_candidates(const Batch& batch);
   Status visit_index_entry(Batch& batch, std::string_view key, std::string_view value);
   Result<storage::Value> fetch_document(Batch& batch, std::string_view key) const;
   Status visit_document(Batch& batch, std::string_view key, std::string_view document);

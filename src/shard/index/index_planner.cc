@@ -199,12 +199,13 @@ ScoredPlan IndexPlanner::plan_key_scan(const document::ShardKeyPattern& pattern)
     fields.push_back({path, Direction::ascending, is_hashed});
   }
   if (!pattern.includes_ranged_id()) fields.push_back({"_id"});
-  const query::CompoundBounds bounds = get_single_key_bounds(fields).bounds;
+  query::CompoundBounds bounds = get_single_key_bounds(fields).bounds;
   const std::optional<Direction> direction = sort_.get_scan_direction(pattern);
-  return {
-      {.direction = direction.value_or(Direction::ascending), .is_sorted = direction.has_value()},
-      {bounds.point_field_count == fields.size(), get_selectivity(bounds),
-       !sort_.empty() && direction}};
+  return {{.intervals = std::move(bounds.intervals),
+           .direction = direction.value_or(Direction::ascending),
+           .is_sorted = direction.has_value()},
+          {bounds.point_field_count == fields.size(), get_selectivity(bounds),
+           !sort_.empty() && direction}};
 }
 
 // Plans an $or whose every branch bounds the index.

@@ -34,7 +34,8 @@ class IndexPlanner {
  public:
   IndexPlanner(const query::MatchNode& filter, const query::Sort& sort);
 
-  // The router has already restricted this scan to the filter's keys.
+  // The plan's intervals are of document keys. Only a branch needs them: the router has already
+  // restricted a scan to the filter's keys.
   ScoredPlan plan_key_scan(const document::ShardKeyPattern& pattern) const;
   ScoredPlan plan_index_scan(const Index& index) const;
   // False if a sparse or partial index can lack matching documents.

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "document/builder.h"
 #include "document/json.h"
 #include "shard/index/index_planner.h"
 
@@ -25,6 +24,17 @@ ValueView get_natural_direction(ValueView hint) {
 bool is_usable(const Index& index, const PlanRequest& request) {
   return !index.get_specification().is_hidden &&
          std::ranges::count(request.unusable_index_ids, index.get_id()) == 0;
+}
+
+// Returns `best`, or the plan of an index with a higher score.
+ScoredPlan select_best_plan(const IndexPlanner& planner, ScoredPlan best,
+                            std::span<const Index> indexes, const PlanRequest& request) {
+  for (const Index& index : indexes) {
+    if (!is_usable(index, request) || !planner.is_index_complete(index)) continue;
+    ScoredPlan candidate = planner.plan_index_scan(index);
+    if (candidate.score > best.score) best = std::move(candidate);
+  }
+  return best;
 }
 
 }  // namespace
@@ -88,28 +98,58 @@ Result<ScanPlan> IndexSet::plan_scan(const PlanRequest& request) const {
     ASSIGN_OR_RETURN(const Index* const index, resolve_hint(request));
     if (index != nullptr) best = planner.plan_index_scan(*index);
   } else if (!request.required_index_id && request.sort.get("$natural").is_missing()) {
-    for (const Index& index : indexes_) {
-      if (!is_usable(index, request) || !planner.is_index_complete(index)) continue;
-      ScoredPlan candidate = planner.plan_index_scan(index);
-      if (candidate.score > best.score) best = std::move(candidate);
-    }
+    best = select_best_plan(planner, std::move(best), indexes_, request);
+  }
+  if (best.plan.index == nullptr && best.score.selectivity == 0 && !has_hint(request.hint)) {
+    best.plan.branches = plan_branches(filter, request);
   }
   if (request.explain) best.plan.explanation = explain_plan(best.plan, has_key_bounds);
   return std::move(best.plan);
 }
 
+std::vector<ScanPlan> IndexSet::plan_branches(const query::MatchNode& filter,
+                                              const PlanRequest& request) const {
+  const query::Sort no_sort;
+  for (const query::MatchNode& predicate : query::get_conjuncts(filter)) {
+    if (predicate.kind != query::MatchKind::any_of || indexes_.empty()) continue;
+    std::vector<ScanPlan> branches;
+    for (const query::MatchNode& branch : predicate.children) {
+      const IndexPlanner planner(branch, no_sort);
+      ScoredPlan best =
+          select_best_plan(planner, planner.plan_key_scan(pattern_), indexes_, request);
+      if (best.score.selectivity == 0) break;
+      branches.push_back(std::move(best.plan));
+    }
+    if (branches.size() == predicate.children.size() &&
+        std::ranges::any_of(branches, &ScanPlan::index)) {
+      return branches;
+    }
+  }
+  return {};
+}
+
+void IndexSet::explain_index(const ScanPlan& plan, document::Builder& stage) const {
+  const IndexSpecification index = plan.index != nullptr ? plan.index->get_specification()
+                                                         : query::make_shard_key_index(pattern_);
+  stage.append_string("stage", "IXSCAN")
+      .append_document("keyPattern", index.get_key_pattern())
+      .append_string("indexName", index.name);
+}
+
 std::string IndexSet::explain_plan(const ScanPlan& plan, bool has_key_bounds) const {
   document::Builder stage;
   if (!plan.is_sorted) stage.append_string("stage", "SORT").begin_document("inputStage");
-  const bool uses_index = plan.index != nullptr || has_key_bounds;
-  if (uses_index) {
-    const IndexSpecification index = plan.index != nullptr ? plan.index->get_specification()
-                                                           : query::make_shard_key_index(pattern_);
-    stage.append_string("stage", "FETCH")
-        .begin_document("inputStage")
-        .append_string("stage", "IXSCAN");
-    stage.append_document("keyPattern", index.get_key_pattern())
-        .append_string("indexName", index.name);
+  const bool uses_index = plan.index != nullptr || has_key_bounds || !plan.branches.empty();
+  if (uses_index) stage.append_string("stage", "FETCH").begin_document("inputStage");
+  if (!plan.branches.empty()) {
+    stage.append_string("stage", "OR").begin_array("inputStages");
+    for (const ScanPlan& branch : plan.branches) {
+      explain_index(branch, stage.begin_document(""));
+      stage.end_nested();
+    }
+    stage.end_nested();
+  } else if (uses_index) {
+    explain_index(plan, stage);
   } else {
     stage.append_string("stage", "COLLSCAN");
   }

@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "base/result.h"
+#include "document/builder.h"
 #include "document/key_encoding.h"
 #include "document/key_interval.h"
 #include "document/shard_key_pattern.h"
@@ -49,6 +50,9 @@ struct ScanPlan {
   document::Direction direction = document::Direction::ascending;
   // True if the scan yields the requested order, or if there is none.
   bool is_sorted = true;
+  // Without an index: the branches of an $or, each with an index or with intervals of document
+  // keys. Every match is found by one of them, so the scan may skip all other documents.
+  std::vector<ScanPlan> branches;
   // BSON, if requested: the winning plan.
   std::string explanation;
 };
@@ -70,6 +74,11 @@ class IndexSet {
  private:
   // Returns the hinted index, or null for the order of document keys.
   Result<const Index*> resolve_hint(const PlanRequest& request) const;
+  // Returns ScanPlan::branches, or none unless every branch has bounds and one needs an index.
+  std::vector<ScanPlan> plan_branches(const query::MatchNode& filter,
+                                      const PlanRequest& request) const;
+  // Appends the fields of an IXSCAN stage.
+  void explain_index(const ScanPlan& plan, document::Builder& stage) const;
   std::string explain_plan(const ScanPlan& plan, bool has_key_bounds) const;
 
   document::ShardKeyPattern pattern_;

@@ -52,6 +52,17 @@ TEST(IndexSetTest, ChoosesByBoundsThenBySort) {
   EXPECT_EQ(get_chosen_name(indexes, "{'p': 1, 'q': {'$gte': 5}}"), "none");
 }
 
+TEST(IndexSetTest, PlansAnOrOnlyIfEveryBranchHasBounds) {
+  const IndexSet indexes = compile_indexes(
+      {"{'key': {'a': 1}, 'name': 'a'}", "{'key': {'s': 1}, 'name': 's', 'sparse': true}"});
+  const auto count_branches = [&](std::string_view filter) {
+    return indexes.plan_scan({DocumentView(make_document(filter))})->branches.size();
+  };
+  EXPECT_EQ(count_branches("{'$or': [{'_id': 1}, {'a': 1}, {'s': 1}], 'b': 1}"), 3);
+  EXPECT_EQ(count_branches("{'$or': [{'_id': 1}, {'b': 1}]}"), 0);
+  EXPECT_EQ(count_branches("{'$or': [{'a': 1}, {'s': null}]}"), 0);
+}
+
 TEST(IndexSetTest, RefusesParallelArraysAndDescribesDuplicates) {
   const IndexSet indexes =
       compile_indexes({"{'key': {'a': -1, 'b': 1}, 'name': 'ab', 'unique': true}"});
