@@ -28,6 +28,6 @@ export function formatResult(runs) {
     const range = formatRange(samples.map(({ value }) => value)) || 'unknown';
     return `${name} ${range}${target}${samples.every(meetsTarget) ? '' : '!'}`;
   });
-  parts.push(...failures.map(({ message }) => `FAILED: ${message.trim().split('\n').at(-1)}`));
+  parts.push(...failures.map(({ message }) => `FAILED: ${message.split('\n')[0]}`));
   return { isMet: failures.length === 0 && figures.every(meetsTarget), text: parts.join('; ') };
 }

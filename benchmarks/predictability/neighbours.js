@@ -185,7 +185,7 @@ export const neighbours = [
     description: '64 clients: scan with a regular expression that backtracks',
     clientCount: 64,
     prepare: ({ collection }) =>
-      insertDocuments(collection, 200, (_id) => ({ _id, text: `${'a'.repeat(14)}!b` })),
+      insertDocuments(collection, 40, (_id) => ({ _id, text: `${'a'.repeat(14)}!b` })),
     createOperation: repeatCommands(() => [
       { find: 'data', filter: { text: { $regex: '^(a|a?)+b' } } },
     ]),

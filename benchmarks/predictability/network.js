@@ -119,7 +119,7 @@ function addRules(chain, matches, action) {
 
 /** @param {string[]} matches */
 export function dropPackets(matches, percent = 100) {
-  return addRules('received', matches, `numgen random mod 100 < ${percent} drop`);
+  return addRules('received', matches, `numgen random mod 100 <= ${percent - 1} drop`);
 }
 
 /**

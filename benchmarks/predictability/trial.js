@@ -114,7 +114,7 @@ export class Trial {
     const { report, stderr } = await this.#mainJob.result;
     this.report = report;
     if (this.options.printsTimeline) console.error(this.#formatTimeline(), report.errors_by_code);
-    if (!report.correct) throw new Error(`${stderr}\nthe main job's checks failed`);
+    if (report.totals.violations > 0) throw new Error(`the main job got a wrong answer\n${stderr}`);
     this.electionCount = (await this.#sumTerms()) - this.#initialTermSum;
   }
 
@@ -154,6 +154,7 @@ export class Trial {
       value: this.getLatencyMs(name, 'p99'),
       max: isUnaffected ? max : undefined,
     });
+    const { errors = 0, failed_verifications: failedVerifications = 0 } = this.report.totals;
     const stallMs = Math.max(
       ...['all_reads', 'all_writes'].map((name) => this.getLatencyMs(name, 'max')),
     );
@@ -161,7 +162,7 @@ export class Trial {
       { name: 'read_p99_ms', ...getP99('all_reads', readTargetMs) },
       { name: 'write_p99_ms', ...getP99('all_writes', writeTargetMs) },
       { name: 'stall_ms', value: stallMs, max: maxStallMs },
-      { name: 'errors', value: this.report.totals.errors ?? 0, max: 0 },
+      { name: 'errors', value: errors + failedVerifications, max: 0 },
       { name: 'elections', value: this.electionCount, max: allowsElection ? undefined : 0 },
     ];
   }

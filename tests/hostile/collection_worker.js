@@ -73,6 +73,7 @@ export class CollectionWorker {
     this.moveClient = new Client(routerPorts, database, hasInvalidText, signal);
     this.moveClient.history = this.client.history;
     this.name = 'c';
+    this.rangeChangePercent = random.choose([0, 6, 6, 15]);
     this.sessions = makeArray(3, () => this.#createSession());
   }
 
@@ -329,7 +330,7 @@ export class CollectionWorker {
     this.commandCount++;
     if (random.drawChance(5)) client.port = random.choose(client.ports);
     if (random.drawChance(generator.indexPercent)) return this.#changeIndexes();
-    if (random.drawChance(6))
+    if (random.drawChance(this.rangeChangePercent))
       return this.checkUnchanged('a change of ranges', () => this.#changeRanges());
     if (random.drawChance(3)) return this.#useCursor();
     if (random.drawChance(6)) {
@@ -352,6 +353,16 @@ export class CollectionWorker {
   /** @param {() => boolean} isFinished */
   async runSteps(isFinished) {
     await this.createCollection();
+    // Indexes that are built over documents escape the limits that a write checks.
+    const documents = this.random.repeat(0, 3, () => this.generator.generateDocument());
+    this.#expectedCount = undefined;
+    for (const document of documents) {
+      await this.client.runCommand({
+        insert: this.name,
+        documents: [document],
+        ...this.#beginWrite(this.sessions[0]),
+      });
+    }
     while (!isFinished()) await this.#runStep();
   }
 

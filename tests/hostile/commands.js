@@ -25,7 +25,7 @@ export class CommandGenerator {
   constructor(values) {
     const random = (this.random = values.random);
     this.values = values;
-    const idBytes = random.choose([0, 0, 0, 1000, maxKeyBytes / 2, maxKeyBytes, maxKeyBytes]);
+    const idBytes = random.choose([0, 0, 0, 1000, maxKeyBytes / 2, maxKeyBytes - 500, maxKeyBytes]);
     const generateKey = (/** @type {number} */ byteCount, /** @type {number} */ index) => {
       if (byteCount > 0) return 'x'.repeat(values.drawNear(byteCount)) + index;
       return random.drawChance(50) ? random.choose(ids) : values.generateTypedValue();
