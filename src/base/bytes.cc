@@ -3,10 +3,34 @@
 #include <absl/strings/escaping.h>
 #include <fmt/core.h>
 
+#include <algorithm>
+#include <bit>
+
 #include "base/checksum_avx2.h"
 #include "base/checksum_parts.h"
 
 namespace waybill {
+namespace {
+
+// Returns the size of the first character of `text`, or 0 if it is not valid UTF-8.
+std::size_t measure_utf8_sequence(std::string_view text) {
+  const auto lead = static_cast<unsigned char>(text.front());
+  const std::size_t byte_count = std::countl_one(lead);
+  if (byte_count == 0) return 1;
+  if (byte_count == 1 || byte_count > 4 || byte_count > text.size()) return 0;
+  char32_t code_point = lead & (0x7fU >> byte_count);
+  for (const char byte : text.substr(1, byte_count - 1)) {
+    if ((byte & 0xc0) != 0x80) return 0;
+    code_point = code_point << 6 | (byte & 0x3f);
+  }
+  constexpr char32_t minimums[] = {0x80, 0x800, 0x10000};
+  const bool is_surrogate = code_point >= 0xd800 && code_point <= 0xdfff;
+  return code_point < minimums[byte_count - 2] || code_point > 0x10ffff || is_surrogate
+             ? 0
+             : byte_count;
+}
+
+}  // namespace
 
 std::uint64_t compute_checksum(std::string_view bytes, std::uint64_t seed) {
 #ifdef __x86_64__
@@ -34,14 +58,19 @@ std::string to_hex(std::string_view bytes) {
 
 std::string quote_json(std::string_view text) {
   std::string quoted = "\"";
-  for (const char character : text) {
-    if (character == '"' || character == '\\') {
+  while (!text.empty()) {
+    const char character = text.front();
+    const std::size_t byte_count = measure_utf8_sequence(text);
+    if (byte_count == 0) {
+      quoted += "\uFFFD";
+    } else if (character == '"' || character == '\\') {
       quoted += {'\\', character};
     } else if (static_cast<unsigned char>(character) < 0x20 || character == 0x7f) {
       quoted += fmt::format("\\u{:04x}", static_cast<int>(character));
     } else {
-      quoted += character;
+      quoted += text.substr(0, byte_count);
     }
+    text.remove_prefix(std::max<std::size_t>(byte_count, 1));
   }
   return quoted + '"';
 }

@@ -5,6 +5,7 @@
 #include "node/cluster_observer.h"
 #include "node/http_server.h"
 #include "node/status_page/placement_reporter.h"
+#include "runtime/stall_recorder.h"
 
 namespace waybill::node {
 
@@ -32,6 +33,7 @@ class Monitor {
 
   Runtime& runtime_;
   Node& node_;
+  StallRecorder stall_recorder_{runtime_};
   ClusterObserver observer_;
   PlacementReporter placement_;
   HttpServer server_;

@@ -108,6 +108,7 @@ void EventLoop::read_priority_descriptors() {
 void EventLoop::run_turn() {
   poll_events();
   scheduler_.begin_turn();
+  transfer_time_ = {};
   while (!pending_events_.empty()) {
     const epoll_event event = pending_events_.front();
     pending_events_ = pending_events_.subspan(1);
@@ -122,6 +123,7 @@ void EventLoop::run_turn() {
   scheduler_.run_tasks(read_boot_clock());
   run_deferred_call();
 
+  transfer_time_ = {};
   IntrusiveList<Pollable> owners;
   owners.swap(end_of_turn_);
   while (!owners.empty()) {

@@ -47,6 +47,11 @@ class EventLoop {
     end_of_turn_.insert(has_priority ? end_of_turn_.begin() : end_of_turn_.end(), owner);
   }
 
+  // Transfers of large messages share one quantum for input and one for output per turn. An owner
+  // that finds it used up does nothing, and epoll reports its descriptor again.
+  bool has_transfer_budget() const { return transfer_time_ < Scheduler::get_quantum(); }
+  void charge_transfer(Duration duration) { transfer_time_ += duration; }
+
   // Waits for I/O or a timer, dispatches events, runs ready coroutines, then sends output.
   void run_turn();
 
@@ -65,6 +70,7 @@ class EventLoop {
   std::span<epoll_event> pending_events_;
   // True if the last poll returned as many events as it asked for.
   bool is_saturated_ = false;
+  Duration transfer_time_{};
   std::map<int, Pollable*> priority_owners_;
   IntrusiveList<Pollable> end_of_turn_;
 };

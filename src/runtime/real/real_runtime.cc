@@ -1,13 +1,11 @@
 #include "runtime/real/real_runtime.h"
 
-#include <fmt/chrono.h>
 #include <sys/signalfd.h>
 
 #include <csignal>
-#include <cstdio>
 #include <cstdlib>
 
-#include "base/bytes.h"
+#include "runtime/real/json_log.h"
 #include "runtime/real/posix_file_system.h"
 #include "runtime/real/socket_network.h"
 #include "runtime/real/thread_executor.h"
@@ -41,28 +39,18 @@ class SignalWatcher final : Pollable {
   Condition received_;
 };
 
-void write_log_record(std::string_view node_name, LogLevel level, std::string_view event,
-                      std::string_view message) {
-  const auto now = std::chrono::system_clock::now();
-  const std::string line =
-      fmt::format(R"({{"time":"{:%FT%T}.{:06}Z","level":"{}","node":{},"event":"{}","message":{}}})"
-                  "\n",
-                  fmt::gmtime(now), to_microseconds(now.time_since_epoch() % 1s),
-                  get_level_name(level), quote_json(node_name), event, quote_json(message));
-  // A log that cannot be written must not stop the node.
-  static_cast<void>(std::fputs(line.c_str(), stderr));
-}
-
 }  // namespace
 
 struct RealRuntime::Components {
   Components(Runtime& runtime, const RealRuntimeOptions& options)
-      : loop(runtime.get_scheduler()),
+      : log(STDERR_FILENO, options.node_name, runtime.get_metrics()),
+        loop(runtime.get_scheduler()),
         executor(runtime.get_scheduler(), loop, options.read_thread_count),
         network(runtime, loop) {
     if (options.handles_termination_signals) signal_watcher.emplace(runtime, loop);
   }
 
+  JsonLog log;
   EventLoop loop;
   // Detached jobs use it until the executor is destroyed.
   PosixFileSystem file_system;
@@ -75,7 +63,8 @@ RealRuntime::RealRuntime(const RealRuntimeOptions& options)
     : components_(std::make_unique<Components>(*this, options)) {
   // OpenSSL writes to sockets without MSG_NOSIGNAL.
   static_cast<void>(std::signal(SIGPIPE, SIG_IGN));
-  get_logger().configure(options.log_level, std::bind_front(write_log_record, options.node_name));
+  get_logger().configure(options.log_level,
+                         std::bind_front(&JsonLog::write_record, &components_->log));
 }
 
 RealRuntime::~RealRuntime() = default;
@@ -119,6 +108,7 @@ Executor& RealRuntime::get_executor() { return components_->executor; }
 
 void RealRuntime::stop_on_fatal_error(std::string_view reason) {
   get_logger().write_record(LogLevel::error, "fatal_error", reason);
+  components_->log.flush();
   std::_Exit(EXIT_FAILURE);
 }
 

@@ -23,6 +23,7 @@ class SocketNetwork final : public Network {
   const TlsContext* find_tls_context(Channel channel) const;
 
   std::unique_ptr<char[]> read_buffer_;
+  NameResolver resolver_;
   SocketEnvironment environment_;
   // Indexed by Channel.
   std::array<std::optional<TlsContext>, 3> tls_contexts_;

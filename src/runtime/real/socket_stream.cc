@@ -5,6 +5,8 @@
 
 #include "base/bytes.h"
 #include "runtime/executor.h"
+#include "runtime/real/socket_readiness.h"
+#include "runtime/real/tls_handshake.h"
 
 namespace waybill {
 namespace {
@@ -12,6 +14,8 @@ namespace {
 constexpr Duration tls_handshake_timeout = 10s;
 constexpr int client_keep_alive_seconds = 5;
 constexpr int max_kernel_unsent_bytes = 128 * kibibyte;
+// One system call transfers at most this much. A client's larger message is a large transfer.
+constexpr std::size_t large_transfer_bytes = 256 * kibibyte;
 // A drained output buffer keeps at most this capacity.
 constexpr std::size_t max_idle_buffer_bytes = 256 * kibibyte;
 
@@ -21,16 +25,29 @@ void set_option(int socket, int level, int name, int value) {
 
 }  // namespace
 
+void configure_socket(int socket) {
+  set_option(socket, IPPROTO_TCP, TCP_NODELAY, 1);
+  // Keep-alive probes release the connections of peers that lost power.
+  set_option(socket, SOL_SOCKET, SO_KEEPALIVE, 1);
+  set_option(socket, IPPROTO_TCP, TCP_KEEPIDLE, 120);
+  set_option(socket, IPPROTO_TCP, TCP_KEEPINTVL, 10);
+  // Output that the kernel holds can no longer be overtaken by more urgent output.
+  set_option(socket, IPPROTO_TCP, TCP_NOTSENT_LOWAT, max_kernel_unsent_bytes);
+  // Lets a node listen on a port that a connection drew as its ephemeral port, or has just left.
+  set_option(socket, SOL_SOCKET, SO_REUSEADDR, 1);
+}
+
 SocketStream::SocketStream(const SocketEnvironment& environment, FileDescriptor socket,
-                           std::string peer_address, const TlsContext* tls_context)
+                           std::string peer_address, Channel channel, const TlsContext* tls_context)
     : environment_(environment),
       peer_address_(std::move(peer_address)),
       was_connected_(true),
+      is_internal_(channel == Channel::internal),
       setup_tasks_(environment.runtime) {
-  attach_socket(std::move(socket), EPOLLIN);
-  if (tls_context != nullptr) {
-    tls_ = tls_context->make_server_session(socket_.get());
-    setup_tasks_.spawn(enforce_handshake_timeout());
+  if (tls_context == nullptr) {
+    attach_socket(std::move(socket));
+  } else {
+    setup_tasks_.spawn_inline(run_setup(secure_socket(std::move(socket), *tls_context, {})));
   }
 }
 
@@ -38,75 +55,90 @@ SocketStream::SocketStream(const SocketEnvironment& environment, std::string pee
                            Channel channel, const TlsContext* tls_context)
     : environment_(environment),
       peer_address_(std::move(peer_address)),
-      has_priority_(channel == Channel::internal),
-      setup_tasks_(environment.runtime) {
-  setup_tasks_.spawn_inline(run_connect(channel, tls_context));
+      is_internal_(channel == Channel::internal),
+      has_priority_(is_internal_),
+      setup_tasks_(environment.runtime, WorkClass::control) {
+  setup_tasks_.spawn_inline(run_setup(connect_socket(channel, tls_context)));
 }
 
 SocketStream::~SocketStream() {
-  if (was_connected_ && socket_.is_open()) static_cast<void>(send_output());
+  if (socket_.is_open()) static_cast<void>(send_output());
   detach_socket();
 }
 
-Task<> SocketStream::run_connect(Channel channel, const TlsContext* tls_context) {
-  Status status = co_await start_connect(channel, tls_context);
+Task<> SocketStream::run_setup(Task<Status> setup) {
+  Status status = co_await setup;
   if (!status.ok()) fail_stream(std::move(status).error());
 }
 
-Task<Status> SocketStream::start_connect(Channel channel, const TlsContext* tls_context) {
+Task<Status> SocketStream::connect_socket(Channel channel, const TlsContext* tls_context) {
   CO_ASSIGN_OR_RETURN(const HostAndPort target, parse_address(peer_address_));
-  Result<SocketAddress> address = resolve_address(target, true);
-  if (!address.ok()) {
-    address = co_await run_in_background(environment_.runtime, ThreadPool::resolver,
-                                         [target] { return resolve_address(target, false); });
-  }
-  if (!address.ok()) co_return address.error();
+  CO_ASSIGN_OR_RETURN(const SocketAddress address, co_await environment_.resolver.resolve(target));
   FileDescriptor socket(
-      ::socket(address->storage.ss_family, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
+      ::socket(address.storage.ss_family, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
   if (!socket.is_open()) co_return make_system_error("create a socket for", peer_address_);
-  // Lets a node listen on a port that this connection drew as its ephemeral port.
-  set_option(socket.get(), SOL_SOCKET, SO_REUSEADDR, 1);
-  if (::connect(socket.get(), address->get(), address->size) != 0 && errno != EINPROGRESS) {
-    co_return make_system_error("connect to", peer_address_);
-  }
-  attach_socket(std::move(socket), EPOLLOUT);
+  configure_socket(socket.get());
   // Unlike internal RPC, a client sends nothing while it awaits a reply, so only a probe shows that
   // the server has rebooted.
-  if (channel != Channel::internal)
-    set_option(socket_.get(), IPPROTO_TCP, TCP_KEEPIDLE, client_keep_alive_seconds);
-  if (tls_context != nullptr) tls_ = tls_context->make_client_session(socket_.get(), target.host);
+  if (channel != Channel::internal) {
+    set_option(socket.get(), IPPROTO_TCP, TCP_KEEPIDLE, client_keep_alive_seconds);
+  }
+  if (::connect(socket.get(), address.get(), address.size) != 0 && errno != EINPROGRESS) {
+    co_return make_system_error("connect to", peer_address_);
+  }
+  co_await SocketReadiness::wait_until_ready(environment_.runtime, environment_.loop, socket.get(),
+                                             EPOLLOUT);
+  int error_number = 0;
+  socklen_t size = sizeof(error_number);
+  ::getsockopt(socket.get(), SOL_SOCKET, SO_ERROR, &error_number, &size);
+  if (error_number != 0) co_return make_system_error("connect to", peer_address_, error_number);
+  if (tls_context != nullptr) {
+    co_return co_await secure_socket(std::move(socket), *tls_context, target.host);
+  }
+  attach_socket(std::move(socket));
   co_return {};
 }
 
-Task<> SocketStream::enforce_handshake_timeout() {
-  co_await sleep_for(environment_.runtime, tls_handshake_timeout);
-  if (socket_.is_open() && !tls_->is_established()) {
-    fail_stream(make_error(ErrorCode::timeout, "no TLS handshake within {} ms",
-                           to_milliseconds(tls_handshake_timeout)));
+Task<Status> SocketStream::secure_socket(FileDescriptor socket, TlsContext context,
+                                         std::optional<std::string> server_host) {
+  Runtime& runtime = environment_.runtime;
+  std::optional<Result<TlsSocket>> result =
+      co_await run_with_deadline(runtime,
+                                 run_tls_handshake(runtime, environment_.loop, std::move(context),
+                                                   std::move(socket), std::move(server_host)),
+                                 runtime.get_deadline_after(tls_handshake_timeout));
+  if (!result) {
+    co_return make_error(ErrorCode::timeout, "no TLS handshake within {} ms",
+                         to_milliseconds(tls_handshake_timeout));
   }
+  CO_ASSIGN_OR_RETURN(TlsSocket secured, *std::move(result));
+  tls_ = std::move(secured.session);
+  attach_socket(std::move(secured.socket));
+  // The handshake may have read the first input ahead.
+  request_delivery();
+  co_return {};
 }
 
-void SocketStream::attach_socket(FileDescriptor socket, std::uint32_t events) {
+void SocketStream::attach_socket(FileDescriptor socket) {
   socket_ = std::move(socket);
-  set_option(socket_.get(), IPPROTO_TCP, TCP_NODELAY, 1);
-  // Keep-alive probes release the connections of peers that lost power.
-  set_option(socket_.get(), SOL_SOCKET, SO_KEEPALIVE, 1);
-  set_option(socket_.get(), IPPROTO_TCP, TCP_KEEPIDLE, 120);
-  set_option(socket_.get(), IPPROTO_TCP, TCP_KEEPINTVL, 10);
-  // Output that the kernel holds can no longer be overtaken by more urgent output.
-  set_option(socket_.get(), IPPROTO_TCP, TCP_NOTSENT_LOWAT, max_kernel_unsent_bytes);
-  interest_ = events;
-  environment_.loop.add_descriptor(socket_.get(), events, *this);
+  was_connected_ = true;
+  interest_ = EPOLLIN;
+  environment_.loop.add_descriptor(socket_.get(), interest_, *this);
+  if (has_priority_) environment_.loop.prioritize_descriptor(socket_.get(), *this);
+  if (get_unsent_bytes() > 0) request_flush();
 }
 
 void SocketStream::detach_socket() {
   if (!socket_.is_open()) return;
   environment_.loop.remove_descriptor(socket_.get(), *this);
-  socket_ = FileDescriptor();
+  TlsSocket closed{std::exchange(socket_, FileDescriptor()), std::exchange(tls_, {})};
+  // Thousands of clients may disconnect at once.
+  if (closed.session && !is_internal_)
+    destroy_in_background(environment_.runtime, std::move(closed));
 }
 
 void SocketStream::update_interest() {
-  const bool is_output_blocked = tls_ ? tls_->is_waiting_for_write() : get_unsent_bytes() > 0;
+  const bool is_output_blocked = get_unsent_bytes() > 0;
   const std::uint32_t interest =
       (is_input_blocked_ ? 0U : EPOLLIN) | (is_output_blocked ? EPOLLOUT : 0U);
   if (std::exchange(interest_, interest) != interest) {
@@ -156,26 +188,52 @@ Result<std::size_t> SocketStream::check_sent_count(ssize_t count) const {
   return make_system_error("send to", peer_address_);
 }
 
-void SocketStream::receive_input() {
-  const bool was_established = !tls_ || tls_->is_established();
-  bool has_more = true;
-  while (has_more) {
-    const std::span<char> reserved = get_reserved_input();
-    Result<std::size_t> count = read_some(reserved.empty() ? environment_.read_buffer : reserved);
-    if (!count.ok()) return fail_stream(std::move(count).error());
-    // The handshake may have held back output, or may itself wait to write.
-    if (!was_established) request_flush();
-    if (*count == 0) return;
-    has_more = tls_ && tls_->has_buffered_input();
-    const bool is_alive = reserved.empty() ? deliver_data({environment_.read_buffer.data(), *count})
-                                           : deliver_reserved_input(*count);
-    if (!is_alive) return;
-    // The end of a frame is no reason to leave the frames behind it to the next turn.
-    has_more = has_more || (*count == reserved.size() && !is_paused());
+bool SocketStream::receive_input() {
+  if (is_internal_ || get_reserved_input().size() <= large_transfer_bytes)
+    return receive_some_input();
+  EventLoop& loop = environment_.loop;
+  if (!loop.has_transfer_budget()) {
+    if (has_buffered_input()) request_delivery();
+    return true;
   }
+  const MonotonicTime start_time = read_boot_clock();
+  const bool is_open = receive_some_input();
+  loop.charge_transfer(read_boot_clock() - start_time);
+  return is_open;
 }
 
-Status SocketStream::send_output() {
+bool SocketStream::receive_some_input() {
+  for (std::size_t total_bytes = 0; total_bytes < large_transfer_bytes;) {
+    const std::span<char> reserved = get_reserved_input();
+    Result<std::size_t> count = read_some(
+        reserved.empty() ? environment_.read_buffer
+                         : reserved.first(std::min(reserved.size(), large_transfer_bytes)));
+    if (!count.ok()) {
+      fail_stream(std::move(count).error());
+      return false;
+    }
+    if (*count == 0) return true;
+    total_bytes += *count;
+    const bool is_alive = reserved.empty() ? deliver_data({environment_.read_buffer.data(), *count})
+                                           : deliver_reserved_input(*count);
+    if (!is_alive) return false;
+    // The end of a frame is no reason to leave the frames behind it to the next turn.
+    if (is_paused() || (*count != reserved.size() && !has_buffered_input())) return true;
+  }
+  if (has_buffered_input()) request_delivery();
+  return true;
+}
+
+Status SocketStream::send_large_output() {
+  EventLoop& loop = environment_.loop;
+  if (!loop.has_transfer_budget()) return {};
+  const MonotonicTime start_time = read_boot_clock();
+  Status status = send_output(large_transfer_bytes);
+  loop.charge_transfer(read_boot_clock() - start_time);
+  return status;
+}
+
+Status SocketStream::send_output(std::size_t max_bytes) {
   while (has_shared_output() && !tls_) {
     ASSIGN_OR_RETURN(const std::size_t count, write_pieces(list_pending_output(sent_bytes_)));
     if (count == 0) return {};
@@ -183,13 +241,15 @@ Status SocketStream::send_output() {
     sent_bytes_ -= discard_shared_output(sent_bytes_);
   }
   std::string& output = get_pending_output();
-  while (sent_bytes_ < output.size()) {
+  for (std::size_t total_bytes = 0; sent_bytes_ < output.size() && total_bytes < max_bytes;) {
     ASSIGN_OR_RETURN(const std::size_t count,
-                     write_some(std::string_view(output).substr(sent_bytes_)));
+                     write_some(std::string_view(output).substr(sent_bytes_, max_bytes)));
     if (count == 0) break;
     sent_bytes_ += count;
+    total_bytes += count;
   }
-  if (2 * sent_bytes_ >= output.size()) {
+  // Moving the rest of a large message would take longer than a quantum.
+  if (2 * sent_bytes_ >= output.size() && output.size() - sent_bytes_ <= large_transfer_bytes) {
     output.erase(0, std::exchange(sent_bytes_, 0));
     if (output.empty() && output.capacity() > max_idle_buffer_bytes) output.shrink_to_fit();
   }
@@ -197,38 +257,29 @@ Status SocketStream::send_output() {
 }
 
 void SocketStream::handle_events(std::uint32_t events) {
-  if (!was_connected_) {
-    int error_number = 0;
-    socklen_t size = sizeof(error_number);
-    ::getsockopt(socket_.get(), SOL_SOCKET, SO_ERROR, &error_number, &size);
-    if (error_number != 0) {
-      return fail_stream(make_system_error("connect to", peer_address_, error_number));
-    }
-    was_connected_ = true;
-    if (has_priority_) environment_.loop.prioritize_descriptor(socket_.get(), *this);
-    return request_flush();
-  }
   if ((events & EPOLLOUT) != 0) request_flush();
   const bool is_broken = (events & (EPOLLHUP | EPOLLERR)) != 0;
   if (is_paused() && !is_broken) {
     if ((events & EPOLLIN) != 0) is_input_blocked_ = true;
     return request_flush();
   }
-  if (events != EPOLLOUT || (tls_ && !tls_->is_established())) receive_input();
+  if (events != EPOLLOUT) receive_input();
 }
 
 void SocketStream::handle_end_of_turn() {
   if (unreported_error_) return deliver_close(*std::exchange(unreported_error_, std::nullopt));
-  if (!socket_.is_open() || !was_connected_) return;
+  if (!socket_.is_open()) return;
   if (std::exchange(is_delivery_requested_, false)) {
     is_input_blocked_ = false;
     if (!deliver_data({})) return;
+    if (has_buffered_input() && !is_paused() && !receive_input()) return;
   }
   // The handler may answer a drain with more output, which is sent too for up to one quantum.
   std::optional<MonotonicTime> deadline;
   while (true) {
     const bool had_output = get_unsent_bytes() > 0;
-    Status status = send_output();
+    const bool is_large = !is_internal_ && get_unsent_bytes() > large_transfer_bytes;
+    Status status = is_large ? send_large_output() : send_output();
     if (!status.ok()) return fail_stream(std::move(status).error());
     update_interest();
     if (!had_output || get_unsent_bytes() > 0 || !deliver_drain()) return;

@@ -6,7 +6,7 @@
 
 #include "runtime/network.h"
 #include "runtime/real/event_loop.h"
-#include "runtime/real/socket_address.h"
+#include "runtime/real/name_resolver.h"
 #include "runtime/real/tls.h"
 #include "runtime/task_group.h"
 
@@ -16,15 +16,19 @@ namespace waybill {
 struct SocketEnvironment {
   Runtime& runtime;
   EventLoop& loop;
+  NameResolver& resolver;
   std::span<char> read_buffer;
 };
+
+// Sets the options of every connection. Accepted sockets inherit them from their listener.
+void configure_socket(int socket);
 
 // A TCP connection, with TLS if `tls_context` is not null.
 class SocketStream final : Pollable, public Stream {
  public:
   // Wraps an accepted socket.
   SocketStream(const SocketEnvironment& environment, FileDescriptor socket,
-               std::string peer_address, const TlsContext* tls_context);
+               std::string peer_address, Channel channel, const TlsContext* tls_context);
   // Starts to connect.
   SocketStream(const SocketEnvironment& environment, std::string peer_address, Channel channel,
                const TlsContext* tls_context);
@@ -40,10 +44,11 @@ class SocketStream final : Pollable, public Stream {
   void handle_events(std::uint32_t events) override;
   void handle_end_of_turn() override;
 
-  Task<> run_connect(Channel channel, const TlsContext* tls_context);
-  Task<Status> start_connect(Channel channel, const TlsContext* tls_context);
-  Task<> enforce_handshake_timeout();
-  void attach_socket(FileDescriptor socket, std::uint32_t events);
+  Task<> run_setup(Task<Status> setup);
+  Task<Status> connect_socket(Channel channel, const TlsContext* tls_context);
+  Task<Status> secure_socket(FileDescriptor socket, TlsContext context,
+                             std::optional<std::string> server_host);
+  void attach_socket(FileDescriptor socket);
   void detach_socket();
   void update_interest();
   // Closes the socket now and reports `error` to the handler at the end of the turn.
@@ -54,17 +59,26 @@ class SocketStream final : Pollable, public Stream {
   Result<std::size_t> write_some(std::string_view bytes);
   Result<std::size_t> write_pieces(std::span<const std::string_view> pieces);
   Result<std::size_t> check_sent_count(ssize_t count) const;
-  void receive_input();
-  Status send_output();
+  // Input that TLS has taken from the socket, and that epoll therefore does not report.
+  bool has_buffered_input() const { return tls_ && tls_->has_buffered_input(); }
+  // Each returns false if the stream has failed or the handler has destroyed it.
+  bool receive_input();
+  bool receive_some_input();
+  // Stops after about `max_bytes`.
+  Status send_output(std::size_t max_bytes = std::string::npos);
+  Status send_large_output();
 
   const SocketEnvironment& environment_;
   std::string peer_address_;
+  // Open from the end of the set-up until the stream fails.
   FileDescriptor socket_;
   std::optional<TlsSession> tls_;
   // Length of the prefix of the output buffer that the kernel has accepted.
   std::size_t sent_bytes_ = 0;
   std::uint32_t interest_ = 0;
   bool was_connected_ = false;
+  // To or from another node. Its large messages are interleaved with urgent ones.
+  bool is_internal_;
   // An outgoing connection to another node, whose input finishes work that is in progress.
   bool has_priority_ = false;
   // Input arrived while paused, so the socket is not polled for more.

@@ -20,6 +20,11 @@ Error take_tls_error(ErrorCode code, std::string_view subject) {
 
 TlsSession::TlsSession(ssl_st* session) : session_(session, SSL_free) {}
 
+Status TlsSession::advance_handshake() {
+  RETURN_IF_ERROR(convert_result(SSL_do_handshake(session_.get()), 0));
+  return {};
+}
+
 Result<std::size_t> TlsSession::read_some(std::span<char> buffer) {
   std::size_t byte_count = 0;
   const int result = SSL_read_ex(session_.get(), buffer.data(), buffer.size(), &byte_count);

@@ -21,11 +21,13 @@ struct TlsFiles {
   std::string authority_file;
 };
 
-// TLS on one non-blocking socket. The handshake runs within the first reads and writes.
+// TLS on one non-blocking socket. One thread at a time may use it.
 class TlsSession {
  public:
   explicit TlsSession(ssl_st* session);
 
+  // Continues the handshake until it is established or would block.
+  Status advance_handshake();
   // Each returns the number of bytes transferred, which is 0 if the call would block.
   Result<std::size_t> read_some(std::span<char> buffer);
   Result<std::size_t> write_some(std::string_view bytes);

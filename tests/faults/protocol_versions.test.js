@@ -1,0 +1,54 @@
+// The handshake between nodes, as a peer of an earlier or a later release sees it.
+import assert from 'node:assert/strict';
+import { once } from 'node:events';
+import { readFile } from 'node:fs/promises';
+import path from 'node:path';
+import { after, before, test } from 'node:test';
+import { startCluster } from '../harness/cluster.js';
+import { connectSocket, encodeInt32 } from '../harness/wire.js';
+
+const frameKinds = { hello: 1, refusal: 6, acceptance: 8 };
+let cluster;
+
+before(async () => {
+  cluster = await startCluster({ shards: 1, routers: 1 });
+});
+after(() => cluster?.destroy());
+
+const encodeText = (field, text) => [(field << 3) | 2, text.length, ...Buffer.from(text)];
+
+/** Returns the first frame from a shard. A `newest` of 0 is the handshake of commit b21c06d. */
+async function sendHello(oldest, newest) {
+  const settings = await readFile(path.join(cluster.directory, 'cluster.toml'), 'utf8');
+  const [, clusterId] = settings.match(/cluster_id = ['"](.*)['"]/);
+  const body = Buffer.from([
+    ...[1 << 3, oldest, 6 << 3, newest],
+    ...[...encodeText(2, clusterId), ...encodeText(3, 'shard0'), ...encodeText(4, 'tester')],
+  ]);
+  const socket = await connectSocket((await cluster.getMembers('shard0'))[0].port);
+  const header = [encodeInt32(body.length), encodeInt32(frameKinds.hello), Buffer.alloc(16)];
+  socket.write(Buffer.concat([...header, body]));
+  try {
+    const [frame] = await once(socket, 'data', { signal: AbortSignal.timeout(20_000) });
+    return { kind: frame.readUInt16LE(4), body: frame.subarray(24) };
+  } finally {
+    socket.destroy();
+  }
+}
+
+test('a later release is accepted with the newest common version', async () => {
+  const { kind, body } = await sendHello(2, 100);
+  assert.equal(kind, frameKinds.acceptance);
+  assert.deepEqual([...body], [1 << 3, 2]);
+});
+
+for (const [oldest, newest, range] of [
+  [1, 0, '1 to 1'],
+  [99, 100, '99 to 100'],
+]) {
+  test(`a release with versions ${range} is refused with both ranges`, async () => {
+    const { kind, body } = await sendHello(oldest, newest);
+    assert.equal(kind, frameKinds.refusal);
+    assert.match(`${body}`, new RegExp(`versions 2 to 2, but tester supports ${range}`));
+  });
+}
