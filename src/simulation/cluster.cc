@@ -69,7 +69,10 @@ Task<Status> Cluster::register_shard(std::string name, MonotonicTime deadline) {
     const auto reply = co_await get_set_client(config_set_name)
                            .call_primary_idempotent(messages::config_methods::add_shard, request,
                                                     client_runtime_.get_deadline_after(2s));
-    if (reply.ok()) co_return {};
+    if (reply.ok()) {
+      registered_names_.insert(name);
+      co_return {};
+    }
     if (client_runtime_.get_monotonic_time() >= deadline) co_return reply.error();
     co_await sleep_for(client_runtime_, 50ms);
   }

@@ -2,6 +2,7 @@
 
 #include <deque>
 #include <map>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -32,6 +33,7 @@ class Cluster {
   // Starts the members of another shard and returns its name.
   std::string start_shard();
   Task<Status> register_shard(std::string name, MonotonicTime deadline);
+  bool was_registered(const std::string& name) const { return registered_names_.contains(name); }
   // Starts an empty node that waits to be added to the set.
   Process& start_spare_member(const std::string& set_name);
 
@@ -63,6 +65,7 @@ class Cluster {
   MessageTap message_tap_;
   std::deque<Process> processes_;
   std::vector<std::string> shard_names_;
+  std::set<std::string> registered_names_;
   simulated_runtime::SimulatedRuntime client_runtime_;
   rpc::Client rpc_client_;
   std::map<std::string, replication::ReplicaSetClient> set_clients_;

@@ -41,7 +41,8 @@ Task<> FaultInjector::move_to_other_host(Process& target) {
 Task<> FaultInjector::freeze_machine(Process& target) {
   simulated_runtime::HostClock& clock = target.get_host().clock;
   if (clock.is_frozen()) co_return;
-  const Duration duration = draw_fault_duration() + random_.choose_value<Duration>({0s, 700ms, 2s});
+  const Duration duration =
+      draw_fault_duration() + random_.choose_value<Duration>({0s, 700ms, 700ms, 3500ms});
   recorder_.add_clock_freeze(duration);
   clock.set_frozen(true);
   TaskGroup tasks(runtime_);
@@ -75,7 +76,7 @@ Task<> FaultInjector::read_from_resumed_machine(Process& target, Duration freeze
   const std::string& collection = random_.choose_element(collections_);
   Client client(cluster_, recorder_, {.max_attempt_count = 1, .attempt_timeout = 200ms});
   client.session.select_router((router_index + 1) % routers.size());
-  co_await sleep_until(runtime_, resume_time - random_.draw_duration(0s, freeze_duration / 2));
+  co_await sleep_until(runtime_, resume_time - random_.draw_duration(0s, 300ms));
   co_await client.writes.write_documents(collection, select_all().keys, checker::Action::upsert,
                                          {.is_ordered = false});
   co_await sleep_until(runtime_, resume_time);

@@ -16,8 +16,6 @@ namespace {
 // These find faults that are not fixed yet, so they run only with --emphasize.
 BehaviorSelection disable_pending_behaviors(BehaviorSelection selection) {
   selection.disabled_names.insert({
-      "emptied_set",
-      "single_wrong_clock",
       "load",
   });
   return selection;
