@@ -1,7 +1,5 @@
 #include "simulation/damage_budget.h"
 
-#include "storage/store.h"
-
 namespace waybill::simulation {
 
 bool DamageBudget::reserve_member(Process& process) {
@@ -29,8 +27,7 @@ bool DamageBudget::is_repaired(Process& member) {
   const replication::MemberStatus status = member.get_status();
   const replication::MemberStatus primary_status = primary->get_status();
   return status.term() == primary_status.term() &&
-         status.applied_index() >= primary_status.last_index() &&
-         member.get_node().get_store()->get_snapshot().compute_digest().ok();
+         status.applied_index() >= primary_status.last_index() && member.can_read_store();
 }
 
 }  // namespace waybill::simulation

@@ -80,6 +80,7 @@ Task<> FaultInjector::corrupt_disk(Process& target) {
                 offset, used_bytes);
     target.get_host().disk.corrupt_byte(path, offset);
     if (path.starts_with(store_directory)) {
+      corrupted_store_nodes_.insert(target.get_name());
       recorder_.permit_error(ErrorCode::operation_failed);
     } else {
       corrupted_log_nodes_.insert(target.get_name());
@@ -134,6 +135,7 @@ bool FaultInjector::corrupt_stored_document(Process& member) {
   WAYBILL_LOG(runtime_, warning, "document_corrupted", "target={} path={} offset={}",
               member.get_name(), path, offset);
   recorder_.permit_error(ErrorCode::operation_failed);
+  corrupted_store_nodes_.insert(member.get_name());
   disk.corrupt_byte(path, offset);
   return true;
 }

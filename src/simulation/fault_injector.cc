@@ -1,6 +1,7 @@
 #include "simulation/fault_injector.h"
 
 #include "replication/protocol.h"
+#include "storage/store.h"
 
 namespace waybill::simulation {
 
@@ -147,6 +148,7 @@ Task<> FaultInjector::supervise_processes() {
 }
 
 void FaultInjector::supervise_process(Process& process) {
+  check_cause_of_damage(process);
   if (!process.has_stopped()) return;
   const std::optional<std::string>& reason = process.get_fatal_error();
   if (reason &&
@@ -157,6 +159,18 @@ void FaultInjector::supervise_process(Process& process) {
   }
   if (random_.draw_boolean()) process.lose_power();
   process.start();
+}
+
+void FaultInjector::check_cause_of_damage(Process& process) {
+  if (!process.is_running() || process.get_set_name().empty()) return;
+  const Error* damage = process.get_node().get_store()->find_damage();
+  if (damage == nullptr || damage->message.find("checksum") == std::string::npos ||
+      !corrupted_store_nodes_.insert(process.get_name()).second) {
+    return;
+  }
+  recorder_.add_violation("damage_spread",
+                          fmt::format("no byte was inverted in the store of {}, but it has: {}",
+                                      process.get_name(), damage->message));
 }
 
 Process& FaultInjector::draw_target() {

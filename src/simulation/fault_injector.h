@@ -51,6 +51,7 @@ class FaultInjector {
   Task<> inject_fault_on_message();
   Task<> supervise_processes();
   void supervise_process(Process& process);
+  void check_cause_of_damage(Process& process);
 
   // process_faults.cc
   Task<> crash_process(Process& target);
@@ -121,7 +122,8 @@ class FaultInjector {
   DamageBudget damage_budget_;
   // If the run has a single wrong wall clock, its process.
   Process* wrong_clock_process_ = nullptr;
-  // The nodes on whose disk a byte outside the store was inverted.
+  // The nodes on whose disk a byte was inverted, inside and outside the store.
+  std::set<std::string> corrupted_store_nodes_;
   std::set<std::string> corrupted_log_nodes_;
   bool has_registered_shards_ = false;
   TaskGroup fault_tasks_;

@@ -2,6 +2,7 @@
 
 #include "replication/replica.h"
 #include "storage/memory_engine.h"
+#include "storage/store.h"
 
 namespace waybill::simulation {
 
@@ -61,6 +62,10 @@ void Process::restore_disk(const simulated_runtime::DiskImage& image) {
 }
 
 replication::MemberStatus Process::get_status() const { return node_->get_replica()->get_status(); }
+
+bool Process::can_read_store() const {
+  return node_->get_store()->get_snapshot().compute_digest().ok();
+}
 
 bool Process::is_primary() const {
   return is_running_member() && node_->get_replica()->is_primary();

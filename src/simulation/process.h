@@ -51,6 +51,8 @@ class Process {
   bool is_serving() const;
   // Requires a running member.
   replication::MemberStatus get_status() const;
+  // Reads every key, without the node noticing a failure. Requires a running member.
+  bool can_read_store() const;
 
   const std::string& get_name() const { return settings_.name; }
   // Empty for a router.

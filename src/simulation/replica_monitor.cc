@@ -74,8 +74,9 @@ bool ReplicaMonitor::has_converged(const std::string& set_name) {
   }
   const replication::MemberStatus status = primary->get_status();
   return std::ranges::all_of(status.replica_set().members(), [&](const replication::Member& entry) {
-    const Process& member = cluster_.get_process(entry.name());
-    return member.is_serving() && member.get_status().applied_index() == status.last_index();
+    Process& member = cluster_.get_process(entry.name());
+    return member.is_serving() && member.get_status().applied_index() == status.last_index() &&
+           member.can_read_store();
   });
 }
 

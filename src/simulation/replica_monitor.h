@@ -13,8 +13,8 @@ class ReplicaMonitor {
  public:
   ReplicaMonitor(Cluster& cluster, Recorder& recorder);
 
-  // Waits until the members of each set serve and have the same applied index, and records their
-  // digests. Returns false after `deadline`.
+  // Waits until the members of each set serve, have the same applied index and can read their
+  // stores, and records their digests. Returns false after `deadline`.
   Task<bool> wait_for_convergence(MonotonicTime deadline);
 
  private:
