@@ -44,6 +44,9 @@ struct Host {
   std::uint64_t disk_bytes_per_second = 0;
   SimulatedTime disk_idle_time{};
   CpuCosts cpu_costs;
+  // Without costs, only the scheduler's clock advances, by this for each unit of work. A large
+  // value makes tasks yield wherever they may.
+  Duration uncharged_unit_time = 1us;
   // Divides the costs.
   double cpu_speed = 1;
   // The sum of the undivided costs.

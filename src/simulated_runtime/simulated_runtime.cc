@@ -67,7 +67,7 @@ MonotonicTime SimulatedRuntime::measure_work(std::uint64_t resumed_task_count,
   if (host_.is_in_turn && host_.cpu_costs.per_resumption > 0ns) {
     host_.charge_cpu_time(host_.cpu_costs.per_resumption * (resumed_task_count + work_unit_count));
   } else {
-    uncharged_time_ += 1us * (resumed_task_count + work_unit_count);
+    uncharged_time_ += host_.uncharged_unit_time * (resumed_task_count + work_unit_count);
   }
   return host_.clock.get_monotonic_time(host_.turn_cpu_time) + uncharged_time_;
 }

@@ -1,5 +1,7 @@
 #include "simulation/data_workload.h"
 
+#include "rpc/fragments.h"
+
 namespace waybill::simulation {
 
 using checker::Action;
@@ -34,6 +36,7 @@ DataWorkload::DataWorkload(Cluster& cluster, Recorder& recorder, ParameterSource
   DRAW_PARAMETER(source, parameters_, pinned_router_probability, 0, 0.5, 0.97);
   DRAW_PARAMETER(source, parameters_, new_session_probability, 0, 0.05, 0.5);
   DRAW_PARAMETER(source, parameters_, max_padding_bytes, 0, 100, 2000);
+  DRAW_PARAMETER(source, parameters_, large_document_probability, 0, 0, 0, 0, 0, 0.1);
   for (int index = 0; index < 3; ++index)
     hot_keys_.push_back(random_.draw_between(0, key_count - 1));
 }
@@ -227,7 +230,9 @@ ReadOptions DataWorkload::draw_read_options() {
 WriteOptions DataWorkload::draw_write_options() {
   return {.is_retryable = random_.draw_boolean(0.85),
           .is_ordered = random_.draw_boolean(),
-          .padding_bytes = random_.draw_below(parameters_.max_padding_bytes + 1)};
+          .padding_bytes = random_.draw_boolean(parameters_.large_document_probability)
+                               ? rpc::fragment_bytes
+                               : random_.draw_below(parameters_.max_padding_bytes + 1)};
 }
 
 }  // namespace waybill::simulation

@@ -29,6 +29,8 @@ class DataWorkload {
     double pinned_router_probability = 0;
     double new_session_probability = 0;
     std::size_t max_padding_bytes = 0;
+    // Of a document that internal messages carry in several fragments.
+    double large_document_probability = 0;
   };
 
   Task<> run_session(Client& client);

@@ -26,6 +26,16 @@ Task<> FaultInjector::slow_down_disk(Process& target) {
   target.get_host().job_latency = parameters_.job_latency;
 }
 
+Task<> FaultInjector::hang_jobs(Process& target) {
+  const double pool_probability = random_.choose_value({0.3, 1.0});
+  for (std::size_t index = 0; index < thread_pool_count; ++index) {
+    if (!random_.draw_boolean(pool_probability)) continue;
+    target.get_host().hung_pools.insert(static_cast<ThreadPool>(index));
+  }
+  co_await wait_for_fault_duration();
+  target.get_host().hung_pools.clear();
+}
+
 Task<> FaultInjector::fill_disk(Process& target) {
   target.get_host().disk.get_faults().is_full = true;
   co_await wait_for_fault_duration();

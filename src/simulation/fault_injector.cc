@@ -32,6 +32,7 @@ FaultInjector::FaultInjector(Cluster& cluster, Recorder& recorder, ParameterSour
                        {"method_disturbance", 15, &FaultInjector::disturb_one_method},
                        {"disk_crash", 5, &FaultInjector::crash_in_disk_operation},
                        {"slow_disk", 5, &FaultInjector::slow_down_disk},
+                       {"hung_jobs", 5, &FaultInjector::hang_jobs},
                        {"full_disk", 1, &FaultInjector::fill_disk},
                        {"sync_failure", 1, &FaultInjector::fail_sync},
                        {"empty_disk", 4, &FaultInjector::wipe_disk},
@@ -61,6 +62,7 @@ FaultInjector::FaultInjector(Cluster& cluster, Recorder& recorder, ParameterSour
   DRAW_PARAMETER(source, parameters_, job_latency.maximum, 100us, 1ms, 8ms);
   DRAW_PARAMETER(source, parameters_, job_latency.spike_probability, 0, 0.01);
   DRAW_PARAMETER(source, parameters_, job_latency.spike_maximum, 20ms, 300ms);
+  DRAW_PARAMETER(source, parameters_, uncharged_unit_time, 1us, 1us, 40us, 300us);
   parameters_.empties_set = source.draw_switch("emptied_set", 0.03);
   parameters_.corrupts_set = source.draw_switch("corrupted_set", 0.03);
   supervisor_.spawn(supervise_processes());
@@ -70,6 +72,7 @@ void FaultInjector::start() {
   fabric_.get_conditions() = parameters_.network;
   for (Process& process : cluster_.get_processes()) {
     process.get_host().job_latency = parameters_.job_latency;
+    process.get_host().uncharged_unit_time = parameters_.uncharged_unit_time;
   }
   fault_tasks_.spawn(schedule_faults());
 }
@@ -88,6 +91,7 @@ void FaultInjector::stop() {
   fabric_.heal_all();
   for (Process& process : cluster_.get_processes()) {
     process.get_host().job_latency = simulated_runtime::default_job_latency;
+    process.get_host().hung_pools.clear();
     process.get_host().disk.get_faults() = {};
     process.resume();
     if (!process.has_stopped()) process.start();

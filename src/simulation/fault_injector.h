@@ -40,6 +40,7 @@ class FaultInjector {
     Duration max_fault_gap{};
     Duration max_fault_duration{};
     double triggered_fault_probability = 0;
+    Duration uncharged_unit_time{};
     bool empties_set = false;
     bool corrupts_set = false;
     simulated_runtime::NetworkConditions network;
@@ -84,6 +85,7 @@ class FaultInjector {
   // disk_faults.cc
   Task<> crash_in_disk_operation(Process& target);
   Task<> slow_down_disk(Process& target);
+  Task<> hang_jobs(Process& target);
   Task<> fill_disk(Process& target);
   Task<> fail_sync(Process& target);
   Task<> wipe_disk(Process& target);
