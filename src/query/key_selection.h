@@ -36,6 +36,10 @@ struct KeySelection {
   bool are_document_keys = false;
   // True if every document in the intervals matches and the filter is well-formed.
   bool is_exact = false;
+
+  bool has_all_keys() const {
+    return intervals.size() == 1 && intervals.front() == document::KeyInterval();
+  }
 };
 
 // The general case: equalities, $in, ranges, anchored regular expressions, $and and $or.

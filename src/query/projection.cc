@@ -38,4 +38,9 @@ Result<std::string> Projection::apply(DocumentView document) const {
   return result;
 }
 
+bool has_positional_field(DocumentView projection) {
+  return std::ranges::any_of(projection,
+                             [](const Field& field) { return field.name.ends_with(".$"); });
+}
+
 }  // namespace waybill::query

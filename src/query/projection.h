@@ -25,4 +25,7 @@ class Projection {
   std::shared_ptr<const ProjectionProgram> program_;
 };
 
+// True if the projection has the operator `$`, which reads the filter.
+bool has_positional_field(DocumentView projection);
+
 }  // namespace waybill::query

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <chrono>
 #include <cstddef>
 #include <cstdint>
 #include <string_view>
@@ -10,8 +11,8 @@
 namespace waybill::query {
 
 // Limits the work of all predicates, expressions and regular expressions that the current thread
-// evaluates while the outermost WorkBudget lives: for one document, or for one compilation. A write
-// evaluates on the loop thread, so the limits must take far less than an election timeout.
+// evaluates while the outermost WorkBudget lives: for one document, or for one compilation.
+// Reaching a limit takes about max_duration.
 class WorkBudget {
  public:
   // An expression takes one step for each operator, each iteration of $map and its kind, and each
@@ -24,6 +25,8 @@ class WorkBudget {
   // name that a filter, a projection or an update operator passes in search of another.
   static constexpr std::int64_t max_match_steps = 10'000'000;
 
+  static constexpr std::chrono::milliseconds max_duration{150};
+
   struct Steps {
     std::int64_t expression_steps = max_expression_steps;
     std::int64_t regex_steps = max_regex_steps;
@@ -33,12 +36,23 @@ class WorkBudget {
   WorkBudget() {
     if (depth_++ == 0) remaining_ = {};
   }
+  // The part of the limits that takes about `duration`, for an attempt on the loop thread. If
+  // is_exhausted() afterwards, discard the result and repeat the work in the background.
+  explicit WorkBudget(std::chrono::nanoseconds duration) : WorkBudget() {
+    const std::int64_t divisor = max_duration / duration;
+    remaining_ = {max_expression_steps / divisor, max_regex_steps / divisor,
+                  max_match_steps / divisor};
+  }
   WorkBudget(const WorkBudget&) = delete;
   WorkBudget& operator=(const WorkBudget&) = delete;
   ~WorkBudget() { --depth_; }
 
   // Requires a live WorkBudget. A negative count means that the limit is exceeded.
   static Steps& get_remaining() { return remaining_; }
+  static bool is_exhausted() {
+    return remaining_.expression_steps <= 0 || remaining_.regex_steps <= 0 ||
+           remaining_.match_steps <= 0;
+  }
   static void charge_bytes(std::size_t byte_count) {
     remaining_.expression_steps -= static_cast<std::int64_t>(byte_count / bytes_per_step);
   }

@@ -7,6 +7,7 @@
 #include "document/builder.h"
 #include "messages/query_context.h"
 #include "router/auth/login.h"
+#include "router/operations/operation_profile.h"
 #include "router/operations/query_shape.h"
 #include "router/protocol/request.h"
 #include "router/read/memory_charge.h"
@@ -44,6 +45,8 @@ struct ConnectionState {
   // Of the peer's host and the handshake's `client`.
   std::uint64_t client_checksum = 0;
   SessionLimiter::ConnectionUsage session_usage;
+  // Set while a request above max_inline_bytes runs.
+  std::shared_ptr<const LargeRequest> large_request;
   // Set while a handler runs.
   Context* running_command = nullptr;
 };
@@ -95,6 +98,7 @@ struct Context {
   bool expects_reply = true;
   Condition interrupted;
   std::string_view interruption_cause;
+  OperationProfile profile;
   // For a getMore, the shape of the query that opened the cursor.
   std::string cursor_shape;
   // The most that a sort or the blocking stages of this command have held.

@@ -48,3 +48,48 @@ test('an $or with an unselective branch finds every match', async () => {
   const filter = { $or: [{ _id: 501 }, { tags: 'even' }] };
   assert.equal(await parcels.countDocuments(filter), documentCount / 2 + 1);
 });
+
+for (const key of [
+  { _id: 1 },
+  { _id: 'hashed' },
+  { reference: 'hashed' },
+  { reference: 1, _id: 1 },
+]) {
+  test(`a long list of keys is read and written under the shard key ${JSON.stringify(key)}`, async () => {
+    const [[field, kind]] = Object.entries(key);
+    const collection = await createShardedCollection(
+      client,
+      `cost.list_${field}_${kind}`,
+      key,
+      kind === 1 ? [{ ...key, [field]: 1000 }] : [],
+    );
+    const documents = Array.from({ length: 3000 }, (_, _id) => ({
+      _id,
+      reference: _id >> 1,
+      rank: (_id * 7) % 3001,
+    }));
+    await collection.insertMany(documents);
+    // With a cost that is quadratic in the list's length, each query takes minutes.
+    const list = { [field]: { $in: Array.from({ length: 100_000 }, (_, index) => 3 * index) } };
+    for (const filter of [list, { ...list, rank: { $gte: 100 } }]) {
+      const matches = documents.filter(
+        (document) => document[field] % 3 === 0 && (!filter.rank || document.rank >= 100),
+      );
+      const find = (options) =>
+        collection.find(filter, { projection: { rank: 1 }, ...options }).toArray();
+      const expected = matches.map(({ _id, rank }) => ({ _id, rank }));
+      assert.deepEqual(
+        (await find()).sort((left, right) => left._id - right._id),
+        expected,
+      );
+      assert.deepEqual(await find({ sort: { [field]: -1, _id: -1 } }), expected.toReversed());
+      assert.deepEqual(
+        await find({ sort: { rank: 1 }, limit: 300 }),
+        expected.toSorted((left, right) => left.rank - right.rank).slice(0, 300),
+      );
+      assert.equal(await collection.countDocuments(filter), matches.length);
+      const { modifiedCount } = await collection.updateMany(filter, { $inc: { count: 1 } });
+      assert.equal(modifiedCount, matches.length);
+    }
+  });
+}

@@ -120,9 +120,11 @@ Task<Status> define_user(Context& context, CachedUser cached) {
   }
   if (!password.is_missing()) {
     const std::string salt = security::generate_random_bytes(runtime, security::scram_salt_bytes);
-    const auto derive = [&] { return security::derive_credential(password.as_string(), salt); };
+    const auto derive = [text = std::string(password.as_string()), salt] {
+      return security::derive_credential(text, salt);
+    };
     CO_ASSIGN_OR_RETURN(*cached.user.mutable_credential(),
-                        co_await run_in_background(runtime, Lane::bulk, derive));
+                        co_await run_in_background(runtime, ThreadPool::compute, derive));
   }
   co_return co_await store_user(context, cached);
 }

@@ -10,8 +10,6 @@ namespace {
 
 using Documents = std::vector<std::string>;
 
-constexpr std::size_t ranges_per_slice = 512;
-
 Task<Result<Documents>> read_shards(Context& context) {
   CO_ASSIGN_OR_RETURN(const messages::ListShardsReply reply, co_await list_shards(context));
   Documents documents;
@@ -86,7 +84,7 @@ Task<Status> append_ranges(Context& context, std::string name, Documents& docume
     for (int index = 0; index < run.shard_ids_size(); ++index) {
       CO_ASSIGN_OR_RETURN(documents.emplace_back(),
                           describe_range(context.services, view, routing::get_range(run, index)));
-      if (documents.size() % ranges_per_slice == 0) co_await yield(context.services.runtime);
+      co_await yield_if_needed(context.services.runtime);
     }
   }
   co_return {};

@@ -27,21 +27,23 @@ Result<QueryPlan> plan_write(Context& context, Result<WriteCommand> command) {
   return plan;
 }
 
-Result<QueryPlan> plan_request(Context& context) {
+Task<Result<QueryPlan>> plan_request(Context& context) {
   Request& request = context.request;
   const Command* command = find_command(request.name);
-  if (command == nullptr) return make_unknown_command_error(request.name);
-  RETURN_IF_ERROR(auth::authorize(context, command->privilege, request.database));
+  if (command == nullptr) co_return make_unknown_command_error(request.name);
+  CO_RETURN_IF_ERROR(auth::authorize(context, command->privilege, request.database));
   const std::string_view name = command->name;
-  ASSIGN_OR_RETURN(request.collection_name, make_collection_name(request.database, request.target));
-  if (name == "find") return plan_find(context);
-  if (name == "count") return plan_count(context);
-  if (name == "distinct") return plan_distinct(context);
-  if (name == "aggregate") return plan_aggregate(context, request.arguments.get_array("pipeline"));
-  if (name == "update") return plan_write(context, parse_update(request));
-  if (name == "delete") return plan_write(context, parse_delete(request));
-  if (name == "findAndModify") return plan_write(context, parse_find_and_modify(request));
-  return make_error(ErrorCode::illegal_operation, "Cannot explain cmd: {}", name);
+  CO_ASSIGN_OR_RETURN(request.collection_name,
+                      make_collection_name(request.database, request.target));
+  if (name == "find") co_return plan_find(context);
+  if (name == "count") co_return plan_count(context);
+  if (name == "distinct") co_return plan_distinct(context);
+  if (name == "aggregate")
+    co_return co_await plan_aggregate(context, request.arguments.get_array("pipeline"));
+  if (name == "update") co_return plan_write(context, parse_update(request));
+  if (name == "delete") co_return plan_write(context, parse_delete(request));
+  if (name == "findAndModify") co_return plan_write(context, parse_find_and_modify(request));
+  co_return make_error(ErrorCode::illegal_operation, "Cannot explain cmd: {}", name);
 }
 
 std::string_view get_stage_name(const QueryPlan& plan, const Statistics& statistics) {
@@ -108,9 +110,9 @@ void append_execution(Context& context, const QueryPlan& plan, const Statistics&
 }  // namespace
 
 Task<Status> explain_request(Context& context, bool includes_execution) {
-  CO_ASSIGN_OR_RETURN(QueryPlan plan, plan_request(context));
+  CO_ASSIGN_OR_RETURN(QueryPlan plan, co_await plan_request(context));
   plan.scan.set_explain(true);
-  ShardScan scan(plan.collection_name, plan.read, plan.scan);
+  ShardScan scan(context.services.runtime, plan.collection_name, plan.read, plan.scan);
   if (!includes_execution) CO_RETURN_IF_ERROR(co_await scan.fetch_plans(context));
   std::uint64_t returned_count = 0;
   while (includes_execution && !scan.is_exhausted()) {

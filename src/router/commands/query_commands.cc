@@ -152,7 +152,7 @@ Task<Status> run_aggregate(Context& context) {
     remaining_stages = remove_first_stage(stages);
     stages = DocumentView(remaining_stages);
   }
-  CO_ASSIGN_OR_RETURN(const QueryPlan plan, plan_aggregate(context, stages));
+  CO_ASSIGN_OR_RETURN(const QueryPlan plan, co_await plan_aggregate(context, stages));
   if (!has_collection && !input) {
     co_return make_error(ErrorCode::invalid_namespace,
                          "{{aggregate: 1}} requires a stage that produces documents");
@@ -185,6 +185,7 @@ Task<Status> run_distinct(Context& context) {
   context.reply.begin_array("values");
   for (const std::string& document : documents) {
     context.reply.append_value("", DocumentView(document).get("_id"));
+    co_await yield_if_needed(context.services.runtime, count_work_units(document.size()));
     if (context.reply.size() > document::max_document_bytes) {
       co_return make_error(distinct_too_large_code, "distinct too big, 16mb cap");
     }

@@ -1,4 +1,5 @@
 #include "router/commands/handlers.h"
+#include "router/evaluation.h"
 #include "router/protocol/client_error.h"
 #include "router/protocol/namespace_name.h"
 #include "router/read/let_variables.h"
@@ -49,26 +50,55 @@ void pin_variables(const Context& context, WriteCommand& command, std::string& s
   if (!storage.empty()) command.let_variables = DocumentView(storage);
 }
 
-Task<Status> run_batch(Context& context, Result<WriteCommand> (*parse_command)(Request&)) {
-  CO_RETURN_IF_ERROR(check_collection_is_writable(context.request.collection_name));
-  Result<WriteCommand> command = parse_command(context.request);
-  if (!command.ok()) co_return std::move(command).error();
-  std::string variables;
-  pin_variables(context, *command, variables);
-  CO_RETURN_IF_ERROR(co_await execute_write(context, *command));
+void append_results(document::Builder& reply, const WriteCommand& command) {
   std::uint64_t count = 0;
   std::uint64_t modified_count = 0;
-  for (const WriteStatement& statement : command->statements) {
+  for (const WriteStatement& statement : command.statements) {
     if (!statement.result) continue;
     count += statement.result->count();
     modified_count += statement.result->modified_count();
   }
-  context.reply.append_integer("n", static_cast<std::int64_t>(count));
-  if (command->statements.front().kind == messages::STATEMENT_KIND_UPDATE) {
-    context.reply.append_integer("nModified", static_cast<std::int64_t>(modified_count));
-    append_upserted_ids(context.reply, *command);
+  reply.append_integer("n", static_cast<std::int64_t>(count));
+  if (command.statements.front().kind == messages::STATEMENT_KIND_UPDATE) {
+    reply.append_integer("nModified", static_cast<std::int64_t>(modified_count));
+    append_upserted_ids(reply, command);
   }
-  append_write_errors(context.reply, *command);
+  append_write_errors(reply, command);
+}
+
+using BatchParser = Result<WriteCommand> (*)(Request&);
+
+Task<Result<WriteCommand>> parse_large_batch(Context& context, BatchParser parse_command) {
+  co_return co_await run_in_background(
+      context.services.runtime, ThreadPool::compute,
+      [parse_command, request = context.request,
+       owner = context.connection.large_request]() mutable { return parse_command(request); });
+}
+
+Task<> append_large_results(Context& context, WriteCommand command) {
+  context.reply = co_await run_in_background(
+      context.services.runtime, ThreadPool::compute,
+      [reply = std::exchange(context.reply, {}), command = std::move(command)]() mutable {
+        append_results(reply, command);
+        command.statements.clear();
+        return std::move(reply);
+      });
+}
+
+Task<Status> run_batch(Context& context, BatchParser parse_command) {
+  CO_RETURN_IF_ERROR(check_collection_is_writable(context.request.collection_name));
+  const bool is_large = context.connection.large_request != nullptr;
+  Result<WriteCommand> command = is_large ? co_await parse_large_batch(context, parse_command)
+                                          : parse_command(context.request);
+  if (!command.ok()) co_return std::move(command).error();
+  std::string variables;
+  pin_variables(context, *command, variables);
+  CO_RETURN_IF_ERROR(co_await execute_write(context, *command));
+  if (is_large) {
+    co_await append_large_results(context, *std::move(command));
+  } else {
+    append_results(context.reply, *command);
+  }
   co_return {};
 }
 
@@ -103,9 +133,14 @@ Task<Status> run_find_and_modify(Context& context) {
     reply.append_boolean("updatedExisting", result.count() > 0 && result.upserted_id().empty())
         .append_value("upserted", DocumentView(result.upserted_id()).get("_id"));
   }
-  reply.end_nested().append_value("value", result.document().empty()
-                                               ? document::null_value
-                                               : DocumentView(result.document()).as_value());
+  reply.end_nested();
+  if (result.document().size() > max_inline_bytes) {
+    co_await append_large_document(context.services.runtime, reply, "value", result.document());
+    co_return {};
+  }
+  reply.append_value("value", result.document().empty()
+                                  ? document::null_value
+                                  : DocumentView(result.document()).as_value());
   co_return {};
 }
 

@@ -17,22 +17,24 @@ Task<Result<Reply>> call_config(Context& context, rpc::Method<Request, Reply> me
   Services& services = context.services;
   MonotonicTime deadline = context.get_deadline();
   while (true) {
-    const MonotonicTime attempt_deadline = std::min(
-        deadline, services.runtime.get_deadline_after(services.options.config_attempt_timeout));
+    const MonotonicTime start_time = services.runtime.get_monotonic_time();
+    const MonotonicTime attempt_deadline =
+        std::min(deadline, start_time + services.options.config_attempt_timeout);
     Result<Reply> reply =
         co_await services.config_client.call_primary_idempotent(method, request, attempt_deadline);
+    const MonotonicTime now = services.runtime.get_monotonic_time();
+    context.profile.config_time += now - start_time;
     if (reply.ok() || !is_internal_code(reply.error().code) ||
         reply.error().code == ErrorCode::stale_routing) {
       co_return reply;
     }
-    const MonotonicTime now = services.runtime.get_monotonic_time();
     if (reply.error().code == ErrorCode::timeout && now < attempt_deadline) {
       deadline = context.get_deadline(now);
     } else {
       co_await sleep_until(services.runtime,
                            std::min(deadline, now + services.options.maximum_backoff));
     }
-    if (services.runtime.get_monotonic_time() >= deadline || context.connection.is_closed) {
+    if (services.runtime.get_monotonic_time() >= deadline) {
       co_return reply;
     }
   }

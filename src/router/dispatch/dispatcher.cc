@@ -36,8 +36,11 @@ Task<Result<CollectionView>> Dispatcher::begin_attempt() {
   Services& services = context_.services;
   if (!attempt_status_.ok()) {
     Error failure = std::exchange(attempt_status_, {}).error();
-    CO_RETURN_IF_ERROR(co_await recover_from_failure(std::move(failure)));
+    const MonotonicTime failure_time = services.runtime.get_monotonic_time();
+    Status recovery = co_await recover_from_failure(std::move(failure));
     attempt_start_time_ = services.runtime.get_monotonic_time();
+    context_.profile.retry_time += attempt_start_time_ - failure_time;
+    CO_RETURN_IF_ERROR(std::move(recovery));
   }
   if (attempt_start_time_ >= deadline_) {
     co_return describe_expiry(make_error(ErrorCode::timeout, "the deadline has passed"));
@@ -46,7 +49,8 @@ Task<Result<CollectionView>> Dispatcher::begin_attempt() {
   if (*table == nullptr) {
     std::string name(collection_name_);
     table = co_await services.routing_cache.get_table(std::move(name), deadline_);
-    attempt_start_time_ = services.runtime.get_monotonic_time();
+    const MonotonicTime now = services.runtime.get_monotonic_time();
+    context_.profile.config_time += now - std::exchange(attempt_start_time_, now);
     if (!table.ok() && is_internal_code(table.error().code)) {
       co_return describe_expiry(std::move(table).error());
     }
@@ -109,11 +113,12 @@ Result<Dispatcher::Wait> Dispatcher::enter_gate(ShardId shard, ShardGate& gate) 
   return wait;
 }
 
-void Dispatcher::leave_gate(Wait wait, bool is_answered) {
+void Dispatcher::leave_gate(ShardId shard, Wait wait, bool is_answered) {
   Services& services = context_.services;
   const MonotonicTime now = services.runtime.get_monotonic_time();
   ShardGate& gate = *wait.gate;
   gate.record_call(attempt_start_time_, now, is_answered);
+  context_.profile.record_call(shard, attempt_start_time_, now);
   if (is_answered) {
     has_answer_ = true;
     services.stalls.record_answer(now);
@@ -201,7 +206,6 @@ Task<Status> Dispatcher::recover_from_failure(Error error) {
   co_await backoff_.wait(services.runtime, deadline_);
   if (services.runtime.get_monotonic_time() >= deadline_)
     co_return describe_expiry(std::move(error));
-  if (context_.connection.is_closed) co_return error;
   co_return {};
 }
 

@@ -109,7 +109,8 @@ class Dispatcher {
     }
     if (!reply)
       reply = make_refusal(shard, /*outcome_unknown=*/gate.get_kind() == RequestKind::write);
-    leave_gate(std::move(wait), reply->ok() || is_answer(reply->error()));
+    if (reply->ok()) context_.profile.record_reply(**reply);
+    leave_gate(shard, std::move(wait), reply->ok() || is_answer(reply->error()));
     co_return *std::move(reply);
   }
 
@@ -123,7 +124,7 @@ class Dispatcher {
   static bool is_answer(const Error& error);
   bool is_driver_retryable(const ShardGate& gate) const;
   Result<Wait> enter_gate(ShardId shard, ShardGate& gate);
-  void leave_gate(Wait wait, bool is_answered);
+  void leave_gate(ShardId shard, Wait wait, bool is_answered);
   Error make_refusal(ShardId shard, bool outcome_unknown);
   messages::ReadMode select_read_mode(const ReadSettings& settings) const;
   MonotonicTime get_primary_read_deadline(const ReadSettings& settings) const;

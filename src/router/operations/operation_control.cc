@@ -107,7 +107,10 @@ std::string describe_operation(const Context& context, MonotonicTime now) {
       .append_integer("connectionId", connection.id)
       .append_string("client", connection.peer_address)
       .append_string("appName", connection.application_name)
-      .append_string("queryShape", context.format_shape());
+      .append_string("queryShape", context.format_shape())
+      .append_string("planSummary", context.profile.format_plan())
+      .append_int64("docsExamined",
+                    static_cast<std::int64_t>(context.profile.examined_document_count));
   append_owner(entry, connection.user_name, request.session_id);
   append_command(entry, context);
   return entry.finish();

@@ -12,6 +12,20 @@ constexpr int max_log_records_per_second = 10;
 
 std::size_t get_command_index(const Command& command) { return &command - get_commands().data(); }
 
+std::string format_profile(const Context& context, Duration duration) {
+  const OperationProfile& profile = context.profile;
+  const Duration wait_time = profile.shard_time + profile.retry_time + profile.config_time;
+  return fmt::format(
+      "plan={} keys_examined={} documents_examined={} shard_count={} call_count={} "
+      "slowest_shard={} slowest_call_ms={} shard_ms={} retry_ms={} config_ms={} router_ms={}",
+      profile.format_plan(), profile.examined_key_count, profile.examined_document_count,
+      profile.shards.size(), profile.call_count,
+      profile.shards.empty() ? "" : context.services.shards.get_shard_name(profile.slowest_shard),
+      to_milliseconds(profile.slowest_call_time), to_milliseconds(profile.shard_time),
+      to_milliseconds(profile.retry_time), to_milliseconds(profile.config_time),
+      to_milliseconds(std::max(duration - wait_time, Duration::zero())));
+}
+
 }  // namespace
 
 CommandMonitor::CommandMonitor(Runtime& runtime, Duration slow_operation_threshold)
@@ -50,14 +64,14 @@ void CommandMonitor::record_command(const Command* command, const Context& conte
   if (duration < slow_operation_threshold_) return;
   slow_operation_count_.increment();
   if (!slow_operation_throttle_.admit_record(context.start_time + duration)) return;
-  const Request& request = context.request;
   WAYBILL_LOG(runtime_, info, "slow_operation",
-              "command={} namespace={} duration_ms={} result={} client={} application={} user={}",
-              command->name,
-              request.collection_name.empty() ? request.database : request.collection_name,
-              to_milliseconds(duration), status.ok() ? "ok" : get_code_name(status.error().code),
+              "command={} namespace={} duration_ms={} result={} client={} application={} user={} "
+              "{} shape={}",
+              command->name, context.request.get_namespace(), to_milliseconds(duration),
+              status.ok() ? "ok" : get_code_name(status.error().code),
               context.connection.peer_address, context.connection.application_name,
-              context.connection.user_name);
+              context.connection.user_name, format_profile(context, duration),
+              context.format_shape());
 }
 
 void CommandMonitor::record_closed_connection(std::string_view peer_address,

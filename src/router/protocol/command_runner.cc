@@ -62,6 +62,8 @@ Status check_capacity(const Command& command, Context& context) {
 // Sets `command` if the request names one, even if the request is then refused.
 Status admit_command(const wire::Message& message, Context& context, const Command*& command) {
   Request& request = context.request;
+  const LargeRequest* large_request = context.connection.large_request.get();
+  RETURN_IF_ERROR(large_request != nullptr ? large_request->validation : validate_message(message));
   Status parse_status = parse_request(message, request);
   command = find_command(request.name);
   RETURN_IF_ERROR(std::move(parse_status));

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <limits>
 
+#include "router/evaluation.h"
 #include "router/protocol/command_runner.h"
 #include "wire/message.h"
 
@@ -54,19 +55,21 @@ Connection::~Connection() {
 }
 
 Task<> Connection::serve() {
-  while (!frame_.empty() || !is_finished()) {
-    if (frame_.empty()) {
+  while (has_request_ || !is_finished()) {
+    if (!has_request_) {
       const bool is_notified = co_await state_.changed.wait(get_request_deadline());
-      if (!is_notified && frame_.empty()) close_connection("timeout while waiting for a request");
+      if (!is_notified && !has_request_) close_connection("timeout while waiting for a request");
       continue;
     }
     co_await begin_request(services_.runtime);
-    Result<wire::Message> message = wire::parse_message(frame_);
+    if (frame_size_ > max_inline_bytes) co_await prepare_large_request();
+    Result<wire::Message> message =
+        state_.large_request ? state_.large_request->message : wire::parse_message(frame_);
     if (!message.ok()) {
       close_connection(message.error().message);
       break;
     }
-    request_time_ = services_.runtime.get_monotonic_time();
+    request_time_ = services_.runtime.get_scheduler().get_recent_time();
     CommandOutcome outcome;
     do {
       const std::int32_t reply_id = allocate_reply_id();
@@ -83,6 +86,16 @@ Task<> Connection::serve() {
     finish_request();
     if (state_.is_over_limit) break;
   }
+}
+
+Task<> Connection::prepare_large_request() {
+  set_work_class(services_.runtime, WorkClass::bulk);
+  auto request = std::make_shared<LargeRequest>(std::exchange(frame_, {}));
+  co_await run_in_background(services_.runtime, ThreadPool::compute, [request] {
+    request->message = wire::parse_message(request->frame);
+    if (request->message.ok()) request->validation = validate_message(*request->message);
+  });
+  state_.large_request = std::move(request);
 }
 
 bool Connection::is_finished() const {
@@ -114,7 +127,7 @@ void Connection::send_reply(std::string frame) {
 Task<> Connection::wait_until_sent() {
   const MonotonicTime deadline =
       services_.runtime.get_deadline_after(services_.options.client_timeout);
-  services_.buffer_budget.set_charge(*this, frame_.size() + stream_->get_unsent_bytes());
+  services_.buffer_budget.set_charge(*this, frame_size_ + stream_->get_unsent_bytes());
   is_awaiting_drain_ = true;
   while (!state_.is_closed && stream_->get_unsent_bytes() > 0) {
     const bool is_notified = co_await state_.changed.wait(deadline);
@@ -128,34 +141,52 @@ void Connection::finish_request() {
   services_.buffer_budget.set_charge(*this, 0);
   frame_.clear();
   frame_.shrink_to_fit();
+  frame_size_ = 0;
+  has_request_ = false;
+  state_.large_request.reset();
   if (std::exchange(has_paused_stream_, false) && !state_.is_closed) stream_->resume_reading();
 }
 
-std::size_t Connection::handle_data(std::string_view data) {
-  if (data.empty()) return 0;
-  std::size_t consumed_bytes = 0;
-  if (frame_.empty()) {
+std::size_t Connection::receive_frame(std::string_view data) {
+  if (frame_size_ == 0) {
     const Result<std::size_t> frame_size = wire::get_frame_size(
         data, state_.is_trusted ? wire::max_message_bytes : small_buffer_bytes);
     if (!frame_size.ok()) {
       close_connection(frame_size.error().message);
       return 0;
     }
-    if (*frame_size <= data.size()) {
-      consumed_bytes = *frame_size;
-      frame_.assign(data.data(), consumed_bytes);
-      partial_request_time_.reset();
-      state_.changed.notify_one();
-    } else {
-      stream_->reserve_input(std::min(*frame_size, max_reservation_factor * data.size()));
-      if (!partial_request_time_) {
-        partial_request_time_ = services_.runtime.get_monotonic_time();
-        state_.changed.notify_one();
-      }
-    }
-    if (data.size() > small_buffer_bytes) services_.buffer_budget.set_charge(*this, data.size());
+    // A small request stays in the stream's buffer until it is complete.
+    if (*frame_size > data.size() && *frame_size <= small_buffer_bytes) return 0;
+    frame_size_ = *frame_size;
   }
-  if (!frame_.empty() && consumed_bytes < data.size() && !state_.is_closed) {
+  data = data.substr(0, frame_size_ - frame_.size());
+  const std::size_t received_bytes = frame_.size() + data.size();
+  if (received_bytes > frame_.capacity()) {
+    // The steps lead to frame_size_, so that the last copy is of a small part.
+    std::size_t capacity = frame_size_;
+    while (capacity / max_reservation_factor >= received_bytes) capacity /= max_reservation_factor;
+    frame_.reserve(capacity);
+  }
+  frame_.append(data);
+  has_request_ = received_bytes == frame_size_;
+  if (received_bytes > small_buffer_bytes)
+    services_.buffer_budget.set_charge(*this, received_bytes);
+  return data.size();
+}
+
+std::size_t Connection::handle_data(std::string_view data) {
+  if (data.empty()) return 0;
+  std::size_t consumed_bytes = 0;
+  if (!has_request_) {
+    consumed_bytes = receive_frame(data);
+    if (has_request_ || !partial_request_time_) state_.changed.notify_one();
+    if (has_request_) {
+      partial_request_time_.reset();
+    } else if (!partial_request_time_) {
+      partial_request_time_ = services_.runtime.get_monotonic_time();
+    }
+  }
+  if (has_request_ && consumed_bytes < data.size() && !state_.is_closed) {
     has_paused_stream_ = true;
     stream_->pause_reading();
   }
@@ -183,7 +214,7 @@ void Connection::handle_eviction() {
 }
 
 MonotonicTime Connection::get_idle_start_time() const {
-  return frame_.empty() ? request_time_ : no_deadline;
+  return has_request_ ? no_deadline : request_time_;
 }
 
 void Connection::handle_displacement() {

@@ -35,6 +35,9 @@ class Connection final : public ListHook<>,
   MonotonicTime get_idle_start_time() const override;
   void handle_displacement() override;
 
+  // Adds the bytes of `data` that belong to the next request, and returns their count.
+  std::size_t receive_frame(std::string_view data);
+  Task<> prepare_large_request();
   void close_connection(std::string_view reason);
   bool is_finished() const;
   MonotonicTime get_request_deadline() const;
@@ -46,8 +49,13 @@ class Connection final : public ListHook<>,
   Services& services_;
   std::unique_ptr<Stream> stream_;
   ConnectionState state_;
-  // The request in execution; empty between requests.
+  // The request in execution, unless it has moved to state_.large_request, or the start of a large
+  // one that is arriving.
   std::string frame_;
+  // The size of that request. Zero between requests.
+  std::size_t frame_size_ = 0;
+  // The whole request has arrived.
+  bool has_request_ = false;
   // When the first bytes of an incomplete request arrived.
   std::optional<MonotonicTime> partial_request_time_;
   // When the last request arrived, or else the connection was accepted.

@@ -190,13 +190,17 @@ Result<DocumentView> unwrap_legacy_command(const wire::Message& message, Request
 
 }  // namespace
 
-Status parse_request(const wire::Message& message, Request& request) {
+Status validate_message(const wire::Message& message) {
   RETURN_IF_ERROR(document::validate_document(message.body));
   for (wire::DocumentSequence sequence : message.sequences) {
     while (!sequence.documents.empty()) {
       RETURN_IF_ERROR(document::validate_document(wire::take_document(sequence.documents)));
     }
   }
+  return {};
+}
+
+Status parse_request(const wire::Message& message, Request& request) {
   request.sequences = message.sequences;
   DocumentView body(message.body);
   if (message.op_code == wire::OpCode::query) {

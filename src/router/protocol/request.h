@@ -63,7 +63,18 @@ struct Request {
   bool is_api_strict = false;
 };
 
-// Validates the BSON of `message` and fills `request`, as far as it can if it fails.
+// A request above max_inline_bytes, which background jobs share.
+struct LargeRequest {
+  std::string frame;
+  // Points into `frame`.
+  Result<wire::Message> message = wire::Message();
+  Status validation;
+};
+
+// Validates the BSON of `message`.
+Status validate_message(const wire::Message& message);
+
+// Fills `request` from a valid message, as far as it can if it fails.
 Status parse_request(const wire::Message& message, Request& request);
 
 // Fills `request` from the valid command document `body`. Keeps the shared fields that `body`

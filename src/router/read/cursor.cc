@@ -4,6 +4,7 @@
 #include <limits>
 
 #include "router/context.h"
+#include "router/evaluation.h"
 
 namespace waybill::router {
 namespace {
@@ -39,7 +40,12 @@ Task<Status> Cursor::append_batch(Context& context, document::Builder& reply,
     }
     batch_bytes += document.size() + element_overhead_bytes;
     if (count > 0 && batch_bytes > max_bytes) break;
-    reply.append_document("", DocumentView(document));
+    if (document.size() > max_inline_bytes) {
+      co_await append_large_document(context.services.runtime, reply, "", document);
+    } else {
+      reply.append_document("", DocumentView(document));
+    }
+    co_await yield_if_needed(context.services.runtime, count_work_units(document.size()));
     discard_next_document();
     ++count;
     if (remaining_count_) --*remaining_count_;

@@ -18,6 +18,13 @@ inline std::string_view get_first_document(std::string_view documents) {
   return documents.substr(0, load_little_endian<std::uint32_t>(documents.data()));
 }
 
+// Moves `documents` to the end of `output`, in constant time if that is empty.
+inline void append_documents(std::vector<std::string> documents, std::vector<std::string>& output) {
+  if (output.empty()) return output.swap(documents);
+  output.insert(output.end(), std::move_iterator(documents.begin()),
+                std::move_iterator(documents.end()));
+}
+
 // Produces the documents of a query. It outlives commands, so it keeps no reference to a Context.
 class DocumentSource {
  public:

@@ -5,6 +5,7 @@
 
 #include "query/pinned_variables.h"
 #include "router/context.h"
+#include "router/evaluation.h"
 
 namespace waybill::router {
 
@@ -12,7 +13,8 @@ namespace waybill::router {
 // command with, given the client's.
 inline std::string make_let_variables(const Context& context, DocumentView variables) {
   const auto has_variable = [](std::string_view bytes) {
-    return bytes.find("$$") != std::string_view::npos;
+    // Pinning is always correct, and cheaper than a long search.
+    return bytes.size() > max_inline_bytes || bytes.find("$$") != std::string_view::npos;
   };
   const Request& request = context.request;
   const bool needs_pinning =

@@ -93,13 +93,16 @@ Task<Result<std::vector<std::string>>> filter_documents(Context& context, std::s
 
 Task<Status> LocalScan::fetch_documents(Context& context, std::size_t /*requested_count*/,
                                         std::vector<std::string>& output) {
-  const query::QueryContext query_context =
-      context.make_query_context(DocumentView(scan_.let_variables()));
-  const auto evaluate = [&] { return evaluate_scan(scan_, query_context, std::move(documents_)); };
+  auto evaluate = [scan = std::move(scan_), query_context = context.make_query_context(),
+                   input = std::move(documents_)]() mutable {
+    query_context.let_variables = DocumentView(scan.let_variables());
+    return evaluate_scan(scan, query_context, std::move(input));
+  };
   CO_ASSIGN_OR_RETURN(std::vector<std::string> documents,
-                      co_await run_in_background(context.services.runtime, Lane::bulk, evaluate));
+                      co_await run_in_background(context.services.runtime, ThreadPool::compute,
+                                                 std::move(evaluate)));
   is_exhausted_ = true;
-  std::ranges::move(documents, std::back_inserter(output));
+  append_documents(std::move(documents), output);
   co_return {};
 }
 

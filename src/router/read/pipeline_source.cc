@@ -1,84 +1,93 @@
 #include "router/read/pipeline_source.h"
 
 #include "router/context.h"
-#include "runtime/executor.h"
+#include "router/evaluation.h"
 
 namespace waybill::router {
 namespace {
 
-// A step over more bytes than this runs on a background thread, so it delays no other command.
-constexpr std::size_t max_inline_bytes = 128 * kibibyte;
-// A step ends after this time. One that does so on the loop thread moves the later ones off it.
-constexpr Duration inline_step_duration = 1ms;
-constexpr Duration background_step_duration = 50ms;
+// A step ends once it has used this part of one document's limits, so that other jobs take turns.
+constexpr std::int64_t steps_per_budget = 16;
 
-// A step without a fetch reaches no shard, whose requests make this check.
-Status check_deadline(const Context& context) {
-  if (context.services.runtime.get_monotonic_time() < context.get_deadline()) return {};
-  return make_error(ErrorCode::max_time_ms_expired, "operation exceeded time limit");
+// Returns how much of its limits the last evaluation on this thread used, in expression steps.
+std::int64_t count_used_steps() {
+  using query::WorkBudget;
+  const WorkBudget::Steps& remaining = WorkBudget::get_remaining();
+  const auto scale = [](std::int64_t remaining_count, std::int64_t limit) {
+    return std::max<std::int64_t>(limit - remaining_count, 0) /
+           (limit / WorkBudget::max_expression_steps);
+  };
+  return 1 + scale(remaining.expression_steps, WorkBudget::max_expression_steps) +
+         scale(remaining.regex_steps, WorkBudget::max_regex_steps) +
+         scale(remaining.match_steps, WorkBudget::max_match_steps);
 }
 
 }  // namespace
 
+PipelineSource::PipelineSource(Runtime& runtime, std::unique_ptr<DocumentSource> input,
+                               query::Pipeline pipeline)
+    : runtime_(runtime),
+      input_(std::move(input)),
+      state_(std::make_shared<State>(std::move(pipeline))) {}
+
+PipelineSource::~PipelineSource() {
+  if (state_bytes_ > max_inline_bytes) destroy_in_background(runtime_, std::move(state_));
+}
+
 Task<Status> PipelineSource::fetch_documents(Context& context, std::size_t requested_count,
                                              std::vector<std::string>& output) {
-  if (pending_.empty()) {
+  State& state = *state_;
+  if (state.pending.empty()) {
     // Stages may discard or absorb documents, so only the first fetch is kept small.
     const std::size_t input_count = std::exchange(is_first_fetch_, false) ? requested_count : 0;
     std::vector<std::string> documents;
     CO_RETURN_IF_ERROR(co_await input_->fetch_documents(context, input_count, documents));
     for (std::string& document : documents) {
-      pending_bytes_ += document.size();
-      pending_.push_back(std::move(document));
+      state.pending_bytes += document.size();
+      state.pending.push_back(std::move(document));
     }
-    is_input_exhausted_ = input_->is_exhausted();
-  } else {
-    CO_RETURN_IF_ERROR(check_deadline(context));
+    state.is_input_exhausted = input_->is_exhausted();
+  } else if (runtime_.get_monotonic_time() >= context.get_deadline()) {
+    // A step without a fetch reaches no shard, whose requests make this check.
+    co_return make_error(ErrorCode::max_time_ms_expired, "operation exceeded time limit");
   }
-
-  const std::size_t work_bytes =
-      pending_bytes_ + (is_input_exhausted_ ? pipeline_.get_memory_bytes() : 0);
-  if (work_bytes <= max_inline_bytes && !is_slow_) {
-    CO_RETURN_IF_ERROR(process_documents(context.services, inline_step_duration, output));
-    is_slow_ = !pending_.empty();
-  } else {
-    const auto process = [&] {
-      return process_documents(context.services, background_step_duration, output);
-    };
-    CO_RETURN_IF_ERROR(co_await run_in_background(context.services.runtime, Lane::bulk, process));
-  }
-  if (is_input_exhausted_ && pending_.empty()) input_.reset();
+  CO_RETURN_IF_ERROR(co_await run_in_background(
+      runtime_, ThreadPool::compute,
+      [state = state_, max_bytes = context.services.options.scan_round_bytes] {
+        return state->process_documents(max_bytes);
+      }));
+  append_documents(std::exchange(state.output, {}), output);
+  state_bytes_ = std::max(state_bytes_, state.pending_bytes + state.pipeline.get_memory_bytes());
+  if (state.is_input_exhausted && state.pending.empty()) input_.reset();
   co_return context.query_memory.raise_charge(get_buffered_bytes());
 }
 
-Status PipelineSource::process_documents(const Services& services, Duration max_duration,
-                                         std::vector<std::string>& output) {
-  const MonotonicTime end_time = services.runtime.get_deadline_after(max_duration);
+Status PipelineSource::State::process_documents(std::size_t max_bytes) {
   std::size_t output_bytes = 0;
-  while (!pending_.empty() && !pipeline_.is_saturated()) {
+  std::int64_t step_count = 0;
+  while (!pending.empty() && !pipeline.is_saturated() && output_bytes < max_bytes &&
+         step_count < query::WorkBudget::max_expression_steps / steps_per_budget) {
     const std::size_t first_index = output.size();
-    RETURN_IF_ERROR(pipeline_.push(DocumentView(pending_.front()), output));
-    pending_bytes_ -= pending_.front().size();
-    pending_.pop_front();
+    const query::WorkBudget budget;
+    RETURN_IF_ERROR(pipeline.push(DocumentView(pending.front()), output));
+    step_count += count_used_steps();
+    pending_bytes -= pending.front().size();
+    pending.pop_front();
     for (const std::string& result : std::span(output).subspan(first_index)) {
       output_bytes += result.size();
     }
-    if (output_bytes >= services.options.scan_round_bytes ||
-        services.runtime.get_monotonic_time() >= end_time) {
-      break;
-    }
   }
-  if (pipeline_.is_saturated()) {
-    is_input_exhausted_ = true;
-    pending_.clear();
-    pending_bytes_ = 0;
+  if (pipeline.is_saturated()) {
+    is_input_exhausted = true;
+    pending.clear();
+    pending_bytes = 0;
   }
-  return is_input_exhausted_ && pending_.empty() ? pipeline_.finish(output) : Status();
+  return is_input_exhausted && pending.empty() ? pipeline.finish(output) : Status();
 }
 
 std::size_t PipelineSource::get_buffered_bytes() const {
   if (input_ == nullptr) return 0;
-  return input_->get_buffered_bytes() + pending_bytes_ + pipeline_.get_memory_bytes();
+  return input_->get_buffered_bytes() + state_->pending_bytes + state_->pipeline.get_memory_bytes();
 }
 
 }  // namespace waybill::router

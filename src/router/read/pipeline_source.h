@@ -3,19 +3,18 @@
 #include <deque>
 #include <memory>
 
-#include "base/time.h"
 #include "query/pipeline.h"
 #include "router/read/document_source.h"
+#include "runtime/executor.h"
 
 namespace waybill::router {
 
-struct Services;
-
-// Runs the router's stages of an aggregation over the documents of another source.
+// Runs the router's stages of an aggregation over the documents of another source. They run in the
+// background, because a stage can take long on one document and cannot be repeated.
 class PipelineSource final : public DocumentSource {
  public:
-  PipelineSource(std::unique_ptr<DocumentSource> input, query::Pipeline pipeline)
-      : input_(std::move(input)), pipeline_(std::move(pipeline)) {}
+  PipelineSource(Runtime& runtime, std::unique_ptr<DocumentSource> input, query::Pipeline pipeline);
+  ~PipelineSource() override;
 
   Task<Status> fetch_documents(Context& context, std::size_t requested_count,
                                std::vector<std::string>& output) override;
@@ -23,20 +22,27 @@ class PipelineSource final : public DocumentSource {
   std::size_t get_buffered_bytes() const override;
 
  private:
-  // Pushes pending documents until `max_duration` has passed or the output has scan_round_bytes,
-  // because stages can be slow and can enlarge documents. Finishes the pipeline after the last.
-  Status process_documents(const Services& services, Duration max_duration,
-                           std::vector<std::string>& output);
+  // Shared with the job of a step, which outlives this object if the command is cancelled.
+  struct State {
+    // Pushes pending documents for a bounded amount of work, or until `output` has `max_bytes`.
+    // Finishes the pipeline after the last.
+    Status process_documents(std::size_t max_bytes);
 
+    query::Pipeline pipeline;
+    // Fetched from the input and not yet pushed.
+    std::deque<std::string> pending;
+    std::size_t pending_bytes = 0;
+    bool is_input_exhausted = false;
+    std::vector<std::string> output;
+  };
+
+  Runtime& runtime_;
   // Null once the pipeline is finished.
   std::unique_ptr<DocumentSource> input_;
-  query::Pipeline pipeline_;
-  // Fetched from the input and not yet pushed.
-  std::deque<std::string> pending_;
-  std::size_t pending_bytes_ = 0;
-  bool is_slow_ = false;
+  std::shared_ptr<State> state_;
+  // The most that state_ has held.
+  std::size_t state_bytes_ = 0;
   bool is_first_fetch_ = true;
-  bool is_input_exhausted_ = false;
 };
 
 }  // namespace waybill::router

@@ -1,6 +1,8 @@
 #include "router/read/point_read.h"
 
+#include "query/projection.h"
 #include "router/dispatch/dispatcher.h"
+#include "router/evaluation.h"
 #include "router/protocol/namespace_name.h"
 #include "router/read/cursor_reply.h"
 
@@ -29,32 +31,34 @@ std::optional<SimpleFind> parse_simple_find(Request& request) {
   return find;
 }
 
-bool has_positional_field(DocumentView projection) {
-  for (const auto& [path, value] : projection) {
-    if (path.ends_with(".$")) return true;
-  }
-  return false;
-}
-
 template <typename ShardRequest>
 void encode_find(const SimpleFind& find, const query::PointKey& point, ShardRequest& request) {
   // A positional projection reads the filter.
-  if (!point.is_exact || has_positional_field(find.projection)) {
+  if (!point.is_exact || query::has_positional_field(find.projection)) {
     request.mutable_filter()->assign(find.filter.bytes());
   }
   if (!find.projection.empty()) request.mutable_projection()->assign(find.projection.bytes());
 }
 
-// Replies with the first document of a shard's reply, if it has one.
+Task<> append_large_result(Context& context, std::string_view document) {
+  begin_batch(context.reply, first_batch_field);
+  co_await append_large_document(context.services.runtime, context.reply, "", document);
+  finish_batch(context.reply, 0, context.request.collection_name);
+}
+
+// Replies with the first document of a shard's reply, if it has one. Returns false, having appended
+// nothing, if it requires append_large_result.
 template <typename ShardReply>
-void append_result(Context& context, const ShardReply& reply) {
+bool append_result(Context& context, const ShardReply& reply) {
   const std::string_view document =
       reply.documents().empty() ? std::string_view() : reply.documents(0);
   context.observe_operation_time(reply.operation_time());
+  if (document.size() > max_inline_bytes) return false;
   context.reply.reserve(document.size() + reply_overhead_bytes);
   begin_batch(context.reply, first_batch_field);
   if (!document.empty()) context.reply.append_document("", DocumentView(document));
   finish_batch(context.reply, 0, context.request.collection_name);
+  return true;
 }
 
 // Scans the documents of one shard key for a match. Returns false, having appended nothing, if the
@@ -75,7 +79,7 @@ Task<Result<bool>> read_by_shard_key(Context& context, Dispatcher& dispatcher,
       messages::shard_methods::scan_documents, shard, request, context.request.read);
   if (!reply.ok()) co_return std::move(reply).error();
   if (reply->documents().empty() && reply->has_next_position()) co_return false;
-  append_result(context, *reply);
+  if (!append_result(context, *reply)) co_await append_large_result(context, reply->documents(0));
   co_return true;
 }
 
@@ -106,7 +110,8 @@ Task<Status> read_by_key_or_scan(Context& context, Task<Status> (*run_scan)(Cont
     Result<messages::GetReply> reply = co_await dispatcher.call_for_read(
         messages::shard_methods::get_documents, shard, request, context.request.read);
     if (reply.ok()) {
-      append_result(context, *reply);
+      if (!append_result(context, *reply))
+        co_await append_large_result(context, reply->documents(0));
       co_return {};
     }
     dispatcher.record_failure(std::move(reply).error());

@@ -2,6 +2,7 @@
 
 #include "router/catalog/config_collections.h"
 #include "router/context.h"
+#include "router/evaluation.h"
 #include "router/protocol/namespace_name.h"
 #include "router/read/let_variables.h"
 #include "router/read/local_scan.h"
@@ -23,6 +24,20 @@ QueryPlan begin_plan(Request& request) {
 void set_let_variables(const Context& context, DocumentView variables, QueryPlan& plan) {
   std::string bytes = make_let_variables(context, variables);
   if (!bytes.empty()) plan.scan.set_let_variables(std::move(bytes));
+}
+
+// Returns `compile(stages, query context)` under the variables of `plan`.
+template <typename Compiled>
+Task<Result<Compiled>> compile_stages(Context& context, const QueryPlan& plan,
+                                      std::string_view stages, auto compile) {
+  return run_query_step(
+      context.services.runtime, stages.size() + plan.scan.let_variables().size(),
+      [compile, owned_stages = std::string(stages), variables = plan.scan.let_variables(),
+       base_context = context.make_query_context()] {
+        query::QueryContext query_context = base_context;
+        query_context.let_variables = DocumentView(variables);
+        return compile(DocumentView(owned_stages), query_context);
+      });
 }
 
 void adopt_pipeline(query::PipelinePlan pipeline, QueryPlan& plan) {
@@ -93,18 +108,18 @@ Result<QueryPlan> plan_distinct(Context& context) {
   return plan;
 }
 
-Result<QueryPlan> plan_aggregate(Context& context, DocumentView stages) {
+Task<Result<QueryPlan>> plan_aggregate(Context& context, DocumentView stages) {
   Arguments& arguments = context.request.arguments;
   QueryPlan plan = begin_plan(context.request);
   set_let_variables(context, arguments.get_document("let"), plan);
   arguments.ignore_fields(
       {"pipeline", "cursor", "explain", "allowDiskUse", "bypassDocumentValidation"});
-  RETURN_IF_ERROR(arguments.finish());
-  const query::QueryContext query_context =
-      context.make_query_context(DocumentView(plan.scan.let_variables()));
-  ASSIGN_OR_RETURN(query::PipelinePlan pipeline, query::split_pipeline(stages, query_context));
+  CO_RETURN_IF_ERROR(arguments.finish());
+  CO_ASSIGN_OR_RETURN(query::PipelinePlan pipeline,
+                      co_await compile_stages<query::PipelinePlan>(context, plan, stages.bytes(),
+                                                                   query::split_pipeline));
   adopt_pipeline(std::move(pipeline), plan);
-  return plan;
+  co_return plan;
 }
 
 Task<Result<std::unique_ptr<DocumentSource>>> open_source(
@@ -117,15 +132,18 @@ Task<Result<std::unique_ptr<DocumentSource>>> open_source(
   if (input) {
     source = std::make_unique<LocalScan>(plan.scan, std::move(*input));
   } else {
-    source = std::make_unique<ShardScan>(plan.collection_name, plan.read, plan.scan);
+    source = std::make_unique<ShardScan>(context.services.runtime, plan.collection_name, plan.read,
+                                         plan.scan);
   }
   if (plan.router_stages.empty()) co_return source;
-  const query::QueryContext query_context =
-      context.make_query_context(DocumentView(plan.scan.let_variables()));
-  CO_ASSIGN_OR_RETURN(query::Pipeline pipeline,
-                      query::Pipeline::compile(DocumentView(plan.router_stages), query_context,
-                                               context.services.options.query_memory_bytes));
-  co_return std::make_unique<PipelineSource>(std::move(source), std::move(pipeline));
+  const auto compile = [memory_bytes = context.services.options.query_memory_bytes](
+                           DocumentView stages, const query::QueryContext& query_context) {
+    return query::Pipeline::compile(stages, query_context, memory_bytes);
+  };
+  CO_ASSIGN_OR_RETURN(query::Pipeline pipeline, co_await compile_stages<query::Pipeline>(
+                                                    context, plan, plan.router_stages, compile));
+  co_return std::make_unique<PipelineSource>(context.services.runtime, std::move(source),
+                                             std::move(pipeline));
 }
 
 }  // namespace waybill::router

@@ -31,7 +31,7 @@ Result<QueryPlan> plan_find(Context& context);
 Result<QueryPlan> plan_count(Context& context);
 Result<QueryPlan> plan_distinct(Context& context);
 // `stages` is the pipeline without a leading stage that produces documents.
-Result<QueryPlan> plan_aggregate(Context& context, DocumentView stages);
+Task<Result<QueryPlan>> plan_aggregate(Context& context, DocumentView stages);
 
 // Reads the argument `hint` and returns {hint: <value>}, or no bytes.
 std::string read_hint(Arguments& arguments);

@@ -2,26 +2,25 @@
 
 #include <algorithm>
 
+#include "base/check.h"
+
 namespace waybill::router {
 
 void ScanBuffer::append_entry(Entry entry) {
-  if (empty()) {
-    entries_.clear();
-    first_index_ = 0;
-  }
   bytes_ += get_entry_bytes(entry);
   entries_.push_back(std::move(entry));
 }
 
-std::string ScanBuffer::take_first_document() {
-  Entry& entry = entries_[first_index_++];
+ScanBuffer::Entry ScanBuffer::take_first_entry() {
+  CHECK(!empty(), "the buffer has no entry, and bytes={}", bytes_);
+  Entry entry = std::move(entries_.front());
+  entries_.pop_front();
   bytes_ -= get_entry_bytes(entry);
-  return std::move(entry.document);
+  return entry;
 }
 
 void ScanBuffer::sort_entries(std::uint64_t limit) {
-  std::ranges::stable_sort(entries_.begin() + static_cast<std::ptrdiff_t>(first_index_),
-                           entries_.end(), {}, &Entry::sort_key);
+  std::ranges::stable_sort(entries_, {}, &Entry::sort_key);
   while (limit > 0 && size() > limit) {
     bytes_ -= get_entry_bytes(entries_.back());
     entries_.pop_back();

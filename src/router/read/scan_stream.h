@@ -1,9 +1,9 @@
 #pragma once
 
+#include <boost/container/deque.hpp>
 #include <cstdint>
 #include <optional>
 #include <string>
-#include <vector>
 
 #include "base/hybrid_clock.h"
 #include "messages/shard.pb.h"
@@ -19,13 +19,13 @@ class ScanBuffer {
     std::string document;
   };
 
-  bool empty() const { return first_index_ == entries_.size(); }
-  std::size_t size() const { return entries_.size() - first_index_; }
+  bool empty() const { return entries_.empty(); }
+  std::size_t size() const { return entries_.size(); }
   std::size_t get_bytes() const { return bytes_; }
-  const std::string& get_first_sort_key() const { return entries_[first_index_].sort_key; }
+  const std::string& get_first_sort_key() const { return entries_.front().sort_key; }
 
   void append_entry(Entry entry);
-  std::string take_first_document();
+  Entry take_first_entry();
   // Sorts the entries stably and keeps the first `limit`, or all if it is zero.
   void sort_entries(std::uint64_t limit);
 
@@ -34,8 +34,8 @@ class ScanBuffer {
     return sizeof(Entry) + entry.sort_key.size() + entry.document.size();
   }
 
-  std::vector<Entry> entries_;
-  std::size_t first_index_ = 0;
+  // Grows without moving its entries. Unlike std::deque, it allocates nothing while empty.
+  boost::container::deque<Entry> entries_;
   std::size_t bytes_ = 0;
 };
 

@@ -3,29 +3,33 @@
 #include <algorithm>
 #include <limits>
 
+#include "query/projection.h"
 #include "query/sort.h"
+#include "router/evaluation.h"
 #include "router/read/local_scan.h"
-#include "runtime/executor.h"
 
 namespace waybill::router {
-namespace {
 
-constexpr std::size_t max_keys_per_request = 256;
-// A larger buffer is sorted on a background thread.
-constexpr std::size_t max_inline_sort_count = 4096;
+ShardScan::ShardScan(Runtime& runtime, std::string collection_name, ReadSettings read,
+                     messages::ScanRequest scan)
+    : runtime_(runtime),
+      collection_name_(std::move(collection_name)),
+      read_(read),
+      scan_(std::move(scan)),
+      filter_(std::exchange(*scan_.mutable_filter(), {})) {}
 
-}  // namespace
-
-ShardScan::ShardScan(std::string collection_name, ReadSettings read, messages::ScanRequest scan)
-    : collection_name_(std::move(collection_name)), read_(read), scan_(std::move(scan)) {}
+ShardScan::~ShardScan() {
+  if (get_buffered_bytes() <= max_inline_bytes) return;
+  destroy_in_background(runtime_, std::pair(std::move(streams_), std::move(windows_)));
+}
 
 bool ShardScan::is_exhausted() const {
-  return is_planned_ &&
-         (streams_.empty() || (scan_.limit() > 0 && returned_count_ >= scan_.limit()));
+  return is_planned_ && ((streams_.empty() && windows_.empty()) ||
+                         (scan_.limit() > 0 && returned_count_ >= scan_.limit()));
 }
 
 std::size_t ShardScan::get_buffered_bytes() const {
-  std::size_t bytes = 0;
+  std::size_t bytes = filter_.size() + windows_.get_bytes();
   for (const ScanStream& stream : streams_) bytes += stream.buffer.get_bytes();
   return bytes;
 }
@@ -34,9 +38,7 @@ Task<Status> ShardScan::fetch_documents(Context& context, std::size_t requested_
                                         std::vector<std::string>& output) {
   Dispatcher dispatcher(context, collection_name_);
   while (needs_round()) {
-    CO_ASSIGN_OR_RETURN(CollectionView view, co_await dispatcher.begin_attempt());
-    CO_RETURN_IF_ERROR(follow_collection(context, std::move(view)));
-    CO_RETURN_IF_ERROR(co_await run_round(context, dispatcher, requested_count));
+    CO_RETURN_IF_ERROR(co_await advance_streams(context, dispatcher, requested_count));
     if (is_ordered_) CO_RETURN_IF_ERROR(co_await sort_buffers(context));
   }
   move_documents(context.services.options.scan_round_bytes, output);
@@ -49,57 +51,88 @@ Task<Status> ShardScan::fetch_plans(Context& context) {
     return stream.needs_batch() && !statistics_.contains(stream.part.shard);
   };
   while (!is_planned_ || std::ranges::any_of(streams_, lacks_plan)) {
-    CO_ASSIGN_OR_RETURN(CollectionView view, co_await dispatcher.begin_attempt());
-    CO_RETURN_IF_ERROR(follow_collection(context, std::move(view)));
-    CO_RETURN_IF_ERROR(co_await run_round(context, dispatcher, 1));
+    CO_RETURN_IF_ERROR(co_await advance_streams(context, dispatcher, 1));
   }
   co_return {};
 }
 
 bool ShardScan::needs_round() const {
-  if (!is_planned_) return true;
+  if (!is_planned_ || needs_window()) return true;
   // A merge needs the next document of every stream; without an order, any document will do.
   return std::ranges::any_of(streams_, &ScanStream::needs_batch) &&
          (is_ordered_ || std::ranges::none_of(streams_, &ScanStream::can_return_document));
 }
 
-Status ShardScan::follow_collection(Context& context, CollectionView view) {
-  const bool has_same_keys = view.has_same_keys(view_);
-  view_ = std::move(view);
-  if (has_same_keys) {
-    repartition_streams(context.services.partitioner);
-    return {};
-  }
-  if (returned_count_ == 0) return plan_streams(context);
-  WAYBILL_PROBE(context.services.runtime, "router_cursor_failed_after_collection_change");
-  return make_collection_changed_error(collection_name_);
+bool ShardScan::needs_window() const {
+  // In key order, a window is returned before the next is read. Otherwise all are sorted together.
+  return !windows_.empty() && std::ranges::all_of(streams_, [&](const ScanStream& stream) {
+    return stream.is_complete && (!key_direction_ || stream.buffer.empty());
+  });
 }
 
-Status ShardScan::plan_streams(Context& context) {
+Task<Status> ShardScan::advance_streams(Context& context, Dispatcher& dispatcher,
+                                        std::size_t requested_count) {
+  CO_ASSIGN_OR_RETURN(CollectionView view, co_await dispatcher.begin_attempt());
+  const bool has_same_keys = view.has_same_keys(view_);
+  view_ = std::move(view);
+  if (!has_same_keys && returned_count_ > 0) {
+    WAYBILL_PROBE(runtime_, "router_cursor_failed_after_collection_change");
+    co_return make_collection_changed_error(collection_name_);
+  }
+  if (!has_same_keys) {
+    CO_RETURN_IF_ERROR(co_await plan_windows(context));
+    // Planning can take long, so the first round is a new attempt.
+    dispatcher.record_progress();
+    co_return {};
+  }
+  context.profile.selects_all_keys |= windows_.has_all_keys();
+  if (needs_window()) open_window(context.services.partitioner);
+  repartition_streams(context.services.partitioner);
+  co_return co_await run_round(context, dispatcher, requested_count);
+}
+
+Task<Status> ShardScan::plan_windows(Context& context) {
   is_planned_ = true;
   streams_.clear();
   statistics_.clear();
+  windows_ = {};
   if (!view_.exists()) {
-    RETURN_IF_ERROR(
-        evaluate_scan(scan_, context.make_query_context(DocumentView(scan_.let_variables())), {}));
-    return {};
+    // Reports the query's syntax errors.
+    messages::ScanRequest request = scan_;
+    request.set_filter(filter_);
+    std::vector<std::string> documents;
+    co_return co_await LocalScan(std::move(request), {}).fetch_documents(context, 0, documents);
   }
-  ASSIGN_OR_RETURN(const query::Sort sort, query::Sort::compile(DocumentView(scan_.sort())));
-  const query::KeySelection selection =
-      select_routed_keys(DocumentView(scan_.filter()), *view_.pattern);
+  CO_ASSIGN_OR_RETURN(const query::Sort sort, query::Sort::compile(DocumentView(scan_.sort())));
   const bool has_free_plan = scan_.hint().empty() && !scan_.explain();
+  windows_ = co_await KeyWindows::plan(runtime_, filter_, view_, has_free_plan);
   is_ordered_ = !sort.empty();
-  is_filter_implied_ = selection.is_exact;
+  key_direction_ = sort.get_scan_direction(*view_.pattern);
   // A positional projection reads the filter, and so does the planner when there is a sort.
-  can_omit_filter_ =
-      selection.is_exact && has_free_plan && scan_.projection().empty() && !is_ordered_;
-  reads_by_key_ = selection.are_document_keys && has_free_plan && scan_.sort().empty() &&
+  can_omit_filter_ = windows_.is_exact() && has_free_plan && !is_ordered_ &&
+                     !query::has_positional_field(DocumentView(scan_.projection()));
+  reads_by_key_ = windows_.are_document_keys() && has_free_plan && scan_.sort().empty() &&
                   scan_.stages().empty();
-  for (ShardPart& part :
-       context.services.partitioner.partition_intervals(*view_.table, selection.intervals)) {
-    streams_.push_back({std::move(part)});
+  co_return {};
+}
+
+void ShardScan::open_window(ShardPartitioner& partitioner) {
+  const IntervalSet window =
+      windows_.take_window(key_direction_.value_or(document::Direction::ascending));
+  if (windows_.is_divided()) window_filter_ = windows_.make_filter(window);
+  // The first stream takes over what is yet to be sorted, so that a limit bounds all of it.
+  std::vector<ScanStream> earlier_streams = std::exchange(streams_, {});
+  for (ShardPart& part : partitioner.partition_intervals(*view_.table, window)) {
+    streams_.push_back({.part = std::move(part), .operation_time = operation_time_});
   }
-  return {};
+  CHECK(!streams_.empty(), "no shard owns a window of interval count={}", window.size());
+  ScanStream& first_stream = streams_.front();
+  for (ScanStream& stream : earlier_streams) {
+    first_stream.needs_sort |= !stream.buffer.empty();
+    if (first_stream.buffer.empty()) std::swap(first_stream.buffer, stream.buffer);
+    while (!stream.buffer.empty())
+      first_stream.buffer.append_entry(stream.buffer.take_first_entry());
+  }
 }
 
 void ShardScan::repartition_streams(ShardPartitioner& partitioner) {
@@ -141,8 +174,9 @@ Task<Status> ShardScan::run_round(Context& context, Dispatcher& dispatcher,
   }
   if (!has_failure) dispatcher.record_progress();
   for (const ScanStream& stream : streams_) {
-    context.observe_operation_time(to_underlying(stream.operation_time));
+    operation_time_ = std::max(operation_time_, stream.operation_time);
   }
+  context.observe_operation_time(to_underlying(operation_time_));
   co_return {};
 }
 
@@ -155,8 +189,9 @@ ReadSettings ShardScan::get_read_settings(const ScanStream& stream) const {
 Task<Status> ShardScan::scan_batch(Dispatcher& dispatcher, ScanStream& stream, BatchLimits limits) {
   messages::ScanRequest request = scan_;
   dispatcher.fill_header(*view_.table, stream.part.shard, *request.mutable_header());
-  if (can_omit_filter_) request.clear_filter();
-  request.set_is_filter_implied(is_filter_implied_);
+  if (!can_omit_filter_) request.set_filter(get_window_filter());
+  if (windows_.is_divided()) request.set_hint(KeyWindows::make_key_order_hint());
+  request.set_is_filter_implied(windows_.is_exact());
   // The documents of a sole stream need no sort keys: they precede those of its successors.
   request.set_packs_documents(allows_packing_ && (!is_ordered_ || streams_.size() == 1));
   copy_intervals(stream.part.intervals, *request.mutable_intervals());
@@ -173,11 +208,11 @@ Task<Status> ShardScan::scan_batch(Dispatcher& dispatcher, ScanStream& stream, B
     co_return make_error(ErrorCode::protocol_error, "a shard sent {} sort keys for {} documents",
                          reply.sort_keys_size(), reply.documents_size());
   }
-  accept_batch(stream, reply);
+  co_await accept_batch(stream, reply);
   co_return {};
 }
 
-void ShardScan::accept_batch(ScanStream& stream, messages::ScanReply& reply) {
+Task<> ShardScan::accept_batch(ScanStream& stream, messages::ScanReply& reply) {
   stream.operation_time = std::max(stream.operation_time, HybridTime{reply.operation_time()});
   stream.needs_sort |= is_ordered_ && !reply.is_sorted();
   stream.is_complete = !reply.has_next_position();
@@ -187,8 +222,9 @@ void ShardScan::accept_batch(ScanStream& stream, messages::ScanReply& reply) {
                                     ? std::move(*reply.mutable_sort_keys(index))
                                     : std::string(),
                                 std::move(*reply.mutable_documents(index))});
+    co_await yield_if_needed(runtime_);
   }
-  if (!scan_.explain()) return;
+  if (!scan_.explain()) co_return;
   ShardStatistics& statistics = statistics_[stream.part.shard];
   statistics.plan = reply.plan();
   statistics.returned_count += reply.documents_size();
@@ -200,9 +236,8 @@ Task<Status> ShardScan::get_batch(Dispatcher& dispatcher, ScanStream& stream) {
   IntervalSet& intervals = stream.part.intervals;
   messages::GetRequest request;
   dispatcher.fill_header(*view_.table, stream.part.shard, *request.mutable_header());
-  const std::size_t key_count = std::min(intervals.size(), max_keys_per_request);
-  for (std::size_t index = 0; index < key_count; ++index) request.add_keys(intervals[index].min);
-  if (!can_omit_filter_) request.set_filter(scan_.filter());
+  for (const document::KeyInterval& interval : intervals) request.add_keys(interval.min);
+  if (!can_omit_filter_) request.set_filter(get_window_filter());
   if (!scan_.projection().empty()) request.set_projection(scan_.projection());
   if (!scan_.let_variables().empty()) request.set_let_variables(scan_.let_variables());
   const ReadSettings settings = get_read_settings(stream);
@@ -226,14 +261,19 @@ Task<Status> ShardScan::sort_buffers(Context& context) {
   const std::uint64_t limit = scan_.limit();
   for (ScanStream& stream : streams_) {
     const bool has_surplus = limit > 0 && stream.buffer.size() / 2 >= limit;
-    if (!stream.needs_sort || (!stream.is_complete && !has_surplus)) continue;
-    const auto sort = [&] { stream.buffer.sort_entries(limit); };
-    if (stream.buffer.size() <= max_inline_sort_count) {
-      sort();
+    const bool is_final = stream.is_complete && windows_.empty();
+    if (!stream.needs_sort || (!is_final && !has_surplus)) continue;
+    if (stream.buffer.get_bytes() <= max_inline_bytes) {
+      stream.buffer.sort_entries(limit);
     } else {
-      co_await run_in_background(context.services.runtime, Lane::bulk, sort);
+      stream.buffer =
+          co_await run_in_background(runtime_, ThreadPool::compute,
+                                     [buffer = std::exchange(stream.buffer, {}), limit]() mutable {
+                                       buffer.sort_entries(limit);
+                                       return std::move(buffer);
+                                     });
     }
-    stream.needs_sort = !stream.is_complete;
+    stream.needs_sort = !is_final;
   }
   if (get_buffered_bytes() > context.services.options.query_memory_bytes) {
     co_return make_error(ErrorCode::query_memory_limit_exceeded,
@@ -268,9 +308,10 @@ void ShardScan::move_documents(std::size_t max_bytes, std::vector<std::string>& 
     std::ranges::pop_heap(heap, is_after);
     ScanStream& stream = *heap.back();
     do {
-      return_documents(stream.buffer.take_first_document(), output);
+      return_documents(stream.buffer.take_first_entry().document, output);
       bytes += output.back().size();
     } while (!is_ordered_ && !stream.buffer.empty() && !is_exhausted());
+    if (should_yield(runtime_)) break;
     if (!stream.buffer.empty()) {
       std::ranges::push_heap(heap, is_after);
     } else if (is_ordered_ && !stream.is_complete) {

@@ -5,6 +5,7 @@
 
 #include "router/dispatch/dispatcher.h"
 #include "router/read/document_source.h"
+#include "router/read/key_windows.h"
 #include "router/read/scan_stream.h"
 
 namespace waybill::router {
@@ -24,7 +25,9 @@ class ShardScan final : public DocumentSource {
   };
 
   // `scan` has only the fields that QueryPlan::scan has.
-  ShardScan(std::string collection_name, ReadSettings read, messages::ScanRequest scan);
+  ShardScan(Runtime& runtime, std::string collection_name, ReadSettings read,
+            messages::ScanRequest scan);
+  ~ShardScan() override;
 
   Task<Status> fetch_documents(Context& context, std::size_t requested_count,
                                std::vector<std::string>& output) override;
@@ -44,29 +47,44 @@ class ShardScan final : public DocumentSource {
   };
 
   bool needs_round() const;
-  Status follow_collection(Context& context, CollectionView view);
-  Status plan_streams(Context& context);
+  bool needs_window() const;
+  // Brings the streams up to the current routing table, then asks each that needs it for a batch.
+  Task<Status> advance_streams(Context& context, Dispatcher& dispatcher,
+                               std::size_t requested_count);
+  Task<Status> plan_windows(Context& context);
+  void open_window(ShardPartitioner& partitioner);
   void repartition_streams(ShardPartitioner& partitioner);
   Task<Status> run_round(Context& context, Dispatcher& dispatcher, std::size_t requested_count);
   Task<Status> scan_batch(Dispatcher& dispatcher, ScanStream& stream, BatchLimits limits);
   Task<Status> get_batch(Dispatcher& dispatcher, ScanStream& stream);
-  void accept_batch(ScanStream& stream, messages::ScanReply& reply);
+  Task<> accept_batch(ScanStream& stream, messages::ScanReply& reply);
   void return_documents(std::string documents, std::vector<std::string>& output);
+  const std::string& get_window_filter() const {
+    return windows_.is_divided() ? window_filter_ : filter_;
+  }
   ReadSettings get_read_settings(const ScanStream& stream) const;
   Task<Status> sort_buffers(Context& context);
   void move_documents(std::size_t max_bytes, std::vector<std::string>& output);
 
+  Runtime& runtime_;
   std::string collection_name_;
   ReadSettings read_;
+  // Without its filter, which is filter_.
   messages::ScanRequest scan_;
+  std::string filter_;
 
   CollectionView view_;
   bool is_planned_ = false;
   bool is_ordered_ = false;
   bool allows_packing_ = false;
-  // Every document in the streams' intervals matches.
-  bool is_filter_implied_ = false;
-  // Nothing else reads the filter either, so it is not sent.
+  // The direction in which key order is the requested one, if there is one.
+  std::optional<document::Direction> key_direction_;
+  // Those not yet opened. The streams belong to the last one that was.
+  KeyWindows windows_;
+  std::string window_filter_;
+  // The latest time that any batch reported.
+  HybridTime operation_time_{};
+  // Every document in the intervals matches and nothing else reads the filter, so it is not sent.
   bool can_omit_filter_ = false;
   // Each interval is one document key, which a GetRequest reads from the shard's cache.
   bool reads_by_key_ = false;

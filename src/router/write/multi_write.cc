@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "router/read/key_windows.h"
 #include "router/write/statement_encoding.h"
 
 namespace waybill::router {
@@ -25,6 +26,7 @@ class MultiWrite {
   void add_parts(const routing::RoutingTable& table, const IntervalSet& intervals,
                  bool is_in_doubt);
   void repartition_parts(const routing::RoutingTable& table);
+  void open_window(const routing::RoutingTable& table);
   // Returns false if the batch failed. Clears the part's intervals once they are covered.
   Task<bool> run_batch(const routing::RoutingTable& table, PendingPart& pending);
   bool has_doubt() const { return std::ranges::any_of(parts_, &PendingPart::is_in_doubt); }
@@ -33,17 +35,30 @@ class MultiWrite {
   Dispatcher& dispatcher_;
   WriteCommand& command_;
   std::size_t index_;
-  bool is_filter_exact_ = false;
+  // Those not yet opened. The parts belong to the last one that was.
+  KeyWindows windows_;
+  std::string window_filter_;
   std::vector<PendingPart> parts_;
   messages::StatementResult total_;
 };
 
 Task<Status> MultiWrite::run_batches(CollectionView view) {
   WriteStatement& statement = command_.statements[index_];
-  const query::KeySelection selection = select_routed_keys(statement.filter, *view.pattern);
-  is_filter_exact_ = selection.is_exact;
-  add_parts(*view.table, selection.intervals, false);
+  windows_ = co_await KeyWindows::plan(context_.services.runtime, statement.filter.bytes(), view,
+                                       statement.hint.empty());
+  context_.profile.selects_all_keys |= windows_.has_all_keys();
+  dispatcher_.record_progress();
   while (true) {
+    statement.is_in_doubt = total_.count() > 0 || has_doubt();
+    CO_ASSIGN_OR_RETURN(CollectionView next_view, co_await dispatcher_.begin_attempt());
+    if (!next_view.has_same_keys(view)) {
+      if (!statement.is_in_doubt) co_return {};
+      co_return make_collection_changed_error(context_.request.collection_name);
+    }
+    view = std::move(next_view);
+    if (parts_.empty()) open_window(*view.table);
+    repartition_parts(*view.table);
+
     std::vector<Task<bool>> batches;
     batches.reserve(parts_.size());
     for (PendingPart& pending : parts_) batches.push_back(run_batch(*view.table, pending));
@@ -54,20 +69,17 @@ Task<Status> MultiWrite::run_batches(CollectionView view) {
     std::erase_if(parts_, [&](const PendingPart& pending) {
       return pending.part.intervals.empty() || (total_.has_error() && !pending.is_in_doubt);
     });
-    if (parts_.empty()) break;
-
-    statement.is_in_doubt = total_.count() > 0 || has_doubt();
-    CO_ASSIGN_OR_RETURN(CollectionView next_view, co_await dispatcher_.begin_attempt());
-    if (!next_view.has_same_keys(view)) {
-      if (!statement.is_in_doubt) co_return {};
-      co_return make_collection_changed_error(context_.request.collection_name);
-    }
-    view = std::move(next_view);
-    repartition_parts(*view.table);
+    if (parts_.empty() && (windows_.empty() || total_.has_error())) break;
   }
   statement.is_in_doubt = false;
   statement.result = std::move(total_);
   co_return {};
+}
+
+void MultiWrite::open_window(const routing::RoutingTable& table) {
+  const IntervalSet window = windows_.take_window(document::Direction::ascending);
+  if (windows_.is_divided()) window_filter_ = windows_.make_filter(window);
+  add_parts(table, window, false);
 }
 
 void MultiWrite::add_parts(const routing::RoutingTable& table, const IntervalSet& intervals,
@@ -96,7 +108,11 @@ Task<bool> MultiWrite::run_batch(const routing::RoutingTable& table, PendingPart
   encode_statement(command_, index_, message);
   message.set_is_multi(true);
   message.set_is_upsert(false);
-  message.set_is_filter_exact(is_filter_exact_);
+  message.set_is_filter_exact(windows_.is_exact());
+  if (windows_.is_divided()) {
+    message.set_filter(window_filter_);
+    message.set_hint(KeyWindows::make_key_order_hint());
+  }
   message.set_restrict_to_owned(part.owned_intervals != nullptr);
   copy_intervals(part.intervals, *message.mutable_intervals());
   Result<messages::WriteReply> reply = co_await dispatcher_.call_primary(

@@ -106,11 +106,4 @@ void encode_base_proposal(WriteCommand& command, const document::ShardKeyPattern
   pattern.append_field_key(*message.mutable_key(), 0, document::Value::make_object_id(id));
 }
 
-Result<query::Update> compile_update(Context& context, const WriteCommand& command,
-                                     const WriteStatement& statement) {
-  return query::Update::compile(
-      {statement.filter, statement.document, statement.is_pipeline, statement.array_filters},
-      context.make_query_context(command.let_variables));
-}
-
 }  // namespace waybill::router

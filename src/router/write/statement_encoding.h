@@ -31,8 +31,4 @@ Result<ShardKeyOrigin> encode_insert(WriteCommand& command, std::size_t index,
 void encode_base_proposal(WriteCommand& command, const document::ShardKeyPattern& pattern,
                           messages::Statement& message);
 
-// Compiles an update statement, as the shard does.
-Result<query::Update> compile_update(Context& context, const WriteCommand& command,
-                                     const WriteStatement& statement);
-
 }  // namespace waybill::router

@@ -6,7 +6,9 @@
 #include "query/matcher.h"
 #include "query/projection.h"
 #include "query/sort.h"
+#include "query/update.h"
 #include "router/dispatch/config_calls.h"
+#include "router/evaluation.h"
 #include "router/write/keyless_write.h"
 #include "router/write/multi_write.h"
 #include "router/write/statement_encoding.h"
@@ -20,6 +22,28 @@ struct ShardBatch {
   messages::WriteRequest request;
 };
 using ShardBatches = absl::InlinedVector<ShardBatch, 1>;
+
+// Returns the syntax error of an update or a delete. The order decides which one is reported, and
+// is MongoDB's.
+Status compile_statement(const messages::Statement& statement, const query::QueryContext& context) {
+  const DocumentView filter(statement.filter());
+  if (statement.kind() == messages::STATEMENT_KIND_UPDATE) {
+    ASSIGN_OR_RETURN(
+        const query::Update update,
+        query::Update::compile({filter, DocumentView(statement.document()), statement.is_pipeline(),
+                                DocumentView(statement.array_filters())},
+                               context));
+    if (statement.is_multi() && update.is_replacement()) {
+      return make_error(ErrorCode::failed_to_parse,
+                        "multi update is not supported for replacement-style update");
+    }
+  }
+  RETURN_IF_ERROR(query::Matcher::compile(filter, context));
+  RETURN_IF_ERROR(query::Sort::compile(DocumentView(statement.sort())));
+  RETURN_IF_ERROR(
+      query::Projection::compile(DocumentView(statement.projection()), filter, context));
+  return {};
+}
 
 // Runs a command in rounds. A round sends the next statements that each have one owner, grouped by
 // shard. A statement that involves several shards runs alone, between rounds.
@@ -48,7 +72,7 @@ class WriteExecutor {
   // Has the config service log that a driver's write matched nothing, unless another router's
   // attempt preceded the drop. Returns false if the collection exists again.
   Task<Result<bool>> record_absent_write();
-  Status check_syntax(const WriteStatement& statement);
+  Task<Status> check_syntax(const WriteStatement& statement);
   Error make_doubt_error() const;
 
   Context& context_;
@@ -168,6 +192,7 @@ Result<std::optional<ShardId>> WriteExecutor::target_statement(const CollectionV
     selection.intervals.emplace_back();
   } else {
     selection = select_routed_keys(statement.filter, *view.pattern);
+    context_.profile.selects_all_keys |= selection.has_all_keys();
   }
   const std::vector<ShardPart> parts =
       context_.services.partitioner.partition_intervals(*view.table, selection.intervals);
@@ -218,7 +243,7 @@ Task<Status> WriteExecutor::run_alone(const CollectionView& view) {
   if (statement.kind == messages::STATEMENT_KIND_INSERT) {
     co_return co_await agree_on_generated_values(view);
   }
-  Status syntax = check_syntax(statement);
+  Status syntax = co_await check_syntax(statement);
   if (syntax.ok() && statement.is_multi && context_.request.transaction_number) {
     syntax = make_error(ErrorCode::invalid_options,
                         "Cannot use retryable writes with multi=true or limit=0");
@@ -279,9 +304,10 @@ Task<Status> WriteExecutor::handle_absent_collection() {
   }
   while (advance_to_pending()) {
     WriteStatement& statement = command_.statements[first_pending_index_];
-    const Status syntax = check_syntax(statement);
+    const Status syntax = co_await check_syntax(statement);
     statement.result =
         syntax.ok() ? messages::StatementResult() : messages::make_failed_result(syntax.error());
+    co_await yield_if_needed(context_.services.runtime);
   }
   co_return {};
 }
@@ -298,22 +324,20 @@ Task<Result<bool>> WriteExecutor::record_absent_write() {
   co_return reply.outcome() == messages::AbsentWriteReply::NO_MATCH;
 }
 
-Status WriteExecutor::check_syntax(const WriteStatement& statement) {
-  if (statement.kind == messages::STATEMENT_KIND_INSERT) return {};
-  // The order decides which error is reported, and is MongoDB's.
-  if (statement.kind == messages::STATEMENT_KIND_UPDATE) {
-    ASSIGN_OR_RETURN(const query::Update update, compile_update(context_, command_, statement));
-    if (statement.is_multi && update.is_replacement()) {
-      return make_error(ErrorCode::failed_to_parse,
-                        "multi update is not supported for replacement-style update");
-    }
-  }
-  const query::QueryContext query_context = context_.make_query_context(command_.let_variables);
-  RETURN_IF_ERROR(query::Matcher::compile(statement.filter, query_context));
-  RETURN_IF_ERROR(query::Sort::compile(statement.sort));
-  RETURN_IF_ERROR(
-      query::Projection::compile(statement.projection, statement.filter, query_context));
-  return {};
+Task<Status> WriteExecutor::check_syntax(const WriteStatement& statement) {
+  if (statement.kind == messages::STATEMENT_KIND_INSERT) co_return {};
+  messages::Statement message;
+  encode_statement(command_, &statement - command_.statements.data(), message);
+  message.set_is_multi(statement.is_multi);
+  const std::size_t byte_count = message.ByteSizeLong() + command_.let_variables.bytes().size();
+  co_return co_await run_query_step(
+      context_.services.runtime, byte_count,
+      [message = std::move(message), variables = std::string(command_.let_variables.bytes()),
+       base_context = context_.make_query_context()] {
+        query::QueryContext query_context = base_context;
+        query_context.let_variables = DocumentView(variables);
+        return compile_statement(message, query_context);
+      });
 }
 
 Error WriteExecutor::make_doubt_error() const {

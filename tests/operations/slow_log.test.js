@@ -1,0 +1,50 @@
+import assert from 'node:assert/strict';
+import { readFile } from 'node:fs/promises';
+import path from 'node:path';
+import { after, before, test } from 'node:test';
+import { startCluster } from '../harness/cluster.js';
+import { waitUntil } from '../harness/process.js';
+
+let cluster;
+let database;
+
+before(async () => {
+  const settings = { slow_operation_threshold_ms: 0 };
+  cluster = await startCluster({ shards: 1, routers: 1, settings });
+  database = (await cluster.connect()).db('test');
+});
+after(() => cluster.destroy());
+
+/** Repeats `run` on a new collection until the throttled log has a record of `command`. */
+async function getRecord(name, command, run) {
+  const collection = database.collection(name);
+  await collection.createIndex({ hub: 1 });
+  await collection.insertMany(Array.from({ length: 200 }, (_, _id) => ({ _id, hub: _id % 10 })));
+  const logPath = path.join(cluster.directory, 'logs', `${(await cluster.getRouter(0)).name}.log`);
+  return waitUntil(`the log has a record of ${command}`, async () => {
+    await run(collection);
+    const log = await readFile(logPath, 'utf8');
+    assert.doesNotMatch(log, /secret/);
+    const line = log.split('\n').find((text) => text.includes(`${command} namespace=test.${name}`));
+    return line && JSON.parse(line).message;
+  });
+}
+
+test('a scan is logged with its shape, work and shard, and no values', async () => {
+  const record = await getRecord('scanned', 'find', (collection) =>
+    collection.find({ name: { $in: ['secret'] } }, { sort: { at: -1 } }).toArray(),
+  );
+  assert.match(record, / plan=COLLSCAN keys_examined=200 documents_examined=200 shard_count=1 /);
+  assert.match(
+    record,
+    / slowest_shard=shard0 .* shard_ms=\d+ retry_ms=\d+ config_ms=\d+ router_ms=/,
+  );
+  assert.ok(record.endsWith('shape={filter: {name: {$in: [?]}}, sort: {at: -1}}'), record);
+});
+
+test('a getMore is logged with the shape of its query', async () => {
+  const record = await getRecord('batched', 'getMore', (collection) =>
+    collection.find({ _id: { $gte: 0 }, name: { $ne: 'secret' } }).toArray(),
+  );
+  assert.match(record, / plan=KEYS .* shape=\{filter: \{_id: \{\$gte: \?\}, name: /);
+});
