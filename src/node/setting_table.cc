@@ -67,8 +67,6 @@ std::vector<Setting> list_shard_settings(shard::Options& options) {
        "Speed limit of a migration that has no limit of its own; 0 is unlimited"},
       {"migration_chunk_bytes", Bytes{&options.migration_chunk_bytes},
        "Most data in one message and one log entry of a migration", kibibyte, 16 * mebibyte},
-      {"min_patched_document_bytes", Bytes{&options.min_patched_document_bytes},
-       "Updates of documents at least this large are logged as patches, not as whole documents"},
       {"ttl_interval_ms", &options.document_expiry_interval,
        "How often documents that have expired under a TTL index are deleted", 1},
   };

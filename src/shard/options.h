@@ -23,15 +23,17 @@ struct Options {
   // Requests from routers that may be in progress; more are refused as overloaded.
   std::uint32_t max_concurrent_requests = 32768;
 
-  // An update of a document of at least this size is logged as an exact patch.
-  std::uint64_t min_patched_document_bytes = 16 * kibibyte;
+  // A document or statement of at least this size is evaluated in the background, and its update is
+  // logged as an exact patch.
+  std::uint64_t large_document_bytes = 16 * kibibyte;
 
   // At least 1. A used slot takes about 100 bytes; see ShardKeyCache.
   std::uint32_t shard_key_cache_slots = 131072;
 
-  // One slice of work on the loop thread, and one log entry, end at either limit.
+  // The most keys that one step loads, checks or adds to indexes.
   std::uint32_t slice_documents = 256;
-  std::uint64_t slice_bytes = 512 * kibibyte;
+  // A log entry ends at this size, and a larger write is logged in fragments of it.
+  std::uint64_t slice_bytes = 256 * kibibyte;
   // A slice also ends after this time, because an expression can take long on each document.
   Duration slice_duration = 5ms;
   // The most documents whose entries an index build stages without suspending.

@@ -10,6 +10,8 @@ namespace waybill::shard {
 
 class OwnershipCheck;
 class Catalog;
+class FragmentRegistry;
+class KeyLocks;
 class Overlay;
 class ShardKeyCache;
 class Statistics;
@@ -25,6 +27,8 @@ struct ShardContext {
   ShardKeyCache& shard_key_cache;
   OwnershipCheck& ownership_check;
   Statistics& statistics;
+  FragmentRegistry& fragments;
+  KeyLocks& key_locks;
   // Scan requests on Lane::bulk: one that runs and one that is next.
   Semaphore scan_permits{runtime, 2};
 };

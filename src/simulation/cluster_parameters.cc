@@ -45,7 +45,7 @@ void draw_shard_options(ParameterSource& source, node::Settings& settings) {
   DRAW_PARAMETER(source, settings, shard.index_build_documents, 1, 3, 1024);
   DRAW_PARAMETER(source, settings, shard.index_sort_bytes, 100, 16 * mebibyte);
   DRAW_PARAMETER(source, settings, shard.index_checkpoint_documents, 1, 4, 131072);
-  DRAW_PARAMETER(source, settings, shard.slice_bytes, kibibyte, 512 * kibibyte);
+  DRAW_PARAMETER(source, settings, shard.slice_bytes, 256, kibibyte, 256 * kibibyte);
   // Simulated work takes no time, so only zero ends a slice.
   DRAW_PARAMETER(source, settings, shard.slice_duration, 0ms, 5ms, 5ms, 5ms);
   DRAW_PARAMETER(source, settings, shard.inline_scan_entries, 1, 64);
@@ -66,7 +66,7 @@ void draw_shard_options(ParameterSource& source, node::Settings& settings) {
   DRAW_PARAMETER(source, settings, shard.min_segment_bytes, 256, 32 * kibibyte);
   DRAW_PARAMETER(source, settings, shard.statistics_interval, 200ms, 2s);
   DRAW_PARAMETER(source, settings, shard.statistics_checkpoint_interval, 500ms, 10s);
-  DRAW_PARAMETER(source, settings, shard.min_patched_document_bytes, 0, 16 * kibibyte);
+  DRAW_PARAMETER(source, settings, shard.large_document_bytes, 0, 512, 16 * kibibyte);
 }
 
 void draw_config_options(ParameterSource& source, node::Settings& settings) {

@@ -160,7 +160,7 @@ void Layer::put_run(const std::shared_ptr<const SortedRun>& run) {
     return removed.begin < range.end && range.begin < removed.end;
   };
   const auto put_entry = [&](std::size_t index) {
-    put((*run)[index].key, make_value(std::string((*run)[index].value)), {});
+    put((*run)[index].key, (*run)[index].copy_value(), {});
   };
   Root& root = get_mutable_root();
   if (std::ranges::any_of(root.removed_ranges, overlaps_run) || !root.runs.add_run(run)) {
@@ -221,7 +221,7 @@ std::optional<Value> Layer::find(std::string_view key) const {
     if (is_equal) return page[offset].value;
   }
   if (is_in_removed_range(key)) return Value();
-  if (const auto value = root_->runs.find(key)) return make_value(std::string(*value));
+  if (const auto entry = root_->runs.find(key)) return entry->copy_value();
   return std::nullopt;
 }
 
@@ -282,7 +282,9 @@ EngineBatch Layer::to_engine_batch(const WriteHints& hints) const {
   auto record = records.begin();
   visit_runs([&](std::string_view key, std::string_view value) {
     while (record != records.end() && record->key < key) batch.entries.push_back(*record++);
-    if (record == records.end() || record->key != key) batch.entries.push_back({key, value});
+    if (record != records.end() && record->key == key) return true;
+    batch.entries.push_back({key});
+    if (!value.empty()) batch.entries.back().value = value;
     return true;
   });
   batch.entries.insert(batch.entries.end(), record, records.end());
@@ -303,10 +305,7 @@ void Layer::free_content(const WriteHints& hints) {
 }
 
 void Layer::visit_runs(const Visitor& visitor) const {
-  const Source visit_nothing = [](const KeyRange&, const Visitor&) { return Status(); };
-  for (const KeyRange& part : subtract_removed_ranges({})) {
-    CHECK(root_->runs.visit_merged(part, Direction::ascending, visit_nothing, visitor).ok());
-  }
+  for (const KeyRange& part : subtract_removed_ranges({})) root_->runs.visit_entries(part, visitor);
 }
 
 Layer::Prefix Layer::make_prefix(std::string_view key) {

@@ -98,7 +98,8 @@ class Layer {
   // Like visit_merged, but `older` includes the runs.
   Status visit_above_runs(const KeyRange& range, Direction direction, const Source& older,
                           const Visitor& visitor) const;
-  // Visits the entries of the runs that no removed range covers. `visitor` must return true.
+  // Visits the entries of the runs that no removed range covers, removals too. `visitor` must
+  // return true.
   void visit_runs(const Visitor& visitor) const;
   bool is_in_removed_range(std::string_view key) const;
   // Returns the parts of `range` outside the removed ranges, in ascending order.

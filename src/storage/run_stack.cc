@@ -4,6 +4,8 @@
 #include <ranges>
 #include <utility>
 
+#include "storage/tombstone_limit.h"
+
 namespace waybill::storage {
 namespace {
 
@@ -23,8 +25,9 @@ bool overlaps_any(Runs runs, const SortedRun& run) {
 // Iterates over the entries of sorted, disjoint runs in a key range.
 class RunCursor {
  public:
-  RunCursor(Runs runs, const KeyRange& range, Direction direction)
+  RunCursor(Runs runs, const KeyRange& range, Direction direction, bool visits_removals)
       : runs_(runs),
+        visits_removals_(visits_removals),
         is_ascending_(direction == Direction::ascending),
         first_(find_lower_bound(range.begin)),
         last_(range.end.empty() ? Position{runs.size(), 0} : find_lower_bound(range.end)) {}
@@ -42,7 +45,8 @@ class RunCursor {
     for (; !is_exhausted(); advance()) {
       const auto [key, value] = get_entry();
       if (limit && (is_ascending_ ? key >= *limit : key <= *limit)) break;
-      if (!visitor(key, value)) return false;
+      const bool is_visited = visits_removals_ || !value.empty();
+      if (!(is_visited ? visitor(key, value) : TombstoneLimit::count_skipped_keys())) return false;
     }
     return true;
   }
@@ -76,6 +80,7 @@ class RunCursor {
   }
 
   Runs runs_;
+  bool visits_removals_;
   bool is_ascending_;
   Position first_;
   Position last_;
@@ -93,13 +98,13 @@ bool RunStack::add_run(std::shared_ptr<const SortedRun> run) {
   return true;
 }
 
-std::optional<std::string_view> RunStack::find(std::string_view key) const {
+std::optional<SortedRun::Entry> RunStack::find(std::string_view key) const {
   for (const Level& level : levels_ | std::views::reverse) {
     const std::size_t index = find_run(level, key);
     if (index == level.size() || key < level[index]->get_first_key()) continue;
     const SortedRun& run = *level[index];
     if (const SortedRun::Entry entry = run[run.find_lower_bound(key)]; entry.key == key) {
-      return entry.value;
+      return entry;
     }
   }
   return std::nullopt;
@@ -107,15 +112,23 @@ std::optional<std::string_view> RunStack::find(std::string_view key) const {
 
 Status RunStack::visit_merged(const KeyRange& range, Direction direction, const Source& older,
                               const Visitor& visitor) const {
-  return visit_levels(levels_, range, direction, older, visitor);
+  return visit_levels(levels_, range, direction, older, visitor, false);
+}
+
+void RunStack::visit_entries(const KeyRange& range, const Visitor& visitor) const {
+  const Source visit_nothing = [](const KeyRange&, const Visitor&) { return Status(); };
+  CHECK(visit_levels(levels_, range, Direction::ascending, visit_nothing, visitor, true).ok());
 }
 
 Status RunStack::visit_levels(std::span<const Level> levels, const KeyRange& range,
-                              Direction direction, const Source& older, const Visitor& visitor) {
+                              Direction direction, const Source& older, const Visitor& visitor,
+                              bool visits_removals) {
   if (levels.empty()) return older(range, visitor);
-  RunCursor cursor(levels.back(), range, direction);
+  RunCursor cursor(levels.back(), range, direction, visits_removals);
   levels = levels.first(levels.size() - 1);
-  if (cursor.is_exhausted()) return visit_levels(levels, range, direction, older, visitor);
+  if (cursor.is_exhausted()) {
+    return visit_levels(levels, range, direction, older, visitor, visits_removals);
+  }
   bool is_continuing = true;
   const auto merge_entry = [&](std::string_view key, std::string_view value) {
     is_continuing = cursor.visit_until(key, visitor);
@@ -123,7 +136,8 @@ Status RunStack::visit_levels(std::span<const Level> levels, const KeyRange& ran
     if (is_continuing && !is_overridden) is_continuing = visitor(key, value);
     return is_continuing;
   };
-  RETURN_IF_ERROR(visit_levels(levels, range, direction, older, std::cref(merge_entry)));
+  RETURN_IF_ERROR(
+      visit_levels(levels, range, direction, older, std::cref(merge_entry), visits_removals));
   if (is_continuing) cursor.visit_until(std::nullopt, visitor);
   return {};
 }

@@ -25,7 +25,9 @@ class RunStack {
   // Returns false and adds nothing if the run would need more than max_level_count levels.
   bool add_run(std::shared_ptr<const SortedRun> run);
 
-  std::optional<std::string_view> find(std::string_view key) const;
+  std::optional<SortedRun::Entry> find(std::string_view key) const;
+  // Visits the latest entry of each key in `range`, in ascending order, removals too.
+  void visit_entries(const KeyRange& range, const Visitor& visitor) const;
   // Visits `range` of the result of applying the runs to `older`, which iterates in the same
   // direction. The keys and values of a run stay valid while the stack lives.
   Status visit_merged(const KeyRange& range, Direction direction, const Source& older,
@@ -36,7 +38,8 @@ class RunStack {
   using Level = std::vector<std::shared_ptr<const SortedRun>>;
 
   static Status visit_levels(std::span<const Level> levels, const KeyRange& range,
-                             Direction direction, const Source& older, const Visitor& visitor);
+                             Direction direction, const Source& older, const Visitor& visitor,
+                             bool visits_removals);
 
   // A level overrides those before it.
   std::vector<Level> levels_;

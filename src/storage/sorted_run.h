@@ -14,11 +14,17 @@ namespace waybill::storage {
 //
 //   bytes = entry+
 //   entry = key_size:u16 value_size:u16 key value     (little-endian)
+//
+// An empty value removes its key.
 class SortedRun {
  public:
   struct Entry {
     std::string_view key;
     std::string_view value;
+
+    bool is_removal() const { return value.empty(); }
+    // Null for a removal.
+    Value copy_value() const { return is_removal() ? nullptr : make_value(std::string(value)); }
   };
 
   // Requires a key and a value of less than 64 KiB each.

@@ -88,12 +88,13 @@ class ModelChecker {
   Value draw_run(Model& model) {
     Model entries;
     for (std::uint64_t count = 1 + random_() % 12; count > 0; --count) {
-      entries[draw_key()] = std::to_string(random_());
+      entries[draw_key()] = random_() % 3 == 0 ? "" : std::to_string(random_());
     }
     std::string bytes;
     for (const auto& [key, value] : entries) {
       SortedRun::append_entry(bytes, {key, value});
       model[key] = value;
+      if (value.empty()) model.erase(key);
     }
     return make_value(std::move(bytes));
   }

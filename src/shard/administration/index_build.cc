@@ -5,6 +5,7 @@
 #include "shard/execution/document_writer.h"
 #include "shard/execution/match_batch.h"
 #include "shard/index/entry_sorter.h"
+#include "shard/index/index_entry.h"
 #include "shard/ownership/catalog_changes.h"
 #include "storage/range_reader.h"
 
@@ -38,17 +39,21 @@ class EntryCollector {
   bool empty() const { return sorter_.empty(); }
   bool is_full() const { return !empty() && sorter_.get_byte_count() >= max_bytes_; }
 
-  // Returns false if the document needs the checks of stage_index_entries, or if is_full().
+  // Returns false if the document needs the checks of stage_change, or if is_full().
   bool add_document(std::string_view key, std::string_view document) {
     if (is_full()) return false;
     index_keys_.clear();
-    std::size_t entry_count = 0;
-    for (const Index& index : indexes_) {
+    std::size_t entry_bytes = 0;
+    for (const Index& index : schema_.indexes.get_indexes()) {
       Result<std::vector<std::string>> keys = index.get_keys(document::DocumentView(document));
       if (!keys.ok()) return false;
-      entry_count += keys->size();
-      if (entry_count > max_entries_per_document) return false;
-      index_keys_.push_back(*std::move(keys));
+      for (const std::string& index_key : *keys) {
+        entry_bytes += get_entry_key_size(schema_, {index_key, key});
+      }
+      if (entry_bytes > max_entry_bytes_per_document) return false;
+      if (std::ranges::count(indexes_, index.get_id(), &Index::get_id) > 0) {
+        index_keys_.push_back(*std::move(keys));
+      }
     }
     const std::string value = make_index_entry_value(key.size());
     for (std::size_t position = 0; position < indexes_.size(); ++position) {
@@ -81,9 +86,6 @@ class EntryCollector {
   }
 
  private:
-  // So many entries cannot exceed the limit on the bytes of a document's entries.
-  static constexpr std::size_t max_entries_per_document = 256;
-
   const Schema& schema_;
   std::span<const Index> indexes_;
   std::size_t max_bytes_;
@@ -235,19 +237,18 @@ class IndexBuild {
   Status stage_entries(std::span<const Index> indexes, const MatchBatch& batch,
                        EntryCollector& collector) {
     ASSIGN_OR_RETURN(const Collection* collection, find_collection());
-    const Schema& schema = *collection->schema;
     if (!collector.empty()) {
       collector.stage_run(write_batch_, batch);
       return {};
     }
-    ASSIGN_OR_RETURN(const MatchBatch::Matches documents, batch.get_latest_matches());
+    ASSIGN_OR_RETURN(const MatchBatch::Matches documents, batch.get_latest_matches(*next_key_));
+    ChangeRules rules{.put_kind = std::nullopt};
+    for (const Index& index : indexes) rules.index_ids.push_back(index.get_id());
     const auto stage_document = [&](const auto& match) {
-      const auto& [key, document] = match;
-      return stage_index_entries(write_batch_, schema, indexes, {key, nullptr, document},
-                                 &collection->owned);
+      return stage_change(write_batch_, *collection, {match.first, nullptr, match.second}, rules);
     };
-    ASSIGN_OR_RETURN(const auto next, write_batch_.stage_slice(documents.lower_bound(*next_key_),
-                                                               documents.end(), stage_document));
+    ASSIGN_OR_RETURN(const auto next,
+                     write_batch_.stage_slice(documents.begin(), documents.end(), stage_document));
     next_key_ = next == documents.end() ? std::nullopt : std::optional(next->first);
     return {};
   }

@@ -87,8 +87,9 @@ class Rekeying {
       auto next = entries.begin();
       const WriteBatch::Step step = [&]() -> Status {
         ASSIGN_OR_RETURN(const Collection* collection, find_collection());
+        const Collection rekeyed{collection->record, new_schema_, collection->owned};
         const auto stage_entry = [&](const storage::KeyValue& entry) {
-          return stage_copy(entry.value, collection->owned);
+          return stage_copy(entry.value, rekeyed);
         };
         ASSIGN_OR_RETURN(next, write_batch_.stage_slice(next, entries.end(), stage_entry));
         return {};
@@ -101,16 +102,11 @@ class Rekeying {
     co_return Status();
   }
 
-  Status stage_copy(const std::string& document, const IntervalSet& owned) {
-    const Schema& schema = *new_schema_;
+  Status stage_copy(const std::string& document, const Collection& rekeyed) {
     ASSIGN_OR_RETURN(const std::string key,
-                     schema.pattern.extract_document_key(document::DocumentView(document)));
-    const DocumentChange change{key, nullptr, storage::make_value(document)};
-    RETURN_IF_ERROR(
-        stage_index_entries(write_batch_, schema, schema.indexes.get_indexes(), change, &owned));
-    write_batch_.put(schema.make_document_key(key), change.new_document,
-                     MutationKind::put_uncached);
-    return {};
+                     new_schema_->pattern.extract_document_key(document::DocumentView(document)));
+    return stage_change(write_batch_, rekeyed, {key, nullptr, storage::make_value(document)},
+                        {.put_kind = MutationKind::put_uncached});
   }
 
   Status stage_outcome(const Status& outcome) {

@@ -108,30 +108,29 @@ TEST_F(SchemaChangesTest, UniqueIndexBuildFindsDuplicatesInDifferentRuns) {
   EXPECT_EQ(add_index("{'key': {'n': 1}, 'name': 'n_1', 'unique': true}").error().code(), 11000);
 }
 
-TEST_F(SchemaChangesTest, UniqueIndexBuildBoundsRangeReadsPerStep) {
+TEST_F(SchemaChangesTest, UniqueIndexBuildCoversLongArrays) {
   constexpr std::int32_t document_count = 10;
   for (std::int32_t id = 0; id < document_count; ++id) {
-    // More keys than a sorted run takes from one document.
     const auto tags = std::views::iota(id * 1000, id * 1000 + 300);
     const std::string fields = fmt::format("'tags': [{}]", fmt::join(tags, ","));
     ASSERT_EQ(send_write(0, make_write(make_insert(id, fields)))->count(), 1);
   }
-  const std::uint64_t initial_index = shards_[0]->get_applied_index();
   ASSERT_FALSE(add_index("{'key': {'tags': 1}, 'name': 'tags_1', 'unique': true}").has_error());
-  EXPECT_GE(shards_[0]->get_applied_index() - initial_index, document_count);
   EXPECT_EQ(send_write(0, make_write(make_insert(10, "'tags': [-1, 9001, 500]")))->error().code(),
             11000);
 }
 
-TEST_F(SchemaChangesTest, DocumentWithTooManyUniqueKeysIsRefused) {
+TEST_F(SchemaChangesTest, ManyUniqueKeysAreCheckedInTheBackground) {
   ASSERT_FALSE(add_index("{'key': {'tags': 1}, 'name': 'tags_1', 'unique': true}").has_error());
-  const auto insert_tags = [&](int tag_count) {
-    const std::string fields =
-        fmt::format("'tags': [{}]", fmt::join(std::views::iota(0, tag_count), ","));
-    return send_write(0, make_write(make_insert(0, fields))).value();
+  const auto insert_tags = [&](int id, int first_tag) {
+    const std::string fields = fmt::format(
+        "'tags': [{}]", fmt::join(std::views::iota(first_tag, first_tag + 10'000), ","));
+    return send_write(0, make_write(make_insert(id, fields))).value();
   };
-  EXPECT_EQ(insert_tags(10'000).error().code(), 146);
-  EXPECT_EQ(insert_tags(10).count(), 1);
+  EXPECT_EQ(insert_tags(0, 0).count(), 1);
+  EXPECT_EQ(insert_tags(1, 9'999).error().code(), 11000);
+  EXPECT_EQ(insert_tags(1, 10'000).count(), 1);
+  EXPECT_EQ(shards_[0]->count_keys("f"), 0);
 }
 
 TEST_F(SchemaChangesTest, UniqueIndexRefusesDuplicateUntilItsKeyIsFree) {

@@ -1,47 +1,56 @@
 #pragma once
 
+#include <memory>
 #include <optional>
-#include <span>
 
+#include "messages/shard.pb.h"
 #include "query/matcher.h"
 #include "query/projection.h"
 #include "query/update.h"
-#include "shard/ownership/catalog.h"
-#include "shard/state/write_batch.h"
+#include "shard/ownership/schema.h"
 
 namespace waybill::shard {
 
-// The effect of one statement on one document. Each apply method stages the change and returns the
-// result, or fails having staged nothing.
+// The effect of one update or delete statement on one document. It reads no state and owns its
+// input, so it may be used in a background job, by one thread at a time.
 class CompiledStatement {
  public:
-  using Outcome = Result<messages::StatementResult>;
+  struct Effect {
+    messages::StatementResult result;
+    // The same pointer as the evaluated document if that is unchanged.
+    storage::Value new_document;
+    // Not empty if new_document is upserted, and does not replace the evaluated document.
+    std::string upserted_key;
+  };
 
-  // `statement` must outlive the result.
-  static Result<CompiledStatement> compile(const messages::Statement& statement,
-                                           const query::QueryContext& context);
+  // `context` must view only memory that `statement` keeps alive.
+  CompiledStatement(std::shared_ptr<const messages::Statement> statement,
+                    const query::QueryContext& context)
+      : statement_(std::move(statement)), context_(context) {}
 
-  const query::Matcher& get_matcher() const { return matcher_; }
+  const messages::Statement& get_statement() const { return *statement_; }
+  // Of the BSON that `compile` reads.
+  std::size_t get_byte_count() const;
   PlanRequest make_plan_request() const;
 
-  // Executes an insert, which needs no compiling.
-  static Outcome apply_insert(WriteBatch& write_batch, const Collection& collection,
-                              std::string_view key, const storage::Value& document);
-  // Executes any other statement that has a key.
-  Outcome apply_by_key(WriteBatch& write_batch, const Collection& collection) const;
-  // Updates or deletes `document`, which matches.
-  Outcome apply_to_match(WriteBatch& write_batch, const Collection& collection,
-                         std::string_view key, const storage::Value& document) const;
-  // Upserts, if the statement asks for it.
-  Outcome apply_without_match(WriteBatch& write_batch, const Collection& collection) const;
+  // Does nothing after its first success.
+  Status compile();
+  void discard_compilation() { is_compiled_ = false; }
+  // Requires a successful `compile`.
+  const query::Matcher& get_matcher() const { return matcher_; }
+
+  // `document` is the one under the statement's key or, without a key, a match. It is null if there
+  // is none. Compiles first.
+  Result<Effect> evaluate(const Schema& schema, const storage::Value& document);
 
  private:
-  explicit CompiledStatement(const messages::Statement& statement) : statement_(&statement) {}
+  Result<Effect> apply_to_match(const Schema& schema, const storage::Value& document) const;
+  Result<Effect> build_upsert(const Schema& schema) const;
+  Status return_document(const storage::Value& old_document, Effect& effect) const;
 
-  Status return_document(const storage::Value& old_document, const storage::Value& new_document,
-                         messages::StatementResult& result) const;
-
-  const messages::Statement* statement_;
+  std::shared_ptr<const messages::Statement> statement_;
+  query::QueryContext context_;
+  bool is_compiled_ = false;
   query::Matcher matcher_;
   query::Projection projection_;
   std::optional<query::Update> update_;

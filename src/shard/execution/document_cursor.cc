@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "shard/execution/document_writer.h"
+#include "shard/index/index_entry.h"
 #include "shard/state/shard_key_cache.h"
 
 namespace waybill::shard {

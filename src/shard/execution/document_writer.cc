@@ -1,173 +1,98 @@
 #include "shard/execution/document_writer.h"
 
-#include <algorithm>
-
 #include "document/builder.h"
 #include "document/json.h"
+#include "query/work_budget.h"
+#include "runtime/executor.h"
+#include "shard/execution/unique_check.h"
+#include "shard/state/fragment_log.h"
+#include "shard/state/key_locks.h"
 #include "shard/statistics/statistics.h"
 
 namespace waybill::shard {
 namespace {
 
-using document::DocumentView;
-using KeyLength = std::uint16_t;
-static_assert(document::max_key_bytes <= std::numeric_limits<KeyLength>::max());
+using messages::StatementResult;
 
-// Entries read under one unique key: its holder, and those of ranges in transit.
-constexpr std::size_t max_unique_entries = 16;
-
-// One document's checks cannot be split, and their time is quadratic in their number: 10,000 of
-// them outlast the election timeout.
-constexpr std::size_t max_unique_checks = 1024;
-
-struct EntryChanges {
-  std::vector<std::string> removed_keys;
-  std::vector<std::string> added_keys;
-  std::size_t unique_check_count = 0;
+// What decides the effect of a write.
+struct WriteInput {
+  std::shared_ptr<const Schema> schema;
+  // With a statement, new_document is null, and the key is empty if nothing matched.
+  DocumentChange change;
+  std::shared_ptr<CompiledStatement> statement;
+  ChangeRules rules;
 };
 
-Status check_unique(WriteBatch& write_batch, const Schema& schema, const Index& index,
-                    std::string_view index_key, const DocumentChange& change,
-                    const IntervalSet& scope) {
-  const std::string prefix = schema.make_index_prefix(index.get_id());
-  const storage::KeyRange range =
-      make_interval_range(prefix, document::make_prefix_interval(index_key));
-  ASSIGN_OR_RETURN(const WriteBatch::RangeContent content,
-                   write_batch.read_range(range, max_unique_entries));
-  for (const auto& [key, value] : content.entries) {
-    const std::string_view holder =
-        parse_index_entry(std::string_view(key).substr(prefix.size()), *value).document_key;
-    if (holder != change.key && scope.contains(holder)) {
-      return index.describe_duplicate(schema.name, index_key, DocumentView(*change.new_document));
-    }
+struct PreparedWrite {
+  DocumentChange get_change(const WriteInput& input) const {
+    if (!effect.upserted_key.empty()) return {effect.upserted_key, nullptr, effect.new_document};
+    return {input.change.key, input.change.old_document, effect.new_document};
   }
-  return {};
-}
 
-Status plan_entries(WriteBatch& write_batch, const Schema& schema, const Index& index,
-                    const DocumentChange& change, const IntervalSet* unique_scope,
-                    EntryChanges& changes) {
-  std::vector<std::string> old_keys;
-  std::vector<std::string> new_keys;
-  if (change.old_document) {
-    // A stored document that the index cannot hold has no entries, and fails the index's build.
-    Result<std::vector<std::string>> keys = index.get_keys(DocumentView(*change.old_document));
-    if (keys.ok()) old_keys = *std::move(keys);
-  }
-  if (change.new_document) {
-    ASSIGN_OR_RETURN(new_keys, index.get_keys(DocumentView(*change.new_document)));
-  }
-  const auto make_entry_key = [&](const std::string& index_key) {
-    return make_index_entry_key(schema, index, {index_key, change.key});
-  };
-  for (const std::string& key : old_keys) {
-    if (!std::ranges::binary_search(new_keys, key))
-      changes.removed_keys.push_back(make_entry_key(key));
-  }
-  std::erase_if(new_keys,
-                [&](const std::string& key) { return std::ranges::binary_search(old_keys, key); });
-  const bool is_checked = index.is_unique() && unique_scope != nullptr;
-  if (is_checked) changes.unique_check_count += new_keys.size();
-  if (changes.unique_check_count > max_unique_checks) {
-    return make_error(ErrorCode::exceeded_memory_limit,
-                      "the document adds more than {} keys to unique indexes", max_unique_checks);
-  }
-  // A range that is not loaded does not end the loop, so that one load serves all keys.
-  Status status;
-  for (const std::string& key : new_keys) {
-    if (is_checked) {
-      Status checked = check_unique(write_batch, schema, index, key, change, *unique_scope);
-      if (status.ok()) status = std::move(checked);
-      if (!status.ok() && status.error().code != ErrorCode::unavailable) break;
-    }
-    changes.added_keys.push_back(make_entry_key(key));
-  }
-  return status;
-}
-
-void stage_value(WriteBatch& write_batch, const Schema& schema, DocumentChange change,
-                 MutationKind put_kind) {
-  std::string storage_key = schema.make_document_key(change.key);
-  if (change.old_document && change.new_document &&
-      change.old_document->size() >= write_batch.get_context().options.min_patched_document_bytes) {
-    write_batch.put_as_patch(std::move(storage_key), *change.old_document,
-                             std::move(change.new_document));
-  } else if (change.new_document) {
-    write_batch.put(std::move(storage_key), std::move(change.new_document), put_kind);
-  } else {
-    write_batch.remove(std::move(storage_key));
-  }
-}
+  CompiledStatement::Effect effect;
+  ChangePlan plan;
+  // Of plan.mutations, if they exceed a log entry.
+  std::vector<storage::Value> fragments;
+};
 
 Size get_size(const storage::Value& document) {
   return document ? Size{static_cast<std::int64_t>(document->size()), 1} : Size();
 }
 
-}  // namespace
-
-IndexEntry parse_index_entry(std::string_view key, std::string_view value) {
-  const std::size_t index_key_size = key.size() - load_little_endian<KeyLength>(value.data());
-  return {key.substr(0, index_key_size), key.substr(index_key_size)};
+std::size_t get_input_bytes(const WriteInput& input) {
+  const storage::Value& document =
+      input.change.old_document ? input.change.old_document : input.change.new_document;
+  return (document ? document->size() : 0) +
+         (input.statement ? input.statement->get_byte_count() : 0);
 }
 
-std::string make_index_entry_key(const Schema& schema, const Index& index,
-                                 const IndexEntry& entry) {
-  std::string key;
-  key.reserve(schema.indexes_prefix.size() + sizeof(index.get_id()) + entry.index_key.size() +
-              entry.document_key.size());
-  schema.append_index_prefix(key, index.get_id());
-  return std::move(key.append(entry.index_key).append(entry.document_key));
+bool have_same_bytes(const storage::Value& left, const storage::Value& right) {
+  return left == right || (left && right && *left == *right);
 }
 
-std::string make_index_entry_value(std::size_t document_key_size) {
-  std::string value;
-  append_little_endian(value, static_cast<KeyLength>(document_key_size));
-  return value;
-}
-
-Status stage_index_entries(WriteBatch& write_batch, const Schema& schema,
-                           std::span<const Index> indexes, const DocumentChange& change,
-                           const IntervalSet* unique_scope) {
-  EntryChanges changes;
-  for (const Index& index : indexes) {
-    RETURN_IF_ERROR(plan_entries(write_batch, schema, index, change, unique_scope, changes));
+// Returns nullopt only if limits.is_on_loop.
+Result<std::optional<PreparedWrite>> prepare_write(const WriteInput& input,
+                                                   const PlanLimits& limits) {
+  PreparedWrite write;
+  if (input.statement) {
+    ASSIGN_OR_RETURN(write.effect,
+                     input.statement->evaluate(*input.schema, input.change.old_document));
+  } else {
+    write.effect.new_document = input.change.new_document;
   }
-  std::size_t entry_bytes = 0;
-  for (const std::string& key : changes.added_keys) entry_bytes += key.size();
-  if (entry_bytes > document::max_document_bytes) {
-    return make_error(ErrorCode::exceeded_memory_limit,
-                      "the document's index entries take {} bytes; the limit is {}", entry_bytes,
-                      document::max_document_bytes);
+  const DocumentChange change = write.get_change(input);
+  if (input.statement && change.new_document == change.old_document) return write;
+  ASSIGN_OR_RETURN(std::optional<ChangePlan> plan,
+                   plan_change(*input.schema, change, input.rules, limits));
+  if (!plan) return std::nullopt;
+  write.plan = *std::move(plan);
+  return write;
+}
+
+Result<std::optional<PreparedWrite>> prepare_on_loop(const WriteInput& input,
+                                                     const Options& options) {
+  if (input.statement && get_input_bytes(input) >= options.large_document_bytes)
+    return std::nullopt;
+  const query::WorkBudget budget(Scheduler::get_quantum());
+  Result<std::optional<PreparedWrite>> write = prepare_write(input, PlanLimits(options));
+  if (!query::WorkBudget::is_exhausted()) return write;
+  if (input.statement) input.statement->discard_compilation();
+  return std::nullopt;
+}
+
+Result<PreparedWrite> prepare_in_background(const WriteInput& input, PlanLimits limits) {
+  limits.is_on_loop = false;
+  ASSIGN_OR_RETURN(std::optional<PreparedWrite> write, prepare_write(input, limits));
+  std::size_t payload_bytes = 0;
+  for (const Mutation& mutation : write->plan.mutations)
+    payload_bytes += get_encoded_size(mutation);
+  if (payload_bytes > limits.slice_bytes) {
+    write->fragments = encode_fragments(write->plan.mutations, limits.slice_bytes);
   }
-  for (std::string& key : changes.removed_keys) write_batch.remove(std::move(key));
-  if (changes.added_keys.empty()) return {};
-  const storage::Value value = storage::make_value(make_index_entry_value(change.key.size()));
-  for (std::string& key : changes.added_keys) {
-    write_batch.put(std::move(key), value, MutationKind::put_uncached);
-  }
-  return {};
+  return *std::move(write);
 }
 
-Status stage_document_write(WriteBatch& write_batch, const Collection& collection,
-                            DocumentChange change) {
-  const Schema& schema = *collection.schema;
-  RETURN_IF_ERROR(stage_index_entries(write_batch, schema, schema.indexes.get_indexes(), change,
-                                      &collection.owned));
-  write_batch.get_context().statistics.record_size_change(
-      schema.incarnation, change.key,
-      get_size(change.new_document) - get_size(change.old_document));
-  stage_value(write_batch, schema, std::move(change), MutationKind::put);
-  return {};
-}
-
-Status stage_document_copy(WriteBatch& write_batch, const Schema& schema, DocumentChange change) {
-  RETURN_IF_ERROR(
-      stage_index_entries(write_batch, schema, schema.indexes.get_indexes(), change, nullptr));
-  stage_value(write_batch, schema, std::move(change), MutationKind::put_uncached);
-  return {};
-}
-
-Error describe_duplicate_id(const Schema& schema, DocumentView document) {
+Error describe_duplicate_id(const Schema& schema, document::DocumentView document) {
   const document::ValueView id = document.get("_id");
   Error error = make_error(ErrorCode::duplicate_key,
                            "E11000 duplicate key error collection: {} index: _id_ dup key: "
@@ -178,6 +103,216 @@ Error describe_duplicate_id(const Schema& schema, DocumentView document) {
   details.begin_document("keyValue").append_value("_id", id).end_nested();
   error.detail = details.finish();
   return error;
+}
+
+Status check_absent(WriteBatch& write_batch, const Schema& schema, std::string_view key,
+                    const storage::Value& document) {
+  ASSIGN_OR_RETURN(const storage::Value existing, write_batch.read(schema.make_document_key(key)));
+  if (existing) return describe_duplicate_id(schema, document::DocumentView(*document));
+  return {};
+}
+
+// Runs the checks of `write` that read the latest state.
+Status accept_write(WriteBatch& write_batch, const Collection& collection, const WriteInput& input,
+                    const PreparedWrite& write) {
+  const Schema& schema = *input.schema;
+  const DocumentChange change = write.get_change(input);
+  if (!write.effect.upserted_key.empty()) {
+    RETURN_IF_ERROR(check_absent(write_batch, schema, change.key, change.new_document));
+  }
+  return check_unique_keys(write_batch, schema, collection.owned, change, write.plan);
+}
+
+void count_write(ShardContext& context, const WriteInput& input, const PreparedWrite& write) {
+  if (input.rules.put_kind != MutationKind::put || write.plan.mutations.empty()) return;
+  const DocumentChange change = write.get_change(input);
+  context.statistics.record_size_change(
+      input.schema->incarnation, change.key,
+      get_size(change.new_document) - get_size(change.old_document));
+}
+
+// Holds the lock of one document, and then the background work for one input.
+class DeferredWrite final : public WriteBatch::Preparation {
+ public:
+  DeferredWrite(ShardContext& context, const Schema& schema, std::string_view key)
+      : context_(context), key_(key) {
+    if (!key.empty()) document_lock_.emplace(context.key_locks, schema.make_document_key(key));
+  }
+
+  const std::string& get_key() const { return key_; }
+
+  bool has_attempt_for(const Collection& collection, const WriteInput& input) const {
+    if (!attempt_) return false;
+    const WriteInput& prepared = attempt_->input;
+    return prepared.schema == input.schema && prepared.statement == input.statement &&
+           attempt_->shard_version == collection.record.shard_version() &&
+           have_same_bytes(prepared.change.old_document, input.change.old_document) &&
+           have_same_bytes(prepared.change.new_document, input.change.new_document);
+  }
+
+  void begin_attempt(const Collection& collection, WriteInput input) {
+    if (attempt_) WAYBILL_PROBE(context_.runtime, "shard_prepared_write_discarded");
+    input.change.key = key_;
+    attempt_.emplace(collection, std::move(input));
+  }
+
+  // Returns nullopt if the write needs another attempt.
+  Result<std::optional<StatementResult>> stage_attempt(WriteBatch& write_batch,
+                                                       const Collection& collection) {
+    RETURN_IF_ERROR(Status(attempt_->status));
+    PreparedWrite& write = attempt_->write;
+    RETURN_IF_ERROR(accept_write(write_batch, collection, attempt_->input, write));
+    ASSIGN_OR_RETURN(const bool is_current, attempt_->unique_check.check_latest_state());
+    if (!is_current) return std::nullopt;
+    count_write(context_, attempt_->input, write);
+    if (attempt_->fragments) {
+      attempt_->fragments->stage_mutations(write_batch, std::move(write.plan.mutations));
+    } else {
+      for (Mutation& mutation : write.plan.mutations)
+        write_batch.stage_mutation(std::move(mutation));
+    }
+    return std::move(write.effect.result);
+  }
+
+  Task<Status> run() override {
+    Runtime& runtime = context_.runtime;
+    const MonotonicTime deadline = get_request_deadline(runtime);
+    if (!attempt_) {
+      co_return document_lock_ ? co_await document_lock_->wait_until_granted(deadline) : Status();
+    }
+    WAYBILL_PROBE(runtime, "shard_write_prepared_in_background");
+    if (get_work_class(runtime) == WorkClass::point) set_work_class(runtime, WorkClass::bulk);
+    if (get_input_bytes(attempt_->input) > context_.options.slice_bytes) {
+      // One such write at a time bounds their memory and their share of the log.
+      if (!size_lock_) size_lock_.emplace(context_.key_locks, std::string(fragment_tag));
+      CO_RETURN_IF_ERROR(co_await size_lock_->wait_until_granted(deadline));
+    }
+    Result<PreparedWrite> write = co_await run_in_background(
+        runtime, ThreadPool::compute,
+        [input = attempt_->input, key = key_, limits = PlanLimits(context_.options)]() mutable {
+          input.change.key = key;
+          return prepare_in_background(input, limits);
+        });
+    if (!write.ok()) {
+      attempt_->status = std::move(write).error();
+      co_return Status();
+    }
+    attempt_->write = *std::move(write);
+    co_return co_await complete_attempt(*attempt_);
+  }
+
+ private:
+  struct Attempt {
+    Attempt(const Collection& collection, WriteInput write_input)
+        : input(std::move(write_input)),
+          shard_version(collection.record.shard_version()),
+          owned(collection.owned) {}
+
+    WriteInput input;
+    std::uint64_t shard_version;
+    IntervalSet owned;
+    // The write's own error, which is its outcome.
+    Status status;
+    PreparedWrite write;
+    BackgroundUniqueCheck unique_check;
+    std::optional<LoggedFragments> fragments;
+  };
+
+  Task<Status> complete_attempt(Attempt& attempt) {
+    PreparedWrite& write = attempt.write;
+    std::size_t unique_key_count = 0;
+    for (const auto& unique : write.plan.unique_keys) unique_key_count += unique.keys.size();
+    if (unique_key_count > context_.options.slice_documents) {
+      CO_RETURN_IF_ERROR(co_await attempt.unique_check.search_snapshot(
+          context_, attempt.input.schema, std::move(attempt.owned), write.get_change(attempt.input),
+          std::exchange(write.plan.unique_keys, {})));
+    }
+    if (write.fragments.empty()) co_return Status();
+    co_return co_await attempt.fragments.emplace(context_).commit_fragments(
+        std::move(write.fragments));
+  }
+
+  ShardContext& context_;
+  std::string key_;
+  std::optional<KeyLocks::Ticket> document_lock_;
+  std::optional<KeyLocks::Ticket> size_lock_;
+  std::optional<Attempt> attempt_;
+};
+
+Result<StatementResult> stage_prepared(WriteBatch& write_batch, const Collection& collection,
+                                       const WriteInput& input, PreparedWrite write) {
+  RETURN_IF_ERROR(accept_write(write_batch, collection, input, write));
+  count_write(write_batch.get_context(), input, write);
+  for (Mutation& mutation : write.plan.mutations) write_batch.stage_mutation(std::move(mutation));
+  return std::move(write.effect.result);
+}
+
+Result<StatementResult> stage_write(WriteBatch& write_batch, const Collection& collection,
+                                    WriteInput input) {
+  ShardContext& context = write_batch.get_context();
+  const std::string_view key = input.change.key;
+  // This file creates every Preparation.
+  auto* deferred = static_cast<DeferredWrite*>(write_batch.get_preparation());
+  if (deferred != nullptr && deferred->get_key() != key) deferred = nullptr;
+
+  if (deferred != nullptr && deferred->has_attempt_for(collection, input)) {
+    ASSIGN_OR_RETURN(std::optional<StatementResult> result,
+                     deferred->stage_attempt(write_batch, collection));
+    if (result) {
+      write_batch.set_preparation(nullptr);
+      return *std::move(result);
+    }
+  } else if (deferred != nullptr || context.key_locks.empty() ||
+             !context.key_locks.is_locked(input.schema->make_document_key(key))) {
+    ASSIGN_OR_RETURN(std::optional<PreparedWrite> write, prepare_on_loop(input, context.options));
+    if (write) return stage_prepared(write_batch, collection, input, *std::move(write));
+  }
+  if (deferred != nullptr) {
+    deferred->begin_attempt(collection, std::move(input));
+  } else {
+    // The step is repeated under the lock, so the attempt starts from the latest predecessor.
+    write_batch.set_preparation(std::make_unique<DeferredWrite>(context, *input.schema, key));
+  }
+  return write_batch.request_preparation();
+}
+
+}  // namespace
+
+Task<Status> compile_statement(ShardContext& context,
+                               std::shared_ptr<CompiledStatement> statement) {
+  if (statement->get_byte_count() < context.options.large_document_bytes) {
+    const query::WorkBudget budget(Scheduler::get_quantum());
+    Status status = statement->compile();
+    if (!query::WorkBudget::is_exhausted()) co_return status;
+    statement->discard_compilation();
+  }
+  co_return co_await run_in_background(context.runtime, ThreadPool::compute,
+                                       [statement] { return statement->compile(); });
+}
+
+Result<StatementResult> stage_statement(WriteBatch& write_batch, const Collection& collection,
+                                        std::shared_ptr<CompiledStatement> statement,
+                                        std::string_view key, storage::Value document) {
+  return stage_write(write_batch, collection,
+                     {collection.schema, {key, std::move(document)}, std::move(statement)});
+}
+
+Status stage_insert(WriteBatch& write_batch, const Collection& collection, std::string_view key,
+                    storage::Value document) {
+  RETURN_IF_ERROR(check_absent(write_batch, *collection.schema, key, document));
+  return stage_document_write(write_batch, collection, {key, nullptr, std::move(document)});
+}
+
+Status stage_document_write(WriteBatch& write_batch, const Collection& collection,
+                            DocumentChange change) {
+  return stage_change(write_batch, collection, std::move(change), {});
+}
+
+Status stage_change(WriteBatch& write_batch, const Collection& collection, DocumentChange change,
+                    ChangeRules rules) {
+  RETURN_IF_ERROR(stage_write(write_batch, collection,
+                              {collection.schema, std::move(change), nullptr, std::move(rules)}));
+  return {};
 }
 
 }  // namespace waybill::shard

@@ -1,48 +1,41 @@
 #pragma once
 
 // Stages changes to documents with their index entries. A function that fails has staged nothing.
+//
+// A small change is evaluated within the step. A large or slow one requests a Preparation, which
+// evaluates it in the background and logs its fragments. The repeated step, which has checked
+// ownership again, stages the result if the schema and the predecessor are still the same.
 
-#include <span>
+#include <memory>
 #include <string_view>
 
+#include "shard/execution/change_plan.h"
+#include "shard/execution/compiled_statement.h"
 #include "shard/ownership/catalog.h"
 #include "shard/state/write_batch.h"
 
 namespace waybill::shard {
 
-// A null value is an absent document.
-struct DocumentChange {
-  std::string_view key;
-  storage::Value old_document;
-  storage::Value new_document;
-};
+// CompiledStatement::compile, in the background if the statement is large or slow.
+Task<Status> compile_statement(ShardContext& context, std::shared_ptr<CompiledStatement> statement);
 
-struct IndexEntry {
-  std::string_view index_key;
-  std::string_view document_key;
-};
+// Executes an update or delete on the latest `document` under `key`; see
+// CompiledStatement::evaluate.
+Result<messages::StatementResult> stage_statement(WriteBatch& write_batch,
+                                                  const Collection& collection,
+                                                  std::shared_ptr<CompiledStatement> statement,
+                                                  std::string_view key, storage::Value document);
 
-// Splits the part of an entry's storage key that follows Schema::make_index_prefix.
-IndexEntry parse_index_entry(std::string_view key, std::string_view value);
+// A client's insert. Fails with duplicate_key if the key exists.
+Status stage_insert(WriteBatch& write_batch, const Collection& collection, std::string_view key,
+                    storage::Value document);
 
-std::string make_index_entry_key(const Schema& schema, const Index& index, const IndexEntry& entry);
-// Returns the value of every entry whose document key has this size.
-std::string make_index_entry_value(std::size_t document_key_size);
-
-// A client's write: checks unique indexes and updates the statistics.
+// A change with the rules of a client's write. change.old_document is the latest under its key.
 Status stage_document_write(WriteBatch& write_batch, const Collection& collection,
                             DocumentChange change);
 
-// Copies a change that was already accepted on another shard.
-Status stage_document_copy(WriteBatch& write_batch, const Schema& schema, DocumentChange change);
-
-// Stages only the entries of `indexes`. Checks uniqueness among the documents in `unique_scope`,
-// unless it is null.
-Status stage_index_entries(WriteBatch& write_batch, const Schema& schema,
-                           std::span<const Index> indexes, const DocumentChange& change,
-                           const IntervalSet* unique_scope);
-
-// Returns duplicate_key for a document whose key exists.
-Error describe_duplicate_id(const Schema& schema, document::DocumentView document);
+// A change by other rules, which the statistics do not count.
+Status stage_change(WriteBatch& write_batch, const Collection& collection, DocumentChange change,
+                    ChangeRules rules);
 
 }  // namespace waybill::shard

@@ -43,12 +43,13 @@ bool MatchBatch::retains_less_than(std::size_t document_count, std::size_t byte_
   return retained_bytes < byte_count;
 }
 
-Result<MatchBatch::Matches> MatchBatch::get_latest_matches() const {
+Result<MatchBatch::Matches> MatchBatch::get_latest_matches(std::string_view min_key) const {
   RETURN_IF_ERROR(Status(filter_status_));
-  Matches matches = scanned_matches_;
+  Matches matches(scanned_matches_.lower_bound(min_key), scanned_matches_.end());
   const std::size_t prefix_size = cursor_->get_schema()->document_prefix.size();
   for (const auto& [storage_key, document] : watch_->get_changes()) {
     std::string key = storage_key.substr(prefix_size);
+    if (key < min_key) continue;
     matches.erase(key);
     if (!document) continue;
     ASSIGN_OR_RETURN(const bool is_match, cursor_->is_in_last_batch(key, *document));

@@ -36,9 +36,9 @@ class MatchBatch {
   Task<Status> extend_batch(ShardContext& context, std::size_t max_matches);
   // Counts the scanned documents that were not consumed, and the changed ones.
   bool retains_less_than(std::size_t document_count, std::size_t byte_count) const;
-  // Also returns the error of a filter that failed on a scanned
+  // Omits the keys below `min_key`. Also returns the error of a filter that failed on a scanned
   // document.
-  Result<Matches> get_latest_matches() const;
+  Result<Matches> get_latest_matches(std::string_view min_key = {}) const;
   // True if the document may differ from the scanned one.
   bool is_changed(std::string_view key) const;
 

@@ -4,7 +4,7 @@
 #include <limits>
 
 #include "messages/write_error.h"
-#include "shard/execution/compiled_statement.h"
+#include "shard/execution/document_writer.h"
 #include "shard/execution/match_batch.h"
 
 namespace waybill::shard {
@@ -20,13 +20,12 @@ void add_result(StatementResult& total, const StatementResult& part) {
 
 class MultiWrite {
  public:
-  MultiWrite(WriteCommand& command, const messages::Statement& statement,
-             const CompiledStatement& compiled)
+  MultiWrite(WriteCommand& command, std::shared_ptr<CompiledStatement> compiled)
       : command_(command),
         write_batch_(command.get_write_batch()),
         context_(write_batch_.get_context()),
-        statement_(statement),
-        compiled_(compiled) {}
+        statement_(compiled->get_statement()),
+        compiled_(std::move(compiled)) {}
 
   Task<Result<StatementResult>> execute() {
     const std::vector<KeyInterval> requested = decode_intervals(statement_.intervals());
@@ -59,10 +58,11 @@ class MultiWrite {
     const bool is_planned = cursor_ && cursor_->get_schema() == collection.schema;
     // Records cover document keys, so another order serves only if one batch finds every match.
     if (!is_planned || (!cursor_->is_complete() && !is_in_key_order())) {
-      PlanRequest request = compiled_.make_plan_request();
+      PlanRequest request = compiled_->make_plan_request();
       if (is_planned) request = {.required_index_id = 0};
       Result<DocumentCursor> cursor =
-          DocumentCursor::open(collection, intervals, compiled_.get_matcher(), request);
+          DocumentCursor::open(collection, intervals, compiled_->get_matcher(), request);
+      unrecorded_key_.clear();
       if (cursor.ok()) {
         cursor_ = *std::move(cursor);
       } else {
@@ -76,12 +76,12 @@ class MultiWrite {
 
   Result<StatementResult> apply_batch(const Collection& collection, WriteSession& session,
                                       const std::vector<KeyInterval>& intervals) {
-    end_time_.reset();
+    has_applied_match_ = false;
     const KeyInterval hull = get_hull(intervals);
     ASSIGN_OR_RETURN(const WriteSession::IntervalResults earlier,
                      session.find_interval_results(statement_.index(), hull));
     std::string end = earlier.complete_below;
-    const Result<MatchBatch::Matches> matches = batch_.get_latest_matches();
+    const Result<MatchBatch::Matches> matches = batch_.get_latest_matches(unrecorded_key_);
     if (matches.ok() && !cursor_->is_complete()) end = std::min(end, cursor_->get_position());
 
     StatementResult total;
@@ -124,22 +124,19 @@ class MultiWrite {
     for (auto match = matches.lower_bound(piece.min); match != matches.end(); ++match) {
       const auto& [key, document] = *match;
       if (!piece.contains(key)) break;
-      if (end_time_ &&
-          (write_batch_.is_slice_full() || context_.runtime.get_monotonic_time() >= *end_time_)) {
+      if (std::exchange(has_applied_match_, true) && write_batch_.is_slice_full()) {
         piece.max = key;
         break;
       }
-      if (!end_time_)
-        end_time_ = context_.runtime.get_deadline_after(context_.options.slice_duration);
-      CompiledStatement::Outcome outcome =
-          compiled_.apply_to_match(write_batch_, collection, key, document);
+      Result<StatementResult> outcome =
+          stage_statement(write_batch_, collection, compiled_, key, document);
       if (outcome.ok()) {
         add_result(result, *outcome);
       } else if (command_.is_statement_error(outcome.error())) {
         add_result(result, messages::make_failed_result(std::move(outcome).error()));
         piece.max = get_next_key(key);
       } else {
-        piece.max = key;
+        piece.max = unrecorded_key_ = key;
         return std::move(outcome).error();
       }
     }
@@ -150,23 +147,24 @@ class MultiWrite {
   WriteBatch& write_batch_;
   ShardContext& context_;
   const messages::Statement& statement_;
-  const CompiledStatement& compiled_;
+  std::shared_ptr<CompiledStatement> compiled_;
   std::optional<DocumentCursor> cursor_;
   MatchBatch batch_;
   std::optional<Error> planning_error_;
   std::optional<StatementResult> result_;
-  // Set at the first match of a step, which is therefore always written.
-  std::optional<MonotonicTime> end_time_;
+  // In this step, whose first match is always written.
+  bool has_applied_match_ = false;
+  // Earlier steps of this request have recorded the keys below it.
+  std::string unrecorded_key_;
 };
 
 }  // namespace
 
 Task<Result<StatementResult>> execute_multi_write(WriteCommand& command,
-                                                  const messages::Statement& statement) {
-  Result<CompiledStatement> compiled =
-      CompiledStatement::compile(statement, command.get_query_context());
-  if (!compiled.ok()) co_return messages::make_failed_result(std::move(compiled).error());
-  MultiWrite write(command, statement, *compiled);
+                                                  std::shared_ptr<CompiledStatement> statement) {
+  Status syntax = co_await compile_statement(command.get_write_batch().get_context(), statement);
+  if (!syntax.ok()) co_return messages::make_failed_result(std::move(syntax).error());
+  MultiWrite write(command, std::move(statement));
   co_return co_await write.execute();
 }
 

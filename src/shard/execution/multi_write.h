@@ -1,5 +1,8 @@
 #pragma once
 
+#include <memory>
+
+#include "shard/execution/compiled_statement.h"
 #include "shard/execution/write_command.h"
 
 namespace waybill::shard {
@@ -10,7 +13,7 @@ namespace waybill::shard {
 // intervals. So a delayed duplicate also spares documents that began to match later. A record's
 // counts belong to the reply that covers the record's first key, so they are counted once even if
 // a migration divides the interval.
-Task<Result<messages::StatementResult>> execute_multi_write(WriteCommand& command,
-                                                            const messages::Statement& statement);
+Task<Result<messages::StatementResult>> execute_multi_write(
+    WriteCommand& command, std::shared_ptr<CompiledStatement> statement);
 
 }  // namespace waybill::shard

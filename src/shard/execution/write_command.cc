@@ -8,7 +8,6 @@ WriteCommand::WriteCommand(ShardContext& context, const messages::RequestHeader&
       header_(header),
       identity_(identity),
       query_context_(messages::make_query_context(context.runtime, let_variables)),
-      deadline_(context.ownership_check.get_deadline(header)),
       write_batch_(context) {}
 
 Status WriteCommand::run_session_step(const Collection& collection, Step step) {
@@ -23,13 +22,14 @@ Status WriteCommand::run_session_step(const Collection& collection, Step step) {
 
 Task<Status> WriteCommand::run_step(const KeyAccess& access, Step step) {
   while (true) {
+    co_await yield_if_needed(context_.runtime);
     CO_RETURN_IF_ERROR(write_batch_.check_primary());
     if (!context_.replica.has_capacity()) {
-      CO_RETURN_IF_ERROR(co_await context_.replica.wait_for_capacity(deadline_));
+      CO_RETURN_IF_ERROR(co_await context_.replica.wait_for_capacity(get_deadline()));
     }
-    CO_ASSIGN_OR_RETURN(
-        const Collection* collection,
-        co_await context_.ownership_check.admit_request(header_, access, deadline_));
+    CO_ASSIGN_OR_RETURN(const Collection* collection,
+                        co_await context_.ownership_check.admit_request(
+                            header_, access, context_.ownership_check.get_deadline(header_)));
     Status status = run_session_step(*collection, step);
     if (!write_batch_.has_missing()) {
       write_batch_.release_loaded();

@@ -19,7 +19,7 @@ class WriteCommand {
                const messages::WriteIdentity& identity, std::string_view let_variables);
 
   WriteBatch& get_write_batch() { return write_batch_; }
-  MonotonicTime get_deadline() const { return deadline_; }
+  MonotonicTime get_deadline() const { return get_request_deadline(context_.runtime); }
   const query::QueryContext& get_query_context() const { return query_context_; }
 
   // Checks version, ownership and the session's high-water mark, runs `step` and appends what it
@@ -32,7 +32,7 @@ class WriteCommand {
   }
 
   // Suspends until all that the steps wrote or observed is committed.
-  Task<Status> wait_for_commit() { return write_batch_.wait_for_commit(deadline_); }
+  Task<Status> wait_for_commit() { return write_batch_.wait_for_commit(get_deadline()); }
 
  private:
   Status run_session_step(const Collection& collection, Step step);
@@ -41,7 +41,6 @@ class WriteCommand {
   const messages::RequestHeader& header_;
   const messages::WriteIdentity& identity_;
   query::QueryContext query_context_;
-  MonotonicTime deadline_;
   WriteBatch write_batch_;
 };
 

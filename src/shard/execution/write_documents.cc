@@ -1,5 +1,5 @@
 #include "messages/write_error.h"
-#include "shard/execution/compiled_statement.h"
+#include "shard/execution/document_writer.h"
 #include "shard/execution/first_match_search.h"
 #include "shard/execution/multi_write.h"
 #include "shard/execution/writes.h"
@@ -22,10 +22,14 @@ Status validate_request(const messages::WriteRequest& request) {
     const bool is_target_valid = statement.key().empty() ? may_search : !statement.is_multi();
     const bool lacks_document =
         statement.kind() == messages::STATEMENT_KIND_INSERT && statement.document().empty();
-    if (!is_target_valid || lacks_document || !messages::StatementKind_IsValid(statement.kind()) ||
+    const bool lacks_id =
+        statement.is_upsert() && statement.default_id().size() != sizeof(document::ObjectId);
+    if (!is_target_valid || lacks_document || lacks_id ||
+        !messages::StatementKind_IsValid(statement.kind()) ||
         (statement.is_multi() && request.statements_size() > 1)) {
       return make_error(ErrorCode::bad_value,
-                        "statement {} has an invalid kind, target or document", statement.index());
+                        "statement {} has an invalid kind, target, document or default_id",
+                        statement.index());
     }
   }
   return {};
@@ -36,14 +40,14 @@ class StatementBatch {
  public:
   StatementBatch(ShardContext& context, messages::WriteRequest& request)
       : context_(context),
-        request_(request),
-        command_(context, request.header(), request.identity(), request.let_variables()),
+        shared_request_(std::make_shared<messages::WriteRequest>(std::move(request))),
+        request_(*shared_request_),
+        command_(context, request_.header(), request_.identity(), request_.let_variables()),
         write_batch_(command_.get_write_batch()) {}
 
   Task<Result<messages::WriteReply>> execute() {
     Status status = validate_request(request_);
     while (status.ok() && !is_finished()) {
-      if (!reply_.results().empty()) co_await yield(context_.runtime);
       if (get_statement().is_multi()) {
         status = co_await execute_multi();
       } else if (get_statement().key().empty()) {
@@ -69,6 +73,15 @@ class StatementBatch {
  private:
   const Statement& get_statement() const { return request_.statements(reply_.results_size()); }
 
+  const std::shared_ptr<CompiledStatement>& get_compiled_statement() {
+    if (!compiled_ || &compiled_->get_statement() != &get_statement()) {
+      compiled_ = std::make_shared<CompiledStatement>(
+          std::shared_ptr<const Statement>(shared_request_, &get_statement()),
+          command_.get_query_context());
+    }
+    return compiled_;
+  }
+
   bool is_finished() const {
     if (reply_.results().empty()) return false;
     const StatementResult& last = *reply_.results().rbegin();
@@ -78,7 +91,7 @@ class StatementBatch {
 
   Task<Status> execute_multi() {
     CO_ASSIGN_OR_RETURN(StatementResult result,
-                        co_await execute_multi_write(command_, get_statement()));
+                        co_await execute_multi_write(command_, get_compiled_statement()));
     *reply_.add_results() = std::move(result);
     co_return Status();
   }
@@ -93,15 +106,10 @@ class StatementBatch {
       access.keys.push_back(request_.statements(end).key());
     }
     const auto step = [&](const Collection& collection, WriteSession& session) -> Status {
-      Runtime& runtime = context_.runtime;
-      const MonotonicTime end_time =
-          access.keys.size() > 1 ? runtime.get_deadline_after(context_.options.slice_duration)
-                                 : no_deadline;
-      while (reply_.results_size() < end && !is_finished()) {
+      while (true) {
         RETURN_IF_ERROR(execute_keyed(collection, session));
-        write_batch_.release_ranges();
-        if (write_batch_.is_slice_full()) break;
-        if (end_time != no_deadline && runtime.get_monotonic_time() >= end_time) break;
+        write_batch_.finish_change();
+        if (reply_.results_size() == end || is_finished() || write_batch_.is_slice_full()) break;
       }
       return {};
     };
@@ -122,19 +130,26 @@ class StatementBatch {
     return {};
   }
 
-  CompiledStatement::Outcome apply_keyed(const Collection& collection) {
+  Result<StatementResult> apply_keyed(const Collection& collection) {
     Statement& statement = *request_.mutable_statements(reply_.results_size());
-    if (statement.kind() != messages::STATEMENT_KIND_INSERT) {
-      ASSIGN_OR_RETURN(const CompiledStatement compiled,
-                       CompiledStatement::compile(statement, command_.get_query_context()));
-      return compiled.apply_by_key(write_batch_, collection);
+    const std::string& key = statement.key();
+    StatementResult result;
+    if (statement.kind() == messages::STATEMENT_KIND_INSERT) {
+      // The request keeps no copy, so a repeated step uses the document that the first one took.
+      if (!statement.document().empty()) {
+        inserted_document_ = storage::make_value(std::exchange(*statement.mutable_document(), {}));
+      }
+      RETURN_IF_ERROR(stage_insert(write_batch_, collection, key, inserted_document_));
+      result.set_count(1);
+    } else if (statement.kind() == messages::STATEMENT_KIND_RECORD_VALUE) {
+      result.set_document(statement.document());
+    } else if (statement.kind() != messages::STATEMENT_KIND_NO_MATCH) {
+      ASSIGN_OR_RETURN(storage::Value document,
+                       write_batch_.read(collection.schema->make_document_key(key)));
+      return stage_statement(write_batch_, collection, get_compiled_statement(), key,
+                             std::move(document));
     }
-    // The request keeps no copy, so a repeated step uses the document that the first one took.
-    if (!statement.document().empty()) {
-      inserted_document_ = storage::make_value(std::exchange(*statement.mutable_document(), {}));
-    }
-    return CompiledStatement::apply_insert(write_batch_, collection, statement.key(),
-                                           inserted_document_);
+    return result;
   }
 
   // Executes a single-document statement that has intervals.
@@ -144,32 +159,28 @@ class StatementBatch {
     const std::vector<KeyInterval> intervals = decode_intervals(statement.intervals());
     const KeyInterval hull = get_hull(intervals);
     const KeyAccess access{.intervals = intervals, .is_write = true};
-    const Result<CompiledStatement> compiled =
-        CompiledStatement::compile(statement, command_.get_query_context());
-    std::optional<FirstMatchSearch> search;
-    if (compiled.ok()) search.emplace(compiled->get_matcher(), compiled->make_plan_request());
+    const std::shared_ptr<CompiledStatement> compiled = get_compiled_statement();
+    const Status syntax = co_await compile_statement(context_, compiled);
+    FirstMatchSearch search(compiled->get_matcher(), compiled->make_plan_request());
 
     const auto step = [&](const Collection& collection, WriteSession& session) -> Status {
       ASSIGN_OR_RETURN(const bool is_repeat, answer_from_record(session));
       if (is_repeat) return {};
-      if (!compiled.ok()) return finish_statement(session, compiled.error(), hull.min, hull.max);
-      auto outcome = search->evaluate(write_batch_, collection, access);
+      if (!syntax.ok()) return finish_statement(session, syntax.error(), hull.min, hull.max);
+      auto outcome = search.evaluate(write_batch_, collection, access);
       if (!outcome.ok()) return finish_statement(session, outcome.error(), hull.min, hull.max);
       if (!outcome->has_value()) return {};
       const FirstMatchSearch::Match& match = **outcome;
       if (match.document)
         context_.statistics.record_operation(collection.schema->incarnation, match.key);
       return finish_statement(
-          session,
-          match.document
-              ? compiled->apply_to_match(write_batch_, collection, match.key, match.document)
-              : compiled->apply_without_match(write_batch_, collection),
+          session, stage_statement(write_batch_, collection, compiled, match.key, match.document),
           hull.min, hull.max);
     };
     while (true) {
       CO_RETURN_IF_ERROR(co_await command_.run_step(access, step));
       if (reply_.results_size() > result_count) co_return Status();
-      CO_RETURN_IF_ERROR(co_await search->read_batch(context_, command_.get_deadline()));
+      CO_RETURN_IF_ERROR(co_await search.read_batch(context_, command_.get_deadline()));
     }
   }
 
@@ -183,7 +194,7 @@ class StatementBatch {
   }
 
   // Records the outcome of the current statement, whose target WriteSession::record_result defines.
-  Status finish_statement(WriteSession& session, CompiledStatement::Outcome outcome,
+  Status finish_statement(WriteSession& session, Result<StatementResult> outcome,
                           std::string_view min, std::string_view max) {
     if (!outcome.ok() && !command_.is_statement_error(outcome.error()))
       return std::move(outcome).error();
@@ -196,11 +207,14 @@ class StatementBatch {
   }
 
   ShardContext& context_;
+  // Shared with background jobs.
+  std::shared_ptr<messages::WriteRequest> shared_request_;
   messages::WriteRequest& request_;
   WriteCommand command_;
   WriteBatch& write_batch_;
   messages::WriteReply reply_;
   storage::Value inserted_document_;
+  std::shared_ptr<CompiledStatement> compiled_;
 };
 
 }  // namespace

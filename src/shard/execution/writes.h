@@ -7,7 +7,7 @@
 
 namespace waybill::shard {
 
-// Moves the inserted documents out of `request`.
+// Takes the content of `request`.
 Task<Result<messages::WriteReply>> write_documents(ShardContext& context,
                                                    messages::WriteRequest& request);
 

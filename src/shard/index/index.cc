@@ -112,6 +112,11 @@ Result<std::vector<std::string>> Index::get_keys(DocumentView document) const {
   return keys;
 }
 
+std::size_t Index::estimate_key_count(DocumentView document) const {
+  const Result<query::PathValues> values = query::extract_path_values(document, program_->paths);
+  return values.ok() ? values->cells.size() / program_->paths.size() : 0;
+}
+
 Error Index::describe_duplicate(std::string_view collection_name, std::string_view index_key,
                                 DocumentView document) const {
   const query::IndexSpecification& specification = program_->specification;

@@ -35,6 +35,8 @@ class Index {
   // Returns the index keys of `document`, sorted and distinct; none if the index omits it. No key
   // of an index is a prefix of another. Fails on parallel arrays or an oversized key.
   Result<std::vector<std::string>> get_keys(document::DocumentView document) const;
+  // Returns about as many as get_keys, at a fraction of its cost.
+  std::size_t estimate_key_count(document::DocumentView document) const;
   // Returns duplicate_key for `index_key`, which is a key of `document`. Error::detail is BSON with
   // keyPattern and keyValue.
   Error describe_duplicate(std::string_view collection_name, std::string_view index_key,

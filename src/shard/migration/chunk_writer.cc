@@ -16,16 +16,19 @@ ChunkWriter::ChunkWriter(messages::FetchChunkReply& chunk)
   next_item_ = items_.begin();
 }
 
-Status ChunkWriter::stage_items(WriteBatch& write_batch, const Schema& schema) {
-  const auto stage_next = [&](const Item& item) { return stage_item(write_batch, schema, item); };
+Status ChunkWriter::stage_items(WriteBatch& write_batch, const Collection& collection) {
+  const auto stage_next = [&](const Item& item) {
+    return stage_item(write_batch, collection, item);
+  };
   ASSIGN_OR_RETURN(next_item_, write_batch.stage_slice(next_item_, items_.cend(), stage_next));
   return {};
 }
 
-Status ChunkWriter::stage_item(WriteBatch& write_batch, const Schema& schema,
+Status ChunkWriter::stage_item(WriteBatch& write_batch, const Collection& collection,
                                const Item& item) const {
+  const Schema& schema = *collection.schema;
   if (item.key.starts_with(schema.document_prefix))
-    return stage_document(write_batch, schema, item);
+    return stage_document(write_batch, collection, item);
   if (item.value && item.key.starts_with(high_water_mark_tag)) return stage_mark(write_batch, item);
   if (item.value && item.key.starts_with(record_tag)) return stage_record(write_batch, item);
   return make_error(ErrorCode::protocol_error, "the donor sent the key 0x{}, which is not in {}",
@@ -49,15 +52,17 @@ Status ChunkWriter::stage_record(WriteBatch& write_batch, const Item& item) {
   return {};
 }
 
-Status ChunkWriter::stage_document(WriteBatch& write_batch, const Schema& schema,
+Status ChunkWriter::stage_document(WriteBatch& write_batch, const Collection& collection,
                                    const Item& item) const {
+  const Schema& schema = *collection.schema;
   DocumentChange change{.key = std::string_view(item.key).substr(schema.document_prefix.size()),
                         .new_document = item.value};
   // Only changes replace documents, and only index entries depend on the replaced ones.
   if (holds_changes_ && !schema.indexes.get_indexes().empty()) {
     ASSIGN_OR_RETURN(change.old_document, write_batch.read(item.key));
   }
-  return stage_document_copy(write_batch, schema, std::move(change));
+  return stage_change(write_batch, collection, std::move(change),
+                      {.is_checked = false, .put_kind = MutationKind::put_uncached});
 }
 
 }  // namespace waybill::shard

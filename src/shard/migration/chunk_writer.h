@@ -3,7 +3,7 @@
 #include <vector>
 
 #include "messages/migration.pb.h"
-#include "shard/ownership/schema.h"
+#include "shard/ownership/catalog.h"
 #include "shard/state/write_batch.h"
 
 namespace waybill::shard {
@@ -16,7 +16,7 @@ class ChunkWriter {
   explicit ChunkWriter(messages::FetchChunkReply& chunk);
 
   // An idempotent step that stages the next slice of items.
-  Status stage_items(WriteBatch& write_batch, const Schema& schema);
+  Status stage_items(WriteBatch& write_batch, const Collection& collection);
   bool is_complete() const { return next_item_ == items_.end(); }
 
  private:
@@ -25,10 +25,11 @@ class ChunkWriter {
     storage::Value value;
   };
 
-  Status stage_item(WriteBatch& write_batch, const Schema& schema, const Item& item) const;
+  Status stage_item(WriteBatch& write_batch, const Collection& collection, const Item& item) const;
   Status stage_mark(WriteBatch& write_batch, const Item& item) const;
   static Status stage_record(WriteBatch& write_batch, const Item& item);
-  Status stage_document(WriteBatch& write_batch, const Schema& schema, const Item& item) const;
+  Status stage_document(WriteBatch& write_batch, const Collection& collection,
+                        const Item& item) const;
 
   std::vector<Item> items_;
   std::vector<Item>::const_iterator next_item_;

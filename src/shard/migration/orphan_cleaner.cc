@@ -62,12 +62,10 @@ Task<Status> OrphanCleaner::remove_index_entries(IncarnationId incarnation,
         next = entries.end();
         return {};
       }
-      const Schema& schema = *collection->schema;
       const auto stage_removal = [&](const storage::KeyValue& entry) {
         const DocumentChange removal{std::string_view(entry.key).substr(prefix.size()),
                                      storage::make_value(entry.value), nullptr};
-        return stage_index_entries(write_batch, schema, schema.indexes.get_indexes(), removal,
-                                   nullptr);
+        return stage_change(write_batch, *collection, removal, {.put_kind = std::nullopt});
       };
       ASSIGN_OR_RETURN(next, write_batch.stage_slice(next, entries.end(), stage_removal));
       return {};

@@ -188,7 +188,7 @@ Task<Status> Recipient::append_chunk(WriteBatch& write_batch, std::uint64_t migr
     }
     MigrationRecord record = catalog.get_migration();
     const Collection& collection = *catalog.find_collection(IncarnationId{record.incarnation()});
-    RETURN_IF_ERROR(writer.stage_items(write_batch, *collection.schema));
+    RETURN_IF_ERROR(writer.stage_items(write_batch, collection));
     if (chunk.is_final() && writer.is_complete()) {
       record.set_phase(MigrationRecord::PREPARED);
       stage_migration(write_batch, record);

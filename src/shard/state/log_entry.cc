@@ -8,11 +8,20 @@
 namespace waybill::shard {
 namespace {
 
-constexpr char format_version = 1;
+// Version 2 added consume_fragment and removals in sorted runs.
+constexpr char format_version = 2;
 constexpr std::size_t header_bytes = 9;
 
+bool has_known_version(std::string_view payload) {
+  return !payload.empty() && payload.front() >= 1 && payload.front() <= format_version;
+}
+
+bool has_operand(MutationKind kind) {
+  return kind == MutationKind::patch || kind == MutationKind::consume_fragment;
+}
+
 std::string_view get_value_bytes(const Mutation& mutation) {
-  if (mutation.kind == MutationKind::patch) return mutation.patch;
+  if (has_operand(mutation.kind)) return mutation.operand;
   return mutation.value ? std::string_view(*mutation.value) : std::string_view();
 }
 
@@ -29,7 +38,7 @@ std::optional<MutationView> consume_mutation(std::string_view& bytes) {
   const std::size_t key_size = load_little_endian<std::uint32_t>(bytes.data() + 1);
   const std::size_t value_size = load_little_endian<std::uint32_t>(bytes.data() + 5);
   const std::size_t size = header_bytes + key_size + value_size;
-  const bool is_known = kind >= MutationKind::put && kind <= MutationKind::put_run;
+  const bool is_known = kind >= MutationKind::put && kind <= MutationKind::consume_fragment;
   if (!is_known || key_size == 0 || size > bytes.size()) return std::nullopt;
   const MutationView view{kind, bytes.substr(header_bytes, key_size),
                           bytes.substr(size - value_size, value_size)};
@@ -43,6 +52,7 @@ std::optional<MutationView> consume_mutation(std::string_view& bytes) {
 }  // namespace
 
 std::size_t get_encoded_size(const Mutation& mutation) {
+  if (mutation.is_in_fragments) return 0;
   return header_bytes + mutation.key.size() + get_value_bytes(mutation).size();
 }
 
@@ -54,6 +64,7 @@ std::string begin_payload(std::size_t mutation_bytes) {
 }
 
 void append_mutation(std::string& payload, const Mutation& mutation) {
+  if (mutation.is_in_fragments) return;
   const std::string_view value = get_value_bytes(mutation);
   payload.push_back(static_cast<char>(mutation.kind));
   append_little_endian(payload, static_cast<std::uint32_t>(mutation.key.size()));
@@ -61,10 +72,23 @@ void append_mutation(std::string& payload, const Mutation& mutation) {
   payload.append(mutation.key).append(value);
 }
 
+std::vector<storage::Value> encode_fragments(std::span<const Mutation> mutations,
+                                             std::size_t fragment_bytes) {
+  std::size_t mutation_bytes = 0;
+  for (const Mutation& mutation : mutations) mutation_bytes += get_encoded_size(mutation);
+  std::string payload = begin_payload(mutation_bytes);
+  for (const Mutation& mutation : mutations) append_mutation(payload, mutation);
+  std::vector<storage::Value> fragments;
+  for (std::size_t offset = 0; offset < payload.size(); offset += fragment_bytes) {
+    fragments.push_back(storage::make_value(payload.substr(offset, fragment_bytes)));
+  }
+  return fragments;
+}
+
 Result<std::vector<Mutation>> decode_payload(std::string_view payload) {
-  if (!payload.starts_with(format_version)) {
+  if (!has_known_version(payload)) {
     return make_error(ErrorCode::unsupported_format,
-                      "shard log entry has format version 0x{}, expected {}",
+                      "shard log entry has format version 0x{}, expected at most {}",
                       to_hex(payload.substr(0, 1)), int{format_version});
   }
   payload.remove_prefix(1);
@@ -75,8 +99,8 @@ Result<std::vector<Mutation>> decode_payload(std::string_view payload) {
     Mutation& mutation = mutations.emplace_back();
     mutation.kind = view->kind;
     mutation.key = view->key;
-    if (view->kind == MutationKind::patch) {
-      mutation.patch = view->value;
+    if (has_operand(view->kind)) {
+      mutation.operand = view->value;
     } else if (view->kind != MutationKind::remove) {
       // The index entries of a document have equal values, so they share one.
       if (!last_value || *last_value != view->value)
@@ -93,7 +117,7 @@ Result<std::vector<Mutation>> decode_payload(std::string_view payload) {
 
 void visit_keys(std::string_view payload,
                 absl::FunctionRef<void(MutationKind kind, std::string_view key)> visitor) {
-  if (!payload.starts_with(format_version)) return;
+  if (!has_known_version(payload)) return;
   payload.remove_prefix(1);
   while (const std::optional<MutationView> view = consume_mutation(payload)) {
     visitor(view->kind, view->key);

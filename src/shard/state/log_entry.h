@@ -9,6 +9,7 @@
 #include <absl/functional/function_ref.h>
 
 #include <cstdint>
+#include <span>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -27,8 +28,11 @@ enum class MutationKind : std::uint8_t {
   remove_range = 4,
   // A put that the log holds as a patch of the key's previous value; see patch.h.
   patch = 5,
-  // Puts the entries of the storage::SortedRun in `value`; `key` is the first of them.
+  // Applies the storage::SortedRun in `value`; `key` is its first key.
   put_run = 6,
+  // Removes a key that the entry with the index `value` (u64) put. The values of all such keys of
+  // an entry, concatenated, are a payload whose mutations follow the last; see fragment_log.h.
+  consume_fragment = 7,
 };
 
 // False if the mutation affects other keys than its own.
@@ -39,18 +43,24 @@ inline bool has_single_key(MutationKind kind) {
 struct Mutation {
   MutationKind kind = MutationKind::put;
   std::string key;
-  // Null for MutationKind::remove, and for a decoded patch until it is applied.
+  // Null if the key is removed, and for a decoded patch until it is applied.
   storage::Value value;
-  // Only for MutationKind::patch.
-  std::string patch;
+  // What the log holds in place of `value`, for `patch` and `consume_fragment`.
+  std::string operand;
+  // The entry's fragments hold this mutation, so its own payload omits it.
+  bool is_in_fragments = false;
 };
 
-// Returns the number of bytes that append_mutation appends.
+// Returns the number of bytes that `mutation` adds to a payload.
 std::size_t get_encoded_size(const Mutation& mutation);
 
 // Returns a payload without mutations, with capacity for `mutation_bytes` of them.
 std::string begin_payload(std::size_t mutation_bytes);
 void append_mutation(std::string& payload, const Mutation& mutation);
+
+// Returns the payload of `mutations` in parts of `fragment_bytes`.
+std::vector<storage::Value> encode_fragments(std::span<const Mutation> mutations,
+                                             std::size_t fragment_bytes);
 
 // Fails with unsupported_format or corruption.
 Result<std::vector<Mutation>> decode_payload(std::string_view payload);

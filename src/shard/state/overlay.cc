@@ -15,8 +15,7 @@ void collect_mutation(const Mutation& mutation, const storage::KeyRange& range,
       const storage::SortedRun::Entry entry = storage::SortedRun::load_entry(rest.data());
       if (!range.is_below_end(entry.key)) return;
       if (entry.key >= range.begin) {
-        changes.insert_or_assign(std::string(entry.key),
-                                 storage::make_value(std::string(entry.value)));
+        changes.insert_or_assign(std::string(entry.key), entry.copy_value());
       }
       rest.remove_prefix(storage::SortedRun::get_encoded_size(entry));
     }
@@ -90,6 +89,8 @@ std::string Overlay::encode_staged() const {
 }
 
 void Overlay::seal_entry(replication::LogIndex index) {
+  CHECK(entries_.empty() || entries_.back().index < index, "sealing index={} after index={}", index,
+        entries_.back().index);
   entries_.push_back({index, staged_count_});
   staged_count_ = 0;
   staged_bytes_ = 0;

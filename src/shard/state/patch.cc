@@ -59,9 +59,9 @@ void append_instruction(std::string& patch, std::string_view literal, std::size_
 
 }  // namespace
 
-std::string compute_patch(std::string_view predecessor, std::string_view successor) {
-  std::string patch;
-  append_little_endian(patch, compute_checksum(predecessor));
+std::optional<std::string> compute_patch(std::string_view predecessor, std::string_view successor,
+                                         std::size_t max_bytes) {
+  std::string patch(checksum_bytes, '\0');
   const BlockIndex index(predecessor);
   std::size_t literal_start = 0;
   for (std::size_t position = 0; position + block_bytes <= successor.size();) {
@@ -69,7 +69,11 @@ std::string compute_patch(std::string_view predecessor, std::string_view success
     const std::size_t size =
         count_common_bytes(predecessor.substr(offset), successor.substr(position));
     if (size < block_bytes) {
-      ++position;
+      const std::size_t literal_size = position - literal_start;
+      if (patch.size() + literal_size > max_bytes) return std::nullopt;
+      // Each probe misses the CPU's cache, so the stride grows with the literal. It stays 1
+      // modulo block_bytes, so that consecutive probes have every alignment.
+      position += 1 + literal_size / (block_bytes * block_bytes * block_bytes) * block_bytes;
       continue;
     }
     const std::size_t end = position + size;
@@ -83,6 +87,8 @@ std::string compute_patch(std::string_view predecessor, std::string_view success
     position = literal_start = end;
   }
   append_instruction(patch, successor.substr(literal_start), 0, 0);
+  if (patch.size() > max_bytes) return std::nullopt;
+  store_little_endian(patch.data(), compute_checksum(predecessor));
   return patch;
 }
 

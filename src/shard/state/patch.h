@@ -7,6 +7,7 @@
 //
 // An instruction appends its literal, and then copy_size bytes of the predecessor.
 
+#include <optional>
 #include <string>
 #include <string_view>
 
@@ -14,7 +15,9 @@
 
 namespace waybill::shard {
 
-std::string compute_patch(std::string_view predecessor, std::string_view successor);
+// Takes time linear in the sizes. Returns nullopt if the patch would exceed `max_bytes`.
+std::optional<std::string> compute_patch(std::string_view predecessor, std::string_view successor,
+                                         std::size_t max_bytes);
 
 // Fails with corruption if `patch` is malformed or names another predecessor.
 Result<std::string> apply_patch(std::string_view predecessor, std::string_view patch);

@@ -3,7 +3,9 @@
 #include <algorithm>
 #include <map>
 
+#include "runtime/executor.h"
 #include "shard/ownership/catalog.h"
+#include "shard/state/fragment_log.h"
 #include "shard/state/overlay.h"
 #include "shard/state/patch.h"
 #include "shard/state/shard_key_cache.h"
@@ -47,6 +49,16 @@ Task<> load_into_cache(storage::Store& store, std::string key) {
 
 bool is_patch(const Mutation& mutation) { return mutation.kind == MutationKind::patch; }
 
+Task<Result<std::string>> compute_successor(ShardContext& context, storage::Value predecessor,
+                                            std::string patch) {
+  const bool is_large = predecessor && predecessor->size() > context.options.slice_bytes;
+  auto apply = [predecessor = std::move(predecessor), patch = std::move(patch)] {
+    return apply_patch(predecessor ? std::string_view(*predecessor) : "", patch);
+  };
+  if (!is_large) co_return apply();
+  co_return co_await run_in_background(context.runtime, ThreadPool::compute, std::move(apply));
+}
+
 // Computes the values of the patches among the mutations of the next entry.
 Task<Status> resolve_patches(ShardContext& context, std::span<Mutation> mutations) {
   std::map<std::string_view, storage::Value> values;
@@ -62,7 +74,7 @@ Task<Status> resolve_patches(ShardContext& context, std::span<Mutation> mutation
       WAYBILL_PROBE(context.runtime, "shard_patch_applied");
       CO_ASSIGN_OR_RETURN(
           std::string value,
-          apply_patch(predecessor ? std::string_view(*predecessor) : "", mutation.patch));
+          co_await compute_successor(context, std::move(predecessor), std::move(mutation.operand)));
       mutation.value = storage::make_value(std::move(value));
     }
     values[mutation.key] = mutation.value;
@@ -106,6 +118,9 @@ Task<Status> StateMachine::apply_entry(const replication::Entry& entry) {
   } else {
     batch.mark_as_standby();
     CO_ASSIGN_OR_RETURN(mutations, decode_payload(entry.payload));
+    if (std::ranges::any_of(*mutations, is_fragment_consumption)) {
+      CO_RETURN_IF_ERROR(co_await expand_fragments(context_, *mutations));
+    }
     if (std::ranges::any_of(*mutations, is_patch)) {
       CO_RETURN_IF_ERROR(co_await resolve_patches(context_, *mutations));
     }

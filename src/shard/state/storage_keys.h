@@ -8,6 +8,7 @@
 //   "cs"                                          the config service's ReplicaSet.id
 //   "ct"                                          logged time in milliseconds
 //   "d" incarnation layout document_key           BSON
+//   "f" term write_number fragment_number         a part of the payload of a large write
 //   "i" incarnation layout index_id index_key document_key    length of document_key, 16 bits
 //   "m" incarnation session                       HighWaterMark
 //   "r" incarnation session_length session record_id          RetryRecord
@@ -35,6 +36,7 @@ inline constexpr std::string_view owned_interval_tag = "co";
 inline constexpr std::string_view config_set_id_key = "cs";
 inline constexpr std::string_view logged_time_key = "ct";
 inline constexpr std::string_view document_tag = "d";
+inline constexpr std::string_view fragment_tag = "f";
 inline constexpr std::string_view index_tag = "i";
 inline constexpr std::string_view high_water_mark_tag = "m";
 inline constexpr std::string_view record_tag = "r";

@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "shard/ownership/catalog.h"
-#include "shard/state/patch.h"
 #include "shard/state/storage_keys.h"
 
 namespace waybill::shard {
@@ -48,7 +47,6 @@ Result<storage::Value> WriteBatch::read(std::string_view key) {
 Result<WriteBatch::RangeContent> WriteBatch::read_range(const storage::KeyRange& range,
                                                         std::size_t max_entries) {
   has_read_since_append_ = true;
-  ++range_read_count_;
   const auto loaded = std::ranges::find_if(ranges_, [&](const LoadedRange& candidate) {
     return candidate.request.range.begin == range.begin && candidate.request.range.end == range.end;
   });
@@ -100,17 +98,32 @@ Task<Status> WriteBatch::load_missing() {
   for (; missing_range_count_ > 0; --missing_range_count_, ++range) {
     CO_RETURN_IF_ERROR(co_await load_range(*range));
   }
+  if (std::exchange(is_preparation_pending_, false)) {
+    CO_RETURN_IF_ERROR(co_await preparation_->run());
+  }
   co_return check_primary();
+}
+
+void WriteBatch::set_preparation(std::unique_ptr<Preparation> preparation) {
+  CHECK(!is_preparation_pending_, "a step continued after it requested a preparation");
+  preparation_ = std::move(preparation);
+}
+
+Error WriteBatch::request_preparation() {
+  CHECK(preparation_ != nullptr);
+  is_preparation_pending_ = true;
+  return make_missing_error();
 }
 
 void WriteBatch::release_loaded() {
   missing_keys_.clear();
   pins_.clear();
-  range_read_count_ = 0;
-  release_ranges();
+  finish_change();
 }
 
-void WriteBatch::release_ranges() {
+void WriteBatch::finish_change() {
+  preparation_.reset();
+  is_preparation_pending_ = false;
   ranges_.clear();
   missing_range_count_ = 0;
 }
@@ -124,12 +137,6 @@ void WriteBatch::put(std::string key, storage::Value value, MutationKind kind) {
   stage_mutation({kind, std::move(key), std::move(value)});
 }
 
-void WriteBatch::put_as_patch(std::string key, const std::string& old_value, storage::Value value) {
-  std::string patch = compute_patch(old_value, *value);
-  if (patch.size() > value->size() / 2) return put(std::move(key), std::move(value));
-  stage_mutation({MutationKind::patch, std::move(key), std::move(value), std::move(patch)});
-}
-
 void WriteBatch::remove(std::string key) {
   stage_mutation({MutationKind::remove, std::move(key), nullptr});
 }
@@ -141,8 +148,11 @@ void WriteBatch::remove_range(storage::KeyRange range) {
 
 void WriteBatch::append_staged(replication::Urgency urgency) {
   if (get_staged_bytes() == 0) return;
-  // The step began with check_primary, and slices are far below max_payload_bytes.
-  last_position_ = context_.replica.append_entry(context_.overlay.encode_staged(), urgency).value();
+  const Result<replication::LogPosition> position =
+      context_.replica.append_entry(context_.overlay.encode_staged(), urgency);
+  // The step began with check_primary, and a change above slice_bytes is logged in fragments.
+  CHECK(position.ok(), "a step's entry was refused: {}", position.error().to_string());
+  last_position_ = *position;
   context_.overlay.seal_entry(last_position_.index);
   has_read_since_append_ = false;
   if (std::exchange(has_staged_catalog_change_, false)) context_.catalog.begin_pending_change();
@@ -150,6 +160,7 @@ void WriteBatch::append_staged(replication::Urgency urgency) {
 
 Task<Status> WriteBatch::run_step(const Step& step, replication::Urgency urgency) {
   while (true) {
+    co_await yield_if_needed(context_.runtime);
     CO_RETURN_IF_ERROR(check_primary());
     if (context_.catalog.has_pending_change()) {
       co_await context_.catalog.wait_for_change();

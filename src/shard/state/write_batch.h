@@ -2,6 +2,7 @@
 
 #include <functional>
 #include <list>
+#include <memory>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -27,6 +28,13 @@ class WriteBatch {
     bool is_complete = true;
   };
 
+  // Work that is too slow for a step. load_missing runs it, and the repeated step uses its result.
+  class Preparation {
+   public:
+    virtual ~Preparation() = default;
+    virtual Task<Status> run() = 0;
+  };
+
   explicit WriteBatch(ShardContext& context) : context_(context) {}
   WriteBatch(const WriteBatch&) = delete;
   WriteBatch& operator=(const WriteBatch&) = delete;
@@ -41,8 +49,10 @@ class WriteBatch {
   Result<storage::Value> read(std::string_view key);
   // Returns the first entries of `range`: all of them, or about `max_entries`.
   Result<RangeContent> read_range(const storage::KeyRange& range, std::size_t max_entries);
-  // True if a read has failed for lack of loaded data.
-  bool has_missing() const { return !missing_keys_.empty() || missing_range_count_ > 0; }
+  // True if a read has failed for lack of loaded data, or a Preparation has to run.
+  bool has_missing() const {
+    return !missing_keys_.empty() || missing_range_count_ > 0 || is_preparation_pending_;
+  }
   bool has_missing_key() const { return !missing_keys_.empty(); }
   // Returns success if the step is going to be repeated, so that it can go on and find every other
   // missing key first. Otherwise returns `status`.
@@ -52,41 +62,46 @@ class WriteBatch {
   // After it, the reads that failed succeed until release_loaded.
   Task<Status> load_missing();
   void release_loaded();
-  // Releases only the ranges, each of which slows every write on this shard.
-  void release_ranges();
+  // Releases what served only one change: its ranges, which slow every write, and its Preparation.
+  void finish_change();
 
+  Preparation* get_preparation() const { return preparation_.get(); }
+  void set_preparation(std::unique_ptr<Preparation> preparation);
+  // Adds the Preparation to the next load_missing. Returns the error for the step.
+  Error request_preparation();
+
+  void stage_mutation(Mutation mutation);
   void put(std::string key, storage::Value value, MutationKind kind = MutationKind::put);
   void put(std::string key, std::string value, MutationKind kind = MutationKind::put) {
     put(std::move(key), storage::make_value(std::move(value)), kind);
   }
-  // A put that is logged as a patch of `old_value`, the key's latest value, if that is much
-  // smaller.
-  void put_as_patch(std::string key, const std::string& old_value, storage::Value value);
   void remove(std::string key);
   // See Overlay for the precondition.
   void remove_range(storage::KeyRange range);
   std::size_t get_staged_bytes() const { return context_.overlay.get_staged_bytes(); }
-  // Range reads count because the time of a step is quadratic in the number of loaded ranges.
+  // Counts the work of one item. True if the step has filled a log entry or used its quantum.
   bool is_slice_full() const {
-    return get_staged_bytes() >= context_.options.slice_bytes ||
-           range_read_count_ >= context_.options.slice_documents;
+    return get_staged_bytes() >= context_.options.slice_bytes || should_yield(context_.runtime);
   }
   // Calls `stage_item` for the items from `first` until `last` or a full slice, and for at least
-  // one: index entries can be a thousand times as large as their documents. Returns the first item
-  // of the next step, which is `first` if this step is going to be repeated.
+  // one. Returns the first item of the next step. That is the first one with a missing read; later
+  // items are tried only to find their missing keys, so `stage_item` must be idempotent.
   template <typename Iterator, typename Function>
   Result<Iterator> stage_slice(Iterator first, Iterator last, Function stage_item) {
-    range_read_count_ = 0;
+    std::optional<Iterator> first_missing;
     Iterator next = first;
-    while (next != last && (next == first || !is_slice_full())) {
-      RETURN_IF_ERROR(defer_missing(stage_item(*next++)));
+    for (; next != last && (next == first || !is_slice_full()); ++next) {
+      RETURN_IF_ERROR(defer_missing(stage_item(*next)));
+      if (has_missing() && !first_missing) first_missing = next;
+      if (is_preparation_pending_) break;
     }
-    return has_missing() ? first : next;
+    return first_missing.value_or(next);
   }
   // Appends the staged writes, if any, as one log entry.
   void append_staged(replication::Urgency urgency = replication::Urgency::batched);
 
   bool has_appended() const { return last_position_.index != 0; }
+  replication::LogPosition get_last_position() const { return last_position_; }
 
   // For background work and catalog changes: runs `step` and appends what it staged, again after
   // each load_missing, so `step` must be idempotent. No catalog change is pending while it runs.
@@ -109,7 +124,6 @@ class WriteBatch {
     storage::ScanResult result;
   };
 
-  void stage_mutation(Mutation mutation);
   // Returns nullopt unless all of `range` is in memory and has fewer than `max_entries`.
   std::optional<RangeContent> read_cached_range(const storage::KeyRange& range,
                                                 std::size_t max_entries);
@@ -125,8 +139,8 @@ class WriteBatch {
   // The last missing_range_count_ are not loaded.
   std::list<LoadedRange> ranges_;
   std::size_t missing_range_count_ = 0;
-  // Since release_loaded or the start of stage_slice.
-  std::size_t range_read_count_ = 0;
+  std::unique_ptr<Preparation> preparation_;
+  bool is_preparation_pending_ = false;
 };
 
 }  // namespace waybill::shard

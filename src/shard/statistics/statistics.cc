@@ -172,6 +172,8 @@ Task<Status> Statistics::log_checkpoint(IncarnationId incarnation) {
     messages::CollectionStatistics checkpoint;
     checkpoint.set_shard_version(collection->record.shard_version());
     usage.segments.export_segments(checkpoint);
+    // Long shard keys could exceed a log entry. A successor then measures the segments again.
+    if (checkpoint.ByteSizeLong() > document::max_document_bytes) return {};
     write_batch.put(make_key(segment_tag, incarnation), checkpoint.SerializeAsString(),
                     MutationKind::put_uncached);
     return {};

@@ -1,0 +1,64 @@
+#pragma once
+
+// Turns a change of one document into mutations. It reads no state, so any thread may run it.
+
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "shard/options.h"
+#include "shard/ownership/schema.h"
+#include "shard/state/log_entry.h"
+
+namespace waybill::shard {
+
+// A null value is an absent document.
+struct DocumentChange {
+  std::string_view key;
+  storage::Value old_document;
+  storage::Value new_document;
+};
+
+// The defaults are those of a client's write.
+struct ChangeRules {
+  // Enforces unique indexes and max_entry_bytes_per_document. Neither refuses a change that adds no
+  // entry, so every stored document can be deleted.
+  bool is_checked = true;
+  // How the document itself is put; nullopt changes only its index entries.
+  std::optional<MutationKind> put_kind = MutationKind::put;
+  // If not empty, only the entries of these indexes change.
+  std::vector<std::uint64_t> index_ids;
+};
+
+struct ChangePlan {
+  struct UniqueKeys {
+    const Index* index = nullptr;
+    // Sorted.
+    std::vector<std::string> keys;
+  };
+
+  std::vector<Mutation> mutations;
+  // The added keys that no other document may have.
+  std::vector<UniqueKeys> unique_keys;
+};
+
+// The sizes of Options, by value for a background job.
+struct PlanLimits {
+  explicit PlanLimits(const Options& options)
+      : large_document_bytes(options.large_document_bytes),
+        slice_documents(options.slice_documents),
+        slice_bytes(options.slice_bytes) {}
+
+  std::size_t large_document_bytes;
+  std::size_t slice_documents;
+  std::size_t slice_bytes;
+  // Gives up on a change that needs a patch, fragments or more than slice_documents index keys.
+  bool is_on_loop = true;
+};
+
+// Returns nullopt only if limits.is_on_loop. The plan points into `schema`.
+Result<std::optional<ChangePlan>> plan_change(const Schema& schema, const DocumentChange& change,
+                                              const ChangeRules& rules, const PlanLimits& limits);
+
+}  // namespace waybill::shard

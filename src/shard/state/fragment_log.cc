@@ -1,0 +1,131 @@
+#include "shard/state/fragment_log.h"
+
+#include <algorithm>
+#include <ranges>
+
+#include "runtime/executor.h"
+#include "shard/state/storage_keys.h"
+
+namespace waybill::shard {
+namespace {
+
+std::string make_term_prefix(replication::Term term) {
+  std::string prefix(fragment_tag);
+  append_big_endian(prefix, to_underlying(term));
+  return prefix;
+}
+
+// A range removal slows later scans, so an empty range is left alone.
+Task<Status> remove_fragments(ShardContext& context, storage::KeyRange range) {
+  WriteBatch write_batch(context);
+  const WriteBatch::Step step = [&]() -> Status {
+    ASSIGN_OR_RETURN(const WriteBatch::RangeContent content, write_batch.read_range(range, 1));
+    if (content.entries.empty() && content.is_complete) return {};
+    WAYBILL_PROBE(context.runtime, "shard_fragments_abandoned");
+    write_batch.remove_range(range);
+    return {};
+  };
+  co_return co_await write_batch.run_step(step, replication::Urgency::batched);
+}
+
+Result<std::vector<Mutation>> decode_fragments(std::span<const storage::Value> fragments) {
+  std::string payload;
+  payload.reserve(fragments.size() * fragments.front()->size());
+  for (const storage::Value& fragment : fragments) payload.append(*fragment);
+  return decode_payload(payload);
+}
+
+}  // namespace
+
+std::string FragmentRegistry::allocate_prefix(replication::Term term) {
+  std::string prefix = make_term_prefix(term);
+  append_big_endian(prefix, ++write_count_);
+  return prefix;
+}
+
+void FragmentRegistry::abandon_fragments(std::string_view prefix) {
+  abandoned_ranges_.push_back(storage::make_prefix_range(prefix));
+  abandoned_.notify_all();
+}
+
+Task<> FragmentRegistry::run_cleanup(ShardContext& context) {
+  bool has_earlier_terms = true;
+  while (true) {
+    while (!has_earlier_terms && abandoned_ranges_.empty()) co_await abandoned_.wait();
+    const Result<replication::Term> term = context.replica.check_primary();
+    Status status = term.ok() ? Status() : term.error();
+    if (term.ok()) {
+      status = co_await remove_fragments(
+          context, has_earlier_terms
+                       ? storage::KeyRange{std::string(fragment_tag), make_term_prefix(*term)}
+                       : abandoned_ranges_.front());
+    }
+    if (!status.ok()) {
+      co_await sleep_for(context.runtime, context.options.retry_delay);
+    } else if (!std::exchange(has_earlier_terms, false)) {
+      abandoned_ranges_.pop_front();
+    }
+  }
+}
+
+LoggedFragments::~LoggedFragments() {
+  if (!prefix_.empty()) context_.fragments.abandon_fragments(prefix_);
+}
+
+Task<Status> LoggedFragments::commit_fragments(std::vector<storage::Value> fragments) {
+  CHECK(prefix_.empty(), "a write has already logged {} fragments", consumptions_.size());
+  CO_ASSIGN_OR_RETURN(const replication::Term term, context_.replica.check_primary());
+  prefix_ = context_.fragments.allocate_prefix(term);
+  WriteBatch write_batch(context_);
+  for (storage::Value& fragment : fragments) {
+    Mutation consumption{MutationKind::consume_fragment, prefix_};
+    append_big_endian(consumption.key, static_cast<std::uint32_t>(consumptions_.size()));
+    const WriteBatch::Step step = [&] {
+      write_batch.put(consumption.key, std::move(fragment), MutationKind::put_uncached);
+      return Status();
+    };
+    if (Status status = co_await write_batch.commit_step(step); !status.ok()) {
+      // Whatever became of the fragment, the write was not applied.
+      status.error().outcome_unknown = false;
+      co_return status;
+    }
+    append_little_endian(consumption.operand, write_batch.get_last_position().index);
+    consumptions_.push_back(std::move(consumption));
+  }
+  co_return Status();
+}
+
+void LoggedFragments::stage_mutations(WriteBatch& write_batch, std::vector<Mutation> mutations) {
+  CHECK(!prefix_.empty(), "{} mutations have no committed fragments", mutations.size());
+  prefix_.clear();
+  for (Mutation& consumption : consumptions_) write_batch.stage_mutation(std::move(consumption));
+  for (Mutation& mutation : mutations) {
+    mutation.is_in_fragments = true;
+    write_batch.stage_mutation(std::move(mutation));
+  }
+}
+
+Task<Status> expand_fragments(ShardContext& context, std::vector<Mutation>& mutations) {
+  WAYBILL_PROBE(context.runtime, "shard_fragments_applied");
+  std::vector<storage::Value> fragments;
+  for (const Mutation& mutation : mutations | std::views::filter(is_fragment_consumption)) {
+    CO_ASSIGN_OR_RETURN(fragments.emplace_back(),
+                        co_await context.store.get(context.store.get_snapshot(), mutation.key));
+    if (!fragments.back()) {
+      co_return make_error(ErrorCode::corruption, "a log entry consumes the absent fragment 0x{}",
+                           to_hex(mutation.key));
+    }
+  }
+  CO_ASSIGN_OR_RETURN(std::vector<Mutation> expanded,
+                      co_await run_in_background(context.runtime, ThreadPool::compute,
+                                                 [fragments = std::move(fragments)] {
+                                                   return decode_fragments(fragments);
+                                                 }));
+  const auto position =
+      std::find_if(mutations.rbegin(), mutations.rend(), is_fragment_consumption).base();
+  mutations.insert(position, std::make_move_iterator(expanded.begin()),
+                   std::make_move_iterator(expanded.end()));
+  co_return Status();
+}
+
+}  // namespace waybill::shard

@@ -1,0 +1,58 @@
+#pragma once
+
+// A write whose payload exceeds Options::slice_bytes is logged in *fragments*: ordinary puts of its
+// parts, one entry each, between which other writes commit. They have no effect until one small
+// entry consumes them. So no write is too large for the log, and none delays the log for long.
+
+#include <deque>
+#include <vector>
+
+#include "shard/state/write_batch.h"
+
+namespace waybill::shard {
+
+// Names fragments, and removes those that no entry is going to consume.
+class FragmentRegistry {
+ public:
+  explicit FragmentRegistry(Runtime& runtime) : abandoned_(runtime) {}
+
+  std::string allocate_prefix(replication::Term term);
+  void abandon_fragments(std::string_view prefix);
+  // The primary's task. It never returns.
+  Task<> run_cleanup(ShardContext& context);
+
+ private:
+  std::uint64_t write_count_ = 0;
+  std::deque<storage::KeyRange> abandoned_ranges_;
+  Condition abandoned_;
+};
+
+// The fragments of one write, on the primary.
+class LoggedFragments {
+ public:
+  explicit LoggedFragments(ShardContext& context) : context_(context) {}
+  LoggedFragments(const LoggedFragments&) = delete;
+  LoggedFragments& operator=(const LoggedFragments&) = delete;
+  ~LoggedFragments();
+
+  // Commits the result of encode_fragments. Call it once.
+  Task<Status> commit_fragments(std::vector<storage::Value> fragments);
+  // Stages `mutations`, which the committed fragments encode. Requires the term of that commit, and
+  // that the entry consumes no other write's fragments.
+  void stage_mutations(WriteBatch& write_batch, std::vector<Mutation> mutations);
+
+ private:
+  ShardContext& context_;
+  // Empty if there is nothing to abandon.
+  std::string prefix_;
+  std::vector<Mutation> consumptions_;
+};
+
+// For a member that did not append the entry: inserts the mutations that its fragments hold.
+Task<Status> expand_fragments(ShardContext& context, std::vector<Mutation>& mutations);
+
+inline bool is_fragment_consumption(const Mutation& mutation) {
+  return mutation.kind == MutationKind::consume_fragment;
+}
+
+}  // namespace waybill::shard
