@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "config/migration_history.h"
 #include "document/json.h"
 
 namespace waybill::config {
@@ -32,6 +33,9 @@ void Catalog::apply_change(const CatalogChange& change) {
   for (const auto& database : change.databases()) databases[database.name()] = database;
   for (const auto& migration : change.migrations()) {
     migrations[MigrationId{migration.description().id()}] = migration;
+  }
+  for (const auto& outcome : change.migration_outcomes()) {
+    migration_outcomes[get_history_slot(outcome)] = outcome;
   }
   for (const auto& user : change.users()) users[user.name()] = user;
 

@@ -60,6 +60,8 @@ struct Catalog {
   std::map<ShardId, messages::ShardRecord> shards;
   std::map<std::string, messages::DatabaseRecord, std::less<>> databases;
   std::map<MigrationId, MigrationRecord> migrations;
+  // By get_history_slot.
+  std::map<std::uint64_t, messages::MigrationOutcome> migration_outcomes;
   std::map<std::string, messages::UserRecord, std::less<>> users;
 };
 

@@ -3,6 +3,7 @@
 #include <utility>
 
 #include "config/catalog_storage.h"
+#include "config/migration_history.h"
 
 namespace waybill::config {
 
@@ -76,7 +77,8 @@ Task<Result<Term>> CatalogLog::wait_until_writable(MonotonicTime deadline) {
   co_return replica_.check_primary();
 }
 
-Result<replication::LogPosition> CatalogLog::append_change(const CatalogChange& change) {
+Result<replication::LogPosition> CatalogLog::append_change(CatalogChange change) {
+  add_migration_outcomes(catalog_, runtime_.get_wall_time(), change);
   auto position =
       replica_.append_entry(change.SerializeAsString(), replication::Urgency::immediate);
   has_uncommitted_change_ = position.ok();

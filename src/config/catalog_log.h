@@ -77,7 +77,7 @@ class CatalogLog final : private replication::StateMachine {
 
   // Resumes on the primary when no change is uncommitted.
   Task<Result<replication::Term>> wait_until_writable(MonotonicTime deadline);
-  Result<replication::LogPosition> append_change(const CatalogChange& change);
+  Result<replication::LogPosition> append_change(CatalogChange change);
   Task<Status> commit_change(const CatalogChange& change, MonotonicTime deadline);
   Task<Status> confirm_primary(replication::Term term);
 

@@ -4,6 +4,7 @@
 #include <map>
 #include <string>
 
+#include "config/migration_history.h"
 #include "routing/routing_delta.h"
 
 namespace waybill::config {
@@ -15,6 +16,7 @@ constexpr char routing_tag = 'r';
 constexpr char shard_tag = 's';
 constexpr char database_tag = 'd';
 constexpr char migration_tag = 'g';
+constexpr char outcome_tag = 'o';
 constexpr char user_tag = 'u';
 constexpr char mark_tag = 'm';
 // These follow the incarnation in keys with routing_tag.
@@ -86,6 +88,8 @@ class RecordParser {
         return change_.add_databases()->ParseFromString(value);
       case migration_tag:
         return change_.add_migrations()->ParseFromString(value);
+      case outcome_tag:
+        return change_.add_migration_outcomes()->ParseFromString(value);
       case user_tag:
         return change_.add_users()->ParseFromString(value);
       default:
@@ -153,6 +157,9 @@ storage::WriteBatch make_write_batch(const Catalog& catalog, const CatalogChange
   for (const auto& migration : change.migrations()) {
     put_record(batch, make_key(migration_tag, migration.description().id()), migration);
   }
+  for (const auto& outcome : change.migration_outcomes()) {
+    put_record(batch, make_key(outcome_tag, get_history_slot(outcome)), outcome);
+  }
   for (const auto& user : change.users()) put_record(batch, make_key(user_tag, user.name()), user);
   for (const auto& mark : change.marks()) {
     put_record(batch, make_mark_key(mark.collection(), mark.session()), mark);
@@ -189,7 +196,7 @@ Task<Result<Catalog>> load_catalog(storage::Store& store) {
 Task<Result<Catalog>> load_catalog(ScanFunction scan) {
   RecordParser parser;
   static constexpr char tags[] = {cluster_tag,  collection_tag, routing_tag, shard_tag,
-                                  database_tag, migration_tag,  user_tag};
+                                  database_tag, migration_tag,  user_tag,    outcome_tag};
   for (const char tag : tags) {
     storage::ScanRequest request;
     request.range = storage::make_prefix_range(make_key(tag));

@@ -44,6 +44,8 @@ ReadService::ReadService(const Context& context, rpc::Server& server)
                           [this](auto&& request) { return list_shards(request); });
   server.register_handler(methods::reach_shard,
                           [this](auto&& request) { return context_.shards.reach_shard(request); });
+  server.register_handler(methods::list_migrations,
+                          [this](auto&& /*request*/) { return list_migrations(); });
   server.register_handler(methods::list_users,
                           [this](auto&& request) { return list_users(request); });
 }
@@ -120,6 +122,16 @@ Task<Result<messages::ListUsersReply>> ReadService::list_users(
   if (reply.version() > request.known_version()) {
     for (const auto& [name, user] : context_.catalog.users) *reply.add_users() = user;
   }
+  co_return std::move(reply);
+}
+
+Task<Result<messages::ListMigrationsReply>> ReadService::list_migrations() {
+  CO_RETURN_IF_ERROR(co_await prepare_read(true));
+  messages::ListMigrationsReply reply;
+  for (const auto& [slot, outcome] : context_.catalog.migration_outcomes) {
+    *reply.add_outcomes() = outcome;
+  }
+  std::ranges::sort(*reply.mutable_outcomes(), {}, &messages::MigrationOutcome::id);
   co_return std::move(reply);
 }
 

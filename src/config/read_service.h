@@ -17,6 +17,7 @@ class ReadService {
   Task<Result<messages::ListShardsReply>> list_shards(const messages::ListShardsRequest& request);
   Task<Result<messages::ListUsersReply>> list_users(const messages::ListUsersRequest& request);
 
+  Task<Result<messages::ListMigrationsReply>> list_migrations();
   Task<Status> prepare_read(bool is_linearizable);
   Task<> wait_for_minimum_position(const routing::RoutingRequest& request);
   const routing::RoutingTable* find_table(std::string_view name) const;

@@ -11,6 +11,7 @@ inline constexpr rpc::Method<routing::RoutingRequest, routing::RoutingReply> get
 inline constexpr rpc::Method<ListCollectionsRequest, ListCollectionsReply> list_collections{301};
 inline constexpr rpc::Method<ListShardsRequest, ListShardsReply> list_shards{302};
 inline constexpr rpc::Method<ListUsersRequest, ListUsersReply> list_users{303};
+inline constexpr rpc::Method<ListMigrationsRequest, ListMigrationsReply> list_migrations{380};
 inline constexpr rpc::Method<ReachShardRequest, ReachShardReply> reach_shard{309};
 
 inline constexpr rpc::Method<CreateCollectionRequest, CollectionChangeReply> create_collection{310};

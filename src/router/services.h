@@ -76,6 +76,9 @@ struct Services {
   Condition connection_closed;
   std::size_t connection_count = 0;
   std::int64_t accepted_connection_count = 0;
+  // Of clients' requests, and of the replies.
+  std::int64_t received_bytes = 0;
+  std::int64_t sent_bytes = 0;
   std::size_t running_command_count = 0;
   std::size_t running_query_bytes = 0;
   std::uint64_t last_operation_number = 0;

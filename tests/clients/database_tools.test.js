@@ -66,3 +66,15 @@ test('mongodump and mongorestore, with indexes', async () => {
     await client.db('ravelo').collection('source').indexes(),
   );
 });
+
+test('mongostat reports the connections', async () => {
+  const output = await runTool('mongostat', '--json', '--rowcount=1');
+  const [row] = Object.values(JSON.parse(output));
+  assert.ok(Number(row.conn) >= 1, output);
+});
+
+test('collection statistics have indexSizes, which mongo-express reads', async () => {
+  const source = client.db('ravelo').collection('source');
+  const { storageStats } = await source.aggregate([{ $collStats: { storageStats: {} } }]).next();
+  assert.equal(typeof storageStats.indexSizes, 'object');
+});

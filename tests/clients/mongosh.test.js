@@ -61,6 +61,7 @@ test('sh.status() shows the ranges and their owners', async () => {
   const output = await runShell('sh.status()');
   assert.match(output, /ravelo\.shipments/);
   assert.match(output, /min: \{ _id: 50 \}, max: \{ _id: MaxKey\(\) \}, 'on shard': 'shard1'/);
+  assert.match(output, /'Migration Results for the last 24 hours': \{ '[1-9]': 'Success' \}/);
 });
 
 test('getShardDistribution() and stats() show both shards', async () => {
@@ -69,4 +70,9 @@ test('getShardDistribution() and stats() show both shards', async () => {
   assert.match(output, /Shard shard1[^]*Totals/);
   const shards = await runShell('Object.keys(db.shipments.stats().shards).sort().join()');
   assert.equal(shards.trim(), 'shard0,shard1');
+});
+
+test('db.currentOp() lists itself', async () => {
+  const output = await runShell('db.currentOp({ ns: /^admin/ }).inprog.length');
+  assert.ok(Number(output) >= 1, output);
 });

@@ -3,6 +3,7 @@
 #include "document/value.h"
 #include "router/catalog/catalog_documents.h"
 #include "router/dispatch/config_calls.h"
+#include "router/protocol/client_error.h"
 #include "routing/routing_delta.h"
 
 namespace waybill::router {
@@ -119,6 +120,29 @@ Task<Result<Documents>> read_settings(Context& context) {
   co_return documents;
 }
 
+Task<Result<Documents>> read_changelog(Context& context) {
+  const messages::ListMigrationsRequest request;
+  CO_ASSIGN_OR_RETURN(
+      const auto history,
+      co_await call_config(context, messages::config_methods::list_migrations, request));
+  Documents documents;
+  for (const messages::MigrationOutcome& outcome : history.outcomes()) {
+    document::Builder entry;
+    entry.append_int64("_id", static_cast<std::int64_t>(outcome.id()))
+        .append_date("time", outcome.unix_ms())
+        .append_string("what", "moveChunk.from")
+        .append_string("ns", outcome.collection())
+        .begin_document("details")
+        .append_string("from", outcome.donor_name())
+        .append_string("to", outcome.recipient_name())
+        .append_string("reason", outcome.start_reason())
+        .append_string("note", outcome.is_committed() ? "success" : "aborted");
+    if (!outcome.is_committed()) append_error_message(entry, outcome.abort_reason());
+    documents.push_back(entry.end_nested().finish());
+  }
+  co_return documents;
+}
+
 std::string describe_version(const Services& services) {
   const std::uint64_t cluster_hash =
       compute_checksum(services.rpc_client.get_identity().cluster_id);
@@ -137,6 +161,7 @@ Task<Result<Documents>> read_config_collection(Context& context, std::string_vie
   if (name == "config.collections") co_return co_await read_collections(context);
   if (name == "config.chunks") co_return co_await read_chunks(context, filter);
   if (name == "config.settings") co_return co_await read_settings(context);
+  if (name == "config.changelog") co_return co_await read_changelog(context);
   Documents documents;
   if (name == "config.version") documents.push_back(describe_version(context.services));
   co_return documents;

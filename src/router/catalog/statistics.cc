@@ -121,6 +121,8 @@ void append_storage_statistics(document::Builder& builder, DataSize size, std::i
       .append_integer("storageSize", size.bytes / scale)
       .append_integer("totalSize", size.bytes / scale)
       .append_integer("nindexes", index_count)
+      // Shards do not measure indexes, but tools require the field.
+      .append_document("indexSizes", {})
       .append_int32("numOrphanDocs", 0)
       .append_boolean("capped", false)
       .append_integer("scaleFactor", scale);

@@ -72,6 +72,14 @@ Task<Status> run_server_status(Context& context) {
           static_cast<std::int64_t>(services.options.max_connection_count) - connection_count)
       .append_integer("totalCreated", services.accepted_connection_count)
       .end_nested()
+      .begin_document("network")
+      .append_int64("bytesIn", services.received_bytes)
+      .append_int64("bytesOut", services.sent_bytes)
+      .end_nested()
+      .begin_document("mem")
+      .append_int32("bits", 64)
+      .append_boolean("supported", false)
+      .end_nested()
       .begin_document("opcounters");
   constexpr std::array<std::pair<std::string_view, std::string_view>, 5> counters{
       {{"insert", "insert"},

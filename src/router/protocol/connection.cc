@@ -116,6 +116,7 @@ std::int32_t Connection::allocate_reply_id() {
 
 void Connection::send_reply(std::string frame) {
   if (state_.is_closed || frame.empty()) return;
+  services_.sent_bytes += std::ssize(frame);
   std::string& output = stream_->get_output_buffer();
   if (output.empty()) {
     output.swap(frame);
@@ -168,6 +169,7 @@ std::size_t Connection::receive_frame(std::string_view data) {
     frame_.reserve(capacity);
   }
   frame_.append(data);
+  services_.received_bytes += std::ssize(data);
   has_request_ = received_bytes == frame_size_;
   if (received_bytes > small_buffer_bytes)
     services_.buffer_budget.set_charge(*this, received_bytes);
