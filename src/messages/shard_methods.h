@@ -8,26 +8,32 @@
 
 namespace waybill::messages::shard_methods {
 
-// Router to shard.
-inline constexpr rpc::Method<GetRequest, GetReply> get_documents{200};
-inline constexpr rpc::Method<ScanRequest, ScanReply> scan_documents{201};
-inline constexpr rpc::Method<WriteRequest, WriteReply> write_documents{202};
-inline constexpr rpc::Method<LocateRequest, LocateReply> locate_document{203};
+// Router to shard. A write that is cancelled keeps what its finished steps have appended.
+inline constexpr rpc::Method<GetRequest, GetReply> get_documents{200, WorkClass::point,
+                                                                 rpc::Cancellation::at_any_time};
+inline constexpr rpc::Method<ScanRequest, ScanReply> scan_documents{201, WorkClass::point,
+                                                                    rpc::Cancellation::at_any_time};
+inline constexpr rpc::Method<WriteRequest, WriteReply> write_documents{
+    202, WorkClass::point, rpc::Cancellation::at_any_time};
+inline constexpr rpc::Method<LocateRequest, LocateReply> locate_document{
+    203, WorkClass::point, rpc::Cancellation::at_any_time};
 inline constexpr rpc::Method<CollectionSizeRequest, CollectionSizeReply> get_collection_size{204};
 inline constexpr rpc::Method<ProgressRequest, ProgressReply> check_progress{209};
 
 // Config to shard.
 inline constexpr rpc::Method<CreateIncarnationRequest, Acknowledgement> create_incarnation{220};
-inline constexpr rpc::Method<InheritMarksRequest, Acknowledgement> inherit_marks{221};
+inline constexpr rpc::Method<InheritMarksRequest, Acknowledgement> inherit_marks{221,
+                                                                                 WorkClass::bulk};
 inline constexpr rpc::Method<DropIncarnationRequest, Acknowledgement> drop_incarnation{222};
-inline constexpr rpc::Method<ReadMarksRequest, ReadMarksReply> read_marks{223};
+inline constexpr rpc::Method<ReadMarksRequest, ReadMarksReply> read_marks{223, WorkClass::bulk};
 inline constexpr rpc::Method<PurgeMarksRequest, Acknowledgement> purge_marks{224};
 inline constexpr rpc::Method<ReceiveRangeRequest, OperationProgress> receive_range{225};
 inline constexpr rpc::Method<FinishMigrationRequest, Acknowledgement> finish_migration{226};
 inline constexpr rpc::Method<RekeyCollectionRequest, OperationProgress> rekey_collection{227};
 inline constexpr rpc::Method<SetIndexesRequest, OperationProgress> set_indexes{228};
 inline constexpr rpc::Method<StatisticsRequest, StatisticsReply> get_statistics{229};
-inline constexpr rpc::Method<SplitKeysRequest, SplitKeysReply> find_split_keys{230};
+inline constexpr rpc::Method<SplitKeysRequest, SplitKeysReply> find_split_keys{230,
+                                                                               WorkClass::bulk};
 // Replies with the committed membership.
 inline constexpr rpc::Method<ClaimShardRequest, replication::ReplicaSet> claim_shard{239};
 

@@ -34,8 +34,6 @@ struct Options {
   std::uint32_t slice_documents = 256;
   // A log entry ends at this size, and a larger write is logged in fragments of it.
   std::uint64_t slice_bytes = 256 * kibibyte;
-  // A slice also ends after this time, because an expression can take long on each document.
-  Duration slice_duration = 5ms;
   // The most documents whose entries an index build stages without suspending.
   std::uint32_t index_build_documents = 2048;
   // An index build sorts this many bytes of entries at a time.

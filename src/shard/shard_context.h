@@ -29,7 +29,7 @@ struct ShardContext {
   Statistics& statistics;
   FragmentRegistry& fragments;
   KeyLocks& key_locks;
-  // Scan requests on Lane::bulk: one that runs and one that is next.
+  // Scan requests on ThreadPool::bulk: one that runs and one that is next.
   Semaphore scan_permits{runtime, 2};
 };
 

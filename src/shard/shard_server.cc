@@ -54,7 +54,7 @@ class ShardServer::Components final : StateMachine::Listener {
         overload_refusals_(
             runtime.get_metrics().get_counter("waybill_shard_overload_refusals_total",
                                               "Requests refused at max_concurrent_requests.")),
-        primary_tasks_(runtime) {
+        primary_tasks_(runtime, WorkClass::maintenance) {
     register_router_methods(server);
     register_config_methods(server);
     server.register_handler(methods::begin_transfer,

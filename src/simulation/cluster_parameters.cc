@@ -46,8 +46,6 @@ void draw_shard_options(ParameterSource& source, node::Settings& settings) {
   DRAW_PARAMETER(source, settings, shard.index_sort_bytes, 100, 16 * mebibyte);
   DRAW_PARAMETER(source, settings, shard.index_checkpoint_documents, 1, 4, 131072);
   DRAW_PARAMETER(source, settings, shard.slice_bytes, 256, kibibyte, 256 * kibibyte);
-  // Simulated work takes no time, so only zero ends a slice.
-  DRAW_PARAMETER(source, settings, shard.slice_duration, 0ms, 5ms, 5ms, 5ms);
   DRAW_PARAMETER(source, settings, shard.inline_scan_entries, 1, 64);
   DRAW_PARAMETER(source, settings, shard.scan_batch_entries, 2, 7, 16384);
   DRAW_PARAMETER(source, settings, shard.migration_chunk_items, 2, 8, 1024);

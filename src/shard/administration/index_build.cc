@@ -33,8 +33,9 @@ std::vector<Index> get_building_indexes(const Collection& collection) {
 // copies them to the log and each member applies them in bulk.
 class EntryCollector {
  public:
-  EntryCollector(const Schema& schema, std::span<const Index> indexes, std::size_t max_bytes)
-      : schema_(schema), indexes_(indexes), max_bytes_(max_bytes) {}
+  EntryCollector(std::shared_ptr<const Schema> schema, std::vector<Index> indexes,
+                 std::size_t max_bytes)
+      : schema_(std::move(schema)), indexes_(std::move(indexes)), max_bytes_(max_bytes) {}
 
   bool empty() const { return sorter_.empty(); }
   bool is_full() const { return !empty() && sorter_.get_byte_count() >= max_bytes_; }
@@ -44,11 +45,11 @@ class EntryCollector {
     if (is_full()) return false;
     index_keys_.clear();
     std::size_t entry_bytes = 0;
-    for (const Index& index : schema_.indexes.get_indexes()) {
+    for (const Index& index : schema_->indexes.get_indexes()) {
       Result<std::vector<std::string>> keys = index.get_keys(document::DocumentView(document));
       if (!keys.ok()) return false;
       for (const std::string& index_key : *keys) {
-        entry_bytes += get_entry_key_size(schema_, {index_key, key});
+        entry_bytes += get_entry_key_size(*schema_, {index_key, key});
       }
       if (entry_bytes > max_entry_bytes_per_document) return false;
       if (std::ranges::count(indexes_, index.get_id(), &Index::get_id) > 0) {
@@ -59,7 +60,7 @@ class EntryCollector {
     for (std::size_t position = 0; position < indexes_.size(); ++position) {
       for (const std::string& index_key : index_keys_[position]) {
         sorter_.add_entry(
-            {make_index_entry_key(schema_, indexes_[position], {index_key, key}), value});
+            {make_index_entry_key(*schema_, indexes_[position], {index_key, key}), value});
       }
     }
     return true;
@@ -86,8 +87,8 @@ class EntryCollector {
   }
 
  private:
-  const Schema& schema_;
-  std::span<const Index> indexes_;
+  std::shared_ptr<const Schema> schema_;
+  std::vector<Index> indexes_;
   std::size_t max_bytes_;
   // Of the current document, for each index.
   std::vector<std::vector<std::string>> index_keys_;
@@ -115,8 +116,9 @@ class IndexBuild {
       cursor.set_position(collection->record.index_build_position());
     }
     const std::vector<Index> indexes = get_building_indexes(*collection);
-    EntryCollector collector(*cursor.get_schema(), indexes, context_.options.index_sort_bytes);
-    const MatchBatch::Consumer consume = std::bind_front(&EntryCollector::add_document, &collector);
+    const auto collector = std::make_shared<EntryCollector>(cursor.get_schema(), indexes,
+                                                            context_.options.index_sort_bytes);
+    const MatchBatch::Consumer consume = std::bind_front(&EntryCollector::add_document, collector);
     const WriteBatch::Step checkpoint = [&] { return stage_position(cursor.get_position()); };
     std::uint64_t checkpoint_count = 0;
     while (!cursor.is_complete()) {
@@ -127,7 +129,7 @@ class IndexBuild {
       }
       MatchBatch batch(consume);
       CO_RETURN_IF_ERROR(co_await read_batch(cursor, batch, collector));
-      CO_RETURN_IF_ERROR(co_await log_batch(indexes, batch, collector));
+      CO_RETURN_IF_ERROR(co_await log_batch(indexes, batch, *collector));
     }
     CO_RETURN_IF_ERROR(co_await write_batch_.wait_for_commit());
     for (const Index& index : indexes) {
@@ -138,16 +140,18 @@ class IndexBuild {
   }
 
  private:
-  Task<Status> read_batch(DocumentCursor& cursor, MatchBatch& batch, EntryCollector& collector) {
+  Task<Status> read_batch(DocumentCursor& cursor, MatchBatch& batch,
+                          std::shared_ptr<EntryCollector> collector) {
     const Options& options = context_.options;
-    CO_RETURN_IF_ERROR(
-        co_await batch.read_batch(context_, cursor, options.index_build_documents, no_deadline));
-    while (!cursor.is_complete() && !collector.is_full() &&
+    CO_RETURN_IF_ERROR(co_await batch.read_batch(context_, cursor, options.index_build_documents));
+    while (!cursor.is_complete() && !collector->is_full() &&
            batch.retains_less_than(options.index_build_documents, options.scan_batch_bytes)) {
       CO_RETURN_IF_ERROR(co_await batch.extend_batch(context_, options.index_build_documents));
     }
-    const auto sort = [&] { collector.sort_entries(); };
-    if (!collector.empty()) co_await run_in_background(context_.runtime, Lane::bulk, sort);
+    if (!collector->empty()) {
+      co_await run_in_background(context_.runtime, ThreadPool::compute,
+                                 [collector] { collector->sort_entries(); });
+    }
     co_return Status();
   }
 
@@ -191,7 +195,7 @@ class IndexBuild {
         }
         previous_key = entry.index_key;
       }
-      co_await yield(context_.runtime);
+      co_await yield_if_needed(context_.runtime, entries.size());
     }
     co_return Status();
   }

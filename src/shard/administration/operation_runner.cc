@@ -18,7 +18,7 @@ OperationProgress describe_outcome(const Status& outcome) {
 void OperationRunner::start_operation(std::uint64_t id, Task<Status> operation) {
   stop_operation();
   id_ = id;
-  tasks_.spawn(run_operation(std::move(operation)));
+  tasks_.spawn(run_operation(std::move(operation)), WorkClass::maintenance);
 }
 
 void OperationRunner::stop_operation() {

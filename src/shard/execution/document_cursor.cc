@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "query/work_budget.h"
 #include "shard/index/index_entry.h"
 #include "shard/state/shard_key_cache.h"
 
@@ -30,6 +31,17 @@ Result<DocumentCursor> DocumentCursor::open(const Collection& collection,
   return cursor;
 }
 
+std::string DocumentCursor::get_index_names() const {
+  std::string names;
+  const auto add_name = [&](const ScanPlan& plan) {
+    if (plan.index == nullptr) return;
+    names.append(names.empty() ? "" : ",").append(plan.index->get_specification().name);
+  };
+  add_name(plan_);
+  std::ranges::for_each(plan_.branches, add_name);
+  return names;
+}
+
 storage::KeyRange DocumentCursor::get_document_range() const {
   return make_interval_range(schema_->document_prefix, get_hull(intervals_));
 }
@@ -42,41 +54,63 @@ void DocumentCursor::set_position(std::string position) {
   (is_ascending() ? remaining_.min : remaining_.max) = std::move(position);
 }
 
-Task<Status> DocumentCursor::read_batch(ShardContext& context, const Visitor& visitor,
-                                        MonotonicTime deadline) {
-  Batch batch{.store = context.store,
+Task<Status> DocumentCursor::read_batch(ShardContext& context, Visitor visitor,
+                                        std::shared_ptr<void> visitor_state) {
+  Runtime& runtime = context.runtime;
+  const Options& options = context.options;
+  Batch batch{.store = &context.store,
               .snapshot = context.store.get_snapshot(),
-              .visitor = visitor,
-              .max_entries = context.options.inline_scan_entries,
-              .runtime = context.runtime,
-              .end_time = context.runtime.get_deadline_after(context.options.slice_duration)};
-  if (!avoids_loop_thread_ && is_prefix_lookup()) {
-    CO_RETURN_IF_ERROR(read_single_document(context, batch));
-    if (is_complete_) co_return Status();
-  }
-  const auto read = [this, &batch] { return read_entries(batch); };
-  Status status = avoids_loop_thread_ ? Status() : read();
+              .visitor = std::move(visitor),
+              .visitor_state = std::move(visitor_state),
+              .max_entries = options.inline_scan_entries,
+              .max_inline_bytes = options.slice_bytes,
+              .runtime = &runtime,
+              .end_time = runtime.get_deadline_after(Scheduler::get_quantum())};
+  Status status;
+  if (!avoids_loop_thread_ && is_prefix_lookup()) status = read_single_document(context, batch);
+  if (!avoids_loop_thread_ && status.ok() && !is_complete_) status = read_entries(batch);
   batch.mode = is_streaming_ ? storage::ReadMode::streaming : storage::ReadMode::blocking;
   if (!status.ok() && status.error().code == ErrorCode::unavailable) {
-    status = co_await run_in_background(context.runtime, Lane::read, read);
+    status = co_await read_in_background(context, ThreadPool::read, batch);
   }
+  if (batch.has_slow_document) status = {};
   if (status.ok() && !is_complete_ && !batch.is_ended) {
     Semaphore::Permit permit;
-    if (deadline != no_deadline) {
-      permit = co_await context.scan_permits.acquire(deadline);
+    if (get_work_class(runtime) != WorkClass::maintenance) {
+      set_work_class(runtime, WorkClass::bulk);
+      permit = co_await context.scan_permits.acquire(get_request_deadline(runtime));
       if (!permit)
         co_return make_error(ErrorCode::overloaded,
                              "a scan waited for other scans until its deadline");
     }
-    // On its own lane, so that long scans never delay the cache misses of point reads.
-    batch.max_entries = context.options.scan_batch_entries;
+    // In its own pool, so that long scans never delay the cache misses of point reads.
+    batch.max_entries = options.scan_batch_entries;
     batch.is_last_read = true;
-    batch.end_time = context.runtime.get_deadline_after(context.options.scan_batch_duration);
-    status = co_await run_in_background(context.runtime, Lane::bulk, read);
+    status = co_await read_in_background(context, ThreadPool::bulk, batch);
   }
   context.store.resize_value_cache();
   if (!status.ok()) context.store.report_read_error(batch.snapshot, status.error());
   co_return status;
+}
+
+// The job owns the cursor and the batch while it runs.
+Task<Status> DocumentCursor::read_in_background(ShardContext& context, ThreadPool pool,
+                                                Batch& batch) {
+  const auto state =
+      std::make_shared<std::pair<DocumentCursor, Batch>>(std::move(*this), std::move(batch));
+  Status status = co_await run_in_background(
+      context.runtime, pool, [state, duration = context.options.scan_batch_duration] {
+        auto& [cursor, owned_batch] = *state;
+        owned_batch.end_time = owned_batch.runtime->get_deadline_after(duration);
+        return cursor.read_entries(owned_batch);
+      });
+  std::tie(*this, batch) = std::move(*state);
+  co_return status;
+}
+
+Error DocumentCursor::Batch::defer_slow_document() {
+  has_slow_document = true;
+  return {ErrorCode::cancelled};
 }
 
 bool DocumentCursor::Batch::count_entry(bool is_fast) {
@@ -85,7 +119,7 @@ bool DocumentCursor::Batch::count_entry(bool is_fast) {
   ++entry_count;
   const bool is_check_due =
       (mode == storage::ReadMode::memory_only && !is_fast) || entry_count % entries_per_check == 0;
-  if (is_check_due && runtime.get_monotonic_time() >= end_time) max_entries = entry_count;
+  if (is_check_due && runtime->get_monotonic_time() >= end_time) max_entries = entry_count;
   return entry_count < max_entries;
 }
 
@@ -208,8 +242,8 @@ Status DocumentCursor::read_interval(Batch& batch, const KeyInterval& interval) 
     if (!status.ok()) return false;
     ++examined_key_count_;
     const bool is_continuing = batch.count_entry(has_fast_visits_) && !batch.is_ended;
-    // Only a memory_only read resumes after an error, so only it needs each position.
-    if (is_continuing && batch.mode != storage::ReadMode::memory_only) return true;
+    // No read resumes after an error of the last, so that one does not need each position.
+    if (is_continuing && batch.is_last_read) return true;
     if (is_ascending()) {
       remaining_.min.assign(key).push_back('\0');
     } else {
@@ -252,17 +286,29 @@ Result<storage::Value> DocumentCursor::fetch_document(Batch& batch, std::string_
   const std::string storage_key = schema_->make_document_key(key);
   if (batch.mode != storage::ReadMode::memory_only) return batch.snapshot.get(storage_key);
   // The batch has not suspended, so the store's current state is the snapshot's.
-  std::optional<storage::Value> document = batch.store.get_cached(storage_key);
+  std::optional<storage::Value> document = batch.store->get_cached(storage_key);
   if (!document) return Error{ErrorCode::unavailable};
+  if (*document && (*document)->size() > batch.max_inline_bytes) return batch.defer_slow_document();
   return *std::move(document);
 }
 
 Status DocumentCursor::visit_document(Batch& batch, std::string_view key,
                                       std::string_view document) {
+  if (batch.mode == storage::ReadMode::memory_only && document.size() > batch.max_inline_bytes) {
+    return batch.defer_slow_document();
+  }
+  std::optional<query::WorkBudget> budget;
+  if (!batch.is_last_read && !has_fast_visits_) budget.emplace(Scheduler::get_quantum());
+  const auto is_slow = [&] { return budget && query::WorkBudget::is_exhausted(); };
+  const Result<bool> is_match = matcher_.matches(DocumentView(document));
+  if (is_slow()) return batch.defer_slow_document();
   ++examined_document_count_;
-  ASSIGN_OR_RETURN(const bool is_match, matcher_.matches(DocumentView(document)));
-  if (!is_match) return {};
-  ASSIGN_OR_RETURN(const bool should_continue, batch.visitor(key, document));
+  RETURN_IF_ERROR(is_match);
+  if (!*is_match) return {};
+  Result<bool> visit = batch.visitor(key, document);
+  was_visit_interrupted_ = is_slow();
+  if (was_visit_interrupted_) return Error{ErrorCode::cancelled};
+  ASSIGN_OR_RETURN(const bool should_continue, std::move(visit));
   batch.is_ended = !should_continue;
   return {};
 }

@@ -49,24 +49,38 @@ class DocumentCursor {
   void expect_fast_visits() { has_fast_visits_ = true; }
 
   // Reads one batch from the state that is applied when the task starts. A small batch of cached
-  // data is read without suspending. A large one fails with `overloaded` if other scans keep it
-  // from starting before `deadline`; background work passes no_deadline and does not wait for them.
-  Task<Status> read_batch(ShardContext& context, const Visitor& visitor, MonotonicTime deadline);
+  // data is read without suspending. A large one makes a request bulk work, and fails with
+  // `overloaded` if other scans delay it until the request's deadline. `visitor_state` owns all
+  // that `visitor` uses, because a background job can outlive the caller.
+  Task<Status> read_batch(ShardContext& context, Visitor visitor,
+                          std::shared_ptr<void> visitor_state);
+  // True if the last batch failed because the visitor evaluated expressions for longer than a
+  // quantum. Repeat it with a new cursor and visitor, after avoid_loop_thread.
+  bool was_visit_interrupted() const { return was_visit_interrupted_; }
   // For is_in_last_batch, the reads from here on form one batch.
   void begin_batch() { remaining_before_batch_ = remaining_; }
   // True if the last batch would have visited this document, had its state held it.
   Result<bool> is_in_last_batch(std::string_view key, std::string_view document) const;
 
-  std::uint64_t get_examined_key_count() const { return examined_key_count_; }
   std::uint64_t get_examined_document_count() const { return examined_document_count_; }
+  // Adds this cursor's work to a ScanReply, WriteReply or LocateReply.
+  template <typename Reply>
+  void add_profile(Reply& reply) const {
+    reply.set_examined_keys(reply.examined_keys() + examined_key_count_);
+    reply.set_examined_documents(reply.examined_documents() + examined_document_count_);
+    if (plan_.index != nullptr || !plan_.branches.empty()) reply.set_index_names(get_index_names());
+  }
 
  private:
   struct Batch {
-    storage::Store& store;
+    storage::Store* store;
     storage::Snapshot snapshot;
-    const Visitor& visitor;
+    Visitor visitor;
+    std::shared_ptr<void> visitor_state;
     std::size_t max_entries = 0;
-    Runtime& runtime;
+    // The loop thread visits no larger document.
+    std::size_t max_inline_bytes = 0;
+    Runtime* runtime;
     MonotonicTime end_time;
     storage::ReadMode mode = storage::ReadMode::memory_only;
     std::size_t entry_count = 0;
@@ -77,13 +91,18 @@ class DocumentCursor {
     // False while a call of read_entries with a higher max_entries can follow.
     bool is_last_read = false;
     bool is_ended = false;
+    bool has_slow_document = false;
 
     // Counts an entry. Returns false at max_entries, which it lowers once `end_time` has passed.
     bool count_entry(bool is_fast);
+    // Returns an error that ends this read, and leaves the next document to the last read.
+    Error defer_slow_document();
   };
 
   bool is_ascending() const { return plan_.direction == document::Direction::ascending; }
+  std::string get_index_names() const;
   bool is_prefix_lookup() const;
+  Task<Status> read_in_background(ShardContext& context, ThreadPool pool, Batch& batch);
   Status read_single_document(ShardContext& context, Batch& batch);
   Status read_entries(Batch& batch);
   Status read_interval(Batch& batch, const KeyInterval& interval);
@@ -110,6 +129,7 @@ class DocumentCursor {
   KeyInterval remaining_;
   KeyInterval remaining_before_batch_;
   bool is_complete_ = false;
+  bool was_visit_interrupted_ = false;
   std::uint64_t examined_key_count_ = 0;
   std::uint64_t examined_document_count_ = 0;
 };

@@ -46,8 +46,7 @@ Task<Status> run_pass(ShardContext& context, const ExpiryPass& pass) {
                                            std::move(matcher), plan_request));
   while (!cursor.is_complete()) {
     MatchBatch batch;
-    CO_RETURN_IF_ERROR(
-        co_await batch.read_batch(context, cursor, context.options.slice_documents, no_deadline));
+    CO_RETURN_IF_ERROR(co_await batch.read_batch(context, cursor, context.options.slice_documents));
     WriteBatch write_batch(context);
     bool is_batch_deleted = false;
     const WriteBatch::Step step = [&]() -> Status {

@@ -63,11 +63,10 @@ Result<std::optional<FirstMatchSearch::Match>> FirstMatchSearch::evaluate(
   return best;
 }
 
-Task<Status> FirstMatchSearch::read_batch(ShardContext& context, MonotonicTime deadline) {
+Task<Status> FirstMatchSearch::read_batch(ShardContext& context) {
   return batch_.read_batch(context, *cursor_,
                            cursor_->get_plan().is_sorted ? sorted_batch_matches
-                                                         : std::numeric_limits<std::size_t>::max(),
-                           deadline);
+                                                         : std::numeric_limits<std::size_t>::max());
 }
 
 }  // namespace waybill::shard

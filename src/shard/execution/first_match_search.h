@@ -29,7 +29,12 @@ class FirstMatchSearch {
   Result<std::optional<Match>> evaluate(WriteBatch& write_batch, const Collection& collection,
                                         const KeyAccess& access);
   // Must start with no suspension after `evaluate`.
-  Task<Status> read_batch(ShardContext& context, MonotonicTime deadline);
+  Task<Status> read_batch(ShardContext& context);
+  // See DocumentCursor::add_profile.
+  template <typename Reply>
+  void add_profile(Reply& reply) const {
+    if (cursor_) cursor_->add_profile(reply);
+  }
 
  private:
   Status restart_search(const Collection& collection, const KeyAccess& access);

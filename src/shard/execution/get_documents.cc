@@ -1,6 +1,10 @@
+#include <absl/functional/function_ref.h>
+
 #include "messages/query_context.h"
 #include "query/matcher.h"
 #include "query/projection.h"
+#include "query/work_budget.h"
+#include "runtime/executor.h"
 #include "shard/execution/read_authority.h"
 #include "shard/execution/reads.h"
 #include "shard/ownership/ownership_check.h"
@@ -32,37 +36,75 @@ std::vector<std::string> make_storage_keys(const Schema& schema, const KeyAccess
   return keys;
 }
 
-Status add_documents(ShardContext& context, const messages::GetRequest& request,
-                     Documents& documents, Reply& reply) {
-  query::Matcher matcher;
-  query::Projection projection;
-  MonotonicTime end_time = no_deadline;
-  if (!request.filter().empty() || !request.projection().empty()) {
-    if (documents.size() > 1)
-      end_time = context.runtime.get_deadline_after(context.options.slice_duration);
-    const query::QueryContext query_context =
-        messages::make_query_context(context.runtime, request.let_variables());
-    const DocumentView filter(request.filter());
-    ASSIGN_OR_RETURN(matcher, query::Matcher::compile(filter, query_context));
-    ASSIGN_OR_RETURN(projection, query::Projection::compile(DocumentView(request.projection()),
-                                                            filter, query_context));
-  }
-  std::size_t reply_bytes = 0;
-  for (storage::Value& document : documents) {
-    if (reply_bytes >= document::max_document_bytes) break;
-    rpc::SharedField& answer = reply.add_field(messages::GetReply::kDocumentsFieldNumber);
-    if (!document) continue;
-    ASSIGN_OR_RETURN(const bool is_match, matcher.matches(DocumentView(*document)));
-    if (is_match && request.projection().empty()) {
-      answer.parts.push_back(std::move(document));
-    } else if (is_match) {
-      ASSIGN_OR_RETURN(std::string projected, projection.apply(DocumentView(*document)));
-      answer.add_part(std::move(projected));
+// Filters and projects documents. It owns its input, so it may run in a background job.
+class Selection {
+ public:
+  Selection(Runtime& runtime, const messages::GetRequest& request, Documents documents)
+      : filter_(request.filter()),
+        projection_(request.projection()),
+        let_variables_(request.let_variables()),
+        query_context_(messages::make_query_context(runtime, {})),
+        documents_(std::move(documents)) {}
+
+  // Returns the answers up to the first for which should_stop(answer_bytes) is true.
+  Result<Documents> select_documents(absl::FunctionRef<bool(std::size_t)> should_stop) const {
+    query::QueryContext context = query_context_;
+    context.let_variables = DocumentView(let_variables_);
+    const DocumentView filter(filter_);
+    ASSIGN_OR_RETURN(const query::Matcher matcher, query::Matcher::compile(filter, context));
+    ASSIGN_OR_RETURN(const query::Projection projection,
+                     query::Projection::compile(DocumentView(projection_), filter, context));
+    Documents answers;
+    for (const storage::Value& document : documents_) {
+      storage::Value& answer = answers.emplace_back();
+      if (!document) continue;
+      ASSIGN_OR_RETURN(const bool is_match, matcher.matches(DocumentView(*document)));
+      if (is_match && projection_.empty()) {
+        answer = document;
+      } else if (is_match) {
+        ASSIGN_OR_RETURN(std::string projected, projection.apply(DocumentView(*document)));
+        answer = storage::make_value(std::move(projected));
+      }
+      if (should_stop(answer ? answer->size() : 0)) break;
     }
-    reply_bytes += answer.get_size();
-    if (end_time != no_deadline && context.runtime.get_monotonic_time() >= end_time) break;
+    return answers;
   }
-  return {};
+
+  bool is_large(const Options& options) const {
+    return filter_.size() + projection_.size() + let_variables_.size() >=
+               options.large_document_bytes ||
+           std::ranges::any_of(documents_, [&](const storage::Value& document) {
+             return document && document->size() > options.slice_bytes;
+           });
+  }
+
+ private:
+  std::string filter_;
+  std::string projection_;
+  std::string let_variables_;
+  query::QueryContext query_context_;
+  Documents documents_;
+};
+
+Task<Result<Documents>> select_documents(ShardContext& context, Selection selection) {
+  Runtime& runtime = context.runtime;
+  if (!selection.is_large(context.options)) {
+    const query::WorkBudget budget(Scheduler::get_quantum());
+    Result<Documents> answers = selection.select_documents([](std::size_t) { return false; });
+    if (!query::WorkBudget::is_exhausted()) co_return answers;
+  }
+  set_work_class(runtime, WorkClass::bulk);
+  co_return co_await run_in_background(
+      runtime, ThreadPool::compute,
+      [&runtime, selection = std::move(selection), duration = context.options.scan_batch_duration] {
+        const MonotonicTime end_time = runtime.get_deadline_after(duration);
+        std::size_t reply_bytes = 0;
+        return selection.select_documents([&](std::size_t answer_bytes) {
+          reply_bytes += answer_bytes;
+          return reply_bytes >= document::max_document_bytes ||
+                 runtime.get_monotonic_time() >= end_time;
+        });
+      });
 }
 
 }  // namespace
@@ -94,7 +136,19 @@ Task<Result<Reply>> get_documents(ShardContext& context, const messages::GetRequ
   Reply reply;
   reply.message.set_operation_time(to_underlying(context.replica.get_applied_time()));
   CO_RETURN_IF_ERROR(co_await authority.confirm());
-  CO_RETURN_IF_ERROR(add_documents(context, request, documents, reply));
+  if (!request.filter().empty() || !request.projection().empty()) {
+    CO_ASSIGN_OR_RETURN(documents,
+                        co_await select_documents(
+                            context, Selection(context.runtime, request, std::move(documents))));
+  }
+  std::size_t reply_bytes = 0;
+  for (storage::Value& document : documents) {
+    if (reply_bytes >= document::max_document_bytes) break;
+    rpc::SharedField& answer = reply.add_field(messages::GetReply::kDocumentsFieldNumber);
+    if (document) answer.parts.push_back(std::move(document));
+    reply_bytes += answer.get_size();
+  }
+  if (reply_bytes > context.options.slice_bytes) set_work_class(context.runtime, WorkClass::bulk);
   co_return reply;
 }
 

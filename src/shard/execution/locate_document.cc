@@ -43,10 +43,11 @@ Task<Result<messages::LocateReply>> locate_document(ShardContext& context,
   };
   CO_RETURN_IF_ERROR(co_await command.run_step(access, step));
   while (!reply) {
-    CO_RETURN_IF_ERROR(co_await search.read_batch(context, command.get_deadline()));
+    CO_RETURN_IF_ERROR(co_await search.read_batch(context));
     CO_RETURN_IF_ERROR(co_await command.run_step(access, step));
   }
   CO_RETURN_IF_ERROR(co_await command.wait_for_commit());
+  search.add_profile(*reply);
   reply->set_operation_time(to_underlying(context.replica.get_applied_time()));
   co_return *std::move(reply);
 }

@@ -3,34 +3,42 @@
 namespace waybill::shard {
 
 Task<Status> MatchBatch::read_batch(ShardContext& context, DocumentCursor& cursor,
-                                    std::size_t max_matches, MonotonicTime deadline) {
+                                    std::size_t max_matches) {
   scanned_matches_.clear();
+  cursor_ = &cursor;
   watch_.emplace(context.overlay, cursor.get_document_range());
-  const DocumentCursor::Visitor collect =
-      make_collector(max_matches, context.options.scan_batch_bytes);
   if (scope_ == Scope::last_batch) cursor.begin_batch();
-  filter_status_ = co_await cursor.read_batch(context, collect, deadline);
+  filter_status_ = co_await collect_matches(context, max_matches);
   if (!filter_status_.ok() && is_internal_code(filter_status_.error().code))
     co_return filter_status_;
-  cursor_ = &cursor;
   co_return Status();
 }
 
 Task<Status> MatchBatch::extend_batch(ShardContext& context, std::size_t max_matches) {
   CO_RETURN_IF_ERROR(Status(filter_status_));
-  const DocumentCursor::Visitor collect =
-      make_collector(max_matches, context.options.scan_batch_bytes);
-  co_return co_await cursor_->read_batch(context, collect, no_deadline);
+  co_return co_await collect_matches(context, max_matches);
 }
 
-DocumentCursor::Visitor MatchBatch::make_collector(std::size_t max_matches, std::size_t max_bytes) {
-  return [this, max_matches, max_bytes](std::string_view key, std::string_view document) mutable {
-    if (consume_ && consume_(key, document)) return true;
-    scanned_matches_.emplace_hint(scanned_matches_.end(), key,
-                                  storage::make_value(std::string(document)));
-    max_bytes -= std::min(max_bytes, document.size());
-    return --max_matches > 0 && max_bytes > 0;
+Task<Status> MatchBatch::collect_matches(ShardContext& context, std::size_t max_matches) {
+  struct Collector {
+    bool add_match(std::string_view key, std::string_view document) {
+      if (consume && consume(key, document)) return true;
+      matches.emplace_hint(matches.end(), key, storage::make_value(std::string(document)));
+      remaining_bytes -= std::min(remaining_bytes, document.size());
+      return --remaining_count > 0 && remaining_bytes > 0;
+    }
+
+    Consumer consume;
+    Matches matches;
+    std::size_t remaining_count;
+    std::size_t remaining_bytes;
   };
+  const auto collector = std::make_shared<Collector>(consume_, std::move(scanned_matches_),
+                                                     max_matches, context.options.scan_batch_bytes);
+  Status status = co_await cursor_->read_batch(
+      context, std::bind_front(&Collector::add_match, collector.get()), collector);
+  scanned_matches_ = std::move(collector->matches);
+  co_return status;
 }
 
 bool MatchBatch::retains_less_than(std::size_t document_count, std::size_t byte_count) const {

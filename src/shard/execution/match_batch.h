@@ -17,6 +17,7 @@ class MatchBatch {
 
   // Receives each scanned match, possibly on a background thread. If it returns true, the batch
   // does not keep the document; what the caller derived from it is valid unless is_changed(key).
+  // It owns what it uses.
   using Consumer = std::function<bool(std::string_view key, std::string_view document)>;
 
   // The keys in which a document that changes during a batch counts as a match of that batch.
@@ -25,14 +26,13 @@ class MatchBatch {
   explicit MatchBatch(Scope scope = Scope::last_batch) : scope_(scope) {}
   explicit MatchBatch(Consumer consume) : consume_(std::move(consume)) {}
 
-  // Reads the next batch of `cursor`, which must outlive this object. See
-  // DocumentCursor::read_batch for `deadline`. Consumed matches do not count for `max_matches`.
-  Task<Status> read_batch(ShardContext& context, DocumentCursor& cursor, std::size_t max_matches,
-                          MonotonicTime deadline);
+  // Reads the next batch of `cursor`, which must outlive this object. Consumed matches do not count
+  // for `max_matches`, which is positive.
+  Task<Status> read_batch(ShardContext& context, DocumentCursor& cursor, std::size_t max_matches);
 
   // The methods below require a batch.
 
-  // Adds the cursor's next batch to this one, as background work.
+  // Adds the cursor's next batch to this one.
   Task<Status> extend_batch(ShardContext& context, std::size_t max_matches);
   // Counts the scanned documents that were not consumed, and the changed ones.
   bool retains_less_than(std::size_t document_count, std::size_t byte_count) const;
@@ -43,8 +43,7 @@ class MatchBatch {
   bool is_changed(std::string_view key) const;
 
  private:
-  // Requires a positive `max_matches`.
-  DocumentCursor::Visitor make_collector(std::size_t max_matches, std::size_t max_bytes);
+  Task<Status> collect_matches(ShardContext& context, std::size_t max_matches);
 
   Scope scope_ = Scope::last_batch;
   Consumer consume_;

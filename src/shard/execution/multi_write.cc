@@ -27,7 +27,7 @@ class MultiWrite {
         statement_(compiled->get_statement()),
         compiled_(std::move(compiled)) {}
 
-  Task<Result<StatementResult>> execute() {
+  Task<Result<StatementResult>> execute(messages::WriteReply& reply) {
     const std::vector<KeyInterval> requested = decode_intervals(statement_.intervals());
     const KeyAccess access{.intervals = requested,
                            .restrict_to_owned = statement_.restrict_to_owned(),
@@ -39,11 +39,13 @@ class MultiWrite {
       Status status = co_await command_.run_step(access, step);
       if (planning_error_) co_return messages::make_failed_result(*std::move(planning_error_));
       CO_RETURN_IF_ERROR(std::move(status));
-      if (result_) co_return *std::move(result_);
+      if (result_) {
+        cursor_->add_profile(reply);
+        co_return *std::move(result_);
+      }
       const std::size_t max_matches = is_in_key_order() ? context_.options.slice_documents
                                                         : std::numeric_limits<std::size_t>::max();
-      CO_RETURN_IF_ERROR(
-          co_await batch_.read_batch(context_, *cursor_, max_matches, command_.get_deadline()));
+      CO_RETURN_IF_ERROR(co_await batch_.read_batch(context_, *cursor_, max_matches));
     }
   }
 
@@ -161,11 +163,12 @@ class MultiWrite {
 }  // namespace
 
 Task<Result<StatementResult>> execute_multi_write(WriteCommand& command,
-                                                  std::shared_ptr<CompiledStatement> statement) {
+                                                  std::shared_ptr<CompiledStatement> statement,
+                                                  messages::WriteReply& reply) {
   Status syntax = co_await compile_statement(command.get_write_batch().get_context(), statement);
   if (!syntax.ok()) co_return messages::make_failed_result(std::move(syntax).error());
   MultiWrite write(command, std::move(statement));
-  co_return co_await write.execute();
+  co_return co_await write.execute(reply);
 }
 
 }  // namespace waybill::shard

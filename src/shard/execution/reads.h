@@ -11,8 +11,8 @@ namespace waybill::shard {
 Task<Result<rpc::SharedReply<messages::GetReply>>> get_documents(
     ShardContext& context, const messages::GetRequest& request);
 
-Task<Result<rpc::SharedReply<messages::ScanReply>>> scan_documents(
-    ShardContext& context, const messages::ScanRequest& request);
+Task<Result<rpc::SharedReply<messages::ScanReply>>> scan_documents(ShardContext& context,
+                                                                   messages::ScanRequest& request);
 
 Task<Result<messages::ProgressReply>> check_progress(ShardContext& context,
                                                      const messages::ProgressRequest& request);

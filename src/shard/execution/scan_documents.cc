@@ -1,4 +1,5 @@
 #include "messages/query_context.h"
+#include "query/work_budget.h"
 #include "shard/execution/compiled_statement.h"
 #include "shard/execution/document_cursor.h"
 #include "shard/execution/read_authority.h"
@@ -12,23 +13,6 @@ namespace {
 
 using document::DocumentView;
 
-Result<DocumentCursor> open_cursor(const Collection& collection, const KeyAccess& access,
-                                   const messages::ScanRequest& request,
-                                   const query::QueryContext& query_context) {
-  PlanRequest plan_request{.filter = DocumentView(request.filter()),
-                           .sort = DocumentView(request.sort()),
-                           .hint = get_hint(request.hint()),
-                           .explain = request.explain()};
-  if (request.has_position()) plan_request.required_index_id = request.position().index_id();
-  const DocumentView filter = request.is_filter_implied() ? DocumentView() : plan_request.filter;
-  ASSIGN_OR_RETURN(query::Matcher matcher, query::Matcher::compile(filter, query_context));
-  ASSIGN_OR_RETURN(DocumentCursor cursor,
-                   DocumentCursor::open(collection, get_covered_intervals(collection, access),
-                                        std::move(matcher), plan_request));
-  if (request.has_position()) cursor.set_position(request.position().key());
-  return cursor;
-}
-
 // Each result of $unwind adds to the work limit of its document.
 bool has_unwind_stage(DocumentView stages) {
   return std::ranges::any_of(stages, [](const document::Field& stage) {
@@ -36,60 +20,139 @@ bool has_unwind_stage(DocumentView stages) {
   });
 }
 
-void describe_progress(const DocumentCursor& cursor, messages::ScanReply& reply) {
-  const ScanPlan& plan = cursor.get_plan();
-  if (!cursor.is_complete()) {
-    messages::ScanPosition& position = *reply.mutable_next_position();
-    position.set_index_id(plan.index != nullptr ? plan.index->get_id() : 0);
-    position.set_key(cursor.get_position());
+// One batch of a scan. It owns its input, so background jobs share it.
+struct Scan {
+  Scan(messages::ScanRequest scan_request, const Options& options)
+      : request(std::move(scan_request)),
+        intervals(decode_intervals(request.intervals())),
+        max_bytes(options.scan_batch_bytes) {}
+
+  KeyAccess get_access() const {
+    return {.intervals = intervals, .restrict_to_owned = request.restrict_to_owned()};
   }
-  reply.set_examined_keys(cursor.get_examined_key_count());
-  reply.set_examined_documents(cursor.get_examined_document_count());
-  if (!plan.explanation.empty()) reply.set_plan(plan.explanation);
+
+  std::size_t get_expression_bytes() const {
+    return request.filter().size() + request.projection().size() + request.stages().size() +
+           request.let_variables().size();
+  }
+
+  bool is_planned_for(const Collection& collection) const {
+    return cursor && cursor->get_schema() == collection.schema &&
+           shard_version == collection.record.shard_version();
+  }
+
+  // Sets `cursor` and `output`.
+  Status plan(const Collection& collection) {
+    PlanRequest plan_request{.filter = DocumentView(request.filter()),
+                             .sort = DocumentView(request.sort()),
+                             .hint = get_hint(request.hint()),
+                             .explain = request.explain()};
+    if (request.has_position()) plan_request.required_index_id = request.position().index_id();
+    const DocumentView filter = request.is_filter_implied() ? DocumentView() : plan_request.filter;
+    ASSIGN_OR_RETURN(query::Matcher matcher, query::Matcher::compile(filter, query_context));
+    ASSIGN_OR_RETURN(
+        cursor, DocumentCursor::open(collection, get_covered_intervals(collection, get_access()),
+                                     std::move(matcher), plan_request));
+    shard_version = collection.record.shard_version();
+    if (request.has_position()) cursor->set_position(request.position().key());
+    ASSIGN_OR_RETURN(output, ScanOutput::compile(request, query_context, max_bytes,
+                                                 cursor->get_plan().is_sorted));
+    if (!output->needs_documents()) cursor->omit_documents();
+    if (output->copies_documents() && filter.empty()) cursor->expect_fast_visits();
+    if (is_slow || has_unwind_stage(DocumentView(request.stages()))) cursor->avoid_loop_thread();
+    return {};
+  }
+
+  Result<bool> add_match(std::string_view key, std::string_view document) {
+    if (first_key.empty()) first_key = key;
+    return output->add_match(document);
+  }
+
+  Result<ScanOutput::Reply> take_reply() {
+    ASSIGN_OR_RETURN(ScanOutput::Reply reply, output->take_reply());
+    const ScanPlan& scan_plan = cursor->get_plan();
+    if (!cursor->is_complete()) {
+      messages::ScanPosition& position = *reply.message.mutable_next_position();
+      position.set_index_id(scan_plan.index != nullptr ? scan_plan.index->get_id() : 0);
+      position.set_key(cursor->get_position());
+    }
+    cursor->add_profile(reply.message);
+    if (!scan_plan.explanation.empty()) reply.message.set_plan(scan_plan.explanation);
+    return reply;
+  }
+
+  const messages::ScanRequest request;
+  const std::vector<KeyInterval> intervals;
+  const std::size_t max_bytes;
+  query::QueryContext query_context;
+  // Compiling or evaluating the expressions takes longer than a quantum.
+  bool is_slow = false;
+  std::uint64_t shard_version = 0;
+  std::optional<DocumentCursor> cursor;
+  std::optional<ScanOutput> output;
+  std::string first_key;
+};
+
+// Completes when the scan is planned for the state that has just passed the ownership check.
+Task<Status> admit_scan(ShardContext& context, const std::shared_ptr<Scan>& scan,
+                        const KeyAccess& access, MonotonicTime deadline) {
+  while (true) {
+    CO_ASSIGN_OR_RETURN(
+        const Collection* collection,
+        co_await context.ownership_check.admit_request(scan->request.header(), access, deadline));
+    if (scan->is_planned_for(*collection)) co_return Status();
+    if (!scan->is_slow) {
+      const query::WorkBudget budget(Scheduler::get_quantum());
+      Status status = scan->plan(*collection);
+      scan->is_slow = query::WorkBudget::is_exhausted();
+      if (!scan->is_slow) co_return status;
+    }
+    set_work_class(context.runtime, WorkClass::bulk);
+    CO_RETURN_IF_ERROR(
+        co_await run_in_background(context.runtime, ThreadPool::compute,
+                                   [scan, planned = *collection] { return scan->plan(planned); }));
+  }
 }
 
 }  // namespace
 
 Task<Result<ScanOutput::Reply>> scan_documents(ShardContext& context,
-                                               const messages::ScanRequest& request) {
-  const MonotonicTime deadline = context.ownership_check.get_deadline(request.header());
-  ReadAuthority authority(context.replica, request.options(), deadline);
+                                               messages::ScanRequest& request) {
+  Runtime& runtime = context.runtime;
+  const auto scan = std::make_shared<Scan>(std::move(request), context.options);
+  scan->query_context = messages::make_query_context(runtime, scan->request.let_variables());
+  scan->is_slow = scan->get_expression_bytes() >= context.options.large_document_bytes;
+  const MonotonicTime deadline = context.ownership_check.get_deadline(scan->request.header());
+  ReadAuthority authority(context.replica, scan->request.options(), deadline);
   CO_RETURN_IF_ERROR(co_await authority.acquire());
 
-  const std::vector<KeyInterval> intervals = decode_intervals(request.intervals());
-  const KeyAccess access{.intervals = intervals,
-                         .restrict_to_owned = request.restrict_to_owned(),
-                         .is_follower = authority.is_follower()};
-  CO_ASSIGN_OR_RETURN(const Collection* collection, co_await context.ownership_check.admit_request(
-                                                        request.header(), access, deadline));
-  const HybridTime operation_time = context.replica.get_applied_time();
-  const query::QueryContext query_context =
-      messages::make_query_context(context.runtime, request.let_variables());
-  CO_ASSIGN_OR_RETURN(DocumentCursor cursor,
-                      open_cursor(*collection, access, request, query_context));
-  CO_ASSIGN_OR_RETURN(
-      ScanOutput output,
-      ScanOutput::compile(request, query_context, context.options, cursor.get_plan().is_sorted));
-  if (!output.needs_documents()) cursor.omit_documents();
-  if (output.copies_documents() && (request.is_filter_implied() || request.filter().empty())) {
-    cursor.expect_fast_visits();
+  KeyAccess access = scan->get_access();
+  access.is_follower = authority.is_follower();
+  HybridTime operation_time{};
+  while (true) {
+    CO_RETURN_IF_ERROR(co_await admit_scan(context, scan, access, deadline));
+    // The batch's snapshot is the state that admit_scan checked: nothing has suspended since.
+    operation_time = context.replica.get_applied_time();
+    const auto visit = [state = scan.get()](std::string_view key, std::string_view document) {
+      return state->add_match(key, document);
+    };
+    Status status = co_await scan->cursor->read_batch(context, visit, scan);
+    if (status.ok()) break;
+    if (!scan->cursor->was_visit_interrupted()) co_return std::move(status).error();
+    scan->is_slow = true;
+    scan->cursor.reset();
   }
-  if (has_unwind_stage(DocumentView(request.stages()))) cursor.avoid_loop_thread();
-
-  std::string first_key;
-  const DocumentCursor::Visitor visitor = [&](std::string_view key, std::string_view document) {
-    if (first_key.empty()) first_key = key;
-    return output.add_match(document);
-  };
-  // The batch's snapshot is the state that admit_request checked: nothing has suspended since.
-  CO_RETURN_IF_ERROR(co_await cursor.read_batch(context, visitor, deadline));
   CO_RETURN_IF_ERROR(co_await authority.confirm());
-  if (!first_key.empty())
-    context.statistics.record_operation(cursor.get_schema()->incarnation, first_key);
+  if (!scan->first_key.empty()) {
+    context.statistics.record_operation(scan->cursor->get_schema()->incarnation, scan->first_key);
+  }
 
-  CO_ASSIGN_OR_RETURN(ScanOutput::Reply reply, output.take_reply());
-  describe_progress(cursor, reply.message);
-  reply.message.set_operation_time(to_underlying(operation_time));
+  const auto take_reply = [scan] { return scan->take_reply(); };
+  Result<ScanOutput::Reply> reply =
+      get_work_class(runtime) == WorkClass::point || scan->output->copies_documents()
+          ? take_reply()
+          : co_await run_in_background(runtime, ThreadPool::compute, take_reply);
+  if (reply.ok()) reply->message.set_operation_time(to_underlying(operation_time));
   co_return reply;
 }
 

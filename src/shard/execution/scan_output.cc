@@ -20,11 +20,11 @@ std::size_t lower_limit(std::size_t limit, std::size_t requested) {
 }  // namespace
 
 Result<ScanOutput> ScanOutput::compile(const messages::ScanRequest& request,
-                                       const query::QueryContext& context, const Options& options,
+                                       const query::QueryContext& context, std::size_t max_bytes,
                                        bool is_sorted) {
   ScanOutput output;
   output.is_sorted_ = is_sorted;
-  output.max_bytes_ = options.scan_batch_bytes;
+  output.max_bytes_ = max_bytes;
   if (!request.stages().empty()) {
     ASSIGN_OR_RETURN(output.pipeline_,
                      query::Pipeline::compile(DocumentView(request.stages()), context));

@@ -10,7 +10,6 @@
 #include "query/projection.h"
 #include "query/sort.h"
 #include "rpc/shared_reply.h"
-#include "shard/options.h"
 
 namespace waybill::shard {
 
@@ -21,7 +20,7 @@ class ScanOutput {
 
   // `request` must outlive the result. `is_sorted` tells whether matches arrive in sort order.
   static Result<ScanOutput> compile(const messages::ScanRequest& request,
-                                    const query::QueryContext& context, const Options& options,
+                                    const query::QueryContext& context, std::size_t max_bytes,
                                     bool is_sorted);
 
   // False if only the number of matches matters.

@@ -91,7 +91,7 @@ class StatementBatch {
 
   Task<Status> execute_multi() {
     CO_ASSIGN_OR_RETURN(StatementResult result,
-                        co_await execute_multi_write(command_, get_compiled_statement()));
+                        co_await execute_multi_write(command_, get_compiled_statement(), reply_));
     *reply_.add_results() = std::move(result);
     co_return Status();
   }
@@ -179,8 +179,11 @@ class StatementBatch {
     };
     while (true) {
       CO_RETURN_IF_ERROR(co_await command_.run_step(access, step));
-      if (reply_.results_size() > result_count) co_return Status();
-      CO_RETURN_IF_ERROR(co_await search.read_batch(context_, command_.get_deadline()));
+      if (reply_.results_size() > result_count) {
+        search.add_profile(reply_);
+        co_return Status();
+      }
+      CO_RETURN_IF_ERROR(co_await search.read_batch(context_));
     }
   }
 

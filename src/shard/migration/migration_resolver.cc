@@ -9,7 +9,7 @@ namespace waybill::shard {
 MigrationResolver::MigrationResolver(ShardContext& context, rpc::Client& client)
     : context_(context),
       config_(context.runtime, client, context.options.config_set, context.options.client),
-      tasks_(context.runtime) {}
+      tasks_(context.runtime, WorkClass::point) {}
 
 Status MigrationResolver::stage_decision(WriteBatch& write_batch,
                                          const messages::MigrationDecision& decision) const {

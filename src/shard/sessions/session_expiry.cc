@@ -63,7 +63,6 @@ Task<Result<std::size_t>> sweep_entries(ShardContext& context, std::string_view 
       return {};
     };
     CO_RETURN_IF_ERROR(co_await write_batch.commit_step(step));
-    co_await yield(context.runtime);
   }
   co_return entry_count;
 }

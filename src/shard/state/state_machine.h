@@ -25,7 +25,7 @@ class StateMachine final : public replication::StateMachine {
 
   // Neither `context` nor `listener` is used before load_state.
   StateMachine(Runtime& runtime, ShardContext& context, Listener& listener)
-      : context_(context), listener_(listener), prefetches_(runtime) {}
+      : context_(context), listener_(listener), prefetches_(runtime, WorkClass::point) {}
 
   Task<Status> load_state() override;
   Task<Status> apply_entry(const replication::Entry& entry) override;
