@@ -42,3 +42,20 @@ With increasing keys and a Zipf law over age, most traffic goes to shipments ins
 all in the last range. The balancer keeps the sizes even (0.95-1.06) and moves the tail from shard to shard, with 7
 migrations per second. That only lowered the busiest shard from 66 to 22-30 times the mean over 10 seconds. Spreading such
 traffic needs bounds among keys that do not exist yet, which opaque keys do not allow. A hashed key does it.
+
+## A change of primary
+
+A new primary reported zero load until its first interval ended, which lowered the mean and made every other shard look
+overloaded. Four step-downs on three evenly loaded shards started 6 migrations on b21c06d. Now it says that its load is
+unknown for two intervals, the balancer waits, and the same run starts none (one run each, on a shared host).
+
+It also measured every segment again, because the last checkpoint could lack 10 s of writes.
+
+| Option | Assessment |
+|---|---|
+| Log each write's change of size | Exact, but every write pays, on three members. Not built. |
+| Measure only the segments that changed | Under a hashed key that is all of them. Not built. |
+| **Checkpoint after an eighth of a segment has changed; measure one `max_segment_bytes` again** | Chosen. |
+
+A collection of up to 64 MiB per shard is exact again after a failover. A larger one may be off by at most 8 MiB, or 0.2%,
+per failover under writes, until its segments split or move. Only the balancer and `collStats` use these sizes.

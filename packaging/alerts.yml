@@ -16,6 +16,56 @@ groups:
         annotations:
           summary: '{{ $labels.replica_set }} has no primary; `waybill cluster status` says what it waits for.'
 
+      # The series of a set whose members are all down vanish, so the next two rules use other nodes'.
+      - alert: WaybillShardUnavailable
+        expr: min by (job, replica_set) (waybill_shard_available) == 0
+        for: 30s
+        labels: { severity: critical }
+        annotations:
+          summary: '{{ $labels.replica_set }} is down, has no primary or has lost its data; run `waybill cluster status`.'
+
+      - alert: WaybillConfigUnavailable
+        expr: >
+          count by (job) (up{job=~"waybill.*"})
+          unless on (job) waybill_member_state{replica_set="config", state="primary"} == 1
+        for: 30s
+        labels: { severity: critical }
+        annotations:
+          summary: 'No config member of {{ $labels.job }} reports that it is the primary.'
+
+      - alert: WaybillShardStalled
+        expr: max by (job, shard, kind) (waybill_shard_stalled) == 1
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: '{{ $labels.shard }} answers no {{ $labels.kind }} of some router.'
+
+      - alert: WaybillRouterIsolated
+        expr: waybill_router_isolated == 1
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: '{{ $labels.instance }} reaches no shard.'
+
+      - alert: WaybillDataDamaged
+        expr: max_over_time(waybill_member_damaged[15m]) == 1
+        labels: { severity: critical }
+        annotations:
+          summary: '{{ $labels.instance }} found damaged data; check its disk, also if it has repaired itself.'
+
+      - alert: WaybillCertificateExpiring
+        expr: min by (job) (waybill_certificate_expiry_timestamp_seconds) - time() < 30 * 86400
+        labels: { severity: critical }
+        annotations:
+          summary: 'A certificate of {{ $labels.job }} expires within 30 days; rotate the credentials.'
+
+      - alert: WaybillClockWrong
+        expr: waybill_clock_error_seconds != 0 or waybill_clock_confirmed == 0
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: 'The wall clock of {{ $labels.instance }} disagrees with those of its peers.'
+
       - alert: WaybillNoRedundancy
         expr: sum by (job, replica_set) (waybill_member_state{state=~"primary|follower"}) < 3
         for: 15m
@@ -42,6 +92,33 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: 'The p99 of log syncs on {{ $labels.instance }} exceeds 25 ms.'
+
+      - alert: WaybillDiskFull
+        expr: waybill_storage_disk_full == 1
+        labels: { severity: critical }
+        annotations:
+          summary: '{{ $labels.instance }} has too little disk space for writes other than deletes.'
+
+      - alert: WaybillDiskFilling
+        expr: predict_linear(waybill_storage_free_bytes[6h], 86400) < 0
+        for: 1h
+        labels: { severity: warning }
+        annotations:
+          summary: 'The disk of {{ $labels.instance }} will be full within a day.'
+
+      - alert: WaybillCompactionBehind
+        expr: waybill_storage_pending_compaction_bytes > 1e9 and deriv(waybill_storage_pending_compaction_bytes[1h]) > 0
+        for: 1h
+        labels: { severity: warning }
+        annotations:
+          summary: 'The compaction backlog of {{ $labels.instance }} keeps growing; its disk is too slow.'
+
+      - alert: WaybillSlowDiskReads
+        expr: histogram_quantile(0.99, rate(waybill_storage_read_seconds_bucket[5m])) > 0.01
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: 'Reads on {{ $labels.instance }} queue for the disk; their p99 exceeds 10 ms.'
 
       - alert: WaybillSlowCommands
         expr: >

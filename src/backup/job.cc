@@ -1,7 +1,7 @@
 #include "backup/job.h"
 
 #include "backup/backup_files.h"
-#include "messages/clock_methods.h"
+#include "messages/node_methods.h"
 #include "runtime/executor.h"
 
 namespace waybill::backup {

@@ -66,6 +66,13 @@ Histogram& MetricsRegistry::get_histogram(std::string_view name, std::string_vie
   return get_series<Histogram>(name, help, labels);
 }
 
+const std::map<std::string, MetricsRegistry::Series>& MetricsRegistry::list_series(
+    const std::string& name) const {
+  static const Family empty_family;
+  const auto found = families_.find(name);
+  return (found == families_.end() ? empty_family : found->second).series_by_labels;
+}
+
 std::string MetricsRegistry::render_text() const {
   constexpr std::string_view type_names[] = {"counter", "gauge", "histogram"};
   std::string text;

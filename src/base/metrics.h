@@ -58,11 +58,16 @@ class MetricsRegistry {
   Histogram& get_histogram(std::string_view name, std::string_view help,
                            std::string_view labels = {});
 
+  using Series = std::variant<Counter, Gauge, Histogram>;
+  // Returns the series of `name` by their labels.
+  const std::map<std::string, Series>& list_series(const std::string& name) const;
+  // For a family whose labels change. Invalidates the references to its series.
+  void remove_family(const std::string& name) { families_.erase(name); }
+
   // Returns the Prometheus text exposition format.
   std::string render_text() const;
 
  private:
-  using Series = std::variant<Counter, Gauge, Histogram>;
   struct Family {
     std::string help;
     std::map<std::string, Series> series_by_labels;

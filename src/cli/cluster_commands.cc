@@ -26,6 +26,7 @@ struct Arguments {
   bool is_json = false;
   bool is_confirmed = false;
   bool skips_registration = false;
+  bool allows_shared_domain = false;
 };
 
 Status confirm_action(const Arguments& arguments, std::string_view warning) {
@@ -129,7 +130,11 @@ Status print_status(const Arguments& arguments) {
   const document::DocumentView status(bson);
   fmt::print("{}", arguments.is_json ? document::to_json(status) + "\n"
                                      : cluster::format_status_table(status));
-  return {};
+  // Scripts poll the JSON form during faults, and read its `problems`.
+  const std::vector<std::string> problems = cluster::list_problems(status, "critical");
+  if (arguments.is_json || problems.empty()) return {};
+  std::fflush(stdout);
+  return make_error(ErrorCode::operation_failed, "critical: {}", fmt::join(problems, "; "));
 }
 
 Status trust_disk(const Arguments& arguments) {
@@ -190,7 +195,8 @@ Status replace_member(const Arguments& arguments) {
       if (changed_set.ok()) replica_set = std::move(changed_set);
     }
     RETURN_IF_ERROR(replica_set);
-    return administrator.replace_member(*replica_set, arguments.name, added->members(0));
+    return administrator.replace_member(*replica_set, arguments.name, added->members(0),
+                                        arguments.allows_shared_domain);
   });
 }
 
@@ -218,12 +224,14 @@ class ClusterCommands {
   }
 
   void register_remote_commands() {
-    CLI::App& status = add_command("status", "Show the state of every node", print_status);
+    CLI::App& status = add_command(
+        "status", "Show the state of every node; exit with 1 on a critical problem", print_status);
     add_target_options(status, arguments_->target)
         .add_option("--uri", arguments_->uri,
                     "A cluster on any hosts: its mongodb:// URI; the default is $WAYBILL_URI");
 
-    status.add_flag("--json", arguments_->is_json, "Print one JSON object");
+    status.add_flag("--json", arguments_->is_json,
+                    "Print one JSON object, with `problems`, and exit with 0");
 
     CLI::App& trust = add_command(
         "trust-disk", "Let a recovering member vote, at the risk of losing writes", trust_disk);
@@ -250,6 +258,10 @@ class ClusterCommands {
         "replace-member", "Replace a member with a new one at a new address", replace_member);
     CLI::App& target = add_target_options(replace, arguments_->target);
     add_name(replace, "The member to remove");
+    replace
+        .add_flag("--allow-shared-domain", arguments_->allows_shared_domain,
+                  "Accept a new member in the failure domain of another")
+        ->excludes(target.get_option("--directory"));
     replace
         .add_option("--with", arguments_->replacement,
                     "The running new member; with --directory, one is started instead")

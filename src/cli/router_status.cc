@@ -25,7 +25,7 @@ Result<std::string> fetch_router_status(const std::string& uri_text) {
       continue;
     }
     document::Builder status;
-    for (const std::string_view name : {"cluster_id", "error", "nodes"}) {
+    for (const std::string_view name : {"cluster_id", "error", "problems", "nodes"}) {
       status.append_value(name, reply->get(name));
     }
     return status.finish();

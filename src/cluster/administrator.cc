@@ -26,6 +26,26 @@ Status discard_value(Result<T> result) {
   return result.ok() ? Status() : std::move(result).error();
 }
 
+Status check_failure_domain(std::vector<node::MemberReport> members,
+                            const std::string& removed_name, const node::MemberReport& added) {
+  std::erase_if(members, [&](const node::MemberReport& member) {
+    return member.peer.name == removed_name || member.peer.name == added.peer.name;
+  });
+  const std::string domain = added.get_failure_domain();
+  const auto is_in_domain = [&](const auto& member) {
+    return member.get_failure_domain() == domain;
+  };
+  const auto neighbour = std::ranges::find_if(members, is_in_domain);
+  // A set that is in one domain anyway loses nothing. The caller reports an unreachable member.
+  if (neighbour == members.end() || std::ranges::all_of(members, is_in_domain) ||
+      !added.status.ok())
+    return {};
+  return make_error(ErrorCode::invalid_replica_set_config,
+                    "{} and {} would both be in the failure domain {}, whose loss would stop {}; "
+                    "choose another host, or pass --allow-shared-domain",
+                    added.peer.name, neighbour->peer.name, domain, neighbour->set_name);
+}
+
 }  // namespace
 
 Result<std::unique_ptr<Administrator>> Administrator::connect(const node::Settings& settings) {
@@ -34,7 +54,8 @@ Result<std::unique_ptr<Administrator>> Administrator::connect(const node::Settin
                       "the settings 'cluster_id' and 'config_members' are required");
   }
   std::unique_ptr<Administrator> administrator(new Administrator(settings));
-  RETURN_IF_ERROR(enable_credentials(administrator->runtime_, settings));
+  ASSIGN_OR_RETURN(const auto credentials, enable_credentials(administrator->runtime_, settings));
+  if (credentials) administrator->validity_ = credentials->validity;
   return administrator;
 }
 
@@ -47,6 +68,21 @@ std::vector<node::MemberReport> Administrator::query_members(
     std::vector<replication::ReplicaSet> replica_sets) {
   return runtime_.run_task(node::query_members(runtime_, client_, std::move(replica_sets),
                                                runtime_.get_deadline_after(node::status_timeout)));
+}
+
+std::vector<node::Problem> Administrator::find_problems(
+    const std::vector<node::MemberReport>& reports) {
+  for (const node::MemberReport& report : reports) {
+    if (report.set_name != node::config_set_name || !report.status.ok()) continue;
+    const auto catalog =
+        runtime_.run_task(client_.call(messages::config_methods::list_shards, report.peer, {},
+                                       runtime_.get_deadline_after(node::status_timeout)));
+    // A follower may not have applied the first shard's record yet.
+    if (catalog.ok() && (!catalog->shards().empty() || report.status->state() == "primary")) {
+      return node::find_problems(reports, &*catalog);
+    }
+  }
+  return node::find_problems(reports, nullptr);
 }
 
 Result<replication::ReplicaSet> Administrator::find_replica_set(const std::string& name) {
@@ -93,13 +129,17 @@ Status Administrator::step_down(const replication::ReplicaSet& replica_set) {
 
 Status Administrator::replace_member(const replication::ReplicaSet& replica_set,
                                      const std::string& removed_name,
-                                     const replication::Member& added) {
+                                     const replication::Member& added, bool allows_shared_domain) {
   // After an interruption the set may have finished, while the config service has yet to learn it.
   if (!replication::is_voter(replica_set, added.name())) {
     RETURN_IF_ERROR(find_peer(replica_set, removed_name));
   }
   replication::ReplicaSet added_set;
   *added_set.add_members() = added;
+  if (!allows_shared_domain) {
+    RETURN_IF_ERROR(check_failure_domain(query_members({replica_set}), removed_name,
+                                         query_members({added_set}).front()));
+  }
   replication::ChangeMembersRequest request;
   *request.mutable_added() = added;
   request.set_removed_name(removed_name);

@@ -4,8 +4,10 @@
 #include <string>
 
 #include "node/cluster_observer.h"
+#include "node/cluster_problems.h"
 #include "node/settings.h"
 #include "runtime/real/real_runtime.h"
+#include "security/certificates.h"
 
 namespace waybill::cluster {
 
@@ -17,10 +19,14 @@ class Administrator {
   static Result<std::unique_ptr<Administrator>> connect(const node::Settings& settings);
 
   RealRuntime& get_runtime() { return runtime_; }
+  // Fails if no TLS connection can succeed at this host's time.
+  Status check_certificates() { return check_validity(validity_, runtime_.read_host_clock()); }
   rpc::Client& get_client() { return client_; }
   node::ClusterObserver& get_observer() { return observer_; }
 
   std::vector<node::MemberReport> query_members(std::vector<replication::ReplicaSet> replica_sets);
+  // Compares `reports` with the catalog of a config member that has answered.
+  std::vector<node::Problem> find_problems(const std::vector<node::MemberReport>& reports);
   // Returns the config set or the registered shard that has this name or a member with this name.
   Result<replication::ReplicaSet> find_replica_set(const std::string& name);
 
@@ -31,13 +37,15 @@ class Administrator {
   // Makes the set's primary hand its leadership to a follower.
   Status step_down(const replication::ReplicaSet& replica_set);
   // Adds the running member `added`, waits until it has caught up, and removes `removed_name`.
+  // Unless `allows_shared_domain`, refuses a member in the failure domain of one that remains.
   Status replace_member(const replication::ReplicaSet& replica_set, const std::string& removed_name,
-                        const replication::Member& added);
+                        const replication::Member& added, bool allows_shared_domain = false);
 
  private:
   explicit Administrator(const node::Settings& settings);
 
   RealRuntime runtime_;
+  security::Validity validity_;
   rpc::Client client_;
   node::ClusterObserver observer_;
 };

@@ -119,6 +119,7 @@ Result<LocalCluster> LocalCluster::start(const std::string& directory,
 }
 
 Status LocalCluster::start_and_register(const std::vector<NodeLayout>& nodes) {
+  RETURN_IF_ERROR(administrator_->check_certificates());
   RETURN_IF_ERROR(check_host(get_runtime(), layout_, nodes));
   RETURN_IF_ERROR(save_layout(get_runtime().get_file_system(), layout_));
   RETURN_IF_ERROR(start_nodes(get_runtime(), layout_, nodes));
@@ -156,11 +157,18 @@ std::string LocalCluster::describe_nodes() {
         .append_int32("port", routers[index].port);
     finish_node(routers[index]);
   }
-  for (const auto& report : administrator_->query_members(layout_.get_replica_sets())) {
+  const auto reports = administrator_->query_members(layout_.get_replica_sets());
+  for (const node::MemberReport& report : reports) {
     node::append_member_fields(builder.begin_document(""), report);
     finish_node(*layout_.find_node(report.peer.name));
   }
-  return builder.end_nested().finish();
+  std::vector<node::Problem> problems = administrator_->find_problems(reports);
+  for (std::size_t index = 0; index < routers.size(); ++index) {
+    if (health[index] != Health::unreachable) continue;
+    problems.push_back({false, routers[index].name + " is unreachable"});
+  }
+  node::append_problems(builder.end_nested(), problems);
+  return builder.finish();
 }
 
 Status LocalCluster::start_node(const std::string& name) {
@@ -168,6 +176,7 @@ Status LocalCluster::start_node(const std::string& name) {
   if (!wait_for_exit(layout_, node)) {
     return make_error(ErrorCode::illegal_operation, "{} is already running", name);
   }
+  RETURN_IF_ERROR(administrator_->check_certificates());
   return start_nodes(get_runtime(), layout_, {node});
 }
 

@@ -61,6 +61,12 @@ Status configure_security(RealRuntime& runtime, node::Settings& settings) {
   ASSIGN_OR_RETURN(const auto credentials, enable_credentials(runtime, settings));
   if (credentials) {
     settings.monitoring_token = credentials->monitoring_token;
+    settings.certificate_expiry = credentials->validity.end;
+    // The node starts nevertheless, because the host's clock may be what is wrong.
+    if (const Status valid = check_validity(credentials->validity, runtime.read_host_clock());
+        !valid.ok()) {
+      WAYBILL_LOG(runtime, error, "certificate_invalid", "{}", valid.error().message);
+    }
     settings.router.root_user = credentials->root_user;
     return {};
   }

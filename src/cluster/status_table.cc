@@ -71,11 +71,23 @@ std::string format_status_table(DocumentView status) {
   }
   std::string text;
   for (const std::string& line : lines) text += boost::trim_right_copy(line) + '\n';
-  for (const std::string_view field : {"error", "uri"}) {
-    const std::string line = format_cell(status.get(field));
-    if (!line.empty()) text += line + '\n';
+  for (const std::string& warning : list_problems(status, "warning")) {
+    text += fmt::format("warning: {}\n", warning);
   }
-  return text;
+  const std::string uri = format_cell(status.get("uri"));
+  return uri.empty() ? text : text + uri + '\n';
+}
+
+std::vector<std::string> list_problems(DocumentView status, std::string_view severity) {
+  std::vector<std::string> messages;
+  const ValueView problems = status.get("problems");
+  for (const auto& [index, problem] :
+       problems.is_array() ? problems.as_document() : DocumentView()) {
+    if (problem.is_document() && format_cell(problem.as_document().get("severity")) == severity) {
+      messages.push_back(format_cell(problem.as_document().get("message")));
+    }
+  }
+  return messages;
 }
 
 }  // namespace waybill::cluster

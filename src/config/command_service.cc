@@ -43,6 +43,7 @@ CommandService::CommandService(const Context& context, rpc::Server& server,
   add_handler(server, methods::shard_collection, &CommandService::shard_collection);
   add_handler(server, methods::create_indexes, &CommandService::create_indexes);
   add_handler(server, methods::drop_indexes, &CommandService::drop_indexes);
+  add_handler(server, methods::set_index_expiry, &CommandService::set_index_expiry);
   add_handler(server, methods::split_ranges, &CommandService::split_ranges);
   add_handler(server, methods::merge_ranges, &CommandService::merge_ranges);
   add_handler(server, methods::move_range, &CommandService::move_range);
@@ -147,6 +148,13 @@ CommandService::ChangeReply CommandService::drop_indexes(
     const messages::DropIndexesRequest& request) {
   co_return co_await change_referenced(request.collection(), [&](const Collection& collection) {
     return plan_index_removal(catalog_, collection, request);
+  });
+}
+
+CommandService::ChangeReply CommandService::set_index_expiry(
+    const messages::SetIndexExpiryRequest& request) {
+  co_return co_await change_referenced(request.collection(), [&](const Collection& collection) {
+    return plan_index_expiry(catalog_, collection, request);
   });
 }
 

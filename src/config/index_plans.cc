@@ -93,6 +93,28 @@ Plan plan_index_removal(const Catalog& catalog, const Collection& collection,
   return change;
 }
 
+Plan plan_index_expiry(const Catalog& catalog, const Collection& collection,
+                       const messages::SetIndexExpiryRequest& request) {
+  RETURN_IF_ERROR(require_active(collection));
+  CollectionMetadata metadata = collection.record.metadata();
+  const auto definition = std::ranges::find(*metadata.mutable_indexes(), request.index_id(),
+                                            &routing::IndexDefinition::id);
+  if (definition == metadata.mutable_indexes()->end()) {
+    return make_error(ErrorCode::index_not_found, "the index of {} was dropped", metadata.name());
+  }
+  ASSIGN_OR_RETURN(const auto index,
+                   IndexSpecification::parse(DocumentView(definition->specification())));
+  CatalogChange change;
+  if (index.expire_after_seconds == request.expire_after_seconds()) return change;
+  const std::string changed = index.replace_expiry(request.expire_after_seconds());
+  RETURN_IF_ERROR(IndexSpecification::parse(DocumentView(changed)));
+  definition->set_specification(changed);
+  metadata.set_index_version(metadata.index_version() + 1);
+  *start_operation(catalog, collection, CollectionRecord::INDEXING, change).mutable_metadata() =
+      std::move(metadata);
+  return change;
+}
+
 CatalogChange finish_index_change(const Collection& collection,
                                   const std::optional<messages::WriteError>& error) {
   CatalogChange change;

@@ -19,6 +19,10 @@ Plan plan_index_creation(const Catalog& catalog, const Collection& collection,
 Plan plan_index_removal(const Catalog& catalog, const Collection& collection,
                         const messages::DropIndexesRequest& request);
 
+// Goal: the index has the requested expireAfterSeconds on every owner. It keeps its entries.
+Plan plan_index_expiry(const Catalog& catalog, const Collection& collection,
+                       const messages::SetIndexExpiryRequest& request);
+
 // Returns the change that ends an index change. With `error`, it removes the indexes being built,
 // and the collection remains in its state until the owners have removed them too.
 CatalogChange finish_index_change(const Collection& collection,

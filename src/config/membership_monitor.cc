@@ -1,5 +1,9 @@
 #include "config/membership_monitor.h"
 
+#include <absl/cleanup/cleanup.h>
+
+#include <set>
+
 #include "config/cluster_plans.h"
 #include "config/shard_registration.h"
 #include "replication/methods.h"
@@ -7,6 +11,8 @@
 
 namespace waybill::config {
 namespace {
+
+constexpr const char* availability_metric = "waybill_shard_available";
 
 Task<Result<replication::ReplicaSet>> fetch_membership(const Context& context, ShardId shard) {
   const auto record = context.catalog.shards.find(shard);
@@ -17,12 +23,14 @@ Task<Result<replication::ReplicaSet>> fetch_membership(const Context& context, S
   CO_ASSIGN_OR_RETURN(
       replication::FindPrimaryReply reply,
       co_await context.shards.call_shard(shard, replication::find_primary_method, request));
+  if (reply.primary_name().empty()) co_return make_error(ErrorCode::unavailable, "no primary");
   co_return std::move(*reply.mutable_replica_set());
 }
 
-Task<> update_membership(const Context& context, ShardId shard) {
+Task<> update_membership(const Context& context, ShardId shard, std::set<ShardId>& unavailable) {
   const Result<replication::ReplicaSet> replica_set = co_await fetch_membership(context, shard);
   if (!replica_set.ok()) {
+    unavailable.insert(shard);
     const Error& error = replica_set.error();
     if (error.code == ErrorCode::wrong_peer || error.code == ErrorCode::illegal_operation) {
       WAYBILL_LOG(context.runtime, error, "shard_identity_mismatch", "{}", error.message);
@@ -38,23 +46,41 @@ Task<> update_membership(const Context& context, ShardId shard) {
   if (!is_goal_reached(plan_update())) co_await context.commit_until_done(plan_update);
 }
 
+// A dead shard's own series vanish, so the config primary reports on it.
+void publish_availability(const Context& context, const std::set<ShardId>& unavailable) {
+  MetricsRegistry& metrics = context.runtime.get_metrics();
+  metrics.remove_family(availability_metric);
+  for (const auto& [id, shard] : context.catalog.shards) {
+    metrics
+        .get_gauge(availability_metric,
+                   "1 if the registered replica set answered and has a primary.",
+                   fmt::format(R"(replica_set="{}")", shard.name()))
+        .set_value(double(!unavailable.contains(id)));
+  }
+}
+
 }  // namespace
 
 Task<> run_membership_monitor(const Context& context) {
   const Options& options = context.options;
   const auto lacks_identifier = [](const auto& entry) { return entry.second.set_id() == 0; };
   Backoff backoff(options.retry_delay, options.membership_poll_interval);
+  const absl::Cleanup withdraw = [&metrics = context.runtime.get_metrics()] {
+    metrics.remove_family(availability_metric);
+  };
   while (true) {
     if (std::ranges::any_of(context.catalog.shards, lacks_identifier)) {
       co_await backoff.wait(context.runtime);
     } else {
       co_await sleep_for(context.runtime, options.membership_poll_interval);
     }
+    std::set<ShardId> unavailable;
     TaskGroup updates(context.runtime);
     for (const auto& [id, shard] : context.catalog.shards) {
-      updates.spawn(update_membership(context, id));
+      updates.spawn(update_membership(context, id, unavailable));
     }
     co_await updates.wait_until_empty();
+    publish_availability(context, unavailable);
   }
 }
 

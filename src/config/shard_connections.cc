@@ -3,6 +3,7 @@
 #include <bit>
 #include <utility>
 
+#include "messages/node_methods.h"
 #include "messages/shard_record.h"
 #include "replication/methods.h"
 #include "replication/reachability.h"
@@ -24,6 +25,11 @@ Task<Result<messages::ReachShardReply>> ShardConnections::reach_shard(
       runtime_, client_, {messages::make_replica_set(record->second)},
       runtime_.get_deadline_after(request.timeout_ms() * 1ms)));
   co_return reply;
+}
+
+Task<Result<messages::NodeStatus>> ShardConnections::get_node_status(const rpc::Peer& peer) {
+  co_return co_await client_.call(messages::get_node_status_method, peer, {},
+                                  runtime_.get_deadline_after(options_.shard_call_timeout));
 }
 
 Task<Result<replication::ReplicaSet>> ShardConnections::discover_replica_set(

@@ -7,6 +7,7 @@
 
 #include "config/catalog.h"
 #include "config/options.h"
+#include "messages/node.pb.h"
 #include "replication/replica_set_client.h"
 
 namespace waybill::config {
@@ -57,6 +58,7 @@ class ShardConnections {
   Task<Result<replication::MemberStatus>> get_member_status(const rpc::Peer& peer);
 
   Task<Result<messages::ReachShardReply>> reach_shard(const messages::ReachShardRequest& request);
+  Task<Result<messages::NodeStatus>> get_node_status(const rpc::Peer& peer);
 
   // Asks the nodes at the request's addresses for the members of their replica set.
   Task<Result<replication::ReplicaSet>> discover_replica_set(

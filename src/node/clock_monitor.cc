@@ -2,7 +2,7 @@
 
 #include <bit>
 
-#include "messages/clock_methods.h"
+#include "messages/node_methods.h"
 #include "replication/membership.h"
 #include "runtime/backoff.h"
 #include "runtime/task_group.h"
@@ -58,6 +58,12 @@ Task<std::string> run_round(Runtime& runtime, rpc::Client& client,
 
 }  // namespace
 
+Duration measure_clock_error(Runtime& runtime) {
+  const WallTime host_time = runtime.read_host_clock();
+  return host_time -
+         runtime.get_agreed_clock().correct_time(host_time, runtime.get_monotonic_time());
+}
+
 void register_clock_handler(Runtime& runtime, rpc::Server& server) {
   server.register_handler(messages::read_clock_method,
                           [&runtime](auto&& /*request*/) { return serve_clock(runtime); });
@@ -84,9 +90,7 @@ Task<> run_clock_monitor(Runtime& runtime, rpc::Client& client,
     }
     // Gossip then gives the time to peers that have none yet.
     runtime.generate_hybrid_time();
-    const WallTime host_time = runtime.read_host_clock();
-    const double error =
-        to_seconds(host_time - clock.correct_time(host_time, runtime.get_monotonic_time()));
+    const double error = to_seconds(measure_clock_error(runtime));
     if (error != 0 && error_gauge.get_value() == 0) {
       WAYBILL_LOG(runtime, warning, "clock_wrong",
                   "the host's wall clock differs from the agreed time by {:.1f} s and is ignored",

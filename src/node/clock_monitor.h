@@ -8,6 +8,9 @@
 
 namespace waybill::node {
 
+// Returns the host's wall clock minus the agreed time, or zero if they agree.
+Duration measure_clock_error(Runtime& runtime);
+
 void register_clock_handler(Runtime& runtime, rpc::Server& server);
 
 // Keeps Runtime::get_agreed_clock() up to date with the wall clocks of this node and of the members

@@ -1,7 +1,9 @@
 #include "node/cluster_observer.h"
 
 #include "messages/config_methods.h"
+#include "messages/router_relay_methods.h"
 #include "messages/shard_record.h"
+#include "node/cluster_problems.h"
 
 namespace waybill::node {
 namespace {
@@ -45,14 +47,41 @@ Task<std::string> ClusterObserver::describe_members() {
 
   document::Builder builder;
   builder.append_string("cluster_id", client_.get_identity().cluster_id);
+  std::vector<Problem> problems =
+      find_problems(reports, known_shards_.config_set_id() != 0 ? &known_shards_ : nullptr);
   if (!shards.ok()) {
-    builder.append_string("error",
-                          "the config service did not list the shards: " + shards.error().message);
+    const std::string error =
+        "the config service did not list the shards: " + shards.error().message;
+    builder.append_string("error", error);
+    problems.insert(problems.begin(), {true, error});
   }
+  append_problems(builder, problems);
   builder.begin_array("nodes");
   for (const MemberReport& report : reports) {
     append_member_fields(builder.begin_document(""), report);
     builder.end_nested();
+  }
+  co_return builder.end_nested().finish();
+}
+
+Task<Result<std::string>> ClusterObserver::describe_routers() {
+  namespace relay = messages::router_relay;
+  messages::BroadcastRequest request;
+  request.mutable_instruction()->set_id(runtime_.generate_random() | 1);
+  const MonotonicTime deadline =
+      runtime_.get_deadline_after(relay::answer_timeout + status_timeout);
+  CO_ASSIGN_OR_RETURN(const messages::BroadcastReply reply,
+                      co_await config_client_.call_any_member(relay::broadcast, request, deadline));
+  // The former process of a restarted router stays listed for a while, without answering.
+  std::map<std::string, bool> answers;
+  for (const auto& answer : reply.answers()) answers[answer.router_name()] |= answer.has_answered();
+  document::Builder builder;
+  builder.begin_array("routers");
+  for (const auto& [name, has_answered] : answers) {
+    builder.begin_document("")
+        .append_string("name", name)
+        .append_string("state", has_answered ? "running" : "unreachable")
+        .end_nested();
   }
   co_return builder.end_nested().finish();
 }

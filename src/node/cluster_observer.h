@@ -18,9 +18,12 @@ class ClusterObserver {
   ClusterObserver(Runtime& runtime, rpc::Client& client, replication::ReplicaSet config_set);
 
   Task<Result<messages::ListShardsReply>> list_shards();
-  // Returns a BSON document whose `nodes` lists every config and shard member. If the config
-  // service does not answer, it has an `error` and lists the shards that were last known.
+  // Returns a BSON document whose `nodes` lists every config and shard member, and whose
+  // `problems` says what is wrong with them. If the config service does not answer, it has an
+  // `error` and lists the shards that were last known.
   Task<std::string> describe_members();
+  // Returns a BSON document whose `routers` are those that have lately polled a config member.
+  Task<Result<std::string>> describe_routers();
 
   replication::ReplicaSetClient& get_config_client() { return config_client_; }
 

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "messages/failure_domain.h"
+#include "messages/node_methods.h"
 #include "node/settings.h"
 #include "replication/methods.h"
 #include "runtime/network.h"
@@ -14,7 +16,11 @@ Task<MemberReport> query_member(rpc::Client& client, std::string set_name, rpc::
                                 MonotonicTime deadline) {
   const replication::Empty request;
   auto status = co_await client.call(replication::get_status_method, peer, request, deadline);
-  co_return MemberReport{std::move(set_name), std::move(peer), std::move(status)};
+  MemberReport report{std::move(set_name), std::move(peer), std::move(status)};
+  if (!report.status.ok()) co_return report;
+  auto node = co_await client.call(messages::get_node_status_method, report.peer, {}, deadline);
+  if (node.ok()) report.node = *std::move(node);
+  co_return report;
 }
 
 bool adopt_newest_members(replication::ReplicaSet& replica_set,
@@ -35,6 +41,10 @@ bool adopt_newest_members(replication::ReplicaSet& replica_set,
 }
 
 }  // namespace
+
+std::string MemberReport::get_failure_domain() const {
+  return messages::get_failure_domain(node, peer.address);
+}
 
 Task<std::vector<MemberReport>> query_members(Runtime& runtime, rpc::Client& client,
                                               std::vector<replication::ReplicaSet> replica_sets,
@@ -77,6 +87,7 @@ void append_member_fields(document::Builder& builder, const MemberReport& report
   const auto append_count = [&](std::string_view name, std::uint64_t count) {
     builder.append_integer(name, static_cast<std::int64_t>(count));
   };
+  builder.append_string("failure_domain", report.get_failure_domain());
   append_count("term", status.term());
   append_count("applied_index", status.applied_index());
   append_count("last_index", status.last_index());

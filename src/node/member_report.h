@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "document/builder.h"
+#include "messages/node.pb.h"
 #include "replication/administration.pb.h"
 #include "rpc/client.h"
 
@@ -14,6 +15,10 @@ struct MemberReport {
   std::string set_name;
   rpc::Peer peer;
   Result<replication::MemberStatus> status;
+  // Empty if the member did not answer.
+  messages::NodeStatus node;
+
+  std::string get_failure_domain() const;
 };
 
 // Asks all members of `replica_sets` at once. The reports are in the order of the members.

@@ -46,6 +46,11 @@ HttpResponse make_json_response(const std::string& bson) {
   return {200, document::to_json(document::DocumentView(bson)), "application/json"};
 }
 
+HttpResponse make_config_response(const Result<std::string>& bson) {
+  if (bson.ok()) return make_json_response(*bson);
+  return {503, "the config service did not answer: " + bson.error().message};
+}
+
 }  // namespace
 
 Monitor::Monitor(Runtime& runtime, Node& node, rpc::Client& client)
@@ -53,7 +58,9 @@ Monitor::Monitor(Runtime& runtime, Node& node, rpc::Client& client)
       node_(node),
       observer_(runtime, client, make_config_set(node.get_settings())),
       placement_(runtime, client, observer_),
-      server_(runtime, [this](const HttpRequest& request) { return handle_request(request); }) {}
+      history_(runtime),
+      server_(runtime, [this](const HttpRequest& request) { return handle_request(request); }),
+      tasks_(runtime) {}
 
 Status Monitor::start() {
   const Settings& settings = node_.get_settings();
@@ -62,6 +69,13 @@ Status Monitor::start() {
                                          settings.name, get_role_name(settings.role),
                                          make_identity(settings).set_name, get_product_version());
   runtime_.get_metrics().get_gauge("waybill_node_info", "Always 1.", labels).set_value(1);
+  if (settings.certificate_expiry) {
+    runtime_.get_metrics()
+        .get_gauge("waybill_certificate_expiry_timestamp_seconds",
+                   "When the first of the certificates that the process loaded expires.")
+        .set_value(to_seconds(settings.certificate_expiry->time_since_epoch()));
+  }
+  if (settings.role == Role::router) tasks_.spawn(history_.run_sampling());
   return server_.listen(settings.metrics_address);
 }
 
@@ -80,14 +94,16 @@ Task<HttpResponse> Monitor::handle_request(const HttpRequest& request) {
     const std::string status = co_await observer_.describe_members();
     co_return make_json_response(status);
   }
+  if (request.path == "/history.json") co_return make_json_response(history_.describe_history());
+  if (request.path == "/routers.json")
+    co_return make_config_response(co_await observer_.describe_routers());
   if (request.path == "/placement.json") {
     std::uint64_t incarnation = 0;
     if (!request.query.empty() && !absl::SimpleAtoi(request.query, &incarnation)) {
       co_return HttpResponse{400, "the query must be empty or an incarnation number\n"};
     }
-    const auto placement = co_await placement_.describe_placement(IncarnationId{incarnation});
-    if (placement.ok()) co_return make_json_response(*placement);
-    co_return HttpResponse{503, "the config service did not answer: " + placement.error().message};
+    co_return make_config_response(
+        co_await placement_.describe_placement(IncarnationId{incarnation}));
   }
   co_return find_page_file(request.path).value_or(HttpResponse{404, "not found\n"});
 }

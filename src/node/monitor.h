@@ -5,6 +5,7 @@
 #include "node/cluster_observer.h"
 #include "node/http_server.h"
 #include "node/status_page/placement_reporter.h"
+#include "node/status_page/shard_history.h"
 #include "runtime/stall_recorder.h"
 
 namespace waybill::node {
@@ -18,7 +19,9 @@ class Node;
 //   /metrics       Prometheus text
 //   /status.json   every member of the cluster
 //   /placement.json?<incarnation>   collections, load and migrations
-//   /              the status page, which shows the three above
+//   /routers.json  the routers that poll the config service
+//   /history.json  this router's calls to each shard
+//   /              the status page, which shows the five above
 class Monitor {
  public:
   Monitor(Runtime& runtime, Node& node, rpc::Client& client);
@@ -36,7 +39,9 @@ class Monitor {
   StallRecorder stall_recorder_{runtime_};
   ClusterObserver observer_;
   PlacementReporter placement_;
+  ShardHistory history_;
   HttpServer server_;
+  TaskGroup tasks_;
 };
 
 }  // namespace waybill::node

@@ -1,6 +1,7 @@
 #include "node/node.h"
 
 #include "config/config_server.h"
+#include "messages/node_methods.h"
 #include "node/clock_monitor.h"
 #include "node/identity_file.h"
 #include "node/monitor.h"
@@ -52,6 +53,8 @@ Status Node::start_member(storage::EngineFactory engine_factory) {
   RETURN_IF_ERROR(server_->listen(settings_.listen_address));
   RETURN_IF_ERROR(
       claim_data_directory(runtime_.get_file_system(), settings_.data_directory, identity));
+  server_->register_handler(messages::get_node_status_method,
+                            [this](auto&& /*request*/) { return describe_node(); });
   ASSIGN_OR_RETURN(store_, storage::Store::open(runtime_, settings_.data_directory + "/store",
                                                 std::move(engine_factory), settings_.storage));
   if (settings_.role == Role::shard) {
@@ -76,10 +79,13 @@ Status Node::start_member(storage::EngineFactory engine_factory) {
 void Node::start_clock_monitor() {
   runtime_.get_agreed_clock().require_agreement();
   if (server_) register_clock_handler(runtime_, *server_);
-  tasks_.spawn(run_clock_monitor(runtime_, *client_, [this]() -> const replication::ReplicaSet& {
-    return router_ ? monitor_->get_observer().get_config_client().get_replica_set()
-                   : replica_->get_replica_set();
-  }));
+  tasks_.spawn(run_clock_monitor(
+                   runtime_, *client_,
+                   [this]() -> const replication::ReplicaSet& {
+                     return router_ ? monitor_->get_observer().get_config_client().get_replica_set()
+                                    : replica_->get_replica_set();
+                   }),
+               WorkClass::control);
 }
 
 replication::Options Node::make_replication_options() const {
@@ -95,6 +101,17 @@ replication::Options Node::make_replication_options() const {
 Task<> Node::await_recovery(Task<Status> recovery) {
   const Status status = co_await recovery;
   if (!status.ok()) runtime_.stop_on_fatal_error("recovery failed: " + status.error().to_string());
+}
+
+Task<Result<messages::NodeStatus>> Node::describe_node() {
+  messages::NodeStatus status;
+  status.set_failure_domain(settings_.failure_domain);
+  status.set_clock_error_seconds(measure_clock_error(runtime_) / 1s);
+  if (settings_.certificate_expiry) {
+    status.set_certificate_remaining_seconds(
+        (*settings_.certificate_expiry - runtime_.get_wall_time()) / 1s);
+  }
+  co_return status;
 }
 
 bool Node::is_ready() const {

@@ -2,6 +2,7 @@
 
 #include <memory>
 
+#include "messages/node.pb.h"
 #include "node/settings.h"
 #include "runtime/task_group.h"
 #include "storage/engine.h"
@@ -58,6 +59,7 @@ class Node {
   Status start_member(storage::EngineFactory engine_factory);
   void start_clock_monitor();
   replication::Options make_replication_options() const;
+  Task<Result<messages::NodeStatus>> describe_node();
   Task<> await_recovery(Task<Status> recovery);
 
   Runtime& runtime_;

@@ -8,6 +8,8 @@ using Bytes = Setting::Bytes;
 std::vector<Setting> list_process_settings(Settings& settings) {
   return {
       {"log_level", &settings.log_level, "debug, info, warning, error or off"},
+      {"failure_domain", &settings.failure_domain,
+       "The rack or zone that fails together with this member; by default its address's host"},
       {"marker_directory", &settings.marker_directory,
        "Directory on tmpfs for the markers that tell a restart from a reboot"},
       {"shutdown_timeout_ms", &settings.shutdown_timeout,

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <string>
 #include <string_view>
 
@@ -29,6 +30,9 @@ struct Settings {
   std::string cluster_id;
   // A shard member's replica set.
   std::string set_name;
+  // Members of one set belong in different failure domains. Empty: the host of the member's
+  // address.
+  std::string failure_domain;
   // "host:port". A router serves clients there, and a member the internal protocol.
   std::string listen_address;
   // Empty disables the HTTP port.
@@ -51,6 +55,8 @@ struct Settings {
   Duration shutdown_timeout = 2s;
   // Required on the HTTP port, except for the health checks, unless it is empty.
   std::string monitoring_token;
+  // When the first of the loaded certificates expires. Absent without credentials.
+  std::optional<WallTime> certificate_expiry;
 
   storage::Options storage;
   // Node sets initial_set, directory and marker_path, and passes the result to its role.

@@ -26,6 +26,9 @@ class StreamHandler {
   virtual void handle_close(const Error& error) = 0;
   // All output so far has been passed to the kernel.
   virtual void handle_drain() {}
+  // The peer of a TLS listener sent `input` in plain text. Returns the bytes to send, in plain
+  // text, before the connection closes.
+  virtual std::string refuse_plain_text(std::string_view /*input*/) { return {}; }
 
  protected:
   ~StreamHandler() = default;
@@ -86,6 +89,9 @@ class Stream {
 
   // Each invokes the handler. The result is false if the handler destroyed the stream.
   bool deliver_data(std::string_view data);
+  std::string deliver_plain_text(std::string_view input) {
+    return handler_->refuse_plain_text(input);
+  }
   void deliver_close(const Error& error) { handler_->handle_close(error); }
   bool deliver_drain();
 

@@ -2,10 +2,13 @@
 
 #include <absl/strings/ascii.h>
 #include <absl/strings/str_join.h>
+#include <fmt/chrono.h>
+#include <openssl/err.h>
 #include <openssl/pem.h>
 #include <openssl/x509v3.h>
 
 #include <algorithm>
+#include <ctime>
 #include <memory>
 
 namespace waybill::security {
@@ -81,7 +84,41 @@ Result<std::string> format_alternative_name(const std::string& host_name) {
   return "DNS:" + host_name;
 }
 
+// Saturates, because "no expiry" is written as the year 9999, which nanoseconds cannot hold.
+WallTime to_wall_time(const ASN1_TIME* time) {
+  constexpr std::time_t max_seconds = Duration::max() / 1s;
+  std::tm fields{};
+  ASN1_TIME_to_tm(time, &fields);
+  return WallTime(std::clamp<std::time_t>(timegm(&fields), 0, max_seconds) * 1s);
+}
+
 }  // namespace
+
+Status check_validity(const Validity& validity, WallTime now) {
+  if (validity.start <= now && now <= validity.end) return {};
+  const auto format_time = [](WallTime time) {
+    return fmt::format("{:%F %T} UTC", fmt::gmtime(std::time_t{time.time_since_epoch() / 1s}));
+  };
+  return make_error(ErrorCode::bad_value,
+                    "a certificate in credentials_directory {}: the period is {} to {}, and this "
+                    "host's time is {}",
+                    now < validity.start ? "is not yet valid" : "has expired",
+                    format_time(validity.start), format_time(validity.end), format_time(now));
+}
+
+std::vector<Validity> list_validity_periods(std::string_view pem) {
+  const std::unique_ptr<BIO, decltype(&BIO_free)> input(
+      BIO_new_mem_buf(pem.data(), static_cast<int>(pem.size())), BIO_free);
+  std::vector<Validity> periods;
+  while (const Certificate certificate{PEM_read_bio_X509(input.get(), nullptr, nullptr, nullptr),
+                                       X509_free}) {
+    periods.push_back({to_wall_time(X509_get0_notBefore(certificate.get())),
+                       to_wall_time(X509_get0_notAfter(certificate.get()))});
+  }
+  // The end of the input is an error in OpenSSL's queue.
+  ERR_clear_error();
+  return periods;
+}
 
 Result<CertificateSet> generate_certificates(const std::vector<std::string>& host_names) {
   std::vector<std::string> names{"DNS:localhost", "IP:127.0.0.1", "IP:::1"};

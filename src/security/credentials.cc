@@ -1,6 +1,11 @@
 #include "security/credentials.h"
 
 #include <absl/strings/ascii.h>
+#include <absl/strings/escaping.h>
+#include <absl/strings/str_replace.h>
+#include <absl/strings/strip.h>
+
+#include <algorithm>
 
 #include "base/bytes.h"
 #include "runtime/file_system.h"
@@ -24,6 +29,34 @@ Result<User> make_root_user(Runtime& runtime, std::string_view password) {
   return user;
 }
 
+// Format 1 wrote the record's raw bytes. A tool that converts line ends may have changed them.
+Result<User> parse_root_user(const std::string& content) {
+  std::string record;
+  if (absl::Base64Unescape(content, &record)) return parse_user(record);
+  Result<User> user = parse_user(content);
+  if (user.ok() && !user->roles().empty()) return user;
+  return parse_user(absl::StrReplaceAll(absl::StripSuffix(content, "\r"), {{"\r\n", "\n"}}));
+}
+
+Result<Validity> read_validity(FileSystem& file_system, const Credentials& credentials) {
+  Validity common;
+  for (const std::string& path :
+       {credentials.internal_tls.authority_file, credentials.internal_tls.certificate_file,
+        credentials.client_tls.certificate_file}) {
+    ASSIGN_OR_RETURN(const std::string pem, read_file(file_system, path));
+    std::vector<Validity> periods = list_validity_periods(pem);
+    // During a rotation the file lists several authorities, and one of them suffices.
+    if (path == credentials.internal_tls.authority_file && !periods.empty()) {
+      periods = {{std::ranges::min(periods, {}, &Validity::start).start,
+                  std::ranges::max(periods, {}, &Validity::end).end}};
+    }
+    for (const Validity& period : periods) {
+      common = {std::max(common.start, period.start), std::min(common.end, period.end)};
+    }
+  }
+  return common;
+}
+
 }  // namespace
 
 Status generate_credentials(Runtime& runtime, const std::string& directory,
@@ -45,7 +78,7 @@ Status generate_credentials(Runtime& runtime, const std::string& directory,
       {"/node-key.pem", certificates.node_key},
       {"/root-password", password + "\n"},
       {"/monitoring-token", to_hex(generate_random_bytes(runtime, secret_bytes)) + "\n"},
-      {"/root-user", root_user.SerializeAsString()},
+      {"/root-user", absl::Base64Escape(root_user.SerializeAsString()) + "\n"},
   };
   for (const auto& [name, content] : files) {
     RETURN_IF_ERROR(replace_file(file_system, directory + name, content));
@@ -64,7 +97,8 @@ Result<Credentials> load_credentials(Runtime& runtime, const std::string& direct
     credentials.client_tls.key_file = directory + "/client-key.pem";
   }
   ASSIGN_OR_RETURN(const std::string record, read_file(file_system, directory + "/root-user"));
-  ASSIGN_OR_RETURN(credentials.root_user, parse_user(record));
+  ASSIGN_OR_RETURN(credentials.root_user, parse_root_user(record));
+  ASSIGN_OR_RETURN(credentials.validity, read_validity(file_system, credentials));
   ASSIGN_OR_RETURN(credentials.monitoring_token,
                    read_file(file_system, directory + "/monitoring-token"));
   absl::StripAsciiWhitespace(&credentials.monitoring_token);

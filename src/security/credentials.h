@@ -6,13 +6,14 @@
 #include "base/result.h"
 #include "runtime/real/tls.h"
 #include "runtime/runtime.h"
+#include "security/certificates.h"
 #include "security/user.pb.h"
 
 // A credentials directory, the same on every host of a cluster, readable only by its owner:
 //
 //   authority.pem           public; clients and nodes trust it
 //   node.pem, node-key.pem  every node's certificate and key, for nodes and for clients
-//   root-user               record of the built-in user "root" in database "admin"
+//   root-user               record of the built-in user "root" in database "admin", in base64
 //   root-password           that user's password; nodes do not read it
 //   monitoring-token        password for the HTTP port
 //   client.pem, client-key.pem   optional; routers present these to clients instead of node.pem
@@ -23,6 +24,8 @@ struct Credentials {
   TlsFiles client_tls;
   User root_user;
   std::string monitoring_token;
+  // The period in which all of the certificates are valid.
+  Validity validity;
 };
 
 // Creates the directory, which must be missing or empty. `host_names` are the names or addresses

@@ -47,6 +47,9 @@ class TestShard {
   }
 
   std::uint64_t get_applied_index() const { return store_->get_applied_index(); }
+  std::uint64_t get_counter(std::string_view name) {
+    return runtime_.get_metrics().get_counter(name, "").get_value();
+  }
 
   // Returns the number of stored keys that start with `prefix`.
   std::size_t count_keys(std::string_view prefix) const {

@@ -21,10 +21,11 @@ async function startLoadedCluster(context) {
   return { cluster, client, shipments };
 }
 
-/** Restarts the set's members after `replaceData(member)` has changed their data directories. */
+/** Reboots the set's members after `replaceData(member)` has changed their data directories. */
 async function restartSet(cluster, setName, replaceData) {
   const members = await cluster.getMembers(setName);
   await cluster.killNodes(...members);
+  await cluster.removeMarkers(...members);
   for (const member of members) await replaceData(member);
   for (const member of members) await cluster.startNode(member);
   await cluster.waitForPrimary(setName);

@@ -71,3 +71,33 @@ test('--keep-ttl lets the index delete what has expired', async () => {
   await waitForExpiryPass();
   assert.equal(await database.collection('expiring').countDocuments(), 0);
 });
+
+test('the collMod that a restore prints resumes expiry', async () => {
+  const output = await runTool('restore', '--collection', 'test.old', '--as', 'test.resumed');
+  const reply = await database.command(JSON.parse(output.match(/run (\{.*\})/)[1]));
+  assert.equal(reply.expireAfterSeconds_new, 3600);
+  await waitForExpiryPass();
+  assert.equal(await database.collection('resumed').countDocuments(), 0);
+});
+
+test('collMod changes a TTL, and refuses what it cannot change', async () => {
+  const scans = database.collection('scans');
+  await scans.createIndexes([
+    { key: { time: 1 }, expireAfterSeconds: 3600 },
+    { key: { a: 1, b: 1 } },
+  ]);
+  const modify = (index) => database.command({ collMod: 'scans', index });
+  const reply = await modify({ keyPattern: { time: 1 }, expireAfterSeconds: 86_400 });
+  assert.deepEqual([reply.expireAfterSeconds_old, await getExpiry('scans')], [3600, 86_400]);
+  await scans.insertOne({ time: new Date(Date.now() - 7_200_000) });
+  await waitForExpiryPass();
+  assert.equal(await scans.countDocuments({}, { hint: 'time_1' }), 1);
+
+  await assert.rejects(modify({ name: 'absent', expireAfterSeconds: 1 }), { code: 27 });
+  await assert.rejects(modify({ name: 'a_1_b_1', expireAfterSeconds: 1 }), { code: 72 });
+  await assert.rejects(modify({ name: '_id_', expireAfterSeconds: 1 }), { code: 72 });
+  await assert.rejects(modify({ name: 'time_1', expireAfterSeconds: -1 }), { code: 72 });
+  await assert.rejects(modify({ name: 'time_1', hidden: true }), /collMod.index.hidden/);
+  await assert.rejects(database.command({ collMod: 'scans', validator: { a: 1 } }), /validator/);
+  await assert.rejects(database.command({ collMod: 'absent' }), { code: 26 });
+});

@@ -101,10 +101,11 @@ for (const offset of [400 * day, -400 * day]) {
     await new FakeClock(cluster, 'router', offset).restartNodes(await cluster.getRouter(0));
     const clients = [await cluster.connect({ router: 0 }), await cluster.connect({ router: 1 })];
     const scans = clients[0].db('test').collection('scans');
-    await scans.insertOne({ stamp: new Timestamp({ t: 0, i: 0 }) });
+    await scans.insertOne({ stamp: new Timestamp({ t: 0, i: 0 }) }, { forceServerObjectId: true });
     const scan = await scans.aggregate([{ $set: { now: '$$NOW' } }]).next();
     assertCurrent(scan.now / 1000, '$$NOW');
     assertCurrent(scan.stamp.t, 'an empty timestamp');
+    assertCurrent(scan._id.getTimestamp() / 1000, 'a generated _id');
     await assertClusterTimeIsCurrent(clients[0]);
 
     for (const [index, writer] of clients.entries()) {

@@ -25,7 +25,7 @@ const sessionCommands = [
 const listCommands = ['listCollections', 'listIndexes', 'collStats', 'dbStats'];
 const readCommands = ['find', 'aggregate', 'count', 'distinct', 'explain'];
 const writeCommands = ['insert', 'update', 'delete', 'findAndModify'];
-const defineCommands = ['create', 'drop', 'createIndexes', 'dropIndexes'];
+const defineCommands = ['create', 'drop', 'createIndexes', 'dropIndexes', 'collMod'];
 const userCommands = [
   ...['createUser', 'updateUser', 'dropUser', 'usersInfo'],
   ...['grantRolesToUser', 'revokeRolesFromUser'],

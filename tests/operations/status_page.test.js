@@ -66,8 +66,11 @@ test('the status page shows members, ranges, load and migrations', async (contex
     await waitForText('#router-p99', /≤ [\d.]+ ms/);
     await waitForText('#router-rate', /^[1-9]/);
     await page.locator('.column:first-child .load[style="height: 5rem;"]').waitFor();
+    await waitForText('#shard-history', /^\d+\.\d\d$/);
+    await waitForText('#routers', 'router-0: running');
+    await waitForText('#problems', 'No problems');
     if (process.env.WAYBILL_SCREENSHOT) {
-      await page.screenshot({ path: process.env.WAYBILL_SCREENSHOT });
+      await page.screenshot({ path: process.env.WAYBILL_SCREENSHOT, fullPage: true });
     }
   } finally {
     isReading = false;
@@ -94,6 +97,48 @@ test('the status page shows members, ranges, load and migrations', async (contex
 
   await cluster.killNodes((await cluster.getMembers('shard1'))[0]);
   await waitForText('.member.unreachable', 'shard1-0');
+  await waitForText('#problems .warning', 'shard1-0 is unreachable');
   assert.equal(await page.locator('img, b').count(), 0);
+  assert.deepEqual(problems, []);
+});
+
+test('the status page leads with a dead shard, and marks the figures of a hung router', async (context) => {
+  const cluster = await startCluster({ settings: { request_timeout_ms: 200 } });
+  context.after(() => cluster.destroy());
+  const client = await cluster.connect({ router: 0 });
+  await client.db('admin').command({ shardCollection: 'test.parcels', key: { _id: 'hashed' } });
+  const [router, otherRouter] = [await cluster.getRouter(0), await cluster.getRouter(1)];
+  const { page, problems } = await openPage(context, `http://127.0.0.1:${router.metrics_port}/`);
+  const waitForText = (selector, text) => page.locator(selector).getByText(text).first().waitFor();
+  await waitForText('#routers', 'router-1: running');
+
+  await cluster.killNodes(...(await cluster.getMembers('shard1')));
+  cluster.pauseNode(otherRouter);
+  let isReading = true;
+  const reads = (async () => {
+    const parcels = client.db('test').collection('parcels');
+    while (isReading) await parcels.countDocuments().catch(() => {});
+  })();
+  try {
+    await waitForText('#problems .warning', 'router-1 is unreachable');
+    await waitForText('#problems li:first-child', 'shard1 has no primary');
+    await waitForText('#problems .critical', 'calls to shard1 are failing');
+    if (process.env.WAYBILL_SCREENSHOT) {
+      await page.screenshot({
+        path: `${process.env.WAYBILL_SCREENSHOT}.fault.png`,
+        fullPage: true,
+      });
+    }
+  } finally {
+    isReading = false;
+    await reads;
+  }
+
+  cluster.pauseNode(router);
+  // A request that merely times out would give another cause.
+  await waitForText('#problems li:first-child', /^Out of date.*this node has not answered/);
+  await page.locator('[data-source]:not(.stale)').first().waitFor({ state: 'detached' });
+  cluster.resumeNode(router);
+  await page.locator('.stale').first().waitFor({ state: 'detached' });
   assert.deepEqual(problems, []);
 });

@@ -152,6 +152,7 @@ std::vector<ShardReport> Balancer::make_reports(const Collection& collection,
       if (is_owner && IncarnationId{reported.incarnation()} == table.get_incarnation()) {
         report.statistics = &reported;
         report.is_measured = reported.is_size_complete();
+        report.is_load_incomplete = reply->second.is_load_incomplete();
       }
     }
     const bool is_current = !is_owner || ShardVersion{report.statistics->shard_version()} ==

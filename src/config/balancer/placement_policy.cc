@@ -208,7 +208,10 @@ std::vector<Transfer> plan_draining(const BalancerOptions& options, bool is_shar
 std::vector<Transfer> plan_balancing(const BalancerOptions& options,
                                      std::vector<ShardReport>& reports) {
   // Without every shard's figures, the means would be wrong.
-  if (!std::ranges::all_of(reports, &ShardReport::is_measured)) return {};
+  if (!std::ranges::all_of(reports, &ShardReport::is_measured) ||
+      std::ranges::any_of(reports, &ShardReport::is_load_incomplete)) {
+    return {};
+  }
   Policy policy(options, reports);
   policy.balance_load();
   policy.balance_sizes();

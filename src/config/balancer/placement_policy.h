@@ -24,6 +24,8 @@ struct ShardReport {
   bool is_draining = false;
   // The lowest operations per second that it reported during the last load_settling_time.
   double sustained_load = 0;
+  // Its primary is too new to know its load.
+  bool is_load_incomplete = false;
 };
 
 // Moves from one donor, to be made one after another.

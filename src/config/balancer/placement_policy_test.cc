@@ -58,6 +58,9 @@ class PlacementPolicyTest : public testing::Test {
       statistics_[shard] = make_statistics(shard);
       reports.push_back({ShardId(shard), &statistics_[shard], 0, true, true, true,
                          shard == draining_shard_, statistics_[shard].operations_per_second()});
+      if (shard != shard_with_new_primary_) continue;
+      statistics_[shard].clear_operations_per_second();
+      reports.back().is_load_incomplete = true;
     }
     std::vector<Transfer> transfers = plan_draining(options_, true, reports);
     std::ranges::move(plan_balancing(options_, reports), std::back_inserter(transfers));
@@ -98,6 +101,7 @@ class PlacementPolicyTest : public testing::Test {
   }
 
   BalancerOptions options_;
+  std::optional<std::size_t> shard_with_new_primary_;
   std::size_t shard_count_ = 60;
   std::size_t draining_shard_ = SIZE_MAX;
   std::vector<std::size_t> owners_ = std::vector<std::size_t>(bucket_count);
@@ -133,6 +137,14 @@ TEST_F(PlacementPolicyTest, DoesNotChaseASingleHotKey) {
   move_counts_[777] = 0;
   run_until_still();
   EXPECT_EQ(move_counts_[777], 0);
+}
+
+TEST_F(PlacementPolicyTest, MovesNothingToAShardWhoseNewPrimaryReportsNoLoad) {
+  shard_count_ = 3;
+  std::ranges::fill(loads_, 1.0);
+  run_until_still();
+  shard_with_new_primary_ = 1;
+  EXPECT_EQ(run_round(), 0);
 }
 
 TEST_F(PlacementPolicyTest, DrainsAShardCompletely) {

@@ -8,12 +8,13 @@
 #include <vector>
 
 #include "config/balancer/primary_policy.h"
+#include "messages/failure_domain.h"
 #include "replication/methods.h"
-#include "runtime/network.h"
 
 namespace waybill::config {
 namespace {
 
+using messages::get_host;
 using replication::MemberStatus;
 
 // A follower is a candidate after this many consecutive rounds in one term in which it kept up.
@@ -25,11 +26,6 @@ constexpr std::size_t max_backoff_exponent = 8;
 constexpr std::uint64_t transfer_memory_round_count = 1024;
 // A successor must apply its whole log before it serves, so its lag adds to the transfer's stall.
 constexpr Duration max_successor_lag = 250ms;
-
-std::string get_host(const std::string& address) {
-  const Result<HostAndPort> parsed = parse_address(address);
-  return parsed.ok() ? parsed->host : address;
-}
 
 class PrimaryBalancer {
  public:
@@ -47,7 +43,7 @@ class PrimaryBalancer {
 
     // Each transfer, failed or not, leaves its shard without candidates, so this loop ends.
     while (is_enabled()) {
-      const std::vector<PrimaryMove> moves = plan_primary_moves(list_placements());
+      const std::vector<PrimaryMove> moves = plan_domain_moves(list_placements(), domains_by_host_);
       if (moves.empty()) break;
       for (const PrimaryMove& move : moves) {
         const bool is_moved = co_await move_primary(move);
@@ -76,7 +72,11 @@ class PrimaryBalancer {
 
   Task<> poll_member(rpc::Peer peer, std::vector<MemberStatus>& statuses) {
     Result<MemberStatus> status = co_await context_.shards.get_member_status(peer);
-    if (status.ok()) statuses.push_back(*std::move(status));
+    if (!status.ok()) co_return;
+    statuses.push_back(*std::move(status));
+    const Result<messages::NodeStatus> node = co_await context_.shards.get_node_status(peer);
+    if (node.ok())
+      domains_by_host_[get_host(peer.address)] = get_failure_domain(*node, peer.address);
   }
 
   Task<> poll_shard(messages::ShardRecord record) {
@@ -159,6 +159,7 @@ class PrimaryBalancer {
   const Context& context_;
   std::uint64_t round_ = 0;
   std::map<ShardId, ShardHistory> histories_;
+  std::map<std::string, std::string> domains_by_host_;
 };
 
 }  // namespace

@@ -55,4 +55,37 @@ std::vector<PrimaryMove> plan_primary_moves(const std::vector<PrimaryPlacement>&
   return {};
 }
 
+std::vector<PrimaryMove> plan_domain_moves(
+    const std::vector<PrimaryPlacement>& placements,
+    const std::map<std::string, std::string>& domains_by_host) {
+  const auto get_domain = [&](const std::string& host) {
+    const auto found = domains_by_host.find(host);
+    return found == domains_by_host.end() ? host : found->second;
+  };
+  const auto find_placement = [&](const PrimaryMove& move) -> const PrimaryPlacement& {
+    return *std::ranges::find(placements, move.shard, &PrimaryPlacement::shard);
+  };
+  std::map<std::string, int> primary_counts;
+  std::vector<PrimaryPlacement> by_domain = placements;
+  for (PrimaryPlacement& placement : by_domain) {
+    placement.host = get_domain(placement.host);
+    ++primary_counts[placement.host];
+    for (std::string& host : placement.successor_hosts) host = get_domain(host);
+  }
+  std::vector<PrimaryMove> moves = plan_primary_moves(by_domain);
+  for (PrimaryMove& move : moves) {
+    move.host = *std::ranges::find(find_placement(move).successor_hosts, move.host, get_domain);
+  }
+  if (!moves.empty()) return moves;
+
+  moves = plan_primary_moves(placements);
+  int squared_count_change = 0;
+  for (const PrimaryMove& move : moves) {
+    squared_count_change -= 2 * primary_counts[get_domain(find_placement(move).host)]-- - 1;
+    squared_count_change += 2 * primary_counts[get_domain(move.host)]++ + 1;
+  }
+  if (squared_count_change > 0) moves.clear();
+  return moves;
+}
+
 }  // namespace waybill::config

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <string>
 #include <vector>
 
@@ -27,5 +28,11 @@ struct PrimaryMove {
 // Returns no moves if there is no such chain. The moves are ordered so that no prefix of them
 // raises the highest count.
 std::vector<PrimaryMove> plan_primary_moves(const std::vector<PrimaryPlacement>& placements);
+
+// Evens out the primaries over failure domains first, and then over hosts as far as that keeps the
+// domains even. A host that `domains_by_host` lacks is a domain of its own.
+std::vector<PrimaryMove> plan_domain_moves(
+    const std::vector<PrimaryPlacement>& placements,
+    const std::map<std::string, std::string>& domains_by_host);
 
 }  // namespace waybill::config

@@ -54,5 +54,22 @@ TEST(PrimaryPolicyTest, RepeatedPlansEndInAnEvenSpreadWithTheFewestMoves) {
   EXPECT_THAT(counts, Each(Pair(::testing::_, 4)));
 }
 
+TEST(PrimaryDomainTest, SpreadsOverDomainsBeforeHosts) {
+  const std::map<std::string, std::string> domains{{"a1", "a"}, {"a2", "a"}, {"b1", "b"}};
+  std::vector<PrimaryPlacement> placements{{ShardId{1}, "a1", {"b1"}}, {ShardId{2}, "a2", {}}};
+  EXPECT_TRUE(plan_primary_moves(placements).empty());
+  EXPECT_EQ(plan_domain_moves(placements, domains), (std::vector<PrimaryMove>{{ShardId{1}, "b1"}}));
+
+  // Relieving b1 would leave three primaries in domain a and one in domain b.
+  placements = {{ShardId{1}, "a1", {}},
+                {ShardId{2}, "a2", {}},
+                {ShardId{3}, "b1", {"a3"}},
+                {ShardId{4}, "b1", {}}};
+  EXPECT_EQ(plan_domain_moves(placements, domains).size(), 1);
+  auto all_domains = domains;
+  all_domains["a3"] = "a";
+  EXPECT_TRUE(plan_domain_moves(placements, all_domains).empty());
+}
+
 }  // namespace
 }  // namespace waybill::config

@@ -6,7 +6,8 @@
  * @property {string} name
  * @property {string} [shard]
  * @property {string} state
- * @property {string} address
+ * @property {string} [address]
+ * @property {string} [failure_domain]
  * @property {number} [lag_ms]
  * @property {string} [waiting_for]
  * @property {number} [rebuild_copied_bytes]
@@ -14,6 +15,8 @@
  * @typedef {{id: number, name: string, is_draining: boolean, operations_per_second?: number, document_bytes?: number}} Shard
  * @typedef {{min: string, operations_per_second: number, is_moving: boolean, range_counts: Record<string, number>}} Column
  * @typedef {{collection: string, min: string, max: string, donor_id: number, recipient_id: number, reason: string}} Migration
+ * @typedef {{severity: string, message: string}} Problem
+ * @typedef {{name: string} & Record<(typeof historyColumns)[number], number[]>} ShardHistory
  * @typedef {object} Placement
  * @property {{name: string, incarnation: number}[]} collections
  * @property {Shard[]} shards
@@ -23,7 +26,19 @@
  */
 
 const refreshIntervalMs = 2000;
+// A figure is out of date after this long. It allows for a request that waits for a silent node.
+const maxAgeMs = 5000;
 const requestTimeoutMs = 10_000;
+const historySeconds = 600;
+// Bars overlap, so that a single sample is at least a pixel wide and high.
+const barSeconds = 4;
+const minBarHeight = 0.05;
+const historyColumns = /** @type {const} */ ([
+  'calls_per_second',
+  'errors_per_second',
+  'read_p99_ms',
+  'write_p99_ms',
+]);
 const maxLoadHeightRem = 5;
 const maxSeparatedColumnCount = 150;
 const collectionSelect = /** @type {HTMLSelectElement} */ (getElement('collections'));
@@ -138,9 +153,9 @@ async function refreshPlacement() {
   shards = placement.shards;
   renderKeySpace(placement);
   getElement('balancer').textContent = placement.is_balancer_enabled ? 'on' : 'off';
-  getElement('cluster-rate').textContent = formatNumber(
-    shards.reduce((sum, shard) => sum + (shard.operations_per_second ?? 0), 0),
-  );
+  // The sum is unknown if any shard's rate is.
+  const rate = shards.reduce((sum, shard) => sum + (shard.operations_per_second ?? NaN), 0);
+  getElement('cluster-rate').textContent = formatNumber(Number.isNaN(rate) ? undefined : rate);
   getElement('migrations').replaceChildren(
     ...placement.migrations.map(({ collection, min, max, donor_id, recipient_id, reason }) =>
       createRow(collection, min, max, getShardName(donor_id), getShardName(recipient_id), reason),
@@ -160,7 +175,14 @@ function createMember(member) {
   if (member.waiting_for) facts.push(`waiting for ${member.waiting_for}`);
   const text = `${member.name}: ${facts.join(', ')}`;
   const element = createElement('span', `member ${member.state}`, text);
-  element.title = member.address;
+  element.title = [member.address, member.failure_domain].filter(Boolean).join(', in ');
+  return element;
+}
+
+/** @param {string} text */
+function createPlacementFigure(text) {
+  const element = createElement('span', '', text);
+  element.dataset.source = 'placement';
   return element;
 }
 
@@ -174,15 +196,15 @@ function createReplicaSetRow(name, members) {
   if (shard) swatch.style.background = getShardColor(shard.id);
   return createRow(
     createElement('span', '', swatch, shard?.is_draining ? `${name} (draining)` : name),
-    formatNumber(shard?.operations_per_second),
-    formatBytes(shard?.document_bytes),
+    createPlacementFigure(formatNumber(shard?.operations_per_second)),
+    createPlacementFigure(formatBytes(shard?.document_bytes)),
     createElement('div', '', ...members.map(createMember)),
   );
 }
 
 async function refreshMembers() {
-  /** @type {{cluster_id: string, error?: string, nodes: Member[]}} */
-  const { cluster_id, error, nodes } = await (await fetchResource('status.json')).json();
+  /** @type {{cluster_id: string, problems: Problem[], nodes: Member[]}} */
+  const { cluster_id, problems, nodes } = await (await fetchResource('status.json')).json();
   const serving = nodes.filter(({ state }) => state === 'primary' || state === 'follower');
   getElement('cluster-id').textContent = cluster_id;
   getElement('member-count').textContent = `${serving.length} of ${nodes.length}`;
@@ -195,7 +217,7 @@ async function refreshMembers() {
       ),
     ),
   );
-  if (error) throw new Error(error);
+  return problems;
 }
 
 /**
@@ -228,22 +250,147 @@ async function refreshLatency() {
   getElement('router-p99').textContent = total > 0 ? `≤ ${(p99 * 1000).toFixed(2)} ms` : '–';
 }
 
-/** Each part keeps its last content if its request fails. */
-async function refreshPage() {
-  const errors = [];
-  for (const refresh of [refreshPlacement, refreshMembers, refreshLatency]) {
-    try {
-      await refresh();
-    } catch (error) {
-      errors.push(`Out of date: ${/** @type {Error} */ (error).message.trim()}`);
-    }
-  }
-  getElement('errors').textContent = [...new Set(errors)].join('\n');
-  getElement('errors').hidden = errors.length === 0;
+/**
+ * Returns one bar per sample, with the present at the right edge.
+ * @param {number[]} ages
+ * @param {number[]} values
+ * @param {number} peak
+ * @param {string} className
+ */
+function createChart(ages, values, peak, className) {
+  const namespace = 'http://www.w3.org/2000/svg';
+  const chart = document.createElementNS(namespace, 'svg');
+  chart.setAttribute('class', `chart ${className}`);
+  chart.setAttribute('viewBox', `${-historySeconds} -1 ${historySeconds} 1`);
+  chart.setAttribute('preserveAspectRatio', 'none');
+  const bars = values.map((value, index) => {
+    const height = value > 0 ? Math.max(value / peak, minBarHeight) : 0;
+    return `M${-ages[index]} 0v${-height}h${-barSeconds}V0z`;
+  });
+  const title = document.createElementNS(namespace, 'title');
+  title.textContent = `Peak: ${Math.max(0, ...values)}`;
+  const path = document.createElementNS(namespace, 'path');
+  path.setAttribute('d', bars.join(''));
+  chart.append(title, path);
+  return chart;
 }
 
-collectionSelect.addEventListener('change', refreshPage);
-for (;;) {
-  if (!document.hidden) await refreshPage();
-  await new Promise((resolve) => setTimeout(resolve, refreshIntervalMs));
+/** @returns {Promise<Problem[]>} */
+async function refreshHistory() {
+  /** @type {{ages_s: number[], shards: ShardHistory[]}} */
+  const { ages_s: ages, shards: histories } = await (await fetchResource('history.json')).json();
+  const peaks = historyColumns.map((column) =>
+    Math.max(...histories.map((history) => Math.max(...history[column]))),
+  );
+  const rows = histories.map((history) => {
+    const cells = historyColumns.map((column, index) => {
+      const value = history[column].at(-1) ?? 0;
+      const latency = value > 0 ? value.toFixed(2) : '–';
+      const text = column.endsWith('_ms') ? latency : formatNumber(Math.ceil(value));
+      const chart = createChart(ages, history[column], peaks[index], column);
+      return createElement('span', '', chart, createElement('span', '', text));
+    });
+    return createRow(history.name, ...cells);
+  });
+  getElement('shard-history').replaceChildren(...rows);
+  return histories
+    .filter((history) => history.errors_per_second.at(-1))
+    .map(({ name }) => ({ severity: 'critical', message: `calls to ${name} are failing` }));
 }
+
+/** @returns {Promise<Problem[]>} */
+async function refreshRouters() {
+  /** @type {{routers: Member[]}} */
+  const { routers } = await (await fetchResource('routers.json')).json();
+  getElement('routers').replaceChildren(...routers.map(createMember));
+  return routers
+    .filter(({ state }) => state !== 'running')
+    .map(({ name }) => ({ severity: 'warning', message: `${name} is unreachable` }));
+}
+
+/** One resource that the page polls. Elements name it in `data-source`. */
+class Source {
+  /** @type {Problem[]} */
+  problems = [];
+  /** @type {number | undefined} When the last request succeeded. */
+  updateTime;
+  error = '';
+
+  /**
+   * @param {string} name
+   * @param {() => Promise<Problem[] | void>} refresh
+   */
+  constructor(name, refresh) {
+    this.name = name;
+    this.refresh = refresh;
+  }
+
+  getAgeMs() {
+    return performance.now() - (this.updateTime ?? 0);
+  }
+
+  isStale() {
+    return this.error !== '' || this.getAgeMs() > maxAgeMs;
+  }
+
+  async poll() {
+    for (;;) {
+      if (!document.hidden) await this.update();
+      await new Promise((resolve) => setTimeout(resolve, refreshIntervalMs));
+    }
+  }
+
+  async update() {
+    try {
+      this.problems = (await this.refresh()) ?? [];
+      this.updateTime = performance.now();
+      this.error = '';
+    } catch (error) {
+      this.error = /** @type {Error} */ (error).message.trim();
+    }
+    renderProblems();
+  }
+}
+
+const placementSource = new Source('placement', refreshPlacement);
+const sources = [
+  new Source('status', refreshMembers),
+  new Source('history', refreshHistory),
+  new Source('routers', refreshRouters),
+  new Source('metrics', refreshLatency),
+  placementSource,
+];
+
+/** Lists what is wrong, and marks every figure whose source has stopped answering. */
+function renderProblems() {
+  for (const element of document.querySelectorAll('[data-source]')) {
+    const source = sources.find(({ name }) => name === element.getAttribute('data-source'));
+    element.classList.toggle('stale', source?.isStale());
+  }
+  const staleSources = sources.filter((source) => source.isStale());
+  const problems = sources.flatMap((source) => (source.isStale() ? [] : source.problems));
+  if (staleSources.length > 0) {
+    const seconds = Math.round(Math.max(...staleSources.map((source) => source.getAgeMs())) / 1000);
+    const cause = staleSources.find(({ error }) => error)?.error ?? 'this node has not answered';
+    const message = `Out of date: the dimmed figures are up to ${seconds} s old; ${cause}`;
+    problems.unshift({ severity: 'critical', message });
+  }
+  const items = ['critical', 'warning'].flatMap((level) =>
+    problems
+      .filter(({ severity }) => severity === level)
+      .map(({ message }) => createElement('li', level, message)),
+  );
+  if (items.length === 0 && sources.every(({ updateTime }) => updateTime !== undefined)) {
+    items.push(createElement('li', 'healthy', 'No problems'));
+  }
+  // Replacing equal items would clear the user's selection, and be read aloud again.
+  const list = getElement('problems');
+  if (list.textContent !== items.map((item) => item.textContent).join('')) {
+    list.replaceChildren(...items);
+  }
+}
+
+collectionSelect.addEventListener('change', () => placementSource.update());
+document.addEventListener('visibilitychange', renderProblems);
+setInterval(renderProblems, refreshIntervalMs / 4);
+await Promise.all(sources.map((source) => source.poll()));

@@ -143,8 +143,10 @@ void append_shards(Builder& builder, const std::vector<ShardLoad>& loads) {
         operations_per_second += collection.operations_per_second();
         document_bytes += collection.document_bytes();
       }
-      builder.append_double("operations_per_second", operations_per_second)
-          .append_integer("document_bytes", std::int64_t(document_bytes));
+      if (!statistics->is_load_incomplete()) {
+        builder.append_double("operations_per_second", operations_per_second);
+      }
+      builder.append_integer("document_bytes", std::int64_t(document_bytes));
     }
     builder.end_nested();
   }

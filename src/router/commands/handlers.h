@@ -63,6 +63,7 @@ Task<Status> run_database_statistics(Context& context);
 // index_commands.cc
 Task<Status> run_create_indexes(Context& context);
 Task<Status> run_drop_indexes(Context& context);
+Task<Status> run_modify_collection(Context& context);
 Task<Status> run_list_indexes(Context& context);
 
 // range_commands.cc

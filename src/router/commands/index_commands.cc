@@ -1,5 +1,6 @@
 #include <algorithm>
 
+#include "document/compare.h"
 #include "document/json.h"
 #include "messages/collection_metadata.h"
 #include "router/catalog/catalog_documents.h"
@@ -133,6 +134,59 @@ Status select_dropped_indexes(const routing::CollectionMetadata& metadata, Value
   return {};
 }
 
+struct ExpiryChange {
+  // A name or a key pattern.
+  ValueView selector;
+  std::int64_t seconds = 0;
+};
+
+// Parses collMod's `index`.
+Result<ExpiryChange> parse_expiry_change(DocumentView index) {
+  for (const auto& [name, value] : index) {
+    if (name != "name" && name != "keyPattern" && name != "expireAfterSeconds") {
+      return make_unsupported_error(fmt::format("collMod.index.{}", name));
+    }
+  }
+  const ValueView name = index.get("name");
+  const ValueView pattern = index.get("keyPattern");
+  if (!(name.is_string() && pattern.is_missing()) &&
+      !(pattern.is_document() && name.is_missing())) {
+    return make_error(ErrorCode::invalid_options,
+                      "collMod.index needs either the string 'name' or the object 'keyPattern'");
+  }
+  const ValueView seconds = index.get("expireAfterSeconds");
+  if (!seconds.is_number() || document::is_nan(seconds) || seconds.to_int64() < 0 ||
+      !std::in_range<std::int32_t>(seconds.to_int64())) {
+    return make_error(ErrorCode::invalid_options,
+                      "collMod.index.expireAfterSeconds must be a number between 0 and 2147483647");
+  }
+  return ExpiryChange{name.is_string() ? name : pattern, seconds.to_int64()};
+}
+
+// Fills `request`, and returns the index as it is before the change.
+Result<query::IndexSpecification> select_expiring_index(const routing::CollectionMetadata& metadata,
+                                                        const ExpiryChange& change,
+                                                        messages::SetIndexExpiryRequest& request) {
+  ASSIGN_OR_RETURN(Specifications indexes, messages::parse_indexes(metadata));
+  const std::optional<std::size_t> position = query::find_index(change.selector, indexes);
+  if (!position) {
+    return make_error(ErrorCode::index_not_found, "cannot find index {} for ns {}",
+                      document::format_value(change.selector), metadata.name());
+  }
+  query::IndexSpecification& index = indexes[*position];
+  const auto definition =
+      std::ranges::find(metadata.indexes(), index.name, &routing::IndexDefinition::name);
+  if (definition == metadata.indexes().end() || index.fields.size() > 1) {
+    return make_error(ErrorCode::invalid_options,
+                      "index '{}' cannot expire documents: it needs one field other than _id",
+                      index.name);
+  }
+  *request.mutable_collection() = messages::make_reference(metadata);
+  request.set_index_id(definition->id());
+  request.set_expire_after_seconds(change.seconds);
+  return std::move(index);
+}
+
 }  // namespace
 
 Task<Status> run_create_indexes(Context& context) {
@@ -164,6 +218,32 @@ Task<Status> run_create_indexes(Context& context) {
         .append_integer("numIndexesAfter", count_before + request.indexes_size())
         .append_boolean("createdCollectionAutomatically", was_created);
     if (request.indexes().empty()) context.reply.append_string("note", "all indexes already exist");
+    co_return {};
+  }
+}
+
+Task<Status> run_modify_collection(Context& context) {
+  Arguments& arguments = context.request.arguments;
+  arguments.refuse_fields({"validator", "validationLevel", "validationAction", "viewOn", "pipeline",
+                           "expireAfterSeconds", "timeseries", "cappedSize", "cappedMax",
+                           "changeStreamPreAndPostImages", "dryRun"});
+  const bool has_index = !arguments.get_value("index").is_missing();
+  const DocumentView index_change = arguments.get_document("index");
+  CO_RETURN_IF_ERROR(arguments.finish());
+  while (true) {
+    CO_ASSIGN_OR_RETURN(const routing::CollectionMetadata metadata,
+                        co_await read_metadata(context));
+    if (!has_index) co_return {};
+    CO_ASSIGN_OR_RETURN(const ExpiryChange change, parse_expiry_change(index_change));
+    messages::SetIndexExpiryRequest request;
+    CO_ASSIGN_OR_RETURN(const auto index, select_expiring_index(metadata, change, request));
+    const auto reply = co_await call_config(context, methods::set_index_expiry, request);
+    if (!reply.ok() && reply.error().code == ErrorCode::stale_routing) continue;
+    CO_RETURN_IF_ERROR(reply);
+    if (index.expire_after_seconds) {
+      context.reply.append_int64("expireAfterSeconds_old", *index.expire_after_seconds);
+    }
+    context.reply.append_int64("expireAfterSeconds_new", change.seconds);
     co_return {};
   }
 }

@@ -80,14 +80,7 @@ Status admit_command(const wire::Message& message, Context& context, const Comma
 }
 
 void begin_reply(Context& context, const wire::Message& message, std::int32_t reply_id) {
-  std::string frame;
-  frame.reserve(initial_reply_bytes);
-  if (message.op_code == wire::OpCode::query) {
-    wire::begin_legacy_reply(frame, reply_id, message.request_id);
-  } else {
-    wire::begin_message(frame, reply_id, message.request_id);
-  }
-  context.reply = document::Builder(std::move(frame));
+  context.reply = document::Builder(begin_reply_frame(message, reply_id));
 }
 
 void append_labels(document::Builder& reply, const std::vector<std::string_view>& labels) {
@@ -192,6 +185,17 @@ Task<Status> inject_fault(Runtime& runtime, const InjectedFault& fault) {
 }
 
 }  // namespace
+
+std::string begin_reply_frame(const wire::Message& message, std::int32_t reply_id) {
+  std::string frame;
+  frame.reserve(initial_reply_bytes);
+  if (message.op_code == wire::OpCode::query) {
+    wire::begin_legacy_reply(frame, reply_id, message.request_id);
+  } else {
+    wire::begin_message(frame, reply_id, message.request_id);
+  }
+  return frame;
+}
 
 Task<CommandOutcome> run_command(Services& services, ConnectionState& connection,
                                  const wire::Message& message, std::int32_t reply_id) {

@@ -20,4 +20,7 @@ struct CommandOutcome {
 Task<CommandOutcome> run_command(Services& services, ConnectionState& connection,
                                  const wire::Message& message, std::int32_t reply_id);
 
+// Returns the start of a reply to `message`, up to its body.
+std::string begin_reply_frame(const wire::Message& message, std::int32_t reply_id);
+
 }  // namespace waybill::router

@@ -4,6 +4,7 @@
 #include <limits>
 
 #include "router/evaluation.h"
+#include "router/protocol/client_error.h"
 #include "router/protocol/command_runner.h"
 #include "wire/message.h"
 
@@ -193,6 +194,20 @@ std::size_t Connection::handle_data(std::string_view data) {
     stream_->pause_reading();
   }
   return consumed_bytes;
+}
+
+std::string Connection::refuse_plain_text(std::string_view input) {
+  constexpr std::string_view reason = "this cluster requires TLS; add tls=true to the URI";
+  services_.monitor.record_closed_connection(state_.peer_address, reason);
+  const Result<std::size_t> size = wire::get_frame_size(input);
+  if (!size.ok() || *size != input.size()) return {};
+  const Result<wire::Message> message = wire::parse_message(input);
+  if (!message.ok()) return {};
+  document::Builder reply(begin_reply_frame(*message, 0));
+  append_error_fields(reply.append_double("ok", 0), ErrorCode::protocol_error, reason);
+  std::string frame = reply.finish();
+  wire::finish_frame(frame, 0);
+  return frame;
 }
 
 void Connection::handle_close(const Error& /*error*/) {

@@ -102,11 +102,12 @@ Task<Status> SocketStream::connect_socket(Channel channel, const TlsContext* tls
 Task<Status> SocketStream::secure_socket(FileDescriptor socket, TlsContext context,
                                          std::optional<std::string> server_host) {
   Runtime& runtime = environment_.runtime;
-  std::optional<Result<TlsSocket>> result =
-      co_await run_with_deadline(runtime,
-                                 run_tls_handshake(runtime, environment_.loop, std::move(context),
-                                                   std::move(socket), std::move(server_host)),
-                                 runtime.get_deadline_after(tls_handshake_timeout));
+  std::optional<Result<TlsSocket>> result = co_await run_with_deadline(
+      runtime,
+      run_tls_handshake(runtime, environment_.loop, std::move(context), std::move(socket),
+                        std::move(server_host),
+                        [this](auto input) { return deliver_plain_text(input); }),
+      runtime.get_deadline_after(tls_handshake_timeout));
   if (!result) {
     co_return make_error(ErrorCode::timeout, "no TLS handshake within {} ms",
                          to_milliseconds(tls_handshake_timeout));

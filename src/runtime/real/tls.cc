@@ -41,7 +41,12 @@ Result<std::size_t> TlsSession::convert_result(int result, std::size_t byte_coun
   if (result == 1) return byte_count;
   const int error = SSL_get_error(session_.get(), result);
   if (error == SSL_ERROR_WANT_READ || error == SSL_ERROR_WANT_WRITE) return std::size_t{0};
-  return take_tls_error(ErrorCode::unavailable, "TLS");
+  Error failure = take_tls_error(ErrorCode::unavailable, "TLS");
+  // Such as "certificate is not yet valid"; the queue says only that the verification failed.
+  if (const auto cause = SSL_get_verify_result(session_.get()); cause != X509_V_OK) {
+    failure.message += fmt::format(": {}", X509_verify_cert_error_string(cause));
+  }
+  return failure;
 }
 
 bool TlsSession::is_established() const { return SSL_is_init_finished(session_.get()) == 1; }

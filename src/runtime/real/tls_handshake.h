@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <optional>
 #include <string>
 
@@ -8,6 +9,9 @@
 #include "runtime/runtime.h"
 
 namespace waybill {
+
+// See StreamHandler::refuse_plain_text.
+using PlainTextHandler = std::function<std::string(std::string_view input)>;
 
 struct TlsSocket {
   FileDescriptor socket;
@@ -18,6 +22,7 @@ struct TlsSocket {
 // The client's side has the `server_host` to verify; the server's side has none.
 Task<Result<TlsSocket>> run_tls_handshake(Runtime& runtime, EventLoop& loop, TlsContext context,
                                           FileDescriptor socket,
-                                          std::optional<std::string> server_host);
+                                          std::optional<std::string> server_host,
+                                          PlainTextHandler refuse_plain_text);
 
 }  // namespace waybill

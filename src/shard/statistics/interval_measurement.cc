@@ -44,6 +44,9 @@ Task<Result<std::vector<MeasuredInterval>>> measure_interval(ShardContext& conte
     CO_RETURN_IF_ERROR(status);
     remaining.begin = get_next_key(schema->make_document_key(last_key));
   }
+  Counter& scanned_bytes = context.runtime.get_metrics().get_counter(
+      "waybill_statistics_scanned_bytes_total", "Documents read to measure or to split ranges.");
+  for (const MeasuredInterval& piece : pieces) scanned_bytes.increment(piece.size.bytes);
   co_return pieces;
 }
 

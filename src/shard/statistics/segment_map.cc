@@ -66,9 +66,12 @@ std::optional<KeyInterval> SegmentMap::find_oversized(std::int64_t max_bytes) co
   return std::nullopt;
 }
 
-std::optional<KeyInterval> SegmentMap::find_inherited() const {
-  for (const auto& [min, segment] : segments_) {
-    if (segment.is_inherited) return KeyInterval{min, segment.max};
+std::optional<KeyInterval> SegmentMap::find_inherited(std::int64_t& budget_bytes) const {
+  for (auto entry = segments_.rbegin(); entry != segments_.rend() && budget_bytes > 0; ++entry) {
+    const auto& [min, segment] = *entry;
+    if (!segment.is_inherited) continue;
+    budget_bytes -= segment.size.bytes;
+    return KeyInterval{min, segment.max};
   }
   return std::nullopt;
 }

@@ -43,7 +43,8 @@ class SegmentMap {
   // Finds a segment above `max_bytes` that has grown enough since its scan to be divisible.
   std::optional<KeyInterval> find_oversized(std::int64_t max_bytes) const;
   // Finds a segment from a checkpoint, whose size may lack the last writes before a failover.
-  std::optional<KeyInterval> find_inherited() const;
+  // Takes the highest, where increasing keys are inserted, and subtracts it from `budget_bytes`.
+  std::optional<KeyInterval> find_inherited(std::int64_t& budget_bytes) const;
 
   Size get_total() const;
   void export_segments(messages::CollectionStatistics& statistics) const;

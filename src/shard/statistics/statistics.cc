@@ -1,6 +1,8 @@
 #include "shard/statistics/statistics.h"
 
 #include <algorithm>
+#include <ranges>
+#include <utility>
 
 #include "shard/state/write_batch.h"
 #include "shard/statistics/interval_measurement.h"
@@ -23,7 +25,9 @@ void Statistics::record_size_change(IncarnationId incarnation, std::string_view 
   const auto usage = usages_.find(incarnation);
   if (usage == usages_.end() || change == Size()) return;
   usage->second.segments.add_size(key, change);
-  usage->second.is_changed = true;
+  usage->second.is_changed = usage->second.needs_checkpoint = true;
+  usage->second.unlogged_bytes += std::abs(change.bytes);
+  if (usage->second.is_checkpoint_urgent()) checkpoint_requested_.notify_all();
   if (measurement_ && measurement_->incarnation == incarnation &&
       measurement_->interval.contains(key)) {
     const replication::LogIndex next_index = context_.replica.get_last_position().index + 1;
@@ -41,41 +45,58 @@ void Statistics::discard_segments(IncarnationId incarnation, const KeyInterval& 
 void Statistics::clear() {
   usages_.clear();
   measurement_.reset();
+  load_interval_count_ = 0;
   refreshed_.notify_all();
 }
 
 Task<> Statistics::run_maintenance() {
   TaskGroup tasks(context_.runtime);
   tasks.spawn(run_measurements());
+  tasks.spawn(run_checkpoints());
   while (true) {
     co_await sleep_for(context_.runtime, context_.options.statistics_interval);
     for (auto& [incarnation, usage] : usages_) {
       usage.last_load = std::exchange(usage.current_load, {});
     }
+    ++load_interval_count_;
     refresh_requested_.notify_all();
   }
 }
 
+std::vector<IncarnationId> Statistics::list_incarnations() const {
+  const auto incarnations = context_.catalog.get_collections() | std::views::keys;
+  return {incarnations.begin(), incarnations.end()};
+}
+
 Task<> Statistics::run_measurements() {
-  Runtime& runtime = context_.runtime;
-  const Duration checkpoint_interval = context_.options.statistics_checkpoint_interval;
-  MonotonicTime checkpoint_time = runtime.get_deadline_after(checkpoint_interval);
   while (true) {
-    const bool is_checkpoint_due = runtime.get_monotonic_time() >= checkpoint_time;
-    if (is_checkpoint_due) checkpoint_time = runtime.get_deadline_after(checkpoint_interval);
     std::erase_if(usages_,
                   [&](const auto& entry) { return context_.catalog.is_dropped(entry.first); });
-    std::vector<IncarnationId> incarnations;
-    for (const auto& entry : context_.catalog.get_collections())
-      incarnations.push_back(entry.first);
-    for (const IncarnationId incarnation : incarnations) {
-      Status status = co_await update_usage(incarnation);
-      if (status.ok() && is_checkpoint_due) status = co_await log_checkpoint(incarnation);
-      if (!status.ok())
-        WAYBILL_LOG(runtime, debug, "measurement_stopped", "{}", status.error().to_string());
+    for (const IncarnationId incarnation : list_incarnations()) {
+      const Status status = co_await update_usage(incarnation);
+      if (!status.ok()) {
+        WAYBILL_LOG(context_.runtime, debug, "measurement_stopped", "{}",
+                    status.error().to_string());
+      }
     }
     refreshed_.notify_all();
     co_await refresh_requested_.wait();
+  }
+}
+
+Task<> Statistics::run_checkpoints() {
+  while (true) {
+    const MonotonicTime due_time =
+        context_.runtime.get_deadline_after(context_.options.statistics_checkpoint_interval);
+    for (bool is_due = false; !is_due;) {
+      is_due = !co_await checkpoint_requested_.wait(due_time);
+      for (const IncarnationId incarnation : list_incarnations()) {
+        const auto usage = usages_.find(incarnation);
+        if (usage == usages_.end() || !(is_due || usage->second.is_checkpoint_urgent())) continue;
+        // It fails only when the term ends.
+        std::ignore = co_await log_checkpoint(incarnation);
+      }
+    }
   }
 }
 
@@ -84,6 +105,7 @@ Task<Status> Statistics::load_usage(IncarnationId incarnation, std::uint64_t key
   CO_ASSIGN_OR_RETURN(const storage::Value checkpoint, co_await context_.store.get(key));
   CollectionUsage& usage = usages_[incarnation] = CollectionUsage();
   usage.key_version = key_version;
+  usage.inherited_budget_bytes = static_cast<std::int64_t>(context_.options.max_segment_bytes);
   if (!checkpoint) co_return Status();
   CO_ASSIGN_OR_RETURN(const auto statistics,
                       parse_record<messages::CollectionStatistics>(*checkpoint));
@@ -100,8 +122,6 @@ std::int64_t Statistics::get_segment_limit(const CollectionUsage& usage) const {
 }
 
 Task<Status> Statistics::update_usage(IncarnationId incarnation) {
-  // Correcting inherited sizes is not urgent, so each round scans only this much for it.
-  std::int64_t inherited_budget = static_cast<std::int64_t>(context_.options.max_segment_bytes);
   while (const Collection* collection = context_.catalog.find_collection(incarnation)) {
     if (find_usage(*collection) == nullptr) {
       CO_RETURN_IF_ERROR(co_await load_usage(incarnation, collection->schema->key_version));
@@ -119,15 +139,17 @@ Task<Status> Statistics::update_usage(IncarnationId incarnation) {
     if (!usage.is_changed) break;
     usage.needs_checkpoint = true;
     const std::int64_t limit = get_segment_limit(usage);
+    // A successor measures a small collection again, so that needs no frequent checkpoints.
+    if (std::cmp_greater(usage.segments.get_total().bytes, context_.options.max_segment_bytes)) {
+      usage.max_unlogged_bytes = limit / 8;
+    }
     if (!interval) interval = usage.segments.find_oversized(limit);
+    if (!interval) interval = usage.segments.find_inherited(usage.inherited_budget_bytes);
     if (!interval) {
-      interval = usage.segments.find_inherited();
-      usage.is_changed = interval.has_value();
-      inherited_budget -= limit;
-      if (!interval || inherited_budget + limit <= 0) {
-        usage.segments.merge_segments(limit / 2);
-        break;
-      }
+      usage.is_changed = false;
+      usage.segments.merge_segments(limit / 2);
+      if (usage.is_checkpoint_urgent()) checkpoint_requested_.notify_all();
+      break;
     }
     CO_RETURN_IF_ERROR(co_await measure_segments(*collection, *interval));
   }
@@ -169,6 +191,7 @@ Task<Status> Statistics::log_checkpoint(IncarnationId incarnation) {
     if (collection == nullptr || !is_complete(*collection)) return {};
     CollectionUsage& usage = usages_.at(incarnation);
     if (!std::exchange(usage.needs_checkpoint, false)) return {};
+    usage.unlogged_bytes = 0;
     messages::CollectionStatistics checkpoint;
     checkpoint.set_shard_version(collection->record.shard_version());
     usage.segments.export_segments(checkpoint);

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <limits>
 #include <map>
 #include <optional>
 #include <string>
@@ -13,12 +14,17 @@
 namespace waybill::shard {
 
 // The primary's record of the size and load of its collections. Nothing that a client reads or
-// writes depends on it, so it lives in memory, and the log holds only periodic checkpoints.
+// writes depends on it, so it lives in memory, and the log holds only checkpoints. A successor
+// measures up to max_segment_bytes of each collection again. Beyond that it keeps the checkpoint's
+// sizes, which lack at most an eighth of one segment's bytes.
 class Statistics {
  public:
   // `context` is first used by run_maintenance.
   Statistics(Runtime& runtime, ShardContext& context)
-      : context_(context), refresh_requested_(runtime), refreshed_(runtime) {}
+      : context_(context),
+        refresh_requested_(runtime),
+        refreshed_(runtime),
+        checkpoint_requested_(runtime) {}
 
   void record_operation(IncarnationId incarnation, std::string_view key);
   // For a change that the caller is staging.
@@ -43,8 +49,15 @@ class Statistics {
     std::optional<std::uint64_t> complete_version;
     bool is_changed = true;
     bool needs_checkpoint = false;
+    // The sum of the sizes of the changes since the last checkpoint, and the most that it may be.
+    std::int64_t unlogged_bytes = 0;
+    std::int64_t max_unlogged_bytes = std::numeric_limits<std::int64_t>::max();
+    // How much more of the checkpoint's segments this primary measures again.
+    std::int64_t inherited_budget_bytes = 0;
     LoadSample current_load;
     LoadSample last_load;
+
+    bool is_checkpoint_urgent() const { return unlogged_bytes > max_unlogged_bytes; }
   };
 
   struct SizeChange {
@@ -62,6 +75,8 @@ class Statistics {
   };
 
   Task<> run_measurements();
+  Task<> run_checkpoints();
+  std::vector<IncarnationId> list_incarnations() const;
   Task<Status> update_usage(IncarnationId incarnation);
   Task<Status> load_usage(IncarnationId incarnation, std::uint64_t key_version);
   Task<Status> measure_segments(const Collection& collection, KeyInterval interval);
@@ -79,6 +94,9 @@ class Statistics {
   std::optional<Measurement> measurement_;
   Condition refresh_requested_;
   Condition refreshed_;
+  Condition checkpoint_requested_;
+  // Completed in this term.
+  std::uint64_t load_interval_count_ = 0;
 };
 
 }  // namespace waybill::shard

@@ -55,6 +55,8 @@ Task<Result<messages::StatisticsReply>> Statistics::get_statistics() {
   co_await wait_until_complete();
   CO_RETURN_IF_ERROR(context_.replica.check_primary());
   messages::StatisticsReply reply;
+  // The first interval of a term holds the failover's gap, or its backlog.
+  reply.set_is_load_incomplete(load_interval_count_ < 2);
   for (const auto& [incarnation, collection] : context_.catalog.get_collections()) {
     *reply.add_collections() = describe_collection(collection);
   }

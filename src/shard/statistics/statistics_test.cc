@@ -34,6 +34,30 @@ TEST_F(StatisticsTest, SizesAreExactAfterWritesMigrationAndRestart) {
   EXPECT_EQ(get_statistics(0).document_count(), 26);
 }
 
+TEST_F(StatisticsTest, NewPrimaryMeasuresOnlyItsBudgetOfLargeCollection) {
+  options_.max_segment_bytes = 40 * document_bytes_;
+  options_.statistics_checkpoint_interval = 1h;
+  restart_shard(0);
+  insert_documents(800);
+  world_.run_for(5s);
+  restart_shard(0);
+  world_.run_for(10min);
+  EXPECT_NEAR(get_statistics(0).document_count(), 800, 2);
+  EXPECT_LE(shards_[0]->get_counter("waybill_statistics_scanned_bytes_total"),
+            2 * options_.max_segment_bytes);
+}
+
+TEST_F(StatisticsTest, NewPrimaryReportsThatItsLoadIsUnknown) {
+  const auto is_load_incomplete = [this] {
+    return call_shard(0, methods::get_statistics, messages::StatisticsRequest())
+        ->is_load_incomplete();
+  };
+  world_.run_for(5s);
+  EXPECT_FALSE(is_load_incomplete());
+  restart_shard(0);
+  EXPECT_TRUE(is_load_incomplete());
+}
+
 TEST_F(StatisticsTest, SplitKeysDivideIntervalEvenly) {
   insert_documents(10);
   messages::SplitKeysRequest request;

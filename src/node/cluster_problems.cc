@@ -1,0 +1,130 @@
+#include "node/cluster_problems.h"
+
+#include <algorithm>
+#include <map>
+#include <set>
+
+#include "node/settings.h"
+
+namespace waybill::node {
+namespace {
+
+// As in packaging/alerts.yml.
+constexpr std::chrono::days certificate_notice{30};
+
+using Reports = std::span<const MemberReport>;
+
+bool has_state(const MemberReport& report, std::string_view state) {
+  return report.status.ok() && report.status->state() == state;
+}
+
+std::string describe_state(const MemberReport& report) {
+  const std::string& name = report.peer.name;
+  if (!report.status.ok())
+    return fmt::format("{} is unreachable: {}", name, report.status.error().message);
+  const std::string& waiting_for = report.status->waiting_for();
+  return fmt::format("{} is {}{}", name, report.status->state(),
+                     waiting_for.empty() ? "" : ", waiting for " + waiting_for);
+}
+
+// `expected_id` is zero if unknown.
+void check_set(Reports members, std::uint64_t expected_id, std::vector<Problem>& problems) {
+  const std::string& set_name = members.front().set_name;
+  const auto primary = std::ranges::find_if(
+      members, [](const MemberReport& member) { return has_state(member, "primary"); });
+  if (primary == members.end()) {
+    problems.push_back({true, set_name + " has no primary"});
+  } else if (const std::uint64_t id = primary->status->replica_set().id();
+             expected_id != 0 && id != expected_id) {
+    problems.push_back({true, fmt::format("{} has id={:016x}, expected id={:016x}; see 'A lost "
+                                          "replica set' in operations.md",
+                                          set_name, id, expected_id)});
+  }
+  for (const MemberReport& member : members) {
+    if (member.status.ok() && !member.status->damage().empty()) {
+      problems.push_back({true, fmt::format("{} has damaged data: {}", member.peer.name,
+                                            member.status->damage())});
+    } else if (!has_state(member, "primary") && !has_state(member, "follower")) {
+      problems.push_back({false, describe_state(member)});
+    }
+    if (member.node.clock_error_seconds() != 0) {
+      problems.push_back({false, fmt::format("the wall clock of {} is off by {} s",
+                                             member.peer.name, member.node.clock_error_seconds())});
+    }
+  }
+}
+
+void check_failure_domains(Reports reports, std::vector<Problem>& problems) {
+  std::set<std::string> domains;
+  std::map<std::pair<std::string, std::string>, std::vector<std::string>> names_by_set_and_domain;
+  for (const MemberReport& report : reports) {
+    if (!report.status.ok()) continue;
+    domains.insert(report.get_failure_domain());
+    names_by_set_and_domain[{report.set_name, report.get_failure_domain()}].push_back(
+        report.peer.name);
+  }
+  // A cluster on one host is one for development.
+  if (domains.size() == 1) return;
+  for (const auto& [key, names] : names_by_set_and_domain) {
+    if (names.size() == 1) continue;
+    problems.push_back({false, fmt::format("{} share the failure domain {}",
+                                           fmt::join(names, " and "), key.second)});
+  }
+}
+
+// The nodes share their certificates, so only the first to expire is reported.
+void check_certificates(Reports reports, std::vector<Problem>& problems) {
+  const auto get_remaining = [](const MemberReport& report) {
+    return report.node.has_certificate_remaining_seconds()
+               ? std::chrono::seconds(report.node.certificate_remaining_seconds())
+               : std::chrono::seconds::max();
+  };
+  const auto first = std::ranges::min_element(reports, {}, get_remaining);
+  if (first == reports.end() || get_remaining(*first) >= certificate_notice) return;
+  const auto days = std::chrono::floor<std::chrono::days>(get_remaining(*first)).count();
+  problems.push_back(
+      {true,
+       fmt::format("a certificate of {} {}; see security.md for the rotation", first->peer.name,
+                   days < 0 ? "has expired" : fmt::format("expires in {} days", days))});
+}
+
+}  // namespace
+
+std::vector<Problem> find_problems(Reports reports, const messages::ListShardsReply* catalog) {
+  std::vector<Problem> problems;
+  std::map<std::string, std::uint64_t> set_ids;
+  if (catalog != nullptr) {
+    set_ids.emplace(config_set_name, catalog->config_set_id());
+    for (const messages::ShardRecord& shard : catalog->shards())
+      set_ids[shard.name()] = shard.set_id();
+    if (catalog->shards().empty()) {
+      problems.push_back({true, "the config service lists no shard"});
+    }
+  }
+  for (Reports rest = reports; !rest.empty();) {
+    const std::string& set_name = rest.front().set_name;
+    const auto count = std::ranges::count(rest, set_name, &MemberReport::set_name);
+    // A local cluster also has shards that were removed or never registered.
+    if (catalog == nullptr || set_ids.contains(set_name)) {
+      check_set(rest.first(count), set_ids[set_name], problems);
+    }
+    rest = rest.subspan(count);
+  }
+  check_certificates(reports, problems);
+  check_failure_domains(reports, problems);
+  std::ranges::stable_partition(problems, &Problem::is_critical);
+  return problems;
+}
+
+void append_problems(document::Builder& builder, std::span<const Problem> problems) {
+  builder.begin_array("problems");
+  for (const Problem& problem : problems) {
+    builder.begin_document("")
+        .append_string("severity", problem.is_critical ? "critical" : "warning")
+        .append_string("message", problem.message)
+        .end_nested();
+  }
+  builder.end_nested();
+}
+
+}  // namespace waybill::node

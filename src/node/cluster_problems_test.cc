@@ -1,0 +1,62 @@
+#include "node/cluster_problems.h"
+
+#include <gmock/gmock.h>
+
+namespace waybill::node {
+namespace {
+
+using testing::ElementsAre;
+using testing::FieldsAre;
+using testing::HasSubstr;
+using testing::IsEmpty;
+
+// Members 0 to 2 are the config service and 3 to 5 are shard0, on three hosts.
+class ClusterProblemsTest : public testing::Test {
+ protected:
+  ClusterProblemsTest() {
+    catalog_.add_shards()->set_name("shard0");
+    for (const std::string set_name : {"config", "shard0"}) {
+      for (int index = 0; index < 3; ++index) {
+        replication::MemberStatus status;
+        status.set_state(index == 0 ? "primary" : "follower");
+        reports_.push_back({set_name,
+                            {fmt::format("{}-{}", set_name, index), fmt::format("host{}:1", index)},
+                            status});
+      }
+    }
+  }
+
+  std::vector<Problem> find() const { return find_problems(reports_, &catalog_); }
+
+  std::vector<MemberReport> reports_;
+  messages::ListShardsReply catalog_;
+};
+
+TEST_F(ClusterProblemsTest, LostFollowerIsWarningAndLostPrimaryIsCritical) {
+  EXPECT_THAT(find(), IsEmpty());
+  reports_[1].status = Error{ErrorCode::timeout, "no reply"};
+  reports_[3].status->set_state("candidate");
+  EXPECT_THAT(find(), ElementsAre(FieldsAre(true, "shard0 has no primary"),
+                                  FieldsAre(false, "config-1 is unreachable: no reply"),
+                                  FieldsAre(false, "shard0-0 is candidate")));
+}
+
+TEST_F(ClusterProblemsTest, DamageIsCriticalEvenOnPrimary) {
+  reports_[3].status->set_damage("checksum mismatch");
+  EXPECT_THAT(find(), ElementsAre(FieldsAre(true, HasSubstr("checksum mismatch"))));
+}
+
+TEST_F(ClusterProblemsTest, ShardOutsideTheCatalogIsIgnored) {
+  reports_.push_back({"removed", {"removed-0", "host0:2"}, Error{}});
+  EXPECT_THAT(find(), IsEmpty());
+}
+
+TEST_F(ClusterProblemsTest, SharedFailureDomainIsWarning) {
+  reports_[4].node.set_failure_domain("rack1");
+  reports_[5].node.set_failure_domain("rack1");
+  EXPECT_THAT(find(), ElementsAre(FieldsAre(
+                          false, "shard0-1 and shard0-2 share the failure domain rack1")));
+}
+
+}  // namespace
+}  // namespace waybill::node
