@@ -88,8 +88,14 @@ Duration Scheduler::get_queue_delay(WorkClass work_class) const {
 }
 
 void Scheduler::begin_turn() {
-  ++turn_count_;
   advance_time();
+  if (turn_count_++ == 0) {
+    // The tasks that were spawned before the clock's first reading have not been waiting.
+    for (Waiter& waiter : woken_point_tasks_) waiter.ready_time = time_;
+    for (WaiterList& queue : ready_) {
+      for (Waiter& waiter : queue) waiter.ready_time = time_;
+    }
+  }
   turn_start_time_ = budget_start_time_ = time_;
   long_work_time_ = {};
 }

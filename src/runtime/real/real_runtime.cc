@@ -1,5 +1,7 @@
 #include "runtime/real/real_runtime.h"
 
+#include <fcntl.h>
+#include <sys/resource.h>
 #include <sys/signalfd.h>
 
 #include <csignal>
@@ -39,6 +41,16 @@ class SignalWatcher final : Pollable {
   Condition received_;
 };
 
+// In a process with threads, the kernel blocks for an RCU grace period whenever it doubles the table of
+// file descriptors. That would stop the loop for tens of milliseconds in a burst of connections.
+void reserve_descriptor_table() {
+  constexpr rlim_t max_reserved_count = 1 << 16;
+  rlimit limit{};
+  if (::getrlimit(RLIMIT_NOFILE, &limit) != 0) return;
+  const auto highest_descriptor = static_cast<int>(std::min(limit.rlim_cur, max_reserved_count) - 1);
+  const FileDescriptor duplicate(::fcntl(STDERR_FILENO, F_DUPFD_CLOEXEC, highest_descriptor));
+}
+
 }  // namespace
 
 struct RealRuntime::Components {
@@ -61,6 +73,7 @@ struct RealRuntime::Components {
 
 RealRuntime::RealRuntime(const RealRuntimeOptions& options)
     : components_(std::make_unique<Components>(*this, options)) {
+  reserve_descriptor_table();
   // OpenSSL writes to sockets without MSG_NOSIGNAL.
   static_cast<void>(std::signal(SIGPIPE, SIG_IGN));
   get_logger().configure(options.log_level,
