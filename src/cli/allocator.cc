@@ -7,6 +7,7 @@
 #include <algorithm>
 #include <atomic>
 #include <condition_variable>
+#include <limits>
 #include <mutex>
 #include <thread>
 #include <utility>
@@ -69,6 +70,9 @@ class Prefaulter {
     mark_thread_as_background();
     ssize_t decay_ms = large_heap_decay_ms;
     CHECK(mallctl("arena.0.dirty_decay_ms", nullptr, nullptr, &decay_ms, sizeof(decay_ms)) == 0);
+    // Otherwise the thread that happens to allocate purges.
+    bool has_purging_thread = true;
+    CHECK(mallctl("background_thread", nullptr, nullptr, &has_purging_thread, sizeof(bool)) == 0);
     while (true) touch_next_page();
   }
 
@@ -125,9 +129,23 @@ bool commit_extent(extent_hooks_t* /*hooks*/, void* address, std::size_t /*size*
   return false;
 }
 
+// Returns false, which means success. jemalloc 5.3's own hook initializes the calling thread's
+// cache while a lock is held, so a thread that frees a large block before its first allocation
+// deadlocks.
+bool merge_extents(extent_hooks_t* /*hooks*/, void* /*first_address*/, std::size_t /*first_size*/,
+                   void* /*second_address*/, std::size_t /*second_size*/, bool /*is_committed*/,
+                   unsigned /*arena*/) {
+  return false;
+}
+
 }  // namespace
 
 void configure_allocator() {
+  // jemalloc 5.3 does not apply malloc_conf's value to this arena. Every free extent of 8 MiB would
+  // be purged at once, and each large message would fault all its pages.
+  std::size_t oversize_threshold = std::numeric_limits<std::size_t>::max();
+  CHECK(mallctl("arena.0.oversize_threshold", nullptr, nullptr, &oversize_threshold,
+                sizeof(oversize_threshold)) == 0);
   prefaulter = new Prefaulter();
   constexpr const char* name = "arena.0.extent_hooks";
   std::size_t size = sizeof(extent_hooks_t*);
@@ -135,6 +153,7 @@ void configure_allocator() {
   huge_page_hooks = *default_hooks;
   huge_page_hooks.alloc = allocate_extent;
   huge_page_hooks.commit = commit_extent;
+  huge_page_hooks.merge = merge_extents;
   huge_page_hooks.decommit = nullptr;
   extent_hooks_t* hooks = &huge_page_hooks;
   CHECK(mallctl(name, nullptr, nullptr, static_cast<void*>(&hooks), size) == 0);

@@ -41,13 +41,15 @@ class SignalWatcher final : Pollable {
   Condition received_;
 };
 
-// In a process with threads, the kernel blocks for an RCU grace period whenever it doubles the table of
-// file descriptors. That would stop the loop for tens of milliseconds in a burst of connections.
+// In a process with threads, the kernel blocks for an RCU grace period whenever it doubles the
+// table of file descriptors. That would stop the loop for tens of milliseconds in a burst of
+// connections.
 void reserve_descriptor_table() {
   constexpr rlim_t max_reserved_count = 1 << 16;
   rlimit limit{};
   if (::getrlimit(RLIMIT_NOFILE, &limit) != 0) return;
-  const auto highest_descriptor = static_cast<int>(std::min(limit.rlim_cur, max_reserved_count) - 1);
+  const auto highest_descriptor =
+      static_cast<int>(std::min(limit.rlim_cur, max_reserved_count) - 1);
   const FileDescriptor duplicate(::fcntl(STDERR_FILENO, F_DUPFD_CLOEXEC, highest_descriptor));
 }
 

@@ -190,8 +190,7 @@ Result<std::size_t> SocketStream::check_sent_count(ssize_t count) const {
 }
 
 bool SocketStream::receive_input() {
-  if (is_internal_ || get_reserved_input().size() <= large_transfer_bytes)
-    return receive_some_input();
+  if (is_internal_ || !has_large_input_) return receive_some_input();
   EventLoop& loop = environment_.loop;
   if (!loop.has_transfer_budget()) {
     if (has_buffered_input()) request_delivery();
@@ -204,6 +203,7 @@ bool SocketStream::receive_input() {
 }
 
 bool SocketStream::receive_some_input() {
+  has_large_input_ = false;
   for (std::size_t total_bytes = 0; total_bytes < large_transfer_bytes;) {
     const std::span<char> reserved = get_reserved_input();
     Result<std::size_t> count = read_some(
@@ -215,6 +215,7 @@ bool SocketStream::receive_some_input() {
     }
     if (*count == 0) return true;
     total_bytes += *count;
+    has_large_input_ = total_bytes >= large_transfer_bytes / 4;
     const bool is_alive = reserved.empty() ? deliver_data({environment_.read_buffer.data(), *count})
                                            : deliver_reserved_input(*count);
     if (!is_alive) return false;

@@ -83,6 +83,8 @@ class SocketStream final : Pollable, public Stream {
   bool has_priority_ = false;
   // Input arrived while paused, so the socket is not polled for more.
   bool is_input_blocked_ = false;
+  // The last input was large, so the next one probably continues a large message.
+  bool has_large_input_ = false;
   bool is_delivery_requested_ = false;
   std::optional<Error> unreported_error_;
   TaskGroup setup_tasks_;

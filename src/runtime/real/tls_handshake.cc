@@ -49,7 +49,8 @@ Task<Result<TlsSocket>> run_tls_handshake(Runtime& runtime, EventLoop& loop, Tls
     CO_RETURN_IF_ERROR(co_await run_in_background(
         runtime, ThreadPool::compute,
         [tls, context, server_host] { return advance_handshake(*tls, context, server_host); }));
-    // Under a backlog, finishing a handshake precedes starting one, or all would reach their timeout.
+    // Under a backlog, finishing a handshake precedes starting one, or all would reach their
+    // timeout.
     set_work_class(runtime, std::min(get_work_class(runtime), WorkClass::point));
     events = tls->session->is_waiting_for_write() ? EPOLLOUT : EPOLLIN;
   } while (!tls->session->is_established());
