@@ -12,6 +12,7 @@
 namespace waybill::cli {
 namespace {
 
+#ifdef WAYBILL_USES_JEMALLOC
 TEST(Allocator, ThreadMayFreeALargeBlockBeforeItAllocates) {
   // A deadlock fails the test.
   ::alarm(60);
@@ -21,6 +22,7 @@ TEST(Allocator, ThreadMayFreeALargeBlockBeforeItAllocates) {
   for (void* block : blocks) std::thread(std::free, block).join();
   ::alarm(0);
 }
+#endif
 
 }  // namespace
 }  // namespace waybill::cli
