@@ -80,9 +80,12 @@ namespace waybill {
   X(cursor_killed, 237, "CursorKilled")                                           \
   X(not_implemented, 238, "NotImplemented")                                       \
   X(conversion_failure, 241, "ConversionFailure")                                 \
+  X(invalid_resume_token, 260, "InvalidResumeToken")                              \
   X(too_many_logical_sessions, 261, "TooManyLogicalSessions")                     \
   X(exceeded_time_limit, 262, "ExceededTimeLimit")                                \
   X(index_build_aborted, 276, "IndexBuildAborted")                                \
+  X(change_stream_fatal_error, 280, "ChangeStreamFatalError")                     \
+  X(change_stream_history_lost, 286, "ChangeStreamHistoryLost")                   \
   X(query_memory_limit_exceeded, 292, "QueryExceededMemoryLimitNoDiskUseAllowed") \
   X(mechanism_unavailable, 334, "MechanismUnavailable")                           \
   X(unsupported_op_query_command, 352, "UnsupportedOpQueryCommand")               \

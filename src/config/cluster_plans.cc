@@ -93,7 +93,9 @@ Plan plan_shard_registration(const Catalog& catalog, const replication::ReplicaS
 Plan plan_shard_replacement(const Catalog& catalog, const replication::ReplicaSet& replica_set) {
   ASSIGN_OR_RETURN(const ShardRecord* shard, catalog.resolve_shard(replica_set.name()));
   if (shard->set_id() == replica_set.id()) return CatalogChange();
-  return record_membership(catalog, *shard, replica_set);
+  Plan plan = record_membership(catalog, *shard, replica_set);
+  if (plan.ok()) plan->add_lost_shards(shard->id());
+  return plan;
 }
 
 Status require_shards(const Catalog& catalog) {

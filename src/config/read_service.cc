@@ -1,7 +1,9 @@
 #include "config/read_service.h"
 
+#include "config/catalog_changes.h"
 #include "config/cluster_plans.h"
 #include "config/index_plans.h"
+#include "messages/change_reader.h"
 #include "messages/config_methods.h"
 
 namespace waybill::config {
@@ -42,6 +44,10 @@ ReadService::ReadService(const Context& context, rpc::Server& server)
                           [this](auto&& request) { return list_collections(request); });
   server.register_handler(methods::list_shards,
                           [this](auto&& request) { return list_shards(request); });
+  server.register_handler(messages::read_changes_method, [this](auto&& request) {
+    return messages::read_changes({context_.runtime, context_.log.get_replica(), request},
+                                  decode_changes);
+  });
   server.register_handler(methods::reach_shard,
                           [this](auto&& request) { return context_.shards.reach_shard(request); });
   server.register_handler(methods::list_migrations,

@@ -159,6 +159,25 @@ Task<Status> Replica::wait_for_applied(LogIndex index, MonotonicTime deadline) {
   return consensus_->get_applier().wait_until_applied(index, deadline);
 }
 
+LogIndex Replica::get_first_index() const {
+  return consensus_->get_state().log->get_outline().get_base_index() + 1;
+}
+
+Task<Result<std::vector<EntryPointer>>> Replica::read_applied_entries(LogIndex first_index,
+                                                                      std::size_t max_bytes) {
+  CO_RETURN_IF_ERROR(consensus_->get_state().check_serving());
+  const std::shared_ptr<Log> log = consensus_->get_state().log;
+  co_return co_await log->read_entries(first_index, get_applied_index(), max_bytes);
+}
+
+Task<Status> Replica::commit_through_time(HybridTime time, MonotonicTime deadline) {
+  CO_ASSIGN_OR_RETURN(const Term term, check_primary());
+  if (get_applied_time() >= time) co_return Status();
+  CO_ASSIGN_OR_RETURN(const auto primary, find_role(*consensus_, term));
+  CO_RETURN_IF_ERROR(co_await primary->commit_through_time(time, deadline));
+  co_return Status();
+}
+
 Task<Status> Replica::transfer_leadership(MonotonicTime deadline) {
   if (!is_primary()) co_return Status();
   co_return co_await replication::transfer_leadership(consensus_->get_state(),

@@ -2,6 +2,7 @@
 
 #include <memory>
 #include <string>
+#include <vector>
 
 #include "replication/administration.pb.h"
 #include "replication/options.h"
@@ -88,6 +89,16 @@ class Replica {
   LogPosition get_last_position() const;
   // Suspends until get_applied_index() >= `index`. Fails with timeout.
   Task<Status> wait_for_applied(LogIndex index, MonotonicTime deadline);
+
+  // The oldest entry that the log retains.
+  LogIndex get_first_index() const;
+  // Returns the entry at `first_index`, which has been applied, and further applied ones up to
+  // about `max_bytes`. Fails with log_trimmed.
+  Task<Result<std::vector<EntryPointer>>> read_applied_entries(LogIndex first_index,
+                                                               std::size_t max_bytes);
+  // On the primary, suspends until get_applied_time() >= `time`, which some log has reached.
+  // Appends an empty entry if necessary.
+  Task<Status> commit_through_time(HybridTime time, MonotonicTime deadline);
 
   // Completes pending writes, then hands leadership to a follower. Succeeds at once on a follower.
   // Fails with operation_failed, and stays primary, if no follower can take over.

@@ -101,6 +101,8 @@ struct Context {
   OperationProfile profile;
   // For a getMore, the shape of the query that opened the cursor.
   std::string cursor_shape;
+  // For a getMore of a tailable cursor, how long it may wait for a first document.
+  Duration await_time{};
   // The most that a sort or the blocking stages of this command have held.
   MemoryCharge query_memory;
   Request request;

@@ -13,6 +13,7 @@
 #include "shard/migration/recipient.h"
 #include "shard/ownership/ownership_check.h"
 #include "shard/sessions/session_expiry.h"
+#include "shard/state/change_record.h"
 #include "shard/state/fragment_log.h"
 #include "shard/state/key_locks.h"
 #include "shard/state/shard_key_cache.h"
@@ -104,6 +105,9 @@ class ShardServer::Components final : StateMachine::Listener {
     register_router_method(server, methods::scan_documents, "scan", scan_documents);
     register_router_method(server, methods::write_documents, "write", write_documents);
     register_router_method(server, methods::locate_document, "locate", locate_document);
+    server.register_handler(messages::read_changes_method, [this](auto&& request) {
+      return messages::read_changes({context_.runtime, replica_, request}, decode_changes);
+    });
     server.register_handler(methods::check_progress,
                             [this](auto&& request) { return check_progress(context_, request); });
     server.register_handler(methods::get_collection_size, [this](auto&& request) {

@@ -9,6 +9,7 @@
 #include "simulation/load_simulation.h"
 #include "simulation/recovery_check.h"
 #include "simulation/serial_workload.h"
+#include "simulation/stream_workload.h"
 
 namespace waybill::simulation {
 namespace {
@@ -41,6 +42,7 @@ class FaultSimulation {
         data_workload_(cluster_, recorder_, source, collections_),
         index_workload_(cluster_, recorder_, source),
         serial_workload_(cluster_, recorder_, source),
+        stream_workload_(cluster_, recorder_, source, collections_),
         administration_workload_(cluster_, recorder_, source, list_all_collections()),
         fault_injector_(cluster_, recorder_, source, collections_) {
     source.draw_value("fault_phase_duration", fault_phase_duration_,
@@ -66,6 +68,7 @@ class FaultSimulation {
                            ? recovery_check.run()
                            : check_after_disaster(cluster_, recorder_, collections_));
       report.recovery_time = world_.get_time() - recovery_start;
+      if (recorder_.get_lost_sets().empty()) runtime.run_task(stream_workload_.finish());
     } else {
       recorder_.add_violation("startup", started.error().to_string() + describe_members(cluster_));
     }
@@ -84,6 +87,7 @@ class FaultSimulation {
   }
 
   void run_fault_phase() {
+    cluster_.get_client_runtime().run_task(stream_workload_.start());
     index_workload_.start();
     serial_workload_.start();
     data_workload_.start();
@@ -97,6 +101,7 @@ class FaultSimulation {
     data_workload_.stop();
     serial_workload_.stop();
     index_workload_.stop();
+    stream_workload_.stop();
   }
 
   simulated_runtime::World& world_;
@@ -107,6 +112,7 @@ class FaultSimulation {
   DataWorkload data_workload_;
   IndexWorkload index_workload_;
   SerialWorkload serial_workload_;
+  StreamWorkload stream_workload_;
   AdministrationWorkload administration_workload_;
   FaultInjector fault_injector_;
   Duration fault_phase_duration_{};

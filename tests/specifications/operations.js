@@ -40,6 +40,12 @@ export const operations = {
   bulkWrite: makeCall('bulkWrite', 'requests'),
   count: makeCall('count', 'filter'),
   countDocuments: makeCall('countDocuments', 'filter'),
+  // The driver sends the aggregate command at the first read.
+  createChangeStream: async (target, { pipeline, ...options }) => {
+    const stream = target.watch(pipeline, options);
+    await stream.cursor.cursorInit();
+    return stream;
+  },
   createCollection: makeCall('createCollection', 'collection'),
   createIndex: makeCall('createIndex', 'keys'),
   deleteMany: makeCall('deleteMany', 'filter'),
@@ -49,6 +55,7 @@ export const operations = {
   downloadByName: (bucket, { filename }) => buffer(bucket.openDownloadStreamByName(filename)),
   dropCollection: makeCall('dropCollection', 'collection'),
   dropDatabase: (client, { database, ...options }) => client.db(database).dropDatabase(options),
+  dropIndex: makeCall('dropIndex', 'name'),
   dropIndexes: makeCall('dropIndexes'),
   endSession: makeCall('endSession'),
   estimatedDocumentCount: makeCall('estimatedDocumentCount'),

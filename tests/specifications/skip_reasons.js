@@ -2,7 +2,8 @@
 
 /** Features that docs/compatibility.md lists as unsupported, as they appear in a case's JSON. */
 const unsupportedFeatures = Object.entries({
-  'change streams': /"createChangeStream"|changeStreamPreAndPostImages/,
+  'pre- and post-images': /changeStreamPreAndPostImages/,
+  mapReduce: /"mapReduce"/,
   'client bulkWrite': /"clientBulkWrite"/,
   collation: /"collation"/,
   '$out and $merge': /"\$out"|"\$merge"/,

@@ -2,6 +2,7 @@
 
 #include "router/auth/auth.h"
 #include "router/catalog/statistics.h"
+#include "router/changes/change_stream.h"
 #include "router/commands/handlers.h"
 #include "router/protocol/namespace_name.h"
 #include "router/read/cursor_reply.h"
@@ -116,6 +117,7 @@ Task<Status> run_aggregate(Context& context) {
   Arguments& arguments = request.arguments;
   const ValueView operation_options = request.body.get_path("pipeline.0.$currentOp");
   const bool lists_operations = request.target.is_number() && !operation_options.is_missing();
+  const ValueView stream_options = request.body.get_path("pipeline.0.$changeStream");
   if (!lists_operations) {
     CO_RETURN_IF_ERROR(auth::authorize(context, security::Privilege::read, request.database));
   }
@@ -137,6 +139,14 @@ Task<Status> run_aggregate(Context& context) {
 
   DocumentView stages = arguments.get_array("pipeline");
   const ValueView first_stage = stages.get_first_field().value;
+  if (!stream_options.is_missing() && first_stage.as_document().count_fields() == 1) {
+    CO_ASSIGN_OR_RETURN(
+        std::unique_ptr<DocumentSource> stream,
+        co_await open_change_stream(context, stream_options,
+                                    DocumentView(remove_first_stage(stages)), has_collection));
+    co_return co_await reply_with_cursor(context, std::make_unique<Cursor>(std::move(stream)),
+                                         options);
+  }
   std::optional<std::vector<std::string>> input;
   std::string remaining_stages;
   if (lists_operations) {

@@ -199,8 +199,9 @@ Task<Status> Dispatcher::recover_from_failure(Error error) {
   const bool is_unreachable = error.code == ErrorCode::unavailable ||
                               error.code == ErrorCode::wrong_peer ||
                               error.code == ErrorCode::follower_lagging;
-  if ((error.code == ErrorCode::timeout && is_stalled()) ||
-      (is_unreachable && failure_count_ > 2)) {
+  // A shard that has replaced a lost one knows nothing of incarnations that were dropped before.
+  const bool is_waiting = error.code == ErrorCode::timeout || error.code == ErrorCode::shard_behind;
+  if ((is_waiting && is_stalled()) || (is_unreachable && failure_count_ > 2)) {
     services.shards.report_unreachable_shard(collection_name_);
   }
   co_await backoff_.wait(services.runtime, deadline_);

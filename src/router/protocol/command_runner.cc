@@ -109,6 +109,9 @@ void append_failure(Context& context, const Command* command, const Error& error
     append_injected_labels(context, *fault, error.code);
     return;
   }
+  if (context.request.name == "getMore" && is_retryable_code(error.code)) {
+    return append_labels(context.reply, {"ResumableChangeStreamError"});
+  }
   const bool is_write = command != nullptr && command->has_trait(CommandTrait::writes_documents);
   append_labels(context.reply, select_error_labels(error, is_write,
                                                    context.request.transaction_number.has_value()));

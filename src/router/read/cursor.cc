@@ -22,8 +22,11 @@ Task<Status> Cursor::append_batch(Context& context, document::Builder& reply,
   const std::uint64_t batch_count =
       std::min(max_count.value_or(unlimited_count), remaining_count_.value_or(unlimited_count));
   std::size_t batch_bytes = 0;
+  const bool is_tailable = this->is_tailable();
+  bool has_fetched = false;
   for (std::uint64_t count = 0; count < batch_count && !is_exhausted();) {
     if (next_index_ == documents_.size()) {
+      if (is_tailable && (count > 0 || std::exchange(has_fetched, true))) break;
       const std::size_t requested_count =
           batch_count == unlimited_count ? 0 : batch_count - count + skip_count_;
       std::vector<std::string> documents;
@@ -46,6 +49,7 @@ Task<Status> Cursor::append_batch(Context& context, document::Builder& reply,
       reply.append_document("", DocumentView(document));
     }
     co_await yield_if_needed(context.services.runtime, count_work_units(document.size()));
+    if (is_tailable) last_id_ = DocumentView(document).get("_id").payload();
     discard_next_document();
     ++count;
     if (remaining_count_) --*remaining_count_;

@@ -43,6 +43,13 @@ class Cursor {
     return document_bytes_ + (source_ == nullptr ? 0 : source_->get_buffered_bytes());
   }
 
+  bool is_tailable() const { return source_ != nullptr && source_->is_tailable(); }
+  // Returns the postBatchResumeToken of a tailable cursor, and no bytes for any other.
+  std::string get_resume_token() const {
+    return next_index_ < documents_.size() || source_ == nullptr ? last_id_
+                                                                 : source_->get_resume_token();
+  }
+
   CursorOrigin& get_origin() { return origin_; }
   const CursorOrigin& get_origin() const { return origin_; }
 
@@ -61,6 +68,8 @@ class Cursor {
   std::size_t next_index_ = 0;
   std::size_t next_offset_ = 0;
   std::size_t document_bytes_ = 0;
+  // If tailable, the _id of the last returned document.
+  std::string last_id_;
 };
 
 }  // namespace waybill::router

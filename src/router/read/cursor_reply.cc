@@ -4,6 +4,7 @@ namespace waybill::router {
 namespace {
 
 constexpr std::uint64_t default_first_batch_count = 101;
+constexpr Duration default_await_time = 1s;
 
 std::size_t get_max_batch_bytes(const Context& context, bool is_size_requested) {
   return is_size_requested ? document::max_document_bytes
@@ -28,11 +29,11 @@ void begin_batch(document::Builder& reply, std::string_view batch_field) {
 }
 
 void finish_batch(document::Builder& reply, std::int64_t cursor_id,
-                  std::string_view collection_name) {
-  reply.end_nested()
-      .append_int64("id", cursor_id)
-      .append_string("ns", collection_name)
-      .end_nested();
+                  std::string_view collection_name, std::string_view resume_token) {
+  reply.end_nested();
+  if (!resume_token.empty())
+    reply.append_document("postBatchResumeToken", DocumentView(resume_token));
+  reply.append_int64("id", cursor_id).append_string("ns", collection_name).end_nested();
 }
 
 Result<CursorOptions> read_cursor_options(Arguments& arguments) {
@@ -49,14 +50,16 @@ Task<Status> reply_with_cursor(Context& context, std::unique_ptr<Cursor> cursor,
   const std::uint64_t max_count = options.batch_size.value_or(default_first_batch_count);
   begin_batch(context.reply, first_batch_field);
   CO_RETURN_IF_ERROR(co_await cursor->append_batch(context, context.reply, max_count, max_bytes));
+  const std::string resume_token = cursor->get_resume_token();
   std::int64_t id = 0;
   if (!cursor->is_exhausted() && !options.is_single_batch) {
-    cursor->get_origin() = {context.format_shape(), context.request.max_time};
+    cursor->get_origin() = {context.format_shape(),
+                            cursor->is_tailable() ? std::nullopt : context.request.max_time};
     deduct_elapsed_time(context, cursor->get_origin());
     CO_ASSIGN_OR_RETURN(id, context.services.cursors.add_cursor(
                                 std::move(cursor), make_owner(context), options.can_time_out));
   }
-  finish_batch(context.reply, id, context.request.collection_name);
+  finish_batch(context.reply, id, context.request.collection_name, resume_token);
   co_return {};
 }
 
@@ -67,6 +70,9 @@ Task<Status> reply_with_next_batch(Context& context, std::int64_t id,
   Cursor& cursor = checkout.get_cursor();
   CursorOrigin& origin = cursor.get_origin();
   context.cursor_shape = origin.shape;
+  if (cursor.is_tailable()) {
+    context.await_time = std::exchange(context.request.max_time, {}).value_or(default_await_time);
+  }
   if (origin.remaining_time) {
     if (*origin.remaining_time <= Duration::zero()) {
       co_return make_error(ErrorCode::max_time_ms_expired, "operation exceeded time limit");
@@ -77,7 +83,8 @@ Task<Status> reply_with_next_batch(Context& context, std::int64_t id,
   const std::size_t max_bytes = get_max_batch_bytes(context, batch_size.has_value());
   begin_batch(context.reply, next_batch_field);
   CO_RETURN_IF_ERROR(co_await cursor.append_batch(context, context.reply, batch_size, max_bytes));
-  finish_batch(context.reply, cursor.is_exhausted() ? 0 : id, context.request.collection_name);
+  finish_batch(context.reply, cursor.is_exhausted() ? 0 : id, context.request.collection_name,
+               cursor.get_resume_token());
   deduct_elapsed_time(context, origin);
   co_return checkout.check_in();
 }

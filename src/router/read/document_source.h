@@ -37,6 +37,11 @@ class DocumentSource {
                                        std::vector<std::string>& output) = 0;
   // Lets each later string of `output` hold several concatenated documents.
   virtual void allow_packing() {}
+  // A tailable source waits for new documents until Context::await_time, and is fetched from once
+  // per batch.
+  virtual bool is_tailable() const { return false; }
+  // For a tailable source, returns the position after the fetched documents as BSON.
+  virtual std::string get_resume_token() const { return {}; }
   virtual bool is_exhausted() const = 0;
   virtual std::size_t get_buffered_bytes() const = 0;
 };

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "shard/index/index_entry.h"
+#include "shard/state/change_record.h"
 #include "shard/state/patch.h"
 #include "storage/sorted_run.h"
 
@@ -13,6 +14,12 @@ using document::DocumentView;
 using Keys = std::vector<std::string>;
 
 std::size_t get_size(const storage::Value& document) { return document ? document->size() : 0; }
+
+std::size_t sum_value_bytes(const FieldChanges& fields) {
+  std::size_t byte_count = 0;
+  for (const FieldChange& field : fields) byte_count += field.value.payload().size();
+  return byte_count;
+}
 
 // Removes the keys that both sorted lists have.
 void remove_common_keys(Keys& old_keys, Keys& new_keys) {
@@ -156,11 +163,22 @@ class ChangePlanner {
     const storage::Value& document = change_.new_document;
     Mutation mutation{document ? *rules_.put_kind : MutationKind::remove,
                       schema_.make_document_key(change_.key), document};
-    if (is_patched()) {
+    const bool is_client_write = rules_.put_kind == MutationKind::put;
+    std::optional<FieldChanges> fields;
+    if (is_client_write && document && change_.old_document && !change_.is_replacement) {
+      fields = describe_update(DocumentView(*change_.old_document), DocumentView(*document));
+    }
+    // The log must hold the whole document of a replacement.
+    if (is_patched() &&
+        (!is_client_write || (fields && sum_value_bytes(*fields) < document->size() / 2))) {
       if (auto patch = compute_patch(*change_.old_document, *document, document->size() / 2)) {
         mutation.kind = MutationKind::patch;
         mutation.operand = *std::move(patch);
       }
+    }
+    if (is_client_write) {
+      mutation.change_record =
+          encode_change_record(schema_, mutation, change_.old_document, fields);
     }
     plan_.mutations.push_back(std::move(mutation));
   }

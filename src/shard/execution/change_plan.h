@@ -18,6 +18,8 @@ struct DocumentChange {
   std::string_view key;
   storage::Value old_document;
   storage::Value new_document;
+  // The client replaced the document, so change streams report all of it.
+  bool is_replacement = false;
 };
 
 // The defaults are those of a client's write.
@@ -25,7 +27,8 @@ struct ChangeRules {
   // Enforces unique indexes and max_entry_bytes_per_document. Neither refuses a change that adds no
   // entry, so every stored document can be deleted.
   bool is_checked = true;
-  // How the document itself is put; nullopt changes only its index entries.
+  // How the document itself is put; nullopt changes only its index entries. Only `put`, a client's
+  // write, is visible to change streams.
   std::optional<MutationKind> put_kind = MutationKind::put;
   // If not empty, only the entries of these indexes change.
   std::vector<std::uint64_t> index_ids;

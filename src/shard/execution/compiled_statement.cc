@@ -66,6 +66,7 @@ Result<CompiledStatement::Effect> CompiledStatement::apply_to_match(
     const bool is_modified = updated != *document;
     effect.new_document = is_modified ? storage::make_value(std::move(updated)) : document;
     effect.result.set_modified_count(is_modified ? 1 : 0);
+    effect.is_replacement = update_->is_replacement();
   }
   RETURN_IF_ERROR(return_document(document, effect));
   return effect;

@@ -21,6 +21,7 @@ class CompiledStatement {
     storage::Value new_document;
     // Not empty if new_document is upserted, and does not replace the evaluated document.
     std::string upserted_key;
+    bool is_replacement = false;
   };
 
   // `context` must view only memory that `statement` keeps alive.

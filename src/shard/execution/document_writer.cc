@@ -26,7 +26,8 @@ struct WriteInput {
 struct PreparedWrite {
   DocumentChange get_change(const WriteInput& input) const {
     if (!effect.upserted_key.empty()) return {effect.upserted_key, nullptr, effect.new_document};
-    return {input.change.key, input.change.old_document, effect.new_document};
+    return {input.change.key, input.change.old_document, effect.new_document,
+            effect.is_replacement};
   }
 
   CompiledStatement::Effect effect;

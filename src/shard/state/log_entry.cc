@@ -8,7 +8,7 @@
 namespace waybill::shard {
 namespace {
 
-// Version 2 added consume_fragment and removals in sorted runs.
+// Version 2 added consume_fragment, change_record and removals in sorted runs.
 constexpr char format_version = 2;
 constexpr std::size_t header_bytes = 9;
 
@@ -25,11 +25,12 @@ std::string_view get_value_bytes(const Mutation& mutation) {
   return mutation.value ? std::string_view(*mutation.value) : std::string_view();
 }
 
-struct MutationView {
-  MutationKind kind;
-  std::string_view key;
-  std::string_view value;
-};
+void append_view(std::string& payload, const MutationView& mutation) {
+  payload.push_back(static_cast<char>(mutation.kind));
+  append_little_endian(payload, static_cast<std::uint32_t>(mutation.key.size()));
+  append_little_endian(payload, static_cast<std::uint32_t>(mutation.value.size()));
+  payload.append(mutation.key).append(mutation.value);
+}
 
 // Removes the first mutation from `bytes`. Returns nullopt if there is no well-formed one.
 std::optional<MutationView> consume_mutation(std::string_view& bytes) {
@@ -38,7 +39,7 @@ std::optional<MutationView> consume_mutation(std::string_view& bytes) {
   const std::size_t key_size = load_little_endian<std::uint32_t>(bytes.data() + 1);
   const std::size_t value_size = load_little_endian<std::uint32_t>(bytes.data() + 5);
   const std::size_t size = header_bytes + key_size + value_size;
-  const bool is_known = kind >= MutationKind::put && kind <= MutationKind::consume_fragment;
+  const bool is_known = kind >= MutationKind::put && kind <= MutationKind::change_record;
   if (!is_known || key_size == 0 || size > bytes.size()) return std::nullopt;
   const MutationView view{kind, bytes.substr(header_bytes, key_size),
                           bytes.substr(size - value_size, value_size)};
@@ -53,7 +54,9 @@ std::optional<MutationView> consume_mutation(std::string_view& bytes) {
 
 std::size_t get_encoded_size(const Mutation& mutation) {
   if (mutation.is_in_fragments) return 0;
-  return header_bytes + mutation.key.size() + get_value_bytes(mutation).size();
+  const std::size_t record_bytes =
+      mutation.change_record.empty() ? 0 : header_bytes + mutation.change_record.size();
+  return header_bytes + mutation.key.size() + get_value_bytes(mutation).size() + record_bytes;
 }
 
 std::string begin_payload(std::size_t mutation_bytes) {
@@ -65,11 +68,10 @@ std::string begin_payload(std::size_t mutation_bytes) {
 
 void append_mutation(std::string& payload, const Mutation& mutation) {
   if (mutation.is_in_fragments) return;
-  const std::string_view value = get_value_bytes(mutation);
-  payload.push_back(static_cast<char>(mutation.kind));
-  append_little_endian(payload, static_cast<std::uint32_t>(mutation.key.size()));
-  append_little_endian(payload, static_cast<std::uint32_t>(value.size()));
-  payload.append(mutation.key).append(value);
+  append_view(payload, {mutation.kind, mutation.key, get_value_bytes(mutation)});
+  if (!mutation.change_record.empty()) {
+    append_view(payload, {MutationKind::change_record, mutation.change_record});
+  }
 }
 
 std::vector<storage::Value> encode_fragments(std::span<const Mutation> mutations,
@@ -96,6 +98,7 @@ Result<std::vector<Mutation>> decode_payload(std::string_view payload) {
   mutations.reserve(2);
   storage::Value last_value;
   while (const std::optional<MutationView> view = consume_mutation(payload)) {
+    if (view->kind == MutationKind::change_record) continue;
     Mutation& mutation = mutations.emplace_back();
     mutation.kind = view->kind;
     mutation.key = view->key;
@@ -115,12 +118,23 @@ Result<std::vector<Mutation>> decode_payload(std::string_view payload) {
   return mutations;
 }
 
+Result<std::vector<MutationView>> view_payload(std::string_view payload) {
+  if (payload.starts_with(char{1})) {
+    return make_error(ErrorCode::log_trimmed, "an entry of format version 1 has no change records");
+  }
+  payload.remove_prefix(1);
+  std::vector<MutationView> mutations;
+  while (const std::optional<MutationView> view = consume_mutation(payload))
+    mutations.push_back(*view);
+  return mutations;
+}
+
 void visit_keys(std::string_view payload,
                 absl::FunctionRef<void(MutationKind kind, std::string_view key)> visitor) {
   if (!has_known_version(payload)) return;
   payload.remove_prefix(1);
   while (const std::optional<MutationView> view = consume_mutation(payload)) {
-    visitor(view->kind, view->key);
+    if (view->kind != MutationKind::change_record) visitor(view->kind, view->key);
   }
 }
 

@@ -33,6 +33,8 @@ enum class MutationKind : std::uint8_t {
   // Removes a key that the entry with the index `value` (u64) put. The values of all such keys of
   // an entry, concatenated, are a payload whose mutations follow the last; see fragment_log.h.
   consume_fragment = 7,
+  // Changes no key. Its key is Mutation::change_record of the preceding mutation.
+  change_record = 8,
 };
 
 // False if the mutation affects other keys than its own.
@@ -47,6 +49,8 @@ struct Mutation {
   storage::Value value;
   // What the log holds in place of `value`, for `patch` and `consume_fragment`.
   std::string operand;
+  // For a client's write of a document; see change_record.h. decode_payload omits it.
+  std::string change_record;
   // The entry's fragments hold this mutation, so its own payload omits it.
   bool is_in_fragments = false;
 };
@@ -64,6 +68,16 @@ std::vector<storage::Value> encode_fragments(std::span<const Mutation> mutations
 
 // Fails with unsupported_format or corruption.
 Result<std::vector<Mutation>> decode_payload(std::string_view payload);
+
+struct MutationView {
+  MutationKind kind;
+  std::string_view key;
+  std::string_view value;
+};
+
+// Returns the mutations of a payload that has been applied, with their change records. Fails with
+// log_trimmed if its format version has no change records.
+Result<std::vector<MutationView>> view_payload(std::string_view payload);
 
 // Visits the mutations of `payload`, as far as it is well-formed.
 void visit_keys(std::string_view payload,

@@ -1,0 +1,42 @@
+#include "config/catalog_changes.h"
+
+#include "config/catalog.pb.h"
+
+namespace waybill::config {
+
+using messages::Change;
+
+Task<Status> decode_changes(const messages::ChangeSource& source, std::string_view payload,
+                            messages::ChangesReply& reply) {
+  CatalogChange entry;
+  if (!entry.ParseFromArray(payload.data(), static_cast<int>(payload.size()))) {
+    co_return make_error(ErrorCode::corruption, "cannot parse a config log entry");
+  }
+  std::uint32_t ordinal = 0;
+  Change unselected;
+  const auto add_change = [&](Change::Kind kind, bool is_selected) -> Change& {
+    Change& change = is_selected ? *reply.add_changes() : unselected;
+    change.set_kind(kind);
+    change.set_ordinal(ordinal++);
+    return change;
+  };
+  for (const std::string& name : entry.removed_collections()) {
+    add_change(Change::DROP, messages::is_in_scope(source.request.scope(), name)).set_name(name);
+  }
+  for (const std::string& name : entry.removed_databases()) {
+    add_change(Change::DROP_DATABASE, messages::is_in_scope(source.request.scope(), name + "."))
+        .set_name(name);
+  }
+  for (const messages::ShardRecord& shard : entry.shards()) {
+    *add_change(Change::SHARD, true).mutable_shard() = shard;
+  }
+  for (const std::uint32_t id : entry.removed_shards()) {
+    add_change(Change::SHARD_REMOVAL, true).mutable_shard()->set_id(id);
+  }
+  for (const std::uint32_t id : entry.lost_shards()) {
+    add_change(Change::SHARD_LOSS, true).mutable_shard()->set_id(id);
+  }
+  co_return Status();
+}
+
+}  // namespace waybill::config

@@ -1,0 +1,32 @@
+#pragma once
+
+#include <string_view>
+
+#include "messages/changes.pb.h"
+#include "replication/replica.h"
+
+namespace waybill::messages {
+
+// Served by shards and by the config service.
+inline constexpr rpc::Method<ChangesRequest, ChangesReply> read_changes_method{
+    180, WorkClass::bulk, rpc::Cancellation::at_any_time};
+
+// Whether ChangesRequest.scope selects the collection `name`.
+inline bool is_in_scope(std::string_view scope, std::string_view name) {
+  const bool is_database = scope.find('.') + 1 == scope.size();
+  return is_database ? name.starts_with(scope) : name == scope;
+}
+
+struct ChangeSource {
+  Runtime& runtime;
+  replication::Replica& replica;
+  const ChangesRequest& request;
+};
+
+// Appends the selected changes of one command to the reply, with their ordinals but without times.
+using ChangeDecoder = Task<Status> (*)(const ChangeSource& source, std::string_view payload,
+                                       ChangesReply& reply);
+
+Task<Result<ChangesReply>> read_changes(ChangeSource source, ChangeDecoder decode);
+
+}  // namespace waybill::messages

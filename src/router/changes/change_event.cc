@@ -1,0 +1,77 @@
+#include "router/changes/change_event.h"
+
+#include <array>
+
+#include "messages/collection_metadata.h"
+#include "router/read/query_plan.h"
+
+namespace waybill::router {
+namespace {
+
+using messages::Change;
+
+document::Builder begin_event(const ResumeToken& token, std::string_view operation_type) {
+  document::Builder event;
+  event.append_document("_id", DocumentView(token.to_document()))
+      .append_string("operationType", operation_type)
+      .append_timestamp("clusterTime", to_underlying(token.time))
+      .append_date("wallTime", std::int64_t{get_seconds(token.time)} * 1000);
+  return event;
+}
+
+// Returns no bytes if the document or its incarnation is gone.
+Task<Result<std::string>> look_up_document(Context& context, const Change& change) {
+  document::Builder filter;
+  for (const auto& [path, value] : DocumentView(change.document_key())) {
+    filter.begin_document(path).append_value("$eq", value).end_nested();
+  }
+  QueryPlan plan{change.name()};
+  plan.scan.set_filter(filter.finish());
+  CO_ASSIGN_OR_RETURN(const std::unique_ptr<DocumentSource> source,
+                      co_await open_source(context, plan));
+  std::vector<std::string> documents;
+  while (documents.empty() && !source->is_exhausted()) {
+    CO_RETURN_IF_ERROR(co_await source->fetch_documents(context, 1, documents));
+  }
+  const routing::TablePointer table = context.services.routing_cache.find_table(change.name());
+  if (documents.empty() || table == nullptr ||
+      table->get_incarnation() != IncarnationId{change.incarnation()}) {
+    co_return std::string();
+  }
+  co_return std::move(documents.front());
+}
+
+}  // namespace
+
+Task<Result<std::string>> build_change_event(Context& context, ChangeMerger::Item item,
+                                             bool looks_up_updates) {
+  constexpr std::array operation_types{"insert", "update", "replace",
+                                       "delete", "drop",   "dropDatabase"};
+  const Change& change = item.change;
+  document::Builder event = begin_event(item.token, operation_types.at(change.kind()));
+  if (!change.document().empty()) {
+    event.append_document("fullDocument", DocumentView(change.document()));
+  } else if (change.kind() == Change::UPDATE && looks_up_updates) {
+    CO_ASSIGN_OR_RETURN(const std::string current, co_await look_up_document(context, change));
+    event.append_value("fullDocument",
+                       current.empty() ? document::null_value : DocumentView(current).as_value());
+  }
+  const std::string_view name = change.name();
+  const std::string_view database = messages::get_database_part(name);
+  event.begin_document("ns").append_string("db", database);
+  if (database.size() < name.size()) event.append_string("coll", name.substr(database.size() + 1));
+  event.end_nested();
+  if (!change.document_key().empty()) {
+    event.append_document("documentKey", DocumentView(change.document_key()));
+  }
+  if (change.kind() == Change::UPDATE) {
+    event.append_document("updateDescription", DocumentView(change.update_description()));
+  }
+  co_return event.finish();
+}
+
+std::string build_invalidation_event(const ResumeToken& token) {
+  return begin_event(token, "invalidate").finish();
+}
+
+}  // namespace waybill::router

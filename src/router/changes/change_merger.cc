@@ -1,0 +1,183 @@
+#include "router/changes/change_merger.h"
+
+#include <algorithm>
+#include <ranges>
+
+#include "messages/change_reader.h"
+#include "router/dispatch/config_calls.h"
+#include "runtime/backoff.h"
+
+namespace waybill::router {
+namespace {
+
+using messages::Change;
+using messages::ChangesReply;
+using messages::ChangesRequest;
+
+constexpr std::uint32_t config_source_id = 0;
+// Log bytes per call. A source decodes them in one piece, and a stream buffers twice as many.
+constexpr std::size_t max_fetch_bytes = 512 * kibibyte;
+
+std::size_t get_size(const Change& change) {
+  return sizeof(change) + change.document().size() + change.update_description().size();
+}
+
+Task<Result<ChangesReply>> call_source(Services& services, std::uint32_t source_id,
+                                       ChangesRequest request, MonotonicTime deadline) {
+  replication::ReplicaSetClient* client = &services.config_client;
+  if (source_id != config_source_id) {
+    ShardState* shard = services.shards.find_shard(ShardId{source_id});
+    if (shard == nullptr) {
+      CO_RETURN_IF_ERROR(co_await services.shards.reload_shards(deadline));
+      co_return make_error(ErrorCode::unavailable, "the address of shard {} is unknown", source_id);
+    }
+    client = shard->client.get();
+  }
+  Result<ChangesReply> reply =
+      co_await client->call_primary_idempotent(messages::read_changes_method, request, deadline);
+  if (reply.ok() || reply.error().code != ErrorCode::change_stream_history_lost) co_return reply;
+  request.set_allows_follower(true);
+  Result<ChangesReply> follower_reply =
+      co_await client->call_follower(messages::read_changes_method, request, deadline);
+  co_return follower_reply.ok() ? std::move(follower_reply) : std::move(reply);
+}
+
+}  // namespace
+
+Task<Status> ChangeMerger::open(Context& context, std::optional<HybridTime> after_time) {
+  after_time_ = after_time.value_or(HybridTime{});
+  sources_[config_source_id];
+  // Shards that are added after this time appear in the config service's changes.
+  if (!after_time) CO_RETURN_IF_ERROR(co_await fetch_from_all(context, {}, 0));
+  CO_ASSIGN_OR_RETURN(const messages::ListShardsReply list, co_await list_shards(context));
+  for (const messages::ShardRecord& shard : list.shards()) sources_[shard.id()];
+  if (!after_time) {
+    const Source config_source = sources_[config_source_id];
+    CO_RETURN_IF_ERROR(co_await fetch_from_all(context, {}, 0));
+    // Moves every log past the start, so that any later write has a later time.
+    const HybridTime start_time = latest_time_;
+    CO_RETURN_IF_ERROR(co_await fetch_from_all(context, start_time, 0));
+    for (Source& source : sources_ | std::views::values) source = {};
+    sources_[config_source_id] = config_source;
+    after_time_ = start_time;
+  }
+  // The shards that have been removed since the start are not in the list.
+  do {
+    CO_RETURN_IF_ERROR(co_await fetch_from_source(context, config_source_id, {}, max_fetch_bytes));
+  } while (sources_[config_source_id].is_truncated);
+  co_return Status();
+}
+
+Task<Status> ChangeMerger::fetch_changes(Context& context, bool advances_idle_logs) {
+  CO_RETURN_IF_ERROR(co_await fetch_from_all(
+      context, advances_idle_logs ? latest_time_ : latest_change_time_, max_fetch_bytes));
+  std::erase_if(sources_, [](const auto& entry) {
+    return entry.second.is_finished() && entry.second.changes.empty();
+  });
+  co_return Status();
+}
+
+Task<Status> ChangeMerger::fetch_from_all(Context& context, HybridTime through_time,
+                                          std::size_t max_bytes) {
+  std::vector<Task<Status>> calls;
+  for (const auto& [id, source] : sources_) {
+    // A source with a backlog waits until the others have caught up with its buffered changes.
+    const bool is_full =
+        !source.changes.empty() && buffered_bytes_ > 2 * max_bytes * sources_.size();
+    if (is_full || source.is_finished()) continue;
+    calls.push_back(fetch_from_source(context, id, through_time, max_bytes));
+  }
+  for (Status& status : co_await when_all(context.services.runtime, std::move(calls))) {
+    CO_RETURN_IF_ERROR(std::move(status));
+  }
+  co_return Status();
+}
+
+Task<Status> ChangeMerger::fetch_from_source(Context& context, std::uint32_t source_id,
+                                             HybridTime through_time, std::size_t max_bytes) {
+  Services& services = context.services;
+  Source& source = sources_.at(source_id);
+  ChangesRequest request;
+  request.set_after_time(to_underlying(after_time_));
+  request.set_next_index(source.next_index);
+  request.set_through_time(to_underlying(source.removal_time.value_or(through_time)));
+  request.set_max_bytes(max_bytes);
+  request.set_scope(scope_);
+  const MonotonicTime deadline = context.get_deadline();
+  Backoff backoff(services.options.minimum_backoff, services.options.maximum_backoff);
+  while (true) {
+    Result<ChangesReply> reply = co_await call_source(services, source_id, request, deadline);
+    if (reply.ok()) {
+      co_return accept_reply(source, *std::move(reply));
+    }
+    if (source.removal_time && is_internal_code(reply.error().code)) {
+      co_return make_error(ErrorCode::change_stream_history_lost,
+                           "shard {} has been removed, and its last changes cannot be read: {}",
+                           services.shards.get_shard_name(ShardId{source_id}),
+                           reply.error().message);
+    }
+    if (!is_internal_code(reply.error().code)) co_return reply.error();
+    co_await backoff.wait(services.runtime, deadline);
+    if (services.runtime.get_monotonic_time() >= deadline) co_return reply.error();
+  }
+}
+
+Status ChangeMerger::accept_reply(Source& source, ChangesReply reply) {
+  source.complete_time = std::max(source.complete_time, HybridTime{reply.complete_time()});
+  source.next_index = reply.next_index();
+  source.is_truncated = reply.is_truncated();
+  latest_time_ = std::max(latest_time_, source.complete_time);
+  for (Change& change : *reply.mutable_changes()) {
+    const HybridTime time{change.time()};
+    if (change.kind() == Change::SHARD) {
+      sources_[change.shard().id()];
+    } else if (time <= after_time_) {
+      if (change.kind() == Change::SHARD_REMOVAL) sources_.erase(change.shard().id());
+    } else if (change.kind() == Change::SHARD_REMOVAL) {
+      sources_[change.shard().id()].removal_time = time;
+    } else if (change.kind() == Change::SHARD_LOSS) {
+      return make_error(ErrorCode::change_stream_history_lost,
+                        "the data of shard {} was lost after the position to resume from",
+                        change.shard().id());
+    } else {
+      latest_change_time_ = std::max(latest_change_time_, time);
+      buffered_bytes_ += get_size(change);
+      source.changes.push_back(std::move(change));
+    }
+  }
+  return {};
+}
+
+std::optional<ChangeMerger::Item> ChangeMerger::pop_change() {
+  auto first = sources_.end();
+  for (auto source = sources_.begin(); source != sources_.end(); ++source) {
+    const std::deque<Change>& changes = source->second.changes;
+    if (!changes.empty() && (first == sources_.end() ||
+                             changes.front().time() < first->second.changes.front().time())) {
+      first = source;
+    }
+  }
+  if (first == sources_.end()) return std::nullopt;
+  std::deque<Change>& changes = first->second.changes;
+  const ResumeToken token{HybridTime{changes.front().time()}, first->first,
+                          changes.front().ordinal()};
+  if (token.time > get_complete_time()) return std::nullopt;
+  buffered_bytes_ -= get_size(changes.front());
+  Item item{token, std::move(changes.front())};
+  changes.pop_front();
+  return item;
+}
+
+HybridTime ChangeMerger::get_complete_time() const {
+  HybridTime time{std::numeric_limits<std::uint64_t>::max()};
+  for (const Source& source : sources_ | std::views::values) {
+    if (!source.is_finished()) time = std::min(time, source.complete_time);
+  }
+  return std::max(time, after_time_);
+}
+
+bool ChangeMerger::is_behind() const {
+  return std::ranges::any_of(sources_ | std::views::values, &Source::is_truncated);
+}
+
+}  // namespace waybill::router

@@ -1,0 +1,74 @@
+#pragma once
+
+#include <deque>
+#include <map>
+#include <optional>
+#include <string>
+
+#include "messages/changes.pb.h"
+#include "router/changes/resume_token.h"
+#include "router/context.h"
+
+namespace waybill::router {
+
+// Merges the changes of all shards and of the config service in the order of their ResumeTokens.
+//
+// A change is released once every source has reported a later complete time. Hybrid time orders
+// the two owners of a migrated range, the writes of a causal session, and a drop after all writes
+// to its collection, so this order respects each of them. Sources hold no state for a reader.
+class ChangeMerger {
+ public:
+  struct Item {
+    ResumeToken token;
+    messages::Change change;
+  };
+
+  // `scope` is ChangesRequest.scope.
+  explicit ChangeMerger(std::string scope) : scope_(std::move(scope)) {}
+
+  // Starts with the changes after `after_time`. Without one, starts between the writes that were
+  // acknowledged before the call and those that begin after it.
+  Task<Status> open(Context& context, std::optional<HybridTime> after_time);
+
+  // Reads once from each source whose changes may be needed next. With `advances_idle_logs`, also
+  // raises get_complete_time() when no change is waiting for that.
+  Task<Status> fetch_changes(Context& context, bool advances_idle_logs);
+  // Returns the next change if it has been released.
+  std::optional<Item> pop_change();
+
+  // Every change up to this time has been fetched.
+  HybridTime get_complete_time() const;
+  bool has_unreleased_change() const { return buffered_bytes_ > 0; }
+  // True if a source had more changes than the last fetch returned.
+  bool is_behind() const;
+  std::size_t get_buffered_bytes() const { return buffered_bytes_; }
+
+ private:
+  struct Source {
+    bool is_finished() const { return removal_time && complete_time >= *removal_time; }
+
+    HybridTime complete_time{};
+    std::uint64_t next_index = 0;
+    bool is_truncated = false;
+    // Set once the shard has been removed from the cluster.
+    std::optional<HybridTime> removal_time;
+    std::deque<messages::Change> changes;
+  };
+
+  Task<Status> fetch_from_all(Context& context, HybridTime through_time, std::size_t max_bytes);
+  Task<Status> fetch_from_source(Context& context, std::uint32_t source_id, HybridTime through_time,
+                                 std::size_t max_bytes);
+  Status accept_reply(Source& source, messages::ChangesReply reply);
+
+  std::string scope_;
+  // The argument of open. Earlier changes are never requested.
+  HybridTime after_time_{};
+  // The latest time that any source has reported, and that of any fetched change.
+  HybridTime latest_time_{};
+  HybridTime latest_change_time_{};
+  // By ResumeToken::source_id.
+  std::map<std::uint32_t, Source> sources_;
+  std::size_t buffered_bytes_ = 0;
+};
+
+}  // namespace waybill::router

@@ -1,0 +1,161 @@
+#include "router/changes/change_stream.h"
+
+#include <set>
+
+#include "router/changes/change_event.h"
+#include "router/changes/change_stream_options.h"
+#include "router/read/query_plan.h"
+
+namespace waybill::router {
+namespace {
+
+using messages::Change;
+
+// Events that are built together. Their look-ups overlap.
+constexpr std::size_t chunk_event_count = 64;
+// The pause between two fetches of a stream that has caught up, with and without recent changes.
+// An event needs two fetches: one that returns it, and one that moves the other logs past it.
+constexpr Duration active_poll_interval = 10ms;
+constexpr Duration idle_poll_interval = 40ms;
+
+class ChangeStream final : public DocumentSource {
+ public:
+  ChangeStream(ChangeStreamOptions options, QueryPlan plan)
+      : options_(std::move(options)), plan_(std::move(plan)), merger_(options_.scope) {}
+
+  Task<Status> open(Context& context) {
+    std::optional<HybridTime> after_time;
+    if (options_.start) after_time = options_.start->get_complete_time();
+    CO_RETURN_IF_ERROR(co_await merger_.open(context, after_time));
+    position_ = options_.start.value_or(ResumeToken::make_after(merger_.get_complete_time()));
+    // A start that a log no longer holds, or an invalid pipeline, fails the aggregate command.
+    std::vector<std::string> output;
+    CO_RETURN_IF_ERROR(co_await run_pipeline(context, {}, output));
+    co_return co_await merger_.fetch_changes(context, false);
+  }
+
+  Task<Status> fetch_documents(Context& context, std::size_t requested_count,
+                               std::vector<std::string>& output) override {
+    Runtime& runtime = context.services.runtime;
+    const MonotonicTime await_deadline = context.start_time + context.await_time;
+    for (bool is_first_fetch = true;; is_first_fetch = false) {
+      CO_RETURN_IF_ERROR(co_await release_events(context, requested_count, output));
+      if (!output.empty() || is_invalidated_) co_return Status();
+      if (!merger_.is_behind()) {
+        if (!is_first_fetch && next_fetch_time_ > await_deadline) break;
+        co_await sleep_until(runtime, next_fetch_time_);
+      } else if (!is_first_fetch && runtime.get_monotonic_time() > await_deadline) {
+        break;
+      }
+      const MonotonicTime fetch_time = runtime.get_monotonic_time();
+      // The token of a quiet stream must advance too, or busy logs would be trimmed past it.
+      CO_RETURN_IF_ERROR(co_await merger_.fetch_changes(context, is_first_fetch));
+      next_fetch_time_ = fetch_time + (merger_.has_unreleased_change() ? active_poll_interval
+                                                                       : idle_poll_interval);
+    }
+    co_await sleep_until(runtime, await_deadline);
+    co_return Status();
+  }
+
+  bool is_exhausted() const override { return is_invalidated_; }
+  std::size_t get_buffered_bytes() const override { return merger_.get_buffered_bytes(); }
+  bool is_tailable() const override { return true; }
+  std::string get_resume_token() const override { return position_.to_document(); }
+
+ private:
+  // Appends the events of the released changes, up to a batch of them.
+  Task<Status> release_events(Context& context, std::size_t requested_count,
+                              std::vector<std::string>& output) {
+    std::size_t batch_bytes = 0;
+    while (!is_invalidated_ && batch_bytes < context.services.options.default_batch_bytes &&
+           (requested_count == 0 || output.size() < requested_count)) {
+      const ResumeToken previous_position = position_;
+      CO_ASSIGN_OR_RETURN(std::vector<std::string> events, co_await build_next_events(context));
+      if (events.empty() && position_ == previous_position) break;
+      for (const std::string& event : events) batch_bytes += event.size();
+      CO_RETURN_IF_ERROR(co_await run_pipeline(context, std::move(events), output));
+    }
+    co_return Status();
+  }
+
+  Task<Result<std::vector<std::string>>> build_next_events(Context& context) {
+    std::vector<Task<Result<std::string>>> builds;
+    const std::size_t event_count = std::clamp<std::size_t>(
+        context.services.options.default_batch_bytes / largest_event_bytes_, 1, chunk_event_count);
+    while (builds.size() < event_count && !is_invalidated_) {
+      std::optional<ChangeMerger::Item> item = merger_.pop_change();
+      if (!item) {
+        position_ = std::max(position_, ResumeToken::make_after(merger_.get_complete_time()));
+        break;
+      }
+      const ResumeToken token = item->token;
+      if (token < position_) continue;
+      is_invalidated_ = invalidates_stream(item->change);
+      if (token > position_) {
+        builds.push_back(build_change_event(context, *std::move(item), options_.looks_up_updates));
+      }
+      position_ = token;
+      position_.is_invalidation = is_invalidated_;
+    }
+    std::vector<std::string> events;
+    for (Result<std::string>& event :
+         co_await when_all(context.services.runtime, std::move(builds))) {
+      CO_ASSIGN_OR_RETURN(events.emplace_back(), std::move(event));
+    }
+    if (!events.empty())
+      largest_event_bytes_ = std::ranges::max_element(events, {}, &std::string::size)->size();
+    if (is_invalidated_) events.push_back(build_invalidation_event(position_));
+    co_return events;
+  }
+
+  bool invalidates_stream(const Change& change) const {
+    if (change.kind() == Change::DROP_DATABASE) return !options_.scope.empty();
+    return change.kind() == Change::DROP && change.name() == options_.scope;
+  }
+
+  Task<Status> run_pipeline(Context& context, std::vector<std::string> events,
+                            std::vector<std::string>& output) {
+    std::set<std::string, std::less<>> ids;
+    for (const std::string& event : events) ids.emplace(DocumentView(event).get("_id").payload());
+    CO_ASSIGN_OR_RETURN(const std::unique_ptr<DocumentSource> source,
+                        co_await open_source(context, plan_, std::move(events)));
+    const std::size_t first_index = output.size();
+    while (!source->is_exhausted()) {
+      CO_RETURN_IF_ERROR(co_await source->fetch_documents(context, 0, output));
+    }
+    for (const std::string& event : std::span(output).subspan(first_index)) {
+      if (!ids.contains(DocumentView(event).get("_id").payload())) {
+        co_return make_error(ErrorCode::change_stream_fatal_error,
+                             "the pipeline changed the _id of an event, which is its resume token");
+      }
+    }
+    co_return Status();
+  }
+
+  const ChangeStreamOptions options_;
+  // Holds the stages after $changeStream.
+  const QueryPlan plan_;
+  ChangeMerger merger_;
+  // Every event up to this position has been returned or filtered out.
+  ResumeToken position_;
+  MonotonicTime next_fetch_time_{};
+  // Of the last chunk. A look-up can return a large document for a small change.
+  std::size_t largest_event_bytes_ = document::max_document_bytes;
+  bool is_invalidated_ = false;
+};
+
+}  // namespace
+
+Task<Result<std::unique_ptr<DocumentSource>>> open_change_stream(Context& context,
+                                                                 ValueView options,
+                                                                 DocumentView stages,
+                                                                 bool has_collection) {
+  CO_ASSIGN_OR_RETURN(ChangeStreamOptions stream_options,
+                      read_change_stream_options(context, options, stages, has_collection));
+  CO_ASSIGN_OR_RETURN(QueryPlan plan, co_await plan_aggregate(context, stages));
+  auto stream = std::make_unique<ChangeStream>(std::move(stream_options), std::move(plan));
+  CO_RETURN_IF_ERROR(co_await stream->open(context));
+  co_return stream;
+}
+
+}  // namespace waybill::router

@@ -1,0 +1,23 @@
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "router/changes/resume_token.h"
+#include "router/context.h"
+
+namespace waybill::router {
+
+struct ChangeStreamOptions {
+  // ChangesRequest.scope.
+  std::string scope;
+  // The stream returns what follows this position. Nullopt: it starts now.
+  std::optional<ResumeToken> start;
+  bool looks_up_updates = false;
+};
+
+// Validates and authorizes the arguments of open_change_stream.
+Result<ChangeStreamOptions> read_change_stream_options(Context& context, ValueView options,
+                                                       DocumentView stages, bool has_collection);
+
+}  // namespace waybill::router

@@ -1,0 +1,50 @@
+#include "router/changes/resume_token.h"
+
+#include <charconv>
+
+#include "document/builder.h"
+
+namespace waybill::router {
+namespace {
+
+constexpr unsigned format_version = 1;
+
+std::string format_token(const ResumeToken& token) {
+  return fmt::format("{:02X}{:016X}{:08X}{:08X}{:02X}", format_version, to_underlying(token.time),
+                     token.source_id, token.ordinal, int{token.is_invalidation});
+}
+
+std::uint64_t consume_digits(std::string_view& text, std::size_t digit_count) {
+  const std::string_view digits = text.substr(0, digit_count);
+  text.remove_prefix(digits.size());
+  std::uint64_t value = 0;
+  std::from_chars(digits.data(), digits.data() + digits.size(), value, 16);
+  return value;
+}
+
+}  // namespace
+
+Result<ResumeToken> ResumeToken::parse(document::DocumentView token) {
+  const document::ValueView data = token.get("_data");
+  const std::string_view text = data.is_string() ? data.as_string() : "";
+  std::string_view rest = text;
+  consume_digits(rest, 2);
+  const ResumeToken parsed{
+      HybridTime{consume_digits(rest, 16)}, static_cast<std::uint32_t>(consume_digits(rest, 8)),
+      static_cast<std::uint32_t>(consume_digits(rest, 8)), consume_digits(rest, 2) != 0};
+  if (format_token(parsed) == text && parsed.time != HybridTime{}) return parsed;
+  return make_error(
+      ErrorCode::invalid_resume_token,
+      "the resume token is not the _id of a Waybill change event of format version {}",
+      format_version);
+}
+
+std::string ResumeToken::to_document() const {
+  return document::Builder().append_string("_data", format_token(*this)).finish();
+}
+
+HybridTime ResumeToken::get_complete_time() const {
+  return *this == make_after(time) ? time : HybridTime{to_underlying(time) - 1};
+}
+
+}  // namespace waybill::router

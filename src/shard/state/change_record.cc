@@ -1,0 +1,170 @@
+#include "shard/state/change_record.h"
+
+#include "document/builder.h"
+#include "runtime/executor.h"
+#include "shard/state/storage_keys.h"
+
+namespace waybill::shard {
+namespace {
+
+using document::DocumentView;
+using document::ValueView;
+using messages::Change;
+
+// A location holds a value's type, offset and size, from the high bits to the low.
+constexpr int location_field_bits = 28;
+constexpr std::uint64_t location_field_mask = (1 << location_field_bits) - 1;
+
+std::int64_t encode_location(ValueView value, std::uint64_t offset) {
+  const std::uint64_t type = to_underlying(value.type());
+  return static_cast<std::int64_t>((type << location_field_bits | offset) << location_field_bits |
+                                   value.payload().size());
+}
+
+ValueView decode_location(std::uint64_t location, std::string_view values) {
+  const auto type = static_cast<document::BsonType>(location >> 2 * location_field_bits);
+  return ValueView(type, values.substr(location >> location_field_bits & location_field_mask,
+                                       location & location_field_mask));
+}
+
+void append_document_key(document::Builder& record, const Schema& schema, DocumentView document) {
+  bool has_id = false;
+  record.begin_document("k");
+  for (const auto& field : schema.pattern.get_fields()) {
+    record.append_value(field.path, document.get_path(field.path));
+    has_id |= field.path == "_id";
+  }
+  if (!has_id) record.append_value("_id", document.get("_id"));
+  record.end_nested();
+}
+
+void append_fields(document::Builder& record, const Mutation& mutation,
+                   const FieldChanges& fields) {
+  const bool is_patch = mutation.kind == MutationKind::patch;
+  std::string values;
+  record.begin_document("u");
+  for (const auto& [path, value] : fields) {
+    if (value.is_missing()) {
+      record.append_null(path);
+    } else if (is_patch) {
+      record.append_int64(path, encode_location(value, values.size()));
+      values.append(value.payload());
+    } else {
+      record.append_int64(path,
+                          encode_location(value, value.payload().data() - mutation.value->data()));
+    }
+  }
+  record.end_nested();
+  if (is_patch) record.append_binary("v", values);
+}
+
+std::string build_update_description(DocumentView locations, std::string_view values) {
+  document::Builder description;
+  description.begin_document("updatedFields");
+  for (const auto& [path, location] : locations) {
+    if (!location.is_null())
+      description.append_value(path, decode_location(location.as_int64(), values));
+  }
+  description.end_nested().begin_array("removedFields");
+  for (const auto& [path, location] : locations) {
+    if (location.is_null()) description.append_string("", path);
+  }
+  return description.end_nested().append_array("truncatedArrays", {}).finish();
+}
+
+void decode_record(DocumentView record, const MutationView& mutation, Change& change) {
+  change.set_kind(static_cast<Change::Kind>(record.get("o").as_int32()));
+  change.mutable_name()->assign(record.get("n").as_string());
+  change.set_incarnation(to_underlying(split_key(document_tag, mutation.key).incarnation));
+  change.mutable_document_key()->assign(record.get("k").payload());
+  if (change.kind() == Change::UPDATE) {
+    const bool is_patch = mutation.kind == MutationKind::patch;
+    change.set_update_description(build_update_description(
+        record.get("u").as_document(), is_patch ? record.get("v").as_binary() : mutation.value));
+  } else if (change.kind() != Change::DELETE) {
+    change.mutable_document()->assign(mutation.value);
+  }
+}
+
+// Appends the selected changes among `mutations`. `ordinal` counts all changes.
+void decode_records(std::span<const MutationView> mutations, std::string_view scope,
+                    std::uint32_t& ordinal, messages::ChangesReply& reply) {
+  for (std::size_t index = 1; index < mutations.size(); ++index) {
+    if (mutations[index].kind != MutationKind::change_record) continue;
+    const DocumentView record(mutations[index].key);
+    ++ordinal;
+    if (!messages::is_in_scope(scope, record.get("n").as_string())) continue;
+    Change& change = *reply.add_changes();
+    change.set_ordinal(ordinal);
+    decode_record(record, mutations[index - 1], change);
+  }
+}
+
+struct Fragment {
+  replication::EntryPointer entry;
+  std::string_view bytes;
+};
+
+Task<Result<Fragment>> read_fragment(replication::Replica& replica, MutationView consumption) {
+  const auto index = load_little_endian<replication::LogIndex>(consumption.value.data());
+  CO_ASSIGN_OR_RETURN(const auto entries, co_await replica.read_applied_entries(index, 1));
+  CO_ASSIGN_OR_RETURN(const std::vector<MutationView> mutations,
+                      view_payload(entries.front()->payload));
+  const auto put = std::ranges::find(mutations, consumption.key, &MutationView::key);
+  CHECK(put != mutations.end(), "entry {} lacks fragment 0x{}", index, to_hex(consumption.key));
+  co_return Fragment{entries.front(), put->value};
+}
+
+// The fragments hold one large write. Its ordinal is `ordinal` + 1, whether or not it is a
+// client's.
+messages::ChangesReply decode_fragments(const std::vector<Fragment>& fragments,
+                                        std::string_view scope, std::uint32_t ordinal) {
+  std::string payload;
+  for (const Fragment& fragment : fragments) payload.append(fragment.bytes);
+  messages::ChangesReply reply;
+  decode_records(view_payload(payload).value(), scope, ordinal, reply);
+  return reply;
+}
+
+}  // namespace
+
+std::string encode_change_record(const Schema& schema, const Mutation& mutation,
+                                 const storage::Value& old_document,
+                                 const std::optional<FieldChanges>& fields) {
+  Change::Kind kind = fields ? Change::UPDATE : Change::REPLACE;
+  if (!old_document) kind = Change::INSERT;
+  if (!mutation.value) kind = Change::DELETE;
+  document::Builder record;
+  record.append_int32("o", kind).append_string("n", schema.name);
+  append_document_key(record, schema,
+                      DocumentView(mutation.value ? *mutation.value : *old_document));
+  if (fields) append_fields(record, mutation, *fields);
+  return record.finish();
+}
+
+Task<Status> decode_changes(const messages::ChangeSource& source, std::string_view payload,
+                            messages::ChangesReply& reply) {
+  CO_ASSIGN_OR_RETURN(const std::vector<MutationView> mutations, view_payload(payload));
+  const std::string& scope = source.request.scope();
+  const auto is_consumption = [](const MutationView& mutation) {
+    return mutation.kind == MutationKind::consume_fragment;
+  };
+  auto next = std::ranges::find_if(mutations, is_consumption);
+  std::uint32_t ordinal = 0;
+  decode_records({mutations.begin(), next}, scope, ordinal, reply);
+  if (next == mutations.end()) co_return Status();
+
+  std::vector<Fragment> fragments;
+  for (; next != mutations.end() && is_consumption(*next); ++next) {
+    CO_ASSIGN_OR_RETURN(fragments.emplace_back(), co_await read_fragment(source.replica, *next));
+  }
+  messages::ChangesReply large = co_await run_in_background(
+      source.runtime, ThreadPool::compute, [fragments = std::move(fragments), scope, ordinal] {
+        return decode_fragments(fragments, scope, ordinal);
+      });
+  for (Change& change : *large.mutable_changes()) *reply.add_changes() = std::move(change);
+  decode_records({next, mutations.end()}, scope, ++ordinal, reply);
+  co_return Status();
+}
+
+}  // namespace waybill::shard

@@ -1,0 +1,29 @@
+#pragma once
+
+// The logical record of one client write, which change streams read from the log. It follows the
+// mutation that writes the document, and repeats none of that mutation's bytes. It is BSON:
+//
+//   o  int32     messages::Change::Kind
+//   n  string    the collection's name
+//   k  document  the document's shard key fields and its _id
+//   u  document  for an update, by path: null if removed, else an int64 that locates the new value
+//   v  binary    the values that `u` locates, if the mutation is a patch; otherwise they are in it
+
+#include "messages/change_reader.h"
+#include "shard/ownership/schema.h"
+#include "shard/state/log_entry.h"
+#include "shard/state/update_description.h"
+
+namespace waybill::shard {
+
+// `fields` describes an update, and points into mutation.value. Without it, a mutation that has an
+// `old_document` and a value is a replacement, and must not be a patch.
+std::string encode_change_record(const Schema& schema, const Mutation& mutation,
+                                 const storage::Value& old_document,
+                                 const std::optional<FieldChanges>& fields);
+
+// A messages::ChangeDecoder for a shard's log entries.
+Task<Status> decode_changes(const messages::ChangeSource& source, std::string_view payload,
+                            messages::ChangesReply& reply);
+
+}  // namespace waybill::shard

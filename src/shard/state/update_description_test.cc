@@ -1,0 +1,43 @@
+#include "shard/state/update_description.h"
+
+#include <gtest/gtest.h>
+
+#include "document/json.h"
+
+namespace waybill::shard {
+namespace {
+
+std::string describe(const char* old_json, const char* new_json) {
+  const std::string old_document = document::make_document(old_json);
+  const std::string new_document = document::make_document(new_json);
+  const std::optional<FieldChanges> changes =
+      describe_update(document::DocumentView(old_document), document::DocumentView(new_document));
+  if (!changes) return "replacement";
+  std::string text;
+  for (const auto& [path, value] : *changes) text += (value.is_missing() ? "-" : "+") + path;
+  return text;
+}
+
+TEST(UpdateDescriptionTest, NamesChangedRemovedAndAddedFields) {
+  EXPECT_EQ(describe("{'a': 1, 'b': 1, 'c': {'d': 1, 'e': 1}}",
+                     "{'a': 2, 'c': {'d': 1, 'e': 2}, 'f': 1}"),
+            "+a-b+c.e+f");
+  EXPECT_EQ(describe("{'a': 1}", "{'a': 1.0}"), "+a");
+}
+
+TEST(UpdateDescriptionTest, NamesArrayElementsUnlessTheyShift) {
+  EXPECT_EQ(describe("{'a': [1]}", "{'a': [1, 2, 3]}"), "+a.1+a.2");
+  EXPECT_EQ(describe("{'a': [1, {'b': 1}]}", "{'a': [1, {'b': 2}]}"), "+a.1.b");
+  EXPECT_EQ(describe("{'a': [1, 2]}", "{'a': [2, 3]}"), "+a");
+  EXPECT_EQ(describe("{'a': [1, 2]}", "{'a': [1]}"), "+a");
+}
+
+TEST(UpdateDescriptionTest, ReportsAContainerWholeIfPathsCannotDescribeIt) {
+  EXPECT_EQ(describe("{'a': {'b.c': 1}}", "{'a': {'b.c': 2}}"), "+a");
+  EXPECT_EQ(describe("{'a': {'b': 1, 'c': 1}}", "{'a': {'c': 1, 'b': 1}}"), "+a");
+  EXPECT_EQ(describe("{'a.b': 1}", "{'a.b': 2}"), "replacement");
+  EXPECT_EQ(describe("{'a': 1, 'b': 1}", "{'b': 1, 'a': 1}"), "replacement");
+}
+
+}  // namespace
+}  // namespace waybill::shard

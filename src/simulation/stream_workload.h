@@ -1,0 +1,44 @@
+#pragma once
+
+#include "checker/change_stream.h"
+#include "simulation/client.h"
+#include "simulation/parameter_source.h"
+
+namespace waybill::simulation {
+
+// Follows the changes of `collections` with one change stream, which it resumes through another
+// router after every error and at random.
+class StreamWorkload {
+ public:
+  StreamWorkload(Cluster& cluster, Recorder& recorder, ParameterSource& source,
+                 std::vector<std::string> collections);
+
+  // Requires that the collections are empty and that no fault has begun.
+  Task<> start();
+  void stop() { tasks_.cancel_all(); }
+  // Reads the remaining changes of a healthy cluster, and records the violations.
+  Task<> finish();
+
+ private:
+  Task<> follow_changes();
+  // Runs one aggregate or getMore command.
+  Task<> read_batch();
+  // Returns the _data of a token that follows every acknowledged write, or no bytes.
+  Task<std::string> read_current_token();
+  void record_event(document::DocumentView event);
+
+  Cluster& cluster_;
+  Recorder& recorder_;
+  simulated_runtime::Random random_;
+  std::vector<std::string> collections_;
+  bool is_enabled_;
+  Session session_;
+  std::vector<checker::StreamedChange> changes_;
+  // The _data of the latest resume token. Empty if the stream is not running.
+  std::string token_;
+  std::int64_t cursor_id_ = 0;
+  bool is_history_lost_ = false;
+  TaskGroup tasks_;
+};
+
+}  // namespace waybill::simulation
