@@ -69,6 +69,9 @@ std::vector<Setting> list_shard_settings(shard::Options& options) {
        "Speed limit of a migration that has no limit of its own; 0 is unlimited"},
       {"migration_chunk_bytes", Bytes{&options.migration_chunk_bytes},
        "Most data in one message and one log entry of a migration", kibibyte, 16 * mebibyte},
+      {"migration_window_bytes", Bytes{&options.migration_window_bytes},
+       "Most data of a migration in transit; at least its speed times the round trip", kibibyte,
+       64 * mebibyte},
       {"ttl_interval_ms", &options.document_expiry_interval,
        "How often documents that have expired under a TTL index are deleted", 1},
   };

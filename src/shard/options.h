@@ -49,23 +49,21 @@ struct Options {
   std::uint64_t scan_batch_bytes = 4 * mebibyte;
   Duration scan_batch_duration = 50ms;
 
-  std::uint32_t migration_chunk_items = 1024;
-  std::uint64_t migration_chunk_bytes = 256 * kibibyte;
-  // Chunks of the copy that may await their commit on the recipient.
-  std::uint32_t migration_window_chunks = 16;
+  std::uint64_t migration_chunk_bytes = 64 * kibibyte;
+  // The most that is in transit from the donor, and the most that awaits its commit on the
+  // recipient.
+  std::uint64_t migration_window_bytes = 4 * mebibyte;
   // For a migration that names no limit. Zero means unthrottled, which is about eight times as
   // fast and multiplies the p99 latency of other ranges. From about 28 MiB/s, a recipient's Store
   // takes a series of moves for a bulk load. See journal/migration_stalls.md.
   std::uint64_t migration_bytes_per_second = 24 * mebibyte;
-  // The recipient requests the fence after a chunk of changes this small, or this many chunks.
-  std::uint64_t fence_threshold_bytes = 32 * kibibyte;
-  std::uint32_t max_catch_up_chunks = 64;
   // For this long after a shard gains a range, writes skip the group commit delay, because those to
   // that range have already waited for the fence.
   Duration expedited_write_duration = 3ms;
   // The donor abandons a migration whose unshipped changes exceed this.
   std::uint64_t max_migration_backlog_bytes = 256 * mebibyte;
-  // For each request to the donor or to the config service, and for a previous migration to end.
+  // For the first request to the donor, each to the config service, and a previous migration to
+  // end.
   Duration migration_call_timeout = 2s;
   // A donor whose fence is this old asks the config service to abort unless it has committed.
   Duration fence_decision_delay = 1s;

@@ -75,7 +75,8 @@ class ShardFixture : public testing::Test {
  protected:
   void SetUp() override {
     options_.slice_documents = 4;
-    options_.migration_chunk_items = 3;
+    options_.migration_chunk_bytes = 100;
+    options_.migration_window_bytes = 400;
     options_.min_segment_bytes = 100;
     for (int shard = 0; shard < 2; ++shard) restart_shard(shard);
     metadata_.set_name("ravelo.shipments");

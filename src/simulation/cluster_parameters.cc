@@ -48,12 +48,11 @@ void draw_shard_options(ParameterSource& source, node::Settings& settings) {
   DRAW_PARAMETER(source, settings, shard.slice_bytes, 256, kibibyte, 256 * kibibyte);
   DRAW_PARAMETER(source, settings, shard.inline_scan_entries, 1, 64);
   DRAW_PARAMETER(source, settings, shard.scan_batch_entries, 2, 7, 16384);
-  DRAW_PARAMETER(source, settings, shard.migration_chunk_items, 2, 8, 1024);
+  DRAW_PARAMETER(source, settings, shard.migration_chunk_bytes, 256, kibibyte, 64 * kibibyte);
   DRAW_PARAMETER(source, settings, shard.migration_bytes_per_second, 0, 0, 100 * kibibyte);
-  DRAW_PARAMETER(source, settings, shard.migration_window_chunks, 1, 4, 16);
+  DRAW_PARAMETER(source, settings, shard.migration_window_bytes, kibibyte, 4 * kibibyte,
+                 16 * kibibyte);
   DRAW_PARAMETER(source, settings, shard.shard_key_cache_slots, 2, 256);
-  DRAW_PARAMETER(source, settings, shard.fence_threshold_bytes, 0, 32 * kibibyte);
-  DRAW_PARAMETER(source, settings, shard.max_catch_up_chunks, 1, 4, 64);
   DRAW_PARAMETER(source, settings, shard.max_migration_backlog_bytes, 4 * kibibyte, gibibyte,
                  gibibyte);
   DRAW_PARAMETER(source, settings, shard.migration_call_timeout, 300ms, 2s);

@@ -7,11 +7,11 @@ namespace waybill::shard {
 
 ChunkWriter::ChunkWriter(messages::FetchChunkReply& chunk)
     : holds_changes_(chunk.holds_changes()), donor_time_ms_(chunk.logged_time_ms()) {
-  items_.reserve(chunk.items_size());
-  for (messages::TransferredItem& item : *chunk.mutable_items()) {
-    items_.push_back(
-        {std::move(*item.mutable_key()),
-         item.is_removed() ? nullptr : storage::make_value(std::move(*item.mutable_value()))});
+  items_.reserve(chunk.keys_size());
+  for (int index = 0; index < chunk.keys_size(); ++index) {
+    std::string& value = *chunk.mutable_values(index);
+    items_.push_back({std::move(*chunk.mutable_keys(index)),
+                      value.empty() ? nullptr : storage::make_value(std::move(value))});
   }
   next_item_ = items_.begin();
 }

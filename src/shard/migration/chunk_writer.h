@@ -12,7 +12,7 @@ namespace waybill::shard {
 // the recipient's own, and the retry records of current marks.
 class ChunkWriter {
  public:
-  // Takes the items of `chunk`.
+  // Takes the items of `chunk`, which has a value for each key.
   explicit ChunkWriter(messages::FetchChunkReply& chunk);
 
   // An idempotent step that stages the next slice of items.

@@ -9,7 +9,7 @@ Donor::Transfer::Transfer(ShardContext& context, const Collection& collection,
     : request(begin_request),
       transfer_id(context.runtime.generate_random()),
       source(context, collection, decode_interval(begin_request.interval())),
-      mutex(context.runtime) {}
+      changed(context.runtime) {}
 
 Result<const Collection*> Donor::check_transfer(
     const messages::BeginTransferRequest& request) const {
@@ -59,11 +59,7 @@ Task<> Donor::run_release() {
 }
 
 void Donor::end_transfer() {
-  if (transfer_) releases_.spawn(release_transfer(std::exchange(transfer_, nullptr)));
-}
-
-Task<> Donor::release_transfer(std::shared_ptr<Transfer> transfer) {
-  co_await transfer->source.wait_until_idle();
+  if (transfer_) std::exchange(transfer_, nullptr)->changed.notify_all();
 }
 
 Status Donor::check_current(const std::shared_ptr<Transfer>& transfer) const {
@@ -105,8 +101,25 @@ Task<Status> Donor::commit_fence(const std::shared_ptr<Transfer>& transfer) {
   co_return Status();
 }
 
-Task<Result<messages::FetchChunkReply>> Donor::fetch_chunk(
-    const messages::FetchChunkRequest& request) {
+Task<Status> Donor::produce_chunk(const std::shared_ptr<Transfer>& transfer,
+                                  const messages::FetchChunkRequest& request) {
+  if (request.requires_fence() && !transfer->is_fenced) {
+    CO_RETURN_IF_ERROR(co_await commit_fence(transfer));
+  }
+  MigrationSource::Chunk chunk;
+  if (transfer->retained_bytes < context_.options.migration_window_bytes) {
+    CO_ASSIGN_OR_RETURN(chunk, co_await transfer->source.take_chunk(request.chunk_bytes()));
+  }
+  CO_RETURN_IF_ERROR(check_current(transfer));
+  messages::FetchChunkReply& message = chunk.reply.message;
+  message.set_is_final(transfer->is_fenced && message.is_caught_up());
+  message.set_logged_time_ms(context_.catalog.get_logged_time_ms());
+  transfer->retained_bytes += chunk.byte_count;
+  transfer->retained_chunks.emplace(++transfer->last_sequence, std::move(chunk));
+  co_return Status();
+}
+
+Task<Result<Donor::ChunkReply>> Donor::fetch_chunk(const messages::FetchChunkRequest& request) {
   CO_RETURN_IF_ERROR(context_.replica.check_primary());
   const std::shared_ptr<Transfer> transfer = transfer_;
   if (!transfer || transfer->transfer_id != request.transfer_id()) {
@@ -114,23 +127,28 @@ Task<Result<messages::FetchChunkReply>> Donor::fetch_chunk(
     co_return make_error(ErrorCode::migration_finished, "the donor's primary has no migration {}",
                          request.migration_id());
   }
-  const Mutex::Lock lock = co_await transfer->mutex.lock();
-  if (request.sequence() == transfer->last_sequence) co_return transfer->last_chunk;
-  if (request.sequence() != transfer->last_sequence + 1) {
-    co_return make_error(ErrorCode::bad_value, "chunk {} was requested after chunk {}",
-                         request.sequence(), transfer->last_sequence);
+  auto& chunks = transfer->retained_chunks;
+  while (!chunks.empty() && chunks.begin()->first <= request.acknowledged_sequence()) {
+    transfer->retained_bytes -= chunks.extract(chunks.begin()).mapped().byte_count;
   }
-  if (request.requires_fence() && !transfer->is_fenced) {
-    CO_RETURN_IF_ERROR(co_await commit_fence(transfer));
+  while (request.sequence() > transfer->last_sequence) {
+    CO_RETURN_IF_ERROR(check_current(transfer));
+    if (transfer->is_producing || request.sequence() != transfer->last_sequence + 1) {
+      co_await transfer->changed.wait();
+      continue;
+    }
+    transfer->is_producing = true;
+    const Status status = co_await produce_chunk(transfer, request);
+    transfer->is_producing = false;
+    transfer->changed.notify_all();
+    CO_RETURN_IF_ERROR(status);
   }
-  CO_ASSIGN_OR_RETURN(messages::FetchChunkReply chunk,
-                      co_await transfer->source.take_chunk(request.chunk_bytes()));
-  CO_RETURN_IF_ERROR(check_current(transfer));
-  chunk.set_is_final(transfer->is_fenced && chunk.is_caught_up());
-  chunk.set_logged_time_ms(context_.catalog.get_logged_time_ms());
-  transfer->last_sequence = request.sequence();
-  transfer->last_chunk = chunk;
-  co_return chunk;
+  const auto chunk = chunks.find(request.sequence());
+  if (chunk == chunks.end()) {
+    co_return make_error(ErrorCode::bad_value, "chunk {} was requested after its acknowledgement",
+                         request.sequence());
+  }
+  co_return chunk->second.reply;
 }
 
 }  // namespace waybill::shard

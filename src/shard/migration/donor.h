@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <memory>
 #include <span>
 
@@ -12,12 +13,14 @@ namespace waybill::shard {
 // Answers the recipient of a migration. The contracts are in messages/migration.proto.
 class Donor {
  public:
+  using ChunkReply = rpc::SharedReply<messages::FetchChunkReply>;
+
   Donor(ShardContext& context, MigrationResolver& resolver)
-      : context_(context), resolver_(resolver), releases_(context.runtime) {}
+      : context_(context), resolver_(resolver) {}
 
   Task<Result<messages::BeginTransferReply>> begin_transfer(
       const messages::BeginTransferRequest& request);
-  Task<Result<messages::FetchChunkReply>> fetch_chunk(const messages::FetchChunkRequest& request);
+  Task<Result<ChunkReply>> fetch_chunk(const messages::FetchChunkRequest& request);
 
   // See StateMachine::Listener::observe_commit.
   void observe_commit(std::span<const Mutation> mutations);
@@ -34,23 +37,26 @@ class Donor {
     messages::BeginTransferRequest request;
     std::uint64_t transfer_id;
     MigrationSource source;
-    // Held by a fetch, so that its duplicate waits for last_chunk.
-    Mutex mutex;
+    // The chunks that are not acknowledged, by sequence.
+    std::map<std::uint64_t, MigrationSource::Chunk> retained_chunks;
+    std::size_t retained_bytes = 0;
     std::uint64_t last_sequence = 0;
-    messages::FetchChunkReply last_chunk;
+    // A fetch is producing the chunk after last_sequence.
+    bool is_producing = false;
+    Condition changed;
     bool is_fenced = false;
   };
 
-  static Task<> release_transfer(std::shared_ptr<Transfer> transfer);
   Result<const Collection*> check_transfer(const messages::BeginTransferRequest& request) const;
   Status check_current(const std::shared_ptr<Transfer>& transfer) const;
+  Task<Status> produce_chunk(const std::shared_ptr<Transfer>& transfer,
+                             const messages::FetchChunkRequest& request);
   Task<Status> commit_fence(const std::shared_ptr<Transfer>& transfer);
 
   ShardContext& context_;
   MigrationResolver& resolver_;
   // Shared with the fetches in progress.
   std::shared_ptr<Transfer> transfer_;
-  TaskGroup releases_;
 };
 
 }  // namespace waybill::shard

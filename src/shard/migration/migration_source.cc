@@ -1,5 +1,8 @@
 #include "shard/migration/migration_source.h"
 
+#include "runtime/executor.h"
+#include "shard/sessions/session_records.h"
+
 namespace waybill::shard {
 namespace {
 
@@ -12,32 +15,45 @@ std::size_t get_change_bytes(std::string_view key, const storage::Value& value) 
 
 }  // namespace
 
+void MigrationSource::Chunk::add_item(std::string key, storage::Value value) {
+  CHECK(!value || !value->empty(), "the key 0x{} has an empty value", to_hex(key));
+  byte_count += get_change_bytes(key, value);
+  reply.message.add_keys(std::move(key));
+  rpc::SharedField& field = reply.add_field(messages::FetchChunkReply::kValuesFieldNumber);
+  if (value) field.parts.push_back(std::move(value));
+}
+
 MigrationSource::MigrationSource(ShardContext& context, const Collection& collection,
                                  KeyInterval interval)
     : context_(context),
-      key_version_(collection.schema->key_version),
-      interval_(std::move(interval)),
-      marks_(make_incarnation_range(high_water_mark_tag, collection.schema->incarnation)),
-      records_(make_incarnation_range(record_tag, collection.schema->incarnation)),
-      documents_(make_interval_range(collection.schema->document_prefix, interval_)),
-      reader_(context, {marks_, records_, documents_}) {}
+      filter_{collection.schema->key_version, interval,
+              make_incarnation_range(high_water_mark_tag, collection.schema->incarnation),
+              make_incarnation_range(record_tag, collection.schema->incarnation),
+              make_interval_range(collection.schema->document_prefix, interval)},
+      unread_ranges_{filter_.marks, filter_.records, filter_.documents} {}
 
-bool MigrationSource::is_transferred(std::string_view key, const std::string* value) const {
-  if (documents_.contains(key)) return true;
+bool MigrationSource::Filter::is_transferred(std::string_view key,
+                                             std::optional<std::string_view> value) const {
+  if (documents.contains(key)) return true;
   // Each shard expires its own marks and records.
-  if (value == nullptr) return false;
-  if (marks_.contains(key)) return true;
-  if (!records_.contains(key)) return false;
+  if (!value) return false;
+  if (marks.contains(key)) {
+    const Result<HighWaterMark> mark = parse_record<HighWaterMark>(*value);
+    return !mark.ok() || may_have_written(*mark, key_version, interval);
+  }
+  if (!records.contains(key)) return false;
   const Result<RetryRecord> record = parse_record<RetryRecord>(*value);
-  if (!record.ok() || record->key_version() != key_version_) return true;
-  return interval_.overlaps(decode_interval(record->interval()));
+  if (!record.ok() || record->key_version() != key_version) return true;
+  return interval.overlaps(decode_interval(record->interval()));
 }
 
 void MigrationSource::collect_changes(std::span<const Mutation> mutations) {
   if (!is_collecting_) return;
   for (const Mutation& mutation : mutations) {
     if (mutation.kind == MutationKind::remove_range) continue;
-    if (!is_transferred(mutation.key, mutation.value.get())) continue;
+    std::optional<std::string_view> value;
+    if (mutation.value) value = *mutation.value;
+    if (!filter_.is_transferred(mutation.key, value)) continue;
     const auto [change, is_new] = changes_.try_emplace(mutation.key);
     if (!is_new) change_bytes_ -= get_change_bytes(change->first, change->second);
     change->second = mutation.value;
@@ -47,48 +63,65 @@ void MigrationSource::collect_changes(std::span<const Mutation> mutations) {
     WAYBILL_PROBE(context_.runtime, "shard_migration_backlog_overflowed");
     has_overflowed_ = true;
     is_collecting_ = false;
-    changes_.clear();
+    destroy_in_background(context_.runtime, std::exchange(changes_, {}));
   }
 }
 
-Task<Status> MigrationSource::copy_entries(std::size_t max_bytes,
-                                           messages::FetchChunkReply& chunk) {
-  CO_ASSIGN_OR_RETURN(std::vector<storage::KeyValue> entries,
-                      co_await reader_.take_entries(max_bytes));
-  for (auto& [key, value] : entries) {
-    if (!is_transferred(key, &value)) continue;
-    messages::TransferredItem& item = *chunk.add_items();
-    item.set_key(std::move(key));
-    item.set_value(std::move(value));
+// Reads a quarter of the window, so that the rest covers the time of the read.
+Task<Status> MigrationSource::read_entries() {
+  const storage::Snapshot snapshot = context_.store.get_snapshot();
+  auto read = [snapshot, filter = filter_, range = unread_ranges_.front(),
+               max_bytes = context_.options.migration_window_bytes /
+                           4](const CancellationFlag& is_cancelled) -> Result<storage::ScanResult> {
+    storage::ScanResult result{.remaining_range = range};
+    std::size_t byte_count = 0;
+    const storage::Visitor visit = [&](std::string_view key, std::string_view value) {
+      if (filter.is_transferred(key, value)) {
+        result.entries.push_back({std::string(key), std::string(value)});
+        byte_count += key.size() + value.size();
+      }
+      result.is_complete = byte_count <= max_bytes && !is_cancelled;
+      if (!result.is_complete) result.remaining_range.begin = get_next_key(key);
+      return result.is_complete;
+    };
+    RETURN_IF_ERROR(snapshot.visit_range(range, storage::Direction::ascending, visit,
+                                         storage::ReadMode::streaming));
+    return result;
+  };
+  Result<storage::ScanResult> result =
+      co_await run_in_background(context_.runtime, ThreadPool::maintenance, std::move(read));
+  if (!result.ok()) {
+    context_.store.report_read_error(snapshot, result.error());
+    co_return std::move(result).error();
   }
+  std::ranges::move(result->entries, std::back_inserter(entries_));
+  unread_ranges_.front() = std::move(result->remaining_range);
+  if (result->is_complete) unread_ranges_.pop_front();
   co_return Status();
 }
 
-void MigrationSource::take_changes(std::size_t max_bytes, messages::FetchChunkReply& chunk) {
-  std::size_t chunk_bytes = 0;
-  while (!changes_.empty() && chunk_bytes < max_bytes &&
-         std::cmp_less(chunk.items_size(), context_.options.migration_chunk_items)) {
+void MigrationSource::take_changes(std::size_t max_bytes, Chunk& chunk) {
+  while (!changes_.empty() && chunk.byte_count < max_bytes) {
     auto change = changes_.extract(changes_.begin());
-    chunk_bytes += get_change_bytes(change.key(), change.mapped());
-    messages::TransferredItem& item = *chunk.add_items();
-    item.set_key(std::move(change.key()));
-    item.set_is_removed(!change.mapped());
-    if (change.mapped()) item.set_value(*change.mapped());
+    chunk.add_item(std::move(change.key()), std::move(change.mapped()));
   }
-  change_bytes_ -= chunk_bytes;
-  chunk.set_holds_changes(true);
-  chunk.set_is_caught_up(changes_.empty());
+  CHECK(chunk.byte_count <= change_bytes_, "took {} of {} bytes of changes", chunk.byte_count,
+        change_bytes_);
+  change_bytes_ -= chunk.byte_count;
+  chunk.reply.message.set_holds_changes(true);
+  chunk.reply.message.set_is_caught_up(changes_.empty());
 }
 
-Task<Result<messages::FetchChunkReply>> MigrationSource::take_chunk(std::size_t max_bytes) {
+Task<Result<MigrationSource::Chunk>> MigrationSource::take_chunk(std::size_t max_bytes) {
   max_bytes = std::max<std::size_t>(max_bytes, 1);
-  messages::FetchChunkReply chunk;
-  if (reader_.is_complete()) {
-    take_changes(max_bytes, chunk);
-  } else {
-    CO_RETURN_IF_ERROR(co_await copy_entries(max_bytes, chunk));
+  while (entries_.empty() && !unread_ranges_.empty()) CO_RETURN_IF_ERROR(co_await read_entries());
+  Chunk chunk;
+  if (entries_.empty()) take_changes(max_bytes, chunk);
+  for (; !entries_.empty() && chunk.byte_count < max_bytes; entries_.pop_front()) {
+    auto& [key, value] = entries_.front();
+    chunk.add_item(std::move(key), storage::make_value(std::move(value)));
   }
-  chunk.set_backlog_bytes(change_bytes_);
+  chunk.reply.message.set_backlog_bytes(change_bytes_);
   co_return chunk;
 }
 

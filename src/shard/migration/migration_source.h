@@ -1,24 +1,30 @@
 #pragma once
 
-#include <memory>
+#include <deque>
 #include <span>
-#include <vector>
 
 #include "messages/migration.pb.h"
-#include "shard/migration/copy_reader.h"
+#include "rpc/shared_reply.h"
 #include "shard/ownership/catalog.h"
 #include "shard/shard_context.h"
 #include "shard/state/overlay.h"
 
 namespace waybill::shard {
 
-// The content of one migration on the donor's primary: a copy of the marks, the range's retry
-// records and its documents, followed by the committed changes since this object was created.
+// The content of one migration on the donor's primary: a copy of the range's high-water marks,
+// retry records and documents, followed by the committed changes since this object was created.
 //
 // Changes are whole values, so a chunk of the copy may come from any later state: replaying the
 // changes over it converges. A mark always precedes the records of its transaction.
 class MigrationSource {
  public:
+  struct Chunk {
+    void add_item(std::string key, storage::Value value);
+
+    rpc::SharedReply<messages::FetchChunkReply> reply;
+    std::size_t byte_count = 0;
+  };
+
   MigrationSource(ShardContext& context, const Collection& collection, KeyInterval interval);
 
   void collect_changes(std::span<const Mutation> mutations);
@@ -27,23 +33,30 @@ class MigrationSource {
   // Call once the fence is applied. Later marks concern only other ranges.
   void stop_collecting() { is_collecting_ = false; }
 
-  // Fills all but is_final and logged_time_ms.
-  Task<Result<messages::FetchChunkReply>> take_chunk(std::size_t max_bytes);
-  // See CopyReader::wait_until_idle.
-  Task<> wait_until_idle() { return reader_.wait_until_idle(); }
+  // Fills all but is_final and logged_time_ms. The chunk ends with the item that reaches
+  // `max_bytes`.
+  Task<Result<Chunk>> take_chunk(std::size_t max_bytes);
 
  private:
-  bool is_transferred(std::string_view key, const std::string* value) const;
-  Task<Status> copy_entries(std::size_t max_bytes, messages::FetchChunkReply& chunk);
-  void take_changes(std::size_t max_bytes, messages::FetchChunkReply& chunk);
+  struct Filter {
+    // An absent `value` is a removal.
+    bool is_transferred(std::string_view key, std::optional<std::string_view> value) const;
+
+    std::uint64_t key_version;
+    KeyInterval interval;
+    storage::KeyRange marks;
+    storage::KeyRange records;
+    storage::KeyRange documents;
+  };
+
+  Task<Status> read_entries();
+  void take_changes(std::size_t max_bytes, Chunk& chunk);
 
   ShardContext& context_;
-  std::uint64_t key_version_;
-  KeyInterval interval_;
-  storage::KeyRange marks_;
-  storage::KeyRange records_;
-  storage::KeyRange documents_;
-  CopyReader reader_;
+  Filter filter_;
+  std::deque<storage::KeyRange> unread_ranges_;
+  // Read for the copy, and not yet taken.
+  std::deque<storage::KeyValue> entries_;
   Overlay::Changes changes_;
   std::size_t change_bytes_ = 0;
   bool is_collecting_ = true;

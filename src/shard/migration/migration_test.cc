@@ -91,6 +91,21 @@ TEST_F(MigrationTest, FinishedMigrationCannotBeJoined) {
   EXPECT_EQ(*read_counter(0, 7), -1);
 }
 
+TEST_F(MigrationTest, CarriesOnlyTheMarksOfSessionsThatWroteInTheRange) {
+  const auto insert_in_session = [&](const std::string& session, std::int32_t id) {
+    messages::WriteRequest request = make_write(make_insert(id));
+    request.mutable_identity()->set_session(session);
+    EXPECT_EQ(send_write(0, request)->count(), 1);
+    return request;
+  };
+  insert_in_session("outside", 1);
+  const messages::WriteRequest superseded = insert_in_session("both", 7);
+  insert_in_session("both", 2);
+  move_range(0, upper_half_);
+  EXPECT_EQ(shards_[1]->count_keys("m"), 1);
+  EXPECT_EQ(send_write(1, superseded).error().code, ErrorCode::transaction_too_old);
+}
+
 TEST_F(MigrationTest, RangeMovesBackWithoutDeletedDocument) {
   insert_documents(10);
   move_range(0, upper_half_);

@@ -37,10 +37,6 @@ Recipient::Recipient(ShardContext& context, const rpc::Identity& identity,
           "waybill_migration_received_bytes_total", "Bytes that migrations copied to this shard.")),
       runner_(context) {}
 
-MonotonicTime Recipient::get_call_deadline() const {
-  return context_.runtime.get_deadline_after(context_.options.migration_call_timeout);
-}
-
 Task<Result<messages::OperationProgress>> Recipient::receive_range(
     const messages::ReceiveRangeRequest& request) {
   CO_RETURN_IF_ERROR(context_.replica.check_primary());
@@ -52,7 +48,7 @@ Task<Result<messages::OperationProgress>> Recipient::receive_range(
 Task<Status> Recipient::run_migration(MigrationDescription migration) {
   WriteBatch write_batch(context_);
   Status status = co_await join_migration(write_batch, migration);
-  if (status.ok()) status = co_await copy_range(write_batch, migration);
+  if (status.ok()) status = co_await transfer_range(write_batch, migration);
   if (status.ok()) {
     resolver_.propose_commit(migration.id());
     co_return status;
@@ -108,7 +104,8 @@ Status Recipient::stage_join(WriteBatch& write_batch, const MigrationDescription
   return {};
 }
 
-Task<Status> Recipient::copy_range(WriteBatch& write_batch, const MigrationDescription& migration) {
+Task<Status> Recipient::transfer_range(WriteBatch& write_batch,
+                                       const MigrationDescription& migration) {
   namespace methods = messages::shard_methods;
   const Options& options = context_.options;
   replication::ReplicaSetClient donor(context_.runtime, bulk_client_,
@@ -116,71 +113,70 @@ Task<Status> Recipient::copy_range(WriteBatch& write_batch, const MigrationDescr
                                       options.client);
   const messages::BeginTransferRequest begin_request = make_begin_request(migration);
   CO_ASSIGN_OR_RETURN(const messages::BeginTransferReply transfer,
-                      co_await donor.call_primary_idempotent(methods::begin_transfer, begin_request,
-                                                             get_call_deadline()));
+                      co_await donor.call_primary_idempotent(
+                          methods::begin_transfer, begin_request,
+                          context_.runtime.get_deadline_after(options.migration_call_timeout)));
   messages::FetchChunkRequest request;
   request.set_migration_id(migration.id());
   request.set_transfer_id(transfer.transfer_id());
-  CopyPacer pacer(context_, migration.max_bytes_per_second() != 0
-                                ? migration.max_bytes_per_second()
-                                : options.migration_bytes_per_second);
-  request.set_chunk_bytes(pacer.get_chunk_bytes());
-  messages::FetchChunkReply chunk;
-  CO_RETURN_IF_ERROR(co_await fetch_next_chunk(donor, request, chunk));
-  while (pacer.should_pace(chunk)) {
-    // The donor reads the next chunk while this one is staged.
-    std::vector<Task<Status>> steps;
-    steps.push_back(
-        append_paced_chunk(write_batch, migration.id(), std::exchange(chunk, {}), pacer));
-    steps.push_back(fetch_next_chunk(donor, request, chunk));
-    const std::vector<Status> statuses = co_await when_all(context_.runtime, std::move(steps));
-    for (const Status& status : statuses) CO_RETURN_IF_ERROR(status);
-  }
-  request.set_chunk_bytes(static_cast<std::uint32_t>(options.migration_chunk_bytes));
-  for (std::uint32_t catch_up_count = 0;;) {
-    const bool is_close =
-        chunk.is_caught_up() && chunk.ByteSizeLong() <= options.fence_threshold_bytes;
-    CO_RETURN_IF_ERROR(
-        co_await append_chunk(write_batch, migration.id(), chunk, Urgency::immediate));
-    if (!request.requires_fence() || chunk.is_final()) {
-      // Whatever commits before the fence is requested does not lengthen the pause.
-      CO_RETURN_IF_ERROR(co_await write_batch.wait_for_commit());
-      if (chunk.is_final()) co_return Status();
-      request.set_requires_fence(is_close || ++catch_up_count >= options.max_catch_up_chunks);
+  ChunkStream stream(context_.runtime, options, donor, std::move(request),
+                     migration.max_bytes_per_second() != 0 ? migration.max_bytes_per_second()
+                                                           : options.migration_bytes_per_second);
+  CO_RETURN_IF_ERROR(co_await copy_range(write_batch, migration.id(), stream));
+  co_return co_await catch_up(write_batch, migration.id(), stream);
+}
+
+Task<Status> Recipient::copy_range(WriteBatch& write_batch, std::uint64_t migration_id,
+                                   ChunkStream& stream) {
+  // The log index and the size of each chunk that may be uncommitted.
+  std::deque<std::pair<replication::LogIndex, std::size_t>> pending_chunks;
+  std::size_t pending_bytes = 0;
+  while (stream.is_copying()) {
+    CO_ASSIGN_OR_RETURN(messages::FetchChunkReply chunk, co_await stream.take_chunk());
+    const std::size_t chunk_bytes = chunk.ByteSizeLong();
+    // A deferred follower would get 20 ms of chunks in one long turn.
+    context_.replica.suspend_deferral();
+    // The copy shares the clients' log syncs.
+    CO_RETURN_IF_ERROR(co_await append_chunk(write_batch, migration_id, chunk, Urgency::batched));
+    pending_chunks.emplace_back(write_batch.get_last_position().index, chunk_bytes);
+    for (pending_bytes += chunk_bytes; pending_bytes > context_.options.migration_window_bytes;
+         pending_chunks.pop_front()) {
+      CO_RETURN_IF_ERROR(
+          co_await context_.replica.wait_for_applied(pending_chunks.front().first, no_deadline));
+      pending_bytes -= pending_chunks.front().second;
     }
-    CO_RETURN_IF_ERROR(co_await fetch_next_chunk(donor, request, chunk));
   }
+  // Whatever commits before the fence is requested does not lengthen the pause.
+  co_return co_await write_batch.wait_for_commit();
 }
 
-Task<Status> Recipient::fetch_next_chunk(replication::ReplicaSetClient& donor,
-                                         messages::FetchChunkRequest& request,
-                                         messages::FetchChunkReply& chunk) {
-  request.set_sequence(request.sequence() + 1);
-  CO_ASSIGN_OR_RETURN(
-      chunk, co_await donor.call_primary_idempotent(messages::shard_methods::fetch_chunk, request,
-                                                    get_call_deadline()));
-  received_bytes_.increment(chunk.ByteSizeLong());
-  co_return Status();
-}
-
-Task<Status> Recipient::append_paced_chunk(WriteBatch& write_batch, std::uint64_t migration_id,
-                                           messages::FetchChunkReply chunk, CopyPacer& pacer) {
-  // The request for the next chunk is sent at the end of this turn.
-  co_await yield(context_.runtime);
-  const std::size_t chunk_bytes = chunk.ByteSizeLong();
-  // A deferred follower would get 20 ms of chunks in one long turn.
-  context_.replica.suspend_deferral();
-  // The copy shares the clients' log syncs.
-  CO_RETURN_IF_ERROR(co_await append_chunk(write_batch, migration_id, chunk, Urgency::batched));
-  co_return co_await pacer.wait_after_chunk(chunk_bytes);
+// Requests the fence once few changes remain, or once another round would not reduce them.
+Task<Status> Recipient::catch_up(WriteBatch& write_batch, std::uint64_t migration_id,
+                                 ChunkStream& stream) {
+  std::uint64_t previous_bytes = std::numeric_limits<std::uint64_t>::max();
+  for (bool is_converging = true; is_converging;) {
+    CO_ASSIGN_OR_RETURN(messages::FetchChunkReply chunk, co_await stream.take_chunk());
+    const std::uint64_t change_bytes = chunk.ByteSizeLong() + chunk.backlog_bytes();
+    is_converging = change_bytes > context_.options.migration_chunk_bytes &&
+                    change_bytes < (chunk.is_caught_up() ? previous_bytes / 2 : previous_bytes);
+    previous_bytes = change_bytes;
+    CO_RETURN_IF_ERROR(co_await append_chunk(write_batch, migration_id, chunk, Urgency::immediate));
+    CO_RETURN_IF_ERROR(co_await write_batch.wait_for_commit());
+  }
+  // Clients wait from here on.
+  set_work_class(context_.runtime, WorkClass::point);
+  stream.require_fence();
+  while (true) {
+    CO_ASSIGN_OR_RETURN(messages::FetchChunkReply chunk, co_await stream.take_chunk());
+    CO_RETURN_IF_ERROR(co_await append_chunk(write_batch, migration_id, chunk, Urgency::immediate));
+    if (chunk.is_final()) co_return co_await write_batch.wait_for_commit();
+  }
 }
 
 Task<Status> Recipient::append_chunk(WriteBatch& write_batch, std::uint64_t migration_id,
                                      messages::FetchChunkReply& chunk, Urgency urgency) {
-  if (!context_.replica.has_capacity()) {
-    CO_RETURN_IF_ERROR(co_await context_.replica.wait_for_capacity(no_deadline));
-  }
   const Catalog& catalog = context_.catalog;
+  received_bytes_.increment(chunk.ByteSizeLong());
   ChunkWriter writer(chunk);
   const WriteBatch::Step step = [&]() -> Status {
     if (!catalog.is_migration_active(migration_id)) {
@@ -196,9 +192,11 @@ Task<Status> Recipient::append_chunk(WriteBatch& write_batch, std::uint64_t migr
     return {};
   };
   while (true) {
+    if (!context_.replica.has_capacity()) {
+      CO_RETURN_IF_ERROR(co_await context_.replica.wait_for_capacity(no_deadline));
+    }
     CO_RETURN_IF_ERROR(co_await write_batch.run_step(step, urgency));
     if (writer.is_complete()) co_return Status();
-    CO_RETURN_IF_ERROR(co_await write_batch.wait_for_commit());
   }
 }
 

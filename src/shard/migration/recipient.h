@@ -2,7 +2,7 @@
 
 #include "messages/migration.pb.h"
 #include "shard/administration/operation_runner.h"
-#include "shard/migration/copy_pacer.h"
+#include "shard/migration/chunk_stream.h"
 #include "shard/migration/migration_resolver.h"
 #include "shard/migration/orphan_cleaner.h"
 
@@ -24,15 +24,12 @@ class Recipient {
   Task<Status> join_migration(WriteBatch& write_batch,
                               const messages::MigrationDescription& migration);
   Status stage_join(WriteBatch& write_batch, const messages::MigrationDescription& migration) const;
-  Task<Status> copy_range(WriteBatch& write_batch, const messages::MigrationDescription& migration);
-  Task<Status> fetch_next_chunk(replication::ReplicaSetClient& donor,
-                                messages::FetchChunkRequest& request,
-                                messages::FetchChunkReply& chunk);
-  Task<Status> append_paced_chunk(WriteBatch& write_batch, std::uint64_t migration_id,
-                                  messages::FetchChunkReply chunk, CopyPacer& pacer);
+  Task<Status> transfer_range(WriteBatch& write_batch,
+                              const messages::MigrationDescription& migration);
+  Task<Status> copy_range(WriteBatch& write_batch, std::uint64_t migration_id, ChunkStream& stream);
+  Task<Status> catch_up(WriteBatch& write_batch, std::uint64_t migration_id, ChunkStream& stream);
   Task<Status> append_chunk(WriteBatch& write_batch, std::uint64_t migration_id,
                             messages::FetchChunkReply& chunk, replication::Urgency urgency);
-  MonotonicTime get_call_deadline() const;
 
   ShardContext& context_;
   MigrationResolver& resolver_;

@@ -6,6 +6,37 @@
 #include "shard/sessions/packed_results.h"
 
 namespace waybill::shard {
+namespace {
+
+// Every write logs the bounds, so long keys are cut.
+constexpr std::size_t max_bound_bytes = 48;
+
+void copy_key_bounds(const HighWaterMark& source, HighWaterMark& target) {
+  clear_key_bounds(target);
+  if (!source.has_bounds_key_version()) return;
+  target.set_bounds_key_version(source.bounds_key_version());
+  target.set_lowest_key(source.lowest_key());
+  target.set_highest_key(source.highest_key());
+}
+
+HighWaterMark merge_transactions(HighWaterMark local, HighWaterMark incoming) {
+  if (incoming.transaction_number() > local.transaction_number()) return incoming;
+  if (incoming.transaction_number() < local.transaction_number()) return local;
+  // The local time stays, so marks that travel back and forth still expire.
+  const HighWaterMark::State state = std::max(local.state(), incoming.state());
+  if (state != HighWaterMark::ACTIVE) return seal_mark(local, state);
+  merge_packed_results(*local.mutable_packed_results(), incoming.packed_results());
+  if (incoming.has_first_result())
+    local.mutable_first_result()->Swap(incoming.mutable_first_result());
+  if (incoming.highest_record_id() > local.highest_record_id()) {
+    local.set_highest_record_id(incoming.highest_record_id());
+  }
+  local.set_attempt(std::max(local.attempt(), incoming.attempt()));
+  if (incoming.has_multi_key_version()) local.set_multi_key_version(incoming.multi_key_version());
+  return local;
+}
+
+}  // namespace
 
 std::string make_record_key(IncarnationId incarnation, std::string_view session,
                             std::string_view record_id) {
@@ -33,29 +64,51 @@ bool is_record_current(const RetryRecord& record, const std::optional<HighWaterM
          mark->transaction_number() == record.transaction_number();
 }
 
+void extend_key_bounds(HighWaterMark& mark, std::string_view lowest, std::string_view highest) {
+  if (!mark.has_bounds_key_version()) return;
+  if (highest.empty()) return clear_key_bounds(mark);
+  lowest = lowest.substr(0, max_bound_bytes);
+  highest = highest.substr(0, max_bound_bytes);
+  // No key is empty, so an empty highest_key means that the session has no statement yet.
+  const std::string& current = mark.highest_key();
+  if (current.empty() || lowest < mark.lowest_key()) mark.mutable_lowest_key()->assign(lowest);
+  if (current.empty() || current.starts_with(highest) ||
+      (highest > current && !highest.starts_with(current))) {
+    mark.mutable_highest_key()->assign(highest);
+  }
+}
+
+void clear_key_bounds(HighWaterMark& mark) {
+  mark.clear_bounds_key_version();
+  mark.clear_lowest_key();
+  mark.clear_highest_key();
+}
+
+bool may_have_written(const HighWaterMark& mark, std::uint64_t key_version,
+                      const KeyInterval& interval) {
+  if (!mark.has_bounds_key_version() || mark.bounds_key_version() != key_version) return true;
+  return mark.lowest_key() < interval.max &&
+         (mark.highest_key() >= interval.min || interval.min.starts_with(mark.highest_key()));
+}
+
 HighWaterMark seal_mark(const HighWaterMark& mark, HighWaterMark::State state) {
   HighWaterMark sealed;
   sealed.set_transaction_number(mark.transaction_number());
   sealed.set_logged_time_ms(mark.logged_time_ms());
   sealed.set_state(state);
+  copy_key_bounds(mark, sealed);
   return sealed;
 }
 
 HighWaterMark merge_marks(HighWaterMark local, HighWaterMark incoming) {
-  if (incoming.transaction_number() > local.transaction_number()) return incoming;
-  if (incoming.transaction_number() < local.transaction_number()) return local;
-  // The local time stays, so marks that travel back and forth still expire.
-  const HighWaterMark::State state = std::max(local.state(), incoming.state());
-  if (state != HighWaterMark::ACTIVE) return seal_mark(local, state);
-  merge_packed_results(*local.mutable_packed_results(), incoming.packed_results());
-  if (incoming.has_first_result())
-    local.mutable_first_result()->Swap(incoming.mutable_first_result());
-  if (incoming.highest_record_id() > local.highest_record_id()) {
-    local.set_highest_record_id(incoming.highest_record_id());
+  if (local.has_bounds_key_version() && incoming.has_bounds_key_version() &&
+      local.bounds_key_version() == incoming.bounds_key_version()) {
+    extend_key_bounds(local, incoming.lowest_key(), incoming.highest_key());
+  } else {
+    clear_key_bounds(local);
   }
-  local.set_attempt(std::max(local.attempt(), incoming.attempt()));
-  if (incoming.has_multi_key_version()) local.set_multi_key_version(incoming.multi_key_version());
-  return local;
+  copy_key_bounds(local, incoming);
+  return merge_transactions(std::move(local), std::move(incoming));
 }
 
 Status stage_merged_mark(WriteBatch& write_batch, std::string_view mark_key,

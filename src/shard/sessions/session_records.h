@@ -28,6 +28,13 @@ Result<std::optional<HighWaterMark>> read_high_water_mark(WriteBatch& write_batc
 // True if `record` belongs to the transaction that `mark` can still answer.
 bool is_record_current(const RetryRecord& record, const std::optional<HighWaterMark>& mark);
 
+// Extends the mark's key bounds, if it has any, to the keys from `lowest` through `highest`.
+void extend_key_bounds(HighWaterMark& mark, std::string_view lowest, std::string_view highest);
+void clear_key_bounds(HighWaterMark& mark);
+// False if no statement of the session has targeted a key in `interval`.
+bool may_have_written(const HighWaterMark& mark, std::uint64_t key_version,
+                      const document::KeyInterval& interval);
+
 // Returns `mark` without the fields that describe its transaction.
 HighWaterMark seal_mark(const HighWaterMark& mark, HighWaterMark::State state);
 

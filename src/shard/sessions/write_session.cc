@@ -37,8 +37,14 @@ Result<WriteSession> WriteSession::open(WriteBatch& write_batch, const Schema& s
     session.mark_ = *std::move(mark);
     RETURN_IF_ERROR(session.check_mark());
   } else {
+    if (mark) {
+      session.mark_ = seal_mark(*mark, HighWaterMark::ACTIVE);
+    } else {
+      session.mark_.set_bounds_key_version(schema.key_version);
+    }
     session.mark_.set_transaction_number(identity.transaction_number());
   }
+  if (session.mark_.bounds_key_version() != schema.key_version) clear_key_bounds(session.mark_);
   return session;
 }
 
@@ -93,6 +99,7 @@ Result<std::optional<messages::StatementResult>> WriteSession::find_result(
 
 void WriteSession::record_result(std::uint32_t statement_index, std::string_view min,
                                  std::string_view max, const messages::StatementResult& result) {
+  extend_key_bounds(mark_, min, max.empty() ? min : max);
   if (pack_result(*mark_.mutable_packed_results(), statement_index, result)) {
     is_changed_ = true;
     return;
@@ -137,6 +144,7 @@ Result<WriteSession::IntervalResults> WriteSession::find_interval_results(
 void WriteSession::record_interval_result(std::uint32_t statement_index,
                                           const KeyInterval& interval,
                                           const messages::StatementResult& result) {
+  extend_key_bounds(mark_, interval.min, interval.max);
   mark_.set_multi_key_version(schema_.key_version);
   stage_record(make_interval_record_id(statement_index, interval.max), interval, result);
 }
@@ -156,6 +164,8 @@ void WriteSession::stage_record(std::string record_id, const KeyInterval& interv
 void WriteSession::raise_attempt(std::uint64_t attempt) {
   if (attempt <= mark_.attempt()) return;
   mark_.set_attempt(attempt);
+  // The statement may choose any document.
+  clear_key_bounds(mark_);
   is_changed_ = true;
 }
 
