@@ -146,6 +146,13 @@ Result<std::string> ShardKeyPattern::decode_bound(std::string_view bound) const 
   return builder.finish();
 }
 
+bool ShardKeyPattern::is_expressible_bound(std::string_view shard_key) const {
+  const Result<std::string> document = decode_bound(shard_key);
+  if (!document.ok()) return false;
+  const Result<std::string> bound = encode_bound(DocumentView(*document));
+  return bound.ok() && *bound == shard_key;
+}
+
 std::vector<std::string> ShardKeyPattern::get_even_hash_bounds(std::size_t range_count) const {
   std::vector<std::string> bounds;
   for (std::size_t index = 1; index < range_count; ++index) {

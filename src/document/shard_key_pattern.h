@@ -60,6 +60,9 @@ class ShardKeyPattern {
   Result<std::string> encode_bound(DocumentView bound) const;
   // The inverse of encode_bound. Ignores an `_id` that follows the shard key.
   Result<std::string> decode_bound(std::string_view bound) const;
+  // False for a document's shard key that a client could not name as a bound, such as a regular
+  // expression, or MaxKey, which as a bound means the end of the key space.
+  bool is_expressible_bound(std::string_view shard_key) const;
   // Returns the `range_count` - 1 bounds that divide the hashes of the first field evenly.
   // Requires has_hashed_prefix().
   std::vector<std::string> get_even_hash_bounds(std::size_t range_count) const;

@@ -10,8 +10,9 @@ namespace waybill::router {
 namespace {
 
 // An attempt number is a round above this many random bits.
-constexpr int attempt_random_bits = 48;
-constexpr std::uint64_t max_round = 0xFFFF;
+constexpr int attempt_random_bits = 40;
+constexpr std::uint64_t max_round = UINT64_MAX >> attempt_random_bits;
+static_assert(max_round > 100 * max_statement_count);
 
 class KeylessAttempt {
  public:
@@ -33,6 +34,7 @@ class KeylessAttempt {
   Task<bool> locate_candidate(const IntervalSet& intervals);
   bool accept_location(Result<messages::LocateReply> reply);
   void set_target(const IntervalSet& intervals, messages::Statement& message);
+  void set_result(messages::StatementResult result);
   void record_conflict(std::string_view reason);
 
   Context& context_;
@@ -48,11 +50,11 @@ class KeylessAttempt {
 };
 
 Task<Status> KeylessAttempt::run_attempt() {
-  if (++statement_.locate_round > max_round) {
+  if (++command_.locate_round > max_round) {
     co_return make_error(ErrorCode::unavailable, "a write without the shard key failed {} attempts",
                          max_round);
   }
-  attempt_ = statement_.locate_round << attempt_random_bits |
+  attempt_ = command_.locate_round << attempt_random_bits |
              context_.services.runtime.generate_random() >> (64 - attempt_random_bits);
   // An upsert is looked up only for its record: it may have run before the collection was sharded.
   const IntervalSet intervals =
@@ -63,12 +65,11 @@ Task<Status> KeylessAttempt::run_attempt() {
   // The table changes in place, and a shard that gained its first range meanwhile was not asked.
   if (view_.table->get_position() != position_) co_return {};
   if (statement_.is_upsert) {
-    statement_.result = messages::make_failed_result(make_error(
+    set_result(messages::make_failed_result(make_error(
         ErrorCode::shard_key_not_found,
         "the filter of an upsert on {} must have an equality on each field of the shard key {}",
         context_.request.collection_name,
-        document::format_value(view_.pattern->get_document().as_value())));
-    statement_.is_in_doubt = false;
+        document::format_value(view_.pattern->get_document().as_value()))));
     co_return {};
   }
 
@@ -89,9 +90,7 @@ Task<Status> KeylessAttempt::run_attempt() {
     record_conflict("the document changed between its look-up and its write");
   } else {
     context_.observe_operation_time(reply->operation_time());
-    statement_.result = std::move(*reply->mutable_results(0));
-    statement_.is_in_doubt = false;
-    dispatcher_.record_progress();
+    set_result(std::move(*reply->mutable_results(0)));
   }
   co_return {};
 }
@@ -125,8 +124,7 @@ Task<bool> KeylessAttempt::locate_candidate(const IntervalSet& intervals) {
     if (!reply.ok() || !reply->has_recorded_result()) continue;
     WAYBILL_PROBE(context_.services.runtime, "router_keyless_write_found_record");
     context_.observe_operation_time(reply->operation_time());
-    statement_.result = std::move(*reply->mutable_recorded_result());
-    statement_.is_in_doubt = false;
+    set_result(std::move(*reply->mutable_recorded_result()));
     co_return false;
   }
   bool can_write = true;
@@ -142,14 +140,14 @@ bool KeylessAttempt::accept_location(Result<messages::LocateReply> reply) {
       dispatcher_.record_failure(std::move(reply).error());
     } else {
       // Such as a hint that names no index.
-      statement_.result = messages::make_failed_result(error);
+      set_result(messages::make_failed_result(error));
     }
     return false;
   }
   context_.observe_operation_time(reply->operation_time());
   if (reply->higher_attempt() != 0) {
-    statement_.locate_round =
-        std::max(statement_.locate_round, reply->higher_attempt() >> attempt_random_bits);
+    command_.locate_round =
+        std::max(command_.locate_round, reply->higher_attempt() >> attempt_random_bits);
     record_conflict("another router is running the same statement");
     return false;
   }
@@ -171,6 +169,12 @@ void KeylessAttempt::set_target(const IntervalSet& intervals, messages::Statemen
     const std::string& first_key = intervals.front().min;
     message.set_key(first_key.empty() ? std::string(1, '\0') : first_key);
   }
+}
+
+void KeylessAttempt::set_result(messages::StatementResult result) {
+  statement_.result = std::move(result);
+  statement_.is_in_doubt = false;
+  dispatcher_.record_progress();
 }
 
 void KeylessAttempt::record_conflict(std::string_view reason) {

@@ -27,8 +27,6 @@ struct WriteStatement {
   bool is_upsert = false;
   bool is_multi = false;
 
-  // The high bits of the last attempt number of a statement without a shard key.
-  std::uint64_t locate_round = 0;
   // An attempt may have been applied, and no later one has been answered.
   bool is_in_doubt = false;
   // Set once the outcome is known.
@@ -45,6 +43,9 @@ struct WriteCommand {
   // execute_write sets these.
   WriteIdentity identity;
   std::optional<GeneratedValues> generated_values;
+  // The high bits of the last attempt number of any statement without a shard key. A shard keeps
+  // one attempt number per command, so each statement's must exceed those of the earlier ones.
+  std::uint64_t locate_round = 0;
 };
 
 // Each parses the current command and checks that no argument remains.

@@ -59,6 +59,7 @@ Task<Status> DocumentCursor::read_batch(ShardContext& context, Visitor visitor,
   Runtime& runtime = context.runtime;
   const Options& options = context.options;
   Batch batch{.store = &context.store,
+.first_entries = context.first_entries,
               .snapshot = context.store.get_snapshot(),
               .visitor = std::move(visitor),
               .visitor_state = std::move(visitor_state),
@@ -269,6 +270,10 @@ Status DocumentCursor::visit_index_entry(Batch& batch, std::string_view key,
     batch.is_ended = !should_continue;
     return {};
   }
+  if (*batch.is_multikey) {
+    ASSIGN_OR_RETURN(const bool is_repeated, follows_known_entry(batch, key, document_key));
+    if (is_repeated) return {};
+  }
   ASSIGN_OR_RETURN(const storage::Value document, fetch_document(batch, document_key));
   if (!document) {
     return make_error(ErrorCode::internal_error, "index {} of {} names the absent document 0x{}",
@@ -277,9 +282,25 @@ Status DocumentCursor::visit_index_entry(Batch& batch, std::string_view key,
   if (*batch.is_multikey || (!is_exact && plan_.multikey_markers.empty())) {
     ASSIGN_OR_RETURN(const std::optional<std::string> first,
                      find_first_entry(document_key, *document));
-    if (first != key) return {};
+    if (first != key) {
+      if (first) batch.first_entries->insert_entry(prefix_ + std::string(document_key), *first);
+      return {};
+    }
   }
   return visit_document(batch, document_key, *document);
+}
+
+Result<bool> DocumentCursor::follows_known_entry(const Batch& batch, std::string_view key,
+                                                 std::string_view document_key) const {
+  const std::optional<std::string> entry =
+      batch.first_entries->find_entry(prefix_ + std::string(document_key));
+  if (!entry || (is_ascending() ? *entry >= key : *entry <= key) ||
+      !document::interval_set_contains(get_entry_intervals(), *entry)) {
+    return false;
+  }
+  if (batch.mode == storage::ReadMode::memory_only) return Error{ErrorCode::unavailable};
+  ASSIGN_OR_RETURN(const storage::Value value, batch.snapshot.get(prefix_ + *entry));
+  return value != nullptr;
 }
 
 Result<storage::Value> DocumentCursor::fetch_document(Batch& batch, std::string_view key) const {
@@ -313,10 +334,13 @@ Status DocumentCursor::visit_document(Batch& batch, std::string_view key,
   return {};
 }
 
+const std::vector<KeyInterval>& DocumentCursor::get_entry_intervals() const {
+  return plan_.multikey_markers.empty() ? plan_.intervals : plan_.multikey_intervals;
+}
+
 Result<std::optional<std::string>> DocumentCursor::find_first_entry(
     std::string_view key, std::string_view document) const {
-  const std::vector<KeyInterval>& intervals =
-      plan_.multikey_markers.empty() ? plan_.intervals : plan_.multikey_intervals;
+  const std::vector<KeyInterval>& intervals = get_entry_intervals();
   ASSIGN_OR_RETURN(std::vector<std::string> entries, plan_.index->get_keys(DocumentView(document)));
   if (!is_ascending()) std::ranges::reverse(entries);
   for (std::string& entry : entries) {

@@ -74,6 +74,7 @@ class DocumentCursor {
  private:
   struct Batch {
     storage::Store* store;
+    std::shared_ptr<FirstEntryCache> first_entries;
     storage::Snapshot snapshot;
     Visitor visitor;
     std::shared_ptr<void> visitor_state;
@@ -110,8 +111,12 @@ class DocumentCursor {
   // Returns nullopt if the branches have more than batch.max_entries index entries.
   Result<std::optional<std::vector<KeyInterval>>> find_candidates(const Batch& batch);
   Status visit_index_entry(Batch& batch, std::string_view key, std::string_view value);
+  // True if the cache names an entry of the document that the scan visits before `key`.
+  Result<bool> follows_known_entry(const Batch& batch, std::string_view key,
+                                   std::string_view document_key) const;
   Result<storage::Value> fetch_document(Batch& batch, std::string_view key) const;
   Status visit_document(Batch& batch, std::string_view key, std::string_view document);
+  const std::vector<KeyInterval>& get_entry_intervals() const;
   Result<std::optional<std::string>> find_first_entry(std::string_view key,
                                                       std::string_view document) const;
 

@@ -21,7 +21,7 @@ Task<Result<std::vector<MeasuredInterval>>> measure_interval(ShardContext& conte
     const std::string_view key = storage_key.substr(schema->document_prefix.size());
     if (pieces.back().size.bytes >= std::max<std::int64_t>(piece_bytes, 1)) {
       const std::string shard_key(schema->pattern.get_shard_key(key));
-      if (shard_key > last_key) {
+      if (shard_key > last_key && schema->pattern.is_expressible_bound(shard_key)) {
         pieces.back().interval.max = shard_key;
         if (pieces.size() >= max_piece_count) return false;
         pieces.push_back({{shard_key, interval.max}, Size()});
