@@ -22,7 +22,10 @@ for (const [name, value] of Object.entries({ maxKey: new MaxKey(), regex: /a/ })
     await collection.insertMany([{ k: 1 }, { k: 2 }, { k: value }]);
     await client.db('admin').command({ split: collection.namespace, find: { k: 1 } });
     const ranges = await listRanges(client, collection.namespace);
-    assert.deepEqual(ranges.map(({ max }) => max.k), [2, new MaxKey()]);
+    assert.deepEqual(
+      ranges.map(({ max }) => max.k),
+      [2, new MaxKey()],
+    );
     await moveRange(client, collection.namespace, ranges[1], 'shard1');
     assert.equal(await collection.countDocuments(), 3);
   });
@@ -31,8 +34,13 @@ for (const [name, value] of Object.entries({ maxKey: new MaxKey(), regex: /a/ })
 test('statements without the shard key do not conflict with earlier ones of their batch', async () => {
   const collection = await createShardedCollection(client, 'test.keyless', { k: 1 }, [{ k: 0 }]);
   const updates = listNumbers(3000).map((n) => ({ q: { n }, u: { $set: { a: 1 } }, upsert: true }));
-  const reply = await client.db('test').command({ update: collection.collectionName, updates, ordered: false });
-  assert.deepEqual(reply.writeErrors.map(({ code }) => code), updates.map(() => 61));
+  const reply = await client
+    .db('test')
+    .command({ update: collection.collectionName, updates, ordered: false });
+  assert.deepEqual(
+    reply.writeErrors.map(({ code }) => code),
+    updates.map(() => 61),
+  );
 });
 
 test('a scan of a multikey index is not quadratic in the length of the arrays', async () => {
@@ -40,7 +48,12 @@ test('a scan of a multikey index is not quadratic in the length of the arrays', 
   await collection.createIndex({ list: 1 });
   await collection.insertMany(listNumbers(3).map((_id) => ({ _id, list: listNumbers(100_000) })));
   for (const direction of [1, -1]) {
-    const options = { hint: { list: 1 }, sort: { list: direction }, projection: { _id: 1 }, maxTimeMS: 60_000 };
+    const options = {
+      hint: { list: 1 },
+      sort: { list: direction },
+      projection: { _id: 1 },
+      maxTimeMS: 60_000,
+    };
     const documents = await collection.find({ list: { $gte: 0 } }, options).toArray();
     assert.deepEqual(documents.map(({ _id }) => _id).sort(), [0, 1, 2]);
   }

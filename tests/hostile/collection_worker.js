@@ -151,9 +151,12 @@ export class CollectionWorker {
     return { lsid: session.lsid, txnNumber: ++session.txnNumber };
   }
 
-  async #runDataCommand() {
+  /**
+   * Runs a read or a write, and accounts for the documents that it adds or removes.
+   * @param {import('./commands.js').Command} [dataCommand]
+   */
+  async runDataCommand({ name, fields } = this.generator.generateDataCommand()) {
     const { random, client } = this;
-    const { name, fields } = this.generator.generateDataCommand();
     const isWrite = writeNames.includes(name);
     const isMultiWrite = (fields.updates ?? fields.deletes)?.some?.(
       (/** @type {any} */ statement) => statement?.multi || statement?.limit === 0,
@@ -341,9 +344,9 @@ export class CollectionWorker {
     if (random.drawInteger(300) === 0) return this.dropCollection();
     if (random.drawChance(3)) {
       const move = this.#moveRange(this.moveClient);
-      return Promise.all([move, this.#runDataCommand().then(() => this.#runDataCommand())]);
+      return Promise.all([move, this.runDataCommand().then(() => this.runDataCommand())]);
     }
-    await this.#runDataCommand();
+    await this.runDataCommand();
     if (random.drawChance(10)) await this.checkDocuments();
     if (this.#byteCount > maxCollectionBytes || (this.#expectedCount ?? 0) > maxDocumentCount) {
       await this.deleteDocuments();
@@ -355,13 +358,8 @@ export class CollectionWorker {
     await this.createCollection();
     // Indexes that are built over documents escape the limits that a write checks.
     const documents = this.random.repeat(0, 3, () => this.generator.generateDocument());
-    this.#expectedCount = undefined;
     for (const document of documents) {
-      await this.client.runCommand({
-        insert: this.name,
-        documents: [document],
-        ...this.#beginWrite(this.sessions[0]),
-      });
+      await this.runDataCommand({ name: 'insert', fields: { documents: [document] } });
     }
     while (!isFinished()) await this.#runStep();
   }

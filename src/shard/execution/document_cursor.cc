@@ -59,7 +59,7 @@ Task<Status> DocumentCursor::read_batch(ShardContext& context, Visitor visitor,
   Runtime& runtime = context.runtime;
   const Options& options = context.options;
   Batch batch{.store = &context.store,
-.first_entries = context.first_entries,
+              .first_entries = context.first_entries,
               .snapshot = context.store.get_snapshot(),
               .visitor = std::move(visitor),
               .visitor_state = std::move(visitor_state),
