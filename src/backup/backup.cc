@@ -24,28 +24,38 @@ struct BackupJob {
 Task<Status> copy_ranges(BackupJob job, ShardId shard, std::vector<OwnedRange> ranges,
                          DocumentFile& file) {
   FileSystem& file_system = job.runtime.get_file_system();
-  CO_ASSIGN_OR_RETURN(DocumentWriter writer,
-                      co_await run_in_background(job.runtime, Lane::read, [&] {
-                        return DocumentWriter::create(file_system, job.directory, file);
-                      }));
+  CO_ASSIGN_OR_RETURN(DocumentWriter created,
+                      co_await run_in_background(job.runtime, ThreadPool::read,
+                                                 [&file_system, directory = job.directory, file] {
+                                                   return DocumentWriter::create(file_system,
+                                                                                 directory, file);
+                                                 }));
+  const auto writer = std::make_shared<DocumentWriter>(std::move(created));
   for (OwnedRange& range : ranges) {
     for (bool is_complete = false; !is_complete;) {
       CO_ASSIGN_OR_RETURN(storage::ScanResult result,
                           co_await job.snapshot.scan_shard(shard, range.stored_keys));
-      std::vector<std::string_view> documents;
+      const std::size_t document_count = result.entries.size();
       std::uint64_t byte_count = 0;
-      for (const storage::KeyValue& entry : result.entries)
-        byte_count += documents.emplace_back(entry.value).size();
-      CO_RETURN_IF_ERROR(co_await run_in_background(
-          job.runtime, Lane::read, [&] { return writer.append_documents(documents); }));
+      for (const storage::KeyValue& entry : result.entries) byte_count += entry.value.size();
+      CO_RETURN_IF_ERROR(co_await run_in_background(job.runtime, ThreadPool::read,
+                                                    [writer, entries = std::move(result.entries)] {
+                                                      std::vector<std::string_view> documents;
+                                                      documents.reserve(entries.size());
+                                                      for (const storage::KeyValue& entry : entries)
+                                                        documents.emplace_back(entry.value);
+                                                      return writer->append_documents(documents);
+                                                    }));
       range.summary->set_document_bytes(range.summary->document_bytes() + byte_count);
-      job.progress.document_count += documents.size();
+      job.progress.document_count += document_count;
       job.progress.byte_count += byte_count;
       is_complete = result.is_complete;
       range.stored_keys = std::move(result.remaining_range);
     }
   }
-  co_return co_await run_in_background(job.runtime, Lane::read, [&] { return writer.sync(); });
+  file = writer->get_summary();
+  co_return co_await run_in_background(job.runtime, ThreadPool::read,
+                                       [writer] { return writer->sync(); });
 }
 
 // Adds the collection to `manifest`, and one task per owner to `copies`.
@@ -120,7 +130,8 @@ Task<Result<Manifest>> create_backup(ClusterAccess cluster, std::string director
   Runtime& runtime = cluster.runtime;
   FileSystem& file_system = runtime.get_file_system();
   CO_RETURN_IF_ERROR(co_await run_in_background(
-      runtime, Lane::read, [&] { return create_empty_directory(file_system, directory); }));
+      runtime, ThreadPool::read,
+      [&file_system, directory] { return create_empty_directory(file_system, directory); }));
   ClusterSnapshot snapshot(cluster);
   const BackupJob job{runtime, snapshot, directory, progress};
   Result<Manifest> manifest = co_await copy_cluster(job);
@@ -128,7 +139,9 @@ Task<Result<Manifest>> create_backup(ClusterAccess cluster, std::string director
   if (!manifest.ok()) co_return manifest;
   CO_RETURN_IF_ERROR(co_await verify_backup(runtime, directory, *manifest, progress));
   CO_RETURN_IF_ERROR(co_await run_in_background(
-      runtime, Lane::read, [&] { return write_manifest(file_system, directory, *manifest); }));
+      runtime, ThreadPool::read, [&file_system, directory, content = *manifest] {
+        return write_manifest(file_system, directory, content);
+      }));
   co_return manifest;
 }
 

@@ -61,18 +61,18 @@ Result<Manifest> read_manifest(FileSystem& file_system, const std::string& direc
 }
 
 Result<DocumentWriter> DocumentWriter::create(FileSystem& file_system, const std::string& directory,
-                                              DocumentFile& summary) {
+                                              DocumentFile summary) {
   ASSIGN_OR_RETURN(auto file,
                    file_system.open_file(directory + "/" + summary.name(), OpenMode::read_write));
-  return DocumentWriter(std::move(file), summary);
+  return DocumentWriter(std::move(file), std::move(summary));
 }
 
 Status DocumentWriter::append_documents(const std::vector<std::string_view>& documents) {
-  const std::uint64_t offset = summary_->size();
+  const std::uint64_t offset = summary_.size();
   std::string bytes;
   for (const std::string_view document : documents) {
     bytes.append(document);
-    add_document(*summary_, document);
+    add_document(summary_, document);
   }
   return file_->write_at(offset, bytes);
 }

@@ -18,19 +18,20 @@ Result<Manifest> read_manifest(FileSystem& file_system, const std::string& direc
 
 class DocumentWriter {
  public:
-  // Keeps `summary`, whose name is set, up to date.
+  // `summary` has its name.
   static Result<DocumentWriter> create(FileSystem& file_system, const std::string& directory,
-                                       DocumentFile& summary);
+                                       DocumentFile summary);
 
   Status append_documents(const std::vector<std::string_view>& documents);
   Status sync() { return file_->sync(); }
+  const DocumentFile& get_summary() const { return summary_; }
 
  private:
-  DocumentWriter(std::unique_ptr<File> file, DocumentFile& summary)
-      : file_(std::move(file)), summary_(&summary) {}
+  DocumentWriter(std::unique_ptr<File> file, DocumentFile summary)
+      : file_(std::move(file)), summary_(std::move(summary)) {}
 
   std::unique_ptr<File> file_;
-  DocumentFile* summary_;
+  DocumentFile summary_;
 };
 
 class DocumentReader {

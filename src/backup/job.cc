@@ -20,13 +20,16 @@ Task<Status> read_document_file(Runtime& runtime, const std::string& directory,
                                 const DocumentFile& file, Progress& progress,
                                 const DocumentHandler* handler) {
   FileSystem& file_system = runtime.get_file_system();
-  CO_ASSIGN_OR_RETURN(DocumentReader reader, co_await run_in_background(runtime, Lane::read, [&] {
-                        return DocumentReader::open(file_system, directory, file);
-                      }));
+  CO_ASSIGN_OR_RETURN(
+      DocumentReader opened,
+      co_await run_in_background(runtime, ThreadPool::read, [&file_system, directory, file] {
+        return DocumentReader::open(file_system, directory, file);
+      }));
+  const auto reader = std::make_shared<DocumentReader>(std::move(opened));
   while (true) {
-    CO_ASSIGN_OR_RETURN(
-        std::vector<std::string> documents,
-        co_await run_in_background(runtime, Lane::read, [&] { return reader.read_documents(); }));
+    CO_ASSIGN_OR_RETURN(std::vector<std::string> documents,
+                        co_await run_in_background(runtime, ThreadPool::read,
+                                                   [reader] { return reader->read_documents(); }));
     if (documents.empty()) co_return Status();
     progress.document_count += documents.size();
     for (const std::string& document : documents) progress.byte_count += document.size();

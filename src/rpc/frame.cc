@@ -1,5 +1,6 @@
 #include "rpc/frame.h"
 
+#include <google/protobuf/io/zero_copy_stream.h>
 #include <google/protobuf/wire_format_lite.h>
 
 #include <algorithm>
@@ -33,6 +34,34 @@ class FieldPrefix {
  private:
   std::array<std::uint8_t, 16> bytes_;
   std::size_t size_;
+};
+
+// Receives a message as parts. Unlike one string, each is still in the CPU's cache between being
+// zeroed and being written, and is freed as soon as it has been sent.
+class PartStream final : public google::protobuf::io::ZeroCopyOutputStream {
+ public:
+  static constexpr std::size_t part_bytes = 256 * kibibyte;
+
+  PartStream(std::vector<SharedBytes>& parts, std::size_t total_bytes)
+      : parts_(parts), total_bytes_(total_bytes) {}
+
+  bool Next(void** data, int* size) override {
+    if (offered_bytes_ == total_bytes_) return false;
+    auto part =
+        std::make_shared<std::string>(std::min(part_bytes, total_bytes_ - offered_bytes_), '\0');
+    *data = part->data();
+    *size = static_cast<int>(part->size());
+    offered_bytes_ += part->size();
+    parts_.push_back(std::move(part));
+    return true;
+  }
+  void BackUp(int count) override { CHECK(count == 0, "the message is {} bytes short", count); }
+  std::int64_t ByteCount() const override { return static_cast<std::int64_t>(offered_bytes_); }
+
+ private:
+  std::vector<SharedBytes>& parts_;
+  std::size_t total_bytes_;
+  std::size_t offered_bytes_ = 0;
 };
 
 Status check_body_size(std::size_t body_bytes, std::size_t limit_bytes) {
@@ -143,9 +172,15 @@ std::vector<SharedBytes> OutgoingFrame::encode_parts() const {
   const auto finish_copied_part = [&] {
     if (!copied.empty()) parts.push_back(std::make_shared<std::string>(std::exchange(copied, {})));
   };
-  append_message(copied);
-  // An append could reallocate the message.
-  finish_copied_part();
+  if (message_bytes_ <= PartStream::part_bytes) {
+    append_message(copied);
+  } else {
+    append_frame_header(copied, *header_, body_bytes_);
+    finish_copied_part();
+    PartStream stream(parts, message_bytes_);
+    CodedOutputStream output(&stream);
+    body_->SerializeWithCachedSizes(&output);
+  }
   for (const SharedField& field : shared_fields_) {
     copied.append(FieldPrefix(field).get_bytes());
     for (const SharedBytes& part : field.parts) {

@@ -171,6 +171,17 @@ TEST_F(RpcSchedulingTest, SmallMessagesOvertakeLargeOnesInBothDirections) {
   for (const auto& result : results) EXPECT_TRUE(result->ok());
 }
 
+TEST_F(RpcSchedulingTest, CarriesMessagesAroundEveryBoundary) {
+  for (const std::size_t boundary :
+       {fragment_bytes, 4 * fragment_bytes, 8 * fragment_bytes, mebibyte}) {
+    for (std::size_t size = boundary - 48; size < boundary + 24; ++size) {
+      runtime.run_task(call_method(client, point_method, results.emplace_front(), size, size));
+      ASSERT_EQ((*results.front())->message(), std::string(size, 'x'));
+      results.clear();
+    }
+  }
+}
+
 TEST_F(RpcSchedulingTest, TimeoutDoesNotDiscardAReplyThatIsArriving) {
   std::deque<Segment> held_segments;
   world.get_fabric().set_interceptor([&](Segment& segment) {

@@ -7,19 +7,39 @@
 namespace waybill::replication {
 namespace {
 
-// Bounds the time that encoding one batch takes on the loop thread.
+// Bounds the time that the first entry of a batch waits for the others to be written.
 constexpr std::uint64_t max_batch_bytes = 2 * mebibyte;
 constexpr std::uint64_t segments_per_window = 8;
 
 }  // namespace
 
+// What one write needs. A job that has been detached keeps it.
+struct Log::Batch {
+  void encode() {
+    std::string& output = buffer.reset(record_bytes);
+    if (starts_segment) output.append(encode_segment_header(header));
+    for (const EntryPointer& entry : entries) append_record(output, *entry, header.salt);
+    // Padding means that no write touches a block with acknowledged records.
+    if (is_padded) buffer.pad_to_block();
+  }
+
+  std::vector<EntryPointer> entries;
+  SegmentHeader header;
+  std::uint64_t record_bytes = 0;
+  bool starts_segment = false;
+  bool is_padded = false;
+  AlignedBuffer buffer;
+};
+
 Task<Result<std::shared_ptr<Log>>> Log::open(Runtime& runtime, const Options& options,
                                              std::string directory, LogPosition anchor,
                                              SyncHandler handle_sync) {
   FileSystem& file_system = runtime.get_file_system();
-  CO_ASSIGN_OR_RETURN(RecoveredLog recovered, co_await run_in_background(runtime, Lane::log, [&] {
-                        return recover_log(file_system, directory, anchor);
-                      }));
+  CO_ASSIGN_OR_RETURN(
+      RecoveredLog recovered,
+      co_await run_in_background(runtime, ThreadPool::log, [&file_system, directory, anchor] {
+        return recover_log(file_system, directory, anchor);
+      }));
   if (recovered.discarded_entry_count > 0) {
     WAYBILL_LOG(runtime, warning, "log_damaged",
                 "discarded {} entries that do not continue from index {}",
@@ -41,6 +61,7 @@ Log::Log(Runtime& runtime, const Options& options, std::string directory, Recove
       durable_index_(last_position_.index),
       sync_target_index_(durable_index_),
       segments_(std::move(recovered.segments)),
+      batch_(std::make_shared<Batch>()),
       synced_entries_(runtime.get_metrics().get_counter("waybill_log_entries_total",
                                                         "Log entries made durable")),
       written_bytes_(runtime.get_metrics().get_counter("waybill_log_written_bytes_total",
@@ -98,8 +119,9 @@ Task<Result<std::vector<EntryPointer>>> Log::read_entries(LogIndex first_index, 
     last_index = std::min(last_index, durable_index_);
     FileSystem& file_system = runtime_.get_file_system();
     Result<std::vector<EntryPointer>> entries = co_await run_in_background(
-        runtime_, Lane::read,
-        [&] { return read_slice(file_system, slice, first_index, last_index, max_bytes); });
+        runtime_, ThreadPool::read, [&file_system, slice, first_index, last_index, max_bytes] {
+          return read_slice(file_system, slice, first_index, last_index, max_bytes);
+        });
     if (entries.ok() || first_index > outline_.get_base_index()) co_return entries;
   }
   co_return make_error(ErrorCode::log_trimmed, "index {} is before the log's first index {}",
@@ -168,11 +190,12 @@ Task<Status> Log::move_directory(std::string directory) {
   CHECK(!pool_);
   const Mutex::Lock lock = co_await files_mutex_.lock();
   FileSystem& file_system = runtime_.get_file_system();
-  CO_RETURN_IF_ERROR(co_await run_in_background(runtime_, Lane::log, [&]() -> Status {
+  const auto move_files = [&file_system, source = directory_, directory]() -> Status {
     RETURN_IF_ERROR(file_system.remove_path(directory));
-    RETURN_IF_ERROR(file_system.rename_path(directory_, directory));
+    RETURN_IF_ERROR(file_system.rename_path(source, directory));
     return file_system.sync_directory(directory.substr(0, directory.rfind('/')));
-  }));
+  };
+  CO_RETURN_IF_ERROR(co_await run_in_background(runtime_, ThreadPool::log, move_files));
   directory_ = std::move(directory);
   co_return Status();
 }
@@ -202,15 +225,17 @@ Task<Status> Log::truncate_files() {
   // Newest first, so that a crash leaves a prefix of the old log.
   while (!segments_.empty() && segments_.back().last_index >= index) {
     open_file_.reset();
-    Segment segment = segments_.back();
-    const bool is_removed = segment.get_first_index() >= index;
-    CO_RETURN_IF_ERROR(co_await run_in_background(runtime_, Lane::log, [&]() -> Status {
-      if (!is_removed) return truncate_segment(file_system, directory_, segment, index);
-      RETURN_IF_ERROR(file_system.remove_path(segment.get_path(directory_)));
-      return file_system.sync_directory(directory_);
-    }));
+    const auto segment = std::make_shared<Segment>(segments_.back());
+    const bool is_removed = segment->get_first_index() >= index;
+    const auto shorten_log = [&file_system, directory = directory_, segment, index,
+                              is_removed]() -> Status {
+      if (!is_removed) return truncate_segment(file_system, directory, *segment, index);
+      RETURN_IF_ERROR(file_system.remove_path(segment->get_path(directory)));
+      return file_system.sync_directory(directory);
+    };
+    CO_RETURN_IF_ERROR(co_await run_in_background(runtime_, ThreadPool::log, shorten_log));
     segments_.pop_back();
-    if (!is_removed) segments_.push_back(std::move(segment));
+    if (!is_removed) segments_.push_back(std::move(*segment));
   }
   if (truncation_index_ == index) truncation_index_.reset();
   co_return Status();
@@ -228,13 +253,16 @@ Task<Status> Log::open_segment() {
   if (spare) open_capacity_bytes_ = segment.file_bytes = spare->size;
 
   FileSystem& file_system = runtime_.get_file_system();
-  const auto create_file = [&]() -> Result<SynchronousFile> {
+  const auto create_file = [&file_system, spare, path, directory = directory_,
+                            use_direct_io = options_.use_direct_io]() -> Result<SynchronousFile> {
     if (spare) RETURN_IF_ERROR(file_system.rename_path(spare->path, path));
-    ASSIGN_OR_RETURN(auto file, SynchronousFile::open(file_system, path, options_.use_direct_io));
-    RETURN_IF_ERROR(file_system.sync_directory(directory_));
+    ASSIGN_OR_RETURN(auto file, SynchronousFile::open(file_system, path, use_direct_io));
+    RETURN_IF_ERROR(file_system.sync_directory(directory));
     return file;
   };
-  CO_ASSIGN_OR_RETURN(open_file_, co_await run_in_background(runtime_, Lane::log, create_file));
+  CO_ASSIGN_OR_RETURN(SynchronousFile file,
+                      co_await run_in_background(runtime_, ThreadPool::log, create_file));
+  open_file_ = std::make_shared<SynchronousFile>(std::move(file));
   segments_.push_back(std::move(segment));
   write_offset_ = 0;
   co_return Status();
@@ -259,21 +287,29 @@ Task<Status> Log::write_batch() {
 
   // Trimming never removes the last segment, so this reference stays valid.
   Segment& segment = segments_.back();
-  std::string& output = write_buffer_.reset(batch_bytes);
-  if (needs_segment) output.append(encode_segment_header(segment.header));
-  std::uint64_t record_offset = write_offset_ + write_buffer_.get_bytes().size();
-  for (const EntryPointer& entry : entries) append_record(output, *entry, segment.header.salt);
-  // Padding means that no write touches a block with acknowledged records.
-  if (options_.use_direct_io) write_buffer_.pad_to_block();
-  const std::string_view bytes = write_buffer_.get_bytes();
+  batch_->entries = std::move(entries);
+  batch_->header = segment.header;
+  batch_->starts_segment = needs_segment;
+  batch_->record_bytes = batch_bytes;
+  batch_->is_padded = options_.use_direct_io;
+  // Small entries are still in this CPU's cache.
+  const bool is_large = 1us * count_work_units(batch_bytes) > Scheduler::get_quantum();
+  if (!is_large) batch_->encode();
 
   const MonotonicTime start_time = runtime_.get_monotonic_time();
   CO_RETURN_IF_ERROR(co_await run_in_background(
-      runtime_, Lane::log, [&] { return open_file_->write_at(write_offset_, bytes); }));
+      runtime_, ThreadPool::log,
+      [file = open_file_, batch = batch_, offset = write_offset_, is_large] {
+        if (is_large) batch->encode();
+        return file->write_at(offset, batch->buffer.get_bytes());
+      }));
   sync_duration_.record_duration(runtime_.get_monotonic_time() - start_time);
+  entries = std::move(batch_->entries);
+  const std::string_view bytes = batch_->buffer.get_bytes();
   synced_entries_.increment(entries.size());
   written_bytes_.increment(bytes.size());
 
+  std::uint64_t record_offset = write_offset_ + (needs_segment ? segment_header_bytes : 0);
   write_offset_ += bytes.size();
   for (const EntryPointer& entry : entries) {
     segment.add_record(record_offset, get_record_size(*entry));

@@ -59,10 +59,12 @@ class Log {
 
   // Durably replaces `directory`, which no other log may be using, with this log's directory.
   Task<Status> move_directory(std::string directory);
-  // Ends all background work.
+  // Ends all background work. A running write ends before the later jobs of ThreadPool::log start.
   void stop();
 
  private:
+  struct Batch;
+
   std::uint64_t get_max_segment_bytes() const;
   std::uint64_t get_next_segment_bytes() const;
   void truncate_from(LogIndex index);
@@ -88,10 +90,10 @@ class Log {
 
   std::deque<Segment> segments_;
   // The last segment, unless it was recovered or truncated: those are never written again.
-  std::optional<SynchronousFile> open_file_;
+  std::shared_ptr<SynchronousFile> open_file_;
   std::uint64_t open_capacity_bytes_ = 0;
   std::uint64_t write_offset_ = 0;
-  AlignedBuffer write_buffer_;
+  std::shared_ptr<Batch> batch_;
   std::optional<SegmentPool> pool_;
 
   Counter& synced_entries_;

@@ -16,6 +16,32 @@ constexpr std::uint64_t large_batch_bytes = 384 * kibibyte;
 constexpr std::uint64_t min_fill_bytes = 128 * kibibyte;
 constexpr std::uint64_t max_fill_bytes = mebibyte;
 
+struct ZeroFill {
+  // Null before the first write.
+  std::unique_ptr<File> file;
+  std::string path;
+  std::uint64_t offset;
+  std::uint64_t byte_count;
+  bool is_last;
+  bool use_direct_io;
+};
+
+// Returns the open file.
+Result<std::unique_ptr<File>> write_zeros(FileSystem& file_system, ZeroFill fill) {
+  if (!fill.file) {
+    auto file = file_system.open_file(fill.path,
+                                      fill.use_direct_io ? OpenMode::direct : OpenMode::read_write);
+    if (!file.ok()) file = file_system.open_file(fill.path, OpenMode::read_write);
+    ASSIGN_OR_RETURN(fill.file, std::move(file));
+  }
+  AlignedBuffer zeros;
+  zeros.reset(fill.byte_count).append(fill.byte_count, '\0');
+  RETURN_IF_ERROR(fill.file->write_at(fill.offset, zeros.get_bytes()));
+  // Buffered zeros would otherwise reach the disk in one burst.
+  if (fill.is_last || !fill.use_direct_io) RETURN_IF_ERROR(fill.file->sync());
+  return std::move(fill.file);
+}
+
 }  // namespace
 
 SegmentPool::SegmentPool(Runtime& runtime, const Options& options, const std::string& directory)
@@ -86,44 +112,41 @@ Task<Status> SegmentPool::recycle_file() {
   WAYBILL_PROBE(runtime_, "log_segment_recycled");
   const SpareFile file = std::move(obsolete_files_.front());
   obsolete_files_.pop_front();
-  CO_RETURN_IF_ERROR(co_await run_in_background(runtime_, Lane::bulk, [&] {
-    request_->file.reset();
-    return runtime_.get_file_system().rename_path(file.path, spare_path_);
-  }));
+  CO_RETURN_IF_ERROR(co_await run_in_background(
+      runtime_, ThreadPool::bulk,
+      [&file_system = runtime_.get_file_system(), open_spare = std::move(request_->file),
+       source = file.path, target = spare_path_]() mutable {
+        open_spare.reset();
+        return file_system.rename_path(source, target);
+      }));
   request_->filled_bytes = request_->size = file.size;
   co_return Status();
 }
 
 Task<Status> SegmentPool::fill_spare() {
   const std::uint64_t byte_count = get_next_fill_bytes();
-  CO_RETURN_IF_ERROR(co_await run_in_background(
-      runtime_, Lane::bulk, [&] { return write_zeros(*request_, byte_count); }));
+  ZeroFill fill{std::move(request_->file),
+                spare_path_,
+                request_->filled_bytes,
+                byte_count,
+                request_->filled_bytes + byte_count == request_->size,
+                options_.use_direct_io};
+  CO_ASSIGN_OR_RETURN(request_->file, co_await run_in_background(
+                                          runtime_, ThreadPool::bulk,
+                                          [&file_system = runtime_.get_file_system(),
+                                           owned = std::move(fill)]() mutable {
+                                            return write_zeros(file_system, std::move(owned));
+                                          }));
   request_->filled_bytes += byte_count;
   co_return Status();
-}
-
-// Runs on a background thread, and changes only request.file, which the loop does not use.
-Status SegmentPool::write_zeros(Request& request, std::uint64_t byte_count) const {
-  if (!request.file) {
-    FileSystem& file_system = runtime_.get_file_system();
-    auto file = file_system.open_file(
-        spare_path_, options_.use_direct_io ? OpenMode::direct : OpenMode::read_write);
-    if (!file.ok()) file = file_system.open_file(spare_path_, OpenMode::read_write);
-    ASSIGN_OR_RETURN(request.file, std::move(file));
-  }
-  AlignedBuffer zeros;
-  zeros.reset(byte_count).append(byte_count, '\0');
-  RETURN_IF_ERROR(request.file->write_at(request.filled_bytes, zeros.get_bytes()));
-  const bool is_last = request.filled_bytes + byte_count == request.size;
-  // Buffered zeros would otherwise reach the disk in one burst.
-  return is_last || !options_.use_direct_io ? request.file->sync() : Status();
 }
 
 Task<> SegmentPool::remove_obsolete_file() {
   const std::string path = std::move(obsolete_files_.front().path);
   obsolete_files_.pop_front();
   const Status removed = co_await run_in_background(
-      runtime_, Lane::bulk, [&] { return runtime_.get_file_system().remove_path(path); });
+      runtime_, ThreadPool::bulk,
+      [&file_system = runtime_.get_file_system(), path] { return file_system.remove_path(path); });
   if (!removed.ok()) {
     WAYBILL_LOG(runtime_, warning, "segment_removal_failed", "{}", removed.error().message);
   }

@@ -50,7 +50,6 @@ class SegmentPool {
   Task<> run_maintenance();
   Task<Status> recycle_file();
   Task<Status> fill_spare();
-  Status write_zeros(Request& request, std::uint64_t byte_count) const;
   Task<> remove_obsolete_file();
 
   Runtime& runtime_;
