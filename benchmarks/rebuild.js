@@ -30,7 +30,7 @@ const cluster = await startCluster({
   routers: 1,
   settings: {
     log_window_bytes: Number(options['log-window-mib']) * mebibyte,
-    rebuild_bytes_per_second: Number(options['throttled-mib-per-second']) * mebibyte,
+    maintenance_bytes_per_second: Number(options['throttled-mib-per-second']) * mebibyte,
     ...parseSettings(options.set),
   },
 });
@@ -109,7 +109,7 @@ async function runInterruptedRebuild() {
 }
 
 async function timeRebuilds() {
-  await cluster.runCommand('restart', '--set', 'rebuild_bytes_per_second=0');
+  await cluster.runCommand('restart', '--set', 'maintenance_bytes_per_second=0');
   const table = new FigureTable();
   for (let round = 0; round < Number(options['timed-rounds']); round++) {
     const follower = await findFollower();

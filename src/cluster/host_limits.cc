@@ -9,7 +9,6 @@
 #include <fstream>
 #include <limits>
 #include <optional>
-#include <thread>
 
 namespace waybill::cluster {
 namespace {
@@ -76,8 +75,8 @@ rlimit get_resource_limit(int resource) {
 node::Settings make_default_settings(node::Role role) {
   node::Settings settings{.role = role};
   settings.marker_directory = fmt::format("/dev/shm/waybill-{}", geteuid());
-  // A host runs about one member per two cores.
-  settings.storage.cache_bytes = choose_cache_bytes(std::thread::hardware_concurrency() / 2);
+  // A shard member has its machine or container to itself. The catalog is small.
+  settings.storage.cache_bytes = choose_cache_bytes(role == node::Role::shard ? 1 : 16);
   return settings;
 }
 

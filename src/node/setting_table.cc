@@ -25,6 +25,9 @@ std::vector<Setting> list_process_settings(Settings& settings) {
        mebibyte},
       {"range_removal_delay_ms", &settings.storage.range_removal_delay,
        "Longest time until a dropped collection or index is written back, which frees its space"},
+      {"maintenance_bytes_per_second", Bytes{&settings.storage.maintenance_bytes_per_second},
+       "Most disk traffic of compactions, scrubs, rebuilds, moves and index builds together, which "
+       "falls to an eighth while it delays requests; 0 is unlimited"},
       {"scrub_interval_ms", &settings.storage.scrub_interval,
        "A member reads and verifies all of its stored data once in this time", 1},
       {"read_thread_count", &settings.read_thread_count, "Threads for reads that wait for the disk",
@@ -58,8 +61,6 @@ std::vector<Setting> list_replication_settings(replication::Options& options) {
        "How often the follower that commits do not need gets entries under concurrent writes; 0 "
        "sends it every batch",
        0, 1000},
-      {"rebuild_bytes_per_second", Bytes{&options.rebuild_bytes_per_second},
-       "Speed limit of a follower's rebuild; 0 is unlimited"},
   };
 }
 

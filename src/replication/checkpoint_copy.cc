@@ -8,33 +8,127 @@
 namespace waybill::replication {
 namespace {
 
-constexpr int worker_count = 4;
-constexpr int max_chunk_attempts = 4;
-// Creating a checkpoint flushes the Store, which can take many attempts' timeouts.
-constexpr int max_creation_attempts = 60;
-// Bounds the dirty pages that a later sync, of the log too, may have to wait for.
-constexpr std::uint64_t sync_interval_bytes = 8 * mebibyte;
+// The bytes in transit, which allow 100 MB/s at a round trip of 80 ms. Also the dirty pages that a
+// later sync, of the log too, may have to wait for.
+constexpr std::uint64_t window_bytes = 8 * mebibyte;
+// In checkpoint timeouts. A source that answers updates but sends no chunk has a hung disk.
+constexpr int max_stall_timeouts = 12;
 
-bool is_transient(const Error& error) {
-  return error.code == ErrorCode::timeout || error.code == ErrorCode::unavailable;
-}
-
-Duration get_call_timeout(const Options& options) { return options.checkpoint_timeout / 5; }
+Duration get_update_interval(const Options& options) { return options.checkpoint_timeout / 10; }
 
 }  // namespace
 
+class CheckpointCopy::Destination {
+ public:
+  Destination(FileSystem& file_system, std::string directory)
+      : file_system_(file_system), directory_(std::move(directory)) {}
+
+  // Creates every file of the manifest, keeps what may be reusable, and deletes all other files.
+  Status prepare_directory(const CheckpointManifest& manifest) {
+    RETURN_IF_ERROR(file_system_.create_directories(directory_));
+    ASSIGN_OR_RETURN(const auto names, file_system_.list_directory(directory_));
+    std::set<std::string> unused_names(names.begin(), names.end());
+    for (const CheckpointFile& listed : manifest.files()) {
+      unused_names.erase(listed.name());
+      const std::string path = directory_ + "/" + listed.name();
+      ASSIGN_OR_RETURN(const auto file, file_system_.open_file(path, OpenMode::read_write));
+      ASSIGN_OR_RETURN(const std::uint64_t size, file->get_size());
+      if (size > listed.size()) RETURN_IF_ERROR(file->truncate(listed.size()));
+      if (listed.size() == 0) RETURN_IF_ERROR(file->sync());
+      files_.push_back({path, nullptr, std::min(size, listed.size()), listed.size()});
+    }
+    for (const std::string& name : unused_names) {
+      RETURN_IF_ERROR(file_system_.remove_path(directory_ + "/" + name));
+    }
+    return file_system_.sync_directory(directory_);
+  }
+
+  // Returns `request` with the checksum of the bytes that the file already has, if any.
+  Result<ChunkRequest> add_local_checksum(ChunkRequest request) {
+    LocalFile& local = files_[request.file_index()];
+    if (!local.file) {
+      ASSIGN_OR_RETURN(local.file, file_system_.open_file(local.path, OpenMode::read_write));
+    }
+    if (request.offset() + request.size() > local.reusable_bytes) return request;
+    // Bytes that cannot be read are overwritten.
+    const Result<std::string> data = local.file->read_at(request.offset(), request.size());
+    if (data.ok()) request.set_local_checksum(compute_checksum(*data));
+    return request;
+  }
+
+  Status store_chunk(const ChunkRequest& request, const ChunkReply& reply) {
+    LocalFile& local = files_[request.file_index()];
+    if (!request.has_local_checksum() || request.local_checksum() != reply.checksum()) {
+      if (reply.data().size() != request.size() ||
+          compute_checksum(reply.data()) != reply.checksum()) {
+        return make_error(ErrorCode::corruption, "the chunk at offset {} of {} arrived damaged",
+                          request.offset(), local.path);
+      }
+      RETURN_IF_ERROR(local.file->write_at(request.offset(), reply.data()));
+    }
+    local.remaining_bytes -= request.size();
+    if (local.remaining_bytes == 0) return std::exchange(local.file, nullptr)->sync();
+    const bool is_sync_due = (request.offset() + request.size()) % window_bytes < request.size();
+    return is_sync_due ? local.file->sync() : Status();
+  }
+
+ private:
+  struct LocalFile {
+    std::string path;
+    // Open while its chunks are copied.
+    std::unique_ptr<File> file;
+    std::uint64_t reusable_bytes = 0;
+    std::uint64_t remaining_bytes = 0;
+  };
+
+  FileSystem& file_system_;
+  std::string directory_;
+  std::vector<LocalFile> files_;
+};
+
 CheckpointCopy::CheckpointCopy(Runtime& runtime, const Options& options, rpc::Client& client,
-                               rpc::Peer source, std::string directory)
+                               rpc::Peer source, std::string directory, storage::IoBudget& budget,
+                               StagedIndexSource get_staged_index)
     : runtime_(runtime),
       options_(options),
       client_(client),
       source_(std::move(source)),
-      directory_(std::move(directory)),
+      destination_(std::make_shared<Destination>(runtime.get_file_system(), std::move(directory))),
+      budget_(budget),
+      get_staged_index_(std::move(get_staged_index)),
       checkpoint_id_(runtime.generate_random()),
-      rate_limiter_(runtime, options.rebuild_bytes_per_second),
+      progress_time_(runtime.get_monotonic_time()),
       transferred_bytes_(
           runtime.get_metrics().get_counter("waybill_rebuild_transferred_bytes_total",
-                                            "Checkpoint bytes received from other members")) {}
+                                            "Checkpoint bytes received from other members")),
+      tasks_(runtime) {
+  tasks_.spawn(run_updates());
+}
+
+template <typename Request, typename Reply>
+Task<Result<Reply>> CheckpointCopy::call_source(rpc::Method<Request, Reply> method,
+                                                const Request& request) {
+  const Duration stall_timeout = max_stall_timeouts * options_.checkpoint_timeout;
+  while (true) {
+    Reply reply;
+    rpc::Client::PendingCall call(runtime_, reply);
+    client_.start_call(call, method, source_, request, no_deadline);
+    while (!call.is_finished && runtime_.get_monotonic_time() < progress_time_ + stall_timeout) {
+      const MonotonicTime deadline = runtime_.get_deadline_after(get_update_interval(options_));
+      if (!co_await call.finished.wait(deadline)) call.verify_delivery();
+    }
+    Status status = call.take_status();
+    if (status.ok()) {
+      progress_time_ = runtime_.get_monotonic_time();
+      co_return reply;
+    }
+    // A refused connection means that the source has lost the checkpoint with its process.
+    if (status.error().code != ErrorCode::unavailable || !status.error().outcome_unknown) {
+      co_return std::move(status).error();
+    }
+    co_await sleep_for(runtime_, options_.get_heartbeat_interval());
+  }
+}
 
 Task<Result<LogPosition>> CheckpointCopy::request_checkpoint(const std::string& member_name,
                                                              LogIndex minimum_index) {
@@ -42,18 +136,7 @@ Task<Result<LogPosition>> CheckpointCopy::request_checkpoint(const std::string& 
   request.set_member_name(member_name);
   request.set_minimum_index(minimum_index);
   request.set_checkpoint_id(checkpoint_id_);
-  for (int attempt = 1;; ++attempt) {
-    const MonotonicTime deadline = runtime_.get_deadline_after(get_call_timeout(options_));
-    Result<CheckpointManifest> manifest =
-        co_await client_.call(create_checkpoint_method, source_, request, deadline);
-    if (manifest.ok()) {
-      manifest_ = *std::move(manifest);
-      break;
-    }
-    if (manifest.error().code != ErrorCode::timeout || attempt == max_creation_attempts) {
-      co_return std::move(manifest).error();
-    }
-  }
+  CO_ASSIGN_OR_RETURN(manifest_, co_await call_source(create_checkpoint_method, request));
   if (manifest_.index() < minimum_index) {
     co_return make_error(ErrorCode::protocol_error, "checkpoint index={} is below minimum_index={}",
                          manifest_.index(), minimum_index);
@@ -70,49 +153,61 @@ Task<Result<LogPosition>> CheckpointCopy::request_checkpoint(const std::string& 
 }
 
 Task<Status> CheckpointCopy::copy_files() {
-  CO_RETURN_IF_ERROR(
-      co_await run_in_background(runtime_, Lane::bulk, [&] { return prepare_directory(); }));
+  CO_RETURN_IF_ERROR(co_await run_in_background(runtime_, ThreadPool::bulk,
+                                                [destination = destination_, manifest = manifest_] {
+                                                  return destination->prepare_directory(manifest);
+                                                }));
   std::vector<Task<Status>> workers;
-  workers.reserve(worker_count);
-  for (int index = 0; index < worker_count; ++index) workers.push_back(run_worker());
+  for (std::uint64_t bytes = 0; bytes < std::min(window_bytes, total_bytes_);
+       bytes += options_.rebuild_chunk_bytes) {
+    workers.push_back(run_worker());
+  }
   const std::vector<Status> results = co_await when_all(runtime_, std::move(workers));
   for (const Status& result : results) CO_RETURN_IF_ERROR(result);
+  needs_files_ = false;
+  // The next update repeats a lost one.
+  std::ignore = co_await send_update();
   co_return Status();
 }
 
-Task<> CheckpointCopy::release_checkpoint(bool was_damaged) {
-  CheckpointRequest request;
-  request.set_was_damaged(was_damaged);
-  request.set_checkpoint_id(checkpoint_id_);
-  const MonotonicTime deadline = runtime_.get_deadline_after(options_.election_timeout);
-  // A lost request only delays the deletion until checkpoint_timeout.
-  std::ignore = co_await client_.call(release_checkpoint_method, source_, request, deadline);
+Task<> CheckpointCopy::wait_until_unpinned() {
+  while (true) {
+    const Result<CheckpointUpdateReply> reply = co_await send_update();
+    if (!reply.ok() || !reply->is_pinned()) co_return;
+    co_await sleep_for(runtime_, options_.get_heartbeat_interval());
+  }
 }
 
-// Creates every file of the manifest, keeps what may be reusable, and deletes all other files.
-Status CheckpointCopy::prepare_directory() {
-  FileSystem& file_system = runtime_.get_file_system();
-  RETURN_IF_ERROR(file_system.create_directories(directory_));
-  ASSIGN_OR_RETURN(const auto names, file_system.list_directory(directory_));
-  std::set<std::string> unused_names(names.begin(), names.end());
-  for (const CheckpointFile& listed : manifest_.files()) {
-    unused_names.erase(listed.name());
-    ASSIGN_OR_RETURN(const auto file,
-                     file_system.open_file(directory_ + "/" + listed.name(), OpenMode::read_write));
-    ASSIGN_OR_RETURN(const std::uint64_t size, file->get_size());
-    if (size > listed.size()) RETURN_IF_ERROR(file->truncate(listed.size()));
-    if (listed.size() == 0) RETURN_IF_ERROR(file->sync());
-    files_.push_back({nullptr, std::min(size, listed.size()), listed.size()});
+Task<> CheckpointCopy::release_checkpoint(bool was_damaged) {
+  tasks_.cancel_all();
+  needs_files_ = false;
+  is_released_ = true;
+  // A lost request only delays the deletion until checkpoint_timeout.
+  std::ignore = co_await send_update(was_damaged);
+}
+
+// An update that times out also makes the client test, and if need be replace, the connection.
+Task<> CheckpointCopy::run_updates() {
+  while (true) {
+    co_await sleep_for(runtime_, get_update_interval(options_));
+    std::ignore = co_await send_update();
   }
-  for (const std::string& name : unused_names) {
-    RETURN_IF_ERROR(file_system.remove_path(directory_ + "/" + name));
-  }
-  return file_system.sync_directory(directory_);
+}
+
+Task<Result<CheckpointUpdateReply>> CheckpointCopy::send_update(bool was_damaged) {
+  CheckpointUpdate request;
+  request.set_checkpoint_id(checkpoint_id_);
+  request.set_needs_files(needs_files_);
+  request.set_was_damaged(was_damaged);
+  const std::optional<LogIndex> staged_index = get_staged_index_();
+  if (staged_index && !is_released_) request.set_staged_index(*staged_index);
+  const MonotonicTime deadline = runtime_.get_deadline_after(get_update_interval(options_));
+  co_return co_await client_.call(update_checkpoint_method, source_, request, deadline);
 }
 
 Task<Status> CheckpointCopy::run_worker() {
-  while (next_file_index_ < files_.size()) {
-    const std::uint64_t file_size = manifest_.files(static_cast<int>(next_file_index_)).size();
+  while (next_file_index_ < manifest_.files_size()) {
+    const std::uint64_t file_size = manifest_.files(next_file_index_).size();
     if (next_offset_ == file_size) {
       ++next_file_index_;
       next_offset_ = 0;
@@ -127,61 +222,29 @@ Task<Status> CheckpointCopy::run_worker() {
     Status copied = co_await copy_chunk(std::move(request));
     if (!copied.ok()) {
       // Stops the other workers.
-      next_file_index_ = files_.size();
+      next_file_index_ = manifest_.files_size();
       co_return copied;
     }
   }
   co_return Status();
 }
 
-// The background jobs run in order on one lane, and only they access `files_`.
 Task<Status> CheckpointCopy::copy_chunk(ChunkRequest request) {
-  LocalFile& local = files_[request.file_index()];
-  const std::string path =
-      directory_ + "/" + manifest_.files(static_cast<int>(request.file_index())).name();
-  const std::uint64_t end_offset = request.offset() + request.size();
-  FileSystem& file_system = runtime_.get_file_system();
-  CO_RETURN_IF_ERROR(co_await run_in_background(runtime_, Lane::bulk, [&]() -> Status {
-    if (!local.file) {
-      ASSIGN_OR_RETURN(local.file, file_system.open_file(path, OpenMode::read_write));
-    }
-    if (end_offset > local.reusable_bytes) return {};
-    ASSIGN_OR_RETURN(const std::string data, local.file->read_at(request.offset(), request.size()));
-    request.set_local_checksum(compute_checksum(data));
-    return {};
-  }));
-
-  CO_ASSIGN_OR_RETURN(const ChunkReply reply, co_await fetch_chunk(request));
-  const bool is_reused =
-      request.has_local_checksum() && request.local_checksum() == reply.checksum();
-  if (is_reused) WAYBILL_PROBE(runtime_, "rebuild_chunk_reused");
-  CO_RETURN_IF_ERROR(co_await run_in_background(runtime_, Lane::bulk, [&]() -> Status {
-    if (!is_reused) {
-      if (reply.data().size() != request.size() ||
-          compute_checksum(reply.data()) != reply.checksum()) {
-        return make_error(ErrorCode::corruption, "the chunk at offset {} of {} arrived damaged",
-                          request.offset(), path);
-      }
-      RETURN_IF_ERROR(local.file->write_at(request.offset(), reply.data()));
-    }
-    local.remaining_bytes -= request.size();
-    if (local.remaining_bytes == 0) return std::exchange(local.file, nullptr)->sync();
-    return end_offset % sync_interval_bytes < request.size() ? local.file->sync() : Status();
-  }));
-  copied_bytes_ += request.size();
+  co_await budget_.acquire_bytes(request.size());
+  CO_ASSIGN_OR_RETURN(
+      request,
+      co_await run_in_background(runtime_, ThreadPool::bulk, [destination = destination_, request] {
+        return destination->add_local_checksum(request);
+      }));
+  CO_ASSIGN_OR_RETURN(ChunkReply reply, co_await call_source(read_chunk_method, request));
+  if (reply.data().empty()) WAYBILL_PROBE(runtime_, "rebuild_chunk_reused");
   transferred_bytes_.increment(reply.data().size());
-  co_await rate_limiter_.wait_after_transfer(reply.data().size());
+  CO_RETURN_IF_ERROR(co_await run_in_background(
+      runtime_, ThreadPool::bulk, [destination = destination_, request, reply = std::move(reply)] {
+        return destination->store_chunk(request, reply);
+      }));
+  copied_bytes_ += request.size();
   co_return Status();
-}
-
-Task<Result<ChunkReply>> CheckpointCopy::fetch_chunk(const ChunkRequest& request) {
-  for (int attempt = 1;; ++attempt) {
-    const MonotonicTime deadline = runtime_.get_deadline_after(get_call_timeout(options_));
-    Result<ChunkReply> reply = co_await client_.call(read_chunk_method, source_, request, deadline);
-    if (reply.ok() || !is_transient(reply.error()) || attempt == max_chunk_attempts)
-      co_return reply;
-    co_await sleep_for(runtime_, options_.get_heartbeat_interval());
-  }
 }
 
 }  // namespace waybill::replication

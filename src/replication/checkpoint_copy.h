@@ -1,67 +1,79 @@
 #pragma once
 
+#include <functional>
 #include <memory>
+#include <optional>
 #include <string>
 #include <vector>
 
 #include "replication/entry.h"
 #include "replication/options.h"
 #include "replication/protocol.h"
-#include "replication/rate_limiter.h"
 #include "rpc/client.h"
 #include "runtime/file_system.h"
 #include "runtime/task_group.h"
+#include "storage/io_budget.h"
 
 namespace waybill::replication {
 
-// Copies one checkpoint from a CheckpointServer into a directory: pipelined, checksummed and
-// throttled. A chunk that the directory already holds, from any earlier attempt, is compared by
-// checksum and not transferred again.
+// Copies one checkpoint from a CheckpointServer into a directory, as a stream of chunks with a
+// window in bytes. A chunk is requested again only after its connection has failed, so a slow link
+// never carries it twice. A chunk that the directory already holds, from any earlier attempt, is
+// compared by checksum and not transferred.
 class CheckpointCopy {
  public:
+  // Returns the index after which the source must keep its log, or nullopt if it need not.
+  using StagedIndexSource = std::function<std::optional<LogIndex>()>;
+
   CheckpointCopy(Runtime& runtime, const Options& options, rpc::Client& client, rpc::Peer source,
-                 std::string directory);
+                 std::string directory, storage::IoBudget& budget,
+                 StagedIndexSource get_staged_index);
 
   // Asks the source to create a checkpoint of at least `minimum_index`.
   Task<Result<LogPosition>> request_checkpoint(const std::string& member_name,
                                                LogIndex minimum_index);
   // On success, the directory holds exactly the checkpoint's files, each synced.
   Task<Status> copy_files();
-  // Lets the source delete the checkpoint before it expires. With `was_damaged`, the source also
-  // verifies its own files.
+  // Suspends until the source would keep the entries after the staged index without this copy.
+  Task<> wait_until_unpinned();
+  // Lets the source delete the checkpoint and trim its log. With `was_damaged`, it also verifies
+  // its own files.
   Task<> release_checkpoint(bool was_damaged);
 
   std::uint64_t get_copied_bytes() const { return copied_bytes_; }
   std::uint64_t get_total_bytes() const { return total_bytes_; }
 
  private:
-  struct LocalFile {
-    // Open while its chunks are copied.
-    std::unique_ptr<File> file;
-    std::uint64_t reusable_bytes = 0;
-    std::uint64_t remaining_bytes = 0;
-  };
+  // Used only by the jobs of one ordered thread pool, which may outlive the copy.
+  class Destination;
 
-  Status prepare_directory();
+  Task<> run_updates();
+  Task<Result<CheckpointUpdateReply>> send_update(bool was_damaged = false);
   Task<Status> run_worker();
   Task<Status> copy_chunk(ChunkRequest request);
-  Task<Result<ChunkReply>> fetch_chunk(const ChunkRequest& request);
+  template <typename Request, typename Reply>
+  Task<Result<Reply>> call_source(rpc::Method<Request, Reply> method, const Request& request);
 
   Runtime& runtime_;
   const Options& options_;
   rpc::Client& client_;
   rpc::Peer source_;
-  std::string directory_;
+  std::shared_ptr<Destination> destination_;
+  storage::IoBudget& budget_;
+  StagedIndexSource get_staged_index_;
   std::uint64_t checkpoint_id_;
   CheckpointManifest manifest_;
-  std::vector<LocalFile> files_;
+  bool needs_files_ = true;
+  bool is_released_ = false;
+  // Of the last reply of the source.
+  MonotonicTime progress_time_;
   // The next chunk that no worker has taken.
-  std::size_t next_file_index_ = 0;
+  int next_file_index_ = 0;
   std::uint64_t next_offset_ = 0;
-  RateLimiter rate_limiter_;
   std::uint64_t copied_bytes_ = 0;
   std::uint64_t total_bytes_ = 0;
   Counter& transferred_bytes_;
+  TaskGroup tasks_;
 };
 
 }  // namespace waybill::replication

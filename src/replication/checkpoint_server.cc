@@ -10,8 +10,6 @@ namespace {
 
 constexpr std::size_t max_session_count = 2 * max_member_count;
 constexpr std::uint64_t max_chunk_bytes = 16 * mebibyte;
-// The log stays pinned for this many election timeouts after a checkpoint is ready.
-constexpr int pin_duration_factor = 3;
 
 Error describe_missing_checkpoint(std::uint64_t checkpoint_id) {
   return make_error(ErrorCode::not_found, "checkpoint {:x} has expired", checkpoint_id);
@@ -45,7 +43,9 @@ Result<ChunkReply> read_file_chunk(FileSystem& file_system, const std::string& p
 }  // namespace
 
 CheckpointServer::CheckpointServer(ReplicaState& state)
-    : state_(state), sessions_changed_(state.runtime), tasks_(state.runtime) {}
+    : state_(state), sessions_changed_(state.runtime), tasks_(state.runtime) {
+  state.store.get_io_budget().watch_latency(get_sync_histogram(state.runtime));
+}
 
 Task<Result<CheckpointManifest>> CheckpointServer::create_checkpoint(
     const CheckpointRequest& request) {
@@ -79,7 +79,7 @@ Task<Result<CheckpointManifest>> CheckpointServer::create_checkpoint(
 
 Task<Result<ChunkReply>> CheckpointServer::read_chunk(const ChunkRequest& request) {
   const auto found = sessions_.find(request.checkpoint_id());
-  if (found == sessions_.end() || found->second.is_released || !found->second.checkpoint ||
+  if (found == sessions_.end() || !found->second.needs_files || !found->second.checkpoint ||
       !found->second.checkpoint->ok()) {
     co_return describe_missing_checkpoint(request.checkpoint_id());
   }
@@ -90,47 +90,82 @@ Task<Result<ChunkReply>> CheckpointServer::read_chunk(const ChunkRequest& reques
                          request.file_index(), request.size());
   }
   const std::string path = checkpoint.directory + "/" + checkpoint.files[request.file_index()].name;
-  FileSystem& file_system = state_.runtime.get_file_system();
-  Result<ChunkReply> reply = co_await run_in_background(
-      state_.runtime, Lane::bulk, [&] { return read_file_chunk(file_system, path, request); });
+  co_await state_.store.get_io_budget().acquire_bytes(request.size());
+  Result<ChunkReply> reply =
+      co_await run_in_background(state_.runtime, ThreadPool::bulk,
+                                 [&file_system = state_.runtime.get_file_system(), path, request] {
+                                   return read_file_chunk(file_system, path, request);
+                                 });
   if (!reply.ok() && reply.error().code == ErrorCode::io_error) state_.store.request_scrub();
   co_return reply;
 }
 
-void CheckpointServer::release_checkpoint(const CheckpointRequest& request) {
+CheckpointUpdateReply CheckpointServer::update_checkpoint(const CheckpointUpdate& request) {
   if (request.was_damaged()) state_.store.request_scrub();
-  end_session(request.checkpoint_id());
+  CheckpointUpdateReply reply;
+  const auto found = sessions_.find(request.checkpoint_id());
+  if (found == sessions_.end()) return reply;
+  Session& session = found->second;
+  session.last_use_time = state_.runtime.get_monotonic_time();
+  session.needs_files &= request.needs_files();
+  if (session.pinned_index && request.has_staged_index()) {
+    const LogIndex index = std::max(*session.pinned_index, request.staged_index());
+    session.pinned_index = index;
+    // Half of the window leaves the requester time for its install.
+    reply.set_is_pinned(state_.log->get_file_bytes_after(index) >
+                        state_.options.log_window_bytes / 2);
+  } else {
+    session.pinned_index.reset();
+  }
+  sessions_changed_.notify_all();
+  return reply;
 }
 
 void CheckpointServer::end_session(std::uint64_t checkpoint_id) {
-  const auto found = sessions_.find(checkpoint_id);
-  if (found == sessions_.end()) return;
-  found->second.is_released = true;
+  Session& session = sessions_.at(checkpoint_id);
+  session.needs_files = false;
+  session.pinned_index.reset();
   sessions_changed_.notify_all();
 }
 
 LogIndex CheckpointServer::get_pinned_index() const {
-  const MonotonicTime now = state_.runtime.get_monotonic_time();
   LogIndex index = std::numeric_limits<LogIndex>::max();
   for (const auto& [id, session] : sessions_) {
-    if (now < session.pin_deadline) index = std::min(index, session.pinned_index);
+    if (session.pinned_index && is_affordable(*session.pinned_index)) {
+      index = std::min(index, *session.pinned_index);
+    }
   }
   return index;
 }
 
+// A member that has stopped pulling must not fill this disk. Beyond the size of the store, a new
+// copy is also less work than the entries.
+bool CheckpointServer::is_affordable(LogIndex pinned_index) const {
+  const std::uint64_t limit_bytes =
+      std::max(state_.store.get_file_bytes(), Options().log_window_bytes);
+  return state_.store.check_free_space().ok() && state_.log->get_file_bytes_after(pinned_index) <=
+                                                     state_.options.log_window_bytes + limit_bytes;
+}
+
+Task<> CheckpointServer::wait_while_used(const Session& session, bool is_for_files) {
+  const auto get_deadline = [&] {
+    return session.last_use_time + state_.options.checkpoint_timeout;
+  };
+  while ((is_for_files ? session.needs_files : session.pinned_index.has_value()) &&
+         state_.runtime.get_monotonic_time() < get_deadline()) {
+    co_await sessions_changed_.wait(get_deadline());
+  }
+}
+
 Task<> CheckpointServer::run_session(std::uint64_t checkpoint_id) {
   Runtime& runtime = state_.runtime;
-  const Duration timeout = state_.options.checkpoint_timeout;
   Session& session = sessions_.at(checkpoint_id);
   session.checkpoint = co_await state_.store.create_checkpoint();
   session.last_use_time = runtime.get_monotonic_time();
-  session.pin_deadline =
-      session.last_use_time + pin_duration_factor * state_.options.election_timeout;
   sessions_changed_.notify_all();
-  while (!session.is_released && runtime.get_monotonic_time() < session.last_use_time + timeout) {
-    co_await sessions_changed_.wait(session.last_use_time + timeout);
-  }
-  session.is_released = true;
+  if (!session.checkpoint->ok()) session.pinned_index.reset();
+  co_await wait_while_used(session, true);
+  session.needs_files = false;
   if (session.checkpoint->ok()) {
     const Status removed =
         co_await state_.store.remove_checkpoint((*session.checkpoint)->directory);
@@ -138,6 +173,7 @@ Task<> CheckpointServer::run_session(std::uint64_t checkpoint_id) {
       WAYBILL_LOG(runtime, warning, "checkpoint_removal_failed", "{}", removed.error().message);
     }
   }
+  co_await wait_while_used(session, false);
   sessions_.erase(checkpoint_id);
 }
 

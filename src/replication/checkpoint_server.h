@@ -16,9 +16,10 @@ class CheckpointServer {
 
   Task<Result<CheckpointManifest>> create_checkpoint(const CheckpointRequest& request);
   Task<Result<ChunkReply>> read_chunk(const ChunkRequest& request);
-  void release_checkpoint(const CheckpointRequest& request);
+  CheckpointUpdateReply update_checkpoint(const CheckpointUpdate& request);
 
-  // The log must keep the entries after this index, because a member is about to pull them.
+  // The log must keep the entries after this index, because a rebuilding member has yet to pull
+  // them.
   LogIndex get_pinned_index() const;
 
  private:
@@ -26,12 +27,13 @@ class CheckpointServer {
     std::string member_name;
     // Nullopt during the creation.
     std::optional<Result<storage::Checkpoint>> checkpoint;
-    LogIndex pinned_index = 0;
-    MonotonicTime pin_deadline = no_deadline;
+    std::optional<LogIndex> pinned_index;
     MonotonicTime last_use_time{};
-    bool is_released = false;
+    bool needs_files = true;
   };
 
+  bool is_affordable(LogIndex pinned_index) const;
+  Task<> wait_while_used(const Session& session, bool is_for_files);
   void end_session(std::uint64_t checkpoint_id);
   Task<> run_session(std::uint64_t checkpoint_id);
 

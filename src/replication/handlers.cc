@@ -190,9 +190,9 @@ Task<Result<ChunkReply>> serve_chunk(CheckpointServer& checkpoints, const ChunkR
   return checkpoints.read_chunk(request);
 }
 
-Task<Result<Empty>> serve_release(CheckpointServer& checkpoints, const CheckpointRequest& request) {
-  checkpoints.release_checkpoint(request);
-  co_return Empty();
+Task<Result<CheckpointUpdateReply>> serve_update(CheckpointServer& checkpoints,
+                                                 const CheckpointUpdate& request) {
+  co_return checkpoints.update_checkpoint(request);
 }
 
 template <typename Request, typename Reply, typename Target, typename HandlerReply>
@@ -225,7 +225,7 @@ void register_handlers(rpc::Server& server, Replica& replica, Consensus& consens
   CheckpointServer& checkpoints = consensus.get_checkpoint_server();
   bind_handler(server, create_checkpoint_method, checkpoints, serve_checkpoint);
   bind_handler(server, read_chunk_method, checkpoints, serve_chunk);
-  bind_handler(server, release_checkpoint_method, checkpoints, serve_release);
+  bind_handler(server, update_checkpoint_method, checkpoints, serve_update);
 }
 
 }  // namespace waybill::replication

@@ -60,9 +60,7 @@ struct Options {
   // Pulls that a follower keeps in flight.
   std::uint32_t pull_window = 2;
 
-  std::uint64_t rebuild_chunk_bytes = mebibyte;
-  // Zero means unthrottled.
-  std::uint64_t rebuild_bytes_per_second = 200 * mebibyte;
+  std::uint64_t rebuild_chunk_bytes = 256 * kibibyte;
   // A checkpoint that no follower reads for this long is deleted.
   Duration checkpoint_timeout = 10s;
 

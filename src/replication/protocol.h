@@ -17,7 +17,8 @@ inline constexpr rpc::Method<RecoveryRequest, RecoveryReply> get_recovery_index_
 // Returns a commit index that was current after the request arrived.
 inline constexpr rpc::Method<CommitRequest, IndexReply> get_commit_index_method{115};
 inline constexpr rpc::Method<CheckpointRequest, CheckpointManifest> create_checkpoint_method{116};
-inline constexpr rpc::Method<ChunkRequest, ChunkReply> read_chunk_method{117};
-inline constexpr rpc::Method<CheckpointRequest, Empty> release_checkpoint_method{118};
+inline constexpr rpc::Method<ChunkRequest, ChunkReply> read_chunk_method{
+    117, WorkClass::maintenance, rpc::Cancellation::at_any_time};
+inline constexpr rpc::Method<CheckpointUpdate, CheckpointUpdateReply> update_checkpoint_method{118};
 
 }  // namespace waybill::replication

@@ -15,10 +15,23 @@ Rebuild::Rebuild(ReplicaState& state, Applier& applier)
       tasks_(state.runtime) {}
 
 void Rebuild::start(const rpc::Peer& source) {
-  if (copy_ && !is_repair_ && !state_.staging_log && source == source_) return;
+  if (copy_ && !is_repair_ && !state_.staging_log && source == primary_) return;
   if (!cancel()) return;
   is_repair_ = false;
-  start_attempt(source, replace_state_and_log());
+  primary_ = source;
+  start_attempt(choose_source(), replace_state_and_log());
+}
+
+// A damaged primary may be unable to hand over until this member has been rebuilt.
+rpc::Peer Rebuild::choose_source() {
+  std::vector<rpc::Peer> others;
+  for (const Member& member : state_.members.members()) {
+    if (member.name() != state_.name && member.name() != primary_.name) {
+      others.push_back(to_peer(member));
+    }
+  }
+  if (std::exchange(damaged_source_, {}) != primary_ || others.empty()) return primary_;
+  return others[state_.runtime.generate_random_below(others.size())];
 }
 
 void Rebuild::start_repair(const rpc::Peer& source, LogIndex minimum_index) {
@@ -30,7 +43,11 @@ void Rebuild::start_repair(const rpc::Peer& source, LogIndex minimum_index) {
 void Rebuild::start_attempt(const rpc::Peer& source, Task<Status> attempt) {
   source_ = source;
   copy_.emplace(state_.runtime, state_.options, bulk_client_, source_,
-                state_.store.get_staging_directory());
+                state_.store.get_staging_directory(), state_.store.get_io_budget(), [this] {
+                  const LogIndex staged_index =
+                      state_.staging_log ? state_.staging_log->get_last_index() : 0;
+                  return is_repair_ ? std::nullopt : std::optional(staged_index);
+                });
   state_.is_rebuilding = true;
   tasks_.spawn(run_attempt(std::move(attempt)));
 }
@@ -69,9 +86,11 @@ Task<> Rebuild::run_attempt(Task<Status> attempt) {
     WAYBILL_LOG(runtime, info, "rebuild_finished", "index={} bytes={}",
                 state_.store.get_applied_index(), copy_->get_total_bytes());
     completed_count_.increment();
+    co_await copy_->release_checkpoint(false);
   } else {
     WAYBILL_LOG(runtime, warning, "rebuild_failed", "{}", status.error().to_string());
     const bool was_damaged = status.error().code == ErrorCode::corruption;
+    if (was_damaged) damaged_source_ = source_;
     if (was_damaged) WAYBILL_PROBE(runtime, "damaged_checkpoint_refused");
     co_await copy_->release_checkpoint(was_damaged);
     if (!is_repair_) {
@@ -87,6 +106,7 @@ Task<Status> Rebuild::replace_state_and_log() {
                       co_await copy_->request_checkpoint(state_.name, 0));
   CO_RETURN_IF_ERROR(co_await open_staging_log(position));
   CO_RETURN_IF_ERROR(co_await copy_checkpoint());
+  co_await copy_->wait_until_unpinned();
   const Mutex::Lock pause = co_await applier_.pause();
   co_return co_await install_checkpoint(position);
 }
@@ -114,7 +134,8 @@ Task<Status> Rebuild::open_staging_log(LogPosition position) {
   const std::string log_name = staging_log_name;
   const std::string directory = state_.options.directory + "/" + log_name;
   CO_RETURN_IF_ERROR(co_await run_in_background(
-      state_.runtime, Lane::log, [&] { return file_system.remove_path(directory); }));
+      state_.runtime, ThreadPool::log,
+      [&file_system, directory] { return file_system.remove_path(directory); }));
   CO_ASSIGN_OR_RETURN(std::shared_ptr<Log> log, co_await state_.open_log(log_name, position));
   // The swap discards the old log. That is safe only if none of its entries continue the
   // checkpoint.
@@ -132,7 +153,6 @@ Task<Status> Rebuild::open_staging_log(LogPosition position) {
 
 Task<Status> Rebuild::copy_checkpoint() {
   CO_RETURN_IF_ERROR(co_await copy_->copy_files());
-  co_await copy_->release_checkpoint(false);
   co_return co_await state_.store.verify_staged_files();
 }
 

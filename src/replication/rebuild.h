@@ -36,6 +36,7 @@ class Rebuild {
   const CheckpointCopy* get_copy() const { return copy_ ? &*copy_ : nullptr; }
 
  private:
+  rpc::Peer choose_source();
   void start_attempt(const rpc::Peer& source, Task<Status> attempt);
   Task<> run_attempt(Task<Status> attempt);
   Task<Status> replace_state_and_log();
@@ -51,6 +52,9 @@ class Rebuild {
   Applier& applier_;
   // Its own connection keeps chunks from delaying pulls and votes.
   rpc::Client bulk_client_;
+  rpc::Peer primary_;
+  // Of the last attempt, if its copy was damaged.
+  rpc::Peer damaged_source_;
   rpc::Peer source_;
   std::optional<CheckpointCopy> copy_;
   bool is_repair_ = false;

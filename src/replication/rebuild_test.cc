@@ -8,16 +8,11 @@ namespace {
 constexpr const char* rebuild_counter = "waybill_snapshot_rebuilds_total";
 constexpr const char* transfer_counter = "waybill_rebuild_transferred_bytes_total";
 
-Options make_throttled_options() {
-  Options options = make_small_log_options();
-  options.rebuild_bytes_per_second = 50 * kibibyte;
-  return options;
-}
-
 // Starts with one follower that is stopped and has fallen off the log.
 class RebuildTest : public ::testing::Test {
  protected:
-  RebuildTest() : set_(make_throttled_options()) {
+  RebuildTest()
+      : set_(make_small_log_options(), 1, {.maintenance_bytes_per_second = 50 * kibibyte}) {
     set_.write_commands(3);
     primary_ = set_.wait_until_converged();
     follower_ = set_.list_others(primary_).front();
@@ -69,6 +64,35 @@ TEST_F(RebuildTest, StagedEntriesCountOnlyAfterTheSwap) {
   EXPECT_TRUE(set_.check_commands().ok());
 }
 
+TEST_F(RebuildTest, CopyEndsAlthoughItsPullsFallBehindByManyLogWindows) {
+  set_.start_member(follower_);
+  wait_for_copied_bytes(1);
+  set_.get_world().get_fabric().get_link_shaper().set_bandwidth(primary_, follower_,
+                                                                100 * kibibyte);
+  set_.write_commands(100, 10'000);
+  set_.get_world().run_for(30s);
+  EXPECT_TRUE(set_.check_commands().ok());
+  EXPECT_EQ(set_.get_world().get_probe_count("rebuild_chunk_reused"), 0);
+  EXPECT_EQ(set_.get_member(follower_).get_counter(rebuild_counter), 1);
+}
+
+TEST(CheckpointStreamTest, SlowLinkCarriesEachChunkOnce) {
+  Options options = make_small_log_options();
+  options.rebuild_chunk_bytes = 64 * kibibyte;
+  TestSet set(options);
+  const std::string primary = set.wait_until_converged();
+  const std::string follower = set.list_others(primary).front();
+  set.kill_member(follower);
+  set.write_commands(100, 10'000);
+  // The copy takes several checkpoint timeouts, and each chunk longer than an update interval.
+  simulated_runtime::LinkShaper& links = set.get_world().get_fabric().get_link_shaper();
+  links.set_bandwidth(primary, follower, 25 * kibibyte);
+  set.start_member(follower);
+  set.get_world().run_for(60s);
+  EXPECT_EQ(set.get_member(follower).get_counter(rebuild_counter), 1);
+  EXPECT_LT(links.get_sent_bytes(primary, follower), 1'300'000);
+}
+
 TEST_F(RebuildTest, RestartedCopyReusesItsChunks) {
   set_.start_member(follower_);
   wait_for_copied_bytes(64 * kibibyte);
@@ -103,6 +127,8 @@ TEST_F(RebuildTest, CrashAtEveryDiskOperationIsSafe) {
     ASSERT_TRUE(set_.check_commands().ok()) << "operation_count=" << operation_count;
     if (!has_crashed) break;
     set_.kill_member(follower_);
+    // The primary keeps its log for an interrupted copy until then.
+    set_.get_world().run_for(Options().checkpoint_timeout);
     set_.write_commands(40);
   }
 }

@@ -47,12 +47,25 @@ Task<Status> Repair::load_store() {
     state_.commit_index = 0;
     CO_ASSIGN_OR_RETURN(
         const LogIndex log_base,
-        co_await run_in_background(runtime, Lane::log,
+        co_await run_in_background(runtime, ThreadPool::log,
                                    [&file_system = runtime.get_file_system(),
                                     directory = state_.options.directory + "/" + active_log_name] {
                                      return find_log_base(file_system, directory);
                                    }));
-    co_await copy_from_peer(log_base);
+    const std::vector<Source> sources = co_await find_sources(0);
+    // Without a primary, a peer that stores the entries through log_base cannot apply them.
+    const auto has_applied = [&](const Source& source) {
+      return source.status.applied_index() >= log_base || !source.status.primary_name().empty();
+    };
+    const auto has_stored = [&](const Source& source) {
+      return source.status.last_index() >= log_base;
+    };
+    if (std::ranges::any_of(sources, has_applied)) {
+      co_await copy_from_peer(log_base);
+    } else if (std::ranges::any_of(sources, has_stored)) {
+      WAYBILL_PROBE(runtime, "store_replaced_before_its_log");
+      co_await copy_from_peer(0);
+    }
     co_await sleep_for(runtime, state_.options.election_timeout);
   }
 }
@@ -133,7 +146,8 @@ Task<> Repair::copy_from_peer(LogIndex minimum_index) {
 
 Task<std::vector<Repair::Source>> Repair::find_sources(LogIndex minimum_index) {
   std::vector<rpc::Peer> peers;
-  for (const Member& member : state_.members.members()) {
+  const bool is_outdated = !state_.is_started && reported_set_.version() > state_.members.version();
+  for (const Member& member : (is_outdated ? reported_set_ : state_.members).members()) {
     if (member.name() != state_.name) peers.push_back(to_peer(member));
   }
   const Empty request;
@@ -149,6 +163,9 @@ Task<std::vector<Repair::Source>> Repair::find_sources(LogIndex minimum_index) {
   std::vector<Source> sources;
   for (std::size_t index = 0; index < peers.size(); ++index) {
     const Result<MemberStatus>& status = replies[index];
+    if (status.ok() && status->replica_set().version() > reported_set_.version()) {
+      reported_set_ = status->replica_set();
+    }
     if (status.ok() && status->damage().empty() && status->state() != "rebuilding" &&
         status->applied_index() >= minimum_index) {
       sources.push_back({peers[index], *status});

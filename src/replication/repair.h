@@ -45,6 +45,8 @@ class Repair {
   Applier& applier_;
   Rebuild& rebuild_;
   Leadership leadership_;
+  // The newest membership that a peer has reported. The settings may name replaced members.
+  ReplicaSet reported_set_;
   std::size_t attempt_count_ = 0;
   MonotonicTime next_copy_time_ = MonotonicTime::min();
   Gauge& damaged_gauge_;

@@ -77,6 +77,23 @@ TEST_F(RepairTest, StoreThatDoesNotOpenIsReplacedAfterAPowerCutOfTheSet) {
   expect_one_repair();
 }
 
+TEST_F(RepairTest, StoreThatDoesNotOpenIsReplacedByAStateBeforeItsLog) {
+  const LogIndex last_index = set_.get_replica(primary_).get_last_position().index;
+  for (const char* name : member_names) set_.cut_power(name);
+  // The remaining segment begins after the peers' stores.
+  const std::string log = "/data/replication/log";
+  auto segments = set_.get_disk(primary_).capture_image(log);
+  std::erase_if(segments, [](const auto& file) { return !file.first.ends_with(".segment"); });
+  segments.erase(segments.begin(), std::prev(segments.end()));
+  ASSERT_LE(std::stoull(segments.begin()->first), last_index);
+  set_.get_disk(primary_).restore_image(log, segments);
+  set_.get_disk(primary_).corrupt_byte(table_path, metadata_offset);
+  for (const char* name : member_names) set_.start_member(name);
+  expect_one_repair();
+  EXPECT_GT(set_.get_world().get_probe_count("store_replaced_before_its_log"), 0);
+  EXPECT_EQ(set_.get_disk(primary_).capture_image(log + "-unusable"), segments);
+}
+
 TEST_F(RepairTest, StoreThatDoesNotOpenIsNotReplacedByAnEmptyOne) {
   for (const char* name : member_names) set_.cut_power(name);
   set_.get_disk(primary_).corrupt_byte(table_path, metadata_offset);

@@ -55,6 +55,10 @@ class FileSystem {
   virtual Status remove_path(const std::string& path) = 0;
   virtual Status sync_directory(const std::string& path) = 0;
   virtual bool path_exists(const std::string& path) = 0;
+  // The defaults are those of a file system without a capacity.
+  virtual Result<std::uint64_t> get_free_bytes(const std::string& /*path*/) { return INT64_MAX; }
+  // Creates or resizes the file, so that it occupies `size` bytes of the disk.
+  virtual Status allocate_file(const std::string& /*path*/, std::uint64_t /*size*/) { return {}; }
 };
 
 Result<std::string> read_file(FileSystem& file_system, const std::string& path);

@@ -33,7 +33,7 @@ void draw_replication_options(ParameterSource& source, node::Settings& settings)
   DRAW_PARAMETER(source, settings, replication.max_pull_bytes, 1, 2 * kibibyte, mebibyte);
   DRAW_PARAMETER(source, settings, replication.pull_window, 1, 2, 4);
   DRAW_PARAMETER(source, settings, replication.rebuild_chunk_bytes, kibibyte, mebibyte);
-  DRAW_PARAMETER(source, settings, replication.rebuild_bytes_per_second, 0, 100 * kibibyte);
+  DRAW_PARAMETER(source, settings, storage.maintenance_bytes_per_second, 0, 800 * kibibyte);
   DRAW_PARAMETER(source, settings, replication.checkpoint_timeout, 1s, 10s);
 }
 

@@ -83,11 +83,11 @@ std::shared_ptr<const EngineSnapshot> create_owning_snapshot(
 }
 
 DataDirectory::DataDirectory(FileSystem& file_system, std::string path,
-                             EngineFactory engine_factory, std::uint64_t engine_cache_bytes)
+                             EngineFactory engine_factory, EngineResources resources)
     : file_system_(file_system),
       path_(std::move(path)),
       engine_factory_(std::move(engine_factory)),
-      engine_cache_bytes_(engine_cache_bytes) {}
+      resources_(std::move(resources)) {}
 
 Result<OpenedEngine> DataDirectory::open_current_engine() {
   RETURN_IF_ERROR(file_system_.create_directories(path_));
@@ -103,7 +103,7 @@ Result<OpenedEngine> DataDirectory::open_current_engine() {
   RETURN_IF_ERROR(file_system_.create_directories(get_engine_path(generation_)));
 
   Result<OpenedEngine> opened = open_engine(get_engine_path(generation_));
-  if (opened.ok() || opened.error().code != ErrorCode::corruption) return opened;
+  if (opened.ok() || !is_recoverable(opened.error())) return opened;
   const auto engine = std::make_shared<FailedEngine>(opened.error());
   return OpenedEngine{.engine = engine,
                       .snapshot = engine->create_snapshot(),
@@ -179,7 +179,7 @@ Result<OpenedEngine> DataDirectory::open_engine(const std::string& path) {
   OpenedEngine opened{
       .generation = generation_,
       .has_damage_marker = file_system_.path_exists(get_damage_marker_path(generation_))};
-  ASSIGN_OR_RETURN(opened.engine, engine_factory_.open_engine(path, engine_cache_bytes_));
+  ASSIGN_OR_RETURN(opened.engine, engine_factory_.open_engine(path, resources_));
   opened.snapshot = create_owning_snapshot(opened.engine);
   ASSIGN_OR_RETURN(const Value metadata,
                    opened.snapshot->get({}, ReadMode::blocking, CachePolicy::bypass));

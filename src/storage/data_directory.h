@@ -29,6 +29,11 @@ struct OpenedEngine {
   bool has_damage_marker = false;
 };
 
+// True for the failures that a store outlasts, because they may end without a restart.
+inline bool is_recoverable(const Error& error) {
+  return error.code == ErrorCode::corruption || error.code == ErrorCode::out_of_disk_space;
+}
+
 // Returns the value of the empty key: the format version and `position`.
 std::string encode_metadata(const AppliedPosition& position);
 
@@ -41,18 +46,23 @@ std::shared_ptr<const EngineSnapshot> create_owning_snapshot(const std::shared_p
 //   staging/               a checkpoint that is being received
 //   installing/            a received checkpoint that is being verified
 //   checkpoints/<number>/  checkpoints that are being sent
+//   ballast                see DiskSpace
 //   damaged-<generation>   marks a generation that must be verified before it is trusted
 class DataDirectory {
  public:
   DataDirectory(FileSystem& file_system, std::string path, EngineFactory engine_factory,
-                std::uint64_t engine_cache_bytes);
+                EngineResources resources);
 
-  // Damage is no failure: it sets OpenedEngine::open_error.
+  // Damage and a full disk are no failures: they set OpenedEngine::open_error.
   Result<OpenedEngine> open_current_engine();
   Result<Checkpoint> create_checkpoint(Engine& engine);
   std::string get_staging_path() const { return path_ + "/staging"; }
   std::string get_engine_path(std::uint64_t generation) const;
-  const EngineFactory& get_engine_factory() const { return engine_factory_; }
+  const std::string& get_path() const { return path_; }
+  // Calls EngineFactory::verify_file. Thread-safe.
+  Status verify_file(const std::string& directory, const std::string& name) const {
+    return engine_factory_.verify_file(directory, name, resources_);
+  }
   // Moves the staged checkpoint to installing/ and checks that it opens at `position`.
   Status open_staged_checkpoint(const AppliedPosition& position);
   // Makes the verified checkpoint the current generation. After a failure, either may be current.
@@ -68,7 +78,7 @@ class DataDirectory {
   FileSystem& file_system_;
   std::string path_;
   EngineFactory engine_factory_;
-  std::uint64_t engine_cache_bytes_;
+  EngineResources resources_;
   std::uint64_t generation_ = 1;
   std::uint64_t checkpoint_count_ = 0;
 };

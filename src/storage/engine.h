@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "base/result.h"
+#include "storage/rate_limiter.h"
 #include "storage/types.h"
 
 namespace waybill::storage {
@@ -65,6 +66,13 @@ struct EngineFile {
   std::uint64_t size = 0;
 };
 
+struct EngineStatistics {
+  std::uint64_t file_bytes = 0;
+  // The files that are not compacted yet, each of which every read consults.
+  std::uint64_t level0_file_count = 0;
+  std::uint64_t pending_compaction_bytes = 0;
+};
+
 class Engine {
  public:
   virtual ~Engine() = default;
@@ -76,24 +84,36 @@ class Engine {
   virtual Status create_checkpoint(const std::string& directory) = 0;
   // The files in the engine's directory that hold its current state.
   virtual std::vector<EngineFile> list_files() = 0;
+  // Adapts the speed of compactions, and frees the space of removed data. Call it periodically,
+  // never during a write.
+  virtual EngineStatistics run_maintenance(bool /*is_disk_full*/) { return {}; }
   // Returns the damage, if any, that background work has found since the last call. Does not block.
   virtual Status take_background_damage() { return {}; }
-  // Memory beyond the `cache_bytes` of the EngineFactory, for data that cannot be evicted. Does not
+  // Memory beyond the `cache_bytes` of EngineResources, for data that cannot be evicted. Does not
   // block.
   virtual std::uint64_t get_excess_cache_bytes() const { return 0; }
   // Stops changing files. Snapshots stay readable, or fail once the files are removed.
   virtual void stop_background_work() = 0;
 };
 
+struct EngineResources {
+  // Bounds the engine's own caches.
+  std::uint64_t cache_bytes = 0;
+  // Paces the engine's background work.
+  std::shared_ptr<RateLimiter> limiter = std::make_shared<RateLimiter>();
+};
+
 struct EngineFactory {
   // Opens the engine in an existing `directory`; an empty directory gives an empty engine.
-  // `cache_bytes` bounds the engine's own caches. A failure deletes nothing.
+  // A failure deletes nothing.
   std::function<Result<std::unique_ptr<Engine>>(const std::string& directory,
-                                                std::uint64_t cache_bytes)>
+                                                const EngineResources& resources)>
       open_engine;
   // Reads a file of an engine or of a checkpoint from the disk, and compares each block with the
   // checksum that it was written with.
-  std::function<Status(const std::string& directory, const std::string& name)> verify_file;
+  std::function<Status(const std::string& directory, const std::string& name,
+                       const EngineResources& resources)>
+      verify_file;
 };
 
 }  // namespace waybill::storage

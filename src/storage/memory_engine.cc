@@ -223,9 +223,9 @@ class MemoryEngine final : public Engine {
 }  // namespace
 
 EngineFactory make_memory_engine_factory(FileSystem& file_system) {
-  const auto open_engine = [&file_system](
-                               const std::string& directory,
-                               std::uint64_t /*cache_bytes*/) -> Result<std::unique_ptr<Engine>> {
+  const auto open_engine =
+      [&file_system](const std::string& directory,
+                     const EngineResources& /*resources*/) -> Result<std::unique_ptr<Engine>> {
     const std::string path = get_table_path(directory);
     auto table = std::make_shared<const Table>(path);
     if (file_system.path_exists(path)) {
@@ -235,7 +235,8 @@ EngineFactory make_memory_engine_factory(FileSystem& file_system) {
     }
     return std::make_unique<MemoryEngine>(file_system, std::move(table));
   };
-  return {open_engine, [&file_system](const std::string& directory, const std::string& name) {
+  return {open_engine, [&file_system](const std::string& directory, const std::string& name,
+                                      const EngineResources& /*resources*/) {
             return verify_table(file_system, fmt::format("{}/{}", directory, name));
           }};
 }

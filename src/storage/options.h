@@ -16,6 +16,8 @@ struct Options {
   std::uint64_t max_replay_bytes = 512 * mebibyte;
   // A removed range is written back at most this much later, so that its disk space is freed.
   Duration range_removal_delay = 60s;
+  // The maximum of the IoBudget. Zero is unlimited.
+  std::uint64_t maintenance_bytes_per_second = 256 * mebibyte;
   // Every file is read and verified once in this time.
   Duration scrub_interval = 24h;
   // A scan that meets this many removed keys in a row leaves the loop thread, and a range tombstone

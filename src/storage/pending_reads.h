@@ -1,5 +1,7 @@
 #pragma once
 
+#include <algorithm>
+
 #include "runtime/runtime.h"
 
 namespace waybill::storage {
@@ -17,6 +19,7 @@ class PendingReads {
     }
     ~Read() {
       owner_.count_.add_value(-1);
+      owner_.completion_time_ = owner_.runtime_.get_monotonic_time();
       owner_.durations_.record_duration(get_age());
     }
 
@@ -34,12 +37,17 @@ class PendingReads {
         durations_(runtime.get_metrics().get_histogram(
             "waybill_storage_read_seconds", "Time that reads by key waited for the disk.")) {}
 
-  Duration get_oldest_age() const { return reads_.empty() ? Duration() : reads_.front().get_age(); }
+  // How long reads have been pending without any of them ending.
+  Duration get_stall() const {
+    if (reads_.empty()) return {};
+    return std::min(reads_.front().get_age(), runtime_.get_monotonic_time() - completion_time_);
+  }
   const Histogram& get_durations() const { return durations_; }
 
  private:
   Runtime& runtime_;
   IntrusiveList<Read> reads_;
+  MonotonicTime completion_time_ = runtime_.get_monotonic_time();
   Gauge& count_;
   Histogram& durations_;
 };

@@ -10,7 +10,7 @@
 #include <rocksdb/utilities/checkpoint.h>
 
 #include <algorithm>
-#include <array>
+#include <cmath>
 #include <limits>
 #include <optional>
 #include <thread>
@@ -20,6 +20,7 @@
 #include "storage/background_error_listener.h"
 #include "storage/block_cache.h"
 #include "storage/block_read_monitor.h"
+#include "storage/removed_range_collector.h"
 #include "storage/rocksdb_status.h"
 #include "storage/space_reclaimer.h"
 #include "storage/table_file.h"
@@ -40,24 +41,17 @@ constexpr std::size_t max_block_cached_scan_entries = 128;
 
 // A write waits for compaction above this many level 0 files, each of which every read consults.
 constexpr int max_level0_file_count = 16;
-constexpr int compaction_trigger_run_count = 8;
-// All members of a shard compact at the same time, so they start slowly, at about 15 MiB/s, and
-// speed up with each sorted run beyond the trigger. See journal/write_back.md.
-constexpr std::array<Duration, 6> compaction_pauses = {32ms, 32ms, 24ms, 12ms, 6ms, 2ms};
-// A compaction that frees the space of removed ranges is sped up to end within this time, but not
-// beyond about 100 MiB/s. See journal/migration_stalls.md.
-constexpr Duration reclaiming_duration = 5min;
-constexpr Duration min_reclaiming_pause = 4ms;
+constexpr int compaction_trigger_file_count = 8;
+// All members of a shard compact at the same time, so a compaction that is not urgent takes this
+// multiple of its bytes from the I/O budget. Each step of its backlog halves that.
+constexpr double relaxed_compaction_weight = 4;
+// The first level holds about as much as level 0, and each further one this many times more. The
+// upper levels thus add a quarter to the live data. See journal/compaction_style.md.
+constexpr std::uint64_t base_level_bytes = gibibyte;
+constexpr int level_size_ratio = 5;
 // New files go through the page cache if the engine has served this part of a batch's size since
 // the previous batch.
 constexpr std::uint64_t cached_file_read_divisor = 4;
-// Files are deleted in steps, because freeing a gibibyte at once can block a disk for 200 ms.
-constexpr std::int64_t deleted_bytes_per_second = 512 * mebibyte;
-constexpr std::uint64_t deletion_step_bytes = mebibyte;
-// Of the speed at which a paced compaction reads, because its inputs must not accumulate.
-constexpr std::int64_t deletion_speed_factor = 2;
-// Deletion is not limited while obsolete files exceed both this size and twice the live files.
-constexpr std::uint64_t min_trash_limit_bytes = 2 * gibibyte;
 constexpr std::uint64_t min_block_cache_bytes = 512 * kibibyte;
 constexpr std::size_t block_bytes = 16 * kibibyte;
 constexpr std::string_view current_file_name = "CURRENT";
@@ -83,23 +77,23 @@ rocksdb::Options make_options(rocksdb::Env& environment,
   options.compression = rocksdb::kLZ4Compression;
   // The memtable stays empty.
   options.write_buffer_size = 64 * kibibyte;
-  // Tiered compaction rewrites much less than leveled; see journal/storage_layout.md.
-  options.compaction_style = rocksdb::kCompactionStyleUniversal;
-  options.level0_file_num_compaction_trigger = compaction_trigger_run_count;
-  options.compaction_options_universal.max_size_amplification_percent = 100;
-  options.compaction_options_universal.size_ratio = 20;
-  options.compaction_options_universal.min_merge_width = 4;
-  // Small merges must proceed beside one that rewrites everything.
+  options.level_compaction_dynamic_level_bytes = true;
+  options.level0_file_num_compaction_trigger = compaction_trigger_file_count;
+  options.max_bytes_for_level_base = base_level_bytes;
+  options.max_bytes_for_level_multiplier = level_size_ratio;
+  // Level 0 must be compacted beside a deeper level or a removed range.
   options.max_background_compactions = 2;
   options.compaction_readahead_size = burst_bytes;
   options.access_hint_on_compaction_start = rocksdb::Options::NONE;
   options.writable_file_max_buffer_size = burst_bytes;
   options.bytes_per_sync = burst_bytes;
   options.strict_bytes_per_sync = true;
-  // RocksDB deletes files at once above a ratio of obsolete to live bytes, and does not count
-  // ingested files as live, so no finite ratio is safe.
+  // Any rate enables the steps, which the I/O budget then paces. RocksDB deletes files at once
+  // above a ratio of obsolete to live bytes, and does not count ingested files as live, so no
+  // finite ratio is safe.
   options.sst_file_manager.reset(rocksdb::NewSstFileManager(
-      &environment, nullptr, "", deleted_bytes_per_second, /*delete_existing_trash=*/false, nullptr,
+      &environment, nullptr, "", /*rate_bytes_per_sec=*/INT64_MAX, /*delete_existing_trash=*/false,
+      nullptr,
       /*max_trash_db_ratio=*/std::numeric_limits<double>::infinity(), deletion_step_bytes));
   options.avoid_unnecessary_blocking_io = true;
   // A small footprint for hosts with many nodes.
@@ -123,8 +117,9 @@ Status check_current_file(const std::string& directory) {
   return make_error(ErrorCode::corruption, "{} has table files but no CURRENT file", directory);
 }
 
-Status verify_file(const std::string& directory, const std::string& name) {
-  TablePolicy policy;
+Status verify_file(const std::string& directory, const std::string& name,
+                   const EngineResources& resources) {
+  TablePolicy policy{.limiter = resources.limiter};
   const auto environment = rocksdb::NewCompositeEnv(make_table_file_system(policy));
   rocksdb::Options options;
   options.env = environment.get();
@@ -138,6 +133,7 @@ Status verify_file(const std::string& directory, const std::string& name) {
   table.no_block_cache = true;
   options.table_factory.reset(rocksdb::NewBlockBasedTableFactory(table));
   const DirectReadScope direct_scope(true);
+  const PacedReadScope paced_scope(true);
   rocksdb::SstFileReader reader(options);
   RETURN_IF_ERROR(convert_status(reader.Open(fmt::format("{}/{}", directory, name))));
   rocksdb::ReadOptions read_options;
@@ -218,14 +214,16 @@ class RocksDbSnapshot final : public EngineSnapshot {
 
 class RocksDbEngine final : public Engine {
  public:
-  Status open(const std::string& directory, std::uint64_t cache_bytes,
+  Status open(const std::string& directory, const EngineResources& resources,
               const std::string& option_overrides) {
-    cache_bytes_ = std::max(cache_bytes, min_block_cache_bytes);
+    policy_.limiter = resources.limiter;
+    cache_bytes_ = std::max(resources.cache_bytes, min_block_cache_bytes);
     block_cache_ = make_block_cache(cache_bytes_);
     rocksdb::Options options;
     RETURN_IF_ERROR(convert_status(rocksdb::GetOptionsFromString(
         make_options(*environment_, block_cache_), option_overrides, &options)));
-    options.table_properties_collector_factories.push_back(make_yielding_collector(policy_));
+    options.table_properties_collector_factories = {make_yielding_collector(policy_),
+                                                    make_removed_range_collector()};
     options.listeners.push_back(error_listener_);
     RETURN_IF_ERROR(check_current_file(directory));
     rocksdb::DB* database = nullptr;
@@ -239,22 +237,26 @@ class RocksDbEngine final : public Engine {
   // A batch is already sorted, so it becomes a table file without passing through a memtable.
   Status write(const EngineBatch& batch) override {
     const std::string path = fmt::format("{}/{}", database_->GetName(), batch_file_name);
+    // A failed write of the manifest leaves the database read-only until this call.
+    if (has_failed_ingestion_) database_->Resume().PermitUncheckedError();
     // After a crash, a leftover file may be a second link to a live table.
     if (unlink(path.c_str()) != 0 && errno != ENOENT) return make_system_error("unlink", path);
     const std::uint64_t min_bypassing_bytes =
         std::max(burst_bytes, read_bytes_.exchange(0) * cached_file_read_divisor);
     policy_.bypasses_page_cache =
         !batch.hints.is_read_expected && exceeds_size(batch, min_bypassing_bytes);
-    RETURN_IF_ERROR(write_table_file(database_->GetOptions(), batch, path));
-    set_background_speed(choose_compaction_pause(batch));
-    wait_for_compaction();
-    RETURN_IF_ERROR(ingest_file(path));
-    reclaimer_->record_removals(batch.removed_ranges);
-    if (reclaimer_->is_running()) {
-      set_background_speed(std::min(policy_.compaction_pause.load(), choose_reclaiming_pause()));
+    if (Status written = write_table_file(database_->GetOptions(), batch, path); !written.ok()) {
+      // The partial file may have taken the last free bytes.
+      unlink(path.c_str());
+      return written;
     }
+    is_bulk_ = batch.hints.is_bulk;
+    if (is_bulk_) policy_.compaction_weight = 0;
+    wait_for_compaction();
+    Status ingested = ingest_file(path);
+    has_failed_ingestion_ = !ingested.ok();
     resize_block_cache();
-    return {};
+    return ingested;
   }
 
   std::unique_ptr<EngineSnapshot> create_snapshot() override {
@@ -276,12 +278,24 @@ class RocksDbEngine final : public Engine {
     return files;
   }
 
+  EngineStatistics run_maintenance(bool is_disk_full) override {
+    using Properties = rocksdb::DB::Properties;
+    const EngineStatistics statistics{get_property(Properties::kLiveSstFilesSize),
+                                      std::uint64_t(count_level0_files()),
+                                      get_property(Properties::kEstimatePendingCompactionBytes)};
+    reclaimer_->reclaim_space(is_disk_full);
+    is_bulk_ = is_bulk_ && statistics.pending_compaction_bytes > 0;
+    policy_.compaction_weight = is_bulk_ || is_disk_full ? 0 : choose_compaction_weight(statistics);
+    resize_block_cache();
+    return statistics;
+  }
+
   Status take_background_damage() override { return error_listener_->take_damage(); }
 
   std::uint64_t get_excess_cache_bytes() const override { return excess_cache_bytes_; }
 
   void stop_background_work() override {
-    policy_.compaction_pause = Duration::zero();
+    policy_.compaction_weight = 0;
     reclaimer_->stop();
     rocksdb::CancelAllBackgroundWork(database_.get(), true);
     const std::scoped_lock lock(policy_.deletion_mutex);
@@ -311,53 +325,33 @@ class RocksDbEngine final : public Engine {
     excess_cache_bytes_ = capacity - cache_bytes_;
   }
 
-  // Call before `batch` is ingested.
-  Duration choose_compaction_pause(const EngineBatch& batch) {
-    int run_count = count_files(0) + 1;
-    for (int level = 1; level < database_->NumberLevels(); ++level)
-      run_count += int(count_files(level) > 0);
-    const std::size_t backlog = std::max(run_count - compaction_trigger_run_count, 0);
-    return !batch.hints.is_bulk && backlog < compaction_pauses.size() ? compaction_pauses[backlog]
-                                                                      : Duration::zero();
+  double choose_compaction_weight(const EngineStatistics& statistics) const {
+    // The estimate includes level 0 and the first level, which one ordinary compaction merges.
+    const std::uint64_t step_bytes = 2 * base_level_bytes + statistics.file_bytes / 32;
+    const int backlog = std::max(int(statistics.level0_file_count) - compaction_trigger_file_count,
+                                 int(statistics.pending_compaction_bytes / step_bytes));
+    if (backlog >= max_level0_file_count - compaction_trigger_file_count - 2) return 0;
+    const double weight = std::ldexp(relaxed_compaction_weight, -backlog);
+    return reclaimer_->is_running() ? std::min(weight, 1.0) : weight;
   }
 
-  Duration choose_reclaiming_pause() {
-    std::uint64_t total_bytes = 0;
-    database_->GetIntProperty(rocksdb::DB::Properties::kLiveSstFilesSize, &total_bytes);
-    const auto read_count = std::int64_t(total_bytes / burst_bytes + 1);
-    return std::max(reclaiming_duration / read_count, min_reclaiming_pause);
+  std::uint64_t get_property(const std::string& name) const {
+    std::uint64_t value = 0;
+    database_->GetIntProperty(name, &value);
+    return value;
   }
 
-  void set_background_speed(Duration pause) {
-    policy_.compaction_pause = pause;
-    std::int64_t bytes_per_second = deleted_bytes_per_second;
-    if (pause > Duration::zero()) {
-      bytes_per_second = std::min<std::int64_t>(
-          bytes_per_second, deletion_speed_factor * std::int64_t{burst_bytes} * (1s / pause));
-    }
-    const auto file_manager = database_->GetDBOptions().sst_file_manager;
-    std::uint64_t live_bytes = 0;
-    database_->GetIntProperty(rocksdb::DB::Properties::kLiveSstFilesSize, &live_bytes);
-    const bool is_behind =
-        file_manager->GetTotalTrashSize() > std::max(2 * live_bytes, min_trash_limit_bytes);
-    // Zero deletes whole files at once.
-    file_manager->SetDeleteRateBytesPerSecond(is_behind ? 0 : bytes_per_second);
-  }
-
-  int count_files(int level) {
+  int count_level0_files() const {
     std::string file_count = "0";
-    database_->GetProperty(rocksdb::DB::Properties::kNumFilesAtLevelPrefix + std::to_string(level),
-                           &file_count);
+    database_->GetProperty(rocksdb::DB::Properties::kNumFilesAtLevelPrefix + "0", &file_count);
     return std::stoi(file_count);
   }
 
   // RocksDB's own write stalls do not apply to ingested files.
   void wait_for_compaction() {
-    std::uint64_t running_count = 0;
-    while (count_files(0) > max_level0_file_count &&
-           database_->GetIntProperty(rocksdb::DB::Properties::kNumRunningCompactions,
-                                     &running_count) &&
-           running_count > 0) {
+    while (count_level0_files() > max_level0_file_count &&
+           get_property(rocksdb::DB::Properties::kNumRunningCompactions) > 0) {
+      policy_.compaction_weight = 0;
       std::this_thread::sleep_for(10ms);
     }
   }
@@ -373,6 +367,9 @@ class RocksDbEngine final : public Engine {
   std::shared_ptr<rocksdb::Cache> block_cache_;
   std::unique_ptr<rocksdb::DB> database_;
   std::optional<SpaceReclaimer> reclaimer_;
+  // From a write with WriteHints::is_bulk until its compactions have ended.
+  bool is_bulk_ = false;
+  bool has_failed_ingestion_ = false;
   // Since the last write.
   std::atomic<std::uint64_t> read_bytes_ = 0;
 };
@@ -380,11 +377,12 @@ class RocksDbEngine final : public Engine {
 }  // namespace
 
 EngineFactory make_rocksdb_engine_factory(std::string option_overrides) {
-  const auto open_engine = [overrides = std::move(option_overrides)](
-                               const std::string& directory,
-                               std::uint64_t cache_bytes) -> Result<std::unique_ptr<Engine>> {
+  const auto open_engine =
+      [overrides = std::move(option_overrides)](
+          const std::string& directory,
+          const EngineResources& resources) -> Result<std::unique_ptr<Engine>> {
     auto engine = std::make_unique<RocksDbEngine>();
-    RETURN_IF_ERROR(engine->open(directory, cache_bytes, overrides));
+    RETURN_IF_ERROR(engine->open(directory, resources, overrides));
     return std::unique_ptr<Engine>(std::move(engine));
   };
   return {open_engine, verify_file};

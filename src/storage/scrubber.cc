@@ -16,7 +16,7 @@ Scrubber::Scrubber(Runtime& runtime, std::shared_ptr<const DataDirectory> direct
       pass_requested_(runtime),
       verified_bytes_(runtime.get_metrics().get_counter("waybill_storage_scrubbed_bytes_total",
                                                         "File bytes that the scrub has verified.")),
-      tasks_(runtime) {}
+      tasks_(runtime, WorkClass::maintenance) {}
 
 void Scrubber::watch_engine(const OpenedEngine& opened) {
   tasks_.cancel_all();
@@ -50,9 +50,9 @@ Task<> Scrubber::wait_for_requested_pass() {
 }
 
 Task<Status> Scrubber::verify_file(std::string directory, std::string name) {
-  co_return co_await run_in_background(runtime_, Lane::bulk,
-                                       [verify = directory_->get_engine_factory().verify_file,
-                                        directory, name] { return verify(directory, name); });
+  co_return co_await run_in_background(
+      runtime_, ThreadPool::maintenance,
+      [owner = directory_, directory, name] { return owner->verify_file(directory, name); });
 }
 
 Task<> Scrubber::run_passes() {
@@ -121,7 +121,7 @@ Task<Status> Scrubber::run_pass(bool is_requested) {
 }
 
 Task<std::vector<EngineFile>> Scrubber::list_files() {
-  co_return co_await run_in_background(runtime_, Lane::bulk,
+  co_return co_await run_in_background(runtime_, ThreadPool::maintenance,
                                        [engine = engine_] { return engine->list_files(); });
 }
 
@@ -129,10 +129,11 @@ Task<std::vector<EngineFile>> Scrubber::list_files() {
 Task<> Scrubber::update_marker() {
   const bool is_damaged = damage_.has_value();
   if (has_marker_ == is_damaged) co_return;
-  const Status updated = co_await run_in_background(
-      runtime_, Lane::bulk, [directory = directory_, generation = generation_, is_damaged] {
-        return directory->set_damage_marker(generation, is_damaged);
-      });
+  const Status updated =
+      co_await run_in_background(runtime_, ThreadPool::maintenance,
+                                 [directory = directory_, generation = generation_, is_damaged] {
+                                   return directory->set_damage_marker(generation, is_damaged);
+                                 });
   if (updated.ok()) has_marker_ = is_damaged;
 }
 

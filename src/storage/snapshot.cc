@@ -52,7 +52,7 @@ Status Snapshot::visit_merged(const KeyRange& range, Direction direction, const 
                               ReadMode mode, CachePolicy policy) const {
   const auto visit_base = [&](const KeyRange& part, const Visitor& next) {
     if (direction == Direction::descending) return base_->visit_range(part, direction, mode, next);
-    return scan_cache_->visit_range({*base_, base_version_, part, mode, policy}, next);
+    return caches_->scans.visit_range({*base_, base_version_, part, mode, policy}, next);
   };
   const auto visit_frozen = [&](const KeyRange& part, const Visitor& next) {
     return frozen_.visit_merged(part, direction, std::cref(visit_base), next);

@@ -38,9 +38,18 @@ struct ScanResult {
   KeyRange remaining_range;
 };
 
+// A background job that reads a snapshot may outlive the Store, so they share these.
+struct Caches {
+  Caches(std::uint64_t scan_cache_bytes, const Options& options)
+      : scans(scan_cache_bytes, options),
+        values(options.cache_bytes, options.tracked_range_removals) {}
+
+  ScanCache scans;
+  ValueCache values;
+};
+
 // An unchanging state of a Store. Taking or copying one costs a few reference counts. It pins old
-// data in memory and on disk while it lives. Create and destroy it on the loop thread, and destroy
-// it before the Store.
+// data in memory and on disk while it lives. Create and destroy it on the loop thread.
 //
 // The reads below block, so call them in a background job (or in the simulator's checkers). On the
 // loop thread, pass the snapshot to Store::get or Store::scan.
@@ -70,8 +79,9 @@ class Snapshot {
   Layer frozen_;
   std::shared_ptr<const EngineSnapshot> base_;
   ValueCache::View cached_values_;
+  // Only memory_only reads use it.
   Store* store_ = nullptr;
-  ScanCache* scan_cache_ = nullptr;
+  std::shared_ptr<Caches> caches_;
   ScanCache::Version base_version_{};
   // Of the engine; rises when a checkpoint replaces it.
   std::uint64_t generation_ = 0;

@@ -11,26 +11,27 @@
 
 namespace waybill::storage {
 
-// Compaction is triggered by the size of new files, and a range tombstone is tiny, so the data of
-// a dropped collection would stay on disk. This compacts everything once removed ranges cover half
-// of the files, which costs no more than rewriting what was removed.
+// Compaction is triggered by the size of new files, and tombstones are tiny, so removed data would
+// stay on disk. This compacts the key ranges that hold it. It reads the tombstones from the table
+// files, so a restart or a rebuild forgets nothing.
 class SpaceReclaimer {
  public:
   explicit SpaceReclaimer(rocksdb::DB& database) : database_(database) {}
   ~SpaceReclaimer() { stop(); }
 
-  // Call after the ranges' tombstones were written.
-  void record_removals(const std::vector<KeyRange>& ranges);
+  // Starts a compaction if enough would be freed and none is running. Call it repeatedly, from one
+  // thread. With `is_disk_full`, much less is enough.
+  void reclaim_space(bool is_disk_full);
   bool is_running() const { return is_running_; }
   // Cancels a running compaction and waits for it.
   void stop();
 
  private:
-  void compact_database();
+  std::vector<KeyRange> select_ranges(bool is_disk_full) const;
+  bool has_tombstone_in(const KeyRange& range) const;
+  void compact_ranges(const std::vector<KeyRange>& ranges);
 
   rocksdb::DB& database_;
-  // Since the last compaction of this class began. Other compactions may have reclaimed some.
-  std::uint64_t removed_bytes_ = 0;
   std::atomic<bool> is_running_ = false;
   std::atomic<bool> is_cancelled_ = false;
   std::thread thread_;

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <ranges>
 #include <span>
+#include <tuple>
 #include <utility>
 
 #include "runtime/executor.h"
@@ -19,6 +20,7 @@ constexpr std::uint64_t max_layer_bytes = 128 * mebibyte;
 constexpr Duration min_paced_fill_duration = 2s;
 // A layer that filled faster than this is part of a bulk load.
 constexpr Duration max_bulk_fill_duration = 4s;
+constexpr Duration maintenance_interval = 1s;
 constexpr std::size_t prefetched_mutation_count = 64;
 
 std::uint64_t get_layer_limit_bytes(const Options& options) {
@@ -59,37 +61,47 @@ void prefetch_targets(ValueCache& cache, const Layer& layer,
   cache.run_prefetches();
 }
 
-Result<ScanCache::Version> write_layer(Engine& engine, ScanCache& scan_cache, const Layer& layer,
-                                       const AppliedPosition& position, const WriteHints& hints) {
+struct WrittenLayer {
+  ScanCache::Version version;
+  std::shared_ptr<const EngineSnapshot> base;
+};
+
+Result<WrittenLayer> write_layer(const std::shared_ptr<Engine>& engine, ScanCache& scan_cache,
+                                 const Layer& layer, const AppliedPosition& position,
+                                 const WriteHints& hints) {
   EngineBatch batch = layer.to_engine_batch(hints);
   const std::string metadata = encode_metadata(position);
   batch.entries.insert(batch.entries.begin(), {{}, metadata});
-  RETURN_IF_ERROR(engine.write(batch));
-  return scan_cache.apply_batch(batch);
+  RETURN_IF_ERROR(engine->write(batch));
+  return WrittenLayer{scan_cache.apply_batch(batch), create_owning_snapshot(engine)};
 }
 
 }  // namespace
 
 Result<std::unique_ptr<Store>> Store::open(Runtime& runtime, const std::string& directory,
                                            EngineFactory engine_factory, Options options) {
+  DiskSpace::prepare_directory(runtime.get_file_system(), directory);
+  const EngineResources resources{get_engine_cache_bytes(options)};
   DataDirectory data_directory(runtime.get_file_system(), directory, std::move(engine_factory),
-                               get_engine_cache_bytes(options));
+                               resources);
   ASSIGN_OR_RETURN(OpenedEngine opened, data_directory.open_current_engine());
-  std::unique_ptr<Store> store(new Store(runtime, std::move(data_directory), options));
+  std::unique_ptr<Store> store(
+      new Store(runtime, std::move(data_directory), options, resources.limiter));
   store->adopt_engine(std::move(opened));
   store->tasks_.spawn(store->run_write_back());
+  store->tasks_.spawn(store->run_maintenance(), WorkClass::maintenance);
   if (!store->is_open()) store->tasks_.spawn(store->retry_open());
   return store;
 }
 
-Store::Store(Runtime& runtime, DataDirectory directory, const Options& options)
+Store::Store(Runtime& runtime, DataDirectory directory, const Options& options,
+             std::shared_ptr<RateLimiter> limiter)
     : runtime_(runtime),
       directory_(std::make_shared<DataDirectory>(std::move(directory))),
       options_(options),
       layer_limit_bytes_(get_layer_limit_bytes(options)),
       write_back_threshold_bytes_(choose_first_layer_bytes(runtime, layer_limit_bytes_)),
-      scan_cache_(get_scan_cache_bytes(options), options),
-      cache_(options.cache_bytes, options.tracked_range_removals),
+      caches_(std::make_shared<Caches>(get_scan_cache_bytes(options), options)),
       pending_reads_(runtime),
       engine_mutex_(runtime),
       write_back_due_(runtime),
@@ -105,19 +117,28 @@ Store::Store(Runtime& runtime, DataDirectory directory, const Options& options)
                                                     "Memory that the value cache uses.")),
       scan_cache_bytes_(runtime.get_metrics().get_gauge("waybill_storage_scan_cache_bytes",
                                                         "Memory that the scan cache uses.")),
+      io_budget_(runtime, std::move(limiter), options.maintenance_bytes_per_second),
+      disk_space_(
+          runtime, directory_->get_path(), [this] { return file_bytes_ + get_unwritten_bytes(); },
+          // Deletes free no space until they are written back.
+          [this] {
+            if (state_.active_.get_byte_count() > 0) schedule_write_back();
+          }),
       tasks_(runtime) {
+  io_budget_.watch_latency(pending_reads_.get_durations());
   state_.store_ = this;
-  state_.scan_cache_ = &scan_cache_;
+  state_.caches_ = caches_;
   state_.active_ = Layer(options.layer_page_entries);
 }
 
-Store::~Store() { is_write_back_paced_ = false; }
+Store::~Store() { *is_write_back_paced_ = false; }
 
 void Store::apply(WriteBatch batch, const AppliedPosition& position) {
   CHECK(position.index >= get_applied_index(), "index={} precedes applied_index={}", position.index,
         get_applied_index());
   CHECK(is_open(), "index={} is applied to a store that did not open", position.index);
   if (!batch.is_empty()) is_standby_ = batch.is_standby() && options_.standby_cache_interval > 1;
+  const std::uint64_t previous_replay_bytes = replay_bytes_;
   const std::span mutations(batch.get_mutations());
   for (std::size_t offset = 0; offset < mutations.size(); ++offset) {
     if (offset % prefetched_mutation_count == 0) {
@@ -127,9 +148,7 @@ void Store::apply(WriteBatch batch, const AppliedPosition& position) {
     if (auto* range = std::get_if<KeyRange>(&mutation)) {
       state_.active_.remove_range(*range);
       cache_.invalidate_range(std::move(*range));
-      write_back_deadline_ =
-          std::min(write_back_deadline_, runtime_.get_deadline_after(options_.range_removal_delay));
-      write_back_due_.notify_all();
+      schedule_write_back();
       continue;
     }
     if (const auto* run = std::get_if<std::shared_ptr<const SortedRun>>(&mutation)) {
@@ -144,9 +163,10 @@ void Store::apply(WriteBatch batch, const AppliedPosition& position) {
     apply_mutation(std::get<WriteBatch::KeyMutation>(mutation));
   }
   state_.position_ = position;
+  disk_space_.record_write(replay_bytes_ - previous_replay_bytes);
   resize_value_cache();
-  if (is_write_back_paced_ && state_.active_.get_byte_count() >= layer_limit_bytes_ / 2) {
-    is_write_back_paced_ = false;
+  if (*is_write_back_paced_ && state_.active_.get_byte_count() >= layer_limit_bytes_ / 2) {
+    *is_write_back_paced_ = false;
   }
   if (is_write_back_due()) write_back_due_.notify_all();
   if (!overload_time_ && is_overloaded()) overload_time_ = runtime_.get_monotonic_time();
@@ -176,16 +196,24 @@ void Store::resize_value_cache() {
   const std::uint64_t scan_bytes = scan_cache_.get_byte_count();
   const std::uint64_t used_bytes =
       get_engine_cache_bytes(options_) + engine_->get_excess_cache_bytes() +
-      get_allocator_bytes(options_) + scan_bytes + state_.active_.get_byte_count() +
-      state_.frozen_.get_byte_count();
+      get_allocator_bytes(options_) + scan_bytes + get_unwritten_bytes();
   cache_.set_capacity(options_.cache_bytes - std::min(options_.cache_bytes, used_bytes));
   cached_bytes_.set_value(double(cache_.get_byte_count()));
   scan_cache_bytes_.set_value(double(scan_bytes));
 }
 
+void Store::schedule_write_back() {
+  write_back_deadline_ =
+      std::min(write_back_deadline_, runtime_.get_deadline_after(options_.range_removal_delay));
+  write_back_due_.notify_all();
+}
+
+std::uint64_t Store::get_unwritten_bytes() const {
+  return state_.active_.get_byte_count() + state_.frozen_.get_byte_count();
+}
+
 bool Store::is_overloaded() const {
-  return state_.active_.get_byte_count() + state_.frozen_.get_byte_count() >=
-         layers_per_limit * layer_limit_bytes_;
+  return get_unwritten_bytes() >= layers_per_limit * layer_limit_bytes_;
 }
 
 Duration Store::get_write_back_stall() const {
@@ -199,13 +227,13 @@ Task<> Store::wait_for_capacity() {
 
 Task<Status> Store::flush(FlushSpeed speed) {
   const bool is_unchanged = state_.position_ == durable_position_ && state_.position_.index > 0 &&
-                            state_.active_.get_byte_count() + state_.frozen_.get_byte_count() == 0;
+                            get_unwritten_bytes() == 0;
   if (is_unchanged) co_return Status();
   if (open_error_) co_return *open_error_;
   const std::uint64_t flush_number = ++requested_flush_count_;
   if (speed == FlushSpeed::full) {
     full_speed_flush_number_ = flush_number;
-    is_write_back_paced_ = false;
+    *is_write_back_paced_ = false;
   }
   write_back_due_.notify_all();
   while (completed_flush_count_ < flush_number) co_await layer_written_.wait();
@@ -220,21 +248,24 @@ Task<Result<Checkpoint>> Store::create_checkpoint() {
   // A failed write-back may have changed the engine.
   if (write_back_error_) co_return *write_back_error_;
   Result<Checkpoint> checkpoint = co_await run_in_background(
-      runtime_, Lane::storage, [&] { return directory_->create_checkpoint(*engine_); });
+      runtime_, ThreadPool::storage,
+      [directory = directory_, engine = engine_] { return directory->create_checkpoint(*engine); });
   if (checkpoint.ok()) checkpoint->position = durable_position_;
   co_return checkpoint;
 }
 
 Task<Status> Store::remove_checkpoint(std::string checkpoint_directory) {
-  FileSystem& file_system = runtime_.get_file_system();
   co_return co_await run_in_background(
-      runtime_, Lane::bulk, [&] { return file_system.remove_path(checkpoint_directory); });
+      runtime_, ThreadPool::maintenance,
+      [&file_system = runtime_.get_file_system(), checkpoint_directory] {
+        return file_system.remove_path(checkpoint_directory);
+      });
 }
 
 Task<Status> Store::verify_staged_files() {
   const std::string path = get_staging_directory();
   CO_ASSIGN_OR_RETURN(const std::vector<std::string> names,
-                      co_await run_in_background(runtime_, Lane::bulk,
+                      co_await run_in_background(runtime_, ThreadPool::maintenance,
                                                  [&file_system = runtime_.get_file_system(), path] {
                                                    return file_system.list_directory(path);
                                                  }));
@@ -247,24 +278,30 @@ Task<Status> Store::verify_staged_files() {
 Task<Status> Store::install_checkpoint(AppliedPosition position) {
   const Mutex::Lock lock = co_await engine_mutex_.lock();
   CO_RETURN_IF_ERROR(co_await run_in_background(
-      runtime_, Lane::storage, [&] { return directory_->open_staged_checkpoint(position); }));
-  Result<OpenedEngine> opened =
-      co_await run_in_background(runtime_, Lane::storage, [&]() -> Result<OpenedEngine> {
-        engine_->stop_background_work();
-        ASSIGN_OR_RETURN(OpenedEngine installed, directory_->install_verified_checkpoint());
-        RETURN_IF_ERROR(directory_->remove_obsolete_generations());
+      runtime_, ThreadPool::storage,
+      [directory = directory_, position] { return directory->open_staged_checkpoint(position); }));
+  Result<OpenedEngine> opened = co_await run_in_background(
+      runtime_, ThreadPool::storage,
+      [directory = directory_, engine = engine_]() -> Result<OpenedEngine> {
+        engine->stop_background_work();
+        ASSIGN_OR_RETURN(OpenedEngine installed, directory->install_verified_checkpoint());
+        RETURN_IF_ERROR(directory->remove_obsolete_generations());
         return installed;
       });
   if (!opened.ok()) {
     runtime_.stop_on_fatal_error("checkpoint install failed: " + opened.error().to_string());
     co_return std::move(opened).error();
   }
-  adopt_engine(*std::move(opened));
+  const PinnedValues values = co_await read_pinned_keys(opened->snapshot);
+  // Closing the old engine frees the disk space of its files, which can take seconds.
+  auto replaced = std::tuple(engine_, state_.base_, state_.active_, state_.frozen_);
+  adopt_engine(*std::move(opened), values);
+  destroy_in_background(runtime_, std::move(replaced));
   layer_written_.notify_all();
   co_return Status();
 }
 
-void Store::adopt_engine(OpenedEngine opened) {
+void Store::adopt_engine(OpenedEngine opened, const PinnedValues& pinned_values) {
   scrubber_.watch_engine(opened);
   open_error_ = std::move(opened.open_error);
   if (open_error_) WAYBILL_LOG(runtime_, error, "store_damaged", "{}", open_error_->message);
@@ -283,11 +320,9 @@ void Store::adopt_engine(OpenedEngine opened) {
   replay_bytes_ = 0;
   cache_.invalidate_range({});
   resize_value_cache();
-  // A member that installs a checkpoint serves no new request, so few keys are pinned, if any.
   for (auto& [key, pinned] : pinned_keys_) {
-    Result<Value> value = state_.get(key);
-    if (!value.ok()) report_read_error(state_, value.error());
-    pinned.base_value = value.ok() ? std::optional(*std::move(value)) : std::nullopt;
+    const auto value = pinned_values.find(key);
+    pinned.base_value = value != pinned_values.end() ? value->second : std::nullopt;
   }
 }
 
@@ -304,9 +339,33 @@ Task<> Store::retry_open() {
     const Mutex::Lock lock = co_await engine_mutex_.lock();
     if (is_open()) co_return;
     Result<OpenedEngine> opened = co_await run_in_background(
-        runtime_, Lane::storage,
+        runtime_, ThreadPool::storage,
         [directory = directory_] { return directory->open_current_engine(); });
     if (opened.ok() && !opened->open_error) adopt_engine(*std::move(opened));
+  }
+}
+
+Task<> Store::run_maintenance() {
+  MetricsRegistry& metrics = runtime_.get_metrics();
+  Gauge& file_bytes = metrics.get_gauge("waybill_storage_file_bytes", "Size of the table files.");
+  Gauge& level0_files = metrics.get_gauge("waybill_storage_level0_files",
+                                          "Written-back files that are not compacted yet.");
+  Gauge& pending_bytes = metrics.get_gauge("waybill_storage_pending_compaction_bytes",
+                                           "Bytes that compactions have yet to rewrite.");
+  while (true) {
+    // The pool is ordered, so this never overlaps a write or an install.
+    const EngineStatistics statistics = co_await run_in_background(
+        runtime_, ThreadPool::storage, [engine = engine_, is_full = disk_space_.is_full()] {
+          return engine->run_maintenance(is_full);
+        });
+    if (const Status damage = engine_->take_background_damage(); !damage.ok()) {
+      scrubber_.report_damage(damage.error());
+    }
+    file_bytes_ = statistics.file_bytes;
+    file_bytes.set_value(double(statistics.file_bytes));
+    level0_files.set_value(double(statistics.level0_file_count));
+    pending_bytes.set_value(double(statistics.pending_compaction_bytes));
+    co_await layer_written_.wait(runtime_.get_deadline_after(maintenance_interval));
   }
 }
 
@@ -320,7 +379,7 @@ Task<> Store::run_write_back() {
     const Status status = co_await write_frozen_layer();
     if (status.ok()) {
       backoff.reset();
-    } else if (status.error().code == ErrorCode::corruption) {
+    } else if (is_recoverable(status.error())) {
       co_await backoff.wait(runtime_);
     } else {
       co_return runtime_.stop_on_fatal_error("storage failed: " + status.error().to_string());
@@ -338,12 +397,12 @@ void Store::freeze_active_layer() {
   state_.frozen_ = state_.active_.take_content();
   const MonotonicTime now = runtime_.get_monotonic_time();
   const Duration fill_duration = now - std::exchange(last_write_back_time_, now);
-  is_write_back_paced_ = full_speed_flush_number_ <= completed_flush_count_ &&
-                         fill_duration >= min_paced_fill_duration;
+  *is_write_back_paced_ = full_speed_flush_number_ <= completed_flush_count_ &&
+                          fill_duration >= min_paced_fill_duration;
   write_back_ = WriteBack{
       state_.position_,
       requested_flush_count_,
-      {.is_paced = &is_write_back_paced_,
+      {.is_paced = is_write_back_paced_.get(),
        .is_bulk = is_layer_full && fill_duration < max_bulk_fill_duration,
        .is_read_expected = !is_standby_ && (was_opened_with_data_ || cache_.has_evicted())}};
 }
@@ -356,32 +415,32 @@ Task<Status> Store::write_frozen_layer() {
   CHECK(write_back.position.index >= durable_position_.index,
         "the write-back's index={} precedes durable_index={}", write_back.position.index,
         durable_position_.index);
-  Layer layer = state_.frozen_;
-  std::shared_ptr<const EngineSnapshot> base;
-  ScanCache::Version version{};
-  const Status status = co_await run_in_background(runtime_, Lane::storage, [&]() -> Status {
-    ASSIGN_OR_RETURN(
-        version, write_layer(*engine_, scan_cache_, layer, write_back.position, write_back.hints));
-    base = create_owning_snapshot(engine_);
-    return {};
-  });
-  if (!status.ok()) {
-    WAYBILL_LOG(runtime_, error, "write_back_failed", "{}", status.error().to_string());
-    write_back_error_ = status.error();
+  // The jobs keep `is_paced` alive for the hints.
+  Result<WrittenLayer> written = co_await run_in_background(
+      runtime_, ThreadPool::storage,
+      [engine = engine_, caches = caches_, layer = state_.frozen_, write_back,
+       is_paced = is_write_back_paced_] {
+        return write_layer(engine, caches->scans, layer, write_back.position, write_back.hints);
+      });
+  if (!written.ok()) {
+    WAYBILL_LOG(runtime_, error, "write_back_failed", "{}", written.error().to_string());
+    write_back_error_ = written.error();
     damage_changed_.notify_all();
-    co_return status;
+    co_return std::move(written).error();
   }
   if (std::exchange(write_back_error_, std::nullopt)) damage_changed_.notify_all();
-  if (const Status damage = engine_->take_background_damage(); !damage.ok()) {
-    scrubber_.report_damage(damage.error());
-  }
   write_back_.reset();
   durable_position_ = write_back.position;
   completed_flush_count_ = write_back.flush_number;
-  written_bytes_.increment(layer.get_byte_count());
-  retire_frozen_layer(std::move(base), version);
-  co_await run_in_background(runtime_, Lane::storage,
-                             [&] { layer.free_content(write_back.hints); });
+  written_bytes_.increment(state_.frozen_.get_byte_count());
+  auto free_layer = [layer = state_.frozen_, base = state_.base_, write_back,
+                     is_paced = is_write_back_paced_]() mutable {
+    layer.free_content(write_back.hints);
+    // Releasing a snapshot waits for RocksDB's mutex.
+    base.reset();
+  };
+  retire_frozen_layer(std::move(written->base), written->version);
+  co_await run_in_background(runtime_, ThreadPool::storage, std::move(free_layer));
   co_return Status();
 }
 
@@ -400,7 +459,8 @@ void Store::retire_frozen_layer(std::shared_ptr<const EngineSnapshot> base,
 
 const Error* Store::find_damage() const {
   if (open_error_) return &*open_error_;
-  return write_back_error_ ? &*write_back_error_ : scrubber_.find_damage();
+  const bool is_unwritable = write_back_error_ && write_back_error_->code == ErrorCode::corruption;
+  return is_unwritable ? &*write_back_error_ : scrubber_.find_damage();
 }
 
 }  // namespace waybill::storage

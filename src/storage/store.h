@@ -9,8 +9,11 @@
 #include <string_view>
 #include <vector>
 
+#include "runtime/delay_gauge.h"
 #include "runtime/task_group.h"
 #include "storage/data_directory.h"
+#include "storage/disk_space.h"
+#include "storage/io_budget.h"
 #include "storage/options.h"
 #include "storage/pending_reads.h"
 #include "storage/scrubber.h"
@@ -41,7 +44,8 @@ class Store {
   class Pin;
 
   // Opens or creates the store in `directory`. Blocks, so call it during start-up. If damage
-  // prevents that, the result has is_open() false, fails every read and keeps trying to open.
+  // or a full disk prevents that, the result has is_open() false, fails every read and keeps trying
+  // to open.
   static Result<std::unique_ptr<Store>> open(Runtime& runtime, const std::string& directory,
                                              EngineFactory engine_factory, Options options = {});
   ~Store();
@@ -55,8 +59,8 @@ class Store {
   std::uint64_t get_durable_index() const { return durable_position_.index; }
   bool is_open() const { return !open_error_; }
 
-  // Returns null unless the store does not open, cannot write back, or has failed a read or a
-  // scrub. Damage ends with an install, or when its cause is gone.
+  // Returns null unless the store does not open, cannot read its own write-back, or has failed a
+  // read or a scrub. Damage ends with an install, or when its cause is gone.
   const Error* find_damage() const;
   // Notified when find_damage may have changed.
   Condition& get_damage_condition() { return damage_changed_; }
@@ -72,8 +76,14 @@ class Store {
   Task<> wait_for_capacity();
   // How long is_overloaded() has been true, because the write-back is slow, hangs or fails.
   Duration get_write_back_stall() const;
-  // How long the oldest read by key has been waiting for the disk.
-  Duration get_read_stall() const { return pending_reads_.get_oldest_age(); }
+  // How long reads by key have been waiting for the disk without any of them ending.
+  Duration get_read_stall() const { return pending_reads_.get_stall(); }
+  // Fails with out_of_disk_space while only the disk's reserve is left. Call it before a change
+  // that does not serve to free space.
+  Status check_free_space() const { return disk_space_.check_free_space(); }
+  // As of about a second ago.
+  std::uint64_t get_file_bytes() const { return file_bytes_; }
+  IoBudget& get_io_budget() { return io_budget_; }
   // Makes everything applied before the call durable.
   Task<Status> flush(FlushSpeed speed = FlushSpeed::full);
 
@@ -133,11 +143,16 @@ class Store {
     WriteHints hints;
   };
   using PinnedKeys = std::map<std::string, PinnedKey, std::less<>>;
+  // Nullopt if the read failed.
+  using PinnedValues = std::map<std::string, std::optional<Value>>;
 
-  Store(Runtime& runtime, DataDirectory directory, const Options& options);
+  Store(Runtime& runtime, DataDirectory directory, const Options& options,
+        std::shared_ptr<RateLimiter> limiter);
 
   void apply_mutation(WriteBatch::KeyMutation& mutation);
-  void adopt_engine(OpenedEngine opened);
+  // Returns the values in `base` of the keys that are pinned when the task completes.
+  Task<PinnedValues> read_pinned_keys(std::shared_ptr<const EngineSnapshot> base);
+  void adopt_engine(OpenedEngine opened, const PinnedValues& pinned_values = {});
   std::optional<Value> find_in_layers(std::string_view key) const;
   PinnedKeys::value_type& add_pinned_key(Pin& pin, std::string key);
   Task<Status> load_pinned_keys(const Pin& pin);
@@ -146,6 +161,9 @@ class Store {
   bool is_write_back_due() const;
   Task<> run_write_back();
   Task<> retry_open();
+  Task<> run_maintenance();
+  void schedule_write_back();
+  std::uint64_t get_unwritten_bytes() const;
   void freeze_active_layer();
   Task<Status> write_frozen_layer();
   void retire_frozen_layer(std::shared_ptr<const EngineSnapshot> base, ScanCache::Version version);
@@ -157,9 +175,10 @@ class Store {
   // The size at which the active layer is written back.
   std::uint64_t write_back_threshold_bytes_;
   std::shared_ptr<Engine> engine_;
-  ScanCache scan_cache_;
+  std::shared_ptr<Caches> caches_;
+  ScanCache& scan_cache_ = caches_->scans;
   Snapshot state_;
-  ValueCache cache_;
+  ValueCache& cache_ = caches_->values;
   PinnedKeys pinned_keys_;
   // The last key that get_cached could not read without the disk, until a load begins. Its caller
   // pins it next, which would otherwise repeat the engine's lookup.
@@ -181,7 +200,7 @@ class Store {
   MonotonicTime write_back_deadline_ = no_deadline;
   MonotonicTime last_write_back_time_{};
   // Read by the storage thread. Cleared as soon as anything may have to wait for the write-back.
-  std::atomic<bool> is_write_back_paced_ = false;
+  std::shared_ptr<std::atomic<bool>> is_write_back_paced_ = std::make_shared<std::atomic<bool>>();
   std::uint64_t requested_flush_count_ = 0;
   std::uint64_t completed_flush_count_ = 0;
   // The value of requested_flush_count_ after the last request with FlushSpeed::full.
@@ -203,6 +222,12 @@ class Store {
   Counter& written_bytes_;
   Gauge& cached_bytes_;
   Gauge& scan_cache_bytes_;
+  std::uint64_t file_bytes_ = 0;
+  IoBudget io_budget_;
+  DiskSpace disk_space_;
+  DelayGauge write_back_delay_{runtime_, "write_back_stall",
+                               [this] { return get_write_back_stall(); }};
+  DelayGauge read_delay_{runtime_, "disk_read", [this] { return get_read_stall(); }};
   TaskGroup tasks_;
 };
 

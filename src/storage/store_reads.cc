@@ -63,7 +63,7 @@ class ScanCollector {
 };
 
 Result<std::vector<Value>> read_values(const EngineSnapshot& snapshot,
-                                       const std::vector<std::string_view>& keys) {
+                                       const std::vector<std::string>& keys) {
   std::vector<Value> values;
   values.reserve(keys.size());
   for (const std::string_view key : keys) {
@@ -131,7 +131,7 @@ Store::PinnedKeys::value_type& Store::add_pinned_key(Pin& pin, std::string key) 
 }
 
 Task<Status> Store::load_pinned_keys(const Pin& pin) {
-  std::vector<std::string_view> keys;
+  std::vector<std::string> keys;
   std::vector<PinnedKey*> targets;
   for (const auto& pinned : pin.keys_) {
     if (pinned->second.base_value) continue;
@@ -143,12 +143,12 @@ Task<Status> Store::load_pinned_keys(const Pin& pin) {
   uncached_key_.clear();
   disk_reads_.increment(keys.size());
   const PendingReads::Read pending(pending_reads_);
-  // Without the layers, whose pages a snapshot would make the next apply() copy.
+  // It only names the generation: with the layers, the next apply() would copy their pages.
   Snapshot snapshot;
-  snapshot.base_ = state_.base_;
   snapshot.generation_ = state_.generation_;
   Result<std::vector<Value>> values = co_await run_in_background(
-      runtime_, Lane::read, [&] { return read_values(*snapshot.base_, keys); });
+      runtime_, ThreadPool::read,
+      [base = state_.base_, keys = std::move(keys)] { return read_values(*base, keys); });
   if (!values.ok()) {
     report_read_error(snapshot, values.error());
     co_return std::move(values).error();
@@ -163,6 +163,21 @@ Task<Status> Store::load_pinned_keys(const Pin& pin) {
   co_return Status();
 }
 
+Task<Store::PinnedValues> Store::read_pinned_keys(std::shared_ptr<const EngineSnapshot> base) {
+  PinnedValues values;
+  while (true) {
+    // A member that installs a checkpoint serves no new request, so few keys are pinned, if any.
+    const auto unread = std::ranges::find_if(
+        pinned_keys_, [&](const auto& pinned) { return !values.contains(pinned.first); });
+    if (unread == pinned_keys_.end()) co_return values;
+    const std::string key = unread->first;
+    const Result<Value> value = co_await run_in_background(runtime_, ThreadPool::read, [base, key] {
+      return base->get(key, ReadMode::blocking, CachePolicy::bypass);
+    });
+    values[key] = value.ok() ? std::optional(*value) : std::nullopt;
+  }
+}
+
 Snapshot Store::get_snapshot() const {
   Snapshot snapshot = state_;
   snapshot.cached_values_ = cache_.create_view();
@@ -174,7 +189,8 @@ Task<Result<Value>> Store::get(Snapshot snapshot, std::string key) {
   if (value.ok()) co_return value;
   disk_reads_.increment();
   const PendingReads::Read pending(pending_reads_);
-  value = co_await run_in_background(runtime_, Lane::read, [&] { return snapshot.get(key); });
+  value = co_await run_in_background(runtime_, ThreadPool::read,
+                                     [snapshot, key] { return snapshot.get(key); });
   if (!value.ok()) report_read_error(snapshot, value.error());
   co_return value;
 }
@@ -185,18 +201,20 @@ Task<Result<ScanResult>> Store::scan(Snapshot snapshot, ScanRequest request) {
   if (may_run_inline && *collector.run_pass(snapshot, ReadMode::memory_only)) {
     co_return collector.take_result();
   }
-  Result<bool> finished = co_await run_in_background(
-      runtime_, Lane::read, [&] { return collector.run_pass(snapshot, ReadMode::blocking); });
-  if (!finished.ok()) {
-    report_read_error(snapshot, finished.error());
-    co_return std::move(finished).error();
-  }
-  co_return collector.take_result();
+  Result<ScanResult> result = co_await run_in_background(
+      runtime_, ThreadPool::read,
+      [snapshot, collector = std::move(collector)]() mutable -> Result<ScanResult> {
+        RETURN_IF_ERROR(collector.run_pass(snapshot, ReadMode::blocking));
+        return collector.take_result();
+      });
+  if (!result.ok()) report_read_error(snapshot, result.error());
+  co_return result;
 }
 
 Task<Result<std::uint64_t>> Store::compute_digest(Snapshot snapshot, KeyRange range) {
-  Result<std::uint64_t> digest = co_await run_in_background(
-      runtime_, Lane::bulk, [&] { return snapshot.compute_digest(range); });
+  Result<std::uint64_t> digest =
+      co_await run_in_background(runtime_, ThreadPool::maintenance,
+                                 [snapshot, range] { return snapshot.compute_digest(range); });
   if (!digest.ok()) report_read_error(snapshot, digest.error());
   co_return digest;
 }
@@ -211,13 +229,13 @@ void Store::report_read_error(const Snapshot& snapshot, Error& error) {
 void Store::report_tombstones(TombstoneSpan span) {
   if (tombstone_span_) return;
   tombstone_span_ = std::move(span);
-  tasks_.spawn(collapse_tombstones());
+  tasks_.spawn(collapse_tombstones(), WorkClass::maintenance);
 }
 
 Task<> Store::collapse_tombstones() {
   const std::uint64_t generation = state_.generation_;
   Result<TombstoneSpan> absent = co_await run_in_background(
-      runtime_, Lane::bulk,
+      runtime_, ThreadPool::maintenance,
       [snapshot = get_snapshot(), span = *tombstone_span_]() -> Result<TombstoneSpan> {
         TombstoneSpan result = span;
         RETURN_IF_ERROR(snapshot.visit_range(span.range, span.direction,

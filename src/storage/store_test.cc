@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include <filesystem>
 #include <map>
 #include <random>
 #include <thread>
@@ -165,8 +166,8 @@ class ModelChecker {
     const std::string key = draw_key();
     const std::optional<std::string> expected = find_value(get_model(), key);
     co_await sleep_for(runtime, 100us * (random_() % 20));
-    const Result<Value> value =
-        co_await run_in_background(runtime, Lane::read, [&] { return snapshot.get(key); });
+    const Result<Value> value = co_await run_in_background(
+        runtime, ThreadPool::read, [snapshot, key] { return snapshot.get(key); });
     EXPECT_EQ(to_optional(*value), expected) << key;
   }
 
@@ -359,7 +360,7 @@ TEST(StoreTest, RefusesAnUnknownFormatVersion) {
   SimulatedRuntime runtime(world, "host");
   const EngineFactory factory = make_memory_engine_factory(runtime.get_file_system());
   ASSERT_TRUE(runtime.get_file_system().create_directories("/data/engine-1").ok());
-  const auto engine = *factory.open_engine("/data/engine-1", 0);
+  const auto engine = *factory.open_engine("/data/engine-1", {});
   std::string metadata = encode_metadata({});
   metadata[0] = 99;
   ASSERT_TRUE(engine->write({.entries = {{"", metadata}}}).ok());
@@ -373,8 +374,18 @@ class RocksDbStoreTest : public testing::Test {
 
   FileSystem& get_file_system() { return runtime_.get_file_system(); }
   std::unique_ptr<Store> open_store(const std::string& name, Options options = {}) {
-    return *Store::open(runtime_, directory_ + "/" + name, make_rocksdb_engine_factory(), options);
+    return open_store(name, options, make_rocksdb_engine_factory());
   }
+  std::unique_ptr<Store> open_store(const std::string& name, Options options,
+                                    const EngineFactory& factory) {
+    // A detached job of the previous Store may still hold its engine, and with it the lock file.
+    for (int count = 0;; ++count) {
+      auto store = Store::open(runtime_, directory_ + "/" + name, factory, options);
+      if (store.ok() || count == 60'000) return *std::move(store);
+      runtime_.run_task(sleep_briefly());
+    }
+  }
+  Task<> sleep_briefly() { co_await sleep_for(runtime_, 1ms); }
 
   std::vector<std::string> list_tables(const std::string& name) {
     const std::string engine_path = directory_ + "/" + name + "/engine-1/";
@@ -419,7 +430,7 @@ TEST_F(RocksDbStoreTest, RecoversLargeWriteBacksWithAndWithoutPrecedingReads) {
 }
 
 TEST_F(RocksDbStoreTest, ReportsFiltersThatExceedTheBlockCache) {
-  const auto engine = *make_rocksdb_engine_factory().open_engine(directory_, mebibyte);
+  const auto engine = *make_rocksdb_engine_factory().open_engine(directory_, {mebibyte});
   EXPECT_EQ(engine->get_excess_cache_bytes(), 0);
   std::vector<std::string> keys;
   for (int number = 1'000'000; number < 2'000'000; ++number) keys.push_back(std::to_string(number));
@@ -435,12 +446,14 @@ TEST_F(RocksDbStoreTest, AStoppedEngineLeavesItsObsoleteFiles) {
     return std::ranges::count_if(list_files(),
                                  [](const auto& name) { return name.ends_with(".trash"); });
   };
-  const auto engine = *make_rocksdb_engine_factory().open_engine(directory_, mebibyte);
+  const EngineResources resources{mebibyte};
+  resources.limiter->set_bytes_per_second(128 * mebibyte);
+  const auto engine = *make_rocksdb_engine_factory().open_engine(directory_, resources);
   const std::string value(12 * mebibyte, 'x');
-  for (int count = 0; count < 8; ++count) {
+  for (int count = 0; count < 9; ++count) {
     ASSERT_TRUE(engine->write({.entries = {{"key", value}}}).ok());
   }
-  // The eighth file starts a compaction, all of whose inputs are then deleted in steps.
+  // The eighth file of level 0 starts a compaction, all of whose inputs are then deleted in steps.
   for (int count = 0; count < 60'000 && count_trash() < 2; ++count)
     std::this_thread::sleep_for(1ms);
   ASSERT_GE(count_trash(), 2);
@@ -502,7 +515,7 @@ TEST_F(RocksDbStoreTest, ACopyWithAnyInvertedByteOfATableIsRefused) {
 
 // RocksDB 7.8.3 reuses an old sequence number for a file that is ingested without a snapshot.
 TEST_F(RocksDbStoreTest, AnEngineWithoutSnapshotsKeepsTheNewestValues) {
-  const auto engine = *make_rocksdb_engine_factory().open_engine(directory_, mebibyte);
+  const auto engine = *make_rocksdb_engine_factory().open_engine(directory_, {mebibyte});
   std::mt19937_64 random(1);
   Model expected;
   for (int count = 0; count < 200; ++count) {
@@ -561,8 +574,7 @@ TEST_F(RocksDbStoreTest, AScanOverManyRemovedKeysLeavesTheLoopOnlyOnce) {
       };
       ASSERT_FALSE(read_first_key().ok());
       for (int count = 0; count < 10'000 && !read_first_key().ok(); ++count) {
-        runtime_.run_task(
-            [](Runtime& runtime) -> Task<> { co_await sleep_for(runtime, 1ms); }(runtime_));
+        runtime_.run_task(sleep_briefly());
       }
       EXPECT_EQ(first_key, "15000");
       EXPECT_EQ(read_content(*store).size(), 1);
@@ -584,8 +596,8 @@ TEST_F(RocksDbStoreTest, AScanUnderARangeTombstoneReportsACorruptBlock) {
 
   // One of these tombstones ends in the damaged block.
   int failure_count = 0;
-  const auto store = *Store::open(runtime_, directory_ + "/store",
-                                  make_rocksdb_engine_factory("disable_auto_compactions=true"));
+  const auto store =
+      open_store("store", {}, make_rocksdb_engine_factory("disable_auto_compactions=true"));
   for (int end = 14'000; end < 17'000; end += 100) {
     WriteBatch batch;
     batch.remove_range({std::to_string(end - 100), std::to_string(end)});
@@ -604,26 +616,82 @@ TEST_F(RocksDbStoreTest, AScanUnderARangeTombstoneReportsACorruptBlock) {
   EXPECT_GT(failure_count, 0);
 }
 
-TEST_F(RocksDbStoreTest, FreesTheDiskSpaceOfARemovedRangeWithoutFurtherWrites) {
-  std::mt19937_64 random(1);
-  const auto store = open_store("store", {.range_removal_delay = 1ms});
-  for (int index = 0; index < 100'000; ++index) {
-    put_value(*store, fmt::format("a{}", random()), std::to_string(random()));
-  }
-  put_value(*store, "b", "kept");
-  ASSERT_TRUE(runtime_.run_task(store->flush()).ok());
-  const std::string large_table = list_tables("store").at(0);
+// Starts with ten key prefixes, '0' to '9', of equal size in one table file.
+class ReclamationTest : public RocksDbStoreTest {
+ protected:
+  static constexpr int key_count = 20'000;
 
-  WriteBatch batch;
-  batch.remove_range(make_prefix_range("a"));
-  store->apply(std::move(batch), store->get_applied_position());
-  const auto wait_for_deletion = [](Runtime& runtime, std::string path) -> Task<bool> {
-    while (runtime.get_file_system().path_exists(path)) co_await sleep_for(runtime, 10ms);
+  void SetUp() override {
+    RocksDbStoreTest::SetUp();
+    store_ = open_store("store", {.range_removal_delay = 1ms});
+    std::mt19937_64 random(1);
+    for (int index = 0; index < key_count; ++index) {
+      std::string value;
+      while (value.size() < 1000) append_little_endian(value, random());
+      put_value(*store_, make_key(index), value);
+    }
+    ASSERT_TRUE(runtime_.run_task(store_->flush()).ok());
+    initial_bytes_ = measure_files();
+  }
+  void TearDown() override {
+    store_.reset();
+    RocksDbStoreTest::TearDown();
+  }
+
+  static std::string make_key(int index) { return fmt::format("{}/{}", index % 10, index); }
+
+  double measure_files() {
+    double byte_count = 0;
+    for (const auto& entry : std::filesystem::directory_iterator(directory_ + "/store/engine-1")) {
+      std::error_code error;
+      const std::uintmax_t size = entry.file_size(error);
+      if (!error) byte_count += double(size);
+    }
+    return byte_count;
+  }
+
+  Task<bool> wait_for_share(double share) {
+    const MonotonicTime deadline = runtime_.get_deadline_after(60s);
+    while (measure_files() > initial_bytes_ * share) {
+      if (runtime_.get_monotonic_time() > deadline) co_return false;
+      co_await sleep_for(runtime_, 10ms);
+    }
     co_return true;
-  };
-  EXPECT_TRUE(runtime_.run_task(run_with_deadline(
-      runtime_, wait_for_deletion(runtime_, large_table), runtime_.get_deadline_after(60s))));
-  EXPECT_EQ(read_content(*store), (Model{{"b", "kept"}}));
+  }
+
+  std::unique_ptr<Store> store_;
+  double initial_bytes_ = 0;
+};
+
+TEST_F(ReclamationTest, FreesARemovedTenthWithoutFurtherWrites) {
+  WriteBatch batch;
+  batch.remove_range(make_prefix_range("3"));
+  store_->apply(std::move(batch), store_->get_applied_position());
+  EXPECT_TRUE(runtime_.run_task(wait_for_share(0.91)));
+  EXPECT_EQ(read_content(*store_).size(), key_count * 9 / 10);
+}
+
+TEST_F(ReclamationTest, FreesARangeThatWasRemovedBeforeARestart) {
+  {
+    // The snapshot prevents the compaction in this process.
+    const Snapshot snapshot = store_->get_snapshot();
+    WriteBatch batch;
+    batch.remove_range(make_prefix_range("3"));
+    store_->apply(std::move(batch), store_->get_applied_position());
+    ASSERT_TRUE(runtime_.run_task(store_->flush()).ok());
+    store_.reset();
+  }
+  ASSERT_GE(measure_files(), initial_bytes_);
+  store_ = open_store("store");
+  EXPECT_TRUE(runtime_.run_task(wait_for_share(0.91)));
+}
+
+TEST_F(ReclamationTest, FreesKeysThatWereRemovedOneByOne) {
+  WriteBatch batch;
+  for (int index = 0; index < key_count; index += 3) batch.remove(make_key(index));
+  store_->apply(std::move(batch), store_->get_applied_position());
+  ASSERT_TRUE(runtime_.run_task(store_->flush()).ok());
+  EXPECT_TRUE(runtime_.run_task(wait_for_share(0.7)));
 }
 
 TEST_F(RocksDbStoreTest, KeepsItsFilesIfOneIsTruncatedOrMissing) {

@@ -8,6 +8,7 @@
 #include <thread>
 
 #include "base/prefetch.h"
+#include "storage/removed_range_collector.h"
 #include "storage/rocksdb_status.h"
 #include "storage/table_file_system.h"
 
@@ -68,7 +69,7 @@ Status write_table_file(rocksdb::Options options, const EngineBatch& batch,
                         const std::string& path) {
   options.compression = rocksdb::kNoCompression;
   // A request may wait for a write-back, so it must not yield its CPU after each block.
-  options.table_properties_collector_factories.clear();
+  options.table_properties_collector_factories = {make_removed_range_collector()};
   auto table = *options.table_factory->GetOptions<rocksdb::BlockBasedTableOptions>();
   table.filter_policy.reset(rocksdb::NewBloomFilterPolicy(filter_bits_per_key));
   options.table_factory.reset(rocksdb::NewBlockBasedTableFactory(table));

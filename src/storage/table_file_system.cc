@@ -1,14 +1,15 @@
 #include "storage/table_file_system.h"
 
 #include <fcntl.h>
+#include <sys/statvfs.h>
 #include <sys/uio.h>
 
 #include <algorithm>
-#include <thread>
 #include <utility>
 
 #include "runtime/real/posix.h"
 #include "runtime/real/thread_priority.h"
+#include "storage/disk_space.h"
 #include "storage/table_tail.h"
 
 namespace waybill::storage {
@@ -21,6 +22,11 @@ constexpr int uncached_read_flag = 0x80;
 
 IOStatus make_would_block_status() {
   return rocksdb::status_to_io_status(rocksdb::Status::Incomplete());
+}
+
+void wait_for_compaction_budget(const TablePolicy& policy, std::uint64_t byte_count) {
+  const double weight = policy.compaction_weight;
+  if (weight > 0) policy.limiter->wait_for_bytes(std::uint64_t(double(byte_count) * weight));
 }
 
 bool is_table_path(std::string_view path) {
@@ -48,7 +54,11 @@ class TableFile final : public rocksdb::FSRandomAccessFile {
       mark_thread_as_background();
       flags = uncached_read_flag;
       is_direct = policy_.bypasses_page_cache;
-      if (size >= burst_bytes / 2) std::this_thread::sleep_for(policy_.compaction_pause.load());
+      if (!has_room_for_compaction()) return IOStatus::NoSpace("no room for a compaction");
+      // It writes about as much as it reads.
+      wait_for_compaction_budget(policy_, 2 * size);
+    } else if (PacedReadScope::is_set()) {
+      policy_.limiter->wait_for_bytes(size);
     }
     std::size_t total =
         is_direct && size >= burst_bytes / 2 ? read_direct(offset, size, buffer) : 0;
@@ -76,6 +86,11 @@ class TableFile final : public rocksdb::FSRandomAccessFile {
   }
 
  private:
+  bool has_room_for_compaction() const {
+    struct statvfs disk{};
+    return fstatvfs(file_.get(), &disk) != 0 || disk.f_bavail * disk.f_frsize >= min_free_bytes;
+  }
+
   // Returns the number of bytes read: zero if the arguments are not aligned, or on any error.
   std::size_t read_direct(std::uint64_t offset, std::size_t size, char* buffer) const {
     const FileDescriptor file(open(path_.c_str(), O_RDONLY | O_CLOEXEC | O_DIRECT));
@@ -137,6 +152,8 @@ class TableFileSystem final : public rocksdb::FileSystemWrapper {
   IOStatus ReopenWritableFile(const std::string& path, const rocksdb::FileOptions& options,
                               std::unique_ptr<rocksdb::FSWritableFile>* result,
                               rocksdb::IODebugContext* context) override {
+    // Deletions must be several times as fast as the compactions whose inputs they free.
+    wait_for_compaction_budget(policy_, deletion_step_bytes / 4);
     return run_unless_stopped(
         [&] { return target()->ReopenWritableFile(path, options, result, context); });
   }

@@ -8,7 +8,7 @@
 #include <string_view>
 
 #include "base/bytes.h"
-#include "base/time.h"
+#include "storage/rate_limiter.h"
 #include "storage/scoped_flag.h"
 
 // How RocksDB's table files use the disk, which they share with the log. See journal/write_back.md.
@@ -16,6 +16,8 @@ namespace waybill::storage {
 
 // The most that a write-back or a compaction has queued on the device. A log write waits behind it.
 inline constexpr std::size_t burst_bytes = 512 * kibibyte;
+// Files are deleted in steps, because freeing a gibibyte at once can block a disk for 200 ms.
+inline constexpr std::uint64_t deletion_step_bytes = 2 * burst_bytes;
 // A table file that is not ingested yet.
 inline constexpr std::string_view batch_file_name = "batch.tmp";
 
@@ -23,8 +25,11 @@ inline constexpr std::string_view batch_file_name = "batch.tmp";
 struct TablePolicy {
   // Write-backs and compactions use direct I/O, if the file system has it.
   std::atomic<bool> bypasses_page_cache = false;
-  // After each burst that a compaction reads.
-  std::atomic<Duration> compaction_pause{};
+  // The multiple of its bytes for which a compaction or a deletion waits in `limiter`. It falls as
+  // they become urgent, and zero lets them run at full speed.
+  std::atomic<double> compaction_weight = 1;
+  // Constant.
+  std::shared_ptr<RateLimiter> limiter;
 
   // Held to use is_deletion_stopped, and during each step of a deletion.
   std::mutex deletion_mutex;
@@ -41,6 +46,9 @@ using NonblockingReadScope = ScopedFlag<struct NonblockingReadTag>;
 // While this flag is set, the calling thread's large, aligned table file reads use direct I/O. They
 // then take a quarter of the CPU time of reads that fill the page cache, and evict nothing from it.
 using DirectReadScope = ScopedFlag<struct DirectReadTag>;
+
+// While this flag is set, the calling thread's table file reads wait for TablePolicy::limiter.
+using PacedReadScope = ScopedFlag<struct PacedReadTag>;
 
 // `policy` outlives the result.
 std::shared_ptr<rocksdb::FileSystem> make_table_file_system(TablePolicy& policy);

@@ -13,7 +13,7 @@ class YieldingCollector final : public rocksdb::TablePropertiesCollector {
 
   void BlockAdd(std::uint64_t /*raw_bytes*/, std::uint64_t /*fast_compressed_bytes*/,
                 std::uint64_t /*slow_compressed_bytes*/) override {
-    if (policy_.compaction_pause.load() > Duration::zero()) std::this_thread::yield();
+    if (policy_.compaction_weight > 0) std::this_thread::yield();
   }
 
   rocksdb::Status Add(const rocksdb::Slice& /*key*/, const rocksdb::Slice& /*value*/) override {

@@ -4,6 +4,7 @@ import { randomBytes } from 'node:crypto';
 import { open, readdir, stat } from 'node:fs/promises';
 import path from 'node:path';
 import { test } from 'node:test';
+import { setTimeout as sleep } from 'node:timers/promises';
 import { startCluster } from '../harness/cluster.js';
 import { runProcess, waitUntil, waybillBinary } from '../harness/process.js';
 
@@ -49,6 +50,16 @@ async function findLargestTable(member) {
   return { file: paths[sizes.indexOf(size)], size };
 }
 
+/** A compaction would replace a damaged block with the intact one from its cache. */
+async function waitUntilCompacted(members) {
+  const listTables = async () => JSON.stringify(await Promise.all(members.map(findLargestTable)));
+  await waitUntil('no compaction runs', async () => {
+    const tables = await listTables();
+    await sleep(2000);
+    return tables === (await listTables());
+  });
+}
+
 /** Inverts the byte at `fraction` of the member's largest table file, and returns the file's path. */
 async function invertByte(member, fraction = 0.5) {
   const { file, size } = await findLargestTable(member);
@@ -81,14 +92,19 @@ async function assertIntact(cluster, parcels) {
 test('followers that rebuild do not copy a damaged byte of the primary', async (context) => {
   const { cluster, database, parcels } = await startLoadedCluster(context);
   const primary = await cluster.waitForPrimary('shard0');
-  await invertByte(primary);
+  let isDamaged = false;
   for (const follower of await cluster.getMembers('shard0')) {
     if (follower.name === primary.name) continue;
     await cluster.killNodes(follower);
-    // One document is overwritten, so that the log moves on and the damaged file stays.
+    // The follower falls off the log.
     for (let count = 0; count < 16; count++) {
       const padding = randomBytes(logWindowBytes / 8);
       await database.collection('padding').replaceOne({ _id: 0 }, { padding }, { upsert: true });
+    }
+    if (!isDamaged) {
+      await waitUntilCompacted([primary]);
+      await invertByte(primary);
+      isDamaged = true;
     }
     await cluster.startNode(follower);
     await waitForRepair(cluster, follower);
@@ -115,6 +131,7 @@ test('the scrub repairs damage that nothing reads', async (context) => {
     settings: { scrub_interval_ms: 500 },
   });
   const follower = (await cluster.getMembers('shard0')).find(({ state }) => state === 'follower');
+  await waitUntilCompacted([follower]);
   await invertByte(follower);
   await waitForRepair(cluster, follower);
   await assertIntact(cluster, parcels);

@@ -34,7 +34,12 @@ for (const archive of await readdir(fixtureDirectory)) {
     );
     // A member that had discarded its store as corrupt would have rebuilt it unnoticed.
     for (const member of (await cluster.getNodes()).filter(({ role }) => role !== 'router')) {
-      assert.deepEqual(await readdir(path.join(member.data_directory, 'store')), ['engine-1']);
+      assert.deepEqual(
+        (await readdir(path.join(member.data_directory, 'store'))).filter(
+          (name) => name !== 'ballast',
+        ),
+        ['engine-1'],
+      );
     }
   });
 }

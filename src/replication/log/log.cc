@@ -31,6 +31,11 @@ struct Log::Batch {
   AlignedBuffer buffer;
 };
 
+Histogram& get_sync_histogram(Runtime& runtime) {
+  return runtime.get_metrics().get_histogram("waybill_log_sync_seconds",
+                                             "Time to make one log batch durable");
+}
+
 Task<Result<std::shared_ptr<Log>>> Log::open(Runtime& runtime, const Options& options,
                                              std::string directory, LogPosition anchor,
                                              SyncHandler handle_sync) {
@@ -66,8 +71,7 @@ Log::Log(Runtime& runtime, const Options& options, std::string directory, Recove
                                                         "Log entries made durable")),
       written_bytes_(runtime.get_metrics().get_counter("waybill_log_written_bytes_total",
                                                        "Log bytes written, with padding")),
-      sync_duration_(runtime.get_metrics().get_histogram("waybill_log_sync_seconds",
-                                                         "Time to make one log batch durable")),
+      sync_duration_(get_sync_histogram(runtime)),
       files_mutex_(runtime),
       work_added_(runtime),
       tasks_(runtime) {

@@ -12,6 +12,8 @@
 
 namespace waybill::replication {
 
+Histogram& get_sync_histogram(Runtime& runtime);
+
 // The operation log: segment files, with the newest entries also in memory. Appends change memory
 // at once; a background writer makes them durable in batches. A failed write stops the node.
 //

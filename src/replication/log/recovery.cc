@@ -49,6 +49,19 @@ RecoveredLog select_run(std::vector<RecoveredLog> runs, const LogPosition& ancho
   return selected;
 }
 
+// Entries after a gap are unusable, but they may be the last copy, so the latest ones are kept.
+Status set_aside(FileSystem& file_system, const std::string& directory,
+                 const std::set<std::string>& paths) {
+  const std::string target = directory + "-unusable";
+  RETURN_IF_ERROR(file_system.remove_path(target));
+  RETURN_IF_ERROR(file_system.create_directories(target));
+  for (const std::string& path : paths) {
+    if (!is_segment_name(path)) continue;
+    RETURN_IF_ERROR(file_system.rename_path(path, target + path.substr(directory.size())));
+  }
+  return file_system.sync_directory(target);
+}
+
 }  // namespace
 
 Result<RecoveredLog> recover_log(FileSystem& file_system, const std::string& directory,
@@ -64,6 +77,8 @@ Result<RecoveredLog> recover_log(FileSystem& file_system, const std::string& dir
   }
   RecoveredLog log = select_run(std::move(runs), anchor);
   for (const Segment& segment : log.segments) unused_paths.erase(segment.get_path(directory));
+  if (log.discarded_entry_count > 0)
+    RETURN_IF_ERROR(set_aside(file_system, directory, unused_paths));
   for (const std::string& path : unused_paths) RETURN_IF_ERROR(file_system.remove_path(path));
   if (!log.segments.empty()) {
     // Drops a torn tail, and syncs what a killed process left in the page cache.

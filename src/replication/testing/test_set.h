@@ -21,7 +21,8 @@ Member make_member(const std::string& name);
 
 class TestMember final : StateMachine {
  public:
-  TestMember(simulated_runtime::World& world, const std::string& name, Options options);
+  TestMember(simulated_runtime::World& world, const std::string& name, Options options,
+             const storage::Options& store_options);
   ~TestMember();
 
   simulated_runtime::SimulatedRuntime& get_runtime() { return runtime_; }
@@ -56,7 +57,8 @@ class TestMember final : StateMachine {
 class TestSet {
  public:
   // Starts the members a, b and c.
-  explicit TestSet(Options options = {}, std::uint64_t seed = 1);
+  explicit TestSet(Options options = {}, std::uint64_t seed = 1,
+                   const storage::Options& store_options = {});
 
   simulated_runtime::World& get_world() { return world_; }
   simulated_runtime::SimulatedRuntime& get_client_runtime() { return client_runtime_; }
@@ -109,6 +111,7 @@ class TestSet {
  private:
   simulated_runtime::World world_;
   Options options_;
+  storage::Options store_options_;
   std::map<std::string, std::unique_ptr<TestMember>> members_;
   simulated_runtime::SimulatedRuntime client_runtime_;
   rpc::Client rpc_client_;

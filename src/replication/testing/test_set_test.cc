@@ -40,10 +40,12 @@ Options make_small_log_options() {
   return options;
 }
 
-TestMember::TestMember(simulated_runtime::World& world, const std::string& name, Options options)
+TestMember::TestMember(simulated_runtime::World& world, const std::string& name, Options options,
+                       const storage::Options& store_options)
     : runtime_(world, name), server_(runtime_, {"cluster", name, "set"}), tasks_(runtime_) {
   store_ = *storage::Store::open(runtime_, std::string(TestSet::data_directory) + "/store",
-                                 storage::make_memory_engine_factory(runtime_.get_file_system()));
+                                 storage::make_memory_engine_factory(runtime_.get_file_system()),
+                                 store_options);
   StateMachine& state_machine = *this;
   replica_ =
       std::make_unique<Replica>(runtime_, std::move(options), server_, *store_, state_machine);
@@ -106,9 +108,10 @@ std::uint64_t TestMember::get_counter(std::string_view name) {
   return runtime_.get_metrics().get_counter(name, "").get_value();
 }
 
-TestSet::TestSet(Options options, std::uint64_t seed)
+TestSet::TestSet(Options options, std::uint64_t seed, const storage::Options& store_options)
     : world_(seed),
       options_(add_initial_set(std::move(options))),
+      store_options_(store_options),
       client_runtime_(world_, "client"),
       rpc_client_(client_runtime_, {"cluster", "client", ""}),
       client_(client_runtime_, rpc_client_, options_.initial_set) {
@@ -117,7 +120,7 @@ TestSet::TestSet(Options options, std::uint64_t seed)
 
 void TestSet::start_member(const std::string& name) {
   get_disk(name).get_faults().operations_until_crash = 0;
-  members_.emplace(name, std::make_unique<TestMember>(world_, name, options_));
+  members_.emplace(name, std::make_unique<TestMember>(world_, name, options_, store_options_));
 }
 
 void TestSet::kill_member(const std::string& name) {

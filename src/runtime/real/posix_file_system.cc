@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <sys/stat.h>
+#include <sys/statvfs.h>
 
 #include <algorithm>
 #include <filesystem>
@@ -115,6 +116,24 @@ Status PosixFileSystem::sync_directory(const std::string& path) {
 
 bool PosixFileSystem::path_exists(const std::string& path) {
   return ::access(path.c_str(), F_OK) == 0;
+}
+
+Result<std::uint64_t> PosixFileSystem::get_free_bytes(const std::string& path) {
+  struct statvfs disk{};
+  if (::statvfs(path.c_str(), &disk) != 0) return make_system_error("statvfs", path);
+  return std::uint64_t{disk.f_bavail} * disk.f_frsize;
+}
+
+Status PosixFileSystem::allocate_file(const std::string& path, std::uint64_t size) {
+  struct stat attributes{};
+  if (::stat(path.c_str(), &attributes) == 0 && attributes.st_size == off_t(size)) return {};
+  const FileDescriptor file(
+      ::open(path.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, S_IRUSR | S_IWUSR));
+  if (!file.is_open() || ::fallocate(file.get(), 0, 0, off_t(size)) != 0 ||
+      ::ftruncate(file.get(), off_t(size)) != 0) {
+    return make_system_error("allocate", path);
+  }
+  return {};
 }
 
 }  // namespace waybill

@@ -14,6 +14,8 @@ class PosixFileSystem final : public FileSystem {
   Status remove_path(const std::string& path) override;
   Status sync_directory(const std::string& path) override;
   bool path_exists(const std::string& path) override;
+  Result<std::uint64_t> get_free_bytes(const std::string& path) override;
+  Status allocate_file(const std::string& path, std::uint64_t size) override;
 };
 
 }  // namespace waybill

@@ -121,6 +121,12 @@ Status accept_write(WriteBatch& write_batch, const Collection& collection, const
   if (!write.effect.upserted_key.empty()) {
     RETURN_IF_ERROR(check_absent(write_batch, schema, change.key, change.new_document));
   }
+  const bool is_growing =
+      change.new_document &&
+      (!change.old_document || change.new_document->size() > change.old_document->size());
+  if (is_growing && input.rules.put_kind == MutationKind::put) {
+    RETURN_IF_ERROR(write_batch.get_context().store.check_free_space());
+  }
   return check_unique_keys(write_batch, schema, collection.owned, change, write.plan);
 }
 

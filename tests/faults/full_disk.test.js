@@ -1,0 +1,99 @@
+// Members on small file systems. Mounting them needs root, so the test is skipped without it.
+import assert from 'node:assert/strict';
+import { randomBytes } from 'node:crypto';
+import { cp, open, rm } from 'node:fs/promises';
+import path from 'node:path';
+import { after, before, describe, test } from 'node:test';
+import { startCluster } from '../harness/cluster.js';
+import { runProcess, waitUntil } from '../harness/process.js';
+
+const outOfDiskSpace = 14031;
+
+describe('a shard whose disks fill up', { skip: process.getuid() !== 0 }, () => {
+  let cluster;
+  let database;
+  const directories = [];
+  let nextId = 0;
+
+  before(async () => {
+    const settings = {
+      range_removal_delay_ms: 200,
+      log_window_bytes: '16MiB',
+      cache_bytes: '64MiB',
+    };
+    cluster = await startCluster({ shards: 1, routers: 1, settings });
+    const members = await cluster.getMembers('shard0');
+    await cluster.runCommand('stop');
+    for (const { data_directory: directory } of members) {
+      await cp(directory, `${directory}.copy`, { recursive: true });
+      await runProcess('mount', ['-t', 'tmpfs', '-o', 'size=256m,mode=700', 'tmpfs', directory]);
+      directories.push(directory);
+      await cp(`${directory}.copy`, directory, { recursive: true });
+    }
+    await cluster.start();
+    database = (await cluster.connect()).db('test');
+  });
+  after(async () => {
+    await cluster?.runCommand('stop');
+    for (const directory of directories) await runProcess('umount', [directory]);
+    await cluster?.destroy();
+  });
+
+  const insertMebibyte = (name) =>
+    database
+      .collection(name)
+      .insertMany(
+        Array.from({ length: 64 }, () => ({ _id: nextId++, label: randomBytes(16_384) })),
+      );
+
+  async function insertUntilRefused(name) {
+    const fill = async () => {
+      for (let count = 0; count < 300; count++) await insertMebibyte(name);
+    };
+    await assert.rejects(fill, { code: outOfDiskSpace, message: /MiB free, below its reserve/ });
+  }
+
+  const waitUntilInsertsSucceed = () =>
+    waitUntil('the disks have room', async () => {
+      const members = await cluster.getMembers('shard0');
+      if ((await cluster.sumMetric(members, 'waybill_storage_disk_full')) > 0) return false;
+      return insertMebibyte('parcels').catch((error) => assert.equal(error.code, outOfDiskSpace));
+    });
+
+  async function restartMembers() {
+    await cluster.killNodes(...(await cluster.getMembers('shard0')));
+    await cluster.start();
+    await cluster.waitUntilHealthy();
+  }
+
+  test('refuses inserts, restarts, and has room again after a drop', async () => {
+    await insertMebibyte('parcels');
+    await insertUntilRefused('dropped');
+    await restartMembers();
+    assert.equal((await database.collection('parcels').findOne({ _id: 0 }))._id, 0);
+    await database.collection('dropped').drop();
+    await waitUntilInsertsSucceed();
+  });
+
+  test('has room again after deletes', async () => {
+    await insertUntilRefused('deleted');
+    assert.ok((await database.collection('deleted').deleteMany({})).deletedCount > 1000);
+    await waitUntilInsertsSucceed();
+  });
+
+  test('restarts, reads and deletes after another file has taken every free byte', async () => {
+    await cluster.killNodes(...(await cluster.getMembers('shard0')));
+    const fillers = directories.map((directory) => path.join(directory, 'filler'));
+    for (const filler of fillers) {
+      const handle = await open(filler, 'w');
+      await assert.rejects(handle.writeFile(Buffer.alloc(256 << 20)), { code: 'ENOSPC' });
+      await handle.close();
+    }
+    await restartMembers();
+    await assert.rejects(insertMebibyte('parcels'), { code: outOfDiskSpace });
+    assert.equal((await database.collection('parcels').deleteOne({ _id: 0 })).deletedCount, 1);
+    assert.equal((await database.collection('parcels').findOne({ _id: 1 }))._id, 1);
+    for (const filler of fillers) await rm(filler);
+    await waitUntilInsertsSucceed();
+  });
+});
