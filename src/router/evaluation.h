@@ -34,6 +34,16 @@ Task<std::invoke_result_t<Function&>> run_query_step(Runtime& runtime, std::size
   co_return co_await run_in_background(runtime, ThreadPool::compute, std::move(function));
 }
 
+inline Task<std::string> copy_in_slices(Runtime& runtime, std::string_view bytes) {
+  std::string copy;
+  copy.reserve(bytes.size());
+  while (copy.size() < bytes.size()) {
+    copy.append(bytes.substr(copy.size(), max_inline_bytes));
+    co_await yield_if_needed(runtime, count_work_units(max_inline_bytes));
+  }
+  co_return copy;
+}
+
 // Like Builder::append_document, for a document above max_inline_bytes.
 inline Task<> append_large_document(Runtime& runtime, document::Builder& builder,
                                     std::string_view name, std::string_view document) {

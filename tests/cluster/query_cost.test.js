@@ -90,6 +90,12 @@ for (const key of [
       assert.equal(await collection.countDocuments(filter), matches.length);
       const { modifiedCount } = await collection.updateMany(filter, { $inc: { count: 1 } });
       assert.equal(modifiedCount, matches.length);
+      const last = await collection.findOneAndUpdate(
+        filter,
+        { $set: { seen: 1 } },
+        { sort: { _id: -1 } },
+      );
+      assert.equal(last._id, matches.at(-1)._id);
     }
   });
 }

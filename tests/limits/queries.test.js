@@ -171,3 +171,33 @@ test('limits indexes and their keys', async () => {
   const document = { f0: makeList(500_000, (index) => index), text: 'x'.repeat(15_000) };
   await assert.rejects(parcels.insertOne(document), { code: 146 });
 });
+
+test('refuses values that repetition nests without bound', async () => {
+  const parcels = await createCollection('nesting', [{ _id: 1 }]);
+  const wrappers = [
+    ['$$value'],
+    { a: '$$value' },
+    { $map: { input: [1], in: '$$value' } },
+    { $setField: { field: 'a', input: {}, value: '$$value' } },
+    { $arrayToObject: [[['a', '$$value']]] },
+    { $objectToArray: { a: '$$value' } },
+  ];
+  for (const wrapper of wrappers) {
+    const value = repeat(100_000, '$_id', wrapper);
+    await assert.rejects(parcels.aggregate([{ $project: { value } }]).toArray(), { code: 15 });
+  }
+  for (const stage of [
+    { $group: { _id: '$$ROOT' } },
+    { $group: { _id: null, a: { $push: '$$ROOT' } } },
+    { $replaceWith: { a: '$$ROOT' } },
+    { $set: { 'a.a': '$$ROOT' } },
+  ]) {
+    // A stage may refuse the depth, but no node may overflow its stack.
+    const stages = [...Array(990).fill(stage), { $sort: { _id: 1, a: 1 } }, { $count: 'count' }];
+    const outcome = await parcels
+      .aggregate(stages)
+      .next()
+      .catch(({ code }) => ({ code }));
+    assert.ok(outcome.count === 1 || outcome.code === 15, JSON.stringify(outcome));
+  }
+});

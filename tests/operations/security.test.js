@@ -212,6 +212,18 @@ test('cursors and sessions belong to their user', async () => {
   const getMore = { getMore: BSON.Long.fromValue(cursor.id), collection: 'parcels' };
   await assert.rejects(runAsOther(getMore));
   await runAsOther({ killCursors: 'parcels', cursors: [getMore.getMore] }).catch(() => {});
+  await runAsOther({ killSessions: [] });
+  const listCursors = (client, allUsers) =>
+    client
+      .db('admin')
+      .aggregate([
+        { $currentOp: { allUsers, idleCursors: true } },
+        { $match: { type: 'idleCursor' } },
+      ])
+      .toArray();
+  assert.equal((await listCursors(owner, false)).length, 1);
+  assert.deepEqual(await listCursors(other, false), []);
+  await assert.rejects(listCursors(other, true), { code: unauthorized });
   assert.equal((await runAsOwner(getMore)).cursor.nextBatch.length, 1);
 
   const txnNumber = BSON.Long.fromInt(1);

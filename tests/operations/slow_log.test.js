@@ -48,3 +48,11 @@ test('a getMore is logged with the shape of its query', async () => {
   );
   assert.match(record, / plan=KEYS .* shape=\{filter: \{_id: \{\$gte: \?\}, name: /);
 });
+
+test('a write is logged with its index', async () => {
+  const record = await getRecord('updated', 'update', (collection) =>
+    collection.updateMany({ hub: 3 }, { $set: { note: 'secret' } }),
+  );
+  assert.match(record, / plan=IXSCAN\(hub_1\) keys_examined=20 documents_examined=20 /);
+  assert.ok(record.endsWith('shape={q: {hub: ?}, u: {$set: {note: ?}}}'), record);
+});

@@ -28,6 +28,12 @@ Task<Status> execute_everywhere(Context& context, messages::RouterInstruction in
   co_return {};
 }
 
+// For an instruction that any user may send.
+Task<Status> execute_for_user(Context& context, messages::RouterInstruction instruction) {
+  const Mutex::Lock lock = co_await context.services.peers.get_session_mutex().lock();
+  co_return co_await execute_everywhere(context, std::move(instruction));
+}
+
 Task<Result<Documents>> list_operations(Context& context, bool includes_all_users,
                                         bool includes_idle_cursors, bool is_local) {
   messages::RouterInstruction instruction;
@@ -162,8 +168,7 @@ Task<Status> run_start_session(Context& context) {
 Task<Status> run_refresh_sessions(Context& context) {
   messages::RouterInstruction instruction;
   CO_RETURN_IF_ERROR(read_own_sessions(context, *instruction.mutable_refresh_sessions()));
-  const Mutex::Lock lock = co_await context.services.peers.get_session_mutex().lock();
-  co_return co_await execute_everywhere(context, std::move(instruction));
+  co_return co_await execute_for_user(context, std::move(instruction));
 }
 
 // Every driver sends this as it closes, so it is not relayed: other routers let the sessions
@@ -183,8 +188,7 @@ Task<Status> run_end_sessions(Context& context) {
 Task<Status> run_kill_sessions(Context& context) {
   messages::RouterInstruction instruction;
   CO_RETURN_IF_ERROR(read_own_sessions(context, *instruction.mutable_kill_sessions()));
-  const Mutex::Lock lock = co_await context.services.peers.get_session_mutex().lock();
-  co_return co_await execute_everywhere(context, std::move(instruction));
+  co_return co_await execute_for_user(context, std::move(instruction));
 }
 
 Task<Status> run_kill_all_sessions(Context& context) {

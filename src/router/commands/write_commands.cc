@@ -121,7 +121,8 @@ Task<Status> run_find_and_modify(Context& context) {
   pin_variables(context, command, variables);
   CO_RETURN_IF_ERROR(co_await execute_write(context, command));
   const WriteStatement& statement = command.statements.front();
-  const messages::StatementResult& result = statement.result.value();
+  CHECK(statement.result.has_value(), "a successful write left its statement without a result");
+  const messages::StatementResult& result = *statement.result;
   if (result.has_error()) {
     context.error_details = result.error().details();
     co_return Error{static_cast<ErrorCode>(result.error().code()), result.error().message()};

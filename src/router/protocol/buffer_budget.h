@@ -2,6 +2,7 @@
 
 #include <cstddef>
 
+#include "base/check.h"
 #include "runtime/scheduler.h"
 
 namespace waybill::router {
@@ -28,6 +29,8 @@ class BufferBudget {
 
   // Replaces the charge of `holder`, which must be zero when it is destroyed.
   void set_charge(Holder& holder, std::size_t bytes) {
+    CHECK(holder.charged_bytes_ <= total_bytes_, "charged_bytes={} exceeds total_bytes={}",
+          holder.charged_bytes_, total_bytes_);
     total_bytes_ = total_bytes_ - holder.charged_bytes_ + bytes;
     holder.charged_bytes_ = bytes;
     if (bytes == 0) holder.unlink();

@@ -161,6 +161,8 @@ std::size_t Connection::receive_frame(std::string_view data) {
     if (*frame_size > data.size() && *frame_size <= small_buffer_bytes) return 0;
     frame_size_ = *frame_size;
   }
+  CHECK(frame_.size() < frame_size_, "received bytes={} complete frame_size={}", frame_.size(),
+        frame_size_);
   data = data.substr(0, frame_size_ - frame_.size());
   const std::size_t received_bytes = frame_.size() + data.size();
   if (received_bytes > frame_.capacity()) {

@@ -151,7 +151,7 @@ TEST(ConnectionTest, OnlyAnUnacknowledgedWriteContinuesWithoutItsClient) {
     cluster.world.run_for(2500ms);
     writer.reset();
     cluster.world.run_for(2min);
-    EXPECT_EQ(*batch_count, flags == 0 ? 3 : 60);
+    EXPECT_EQ(*batch_count, flags == 0 ? 2 : 60);
   }
 }
 

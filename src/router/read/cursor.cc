@@ -21,6 +21,7 @@ Task<Status> Cursor::append_batch(Context& context, document::Builder& reply,
                                   std::optional<std::uint64_t> max_count, std::size_t max_bytes) {
   const std::uint64_t batch_count =
       std::min(max_count.value_or(unlimited_count), remaining_count_.value_or(unlimited_count));
+  const std::size_t initial_bytes = reply.size();
   std::size_t batch_bytes = 0;
   const bool is_tailable = this->is_tailable();
   bool has_fetched = false;
@@ -32,7 +33,10 @@ Task<Status> Cursor::append_batch(Context& context, document::Builder& reply,
       std::vector<std::string> documents;
       CO_RETURN_IF_ERROR(co_await source_->fetch_documents(context, requested_count, documents));
       adopt_documents(std::move(documents));
-      reply.reserve(reply.size() + std::min(document_bytes_, max_bytes) + 2 * kibibyte);
+      // A large batch gets its final capacity at once, because growing it copies all of it.
+      const std::size_t expected_bytes = batch_bytes + document_bytes_;
+      const bool is_large = expected_bytes > max_bytes / 16;
+      reply.reserve(initial_bytes + 2 * kibibyte + (is_large ? max_bytes : expected_bytes));
       continue;
     }
     const std::string_view document = get_next_document();

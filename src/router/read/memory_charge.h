@@ -2,6 +2,7 @@
 
 #include <cstddef>
 
+#include "base/check.h"
 #include "base/result.h"
 
 namespace waybill::router {
@@ -13,7 +14,10 @@ class MemoryCharge {
       : total_bytes_(total_bytes), limit_bytes_(limit_bytes) {}
   MemoryCharge(const MemoryCharge&) = delete;
   MemoryCharge& operator=(const MemoryCharge&) = delete;
-  ~MemoryCharge() { total_bytes_ -= bytes_; }
+  ~MemoryCharge() {
+    CHECK(bytes_ <= total_bytes_, "charged bytes={} exceed total_bytes={}", bytes_, total_bytes_);
+    total_bytes_ -= bytes_;
+  }
 
   // Raises the charge to `bytes`. Fails with overloaded if that would exceed the limit.
   Status raise_charge(std::size_t bytes) {

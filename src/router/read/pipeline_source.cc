@@ -36,6 +36,7 @@ PipelineSource::~PipelineSource() {
 
 Task<Status> PipelineSource::fetch_documents(Context& context, std::size_t requested_count,
                                              std::vector<std::string>& output) {
+  CHECK(!is_exhausted(), "the pipeline has finished");
   State& state = *state_;
   if (state.pending.empty()) {
     // Stages may discard or absorb documents, so only the first fetch is kept small.

@@ -36,6 +36,7 @@ std::size_t ShardScan::get_buffered_bytes() const {
 
 Task<Status> ShardScan::fetch_documents(Context& context, std::size_t requested_count,
                                         std::vector<std::string>& output) {
+  CHECK(!is_exhausted(), "the scan is exhausted after returned_count={}", returned_count_);
   Dispatcher dispatcher(context, collection_name_);
   while (needs_round()) {
     CO_RETURN_IF_ERROR(co_await advance_streams(context, dispatcher, requested_count));
@@ -303,6 +304,8 @@ void ShardScan::move_documents(std::size_t max_bytes, std::vector<std::string>& 
   for (ScanStream& stream : streams_) {
     if (stream.can_return_document()) heap.push_back(&stream);
   }
+  CHECK(!is_ordered_ || std::ranges::none_of(streams_, &ScanStream::needs_batch),
+        "a merge of stream count={} lacks a stream's next document", streams_.size());
   std::ranges::make_heap(heap, is_after);
   for (std::size_t bytes = 0; !heap.empty() && bytes < max_bytes && !is_exhausted();) {
     std::ranges::pop_heap(heap, is_after);

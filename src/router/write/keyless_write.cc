@@ -4,6 +4,7 @@
 
 #include "document/json.h"
 #include "messages/write_error.h"
+#include "router/read/key_windows.h"
 #include "router/write/statement_encoding.h"
 
 namespace waybill::router {
@@ -57,9 +58,13 @@ Task<Status> KeylessAttempt::run_attempt() {
   attempt_ = command_.locate_round << attempt_random_bits |
              context_.services.runtime.generate_random() >> (64 - attempt_random_bits);
   // An upsert is looked up only for its record: it may have run before the collection was sharded.
-  const IntervalSet intervals =
-      statement_.is_upsert ? IntervalSet()
-                           : select_routed_keys(statement_.filter, *view_.pattern).intervals;
+  IntervalSet intervals;
+  if (!statement_.is_upsert) {
+    KeyWindows keys = co_await KeyWindows::plan(context_.services.runtime,
+                                                statement_.filter.bytes(), view_, false);
+    context_.profile.selects_all_keys |= keys.has_all_keys();
+    intervals = keys.take_window(document::Direction::ascending);
+  }
   const bool can_write = co_await locate_candidate(intervals);
   if (!can_write) co_return {};
   // The table changes in place, and a shard that gained its first range meanwhile was not asked.

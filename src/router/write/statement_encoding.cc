@@ -13,6 +13,14 @@ void set_optional_bytes(DocumentView document, messages::Statement& message,
   if (!document.empty()) (message.*get_field)()->assign(document.bytes());
 }
 
+void copy_document(WriteStatement& statement, std::string& target) {
+  if (statement.document_copy.empty()) {
+    target.assign(statement.document.bytes());
+  } else {
+    target = std::exchange(statement.document_copy, {});
+  }
+}
+
 }  // namespace
 
 void fill_identity(const WriteIdentity& identity, messages::WriteIdentity& message) {
@@ -45,11 +53,11 @@ Result<messages::WriteReply> check_write_reply(Result<messages::WriteReply> repl
 
 void encode_statement(WriteCommand& command, std::size_t index, messages::Statement& message) {
   using messages::Statement;
-  const WriteStatement& statement = command.statements[index];
+  WriteStatement& statement = command.statements[index];
   message.set_index(index);
   message.set_kind(statement.kind);
   if (statement.kind == messages::STATEMENT_KIND_UPDATE) {
-    message.mutable_document()->assign(statement.document.bytes());
+    copy_document(statement, *message.mutable_document());
     if (command.replaces_empty_timestamps && !statement.is_pipeline &&
         query::is_replacement_update(statement.document)) {
       command.generated_values->replace_empty_timestamps(index, *message.mutable_document());
@@ -81,7 +89,7 @@ Result<ShardKeyOrigin> encode_insert(WriteCommand& command, std::size_t index,
     document = document::move_id_first(
         original, document::Value::make_object_id(generated_values.get_object_id(index)));
   } else {
-    document.assign(original.bytes());
+    copy_document(command.statements[index], document);
   }
   RETURN_IF_ERROR(document::validate_for_insert(DocumentView(document)));
   if (command.replaces_empty_timestamps) {

@@ -27,6 +27,8 @@ struct WriteStatement {
   bool is_upsert = false;
   bool is_multi = false;
 
+  // For a large `document`: a copy that was made in slices, which the next encoding takes.
+  std::string document_copy;
   // An attempt may have been applied, and no later one has been answered.
   bool is_in_doubt = false;
   // Set once the outcome is known.

@@ -57,6 +57,10 @@ class WriteExecutor {
   Task<Status> run_rounds();
 
  private:
+  // Such a statement begins a round, because its document is copied beforehand.
+  bool is_large(const WriteStatement& statement) const {
+    return statement.document.bytes().size() >= context_.services.options.write_round_bytes;
+  }
   // Moves first_pending_index_ past finished statements. Returns false if none remains to run.
   bool advance_to_pending();
   Result<ShardBatches> plan_round(const CollectionView& view);
@@ -87,6 +91,10 @@ class WriteExecutor {
 
 Task<Status> WriteExecutor::run_rounds() {
   while (advance_to_pending()) {
+    if (WriteStatement& first = command_.statements[first_pending_index_]; is_large(first)) {
+      first.document_copy =
+          co_await copy_in_slices(context_.services.runtime, first.document.bytes());
+    }
     CO_ASSIGN_OR_RETURN(const CollectionView view, co_await dispatcher_.begin_attempt());
     if (!view.exists()) {
       CO_RETURN_IF_ERROR(co_await handle_absent_collection());
@@ -129,6 +137,7 @@ Result<ShardBatches> WriteExecutor::plan_round(const CollectionView& view) {
   for (std::size_t index = first_pending_index_; index < command_.statements.size(); ++index) {
     WriteStatement& statement = command_.statements[index];
     if (statement.result) continue;
+    if (index > first_pending_index_ && is_large(statement)) break;
     auto message = std::make_unique<messages::Statement>();
     const Result<std::optional<ShardId>> target = target_statement(view, index, *message);
     if (!target.ok()) {
@@ -190,6 +199,9 @@ Result<std::optional<ShardId>> WriteExecutor::target_statement(const CollectionV
   } else if (statement.is_upsert) {
     // The collection is not sharded, and the inserted document can have any key.
     selection.intervals.emplace_back();
+  } else if (statement.filter.bytes().size() > max_inline_bytes) {
+    // Running alone, it is planned in the background.
+    return std::nullopt;
   } else {
     selection = select_routed_keys(statement.filter, *view.pattern);
     context_.profile.selects_all_keys |= selection.has_all_keys();

@@ -1,0 +1,42 @@
+# Large requests on a router's loop
+
+## The problem
+
+`$in` of 100,000 keys with a projection was quadratic: each batch of 256 keys carried the whole filter, which the shard compiled again.
+Under a hashed `_id`, the planner also paired every hash with every value, so 30 keys became 900 look-ups, and more than 100 became a scan.
+
+| Option | Outcome |
+|---|---|
+| Omit the filter when the keys imply it | Needed, but not enough: any further predicate, a sort, a count or an `updateMany` brings it back |
+| Cache compiled filters on the shards | Rejected: shards would hold state for a cursor, and the list would still be sent with each batch |
+| Remove the clauses that the keys enforce | Rejected: never applies to a hashed field other than `_id`, whose key does not imply equality |
+| **Windows of 256 keys, each with only its part of the `$in`** | Chosen. It also bounds the time to divide keys among shards, which cannot leave the loop because the routing table changes in place. |
+
+A window is read after the previous one, so a long list is not read from all shards at once. A long list on a secondary index is still
+sent with each batch.
+
+## Measurements
+
+Latency on the shared host was dominated by other work (load average about 100). So the measure is the CPU time of the router's
+loop thread in one turn, between two calls of `epoll_wait`. Each row is one run of about 4 s, with one or two clients of a neighbour of
+`benchmarks/predictability.js` and no main job. Page faults of the virtual machine count as CPU time, and cause the highest values.
+
+| Neighbour | b21c06d: operations, turns above 2.5 ms, longest | Now |
+|---|---|---|
+| `in-100k` | 4, 88, 460 ms | 10, 1, 2.9 ms |
+| `sorts` | 18, 318, 74 ms | 21, 2, 4.2 ms |
+| `groups` | 12, 138, 57 ms | 13, 4, 18 ms |
+| `read-15m` | 60, 216, 224 ms | 119, 12, 65 ms |
+| `batches-100k` | 5, 62, 242 ms | 4, 42, 4.0 ms |
+| `replace-15m` | 3, 24, 62 ms | 12, 12, 8.4 ms |
+
+After the move to background jobs and sliced copies, stack samples of the remaining long turns showed three causes that I had not guessed:
+
+| Cause | Turns above 2.5 ms before and after its fix |
+|---|---|
+| jemalloc returned each freed block of 8 MiB or more to the kernel at once. `oversize_threshold:0` does not reach arena 0. | `read-15m`: 110 in 64 operations, then 12 in 119 |
+| A batch's reply grew, and was copied, with each fetch | `sorts`: 40, then 2 |
+| A 15 MiB statement was copied in one step while its round was planned | `replace-15m`: the longest took 12.5 ms, then 8.4 ms. What remains is the serialization of the request. |
+
+A round of 1,024 statements takes about 3 ms on that host. Ending it after a quantum was rejected without a trial, because each round waits
+for a commit.
