@@ -85,6 +85,10 @@ std::string ClusterSnapshot::find_unstable_collection() const {
     if (collection.record.state() == config::CollectionRecord::REKEYING) {
       return fmt::format("{} is being sharded", name);
     }
+    // The cut may lack the dropped target without having its successor.
+    if (collection.record.state() == config::CollectionRecord::RENAMING) {
+      return fmt::format("{} is being renamed", name);
+    }
     for (const ShardId owner : collection.get_table().get_owners()) {
       if (!shards_.contains(owner))
         return fmt::format("{} is on a shard that was just added", name);

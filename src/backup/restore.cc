@@ -236,16 +236,19 @@ Task<Status> restore_shard(ClusterAccess cluster, const std::string& directory,
       const messages::ListCollectionsReply listed,
       co_await call_with_retries(cluster.runtime, cluster.config, methods::list_collections, {}));
   for (const CollectionBackup& backup : manifest.collections()) {
-    const routing::CollectionMetadata& metadata = backup.metadata();
-    if (std::ranges::none_of(listed.collections(), [&](const auto& current) {
-          return current.metadata().incarnation() == metadata.incarnation() &&
-                 current.metadata().name() == metadata.name() &&
-                 current.metadata().key_version() == metadata.key_version();
-        })) {
+    const auto current = std::ranges::find_if(listed.collections(), [&](const auto& collection) {
+      return collection.metadata().incarnation() == backup.metadata().incarnation() &&
+             collection.metadata().shard_key() == backup.metadata().shard_key();
+    });
+    // Incarnations of format 1 are small numbers, which another cluster's backup has too.
+    if (current == listed.collections().end() ||
+        (current->metadata().name() != backup.metadata().name() &&
+         current->metadata().key_version() <= backup.metadata().key_version())) {
       progress.notices.push_back(fmt::format(
-          "{} is skipped: it was dropped, renamed or sharded after the backup.", metadata.name()));
+          "{} is skipped: it was dropped or sharded after the backup.", backup.metadata().name()));
       continue;
     }
+    const routing::CollectionMetadata& metadata = current->metadata();
     progress.step = "loading " + metadata.name();
     CO_ASSIGN_OR_RETURN(auto pattern, parse_shard_key(backup));
     CollectionLoader loader(cluster, metadata.name(), std::move(pattern));

@@ -200,7 +200,9 @@ Status LocalCluster::restart_nodes(const std::vector<std::string>& assignments) 
   std::chrono::steady_clock::time_point next_router_time;
   for (const NodeLayout& node : layout_.nodes) {
     if (node.role == Role::router) std::this_thread::sleep_until(next_router_time);
-    RETURN_IF_ERROR(stop_nodes(layout_, {node}, SIGTERM));
+    // A router finishes its running commands, however long they take.
+    const Duration drain_wait = node.role == Role::router ? Duration(24h) : Duration::zero();
+    RETURN_IF_ERROR(stop_nodes(layout_, {node}, SIGTERM, drain_wait));
     RETURN_IF_ERROR(start_nodes(get_runtime(), layout_, {node}));
     RETURN_IF_ERROR(wait_until_ready(get_runtime(), layout_, {node}));
     next_router_time = std::chrono::steady_clock::now() + router_rediscovery_time;

@@ -208,7 +208,8 @@ bool wait_for_exit(const Layout& layout, const NodeLayout& node) {
   return wait_until([&] { return !is_running(layout, node); }, exit_timeout);
 }
 
-Status stop_nodes(const Layout& layout, const std::vector<NodeLayout>& nodes, int signal) {
+Status stop_nodes(const Layout& layout, const std::vector<NodeLayout>& nodes, int signal,
+                  Duration extra_wait) {
   std::vector<NodeLayout> running = nodes;
   const auto have_exited = [&] {
     std::erase_if(running, [&](const NodeLayout& node) { return !is_running(layout, node); });
@@ -222,7 +223,7 @@ Status stop_nodes(const Layout& layout, const std::vector<NodeLayout>& nodes, in
       }
       if (pid) kill(*pid, SIGCONT);
     }
-    if (wait_until(have_exited, stop_timeout)) return {};
+    if (wait_until(have_exited, stop_timeout + std::exchange(extra_wait, {}))) return {};
   }
   return make_error(ErrorCode::timeout, "{} did not exit after SIGKILL", running.front().name);
 }

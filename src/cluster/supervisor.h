@@ -29,6 +29,7 @@ Status wait_until_ready(RealRuntime& runtime, const Layout& layout, std::vector<
 bool wait_for_exit(const Layout& layout, const NodeLayout& node);
 
 // Sends `signal`, also to paused nodes, and waits until they have exited; kills those that do not.
-Status stop_nodes(const Layout& layout, const std::vector<NodeLayout>& nodes, int signal);
+Status stop_nodes(const Layout& layout, const std::vector<NodeLayout>& nodes, int signal,
+                  Duration extra_wait = {});
 
 }  // namespace waybill::cluster

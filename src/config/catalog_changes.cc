@@ -21,7 +21,17 @@ Task<Status> decode_changes(const messages::ChangeSource& source, std::string_vi
     return change;
   };
   for (const std::string& name : entry.removed_collections()) {
-    add_change(Change::DROP, messages::is_in_scope(source.request.scope(), name)).set_name(name);
+    const bool is_selected = messages::is_in_scope(source.request.scope(), name);
+    if (entry.collections().empty()) {
+      add_change(Change::DROP, is_selected).set_name(name);
+      continue;
+    }
+    // Only finish_rename removes one record and writes another.
+    const std::string& new_name = entry.collections(0).record().metadata().name();
+    Change& rename = add_change(
+        Change::RENAME, is_selected || messages::is_in_scope(source.request.scope(), new_name));
+    rename.set_name(name);
+    rename.set_new_name(new_name);
   }
   for (const std::string& name : entry.removed_databases()) {
     add_change(Change::DROP_DATABASE, messages::is_in_scope(source.request.scope(), name + "."))

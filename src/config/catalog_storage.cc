@@ -144,6 +144,11 @@ Error describe_unreadable_record(std::string_view key) {
 storage::WriteBatch make_write_batch(const Catalog& catalog, const CatalogChange& change) {
   storage::WriteBatch batch;
   if (change.has_cluster()) put_record(batch, make_key(cluster_tag), change.cluster());
+  // First, because a rename writes the removed incarnation's ranges again.
+  for (const std::string& name : change.removed_collections()) {
+    batch.remove(make_key(collection_tag, name));
+    remove_routing(batch, catalog.collections.at(name));
+  }
   for (const CollectionChange& collection : change.collections()) {
     const std::string& name = collection.record().metadata().name();
     put_record(batch, make_key(collection_tag, name), collection.record());
@@ -165,10 +170,6 @@ storage::WriteBatch make_write_batch(const Catalog& catalog, const CatalogChange
     put_record(batch, make_mark_key(mark.collection(), mark.session()), mark);
   }
 
-  for (const std::string& name : change.removed_collections()) {
-    batch.remove(make_key(collection_tag, name));
-    remove_routing(batch, catalog.collections.at(name));
-  }
   for (const auto id : change.removed_shards()) batch.remove(make_key(shard_tag, id));
   for (const auto& name : change.removed_databases()) batch.remove(make_key(database_tag, name));
   for (const auto id : change.removed_migrations()) batch.remove(make_key(migration_tag, id));

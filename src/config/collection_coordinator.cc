@@ -3,6 +3,7 @@
 #include "config/collection_plans.h"
 #include "config/index_plans.h"
 #include "config/range_plans.h"
+#include "config/rename_plans.h"
 #include "messages/shard_methods.h"
 
 namespace waybill::config {
@@ -75,6 +76,8 @@ Task<Status> CollectionCoordinator::attempt_step(const Step& step) {
       return create_incarnation(step);
     case CollectionRecord::REKEYING:
       return rekey_collection(step);
+    case CollectionRecord::RENAMING:
+      return rename_collection(step);
     case CollectionRecord::INDEXING:
       return change_indexes(step);
     default:
@@ -129,6 +132,27 @@ Task<Status> CollectionCoordinator::rekey_collection(const Step& step) {
   co_return Status();
 }
 
+Task<Status> CollectionCoordinator::rename_collection(const Step& step) {
+  const Collection& collection = *find_collection_at(step);
+  messages::RenameIncarnationRequest request;
+  *request.mutable_metadata() = collection.record.rekeyed_metadata();
+  const std::string& target = request.metadata().name();
+  const std::vector<ShardId> owners = collection.get_table().get_owners();
+  while (context_.catalog.find_collection(target) != nullptr)
+    co_await context_.log.wait_for_change();
+  co_await context_.shards.call_each_until_answered(owners, shard_methods::rename_incarnation,
+                                                    request);
+  // A write that took effect under either name must not be applied again by a retry.
+  messages::ReadMarksRequest read_request;
+  read_request.set_incarnation(to_underlying(step.incarnation));
+  read_request.set_is_renamed(true);
+  CO_RETURN_IF_ERROR(co_await marks_.collect_marks(step.collection, read_request, owners));
+  CO_RETURN_IF_ERROR(co_await marks_.distribute_marks(target, step.incarnation, owners));
+  co_await finish_step(
+      step, [this](const Collection& renamed) { return finish_rename(context_.catalog, renamed); });
+  co_return Status();
+}
+
 Task<Status> CollectionCoordinator::change_indexes(const Step& step) {
   const Collection& collection = *find_collection_at(step);
   const bool is_building = collection.record.building_index_count() > 0;
@@ -151,7 +175,9 @@ Task<Status> CollectionCoordinator::drop_incarnation(const Step& step) {
   request.set_incarnation(to_underlying(step.incarnation));
   co_await context_.shards.call_each_until_answered(shards, shard_methods::drop_incarnation,
                                                     request);
-  CO_RETURN_IF_ERROR(co_await marks_.collect_marks(step.collection, step.incarnation, shards));
+  messages::ReadMarksRequest read_request;
+  read_request.set_incarnation(request.incarnation());
+  CO_RETURN_IF_ERROR(co_await marks_.collect_marks(step.collection, read_request, shards));
   // The catalog holds every mark now, so a successor that repeats this step needs none of them.
   for (const ShardId shard : shards) tasks_.spawn(purge_marks(shard, step.incarnation));
   co_await finish_step(step, [](const Collection& dropped) {

@@ -41,6 +41,7 @@ class CollectionCoordinator {
   Task<Status> attempt_step(const Step& step);
   Task<Status> create_incarnation(const Step& step);
   Task<Status> rekey_collection(const Step& step);
+  Task<Status> rename_collection(const Step& step);
   Task<Status> change_indexes(const Step& step);
   Task<Status> drop_incarnation(const Step& step);
 

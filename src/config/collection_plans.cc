@@ -7,6 +7,7 @@
 #include "config/cluster_plans.h"
 #include "config/index_plans.h"
 #include "config/range_plans.h"
+#include "config/rename_plans.h"
 #include "routing/routing_delta.h"
 
 namespace waybill::config {
@@ -19,15 +20,6 @@ constexpr std::size_t default_hashed_ranges_per_shard = 2;
 // Incarnations follow the time, so that a catalog that was lost or rolled back cannot allocate one
 // under which a shard still stores documents. They stay below 2^53, which JSON numbers can hold.
 constexpr std::uint64_t incarnations_per_second = 1 << 20;
-
-Status validate_name(std::string_view name) {
-  const std::size_t database_size = messages::get_database_part(name).size();
-  if (database_size == 0 || database_size + 1 >= name.size() ||
-      name.find('\0') != std::string_view::npos) {
-    return make_error(ErrorCode::invalid_namespace, "invalid collection name '{}'", name);
-  }
-  return {};
-}
 
 // Returns a full map at the key version. The ranges between `split_keys` go to `owners` in
 // contiguous blocks.
@@ -57,7 +49,8 @@ routing::RoutingDelta make_first_map(const CollectionMetadata& metadata,
 // Without split keys, the database's primary shard owns the collection.
 Plan start_incarnation(const Catalog& catalog, CollectionMetadata metadata,
                        std::vector<std::string> split_keys, HybridTime now) {
-  RETURN_IF_ERROR(validate_name(metadata.name()));
+  RETURN_IF_ERROR(validate_collection_name(metadata.name()));
+  RETURN_IF_ERROR(require_no_rename_to(catalog, metadata.name()));
   CatalogChange change;
   ASSIGN_OR_RETURN(
       const ShardId primary_shard,
@@ -112,12 +105,21 @@ Plan start_sharded_incarnation(const Catalog& catalog, const ShardKeyPattern& pa
   return start_incarnation(catalog, std::move(metadata), std::move(split_keys), now);
 }
 
+}  // namespace
+
+Status validate_collection_name(std::string_view name) {
+  const std::size_t database_size = messages::get_database_part(name).size();
+  if (database_size == 0 || database_size + 1 >= name.size() ||
+      name.find('\0') != std::string_view::npos) {
+    return make_error(ErrorCode::invalid_namespace, "invalid collection name '{}'", name);
+  }
+  return {};
+}
+
 void start_drop(const Catalog& catalog, const Collection& collection, CatalogChange& change) {
   abort_migrations(catalog, collection, "the collection is being dropped", change);
   edit_collection(collection, change).mutable_record()->set_state(CollectionRecord::DROPPING);
 }
-
-}  // namespace
 
 Plan plan_creation(const Catalog& catalog, const std::string& name, HybridTime now) {
   if (const Collection* collection = catalog.find_collection(name)) {
@@ -173,6 +175,8 @@ Plan plan_drop(const Catalog& catalog, const messages::DropCollectionRequest& re
   if (collection->record.state() == CollectionRecord::DROPPING) {
     return make_deferral("a shard has not confirmed the drop of {}", request.name());
   }
+  if (collection->record.state() == CollectionRecord::RENAMING)
+    RETURN_IF_ERROR(require_active(*collection));
   start_drop(catalog, *collection, change);
   return change;
 }
@@ -186,6 +190,7 @@ Plan plan_database_drop(const Catalog& catalog, const messages::DropDatabaseRequ
     if (collection.get_incarnation() > IncarnationId{request.last_incarnation()}) {
       has_later_collection = true;
     } else if (collection.record.state() == CollectionRecord::DROPPING ||
+               collection.record.state() == CollectionRecord::RENAMING ||
                !collection.is_visible()) {
       is_dropping = true;
     } else {
@@ -205,6 +210,12 @@ messages::CreateIncarnationRequest make_creation_request(const Collection& colle
   messages::CreateIncarnationRequest request;
   *request.mutable_metadata() = collection.record.metadata();
   request.set_shard_version(to_underlying(collection.get_table().get_shard_version(owner)));
+  // The successor of a lost shard, which may have acknowledged the rename.
+  if (collection.record.state() == CollectionRecord::RENAMING &&
+      collection.get_table().get_range_count(owner) > 0) {
+    *request.mutable_metadata() = collection.record.rekeyed_metadata();
+    request.set_shard_version(request.metadata().key_version());
+  }
   auto& intervals = *request.mutable_owned_intervals();
   collection.get_table().visit_ranges(
       document::key_space_min, document::key_space_max, [&](const routing::RangeView& range) {

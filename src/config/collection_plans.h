@@ -13,6 +13,11 @@
 
 namespace waybill::config {
 
+Status validate_collection_name(std::string_view name);
+
+// Adds the first step of the collection's drop to `change`.
+void start_drop(const Catalog& catalog, const Collection& collection, CatalogChange& change);
+
 // Goal: the collection exists, sharded or not.
 Plan plan_creation(const Catalog& catalog, const std::string& name, HybridTime now);
 

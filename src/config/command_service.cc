@@ -9,6 +9,7 @@
 #include "config/collection_plans.h"
 #include "config/index_plans.h"
 #include "config/range_plans.h"
+#include "config/rename_plans.h"
 #include "config/session_marks.h"
 #include "config/shard_registration.h"
 #include "messages/config_methods.h"
@@ -41,6 +42,7 @@ CommandService::CommandService(const Context& context, rpc::Server& server,
     : context_(context), catalog_(context.catalog), balancer_round_count_(balancer_round_count) {
   add_handler(server, methods::create_collection, &CommandService::create_collection);
   add_handler(server, methods::shard_collection, &CommandService::shard_collection);
+  add_handler(server, methods::rename_collection, &CommandService::rename_collection);
   add_handler(server, methods::create_indexes, &CommandService::create_indexes);
   add_handler(server, methods::drop_indexes, &CommandService::drop_indexes);
   add_handler(server, methods::set_index_expiry, &CommandService::set_index_expiry);
@@ -136,6 +138,12 @@ CommandService::ChangeReply CommandService::shard_collection(
   });
 }
 
+CommandService::ChangeReply CommandService::rename_collection(
+    const messages::RenameCollectionRequest& request) {
+  co_return co_await change_collection(request.target(),
+                                       [&] { return plan_rename(catalog_, request); });
+}
+
 CommandService::ChangeReply CommandService::create_indexes(
     const messages::CreateIndexesRequest& request) {
   std::uint64_t operation_id = 0;
@@ -179,7 +187,8 @@ CommandService::ChangeReply CommandService::merge_ranges(
 }
 
 CommandService::ChangeReply CommandService::move_range(const messages::MoveRangeRequest& request) {
-  // An aborted migration is followed by another, for as long as the request waits.
+  // An aborted migration is followed by another, for as long as the request waits, unless the
+  // recipient's failure is permanent.
   co_return co_await change_referenced(
       request.collection(), [&](const Collection& collection) -> Plan {
         ASSIGN_OR_RETURN(const messages::ShardRecord* recipient,

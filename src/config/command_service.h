@@ -42,6 +42,7 @@ class CommandService {
 
   ChangeReply create_collection(const messages::CreateCollectionRequest& request);
   ChangeReply shard_collection(const messages::ShardCollectionRequest& request);
+  ChangeReply rename_collection(const messages::RenameCollectionRequest& request);
   ChangeReply create_indexes(const messages::CreateIndexesRequest& request);
   ChangeReply drop_indexes(const messages::DropIndexesRequest& request);
   ChangeReply set_index_expiry(const messages::SetIndexExpiryRequest& request);

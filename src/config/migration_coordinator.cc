@@ -76,10 +76,16 @@ void MigrationCoordinator::start_deliveries(const MigrationRecord& migration, Ta
 Task<> MigrationCoordinator::decide_migration(messages::MigrationDescription description) {
   const Status prepared = co_await wait_until_prepared(description);
   const std::string reason = prepared.ok() ? "" : prepared.error().message;
+  const bool is_permanent = !prepared.ok() && !is_internal_code(prepared.error().code) &&
+                            prepared.error().code != ErrorCode::operation_failed;
   const MigrationId id{description.id()};
   co_await context_.commit_until_done([&]() -> Plan {
     if (context_.catalog.find_migration(id) == nullptr) return CatalogChange();
-    return plan_migration_decision(context_.catalog, id, prepared.ok(), reason);
+    Plan plan = plan_migration_decision(context_.catalog, id, prepared.ok(), reason);
+    if (is_permanent && plan.ok() && !plan->migrations().empty()) {
+      plan->mutable_migrations(0)->set_permanent_error_code(to_underlying(prepared.error().code));
+    }
+    return plan;
   });
 }
 
@@ -105,7 +111,7 @@ Task<Status> MigrationCoordinator::wait_until_prepared(
     const OperationProgress& progress = **reply;
     if (progress.state() == OperationProgress::STATE_SUCCEEDED) co_return Status();
     if (progress.state() == OperationProgress::STATE_FAILED) {
-      co_return make_error(ErrorCode::operation_failed, "the recipient failed: {}",
+      co_return make_error(ErrorCode{progress.error().code()}, "the recipient failed: {}",
                            progress.error().message());
     }
   }

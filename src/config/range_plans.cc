@@ -184,6 +184,12 @@ Plan plan_merge(const Catalog& catalog, const Collection& collection, const KeyI
 Plan plan_move(const Catalog& catalog, const Collection& collection, const Move& move) {
   ASSIGN_OR_RETURN(const ShardId donor, find_sole_owner(collection, move.interval));
   RETURN_IF_ERROR(require_no_competing_move(catalog, collection, move));
+  if (const MigrationRecord* last = catalog.find_unfinished_migration(move.recipient);
+      last != nullptr && last->permanent_error_code() != 0 &&
+      ShardId{last->description().recipient().id()} == move.recipient &&
+      is_migrating(*last, collection, move.interval)) {
+    return Error{ErrorCode{last->permanent_error_code()}, last->abort_reason()};
+  }
   RETURN_IF_ERROR(require_no_migration(catalog, collection, move.interval));
   if (donor == move.recipient) return CatalogChange();
   const auto recipient = catalog.shards.find(move.recipient);

@@ -9,6 +9,17 @@ namespace {
 using Keys = std::vector<std::string>;
 using RangePlansTest = CatalogFixture;
 
+TEST_F(RangePlansTest, MoveFailsWithThePermanentErrorOfItsMigration) {
+  const document::KeyInterval interval{"b", "c"};
+  CatalogChange abort =
+      plan_migration_decision(catalog_, start_migration(interval, 2), false, "full").value();
+  abort.mutable_migrations(0)->set_permanent_error_code(
+      to_underlying(ErrorCode::out_of_disk_space));
+  commit_plan(abort);
+  EXPECT_EQ(plan_move_to(interval, 2).error().code, ErrorCode::out_of_disk_space);
+  EXPECT_TRUE(is_deferral(plan_move_to(interval, 3)));
+}
+
 TEST_F(RangePlansTest, SplitsAndMergesChangeNoShardVersion) {
   const Keys keys{"c", "c", "m", "t"};
   commit_plan(plan_split(get_collection(), keys));

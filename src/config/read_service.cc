@@ -3,6 +3,7 @@
 #include "config/catalog_changes.h"
 #include "config/cluster_plans.h"
 #include "config/index_plans.h"
+#include "config/rename_plans.h"
 #include "messages/change_reader.h"
 #include "messages/config_methods.h"
 
@@ -61,6 +62,7 @@ Task<Result<routing::RoutingReply>> ReadService::get_routing(
   CO_RETURN_IF_ERROR(co_await prepare_read(request.is_linearizable()));
   // A follower may not have applied the first shard's record. It answers that nothing exists.
   if (request.is_linearizable()) CO_RETURN_IF_ERROR(require_shards(context_.catalog));
+  if (request.is_linearizable()) CO_RETURN_IF_ERROR(co_await wait_for_rename(request.name()));
   co_await wait_for_minimum_position(request);
   const RoutingPosition known{IncarnationId{request.known_incarnation()},
                               RoutingVersion{request.known_version()}};
@@ -69,9 +71,13 @@ Task<Result<routing::RoutingReply>> ReadService::get_routing(
   bool is_full_map = false;
   while (const routing::RoutingTable* table = find_table(request.name())) {
     reply.set_exists(true);
-    if (table->get_position() <= known) break;
-    is_full_map = known < RoutingPosition{table->get_incarnation(),
-                                          RoutingVersion{table->get_metadata().key_version()}};
+    // A rename can give the name an earlier incarnation. Only the primary can tell that from lag.
+    const bool is_replaced =
+        request.is_linearizable() && table->get_incarnation() != known.incarnation;
+    if (table->get_position() <= known && !is_replaced) break;
+    is_full_map =
+        is_replaced || known < RoutingPosition{table->get_incarnation(),
+                                               RoutingVersion{table->get_metadata().key_version()}};
     const std::string& delta =
         context_.catalog.collections.at(request.name())
             .ranges.encode_delta_since(is_full_map ? RoutingVersion{} : known.version);
@@ -146,6 +152,15 @@ Task<Status> ReadService::prepare_read(bool is_linearizable) {
   if (is_linearizable) co_return co_await context_.log.prepare_linearizable_read(deadline);
   if (!context_.log.get_replica().is_serving() || context_.catalog.cluster.format_version() == 0) {
     co_return make_error(ErrorCode::recovering, "this config member has not loaded the catalog");
+  }
+  co_return Status();
+}
+
+Task<Status> ReadService::wait_for_rename(std::string_view name) {
+  const MonotonicTime deadline = context_.runtime.get_deadline_after(context_.options.request_wait);
+  while (find_table(name) == nullptr) {
+    Status status = require_no_rename_to(context_.catalog, name);
+    if (status.ok() || !co_await context_.log.wait_for_change(deadline)) co_return status;
   }
   co_return Status();
 }

@@ -19,6 +19,8 @@ class ReadService {
 
   Task<Result<messages::ListMigrationsReply>> list_migrations();
   Task<Status> prepare_read(bool is_linearizable);
+  // Keeps readers from finding no collection between the drop of a rename's target and the rename.
+  Task<Status> wait_for_rename(std::string_view name);
   Task<> wait_for_minimum_position(const routing::RoutingRequest& request);
   const routing::RoutingTable* find_table(std::string_view name) const;
 

@@ -3,18 +3,19 @@
 #include <algorithm>
 
 #include "config/catalog_storage.h"
+#include "config/rename_plans.h"
 #include "messages/shard_methods.h"
 
 namespace waybill::config {
 
 namespace shard_methods = messages::shard_methods;
 
-Task<Status> SessionMarks::collect_marks(std::string collection, IncarnationId incarnation,
+Task<Status> SessionMarks::collect_marks(std::string collection, messages::ReadMarksRequest request,
                                          std::vector<ShardId> shards) {
   MarksBySession marks;
   std::vector<Task<Status>> reads;
   reads.reserve(shards.size());
-  for (const ShardId shard : shards) reads.push_back(merge_shard_marks(shard, incarnation, marks));
+  for (const ShardId shard : shards) reads.push_back(merge_shard_marks(shard, request, marks));
   const std::vector<Status> results = co_await when_all(context_.runtime, std::move(reads));
   for (const Status& status : results) CO_RETURN_IF_ERROR(status);
   CO_RETURN_IF_ERROR(co_await remove_stored_marks(collection, marks));
@@ -34,10 +35,8 @@ Task<Status> SessionMarks::collect_marks(std::string collection, IncarnationId i
   co_return Status();
 }
 
-Task<Status> SessionMarks::merge_shard_marks(ShardId shard, IncarnationId incarnation,
+Task<Status> SessionMarks::merge_shard_marks(ShardId shard, messages::ReadMarksRequest request,
                                              MarksBySession& marks) {
-  messages::ReadMarksRequest request;
-  request.set_incarnation(to_underlying(incarnation));
   do {
     CO_ASSIGN_OR_RETURN(
         const messages::ReadMarksReply reply,
@@ -114,6 +113,7 @@ Plan SessionMarks::plan_absent_write(const messages::AbsentWriteRequest& request
     reply.set_outcome(messages::AbsentWriteReply::COLLECTION_EXISTS);
     return change;
   }
+  RETURN_IF_ERROR(require_no_rename_to(context_.catalog, request.name()));
   MarkRecord mark;
   const storage::Value stored =
       context_.log.get_store().get_cached(make_mark_key(request.name(), request.session())).value();

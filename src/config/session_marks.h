@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "config/context.h"
+#include "messages/shard_administration.pb.h"
 
 namespace waybill::config {
 
@@ -15,7 +16,7 @@ class SessionMarks {
   explicit SessionMarks(const Context& context) : context_(context) {}
 
   // Stores the marks that `shards` hold for `incarnation`. Requires their tombstones.
-  Task<Status> collect_marks(std::string collection, IncarnationId incarnation,
+  Task<Status> collect_marks(std::string collection, messages::ReadMarksRequest request,
                              std::vector<ShardId> shards);
 
   // Installs the stored marks of `collection` on the first owners of `incarnation`.
@@ -35,7 +36,8 @@ class SessionMarks {
   };
   using MarksBySession = std::map<std::string, Mark>;
 
-  Task<Status> merge_shard_marks(ShardId shard, IncarnationId incarnation, MarksBySession& marks);
+  Task<Status> merge_shard_marks(ShardId shard, messages::ReadMarksRequest request,
+                                 MarksBySession& marks);
   Task<Status> remove_stored_marks(const std::string& collection, MarksBySession& marks);
   Task<Status> remove_expired_marks();
   // Requires that the key of the session's mark is pinned.

@@ -23,6 +23,7 @@ inline constexpr rpc::Method<CreateIndexesRequest, CollectionChangeReply> create
 inline constexpr rpc::Method<DropIndexesRequest, CollectionChangeReply> drop_indexes{316};
 inline constexpr rpc::Method<AbsentWriteRequest, AbsentWriteReply> record_absent_write{317};
 inline constexpr rpc::Method<SetIndexExpiryRequest, CollectionChangeReply> set_index_expiry{318};
+inline constexpr rpc::Method<RenameCollectionRequest, CollectionChangeReply> rename_collection{319};
 
 inline constexpr rpc::Method<SplitRangesRequest, CollectionChangeReply> split_ranges{320};
 inline constexpr rpc::Method<MergeRangesRequest, CollectionChangeReply> merge_ranges{321};

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <map>
+#include <optional>
 #include <set>
 
 #include "node/settings.h"
@@ -27,18 +28,23 @@ std::string describe_state(const MemberReport& report) {
                      waiting_for.empty() ? "" : ", waiting for " + waiting_for);
 }
 
-// `expected_id` is zero if unknown.
-void check_set(Reports members, std::uint64_t expected_id, std::vector<Problem>& problems) {
+// `expected_id` is absent without a catalog, and zero in a format 1 record.
+void check_set(Reports members, std::optional<std::uint64_t> expected_id,
+               std::vector<Problem>& problems) {
   const std::string& set_name = members.front().set_name;
   const auto primary = std::ranges::find_if(
       members, [](const MemberReport& member) { return has_state(member, "primary"); });
   if (primary == members.end()) {
     problems.push_back({true, set_name + " has no primary"});
+  } else if (expected_id == 0) {
+    problems.push_back({true, fmt::format("the config service has not confirmed the identity of "
+                                          "{}; if that lasts, see the config primary's log",
+                                          set_name)});
   } else if (const std::uint64_t id = primary->status->replica_set().id();
-             expected_id != 0 && id != expected_id) {
+             expected_id && id != *expected_id) {
     problems.push_back({true, fmt::format("{} has id={:016x}, expected id={:016x}; see 'A lost "
                                           "replica set' in operations.md",
-                                          set_name, id, expected_id)});
+                                          set_name, id, *expected_id)});
   }
   for (const MemberReport& member : members) {
     if (member.status.ok() && !member.status->damage().empty()) {
@@ -106,7 +112,8 @@ std::vector<Problem> find_problems(Reports reports, const messages::ListShardsRe
     const auto count = std::ranges::count(rest, set_name, &MemberReport::set_name);
     // A local cluster also has shards that were removed or never registered.
     if (catalog == nullptr || set_ids.contains(set_name)) {
-      check_set(rest.first(count), set_ids[set_name], problems);
+      check_set(rest.first(count),
+                catalog == nullptr ? std::nullopt : std::optional(set_ids.at(set_name)), problems);
     }
     rest = rest.subspan(count);
   }

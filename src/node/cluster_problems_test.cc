@@ -14,10 +14,13 @@ using testing::IsEmpty;
 class ClusterProblemsTest : public testing::Test {
  protected:
   ClusterProblemsTest() {
+    catalog_.set_config_set_id(1);
     catalog_.add_shards()->set_name("shard0");
+    catalog_.mutable_shards(0)->set_set_id(1);
     for (const std::string set_name : {"config", "shard0"}) {
       for (int index = 0; index < 3; ++index) {
         replication::MemberStatus status;
+        status.mutable_replica_set()->set_id(1);
         status.set_state(index == 0 ? "primary" : "follower");
         reports_.push_back({set_name,
                             {fmt::format("{}-{}", set_name, index), fmt::format("host{}:1", index)},

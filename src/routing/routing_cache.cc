@@ -10,6 +10,8 @@ namespace waybill::routing {
 // What one waiting coroutine needs. It lives in that coroutine's frame.
 struct RoutingCache::Demand : ListHook<> {
   RoutingPosition minimum;
+  // The incarnation of which `minimum` requires a later state or the end.
+  IncarnationId incarnation{};
   bool needs_linearizable_read = false;
   // The first round that begins after the coroutine did.
   std::uint64_t first_round = 0;
@@ -24,6 +26,8 @@ struct RoutingCache::Entry {
   bool is_satisfied(const Demand& demand) const {
     const bool is_confirmed = last_linearizable_round >= demand.first_round;
     if (!table) return last_absent_round >= demand.first_round;
+    // After a rename, the name may have an incarnation below the minimum.
+    if (is_confirmed && table->get_incarnation() != demand.incarnation) return true;
     return table->get_position() >= demand.minimum &&
            (is_confirmed || !demand.needs_linearizable_read);
   }
@@ -114,6 +118,10 @@ Task<Result<TablePointer>> RoutingCache::wait_for_table(std::string name, Routin
   const std::shared_ptr<Entry> entry = slot;
   Demand demand;
   demand.minimum = minimum;
+  // Version zero stands for any state of a successor.
+  const bool is_successor =
+      minimum.version == RoutingVersion{} && minimum.incarnation != IncarnationId{};
+  demand.incarnation = IncarnationId{to_underlying(minimum.incarnation) - (is_successor ? 1 : 0)};
   demand.needs_linearizable_read = needs_linearizable_read;
   demand.first_round = entry->last_started_round + 1;
   entry->demands.push_back(demand);
@@ -202,7 +210,9 @@ Status RoutingCache::install_reply(Entry& entry, const RoutingRequest& request,
                                    RoutingVersion{delta.to_version()}};
     if (entry.table && entry.table->can_apply(delta)) {
       RETURN_IF_ERROR(entry.table->apply_delta(delta));
-    } else if (position > entry.get_position()) {
+    } else if (position > entry.get_position() ||
+               (request.is_linearizable() &&
+                position.incarnation != entry.get_position().incarnation)) {
       ASSIGN_OR_RETURN(RoutingTable table, RoutingTable::create(delta));
       entry.table = std::make_shared<RoutingTable>(std::move(table));
     }

@@ -123,6 +123,7 @@ class ShardServer::Components final : StateMachine::Listener {
     };
     register_command(methods::create_incarnation, create_incarnation);
     register_command(methods::inherit_marks, inherit_marks);
+    register_command(methods::rename_incarnation, rename_incarnation);
     register_command(methods::drop_incarnation, drop_incarnation);
     register_command(methods::purge_marks, purge_marks);
     server.register_handler(methods::claim_shard,

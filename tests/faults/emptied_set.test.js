@@ -1,11 +1,12 @@
 // All three members of a replica set restart with empty data directories.
 import assert from 'node:assert/strict';
-import { cp, rm } from 'node:fs/promises';
+import { cp, readFile, rm } from 'node:fs/promises';
 import path from 'node:path';
 import { test } from 'node:test';
 import { startCluster } from '../harness/cluster.js';
 import { runProcess, waitUntil, waybillBinary } from '../harness/process.js';
 import { createShardedCollection, listRanges, moveRange } from '../harness/sharding.js';
+import { fixtureDirectory, makeFixtureCluster } from '../operations/data_fixture.js';
 
 const namespace = 'tracking.shipments';
 const lostSet = /A lost replica set/;
@@ -145,6 +146,34 @@ test("a config service that was rolled back gives no new collection an old one's
 
   const parcels = await createCollection(await connectToRestartedRouter(cluster), 'second');
   assert.deepEqual(await parcels.find().toArray(), []);
+});
+
+test('format 1 sets get identifiers, unless one was emptied before the upgrade', async (context) => {
+  const cluster = await makeFixtureCluster();
+  context.after(() => cluster.destroy());
+  await runProcess('tar', [
+    '-xf',
+    path.join(fixtureDirectory, 'format_1.tar.xz'),
+    '-C',
+    cluster.directory,
+  ]);
+  for (const index of [0, 1, 2])
+    await rm(path.join(cluster.directory, `shard1-${index}`), { recursive: true });
+  await cluster.start();
+  const { log_file: logFile } = await cluster.waitForPrimary('config');
+  await waitUntil('the config primary refuses the shard', async () =>
+    /shard_identity_mismatch.*shard1 has lost its ranges/.test(await readFile(logFile, 'utf8')),
+  );
+  const shipments = (await cluster.connect({ retryReads: false }))
+    .db('tracking')
+    .collection('shipments');
+  await assert.rejects(shipments.countDocuments({}, { maxTimeMS: 500 }));
+  await assert.rejects(cluster.runCommand('status'), /has not confirmed the identity of shard1/);
+
+  await cluster.runCommand('reset-shard', 'shard1', '--yes');
+  await runTool(cluster, 'backup', '--output', path.join(cluster.directory, 'backup'));
+  await restartSet(cluster, 'shard0', removeData);
+  await assert.rejects(runTool(cluster, 'compare-members'), lostSet);
 });
 
 test('a disk of the lost set cannot join its successor', async (context) => {

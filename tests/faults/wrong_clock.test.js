@@ -124,6 +124,30 @@ for (const offset of [400 * day, -400 * day]) {
   });
 }
 
+test('causal follower reads work while cluster time is 400 days ahead', async (context) => {
+  const cluster = await startTestCluster(context);
+  const writer = await cluster.connect({ router: 0 });
+  // The config service would pass the time on if it created the collection later.
+  await writer.db('test').createCollection('scans');
+  // Data of b21c06d can be in this state after a single wrong clock.
+  const clock = new FakeClock(cluster, 'shard0', 400 * day);
+  await clock.restartNodes(...(await cluster.getMembers('shard0')));
+  const afterClusterTime = await waitUntil('the time is ahead', async () => {
+    const { operationTime } = await writer.db('test').command({ insert: 'scans', documents: [{}] });
+    return operationTime.t > Date.now() / 1000 + 399 * day && operationTime;
+  });
+  clock.setOffset(0);
+  const reply = await (
+    await cluster.connect({ router: 1 })
+  )
+    .db('test')
+    .command(
+      { count: 'scans', readConcern: { afterClusterTime } },
+      { readPreference: 'secondary' },
+    );
+  assert.ok(reply.n > 0);
+});
+
 function runBackup(cluster, name, env) {
   const output = path.join(cluster.directory, name);
   const command = ['backup', '--directory', cluster.directory, '--output', output];

@@ -20,7 +20,7 @@ const openCommands = [
 ];
 const sessionCommands = [
   ...['getMore', 'killCursors', 'startSession', 'refreshSessions', 'endSessions', 'killSessions'],
-  ...['listCommands', 'listDatabases'],
+  ...['listCommands', 'listDatabases', 'renameCollection'],
 ];
 const listCommands = ['listCollections', 'listIndexes', 'collStats', 'dbStats'];
 const readCommands = ['find', 'aggregate', 'count', 'distinct', 'explain'];
@@ -168,6 +168,21 @@ test("a user cannot reach another database's data or names indirectly", async ()
       .command({ explain: { delete: 'parcels', deletes: [{ q: {}, limit: 0 }] } }),
     refusal,
   );
+});
+
+test('a rename needs privileges on both databases', async () => {
+  await root.db('tracking').collection('drafts').insertOne({});
+  const rename = async (name, roles, to) =>
+    (await connectAsNewUser(name, roles))
+      .db('admin')
+      .command({ renameCollection: 'tracking.drafts', to });
+  const grant = (role, db = 'tracking') => ({ role, db });
+  const refusal = { code: unauthorized };
+  await assert.rejects(rename('renamer1', [grant('read')], 'tracking.final'), refusal);
+  await assert.rejects(rename('renamer2', [grant('readWrite')], 'billing.final'), refusal);
+  const roles = [grant('dbAdmin'), grant('readWrite', 'billing')];
+  await assert.rejects(rename('renamer3', roles, 'billing.final'), refusal);
+  await rename('renamer4', [grant('readWrite')], 'tracking.final');
 });
 
 test('clusterAdmin can switch the balancing of a collection, and write nothing else', async () => {

@@ -19,6 +19,13 @@ document::Builder begin_event(const ResumeToken& token, std::string_view operati
   return event;
 }
 
+void append_namespace(document::Builder& event, std::string_view field, std::string_view name) {
+  const std::string_view database = messages::get_database_part(name);
+  event.begin_document(field).append_string("db", database);
+  if (database.size() < name.size()) event.append_string("coll", name.substr(database.size() + 1));
+  event.end_nested();
+}
+
 // Returns no bytes if the document or its incarnation is gone.
 Task<Result<std::string>> look_up_document(Context& context, const Change& change) {
   document::Builder filter;
@@ -48,7 +55,9 @@ Task<Result<std::string>> build_change_event(Context& context, ChangeMerger::Ite
   constexpr std::array operation_types{"insert", "update", "replace",
                                        "delete", "drop",   "dropDatabase"};
   const Change& change = item.change;
-  document::Builder event = begin_event(item.token, operation_types.at(change.kind()));
+  const bool is_rename = change.kind() == Change::RENAME;
+  document::Builder event =
+      begin_event(item.token, is_rename ? "rename" : operation_types.at(change.kind()));
   if (!change.document().empty()) {
     event.append_document("fullDocument", DocumentView(change.document()));
   } else if (change.kind() == Change::UPDATE && looks_up_updates) {
@@ -56,11 +65,8 @@ Task<Result<std::string>> build_change_event(Context& context, ChangeMerger::Ite
     event.append_value("fullDocument",
                        current.empty() ? document::null_value : DocumentView(current).as_value());
   }
-  const std::string_view name = change.name();
-  const std::string_view database = messages::get_database_part(name);
-  event.begin_document("ns").append_string("db", database);
-  if (database.size() < name.size()) event.append_string("coll", name.substr(database.size() + 1));
-  event.end_nested();
+  append_namespace(event, "ns", change.name());
+  if (is_rename) append_namespace(event, "to", change.new_name());
   if (!change.document_key().empty()) {
     event.append_document("documentKey", DocumentView(change.document_key()));
   }

@@ -110,7 +110,9 @@ class ChangeStream final : public DocumentSource {
 
   bool invalidates_stream(const Change& change) const {
     if (change.kind() == Change::DROP_DATABASE) return !options_.scope.empty();
-    return change.kind() == Change::DROP && change.name() == options_.scope;
+    if (change.kind() == Change::RENAME && change.new_name() == options_.scope) return true;
+    return (change.kind() == Change::DROP || change.kind() == Change::RENAME) &&
+           change.name() == options_.scope;
   }
 
   Task<Status> run_pipeline(Context& context, std::vector<std::string> events,

@@ -55,6 +55,8 @@ constexpr std::array commands = std::to_array<Command>({
 
     {"create", run_create, Privilege::define, collection},
     {"drop", run_drop, Privilege::define, collection},
+    // Checks the privileges on the databases of both names.
+    {"renameCollection", run_rename_collection, Privilege::authenticated, admin_namespace},
     {"dropDatabase", run_drop_database, Privilege::db_admin},
     {"listCollections", run_list_collections, Privilege::list},
     // Lists only the databases that the user may list.
@@ -112,7 +114,6 @@ constexpr std::array unsupported_commands = std::to_array<std::string_view>({
     "abortTransaction",
     "commitTransaction",
     "mapReduce",
-    "renameCollection",
     "reshardCollection",
     "refineCollectionShardKey",
     "movePrimary",

@@ -54,6 +54,7 @@ Task<Status> run_configure_fail_point(Context& context);
 // collection_commands.cc
 Task<Status> run_create(Context& context);
 Task<Status> run_drop(Context& context);
+Task<Status> run_rename_collection(Context& context);
 Task<Status> run_drop_database(Context& context);
 Task<Status> run_list_collections(Context& context);
 Task<Status> run_list_databases(Context& context);

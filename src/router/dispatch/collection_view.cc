@@ -27,9 +27,9 @@ Result<CollectionView> PatternCache::make_view(Result<routing::TablePointer> tab
 }
 
 Error make_collection_changed_error(std::string_view name) {
-  return make_error(ErrorCode::query_plan_killed,
-                    "collection {} was dropped or given a new shard key during the operation",
-                    name);
+  return make_error(
+      ErrorCode::query_plan_killed,
+      "collection {} was dropped, renamed or given a new shard key during the operation", name);
 }
 
 }  // namespace waybill::router

@@ -53,6 +53,27 @@ Task<Status> inherit_marks(ShardContext& context, const messages::InheritMarksRe
   co_return co_await write_batch.commit_step(step);
 }
 
+Task<Status> rename_incarnation(ShardContext& context,
+                                const messages::RenameIncarnationRequest& request) {
+  const routing::CollectionMetadata& metadata = request.metadata();
+  const IncarnationId incarnation{metadata.incarnation()};
+  WriteBatch write_batch(context);
+  const WriteBatch::Step step = [&]() -> Status {
+    const Collection* collection = context.catalog.find_collection(incarnation);
+    if (collection == nullptr || collection->record.shard_version() >= metadata.key_version())
+      return {};
+    RETURN_IF_ERROR(Schema::compile(metadata));
+    CollectionRecord record = collection->record;
+    *record.mutable_metadata() = metadata;
+    record.set_shard_version(metadata.key_version());
+    record.clear_recent_changes();
+    stage_collection(write_batch, incarnation, record);
+    context.catalog.block_requests(incarnation);
+    return {};
+  };
+  co_return co_await write_batch.commit_step(step);
+}
+
 Task<Status> drop_incarnation(ShardContext& context,
                               const messages::DropIncarnationRequest& request) {
   const IncarnationId incarnation{request.incarnation()};
@@ -82,7 +103,7 @@ Task<Result<messages::ReadMarksReply>> read_marks(ShardContext& context,
                                                   const messages::ReadMarksRequest& request) {
   const IncarnationId incarnation{request.incarnation()};
   CO_RETURN_IF_ERROR(context.replica.check_primary());
-  CO_RETURN_IF_ERROR(check_dropped(context.catalog, incarnation));
+  if (!request.is_renamed()) CO_RETURN_IF_ERROR(check_dropped(context.catalog, incarnation));
   storage::KeyRange range = make_incarnation_range(high_water_mark_tag, incarnation);
   range.begin.append(request.resume_key());
   storage::RangeReader reader(context.store, std::move(range), context.options.mark_chunk_count);

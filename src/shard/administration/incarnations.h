@@ -10,6 +10,8 @@ namespace waybill::shard {
 Task<Status> create_incarnation(ShardContext& context,
                                 const messages::CreateIncarnationRequest& request);
 Task<Status> inherit_marks(ShardContext& context, const messages::InheritMarksRequest& request);
+Task<Status> rename_incarnation(ShardContext& context,
+                                const messages::RenameIncarnationRequest& request);
 Task<Status> drop_incarnation(ShardContext& context,
                               const messages::DropIncarnationRequest& request);
 Task<Result<messages::ReadMarksReply>> read_marks(ShardContext& context,

@@ -55,6 +55,10 @@ Task<Status> Recipient::run_migration(MigrationDescription migration) {
   }
   const std::string reason = status.error().to_string();
   WAYBILL_LOG(context_.runtime, warning, "migration_failed", "id={} {}", migration.id(), reason);
+  // Config aborts on this answer, and needs its code to tell that another attempt is pointless.
+  const ErrorCode code = status.error().code;
+  if (code == ErrorCode::exceeded_memory_limit || code == ErrorCode::out_of_disk_space)
+    co_return status;
   resolver_.propose_abort(migration.id(), reason);
   co_return make_error(ErrorCode::operation_failed, "migration {} failed: {}", migration.id(),
                        reason);

@@ -4,46 +4,70 @@
 #include "shard/ownership/catalog.h"
 
 namespace waybill::shard {
+namespace {
+
+// The state of one scan, which background jobs continue.
+struct IntervalScan {
+  // Blocks. Returns whether it stopped at `batch_bytes`, before the end.
+  Result<bool> read_batch(std::size_t batch_bytes) {
+    std::size_t read_bytes = 0;
+    const storage::Visitor visit = [&](std::string_view storage_key, std::string_view document) {
+      if (!add_document(storage_key.substr(schema->document_prefix.size()), document)) return false;
+      read_bytes += document.size();
+      return read_bytes < batch_bytes;
+    };
+    RETURN_IF_ERROR(snapshot.visit_range(remaining, storage::Direction::ascending, visit));
+    remaining.begin = get_next_key(schema->make_document_key(last_key));
+    return read_bytes >= batch_bytes;
+  }
+
+  // Returns false if the document would begin a piece beyond max_piece_count.
+  bool add_document(std::string_view key, std::string_view document) {
+    if (pieces.back().size.bytes >= std::max<std::int64_t>(piece_bytes, 1)) {
+      const std::string shard_key(schema->pattern.get_shard_key(key));
+      if (shard_key > last_key && schema->pattern.is_expressible_bound(shard_key)) {
+        std::string max = std::exchange(pieces.back().interval.max, shard_key);
+        if (pieces.size() >= max_piece_count) return false;
+        pieces.push_back({{shard_key, std::move(max)}, Size()});
+      }
+    }
+    pieces.back().size = pieces.back().size + Size{std::ssize(document), 1};
+    last_key = key;
+    return true;
+  }
+
+  storage::Snapshot snapshot;
+  std::shared_ptr<const Schema> schema;
+  storage::KeyRange remaining;
+  std::int64_t piece_bytes;
+  std::size_t max_piece_count;
+  std::vector<MeasuredInterval> pieces;
+  std::string last_key;
+};
+
+}  // namespace
 
 Task<Result<std::vector<MeasuredInterval>>> measure_interval(ShardContext& context,
                                                              std::shared_ptr<const Schema> schema,
                                                              KeyInterval interval,
                                                              std::int64_t piece_bytes,
                                                              std::size_t max_piece_count) {
-  const storage::Snapshot snapshot = context.store.get_snapshot();
-  storage::KeyRange remaining = make_interval_range(schema->document_prefix, interval);
-  std::vector<MeasuredInterval> pieces(1, MeasuredInterval{interval, Size()});
-  std::string last_key;
-  std::size_t batch_bytes = 0;
-  bool is_batch_full = true;
-
-  const storage::Visitor visit = [&](std::string_view storage_key, std::string_view document) {
-    const std::string_view key = storage_key.substr(schema->document_prefix.size());
-    if (pieces.back().size.bytes >= std::max<std::int64_t>(piece_bytes, 1)) {
-      const std::string shard_key(schema->pattern.get_shard_key(key));
-      if (shard_key > last_key && schema->pattern.is_expressible_bound(shard_key)) {
-        pieces.back().interval.max = shard_key;
-        if (pieces.size() >= max_piece_count) return false;
-        pieces.push_back({{shard_key, interval.max}, Size()});
-      }
-    }
-    pieces.back().size = pieces.back().size + Size{std::ssize(document), 1};
-    last_key = key;
-    batch_bytes += document.size();
-    is_batch_full = batch_bytes >= context.options.scan_batch_bytes;
-    return !is_batch_full;
+  const auto scan = std::make_shared<IntervalScan>(
+      IntervalScan{context.store.get_snapshot(),
+                   schema,
+                   make_interval_range(schema->document_prefix, interval),
+                   piece_bytes,
+                   max_piece_count,
+                   {{interval, Size()}}});
+  const auto read = [scan, bytes = context.options.scan_batch_bytes] {
+    return scan->read_batch(bytes);
   };
-  const auto read = [&] {
-    return snapshot.visit_range(remaining, storage::Direction::ascending, visit);
-  };
-  while (is_batch_full) {
-    is_batch_full = false;
-    batch_bytes = 0;
-    Status status = co_await run_in_background(context.runtime, Lane::bulk, read);
-    if (!status.ok()) context.store.report_read_error(snapshot, status.error());
-    CO_RETURN_IF_ERROR(status);
-    remaining.begin = get_next_key(schema->make_document_key(last_key));
+  for (Result<bool> has_more = true; *has_more;) {
+    has_more = co_await run_in_background(context.runtime, ThreadPool::bulk, read);
+    if (!has_more.ok()) context.store.report_read_error(scan->snapshot, has_more.error());
+    CO_RETURN_IF_ERROR(has_more);
   }
+  std::vector<MeasuredInterval> pieces = std::move(scan->pieces);
   Counter& scanned_bytes = context.runtime.get_metrics().get_counter(
       "waybill_statistics_scanned_bytes_total", "Documents read to measure or to split ranges.");
   for (const MeasuredInterval& piece : pieces) scanned_bytes.increment(piece.size.bytes);

@@ -19,6 +19,38 @@ TEST_F(CollectionScenario, Interleaving06RetryArrivesAfterTwoRecreations) {
   EXPECT_EQ(count_applications(write), 0);
 }
 
+class RenameScenario : public Scenario {
+ protected:
+  Task<CommandResult> rename_collection(const std::string& from, const std::string& to) {
+    return connect_client(0).administration.run_command(
+        "admin",
+        fmt::format("{{'renameCollection': '{0}.{1}', 'to': '{0}.{2}'}}", database_name, from, to));
+  }
+};
+
+TEST_F(RenameScenario, RetryAfterRenameAndItsReversalIsNotAppliedAgain) {
+  const LostReply lost = lose_write_reply(moved_key);
+  ASSERT_TRUE(run_task(rename_collection(collection, "renamed")).is_ok);
+  ASSERT_TRUE(run_task(rename_collection("renamed", collection)).is_ok);
+  const Operation write = retry_write(lost);
+  cluster_.get_process("router-1").resume();
+  world_.run_for(5s);
+  EXPECT_EQ(count_applications(write), 1);
+}
+
+TEST_F(RenameScenario, NewConfigPrimaryFinishesRenameThatReachedOneShard) {
+  MessageRule& request =
+      intercept_requests(shard_methods::rename_incarnation.id, MessageAction::drop, "", "shard1");
+  const auto rename = start_task(rename_collection(collection, "renamed"));
+  wait_for_match(request);
+  world_.run_for(100ms);
+  wait_for_primary("config").kill();
+  request.release();
+  ASSERT_TRUE(finish_task(rename).is_ok);
+  ASSERT_TRUE(run_task(rename_collection("renamed", collection)).is_ok);
+  save_event(1, moved_key);
+}
+
 TEST_F(CollectionScenario, RetryBetweenDropAndRecreationDoesNotReportNoMatch) {
   const LostReply lost = lose_write_reply(moved_key);
   run_task(connect_client(0).writes.drop_collection(collection));

@@ -1,0 +1,78 @@
+#include "config/rename_plans.h"
+
+#include "config/cluster_plans.h"
+#include "config/collection_plans.h"
+#include "config/index_plans.h"
+#include "routing/routing_delta.h"
+
+namespace waybill::config {
+
+Plan plan_rename(const Catalog& catalog, const messages::RenameCollectionRequest& request) {
+  RETURN_IF_ERROR(validate_collection_name(request.target()));
+  CatalogChange change;
+  const Collection* target = catalog.find_collection(request.target());
+  if (target != nullptr &&
+      target->get_incarnation() == IncarnationId{request.collection().incarnation()}) {
+    return change;
+  }
+  ASSIGN_OR_RETURN(const Collection* source, catalog.resolve_collection(request.collection()));
+  RETURN_IF_ERROR(require_active(*source));
+  RETURN_IF_ERROR(require_no_rename_to(catalog, request.target()));
+  if (target != nullptr) {
+    RETURN_IF_ERROR(require_active(*target));
+    if (!request.drops_target()) {
+      return make_error(ErrorCode::namespace_exists, "target namespace {} exists; pass dropTarget",
+                        request.target());
+    }
+    start_drop(catalog, *target, change);
+  }
+  routing::CollectionMetadata& renamed =
+      *start_operation(catalog, *source, CollectionRecord::RENAMING, change)
+           .mutable_rekeyed_metadata();
+  renamed = source->record.metadata();
+  renamed.set_name(request.target());
+  renamed.set_key_version(to_underlying(source->get_table().get_version()) + 1);
+  return change;
+}
+
+Status require_no_rename_to(const Catalog& catalog, std::string_view name) {
+  for (const auto& [source_name, collection] : catalog.collections) {
+    if (collection.record.state() == CollectionRecord::RENAMING &&
+        collection.record.rekeyed_metadata().name() == name) {
+      return make_deferral("{} is being renamed to {}", source_name, name);
+    }
+  }
+  return {};
+}
+
+CatalogChange finish_rename(const Catalog& catalog, const Collection& collection) {
+  const routing::CollectionMetadata& renamed = collection.record.rekeyed_metadata();
+  const routing::RoutingTable& table = collection.get_table();
+  CHECK(catalog.find_collection(renamed.name()) == nullptr, "name={} is reserved", renamed.name());
+  CHECK(to_underlying(table.get_version()) + 1 == renamed.key_version(),
+        "routing_version={} changed during the rename to key_version={}", table.get_version(),
+        renamed.key_version());
+  CatalogChange change;
+  std::ignore =
+      assign_primary_shard(catalog, messages::get_database_part(renamed.name()), change).value();
+  change.add_removed_collections(collection.get_name());
+  CollectionChange& changed = edit_collection(collection, change);
+  CollectionRecord& record = *changed.mutable_record();
+  record.set_state(CollectionRecord::ACTIVE);
+  *record.mutable_metadata() = renamed;
+  record.clear_rekeyed_metadata();
+
+  routing::RoutingDelta& full_map = *changed.mutable_delta() = table.make_full_map();
+  *full_map.mutable_metadata() = renamed;
+  full_map.set_to_version(renamed.key_version());
+  for (routing::RangeRun& run : *full_map.mutable_runs()) {
+    std::ranges::fill(*run.mutable_versions(), renamed.key_version());
+  }
+  for (routing::ShardVersionRecord& shard : *full_map.mutable_shard_versions()) {
+    if (table.get_range_count(ShardId{shard.shard_id()}) > 0)
+      shard.set_shard_version(renamed.key_version());
+  }
+  return change;
+}
+
+}  // namespace waybill::config

@@ -1,0 +1,22 @@
+#pragma once
+
+// Planners (see plan.h) for renameCollection.
+//
+// One change reserves the new name and starts the drop of its collection, if any. The coordinator
+// then raises the owners' shard versions, so that no router can reach the documents under the old
+// name, and treats the session marks as in a drop and a creation. A last change moves the record.
+
+#include "config/plan.h"
+
+namespace waybill::config {
+
+// Goal: the referenced incarnation has the name request.target.
+Plan plan_rename(const Catalog& catalog, const messages::RenameCollectionRequest& request);
+
+// Defers while a collection is being renamed to `name`.
+Status require_no_rename_to(const Catalog& catalog, std::string_view name);
+
+// Requires the state RENAMING, and that the new name is free.
+CatalogChange finish_rename(const Catalog& catalog, const Collection& collection);
+
+}  // namespace waybill::config
