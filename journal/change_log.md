@@ -34,3 +34,16 @@ that shard can have a change.
   every retry started over: three of the first 100 seeds never caught up. A call now lasts until the command's deadline.
 - The checker matched writes to changes by their event alone. A write without a key is recorded once for each document that it may
   match, so it reported refused writes that were not.
+
+## Point-in-time restore
+
+The archiver is one more reader of the same records, with one file sequence for each replica set, so it needs no merge. It asks for
+whole documents or exact patches in place of update descriptions, which do not determine the bytes of a document.
+
+| Option | Assessment |
+|---|---|
+| Restore the backup, then replay the changes as writes | Not built. The replay must be ordered across shards, a patch needs a read first, and unique indexes and re-keyings must be replayed at their times. |
+| Merge the backup and the changes offline, into a new backup | Chosen. `--collection`, `--as`, `--shard` and the verification then work unchanged. |
+
+The merge hashes documents and changes by `_id` into partitions on disk. Within one, the latest whole document wins in any order, so
+a hot document costs the memory of one version. Only patches are sorted.

@@ -135,3 +135,17 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: '{{ $labels.instance }} refuses requests because of overload.'
+
+      # These need `waybill archive --metrics-address`. WaybillNodeDown reports a stopped archiver.
+      - alert: WaybillArchiveBehind
+        expr: timestamp(waybill_archive_complete_timestamp_seconds) - waybill_archive_complete_timestamp_seconds > 10
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: 'The archive lacks more than 10 s of the changes of {{ $labels.replica_set }}.'
+
+      - alert: WaybillArchiveGap
+        expr: time() - waybill_archive_gap_timestamp_seconds < 86400
+        labels: { severity: critical }
+        annotations:
+          summary: 'The archive of {{ $labels.replica_set }} has a gap; take a new backup.'

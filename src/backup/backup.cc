@@ -63,7 +63,7 @@ Status plan_collection(BackupJob job, const config::Collection& collection, Mani
                        std::vector<Task<Status>>& copies) {
   CollectionBackup& backup = *manifest.add_collections();
   const routing::CollectionMetadata& metadata = *backup.mutable_metadata() =
-      config::get_built_metadata(collection);
+      config::get_built_metadata(collection.record);
   backup.set_is_balancing_disabled(collection.record.is_balancing_disabled());
 
   ASSIGN_OR_RETURN(const auto schema, shard::Schema::compile(metadata));
@@ -92,6 +92,8 @@ Task<Result<Manifest>> copy_cluster(BackupJob job) {
   Manifest manifest;
   manifest.set_time(to_underlying(job.snapshot.get_time()));
   manifest.set_shard_count(catalog.shards.size());
+  manifest.set_config_set_id(job.snapshot.get_config_set_id());
+  for (const auto& [id, shard] : catalog.shards) *manifest.add_shards() = shard;
   for (const auto& [name, database] : catalog.databases) manifest.add_database_names(name);
   for (const auto& [name, user] : catalog.users) *manifest.add_users() = user;
 
@@ -105,13 +107,6 @@ Task<Result<Manifest>> copy_cluster(BackupJob job) {
   job.progress.start_step("copying");
   CO_RETURN_IF_ERROR(co_await run_in_parallel(job.runtime, std::move(copies)));
   co_return manifest;
-}
-
-Status create_empty_directory(FileSystem& file_system, const std::string& directory) {
-  RETURN_IF_ERROR(file_system.create_directories(directory));
-  ASSIGN_OR_RETURN(const auto names, file_system.list_directory(directory));
-  if (names.empty()) return {};
-  return make_error(ErrorCode::invalid_options, "the output directory {} is not empty", directory);
 }
 
 std::uint64_t sum_files(const Manifest& manifest,

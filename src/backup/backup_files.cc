@@ -23,6 +23,13 @@ void add_document(DocumentFile& summary, std::string_view document) {
 
 }  // namespace
 
+Status create_empty_directory(FileSystem& file_system, const std::string& directory) {
+  RETURN_IF_ERROR(file_system.create_directories(directory));
+  ASSIGN_OR_RETURN(const auto names, file_system.list_directory(directory));
+  if (names.empty()) return {};
+  return make_error(ErrorCode::invalid_options, "the output directory {} is not empty", directory);
+}
+
 Status write_manifest(FileSystem& file_system, const std::string& directory,
                       const Manifest& manifest) {
   std::string bytes(checksum_bytes, '\0');

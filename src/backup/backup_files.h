@@ -11,6 +11,9 @@
 // The files of a backup directory. Every function blocks.
 namespace waybill::backup {
 
+// Fails if the directory exists and is not empty.
+Status create_empty_directory(FileSystem& file_system, const std::string& directory);
+
 Status write_manifest(FileSystem& file_system, const std::string& directory,
                       const Manifest& manifest);
 // Fails with not_found, corruption or unsupported_format.

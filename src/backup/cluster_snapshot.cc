@@ -110,7 +110,8 @@ Task<Result<HybridTime>> ClusterSnapshot::find_latest_time() {
   CO_ASSIGN_OR_RETURN(const messages::ListShardsReply listed,
                       co_await call_with_retries(runtime, cluster_.config,
                                                  messages::config_methods::list_shards, request));
-  cluster_.config.expect_set_id(listed.config_set_id());
+  config_set_id_ = listed.config_set_id();
+  cluster_.config.expect_set_id(config_set_id_);
   shards_.clear();
   for (const messages::ShardRecord& shard : listed.shards()) {
     shards_.emplace(ShardId{shard.id()},

@@ -28,6 +28,7 @@ class ClusterSnapshot {
 
   // The config service, then the shards.
   std::vector<replication::ReplicaSetClient*> list_sets() const;
+  std::uint64_t get_config_set_id() const { return config_set_id_; }
   HybridTime get_time() const { return time_; }
   const config::Catalog& get_catalog() const { return catalog_; }
   // Reads the first part of `range` on a shard that owns a range in the catalog.
@@ -52,6 +53,7 @@ class ClusterSnapshot {
 
   ClusterAccess cluster_;
   std::map<ShardId, std::unique_ptr<replication::ReplicaSetClient>> shards_;
+  std::uint64_t config_set_id_ = 0;
   HybridTime time_{};
   config::Catalog catalog_;
   TaskGroup renewal_;

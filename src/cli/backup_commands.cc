@@ -55,18 +55,13 @@ void print_summary(std::string_view verb, const backup::Manifest& manifest) {
              fmt::gmtime(static_cast<std::time_t>(get_seconds(HybridTime{manifest.time()}))));
 }
 
-backup::ClusterAccess get_access(Administrator& administrator) {
-  return {administrator.get_runtime(), administrator.get_client(),
-          administrator.get_observer().get_config_client()};
-}
-
 Status run_backup(const Arguments& arguments) {
   return run_on_cluster(arguments.target, [&](Administrator& administrator) -> Status {
     backup::Progress progress;
     ASSIGN_OR_RETURN(
         const backup::Manifest manifest,
         run_with_progress(administrator.get_runtime(), progress,
-                          backup::create_backup(get_access(administrator),
+                          backup::create_backup(get_cluster_access(administrator),
                                                 arguments.backup_directory, progress)));
     print_summary("Backed up", manifest);
     return {};
@@ -76,7 +71,7 @@ Status run_backup(const Arguments& arguments) {
 Status compare_members(Administrator& administrator) {
   ASSIGN_OR_RETURN(const auto digests,
                    administrator.get_runtime().run_task(
-                       backup::compute_member_digests(get_access(administrator))));
+                       backup::compute_member_digests(get_cluster_access(administrator))));
   for (const auto& [set_name, member_name, reply] : digests) {
     fmt::print("{:<16} {}\n", member_name,
                reply.ok()
@@ -119,7 +114,7 @@ backup::ExpiryPolicy choose_expiry_policy(const Arguments& arguments) {
 Status load_backup(Administrator& administrator, const Arguments& arguments,
                    const backup::Manifest& manifest) {
   backup::Progress progress;
-  const backup::ClusterAccess cluster = get_access(administrator);
+  const backup::ClusterAccess cluster = get_cluster_access(administrator);
   const std::string& directory = arguments.backup_directory;
   const bool is_whole = arguments.shard_name.empty();
   const Status status = run_with_progress(

@@ -7,6 +7,7 @@
 #include <string>
 #include <vector>
 
+#include "backup/job.h"
 #include "cluster/local_cluster.h"
 
 namespace waybill::cli {
@@ -22,6 +23,11 @@ CLI::Option* add_directory_option(CLI::App& command, ClusterTarget& target);
 CLI::App& add_target_options(CLI::App& command, ClusterTarget& target);
 // Adds --shards, --routers, --base-port and --set.
 void add_start_options(CLI::App& command, cluster::StartOptions& options);
+
+inline backup::ClusterAccess get_cluster_access(cluster::Administrator& administrator) {
+  return {administrator.get_runtime(), administrator.get_client(),
+          administrator.get_observer().get_config_client()};
+}
 
 // Connects to the cluster and runs `action`. Fails if `target` names none.
 Status run_on_cluster(const ClusterTarget& target,

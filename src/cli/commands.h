@@ -13,6 +13,7 @@ namespace waybill::cli {
 void register_node_commands(CLI::App& app, int& exit_code);
 void register_cluster_commands(CLI::App& app, int& exit_code);
 void register_backup_commands(CLI::App& app, int& exit_code);
+void register_archive_commands(CLI::App& app, int& exit_code);
 
 // Makes `action` the command's callback. If it fails, prints the error and sets `exit_code` to 1.
 void set_action(CLI::App& command, int& exit_code, std::function<Status()> action);

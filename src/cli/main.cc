@@ -21,6 +21,7 @@ int main(int argc, char** argv) {
   cli::register_cluster_commands(app, exit_code);
   cli::register_node_commands(app, exit_code);
   cli::register_backup_commands(app, exit_code);
+  cli::register_archive_commands(app, exit_code);
   bench::register_command(app, exit_code);
   simulation::register_command(app, exit_code);
   checker::register_command(app, exit_code);

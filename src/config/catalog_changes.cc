@@ -46,6 +46,11 @@ Task<Status> decode_changes(const messages::ChangeSource& source, std::string_vi
   for (const std::uint32_t id : entry.lost_shards()) {
     add_change(Change::SHARD_LOSS, true).mutable_shard()->set_id(id);
   }
+  if (source.request.is_for_restore()) {
+    entry.clear_marks();
+    entry.clear_removed_marks();
+    add_change(Change::CATALOG, true).set_document(entry.SerializeAsString());
+  }
   co_return Status();
 }
 

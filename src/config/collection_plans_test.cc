@@ -87,7 +87,7 @@ TEST_F(CollectionPlansTest, FailedIndexBuildIsUndoneBeforeItIsReported) {
   const std::string index = "{'key': {'k': 1, 'n': 1}, 'name': 'by_n', 'unique': true}";
   const int index_count = get_collection().record.metadata().indexes_size();
   commit_plan(plan_index(index));
-  EXPECT_EQ(get_built_metadata(get_collection()).indexes_size(), index_count);
+  EXPECT_EQ(get_built_metadata(get_collection().record).indexes_size(), index_count);
   commit_plan(finish_index_change(get_collection(), make_write_error(ErrorCode::duplicate_key)));
   EXPECT_TRUE(is_deferral(plan_index(index)));
   commit_plan(finish_index_change(get_collection(), std::nullopt));

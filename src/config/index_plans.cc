@@ -125,7 +125,7 @@ CatalogChange finish_index_change(const Collection& collection,
     return change;
   }
   *record.mutable_operation_error() = *error;
-  *record.mutable_metadata() = get_built_metadata(collection);
+  *record.mutable_metadata() = get_built_metadata(collection.record);
   record.mutable_metadata()->set_index_version(record.metadata().index_version() + 1);
   return change;
 }
@@ -173,9 +173,9 @@ CollectionRecord& start_operation(const Catalog& catalog, const Collection& coll
   return record;
 }
 
-CollectionMetadata get_built_metadata(const Collection& collection) {
-  CollectionMetadata metadata = collection.record.metadata();
-  const int building_count = static_cast<int>(collection.record.building_index_count());
+CollectionMetadata get_built_metadata(const CollectionRecord& record) {
+  CollectionMetadata metadata = record.metadata();
+  const int building_count = static_cast<int>(record.building_index_count());
   metadata.mutable_indexes()->DeleteSubrange(metadata.indexes_size() - building_count,
                                              building_count);
   return metadata;

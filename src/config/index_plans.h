@@ -40,6 +40,6 @@ CollectionRecord& start_operation(const Catalog& catalog, const Collection& coll
                                   CollectionRecord::State state, CatalogChange& change);
 
 // Returns the collection's metadata without the indexes that are being built.
-routing::CollectionMetadata get_built_metadata(const Collection& collection);
+routing::CollectionMetadata get_built_metadata(const CollectionRecord& record);
 
 }  // namespace waybill::config

@@ -23,7 +23,7 @@ Counter& get_request_counter(Runtime& runtime, std::string_view labels) {
 void add_summary(const Collection& collection, messages::ListCollectionsReply& reply) {
   if (!collection.is_visible()) return;
   messages::CollectionSummary& summary = *reply.add_collections();
-  *summary.mutable_metadata() = get_built_metadata(collection);
+  *summary.mutable_metadata() = get_built_metadata(collection.record);
   summary.set_routing_version(to_underlying(collection.get_table().get_version()));
   summary.set_range_count(collection.get_table().get_range_count());
   summary.set_is_balancing_disabled(collection.record.is_balancing_disabled());

@@ -76,6 +76,7 @@ Task<Result<ChangesReply>> read_reply(const ChangeSource& source, ChangeDecoder 
     for (int change = first_change; change < reply.changes_size(); ++change) {
       reply.mutable_changes(change)->set_time(time);
       reply_bytes += reply.changes(change).document().size() +
+                     reply.changes(change).patch().size() +
                      reply.changes(change).update_description().size();
     }
     // A small entry can complete a large write.
@@ -99,6 +100,17 @@ Task<Result<ChangesReply>> read_changes(ChangeSource source, ChangeDecoder decod
                                        : ErrorCode::change_stream_history_lost,
       "the log of {} no longer holds the changes to resume from; log_window_bytes limits it",
       source.replica.get_replica_set().name());
+}
+
+Task<Result<ChangesReply>> fetch_changes(replication::ReplicaSetClient& client,
+                                         ChangesRequest request, MonotonicTime deadline) {
+  Result<ChangesReply> reply =
+      co_await client.call_primary_idempotent(read_changes_method, request, deadline);
+  if (reply.ok() || reply.error().code != ErrorCode::change_stream_history_lost) co_return reply;
+  request.set_allows_follower(true);
+  Result<ChangesReply> follower_reply =
+      co_await client.call_follower(read_changes_method, request, deadline);
+  co_return follower_reply.ok() ? std::move(follower_reply) : std::move(reply);
 }
 
 }  // namespace waybill::messages

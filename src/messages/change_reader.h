@@ -4,6 +4,7 @@
 
 #include "messages/changes.pb.h"
 #include "replication/replica.h"
+#include "replication/replica_set_client.h"
 
 namespace waybill::messages {
 
@@ -28,5 +29,9 @@ using ChangeDecoder = Task<Status> (*)(const ChangeSource& source, std::string_v
                                        ChangesReply& reply);
 
 Task<Result<ChangesReply>> read_changes(ChangeSource source, ChangeDecoder decode);
+
+// Calls the primary, and the followers if its log no longer reaches back far enough.
+Task<Result<ChangesReply>> fetch_changes(replication::ReplicaSetClient& client,
+                                         ChangesRequest request, MonotonicTime deadline);
 
 }  // namespace waybill::messages

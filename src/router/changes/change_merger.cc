@@ -33,13 +33,7 @@ Task<Result<ChangesReply>> call_source(Services& services, std::uint32_t source_
     }
     client = shard->client.get();
   }
-  Result<ChangesReply> reply =
-      co_await client->call_primary_idempotent(messages::read_changes_method, request, deadline);
-  if (reply.ok() || reply.error().code != ErrorCode::change_stream_history_lost) co_return reply;
-  request.set_allows_follower(true);
-  Result<ChangesReply> follower_reply =
-      co_await client->call_follower(messages::read_changes_method, request, deadline);
-  co_return follower_reply.ok() ? std::move(follower_reply) : std::move(reply);
+  co_return co_await messages::fetch_changes(*client, std::move(request), deadline);
 }
 
 }  // namespace

@@ -72,31 +72,33 @@ std::string build_update_description(DocumentView locations, std::string_view va
   return description.end_nested().append_array("truncatedArrays", {}).finish();
 }
 
-void decode_record(DocumentView record, const MutationView& mutation, Change& change) {
+void decode_record(DocumentView record, const MutationView& mutation, bool is_for_restore,
+                   Change& change) {
   change.set_kind(static_cast<Change::Kind>(record.get("o").as_int32()));
   change.mutable_name()->assign(record.get("n").as_string());
   change.set_incarnation(to_underlying(split_key(document_tag, mutation.key).incarnation));
   change.mutable_document_key()->assign(record.get("k").payload());
-  if (change.kind() == Change::UPDATE) {
-    const bool is_patch = mutation.kind == MutationKind::patch;
+  const bool is_patch = mutation.kind == MutationKind::patch;
+  if (change.kind() == Change::UPDATE && !is_for_restore) {
     change.set_update_description(build_update_description(
         record.get("u").as_document(), is_patch ? record.get("v").as_binary() : mutation.value));
   } else if (change.kind() != Change::DELETE) {
-    change.mutable_document()->assign(mutation.value);
+    (is_patch ? change.mutable_patch() : change.mutable_document())->assign(mutation.value);
   }
 }
 
 // Appends the selected changes among `mutations`. `ordinal` counts all changes.
-void decode_records(std::span<const MutationView> mutations, std::string_view scope,
-                    std::uint32_t& ordinal, messages::ChangesReply& reply) {
+void decode_records(std::span<const MutationView> mutations,
+                    const messages::ChangesRequest& request, std::uint32_t& ordinal,
+                    messages::ChangesReply& reply) {
   for (std::size_t index = 1; index < mutations.size(); ++index) {
     if (mutations[index].kind != MutationKind::change_record) continue;
     const DocumentView record(mutations[index].key);
     ++ordinal;
-    if (!messages::is_in_scope(scope, record.get("n").as_string())) continue;
+    if (!messages::is_in_scope(request.scope(), record.get("n").as_string())) continue;
     Change& change = *reply.add_changes();
     change.set_ordinal(ordinal);
-    decode_record(record, mutations[index - 1], change);
+    decode_record(record, mutations[index - 1], request.is_for_restore(), change);
   }
 }
 
@@ -118,11 +120,12 @@ Task<Result<Fragment>> read_fragment(replication::Replica& replica, MutationView
 // The fragments hold one large write. Its ordinal is `ordinal` + 1, whether or not it is a
 // client's.
 messages::ChangesReply decode_fragments(const std::vector<Fragment>& fragments,
-                                        std::string_view scope, std::uint32_t ordinal) {
+                                        const messages::ChangesRequest& request,
+                                        std::uint32_t ordinal) {
   std::string payload;
   for (const Fragment& fragment : fragments) payload.append(fragment.bytes);
   messages::ChangesReply reply;
-  decode_records(view_payload(payload).value(), scope, ordinal, reply);
+  decode_records(view_payload(payload).value(), request, ordinal, reply);
   return reply;
 }
 
@@ -145,13 +148,13 @@ std::string encode_change_record(const Schema& schema, const Mutation& mutation,
 Task<Status> decode_changes(const messages::ChangeSource& source, std::string_view payload,
                             messages::ChangesReply& reply) {
   CO_ASSIGN_OR_RETURN(const std::vector<MutationView> mutations, view_payload(payload));
-  const std::string& scope = source.request.scope();
+  const messages::ChangesRequest& request = source.request;
   const auto is_consumption = [](const MutationView& mutation) {
     return mutation.kind == MutationKind::consume_fragment;
   };
   auto next = std::ranges::find_if(mutations, is_consumption);
   std::uint32_t ordinal = 0;
-  decode_records({mutations.begin(), next}, scope, ordinal, reply);
+  decode_records({mutations.begin(), next}, request, ordinal, reply);
   if (next == mutations.end()) co_return Status();
 
   std::vector<Fragment> fragments;
@@ -159,11 +162,11 @@ Task<Status> decode_changes(const messages::ChangeSource& source, std::string_vi
     CO_ASSIGN_OR_RETURN(fragments.emplace_back(), co_await read_fragment(source.replica, *next));
   }
   messages::ChangesReply large = co_await run_in_background(
-      source.runtime, ThreadPool::compute, [fragments = std::move(fragments), scope, ordinal] {
-        return decode_fragments(fragments, scope, ordinal);
+      source.runtime, ThreadPool::compute, [fragments = std::move(fragments), request, ordinal] {
+        return decode_fragments(fragments, request, ordinal);
       });
   for (Change& change : *large.mutable_changes()) *reply.add_changes() = std::move(change);
-  decode_records({next, mutations.end()}, scope, ++ordinal, reply);
+  decode_records({next, mutations.end()}, request, ++ordinal, reply);
   co_return Status();
 }
 

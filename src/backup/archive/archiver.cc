@@ -1,0 +1,189 @@
+#include "backup/archive/archiver.h"
+
+#include <map>
+
+#include "backup/archive/archive_files.h"
+#include "messages/change_reader.h"
+#include "messages/config_methods.h"
+#include "messages/shard_record.h"
+#include "runtime/executor.h"
+
+namespace waybill::backup {
+namespace {
+
+using messages::Change;
+
+// Each costs a sync of the archive, and an empty entry in an idle log.
+constexpr Duration poll_interval = 1s;
+// Of one call, so that a backlog leaves the primary's connection to others in between.
+constexpr std::uint32_t max_fetch_bytes = 2 * mebibyte;
+
+class Archiver {
+ public:
+  Archiver(ClusterAccess cluster, std::string directory)
+      : cluster_(cluster),
+        runtime_(cluster.runtime),
+        directory_(std::move(directory)),
+        tasks_(runtime_) {}
+
+  Task<Status> run() {
+    messages::ListShardsRequest request;
+    request.set_is_linearizable(true);
+    CO_ASSIGN_OR_RETURN(const messages::ListShardsReply listed,
+                        co_await call_with_retries(runtime_, cluster_.config,
+                                                   messages::config_methods::list_shards, request));
+    const HybridTime listed_time = runtime_.get_hybrid_clock().get_time();
+    cluster_.config.expect_set_id(listed.config_set_id());
+    replication::ReplicaSet config_set = cluster_.config.get_replica_set();
+    config_set.set_id(listed.config_set_id());
+    FileSystem& file_system = runtime_.get_file_system();
+    const bool is_new =
+        !file_system.path_exists(get_set_directory(directory_, config_set.name(), config_set.id()));
+    CO_RETURN_IF_ERROR(file_system.create_directories(directory_));
+    CO_ASSIGN_OR_RETURN(cluster_time_, co_await read_cluster_time(cluster_));
+    add_source(0, config_set, is_new);
+    for (const messages::ShardRecord& shard : listed.shards()) {
+      add_source(shard.id(), messages::make_replica_set(shard), is_new);
+    }
+    for (auto& [set_id, source] : sources_) source->listed_time = listed_time;
+    while (true) {
+      co_await sleep_for(runtime_, poll_interval);
+      const Result<HybridTime> time = co_await read_cluster_time(cluster_);
+      if (time.ok()) cluster_time_ = *time;
+    }
+  }
+
+ private:
+  struct Source {
+    std::uint32_t shard_id;
+    replication::ReplicaSetClient client;
+    // False while the archive has yet to begin, at whatever time the log allows.
+    bool has_begun;
+    // The archive is complete up to this time.
+    HybridTime position{};
+    std::uint64_t next_index = 0;
+    // The set was a shard at this time, so earlier removals and losses concern its predecessors.
+    HybridTime listed_time{};
+    // When the shard was removed, or replaced after a loss.
+    std::optional<HybridTime> end_time;
+  };
+
+  void add_source(std::uint32_t shard_id, const replication::ReplicaSet& replica_set, bool is_new) {
+    // The config service reports the identifier of a format 1 shard in a later change.
+    if (replica_set.id() == 0) return;
+    std::unique_ptr<Source>& source = sources_[replica_set.id()];
+    if (source) return source->client.update_replica_set(replica_set);
+    source.reset(new Source{shard_id, {runtime_, cluster_.client, replica_set}, !is_new});
+    tasks_.spawn(archive_source(*source, replica_set.name(), replica_set.id()));
+  }
+
+  void observe_change(const Change& change) {
+    const messages::ShardRecord& shard = change.shard();
+    if (change.kind() == Change::SHARD) {
+      add_source(shard.id(), messages::make_replica_set(shard), false);
+      current_set_ids_[shard.id()] = shard.set_id();
+    }
+    if (change.kind() != Change::SHARD_REMOVAL && change.kind() != Change::SHARD_LOSS) return;
+    for (auto& [set_id, source] : sources_) {
+      const bool is_successor =
+          change.kind() == Change::SHARD_LOSS && set_id == current_set_ids_[shard.id()];
+      if (source->shard_id == shard.id() && !is_successor && !source->end_time &&
+          HybridTime{change.time()} > source->listed_time) {
+        source->end_time = HybridTime{change.time()};
+      }
+    }
+  }
+
+  Task<> archive_source(Source& source, std::string name, std::uint64_t set_id) {
+    const std::string labels = fmt::format(R"(replica_set="{}",id="{:016x}")", name, set_id);
+    MetricsRegistry& metrics = runtime_.get_metrics();
+    Gauge& complete_seconds = metrics.get_gauge(
+        "waybill_archive_complete_timestamp_seconds",
+        "The archive holds the set's changes up to this time; +Inf once the set has left", labels);
+    Gauge& gap_seconds = metrics.get_gauge(
+        "waybill_archive_gap_timestamp_seconds",
+        "The end of the last gap that this process left in the archive, or 0", labels);
+    FileSystem& file_system = runtime_.get_file_system();
+    const std::string directory = get_set_directory(directory_, name, set_id);
+    const auto writer =
+        std::make_shared<ArchiveWriter>(file_system, directory, runtime_.generate_random());
+    const Result<HybridTime> end = co_await run_in_background(
+        runtime_, ThreadPool::read,
+        [&file_system, directory] { return find_archive_end(file_system, directory); });
+    if (!end.ok()) WAYBILL_LOG(runtime_, error, "archive_unreadable", "{}", end.error().message);
+    source.position = end.ok() ? *end : HybridTime{};
+
+    while (!source.end_time || source.position < *source.end_time) {
+      const MonotonicTime next_poll_time = runtime_.get_deadline_after(poll_interval);
+      const Result<bool> is_behind = co_await archive_frame(source, writer);
+      if (!is_behind.ok() && is_behind.error().code == ErrorCode::change_stream_history_lost) {
+        if (source.has_begun) report_gap(source, is_behind.error(), gap_seconds);
+        source.position = cluster_time_;
+        source.next_index = 0;
+      } else if (!is_behind.ok() && source.end_time) {
+        WAYBILL_LOG(runtime_, warning, "archive_source_gone", "replica_set={} complete_time={}",
+                    name, format_time(source.position));
+        break;
+      } else if (!is_behind.ok()) {
+        WAYBILL_LOG(runtime_, warning, "archive_delayed", "replica_set={}: {}", name,
+                    is_behind.error().message);
+      }
+      complete_seconds.set_value(get_seconds(source.position));
+      if (!is_behind.ok() || !*is_behind) co_await sleep_until(runtime_, next_poll_time);
+    }
+    complete_seconds.set_value(std::numeric_limits<double>::infinity());
+  }
+
+  void report_gap(const Source& source, const Error& cause, Gauge& gap_seconds) {
+    WAYBILL_LOG(runtime_, error, "archive_gap", "from={} to={}; take a new backup: {}",
+                format_time(source.position), format_time(cluster_time_), cause.message);
+    gap_seconds.set_value(get_seconds(cluster_time_));
+  }
+
+  // Returns whether the source has more changes.
+  Task<Result<bool>> archive_frame(Source& source, std::shared_ptr<ArchiveWriter> writer) {
+    messages::ChangesRequest request;
+    request.set_after_time(to_underlying(source.position));
+    request.set_next_index(source.next_index);
+    request.set_through_time(
+        to_underlying(std::max(cluster_time_, source.end_time.value_or(HybridTime{}))));
+    request.set_max_bytes(max_fetch_bytes);
+    request.set_is_for_restore(true);
+    CO_ASSIGN_OR_RETURN(
+        messages::ChangesReply reply,
+        co_await messages::fetch_changes(source.client, request,
+                                         runtime_.get_deadline_after(request_timeout / 4)));
+    if (HybridTime{reply.complete_time()} <= source.position) co_return false;
+    ArchiveFrame frame;
+    frame.set_after_time(request.after_time());
+    frame.set_complete_time(reply.complete_time());
+    frame.mutable_changes()->Swap(reply.mutable_changes());
+    for (const Change& change : frame.changes()) observe_change(change);
+    CO_RETURN_IF_ERROR(co_await run_in_background(
+        runtime_, ThreadPool::read,
+        [writer, frame = std::move(frame)] { return writer->append_frame(frame); }));
+    source.position = HybridTime{reply.complete_time()};
+    source.next_index = reply.next_index();
+    source.has_begun = true;
+    co_return reply.is_truncated();
+  }
+
+  ClusterAccess cluster_;
+  Runtime& runtime_;
+  std::string directory_;
+  HybridTime cluster_time_{};
+  // By the identifier of the replica set.
+  std::map<std::uint64_t, std::unique_ptr<Source>> sources_;
+  // By shard, as of the last change that was read from the config service.
+  std::map<std::uint32_t, std::uint64_t> current_set_ids_;
+  TaskGroup tasks_;
+};
+
+}  // namespace
+
+Task<Status> run_archiver(ClusterAccess cluster, std::string directory) {
+  Archiver archiver(cluster, std::move(directory));
+  co_return co_await archiver.run();
+}
+
+}  // namespace waybill::backup

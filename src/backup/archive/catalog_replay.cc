@@ -1,0 +1,97 @@
+#include "backup/archive/catalog_replay.h"
+
+#include "config/index_plans.h"
+#include "routing/routing_table.h"
+
+namespace waybill::backup {
+
+CatalogReplay::CatalogReplay(const Manifest& manifest)
+    : config_set_id_(manifest.config_set_id()),
+      database_names_(manifest.database_names().begin(), manifest.database_names().end()) {
+  for (const CollectionBackup& backup : manifest.collections()) {
+    (collections_[backup.metadata().incarnation()].backup = backup).clear_files();
+  }
+  for (const messages::ShardRecord& shard : manifest.shards()) {
+    shards_.push_back({shard, HybridTime{manifest.time()}});
+  }
+  for (const messages::UserRecord& user : manifest.users()) users_[user.name()] = user;
+}
+
+Status CatalogReplay::apply_change(const messages::Change& change) {
+  if (change.kind() != messages::Change::CATALOG) return {};
+  const HybridTime time{change.time()};
+  config::CatalogChange entry;
+  if (!entry.ParseFromString(change.document())) {
+    return make_error(ErrorCode::corruption, "an archived catalog change is malformed");
+  }
+  for (const config::CollectionChange& changed : entry.collections()) {
+    RETURN_IF_ERROR(apply_collection(changed, time));
+  }
+  for (const std::string& name : entry.removed_collections()) remove_collection(name);
+  for (const auto& database : entry.databases()) database_names_.insert(database.name());
+  for (const std::string& name : entry.removed_databases()) database_names_.erase(name);
+  for (const messages::UserRecord& user : entry.users()) users_[user.name()] = user;
+  for (const std::string& name : entry.removed_users()) users_.erase(name);
+  for (const messages::ShardRecord& record : entry.shards()) {
+    const auto has_record = [&](const Shard& shard) { return shard.record.id() == record.id(); };
+    if (std::ranges::none_of(shards_, has_record)) shards_.push_back({record, time});
+  }
+  for (Shard& shard : shards_) {
+    if (std::ranges::count(entry.removed_shards(), shard.record.id()) > 0) shard.end_time = time;
+  }
+  return {};
+}
+
+Status CatalogReplay::apply_collection(const config::CollectionChange& change, HybridTime time) {
+  const config::CollectionRecord& record = change.record();
+  const std::uint64_t incarnation = record.metadata().incarnation();
+  const bool is_known = collections_.contains(incarnation);
+  // A backup omits a collection whose drop had begun.
+  if (!is_known && record.state() == config::CollectionRecord::DROPPING) return {};
+  // A rename may replace another collection.
+  std::erase_if(collections_, [&](const auto& entry) {
+    return entry.first != incarnation &&
+           entry.second.backup.metadata().name() == record.metadata().name();
+  });
+  Collection& collection = collections_[incarnation];
+  CollectionBackup& backup = collection.backup;
+  const bool is_rekeyed =
+      is_known && backup.metadata().key_version() != record.metadata().key_version();
+  if (is_rekeyed) collection.rekey_time = time;
+  *backup.mutable_metadata() = config::get_built_metadata(record);
+  backup.set_is_balancing_disabled(record.is_balancing_disabled());
+  if (is_known && !is_rekeyed) return {};
+  backup.clear_ranges();
+  if (!change.delta().has_metadata()) {
+    backup.add_ranges();
+    return {};
+  }
+  ASSIGN_OR_RETURN(const routing::RoutingTable table,
+                   routing::RoutingTable::create(change.delta()));
+  table.visit_ranges(document::key_space_min, document::key_space_max,
+                     [&](const routing::RangeView& range) {
+                       backup.add_ranges()->set_min(std::string(range.min));
+                       return true;
+                     });
+  return {};
+}
+
+void CatalogReplay::remove_collection(const std::string& name) {
+  std::erase_if(collections_,
+                [&](const auto& entry) { return entry.second.backup.metadata().name() == name; });
+}
+
+Manifest CatalogReplay::make_manifest(HybridTime time) const {
+  Manifest manifest;
+  manifest.set_time(to_underlying(time));
+  manifest.set_config_set_id(config_set_id_);
+  for (const Shard& shard : shards_) {
+    if (!shard.end_time) *manifest.add_shards() = shard.record;
+  }
+  manifest.set_shard_count(manifest.shards_size());
+  for (const std::string& name : database_names_) manifest.add_database_names(name);
+  for (const auto& [name, user] : users_) *manifest.add_users() = user;
+  return manifest;
+}
+
+}  // namespace waybill::backup

@@ -1,0 +1,55 @@
+#pragma once
+
+#include <map>
+#include <optional>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "backup/manifest.pb.h"
+#include "base/hybrid_clock.h"
+#include "base/result.h"
+#include "config/catalog.pb.h"
+#include "messages/changes.pb.h"
+
+namespace waybill::backup {
+
+// A backup's catalog, advanced by the archived changes of the config service.
+class CatalogReplay {
+ public:
+  struct Collection {
+    // Without files. Its ranges are those of the backup, or of a later creation or re-keying.
+    CollectionBackup backup;
+    // When its shard key last changed, or zero.
+    HybridTime rekey_time{};
+  };
+  struct Shard {
+    messages::ShardRecord record;
+    // It has no change before `start_time` or after `end_time`.
+    HybridTime start_time{};
+    std::optional<HybridTime> end_time;
+  };
+
+  explicit CatalogReplay(const Manifest& manifest);
+
+  Status apply_change(const messages::Change& change);
+
+  // By incarnation. Holds a collection until its drop has completed.
+  const std::map<std::uint64_t, Collection>& get_collections() const { return collections_; }
+  // Every replica set that has been a shard since the backup.
+  const std::vector<Shard>& get_shards() const { return shards_; }
+  // Returns a manifest without collections.
+  Manifest make_manifest(HybridTime time) const;
+
+ private:
+  Status apply_collection(const config::CollectionChange& change, HybridTime time);
+  void remove_collection(const std::string& name);
+
+  std::uint64_t config_set_id_;
+  std::map<std::uint64_t, Collection> collections_;
+  std::vector<Shard> shards_;
+  std::set<std::string> database_names_;
+  std::map<std::string, messages::UserRecord> users_;
+};
+
+}  // namespace waybill::backup

@@ -1,0 +1,44 @@
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include <string>
+#include <vector>
+
+#include "messages/changes.pb.h"
+#include "runtime/file_system.h"
+
+namespace waybill::backup {
+
+// Divides changes among temporary files by their document's _id, so that each part can be replayed
+// in memory. Every method blocks.
+class ChangePartitions {
+ public:
+  // `directory` exists.
+  ChangePartitions(FileSystem& file_system, std::string directory, std::size_t partition_count)
+      : file_system_(file_system), directory_(std::move(directory)), partitions_(partition_count) {}
+
+  Status add_change(const messages::Change& change);
+  // Visits the changes of one partition, and deletes its file.
+  Status drain_partition(std::size_t index, absl::FunctionRef<void(messages::Change)> visitor);
+  std::size_t get_partition_count() const { return partitions_.size(); }
+
+ private:
+  struct Partition {
+    // Serialized changes, each after its size.
+    std::string buffer;
+    // Of the blocks in the file, each of which was once the buffer.
+    std::vector<std::size_t> block_sizes;
+    std::uint64_t file_bytes = 0;
+  };
+
+  std::string get_path(std::size_t index) const;
+  Status flush_buffers();
+
+  FileSystem& file_system_;
+  std::string directory_;
+  std::vector<Partition> partitions_;
+  std::size_t buffered_bytes_ = 0;
+};
+
+}  // namespace waybill::backup

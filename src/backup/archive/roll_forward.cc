@@ -1,0 +1,205 @@
+#include "backup/archive/roll_forward.h"
+
+#include "backup/archive/archive_files.h"
+#include "backup/archive/catalog_replay.h"
+#include "backup/archive/change_partitions.h"
+#include "backup/archive/document_replay.h"
+#include "backup/backup.h"
+#include "backup/backup_files.h"
+
+namespace waybill::backup {
+namespace {
+
+using messages::Change;
+
+// An estimate, which only decides the number of partitions.
+constexpr std::uint64_t compression_ratio = 8;
+
+std::string get_config_directory(const std::string& archive, const Manifest& manifest) {
+  return get_set_directory(archive, "config", manifest.config_set_id());
+}
+
+std::string get_shard_directory(const std::string& archive, const CatalogReplay::Shard& shard) {
+  return get_set_directory(archive, shard.record.name(), shard.record.set_id());
+}
+
+Status check_same_cluster(FileSystem& file_system, const Manifest& manifest,
+                          const std::string& archive) {
+  if (file_system.path_exists(get_config_directory(archive, manifest))) return {};
+  return make_error(ErrorCode::not_found,
+                    "{} is not an archive of the backup's cluster, or the backup predates archives",
+                    archive);
+}
+
+class RollForward {
+ public:
+  RollForward(FileSystem& file_system, const Manifest& base, const RollForwardOptions& options)
+      : file_system_(file_system), base_(base), options_(options), catalog_(base) {}
+
+  Result<Manifest> run() {
+    RETURN_IF_ERROR(read_archive(
+        file_system_, get_config_directory(options_.archive, base_), HybridTime{base_.time()},
+        options_.end_time, [&](const Change& change) { return catalog_.apply_change(change); }));
+    manifest_ = catalog_.make_manifest(options_.end_time);
+    RETURN_IF_ERROR(select_collections());
+    RETURN_IF_ERROR(create_empty_directory(file_system_, options_.output_directory));
+    ASSIGN_OR_RETURN(const std::size_t partition_count, count_partitions());
+    ChangePartitions partitions(file_system_, options_.output_directory, partition_count);
+    RETURN_IF_ERROR(add_changes(partitions));
+    RETURN_IF_ERROR(add_base_documents(partitions));
+    for (std::size_t index = 0; index < partition_count; ++index) {
+      RETURN_IF_ERROR(replay_partition(partitions, index));
+    }
+    RETURN_IF_ERROR(write_manifest(file_system_, options_.output_directory, manifest_));
+    return std::move(manifest_);
+  }
+
+ private:
+  Status select_collections() {
+    for (const auto& [incarnation, collection] : catalog_.get_collections()) {
+      if (!options_.collection.empty() &&
+          collection.backup.metadata().name() != options_.collection)
+        continue;
+      CollectionBackup& output = *manifest_.add_collections() = collection.backup;
+      for (RangeSummary& range : *output.mutable_ranges()) range.clear_document_bytes();
+      outputs_[incarnation] = &output;
+    }
+    if (options_.collection.empty() || !outputs_.empty()) return {};
+    return make_error(ErrorCode::namespace_not_found, "{} did not exist at {}", options_.collection,
+                      format_time(options_.end_time));
+  }
+
+  Result<std::size_t> count_partitions() const {
+    std::uint64_t total_bytes = count_bytes(base_);
+    for (const CatalogReplay::Shard& shard : catalog_.get_shards()) {
+      ASSIGN_OR_RETURN(const std::uint64_t archive_bytes,
+                       measure_archive(file_system_, get_shard_directory(options_.archive, shard),
+                                       shard.start_time));
+      total_bytes += archive_bytes * compression_ratio;
+    }
+    return total_bytes / options_.partition_bytes + 1;
+  }
+
+  Status add_changes(ChangePartitions& partitions) const {
+    for (const CatalogReplay::Shard& shard : catalog_.get_shards()) {
+      RETURN_IF_ERROR(read_archive(
+          file_system_, get_shard_directory(options_.archive, shard), shard.start_time,
+          shard.end_time.value_or(options_.end_time), [&](const Change& change) {
+            return outputs_.contains(change.incarnation()) ? partitions.add_change(change)
+                                                           : Status();
+          }));
+    }
+    return {};
+  }
+
+  Status add_base_documents(ChangePartitions& partitions) const {
+    for (const CollectionBackup& backup : base_.collections()) {
+      Change change;
+      change.set_incarnation(backup.metadata().incarnation());
+      if (!outputs_.contains(change.incarnation())) continue;
+      for (const DocumentFile& file : backup.files())
+        RETURN_IF_ERROR(add_file(file, change, partitions));
+    }
+    return {};
+  }
+
+  Status add_file(const DocumentFile& file, Change& change, ChangePartitions& partitions) const {
+    ASSIGN_OR_RETURN(DocumentReader reader,
+                     DocumentReader::open(file_system_, options_.backup_directory, file));
+    while (true) {
+      ASSIGN_OR_RETURN(std::vector<std::string> documents, reader.read_documents());
+      if (documents.empty()) return {};
+      for (std::string& document : documents) {
+        change.set_document(std::move(document));
+        RETURN_IF_ERROR(partitions.add_change(change));
+      }
+    }
+  }
+
+  Status replay_partition(ChangePartitions& partitions, std::size_t index) {
+    std::map<std::uint64_t, DocumentReplay> replays;
+    for (const auto& [incarnation, output] : outputs_) {
+      ASSIGN_OR_RETURN(auto pattern, document::ShardKeyPattern::parse(
+                                         document::DocumentView(output->metadata().shard_key())));
+      replays.try_emplace(incarnation, std::move(pattern),
+                          catalog_.get_collections().at(incarnation).rekey_time);
+    }
+    RETURN_IF_ERROR(partitions.drain_partition(index, [&](Change change) {
+      DocumentReplay& replay = replays.at(change.incarnation());
+      replay.add_change(std::move(change));
+    }));
+    for (auto& [incarnation, replay] : replays) {
+      ASSIGN_OR_RETURN(const auto documents, replay.finish());
+      if (!documents.empty())
+        RETURN_IF_ERROR(write_documents(documents, index, *outputs_.at(incarnation)));
+    }
+    return {};
+  }
+
+  Status write_documents(const std::map<std::string, std::string>& documents, std::size_t index,
+                         CollectionBackup& output) const {
+    std::vector<std::string_view> values;
+    int range_index = 0;
+    for (const auto& [key, document] : documents) {
+      while (range_index + 1 < output.ranges_size() && output.ranges(range_index + 1).min() <= key)
+        ++range_index;
+      RangeSummary& range = *output.mutable_ranges(range_index);
+      range.set_document_bytes(range.document_bytes() + values.emplace_back(document).size());
+    }
+    DocumentFile file;
+    file.set_name(fmt::format("collection{}-part{}.bson", output.metadata().incarnation(), index));
+    ASSIGN_OR_RETURN(DocumentWriter writer,
+                     DocumentWriter::create(file_system_, options_.output_directory, file));
+    RETURN_IF_ERROR(writer.append_documents(values));
+    *output.add_files() = writer.get_summary();
+    return writer.sync();
+  }
+
+  FileSystem& file_system_;
+  const Manifest& base_;
+  const RollForwardOptions& options_;
+  CatalogReplay catalog_;
+  Manifest manifest_;
+  // The collections of manifest_, by incarnation.
+  std::map<std::uint64_t, CollectionBackup*> outputs_;
+};
+
+}  // namespace
+
+Result<ArchiveSummary> summarize_archive(FileSystem& file_system, const Manifest& manifest,
+                                         const std::string& archive) {
+  const std::string config_directory = get_config_directory(archive, manifest);
+  const HybridTime backup_time{manifest.time()};
+  RETURN_IF_ERROR(check_same_cluster(file_system, manifest, archive));
+  ArchiveSummary summary{.limiting_set_name = "config"};
+  ASSIGN_OR_RETURN(summary.end_time, find_archive_end(file_system, config_directory));
+  CatalogReplay catalog(manifest);
+  RETURN_IF_ERROR(read_archive(
+      file_system, config_directory, backup_time, summary.end_time, [&](const Change& change) {
+        if (change.kind() == Change::DROP)
+          summary.drops.push_back({change.name(), HybridTime{change.time()}});
+        return catalog.apply_change(change);
+      }));
+  for (const CatalogReplay::Shard& shard : catalog.get_shards()) {
+    ASSIGN_OR_RETURN(HybridTime end_time,
+                     find_archive_end(file_system, get_shard_directory(archive, shard)));
+    end_time = std::max(end_time, shard.start_time);
+    if (end_time >= summary.end_time || (shard.end_time && end_time >= *shard.end_time)) continue;
+    summary.end_time = end_time;
+    summary.limiting_set_name = shard.record.name();
+  }
+  summary.end_time = std::max(summary.end_time, backup_time);
+  return summary;
+}
+
+Result<Manifest> roll_forward(FileSystem& file_system, const Manifest& manifest,
+                              const RollForwardOptions& options) {
+  RETURN_IF_ERROR(check_same_cluster(file_system, manifest, options.archive));
+  if (options.end_time < HybridTime{manifest.time()}) {
+    return make_error(ErrorCode::invalid_options, "the backup is of {}, which is later than {}",
+                      format_time(HybridTime{manifest.time()}), format_time(options.end_time));
+  }
+  return RollForward(file_system, manifest, options).run();
+}
+
+}  // namespace waybill::backup

@@ -1,0 +1,129 @@
+// waybill archive, waybill roll-forward
+
+#include <absl/strings/numbers.h>
+#include <absl/strings/str_split.h>
+#include <absl/time/time.h>
+
+#include "backup/archive/archive_files.h"
+#include "backup/archive/archiver.h"
+#include "backup/archive/roll_forward.h"
+#include "backup/backup.h"
+#include "backup/backup_files.h"
+#include "cli/cluster_target.h"
+#include "cli/commands.h"
+#include "node/http_server.h"
+
+namespace waybill::cli {
+namespace {
+
+struct Arguments {
+  ClusterTarget target;
+  std::string metrics_address;
+  std::string time_text;
+  backup::RollForwardOptions options;
+};
+
+Task<node::HttpResponse> serve_metrics(Runtime& runtime, const node::HttpRequest& request) {
+  if (request.path != "/metrics") co_return node::HttpResponse{404, "not found\n"};
+  co_return node::HttpResponse{200, runtime.get_metrics().render_text()};
+}
+
+Status run_archive(const Arguments& arguments) {
+  return run_on_cluster(arguments.target, [&](cluster::Administrator& administrator) -> Status {
+    RealRuntime& runtime = administrator.get_runtime();
+    runtime.get_logger().configure(LogLevel::warning, [](LogLevel, auto event, auto message) {
+      fmt::print(stderr, "{}: {}\n", event, message);
+    });
+    node::HttpServer server(runtime,
+                            [&](const auto& request) { return serve_metrics(runtime, request); });
+    if (!arguments.metrics_address.empty())
+      RETURN_IF_ERROR(server.listen(arguments.metrics_address));
+    return runtime.run_task(
+        backup::run_archiver(get_cluster_access(administrator), arguments.options.archive));
+  });
+}
+
+Result<HybridTime> parse_time(const std::string& text) {
+  const std::pair<std::string, std::string> parts = absl::StrSplit(text, absl::MaxSplits(':', 1));
+  std::uint32_t seconds = 0;
+  std::uint32_t increment = 0;
+  if (absl::SimpleAtoi(parts.first, &seconds) && absl::SimpleAtoi(parts.second, &increment) &&
+      seconds > 0) {
+    return HybridTime{std::uint64_t{seconds} << 32 | increment};
+  }
+  absl::Time time;
+  if (absl::ParseTime("%Y-%m-%d%ET%H:%M:%S%Ez", text, &time, nullptr) && time > absl::UnixEpoch() &&
+      absl::ToUnixSeconds(time) <= std::numeric_limits<std::uint32_t>::max()) {
+    return make_hybrid_time(WallTime(absl::ToUnixSeconds(time) * 1s));
+  }
+  return make_error(ErrorCode::invalid_options,
+                    "--before is '{}', expected whole seconds with a zone, as in "
+                    "2027-01-08T12:00:00Z, or a timestamp, as in 1799409600:3",
+                    text);
+}
+
+Status run_roll_forward(const Arguments& arguments) {
+  RealRuntime runtime({.log_level = LogLevel::off});
+  FileSystem& file_system = runtime.get_file_system();
+  backup::RollForwardOptions options = arguments.options;
+  ASSIGN_OR_RETURN(const backup::Manifest base,
+                   backup::read_manifest(file_system, options.backup_directory));
+  if (arguments.time_text.empty()) {
+    ASSIGN_OR_RETURN(const backup::ArchiveSummary summary,
+                     backup::summarize_archive(file_system, base, options.archive));
+    fmt::print("The backup is of {}.\n", backup::format_time(HybridTime{base.time()}));
+    for (const auto& [name, time] : summary.drops) {
+      fmt::print("{} was dropped at {}.\n", name, backup::format_time(time));
+    }
+    fmt::print("The archive ends at {}. It lacks any later write to {}.\n",
+               backup::format_time(summary.end_time), summary.limiting_set_name);
+    options.end_time = summary.end_time;
+  } else {
+    ASSIGN_OR_RETURN(const HybridTime time, parse_time(arguments.time_text));
+    options.end_time = HybridTime{to_underlying(time) - 1};
+  }
+  if (options.output_directory.empty()) return {};
+  ASSIGN_OR_RETURN(const backup::Manifest manifest,
+                   backup::roll_forward(file_system, base, options));
+  fmt::print("Wrote {} collections and {} documents as of {}.\n", manifest.collections_size(),
+             backup::count_documents(manifest), backup::format_time(options.end_time));
+  return {};
+}
+
+}  // namespace
+
+void register_archive_commands(CLI::App& app, int& exit_code) {
+  const auto arguments = std::make_shared<Arguments>();
+  backup::RollForwardOptions& options = arguments->options;
+
+  CLI::App& archive =
+      *app.add_subcommand("archive", "Copy every change to a directory, until stopped");
+  set_action(archive, exit_code, [arguments] { return run_archive(*arguments); });
+  add_target_options(archive, arguments->target);
+  archive.add_option("--output", options.archive, "The archive, which is continued if it exists")
+      ->type_name("DIRECTORY")
+      ->required();
+  archive.add_option("--metrics-address", arguments->metrics_address, "Serve /metrics here")
+      ->type_name("HOST:PORT");
+
+  CLI::App& roll = *app.add_subcommand(
+      "roll-forward", "Make a backup of a later time from a backup and an archive");
+  set_action(roll, exit_code, [arguments] { return run_roll_forward(*arguments); });
+  roll.add_option("--input", options.backup_directory, "The backup")
+      ->type_name("DIRECTORY")
+      ->required();
+  roll.add_option("--archive", options.archive, "The archive")->type_name("DIRECTORY")->required();
+  CLI::Option* output = roll.add_option("--output", options.output_directory,
+                                        "An empty or missing directory for the result; without it, "
+                                        "only lists the drops and the archive's end")
+                            ->type_name("DIRECTORY");
+  roll.add_option("--before", arguments->time_text,
+                  "Apply only earlier changes: 2027-01-08T12:00:00Z, or SECONDS:INCREMENT")
+      ->type_name("TIME")
+      ->needs(output);
+  roll.add_option("--collection", options.collection, "Write only this collection")
+      ->type_name("DATABASE.NAME")
+      ->needs(output);
+}
+
+}  // namespace waybill::cli
