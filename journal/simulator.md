@@ -70,8 +70,8 @@ halfway. The workloads now send these. Most of the rest is input validation, use
 ## Fatal errors
 
 The first supervisor accepted any fatal error from a node that had ever had a disk fault, which would have hidden a failed invariant
-on that node. It now accepts only the text of an injected error, or a corruption error on a node whose disk was corrupted. The
-stricter rule found nothing in its first 1,500 seeds.
+on that node. It now accepts only the text of an injected error, or a corruption error on a node whose log or vote file was corrupted.
+Damage to a store excuses nothing, except a read error between the steps of a checkpoint install.
 
 ## Wrong guesses
 
@@ -118,3 +118,57 @@ A mismatch is now compared again only if the session's `operationTime` advanced 
 stays damaged, so it fails a later comparison, or bounded recovery if no comparison is ever conclusive. With updates that
 omit index entries (`missing_index_entries`), the old and the new check both report `index_content` for the same 24 of
 seeds 1 to 300.
+
+## Faults that 400,000 seeds had missed
+
+Commit b21c06d lost data in ways that no seed could reach, because the fault model shared the design's assumptions: a corrupt file failed
+at open, a marker stayed with its disk, a paused process's clock ran on, and only one disk of a set was ever damaged. The table gives
+the failures of the new behaviours on that commit's product code, each with `--emphasize`. Without them, 0 of 500 seeds failed.
+
+| Behaviour | Failed seeds | Checkers |
+|---|---|---|
+| `host_move` | 148 of 500 | `saved_means_majority` 67, `idempotent_replay` 45, `leader_completeness` 44 |
+| `freeze` | 22 of 500 | `saved_means_majority` 21, `bounded_follower_reads` 2 |
+| `emptied_set` | 67 of 500 with a wrong answer | `saved_means_majority` |
+| `single_wrong_clock` | 152 of 500 | `cluster_time` 120, `saved_means_majority` (TTL) 31 |
+| `corrupted_set` | 22 of 500 | `leader_completeness` 17: a primary with an empty log |
+| `latent_corruption` | 1 of 500 | A copy spread the damage |
+| `set_read_errors` | 0 of 500 | The members restarted in a loop, and recovered with the disk |
+| `generated_id`, `empty_timestamp`, `concurrent_upsert`, `invalid_utf8` | 100, 10, 70 and 67 of 100 | |
+
+- **A random pause is not enough.** The first `freeze` failed 1 seed in 400. A stale read needs a primary, a successor, a write there, and a
+  read of that key through a router that missed the election, all within the old lease. Longer pauses and a router cut off from the other
+  members gave 5 in 400. Now the fault itself writes every key before the resume and reads right after it.
+- **The lag bound cannot hold across a frozen clock,** so the checker allows a follower read to be older by the frozen time, but only as far
+  as the request's own `$clusterTime` could not reveal it.
+- **"Serving" does not mean repaired.** A member with a latent bad block or a superseded disk serves. The damage budget now also waits until
+  the member has caught up and its whole store is readable.
+- **A wrong expectation.** Four of 600 seeds with an emptied config service failed after the workload added an unused shard to it, and
+  restarted routers served that new, empty cluster. That is how a cluster is created, so the disaster now retires unused shards.
+- **A deterministic failure to apply one entry on every member is not simulated.** It needs a hook in the state machine.
+  `src/replication/repair_test.cc` has one.
+
+## Load
+
+Closed-loop clients that stop with the faults cannot show a stall that sustains itself, and work that takes no time cannot overload anything.
+Two ways to afford an open loop were considered. The real rate, 12,500 requests a second for 15 s, would cost some 100 times a fault seed.
+Instead 250 requests a second carry 12 KiB each, and every resource is sized from its measured use, so the same queues fill. A load seed
+costs 0.4 CPU-seconds. The price is that CPU faults run at an unreal speed, hundreds of microseconds a task.
+
+A limited link serves its connections round robin in packets of 4 KiB, as TCP flows share one. A single queue would have made a separate
+heartbeat connection useless, which it is not.
+
+Failed seeds of 50 on b21c06d:
+
+| Fault | Failed | Fault | Failed |
+|---|---|---|---|
+| `slow_follower_links` | 32 (15 did not recover) | `hung_store` | 22 |
+| `slow_primary_link` | 32 (19 did not recover) | `hung_disk` | 32 |
+| `slow_processors` | 13 | `unreachable_primary` | 50 |
+| `killed_primary` | 50 | `disconnected_router` | 32 |
+| `paused_primary`, `isolated_primary` | 10, 9 | `read_only_shard` | 3 |
+| `slow_disks`, `lost_follower`, `hung_follower_disk`, `unreadable_store` | 0 | | |
+
+As a control, the follower's 150 ms reply deadline was raised to 5 s on that commit. In the same 200 mixed load seeds, the reports of
+slow links that never recovered fell from 27 to 8, so the simulator finds the mechanism that was seen on real links. `hung_store` and `hung_disk`
+first found nothing: the store never filled with a large cache, and a busy log revealed the disk at once. Seeds now draw a small cache and a light load.
