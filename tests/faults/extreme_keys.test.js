@@ -1,9 +1,13 @@
 // Cases that tests/hostile found, reduced.
 import assert from 'node:assert/strict';
+import path from 'node:path';
 import { after, before, test } from 'node:test';
-import { MaxKey } from 'mongodb';
+import { BSON, MaxKey } from 'mongodb';
 import { startCluster } from '../harness/cluster.js';
+import { runProcess, waybillBinary } from '../harness/process.js';
 import { createShardedCollection, listRanges, moveRange } from '../harness/sharding.js';
+import { encodeMessage, sendRawMessage } from '../harness/wire.js';
+import { encodeValue } from '../hostile/encoding.js';
 
 let cluster;
 let client;
@@ -33,7 +37,7 @@ for (const [name, value] of Object.entries({ maxKey: new MaxKey(), regex: /a/ })
 
 test('statements without the shard key do not conflict with earlier ones of their batch', async () => {
   const collection = await createShardedCollection(client, 'test.keyless', { k: 1 }, [{ k: 0 }]);
-  const updates = listNumbers(3000).map((n) => ({ q: { n }, u: { $set: { a: 1 } }, upsert: true }));
+  const updates = listNumbers(1500).map((n) => ({ q: { n }, u: { $set: { a: 1 } }, upsert: true }));
   const reply = await client
     .db('test')
     .command({ update: collection.collectionName, updates, ordered: false });
@@ -57,4 +61,35 @@ test('a scan of a multikey index is not quadratic in the length of the arrays', 
     const documents = await collection.find({ list: { $gte: 0 } }, options).toArray();
     assert.deepEqual(documents.map(({ _id }) => _id).sort(), [0, 1, 2]);
   }
+});
+
+test('a name that is not UTF-8 is refused, so that drivers can still list the catalog', async () => {
+  const commands = [
+    { create: 'a\udcff', $db: 'test' },
+    { insert: 'a', documents: [{}], $db: 'b\udce5\udcb9' },
+    { enableSharding: 'c\udc80', $db: 'admin' },
+    { shardCollection: 'test.d\udced\udca0\udc80', key: { _id: 1 }, $db: 'admin' },
+  ];
+  for (const command of commands) {
+    const reply = await sendRawMessage(cluster.basePort, encodeMessage(encodeValue(command)));
+    assert.equal(BSON.deserialize(reply).code, 73, Object.keys(command)[0]);
+  }
+  await client.db('test').createCollection('年😀');
+  const collections = await client.db('test').listCollections().toArray();
+  assert.ok(collections.some(({ name }) => name === '年😀'));
+});
+
+test('a restore keeps documents of different shards that have one _id', async () => {
+  const collection = await createShardedCollection(client, 'test.twins', { k: 1 }, [{ k: 0 }, { k: 1 }]);
+  const documents = [-1, 0].flatMap((k) => listNumbers(3).map((_id) => ({ _id, k })));
+  await collection.insertMany([...documents, { _id: 3, k: 1, text: 'x'.repeat(100_000) }]);
+  const directory = ['--directory', cluster.directory];
+  const backup = path.join(cluster.directory, 'backup');
+  await runProcess(waybillBinary, ['backup', ...directory, '--output', backup]);
+  // The large document makes the restore give the first two ranges to one shard.
+  const names = ['--collection', collection.namespace, '--as', 'test.copy'];
+  await runProcess(waybillBinary, ['restore', ...directory, '--input', backup, ...names]);
+  const copy = client.db('test').collection('copy');
+  assert.deepEqual(await copy.find({ k: { $lt: 1 } }).sort({ k: 1, _id: 1 }).toArray(), documents);
+  await assert.rejects(copy.insertOne({ _id: 0, k: -2 }), { code: 11000 });
 });

@@ -173,6 +173,7 @@ Task<Status> run_enable_sharding(Context& context) {
   request.mutable_primary_shard()->assign(context.request.arguments.get_string("primaryShard"));
   CO_RETURN_IF_ERROR(context.request.arguments.finish());
   CO_RETURN_IF_ERROR(validate_database_name(database));
+  CO_RETURN_IF_ERROR(check_name_is_utf8(database));
   CO_RETURN_IF_ERROR(co_await call_config(context, methods::enable_sharding, request));
   co_return {};
 }

@@ -1,6 +1,7 @@
 #include "router/protocol/namespace_name.h"
 
 #include <algorithm>
+#include <boost/locale/utf.hpp>
 
 #include "messages/collection_metadata.h"
 
@@ -61,13 +62,23 @@ Result<std::string> parse_collection_name(document::ValueView name) {
                    has_collection ? messages::get_collection_part(text) : "");
 }
 
+Status check_name_is_utf8(std::string_view name) {
+  namespace utf = boost::locale::utf;
+  for (auto next = name.begin(); next != name.end();) {
+    if (!utf::is_valid_codepoint(utf::utf_traits<char>::decode(next, name.end()))) {
+      return make_error(ErrorCode::invalid_namespace, "the name '{}' is not valid UTF-8", name);
+    }
+  }
+  return {};
+}
+
 Status check_collection_is_writable(std::string_view name) {
   if (is_config_collection(name) || name.starts_with("local.") ||
       messages::get_collection_part(name).starts_with("system.")) {
     return make_error(ErrorCode::invalid_namespace, "cannot write to the reserved collection '{}'",
                       name);
   }
-  return {};
+  return check_name_is_utf8(name);
 }
 
 }  // namespace waybill::router

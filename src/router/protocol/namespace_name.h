@@ -19,6 +19,9 @@ Status validate_database_name(std::string_view database);
 Result<std::string> make_collection_name(std::string_view database, document::ValueView collection);
 Result<std::string> parse_collection_name(document::ValueView name);
 
+// For a name that the catalog will store. Drivers could not parse a list that holds another.
+Status check_name_is_utf8(std::string_view name);
+
 // Fails if clients may not create or change the collection `name`.
 Status check_collection_is_writable(std::string_view name);
 

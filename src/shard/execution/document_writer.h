@@ -28,7 +28,7 @@ Result<messages::StatementResult> stage_statement(WriteBatch& write_batch,
 
 // A client's insert. Fails with duplicate_key if the key exists.
 Status stage_insert(WriteBatch& write_batch, const Collection& collection, std::string_view key,
-                    storage::Value document);
+                    storage::Value document, ChangeRules rules);
 
 // A change with the rules of a client's write. change.old_document is the latest under its key.
 Status stage_document_write(WriteBatch& write_batch, const Collection& collection,
