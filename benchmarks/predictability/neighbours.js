@@ -157,7 +157,10 @@ export const neighbours = [
     clientCount: 64,
     isRanged: true,
     async prepare({ collection }) {
-      await insertDocuments(collection, 500_010, (index) => ({ _id: index - 500_000 }));
+      await insertDocuments(collection, 500_010, (index) => ({
+        _id: index - 500_000,
+        text: makeText(200),
+      }));
       await collection.deleteMany({ _id: { $lt: 0 } });
     },
     createOperation: repeatCommands(() => [{ find: 'data', sort: { _id: 1 }, limit: 1 }]),

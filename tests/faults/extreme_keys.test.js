@@ -80,7 +80,10 @@ test('a name that is not UTF-8 is refused, so that drivers can still list the ca
 });
 
 test('a restore keeps documents of different shards that have one _id', async () => {
-  const collection = await createShardedCollection(client, 'test.twins', { k: 1 }, [{ k: 0 }, { k: 1 }]);
+  const collection = await createShardedCollection(client, 'test.twins', { k: 1 }, [
+    { k: 0 },
+    { k: 1 },
+  ]);
   const documents = [-1, 0].flatMap((k) => listNumbers(3).map((_id) => ({ _id, k })));
   await collection.insertMany([...documents, { _id: 3, k: 1, text: 'x'.repeat(100_000) }]);
   const directory = ['--directory', cluster.directory];
@@ -90,6 +93,12 @@ test('a restore keeps documents of different shards that have one _id', async ()
   const names = ['--collection', collection.namespace, '--as', 'test.copy'];
   await runProcess(waybillBinary, ['restore', ...directory, '--input', backup, ...names]);
   const copy = client.db('test').collection('copy');
-  assert.deepEqual(await copy.find({ k: { $lt: 1 } }).sort({ k: 1, _id: 1 }).toArray(), documents);
+  assert.deepEqual(
+    await copy
+      .find({ k: { $lt: 1 } })
+      .sort({ k: 1, _id: 1 })
+      .toArray(),
+    documents,
+  );
   await assert.rejects(copy.insertOne({ _id: 0, k: -2 }), { code: 11000 });
 });

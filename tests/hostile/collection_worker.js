@@ -414,9 +414,11 @@ export class CollectionWorker {
     [this.#expectedCount, this.#shardKey] = [0, undefined];
   }
 
-  /** Releases everything that this worker holds in the cluster. */
+  /** Ends the sessions. Some collections stay, so that their sessions' records are left to expire. */
   async close() {
-    await this.client.requireCommand({ dropDatabase: 1 });
+    // Later rounds may require valid text in config.chunks.
+    const isKept = !this.client.hasInvalidText && this.random.drawChance(20);
+    if (!isKept) await this.client.requireCommand({ dropDatabase: 1 });
     for (const port of this.client.ports) {
       this.client.port = port;
       await this.client.requireCommand({

@@ -132,7 +132,8 @@ class ChangePlanner {
       }
     }
     const bool is_exempt = rules_.allows_repeated_id && changed.index.get_id() == id_index_id;
-    if (rules_.is_checked && changed.index.is_unique() && !is_exempt && !changed.added_keys.empty()) {
+    if (rules_.is_checked && changed.index.is_unique() && !is_exempt &&
+        !changed.added_keys.empty()) {
       plan_.unique_keys.push_back({&changed.index, std::move(changed.added_keys)});
     }
   }

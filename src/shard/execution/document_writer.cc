@@ -307,7 +307,8 @@ Result<StatementResult> stage_statement(WriteBatch& write_batch, const Collectio
 Status stage_insert(WriteBatch& write_batch, const Collection& collection, std::string_view key,
                     storage::Value document, ChangeRules rules) {
   RETURN_IF_ERROR(check_absent(write_batch, *collection.schema, key, document));
-  return stage_change(write_batch, collection, {key, nullptr, std::move(document)}, std::move(rules));
+  return stage_change(write_batch, collection, {key, nullptr, std::move(document)},
+                      std::move(rules));
 }
 
 Status stage_document_write(WriteBatch& write_batch, const Collection& collection,

@@ -1,0 +1,65 @@
+// One short run of the generator, and proof that each of its checks can fail.
+import assert from 'node:assert/strict';
+import { appendFile } from 'node:fs/promises';
+import os from 'node:os';
+import path from 'node:path';
+import { test } from 'node:test';
+import { Random } from '../differential/random.js';
+import { startCluster } from '../harness/cluster.js';
+import { checkReply } from './client.js';
+import { CollectionWorker } from './collection_worker.js';
+import { encodeValue } from './encoding.js';
+import { runGenerator } from './generator.js';
+import { NodeMonitor } from './node_monitor.js';
+
+test('a round of extreme commands and node faults has no finding', async () => {
+  const outputDirectory = path.join(os.tmpdir(), 'waybill-findings');
+  const options = { seed: 1, firstRound: 0, durationSeconds: 0, roundSeconds: 10, outputDirectory };
+  const { commandCount, findings } = await runGenerator(options);
+  assert.deepEqual(findings, []);
+  assert.ok(commandCount > 0);
+});
+
+test('invalid text and internal errors in a reply are findings', () => {
+  const check = (reply, hasInvalidText) => () => checkReply(encodeValue(reply), hasInvalidText);
+  assert.doesNotThrow(check({ ok: 0, code: 2, errmsg: '年' }, false));
+  assert.doesNotThrow(check({ ok: 1, values: ['\udce5'] }, true));
+  assert.throws(check({ ok: 1, values: ['\udce5'] }, false), /malformed reply/);
+  assert.throws(check({ ok: 1, writeErrors: [{ code: 2, errmsg: '\udce5' }] }, true), /not UTF-8/);
+  assert.throws(check({ ok: 0, code: 9_000_010, errmsg: 'Corruption' }, true), /internal error/);
+});
+
+test('lost, extra and changed documents, logged errors and exits are findings', async (context) => {
+  const cluster = await startCluster({ shards: 1, routers: 1 });
+  context.after(() => cluster.destroy());
+  const { signal } = new AbortController();
+  const round = {
+    routerPorts: [cluster.basePort],
+    shards: ['shard0'],
+    hasInvalidText: false,
+    signal,
+  };
+  const worker = new CollectionWorker(new Random(1), 'test', round);
+  worker.generator.hasTtl = false;
+  const collection = (await cluster.connect()).db('test').collection(worker.name);
+
+  await worker.checkDocuments();
+  await collection.insertOne({ _id: 1 });
+  await assert.rejects(worker.checkDocuments(), /1 documents, expected 0/);
+  await worker.deleteDocuments();
+  await worker.runDataCommand({ name: 'insert', fields: { documents: [{ _id: 1 }] } });
+  const changeDocument = () => collection.updateOne({}, { $inc: { n: 1 } });
+  await assert.rejects(worker.checkUnchanged('a test', changeDocument), /changed documents/);
+  await collection.deleteOne({});
+  await assert.rejects(worker.checkDocuments(), /0 documents, expected 1/);
+
+  const monitor = new NodeMonitor(cluster);
+  await monitor.addStartedNodes();
+  await monitor.checkProcesses();
+  await monitor.checkLogs();
+  const router = await cluster.getRouter(0);
+  await appendFile(path.join(cluster.directory, 'logs', `${router.name}.log`), 'not JSON\n');
+  await assert.rejects(monitor.checkLogs(), /logged error: router-0: not JSON/);
+  await cluster.killNodes(router);
+  await assert.rejects(monitor.checkProcesses(), /node exited: router-0/);
+});
