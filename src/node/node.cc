@@ -117,7 +117,8 @@ Task<Result<messages::NodeStatus>> Node::describe_node() {
 bool Node::is_ready() const {
   if (is_stopping_) return false;
   if (router_) return router_->is_ready();
-  return replica_->is_serving() && !replica_->get_status().primary_name().empty();
+  const replication::MemberStatus status = replica_->get_status();
+  return replica_->is_serving() && !status.primary_name().empty() && !status.is_late();
 }
 
 Task<> Node::shut_down() {

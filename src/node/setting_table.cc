@@ -39,9 +39,6 @@ std::vector<Setting> list_replication_settings(replication::Options& options) {
   return {
       {"election_timeout_ms", &options.election_timeout,
        "Silence after which a follower campaigns; must be equal on all members of a set", 20},
-      {"election_backoff_interval_ms", &options.election_backoff_interval,
-       "How long each doubling of the election timeout lasts; 0 disables the backoff", 0,
-       3'600'000},
       {"max_follower_lag_ms", &options.max_follower_lag, "A follower further behind refuses reads",
        1},
       {"log_window_bytes", Bytes{&options.log_window_bytes}, "Most log that a member retains",
@@ -53,10 +50,6 @@ std::vector<Setting> list_replication_settings(replication::Options& options) {
        "Least time between two log syncs under concurrent writes", 0, 1000},
       {"group_commit_entries", &options.group_commit_entries,
        "Entries that start a log sync before group_commit_interval_ms has passed", 1},
-      {"slow_disk_timeout_ms", &options.slow_disk_timeout,
-       "A primary whose disk is this far behind both followers transfers its leadership; 0 "
-       "disables that",
-       0, 60'000},
       {"deferred_follower_interval_ms", &options.deferred_follower_interval,
        "How often the follower that commits do not need gets entries under concurrent writes; 0 "
        "sends it every batch",

@@ -1,10 +1,9 @@
 #pragma once
 
-#include <functional>
 #include <map>
 #include <optional>
 
-#include "replication/replica_state.h"
+#include "replication/control/consensus.h"
 #include "replication/snapshot_holder.h"
 #include "replication/state_machine.h"
 
@@ -12,23 +11,24 @@ namespace waybill::replication {
 
 // Applies committed entries to the state machine, in order and in short slices.
 //
-// An entry that cannot be read or applied halts it before that entry. It repeats the attempt while
-// the member is not primary, until that succeeds or a repair replaces the state.
+// An entry that cannot be read or applied halts it before that entry, and a serving primary steps
+// down. It repeats the attempt while the member is not primary, until that succeeds or a repair
+// replaces the state.
 class Applier {
  public:
-  // `handle_failure` runs when an attempt fails, before any other task. A primary must stop
-  // serving.
-  Applier(ReplicaState& state, StateMachine& state_machine, std::function<void()> handle_failure);
+  Applier(MemberContext& context, Consensus& consensus, LogSet& logs, StateMachine& state_machine);
 
   // Takes the applied position and the membership from the Store, then reloads the state machine.
   // Call before start(), or while holding the result of pause(). Needs no log.
   Task<Status> load_state();
-  // Requires the log.
+  // Requires a started Consensus.
   void start();
   // Call, while holding the result of pause(), after the Store's content has been replaced.
   Task<Status> resume_from_checkpoint();
   // Null unless the applier is halted.
   const Error* find_failure() const { return failure_ ? &*failure_ : nullptr; }
+  // For how long a committed entry has been waiting while none was applied.
+  Duration measure_stall() const;
   // No entry is applied while the lock lives.
   Task<Mutex::Lock> pause() { return mutex_.lock(); }
 
@@ -42,15 +42,19 @@ class Applier {
   SnapshotHolder& get_snapshot_holder() { return snapshot_holder_; }
 
  private:
+  LogIndex get_commit_index() const { return consensus_.get_core().get_commit_index(); }
   Task<> run_loop();
   Task<> halt_on_failure(const Error& error);
   Task<Status> apply_slice();
   Status apply_membership(const Entry& entry);
   void finish_slice();
 
-  ReplicaState& state_;
+  MemberContext& context_;
+  Consensus& consensus_;
+  LogSet& logs_;
   StateMachine& state_machine_;
-  std::function<void()> handle_failure_;
+  // Of the last applied entry, or the end of the last wait for a commit. no_deadline in that wait.
+  MonotonicTime progress_time_ = no_deadline;
   std::optional<Error> failure_;
   SnapshotHolder snapshot_holder_;
   std::map<LogIndex, Condition> waiters_by_index_;

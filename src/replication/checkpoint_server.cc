@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <limits>
 
+#include "replication/membership.h"
 #include "runtime/executor.h"
 
 namespace waybill::replication {
@@ -42,20 +43,20 @@ Result<ChunkReply> read_file_chunk(FileSystem& file_system, const std::string& p
 
 }  // namespace
 
-CheckpointServer::CheckpointServer(ReplicaState& state)
-    : state_(state), sessions_changed_(state.runtime), tasks_(state.runtime) {
-  state.store.get_io_budget().watch_latency(get_sync_histogram(state.runtime));
+CheckpointServer::CheckpointServer(MemberContext& context, const LogSet& logs)
+    : context_(context), logs_(logs), sessions_changed_(context.runtime), tasks_(context.runtime) {
+  context.store.get_io_budget().watch_latency(get_sync_histogram(context.runtime));
 }
 
 Task<Result<CheckpointManifest>> CheckpointServer::create_checkpoint(
     const CheckpointRequest& request) {
   const std::uint64_t checkpoint_id = request.checkpoint_id();
   if (!sessions_.contains(checkpoint_id)) {
-    if (!state_.is_started || state_.is_rebuilding ||
-        state_.applied_position.index < request.minimum_index()) {
+    if (!context_.is_started || context_.is_rebuilding ||
+        context_.applied_position.index < request.minimum_index()) {
       co_return make_error(ErrorCode::recovering,
                            "{} is starting or rebuilding, or has not applied minimum_index={}",
-                           state_.name, request.minimum_index());
+                           context_.name, request.minimum_index());
     }
     for (const auto& [id, session] : sessions_) {
       if (session.member_name == request.member_name()) end_session(id);
@@ -63,8 +64,8 @@ Task<Result<CheckpointManifest>> CheckpointServer::create_checkpoint(
     if (sessions_.size() >= max_session_count) {
       co_return make_error(ErrorCode::overloaded, "{} checkpoints exist", sessions_.size());
     }
-    sessions_.emplace(checkpoint_id,
-                      Session{request.member_name(), std::nullopt, state_.applied_position.index});
+    sessions_.emplace(checkpoint_id, Session{request.member_name(), std::nullopt,
+                                             context_.applied_position.index});
     tasks_.spawn(run_session(checkpoint_id));
   }
   while (true) {
@@ -83,37 +84,36 @@ Task<Result<ChunkReply>> CheckpointServer::read_chunk(const ChunkRequest& reques
       !found->second.checkpoint->ok()) {
     co_return describe_missing_checkpoint(request.checkpoint_id());
   }
-  found->second.last_use_time = state_.runtime.get_monotonic_time();
+  found->second.last_use_time = context_.runtime.get_monotonic_time();
   const storage::Checkpoint& checkpoint = **found->second.checkpoint;
   if (request.file_index() >= checkpoint.files.size() || request.size() > max_chunk_bytes) {
     co_return make_error(ErrorCode::bad_value, "invalid chunk: file_index={} size={}",
                          request.file_index(), request.size());
   }
   const std::string path = checkpoint.directory + "/" + checkpoint.files[request.file_index()].name;
-  co_await state_.store.get_io_budget().acquire_bytes(request.size());
+  co_await context_.store.get_io_budget().acquire_bytes(request.size());
   Result<ChunkReply> reply =
-      co_await run_in_background(state_.runtime, ThreadPool::bulk,
-                                 [&file_system = state_.runtime.get_file_system(), path, request] {
-                                   return read_file_chunk(file_system, path, request);
-                                 });
-  if (!reply.ok() && reply.error().code == ErrorCode::io_error) state_.store.request_scrub();
+      co_await run_in_background(context_.runtime, ThreadPool::bulk,
+                                 [&file_system = context_.runtime.get_file_system(), path,
+                                  request] { return read_file_chunk(file_system, path, request); });
+  if (!reply.ok() && reply.error().code == ErrorCode::io_error) context_.store.request_scrub();
   co_return reply;
 }
 
 CheckpointUpdateReply CheckpointServer::update_checkpoint(const CheckpointUpdate& request) {
-  if (request.was_damaged()) state_.store.request_scrub();
+  if (request.was_damaged()) context_.store.request_scrub();
   CheckpointUpdateReply reply;
   const auto found = sessions_.find(request.checkpoint_id());
   if (found == sessions_.end()) return reply;
   Session& session = found->second;
-  session.last_use_time = state_.runtime.get_monotonic_time();
+  session.last_use_time = context_.runtime.get_monotonic_time();
   session.needs_files &= request.needs_files();
   if (session.pinned_index && request.has_staged_index()) {
     const LogIndex index = std::max(*session.pinned_index, request.staged_index());
     session.pinned_index = index;
     // Half of the window leaves the requester time for its install.
-    reply.set_is_pinned(state_.log->get_file_bytes_after(index) >
-                        state_.options.log_window_bytes / 2);
+    reply.set_is_pinned(logs_.get_active_log()->get_file_bytes_after(index) >
+                        context_.options.log_window_bytes / 2);
   } else {
     session.pinned_index.reset();
   }
@@ -142,25 +142,26 @@ LogIndex CheckpointServer::get_pinned_index() const {
 // copy is also less work than the entries.
 bool CheckpointServer::is_affordable(LogIndex pinned_index) const {
   const std::uint64_t limit_bytes =
-      std::max(state_.store.get_file_bytes(), Options().log_window_bytes);
-  return state_.store.check_free_space().ok() && state_.log->get_file_bytes_after(pinned_index) <=
-                                                     state_.options.log_window_bytes + limit_bytes;
+      std::max(context_.store.get_file_bytes(), Options().log_window_bytes);
+  return context_.store.check_free_space().ok() &&
+         logs_.get_active_log()->get_file_bytes_after(pinned_index) <=
+             context_.options.log_window_bytes + limit_bytes;
 }
 
 Task<> CheckpointServer::wait_while_used(const Session& session, bool is_for_files) {
   const auto get_deadline = [&] {
-    return session.last_use_time + state_.options.checkpoint_timeout;
+    return session.last_use_time + context_.options.checkpoint_timeout;
   };
   while ((is_for_files ? session.needs_files : session.pinned_index.has_value()) &&
-         state_.runtime.get_monotonic_time() < get_deadline()) {
+         context_.runtime.get_monotonic_time() < get_deadline()) {
     co_await sessions_changed_.wait(get_deadline());
   }
 }
 
 Task<> CheckpointServer::run_session(std::uint64_t checkpoint_id) {
-  Runtime& runtime = state_.runtime;
+  Runtime& runtime = context_.runtime;
   Session& session = sessions_.at(checkpoint_id);
-  session.checkpoint = co_await state_.store.create_checkpoint();
+  session.checkpoint = co_await context_.store.create_checkpoint();
   session.last_use_time = runtime.get_monotonic_time();
   sessions_changed_.notify_all();
   if (!session.checkpoint->ok()) session.pinned_index.reset();
@@ -168,7 +169,7 @@ Task<> CheckpointServer::run_session(std::uint64_t checkpoint_id) {
   session.needs_files = false;
   if (session.checkpoint->ok()) {
     const Status removed =
-        co_await state_.store.remove_checkpoint((*session.checkpoint)->directory);
+        co_await context_.store.remove_checkpoint((*session.checkpoint)->directory);
     if (!removed.ok()) {
       WAYBILL_LOG(runtime, warning, "checkpoint_removal_failed", "{}", removed.error().message);
     }

@@ -3,8 +3,9 @@
 #include <map>
 #include <optional>
 
+#include "replication/log/log_set.h"
+#include "replication/member_context.h"
 #include "replication/protocol.h"
-#include "replication/replica_state.h"
 
 namespace waybill::replication {
 
@@ -12,7 +13,7 @@ namespace waybill::replication {
 // keeps one checkpoint per member. Any role serves, because a Store holds only committed entries.
 class CheckpointServer {
  public:
-  explicit CheckpointServer(ReplicaState& state);
+  CheckpointServer(MemberContext& context, const LogSet& logs);
 
   Task<Result<CheckpointManifest>> create_checkpoint(const CheckpointRequest& request);
   Task<Result<ChunkReply>> read_chunk(const ChunkRequest& request);
@@ -37,7 +38,8 @@ class CheckpointServer {
   void end_session(std::uint64_t checkpoint_id);
   Task<> run_session(std::uint64_t checkpoint_id);
 
-  ReplicaState& state_;
+  MemberContext& context_;
+  const LogSet& logs_;
   std::map<std::uint64_t, Session> sessions_;
   Condition sessions_changed_;
   TaskGroup tasks_;

@@ -37,15 +37,15 @@ class ElectionTest : public ::testing::Test {
   std::vector<std::string> followers_;
 };
 
-TEST_F(ElectionTest, WritesResumeWithinHalfASecondOfAKill) {
+TEST_F(ElectionTest, WritesResumeWithin75MillisecondsOfAKill) {
   set_.kill_member(primary_);
-  EXPECT_LT(measure_write(), 500ms);
+  EXPECT_LT(measure_write(), 75ms);
   EXPECT_TRUE(set_.check_commands().ok());
 }
 
-TEST_F(ElectionTest, WritesResumeWithinHalfASecondOfAPause) {
+TEST_F(ElectionTest, WritesResumeWithin300MillisecondsOfAPause) {
   set_.get_member(primary_).get_runtime().pause();
-  EXPECT_LT(measure_write(), 500ms);
+  EXPECT_LT(measure_write(), 300ms);
   set_.get_member(primary_).get_runtime().resume();
   EXPECT_TRUE(set_.check_commands().ok());
 }
@@ -62,7 +62,7 @@ TEST_F(ElectionTest, IdleSetSendsFewMessagesAndKeepsItsPrimary) {
   get_world().get_fabric().set_interceptor([&](simulated_runtime::Segment&) { ++segment_count; });
   get_world().run_for(20s);
   get_world().get_fabric().set_interceptor({});
-  // One pull and one reply per follower and second.
+  // One heartbeat and one reply per follower and second.
   EXPECT_LE(segment_count, 2 * 2 * 21);
   EXPECT_EQ(set_.find_primary(), primary_);
 }
@@ -160,7 +160,7 @@ TEST_F(ElectionTest, NamedSuccessorTakesOverUnlessItsDiskIsSlowOrTheTermIsOld) {
 }
 
 TEST_F(ElectionTest, DelayedTakeOverOfAnEarlierTermIsIgnored) {
-  TermMessage request;
+  TakeOverRequest request;
   request.set_term(to_underlying(*set_.get_replica(primary_).check_primary()));
   ASSERT_TRUE(set_.call_member(primary_, step_down_method, Empty()).ok());
   const std::string successor = set_.wait_until_converged();

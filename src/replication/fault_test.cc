@@ -47,9 +47,8 @@ class FaultRun {
     Options options = seed % 2 == 0 ? make_small_log_options() : Options();
     options.use_direct_io = seed % 3 != 0;
     options.prewrite_segments = seed % 5 != 0;
-    options.pull_window = 1 + seed % 7 % 3;
-    options.election_backoff_interval = seed % 11 % 3 * 2s;
-    if (seed % 4 < 2) options.max_pull_bytes = 500;
+    options.pull_window = std::array{1, 3, 32}[seed % 7 % 3];
+    if (seed % 4 < 2) options.fragment_bytes = 300;
     return options;
   }
 

@@ -2,7 +2,8 @@
 
 #include <algorithm>
 
-#include "replication/administration.h"
+#include "replication/control/leadership_transfer.h"
+#include "replication/control/membership_change.h"
 #include "replication/methods.h"
 
 namespace waybill::replication {
@@ -12,9 +13,9 @@ constexpr Duration max_discovery_wait = 1s;
 constexpr Duration snapshot_timeout = 5s;
 constexpr std::size_t max_scan_entries = 16384;
 
-Status check_started(const ReplicaState& state) {
-  if (state.is_started) return {};
-  return state.make_refusal(ErrorCode::recovering, "is starting");
+Status check_started(LocalMember& member) {
+  if (member.get_context().is_started) return {};
+  return member.get_consensus().make_refusal(ErrorCode::recovering, "is starting");
 }
 
 Task<Result<MemberStatus>> serve_status(Replica& replica, const Empty& /*request*/) {
@@ -32,55 +33,60 @@ Task<Result<Empty>> serve_step_down(Replica& replica, const Empty& /*request*/) 
   co_return Empty();
 }
 
-Task<Result<Empty>> serve_transfer(Consensus& consensus, const TransferRequest& request) {
-  ReplicaState& state = consensus.get_state();
-  CO_ASSIGN_OR_RETURN(const auto primary, consensus.find_primary_of(state.get_term()));
-  if (request.successor_name() == state.name) co_return Empty();
-  if (primary->get_term() != Term{request.term()}) {
+Task<Result<Empty>> serve_transfer(LocalMember& member, const TransferRequest& request) {
+  CO_ASSIGN_OR_RETURN(const auto leadership, member.find_active_leadership());
+  if (request.successor_name() == member.get_context().name) co_return Empty();
+  if (leadership->get_term() != Term{request.term()}) {
     co_return make_error(ErrorCode::operation_failed,
                          "the transfer names term={}, but the term is {}", request.term(),
-                         primary->get_term());
+                         leadership->get_term());
   }
-  CO_RETURN_IF_ERROR(co_await transfer_to_follower(state, primary, request.successor_name()));
+  CO_RETURN_IF_ERROR(co_await transfer_to_follower(leadership, request.successor_name()));
   co_return Empty();
 }
 
-Task<Result<FindPrimaryReply>> serve_find_primary(Consensus& consensus,
+Task<Result<FindPrimaryReply>> serve_find_primary(LocalMember& member,
                                                   const FindPrimaryRequest& request) {
-  ReplicaState& state = consensus.get_state();
-  // A client asks only when the primary does not answer it.
-  state.suspect_primary();
-  const MonotonicTime deadline = state.runtime.get_deadline_after(
+  const MemberContext& context = member.get_context();
+  Consensus& consensus = member.get_consensus();
+  if (context.is_started) {
+    const bool is_primary_silent =
+        std::ranges::count(request.silent_names(), consensus.get_primary_name()) > 0;
+    consensus.run_step([&](Core& core) { core.handle_discovery(is_primary_silent); });
+  }
+  const MonotonicTime deadline = context.runtime.get_deadline_after(
       std::min<Duration>(request.wait_ms() * 1ms, max_discovery_wait));
   const auto is_answered = [&] {
-    if (state.primary_name == state.name && request.accepts_self()) return true;
+    if (consensus.is_serving_primary() && request.accepts_self()) return true;
     // Until its first entry is applied, a new primary would refuse every request of the backlog.
     // So a follower usually answers at the deadline, after the new primary has named itself.
-    return !state.primary_name.empty() && state.get_term() >= Term{request.minimum_term()} &&
-           state.applied_position.term == state.get_term();
+    const Term term = consensus.get_core().get_term();
+    return !consensus.get_primary_name().empty() && term >= Term{request.minimum_term()} &&
+           context.applied_position.term == term;
   };
   bool is_notified = true;
-  while (is_notified && !is_answered()) is_notified = co_await state.role_changed.wait(deadline);
-  co_return state.describe_primary();
+  while (is_notified && !is_answered()) {
+    is_notified = co_await consensus.get_role_condition().wait(deadline);
+  }
+  co_return consensus.describe_primary();
 }
 
-Task<Result<ReplicaSet>> serve_change_members(Consensus& consensus,
+Task<Result<ReplicaSet>> serve_change_members(LocalMember& member,
                                               const ChangeMembersRequest& request) {
-  ReplicaState& state = consensus.get_state();
-  CO_ASSIGN_OR_RETURN(const auto primary, consensus.find_primary_of(state.get_term()));
-  const MonotonicTime deadline = state.runtime.get_deadline_after(request.timeout_ms() * 1ms);
-  CO_RETURN_IF_ERROR(co_await change_members(state, primary, request, deadline));
-  co_return state.committed_members;
+  CO_ASSIGN_OR_RETURN(const auto leadership, member.find_active_leadership());
+  const MonotonicTime deadline =
+      member.get_context().runtime.get_deadline_after(request.timeout_ms() * 1ms);
+  CO_RETURN_IF_ERROR(co_await change_members(leadership, request, deadline));
+  co_return member.get_consensus().get_committed_members();
 }
 
-Task<Result<LogTimeReply>> serve_log_time(Consensus& consensus, const Empty& /*request*/) {
-  const ReplicaState& state = consensus.get_state();
-  CO_ASSIGN_OR_RETURN(const auto primary, consensus.find_primary_of(state.get_term()));
+Task<Result<LogTimeReply>> serve_log_time(LocalMember& member, const Empty& /*request*/) {
+  CO_ASSIGN_OR_RETURN(const auto leadership, member.find_active_leadership());
   // Losing the quorum ends the role, and with it this wait.
-  CO_RETURN_IF_ERROR(co_await primary->commit_through_time(HybridTime{}, no_deadline));
+  CO_RETURN_IF_ERROR(co_await leadership->commit_through_time(HybridTime{}, no_deadline));
   LogTimeReply reply;
-  reply.set_time(to_underlying(state.applied_position.time));
-  *reply.mutable_replica_set() = state.committed_members;
+  reply.set_time(to_underlying(member.get_context().applied_position.time));
+  *reply.mutable_replica_set() = member.get_consensus().get_committed_members();
   co_return reply;
 }
 
@@ -89,39 +95,39 @@ Task<Result<Empty>> serve_hold(SnapshotHolder& holder, const HoldSnapshotRequest
   co_return Empty();
 }
 
-Task<Result<storage::Snapshot>> wait_for_snapshot(Consensus& consensus, HybridTime time) {
-  const ReplicaState& state = consensus.get_state();
-  const SnapshotHolder& holder = consensus.get_applier().get_snapshot_holder();
+Task<Result<storage::Snapshot>> wait_for_snapshot(LocalMember& member, HybridTime time) {
+  Runtime& runtime = member.get_context().runtime;
+  const SnapshotHolder& holder = member.get_applier().get_snapshot_holder();
   while (true) {
     CO_ASSIGN_OR_RETURN(const std::optional<storage::Snapshot> snapshot,
                         holder.find_snapshot(time));
     if (snapshot) co_return *snapshot;
-    const MonotonicTime deadline = state.runtime.get_deadline_after(snapshot_timeout);
-    CO_RETURN_IF_ERROR(co_await consensus.catch_up(get_successor(time), deadline));
+    const MonotonicTime deadline = runtime.get_deadline_after(snapshot_timeout);
+    CO_RETURN_IF_ERROR(co_await member.catch_up(get_successor(time), deadline));
   }
 }
 
-Task<Result<DigestReply>> serve_digest(Consensus& consensus, const DigestRequest& request) {
+Task<Result<DigestReply>> serve_digest(LocalMember& member, const DigestRequest& request) {
   CO_ASSIGN_OR_RETURN(const storage::Snapshot snapshot,
-                      co_await wait_for_snapshot(consensus, HybridTime{request.time()}));
+                      co_await wait_for_snapshot(member, HybridTime{request.time()}));
   const storage::KeyRange all_keys;
   CO_ASSIGN_OR_RETURN(const std::uint64_t digest,
-                      co_await consensus.get_state().store.compute_digest(snapshot, all_keys));
+                      co_await member.get_context().store.compute_digest(snapshot, all_keys));
   DigestReply reply;
   reply.set_applied_index(snapshot.get_position().index);
   reply.set_digest(digest);
   co_return reply;
 }
 
-Task<Result<ScanSnapshotReply>> serve_scan(Consensus& consensus,
+Task<Result<ScanSnapshotReply>> serve_scan(LocalMember& member,
                                            const ScanSnapshotRequest& request) {
   CO_ASSIGN_OR_RETURN(const storage::Snapshot snapshot,
-                      co_await wait_for_snapshot(consensus, HybridTime{request.time()}));
+                      co_await wait_for_snapshot(member, HybridTime{request.time()}));
   storage::ScanRequest scan;
   scan.range = {request.begin(), request.end()};
   scan.max_entries = max_scan_entries;
   CO_ASSIGN_OR_RETURN(storage::ScanResult result,
-                      co_await consensus.get_state().store.scan(snapshot, scan));
+                      co_await member.get_context().store.scan(snapshot, scan));
   ScanSnapshotReply reply;
   for (storage::KeyValue& entry : result.entries) {
     reply.add_keys(std::move(entry.key));
@@ -133,50 +139,45 @@ Task<Result<ScanSnapshotReply>> serve_scan(Consensus& consensus,
   co_return reply;
 }
 
-Task<Result<rpc::SharedReply<PullReply>>> serve_pull(Consensus& consensus,
+Task<Result<rpc::SharedReply<PullReply>>> serve_pull(LocalMember& member,
                                                      const PullRequest& request) {
-  CO_ASSIGN_OR_RETURN(const auto primary, consensus.find_primary_of(Term{request.term()}));
-  co_return co_await primary->serve_pull(request);
+  CO_RETURN_IF_ERROR(member.get_consensus().handle_report(request.report()));
+  const auto sender = member.get_leadership()->get_sender(request.report().member_name());
+  co_return co_await sender->serve_pull(request);
 }
 
-Task<Result<VoteReply>> serve_vote(Consensus& consensus, const VoteRequest& request) {
-  CO_RETURN_IF_ERROR(check_started(consensus.get_state()));
-  co_return co_await consensus.handle_vote_request(request);
+Task<Result<VoteReply>> serve_vote(LocalMember& member, const VoteRequest& request) {
+  CO_RETURN_IF_ERROR(check_started(member));
+  co_return co_await member.get_consensus().handle_vote_request(request);
 }
 
-Task<Result<TermMessage>> serve_announcement(Consensus& consensus, const Announcement& request) {
-  CO_RETURN_IF_ERROR(check_started(consensus.get_state()));
-  consensus.handle_announcement(request);
-  TermMessage reply;
-  reply.set_term(to_underlying(consensus.get_state().get_term()));
-  co_return reply;
+Task<Result<FollowerReport>> serve_heartbeat(LocalMember& member, const Heartbeat& heartbeat) {
+  CO_RETURN_IF_ERROR(check_started(member));
+  co_return member.get_consensus().handle_heartbeat(heartbeat);
 }
 
-Task<Result<Empty>> serve_take_over(Consensus& consensus, const TermMessage& request) {
-  CO_RETURN_IF_ERROR(check_started(consensus.get_state()));
-  consensus.handle_take_over(Term{request.term()});
+Task<Result<Heartbeat>> serve_report(Consensus& consensus, const FollowerReport& report) {
+  CO_RETURN_IF_ERROR(consensus.handle_report(report));
+  co_return consensus.get_core().make_heartbeat(report.member_name());
+}
+
+Task<Result<Empty>> serve_take_over(LocalMember& member, const TakeOverRequest& request) {
+  CO_RETURN_IF_ERROR(check_started(member));
+  member.get_consensus().run_step([&](Core& core) { core.handle_take_over(Term{request.term()}); });
   co_return Empty();
 }
 
-Task<Result<RecoveryReply>> serve_recovery_index(Consensus& consensus,
-                                                 const RecoveryRequest& request) {
-  CO_ASSIGN_OR_RETURN(const auto primary, consensus.find_primary_of(Term{request.term()}));
-  const ReplicaState& state = consensus.get_state();
+Task<Result<IndexReply>> serve_commit_index(LocalMember& member, const CommitRequest& request) {
+  CO_ASSIGN_OR_RETURN(const auto leadership, member.find_active_leadership());
+  if (leadership->get_term() != Term{request.term()}) co_return leadership->make_inactive_error();
+  const MemberContext& context = member.get_context();
   const MonotonicTime deadline =
-      state.runtime.get_deadline_after(2 * state.election_timeout.get_duration());
-  co_return co_await primary->admit_member(request, deadline);
-}
-
-Task<Result<IndexReply>> serve_commit_index(Consensus& consensus, const CommitRequest& request) {
-  CO_ASSIGN_OR_RETURN(const auto primary, consensus.find_primary_of(Term{request.term()}));
-  const ReplicaState& state = consensus.get_state();
-  const MonotonicTime deadline =
-      state.runtime.get_deadline_after(state.election_timeout.get_duration());
-  primary->suspend_deferral();
+      context.runtime.get_deadline_after(context.options.election_timeout);
+  leadership->suspend_deferral();
   IndexReply reply;
-  reply.set_hybrid_time(to_underlying(state.runtime.get_hybrid_clock().get_time()));
-  CO_ASSIGN_OR_RETURN(const LogIndex index,
-                      co_await primary->commit_through_time(HybridTime{request.time()}, deadline));
+  reply.set_hybrid_time(to_underlying(context.runtime.get_hybrid_clock().get_time()));
+  CO_ASSIGN_OR_RETURN(const LogIndex index, co_await leadership->commit_through_time(
+                                                HybridTime{request.time()}, deadline));
   reply.set_index(index);
   co_return reply;
 }
@@ -204,25 +205,25 @@ void bind_handler(rpc::Server& server, rpc::Method<Request, Reply> method, Targe
 
 }  // namespace
 
-void register_handlers(rpc::Server& server, Replica& replica, Consensus& consensus) {
+void register_handlers(rpc::Server& server, Replica& replica, LocalMember& member) {
   bind_handler(server, get_status_method, replica, serve_status);
   bind_handler(server, trust_disk_method, replica, serve_trust_disk);
   bind_handler(server, step_down_method, replica, serve_step_down);
-  bind_handler(server, transfer_leadership_method, consensus, serve_transfer);
-  bind_handler(server, find_primary_method, consensus, serve_find_primary);
-  bind_handler(server, change_members_method, consensus, serve_change_members);
-  bind_handler(server, get_log_time_method, consensus, serve_log_time);
-  bind_handler(server, hold_snapshot_method, consensus.get_applier().get_snapshot_holder(),
+  bind_handler(server, transfer_leadership_method, member, serve_transfer);
+  bind_handler(server, find_primary_method, member, serve_find_primary);
+  bind_handler(server, change_members_method, member, serve_change_members);
+  bind_handler(server, get_log_time_method, member, serve_log_time);
+  bind_handler(server, hold_snapshot_method, member.get_applier().get_snapshot_holder(),
                serve_hold);
-  bind_handler(server, scan_snapshot_method, consensus, serve_scan);
-  bind_handler(server, compute_digest_method, consensus, serve_digest);
-  bind_handler(server, pull_method, consensus, serve_pull);
-  bind_handler(server, vote_method, consensus, serve_vote);
-  bind_handler(server, announce_method, consensus, serve_announcement);
-  bind_handler(server, take_over_method, consensus, serve_take_over);
-  bind_handler(server, get_recovery_index_method, consensus, serve_recovery_index);
-  bind_handler(server, get_commit_index_method, consensus, serve_commit_index);
-  CheckpointServer& checkpoints = consensus.get_checkpoint_server();
+  bind_handler(server, scan_snapshot_method, member, serve_scan);
+  bind_handler(server, compute_digest_method, member, serve_digest);
+  bind_handler(server, pull_method, member, serve_pull);
+  bind_handler(server, vote_method, member, serve_vote);
+  bind_handler(server, heartbeat_method, member, serve_heartbeat);
+  bind_handler(server, take_over_method, member, serve_take_over);
+  bind_handler(server, report_method, member.get_consensus(), serve_report);
+  bind_handler(server, get_commit_index_method, member, serve_commit_index);
+  CheckpointServer& checkpoints = member.get_checkpoint_server();
   bind_handler(server, create_checkpoint_method, checkpoints, serve_checkpoint);
   bind_handler(server, read_chunk_method, checkpoints, serve_chunk);
   bind_handler(server, update_checkpoint_method, checkpoints, serve_update);

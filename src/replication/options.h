@@ -19,19 +19,12 @@ struct Options {
   // unique to this cluster and member. Its parent directory is created if missing.
   std::string marker_path;
 
-  // A follower campaigns after this long without a message from an active primary.
+  // A follower campaigns after this long without a message from an active primary, and a primary
+  // whose own work has been stalled for this long hands over to a healthier follower.
   Duration election_timeout = 200ms;
-  // After repeated avoidable elections, followers wait up to 4 times longer (see
-  // election_timeout.h). Each doubling lasts this long. Zero disables that.
-  Duration election_backoff_interval = 30s;
   // The primary of a set without requests for this long sends heartbeats only at this interval.
   Duration idle_heartbeat_interval = 1s;
   Duration max_follower_lag = 2s;
-  // A primary transfers its leadership when its disk is this far behind both followers. Zero
-  // disables that.
-  Duration slow_disk_timeout = 150ms;
-  // For this long afterwards, that member lets the others campaign first.
-  Duration slow_disk_penalty = 1min;
 
   // Most log bytes to retain, beyond those that the Store has not made durable.
   std::uint64_t log_window_bytes = gibibyte;
@@ -55,10 +48,10 @@ struct Options {
   // Meanwhile, the slower follower gets entries only this often, unless a commit is late or it
   // serves causal reads. Zero sends it every batch. See journal/group_commit.md.
   Duration deferred_follower_interval = 20ms;
-  // Most entry bytes in one pull reply, which always fits one entry.
-  std::uint64_t max_pull_bytes = mebibyte;
-  // Pulls that a follower keeps in flight.
-  std::uint32_t pull_window = 2;
+  // Most record bytes in one pull reply. Below rpc::fragment_bytes, so that replies stay in order.
+  std::uint64_t fragment_bytes = 60 * kibibyte;
+  // A follower's window, in fragments: those that are in transit or not yet durable.
+  std::uint32_t pull_window = 32;
 
   std::uint64_t rebuild_chunk_bytes = 256 * kibibyte;
   // A checkpoint that no follower reads for this long is deleted.

@@ -6,14 +6,14 @@
 
 namespace waybill::replication {
 
-inline constexpr rpc::Method<PullRequest, PullReply> pull_method{110};
-inline constexpr rpc::Method<VoteRequest, VoteReply> vote_method{111};
-// From the primary to a member that is not pulling. The reply holds that member's term.
-inline constexpr rpc::Method<Announcement, TermMessage> announce_method{112};
+// Its steps are short, and commits must not queue behind the requests that wait for them.
+inline constexpr rpc::Method<PullRequest, PullReply> pull_method{110, WorkClass::control};
+inline constexpr rpc::Method<VoteRequest, VoteReply> vote_method{111, WorkClass::control};
+inline constexpr rpc::Method<Heartbeat, FollowerReport> heartbeat_method{112, WorkClass::control};
 // From a primary that has stepped down in that term to its chosen successor.
-inline constexpr rpc::Method<TermMessage, Empty> take_over_method{113};
-// Returns the entry through which a recovering member must hold the primary's log.
-inline constexpr rpc::Method<RecoveryRequest, RecoveryReply> get_recovery_index_method{114};
+inline constexpr rpc::Method<TakeOverRequest, Empty> take_over_method{113, WorkClass::control};
+// From a follower that has news, or doubts that the primary is alive.
+inline constexpr rpc::Method<FollowerReport, Heartbeat> report_method{114, WorkClass::control};
 // Returns a commit index that was current after the request arrived.
 inline constexpr rpc::Method<CommitRequest, IndexReply> get_commit_index_method{115};
 inline constexpr rpc::Method<CheckpointRequest, CheckpointManifest> create_checkpoint_method{116};

@@ -7,9 +7,6 @@
 
 namespace waybill::replication {
 
-inline constexpr const char* active_log_name = "log";
-inline constexpr const char* staging_log_name = "staging-log";
-
 // Replaces the member's state with a peer's checkpoint, after verifying every block of the copy.
 //
 // A follower that has fallen off the primary's log pulls the entries after the checkpoint into a
@@ -21,7 +18,7 @@ inline constexpr const char* staging_log_name = "staging-log";
 // the log stays untrimmed until the install.
 class Rebuild {
  public:
-  Rebuild(ReplicaState& state, Applier& applier);
+  Rebuild(MemberContext& context, Consensus& consensus, LogSet& logs, Applier& applier);
 
   // Call when `source` lacks the entries that get_pull_log() needs next. Keeps a running rebuild
   // that can still succeed, and otherwise starts a new one.
@@ -30,6 +27,7 @@ class Rebuild {
   // is running.
   void start_repair(const rpc::Peer& source, LogIndex minimum_index);
   Task<> wait_until_idle() { return tasks_.wait_until_empty(); }
+  bool is_installing() const { return is_installing_; }
   // Returns false, and does nothing, once the install has begun.
   bool cancel();
   // Null unless a checkpoint is being requested or copied.
@@ -44,11 +42,11 @@ class Rebuild {
   Task<Status> open_staging_log(LogPosition position);
   Task<Status> copy_checkpoint();
   Task<Status> install_checkpoint(LogPosition position);
-  Task<Status> adopt_staging_log();
-  void set_staging_log(std::shared_ptr<Log> log);
   void finish_attempt();
 
-  ReplicaState& state_;
+  MemberContext& context_;
+  Consensus& consensus_;
+  LogSet& logs_;
   Applier& applier_;
   // Its own connection keeps chunks from delaying pulls and votes.
   rpc::Client bulk_client_;
@@ -59,6 +57,8 @@ class Rebuild {
   std::optional<CheckpointCopy> copy_;
   bool is_repair_ = false;
   bool is_installing_ = false;
+  // start() was called during an install.
+  bool is_rebuild_needed_ = false;
   Counter& completed_count_;
   TaskGroup tasks_;
 };

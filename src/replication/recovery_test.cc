@@ -26,11 +26,11 @@ class RecoveryTest : public ::testing::Test {
 
   // Commits commands that only the primary and holder_ have, then stops both.
   void commit_without_laggard() {
-    get_world().get_fabric().isolate_host(laggard_);
+    set_.kill_member(laggard_);
     set_.write_commands(3);
     set_.kill_member(primary_);
     set_.kill_member(holder_);
-    get_world().get_fabric().heal_all();
+    set_.start_member(laggard_);
   }
 
   // Starts holder_ with a disk that has lost commands, while their only other copy is down.
@@ -121,17 +121,12 @@ TEST_F(RecoveryTest, RecoveryCoversEntriesWhoseAcknowledgementIsStillInFlight) {
   get_world().run_for(20ms);
   ASSERT_LT(replica.get_status().commit_index(), position.index);
 
-  RecoveryRequest request;
-  request.set_member_name(holder_);
-  request.set_term(to_underlying(position.term));
-  get_world().get_host(laggard_).job_latency = {};
-  std::optional<RecoveryReply> admission;
-  for (int attempt = 0; attempt < 30 && !admission; ++attempt) {
-    const auto reply = set_.call_member(primary_, get_recovery_index_method, request);
-    if (reply.ok()) admission = *reply;
-  }
-  ASSERT_TRUE(admission);
-  EXPECT_GT(admission->index(), position.index);
+  set_.cut_power(holder_);
+  set_.wipe_disk(holder_);
+  set_.start_member(holder_);
+  get_world().get_fabric().heal_all();
+  ASSERT_TRUE(get_world().run_until([&] { return set_.get_replica(holder_).is_serving(); }));
+  EXPECT_GT(set_.get_replica(holder_).get_status().durable_index(), position.index);
 }
 
 class FormerHostTest : public RecoveryTest {

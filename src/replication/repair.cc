@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "replication/membership.h"
 #include "replication/methods.h"
 #include "runtime/executor.h"
 
@@ -27,31 +28,31 @@ Result<LogIndex> find_log_base(FileSystem& file_system, const std::string& direc
 
 }  // namespace
 
-Repair::Repair(ReplicaState& state, Applier& applier, Rebuild& rebuild, Leadership leadership)
-    : state_(state),
+Repair::Repair(MemberContext& context, Consensus& consensus, LogSet& logs, Applier& applier,
+               Rebuild& rebuild)
+    : context_(context),
+      consensus_(consensus),
+      logs_(logs),
       applier_(applier),
       rebuild_(rebuild),
-      leadership_(std::move(leadership)),
-      damaged_gauge_(state.runtime.get_metrics().get_gauge(
+      damaged_gauge_(context.runtime.get_metrics().get_gauge(
           "waybill_member_damaged", "1 while the member's stored data is damaged")),
-      tasks_(state.runtime) {}
+      tasks_(context.runtime) {}
 
 Task<Status> Repair::load_store() {
-  Runtime& runtime = state_.runtime;
+  Runtime& runtime = context_.runtime;
   while (true) {
     const Status loaded = co_await applier_.load_state();
     if (loaded.ok() || loaded.error().code != ErrorCode::corruption) co_return loaded;
     publish_damage(&loaded.error());
     // The replacement may be older than what the attempt has loaded.
-    state_.applied_position = {};
-    state_.commit_index = 0;
-    CO_ASSIGN_OR_RETURN(
-        const LogIndex log_base,
-        co_await run_in_background(runtime, ThreadPool::log,
-                                   [&file_system = runtime.get_file_system(),
-                                    directory = state_.options.directory + "/" + active_log_name] {
-                                     return find_log_base(file_system, directory);
-                                   }));
+    context_.applied_position = {};
+    CO_ASSIGN_OR_RETURN(const LogIndex log_base,
+                        co_await run_in_background(runtime, ThreadPool::log,
+                                                   [&file_system = runtime.get_file_system(),
+                                                    directory = logs_.get_active_directory()] {
+                                                     return find_log_base(file_system, directory);
+                                                   }));
     const std::vector<Source> sources = co_await find_sources(0);
     // Without a primary, a peer that stores the entries through log_base cannot apply them.
     const auto has_applied = [&](const Source& source) {
@@ -66,7 +67,7 @@ Task<Status> Repair::load_store() {
       WAYBILL_PROBE(runtime, "store_replaced_before_its_log");
       co_await copy_from_peer(0);
     }
-    co_await sleep_for(runtime, state_.options.election_timeout);
+    co_await sleep_for(runtime, context_.options.election_timeout);
   }
 }
 
@@ -77,12 +78,12 @@ void Repair::start() {
 
 const Error* Repair::find_damage() const {
   const Error* failure = applier_.find_failure();
-  return failure != nullptr ? failure : state_.store.find_damage();
+  return failure != nullptr ? failure : context_.store.find_damage();
 }
 
 void Repair::publish_damage(const Error* damage) {
-  state_.damage = damage != nullptr ? std::optional(*damage) : std::nullopt;
-  if (damage == nullptr) state_.store.set_is_last_copy(false);
+  context_.damage = damage != nullptr ? std::optional(*damage) : std::nullopt;
+  if (damage == nullptr) context_.store.set_is_last_copy(false);
   damaged_gauge_.set_value(damage != nullptr ? 1 : 0);
 }
 
@@ -90,75 +91,71 @@ Task<> Repair::watch_damage() {
   while (true) {
     publish_damage(find_damage());
     // The applier does not notify when it resumes.
-    co_await state_.store.get_damage_condition().wait(
-        state_.damage ? state_.runtime.get_deadline_after(state_.options.get_heartbeat_interval())
-                      : no_deadline);
+    co_await context_.store.get_damage_condition().wait(
+        context_.damage
+            ? context_.runtime.get_deadline_after(context_.options.get_heartbeat_interval())
+            : no_deadline);
   }
 }
 
 Task<> Repair::run_repairs() {
   while (true) {
-    while (find_damage() == nullptr) co_await state_.store.get_damage_condition().wait();
-    if (state_.role == Role::primary) {
-      co_await hand_over();
+    while (find_damage() == nullptr) co_await context_.store.get_damage_condition().wait();
+    if (consensus_.is_primary()) {
+      co_await check_primary();
     } else {
       // The checkpoint must include an entry that fails to apply.
       const bool is_halted = applier_.find_failure() != nullptr;
-      co_await copy_from_peer(state_.applied_position.index + (is_halted ? 1 : 0));
+      co_await copy_from_peer(context_.applied_position.index + (is_halted ? 1 : 0));
     }
-    co_await sleep_for(state_.runtime, state_.options.election_timeout);
+    co_await sleep_for(context_.runtime, context_.options.election_timeout);
   }
 }
 
-Task<> Repair::hand_over() {
-  Runtime& runtime = state_.runtime;
-  if (applier_.find_failure() != nullptr) {
-    // The followers first get this member's log, without which none of them could be elected.
-    co_await sleep_for(runtime, state_.options.election_timeout);
-    if (state_.role == Role::primary && applier_.find_failure() != nullptr) leadership_.step_down();
+Task<> Repair::check_primary() {
+  if (applier_.find_failure() == nullptr) {
+    // Tells the Store whether it has the last copy.
+    co_await find_sources(0);
     co_return;
   }
-  for (const Source& source : co_await find_sources(0)) {
-    if (state_.role != Role::primary || find_damage() == nullptr) co_return;
-    if (source.status.is_recovering()) continue;
-    const Status transferred = co_await leadership_.transfer_to(source.peer.name);
-    if (transferred.ok()) {
-      WAYBILL_PROBE(runtime, "damaged_primary_handed_over");
-      co_return;
-    }
-    WAYBILL_LOG(runtime, warning, "transfer_failed", "{}", transferred.error().message);
+  // The followers first get this member's log, without which none of them could be elected.
+  co_await sleep_for(context_.runtime, context_.options.election_timeout);
+  if (consensus_.is_primary() && applier_.find_failure() != nullptr) {
+    consensus_.run_step([](Core& core) { core.step_down(); });
   }
 }
 
 Task<> Repair::copy_from_peer(LogIndex minimum_index) {
-  if (state_.runtime.get_monotonic_time() < next_copy_time_) co_return;
+  if (context_.runtime.get_monotonic_time() < next_copy_time_) co_return;
   const std::vector<Source> sources = co_await find_sources(minimum_index);
-  const bool is_needed = !state_.is_started || find_damage() != nullptr;
-  if (sources.empty() || !is_needed || state_.role != Role::follower) co_return;
+  const bool is_needed = !context_.is_started || find_damage() != nullptr;
+  if (sources.empty() || !is_needed || consensus_.is_primary()) co_return;
   rebuild_.start_repair(sources[attempt_count_++ % sources.size()].peer, minimum_index);
   co_await rebuild_.wait_until_idle();
   // Each copy costs its source a write-back, so failing ones are not repeated at once.
   const bool has_tried_all = attempt_count_ % sources.size() == 0;
   if (has_tried_all && find_damage() != nullptr) {
-    next_copy_time_ = state_.runtime.get_deadline_after(state_.options.checkpoint_timeout / 2);
+    next_copy_time_ = context_.runtime.get_deadline_after(context_.options.checkpoint_timeout / 2);
   }
 }
 
 Task<std::vector<Repair::Source>> Repair::find_sources(LogIndex minimum_index) {
   std::vector<rpc::Peer> peers;
-  const bool is_outdated = !state_.is_started && reported_set_.version() > state_.members.version();
-  for (const Member& member : (is_outdated ? reported_set_ : state_.members).members()) {
-    if (member.name() != state_.name) peers.push_back(to_peer(member));
+  const ReplicaSet& members = consensus_.get_core().get_members();
+  const bool is_outdated = !context_.is_started && reported_set_.version() > members.version();
+  for (const Member& member : (is_outdated ? reported_set_ : members).members()) {
+    if (member.name() != context_.name) peers.push_back(to_peer(member));
   }
   const Empty request;
-  const MonotonicTime deadline = state_.runtime.get_deadline_after(ClientOptions().probe_timeout);
+  const MonotonicTime deadline = context_.runtime.get_deadline_after(ClientOptions().probe_timeout);
   std::vector<Task<Result<MemberStatus>>> calls;
   calls.reserve(peers.size());
   for (const rpc::Peer& peer : peers) {
-    calls.push_back(state_.client.call(get_status_method, peer, request, deadline));
+    calls.push_back(
+        consensus_.get_control_client().call(get_status_method, peer, request, deadline));
   }
-  const auto replies = co_await when_all(state_.runtime, std::move(calls));
-  state_.store.set_is_last_copy(std::ranges::all_of(
+  const auto replies = co_await when_all(context_.runtime, std::move(calls));
+  context_.store.set_is_last_copy(std::ranges::all_of(
       replies, [](const auto& status) { return status.ok() && !status->damage().empty(); }));
   std::vector<Source> sources;
   for (std::size_t index = 0; index < peers.size(); ++index) {

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <functional>
 #include <optional>
 #include <string>
 
@@ -8,18 +7,13 @@
 
 namespace waybill::replication {
 
-// Reacts to a damaged Store or a halted Applier: a primary hands over to an undamaged follower, and
-// any other member copies an undamaged peer's checkpoint. Without such a peer it only waits, so the
-// last copy is never discarded.
+// Reacts to a damaged Store or a halted Applier: a member that is not primary copies an undamaged
+// peer's checkpoint. Without such a peer it only waits, so the last copy is never discarded. The
+// progress rule makes a damaged primary hand over.
 class Repair {
  public:
-  // Called only while the member is primary.
-  struct Leadership {
-    std::function<Task<Status>(std::string successor_name)> transfer_to;
-    std::function<void()> step_down;
-  };
-
-  Repair(ReplicaState& state, Applier& applier, Rebuild& rebuild, Leadership leadership);
+  Repair(MemberContext& context, Consensus& consensus, LogSet& logs, Applier& applier,
+         Rebuild& rebuild);
 
   // Calls Applier::load_state, after replacing a Store that is too damaged for that. Call it before
   // the log is opened, because that discards a log that does not continue the Store.
@@ -36,15 +30,16 @@ class Repair {
   void publish_damage(const Error* damage);
   Task<> watch_damage();
   Task<> run_repairs();
-  Task<> hand_over();
+  Task<> check_primary();
   Task<> copy_from_peer(LogIndex minimum_index);
   // Returns the undamaged peers that have applied `minimum_index`.
   Task<std::vector<Source>> find_sources(LogIndex minimum_index);
 
-  ReplicaState& state_;
+  MemberContext& context_;
+  Consensus& consensus_;
+  LogSet& logs_;
   Applier& applier_;
   Rebuild& rebuild_;
-  Leadership leadership_;
   // The newest membership that a peer has reported. The settings may name replaced members.
   ReplicaSet reported_set_;
   std::size_t attempt_count_ = 0;

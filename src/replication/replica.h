@@ -15,7 +15,7 @@ class Store;
 
 namespace waybill::replication {
 
-class Consensus;
+class LocalMember;
 
 enum class Urgency : std::uint8_t {
   batched,
@@ -111,7 +111,7 @@ class Replica {
   const ReplicaSet& get_replica_set() const;
 
  private:
-  std::unique_ptr<Consensus> consensus_;
+  std::unique_ptr<LocalMember> member_;
 };
 
 }  // namespace waybill::replication

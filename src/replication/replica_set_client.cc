@@ -264,10 +264,19 @@ Task<> ReplicaSetClient::probe_member(MemberPointer member) {
     request.set_accepts_self(primary_ == nullptr);
     request.set_wait_ms(to_milliseconds(options_.discovery_delay));
     const MonotonicTime start_time = runtime_.get_monotonic_time();
+    member->silent_since = std::min(member->silent_since, start_time);
+    for (const MemberPointer& other : members_) {
+      // A member delays its answer by up to discovery_delay, and the rest allows for the network.
+      const MonotonicTime since = std::max(other->silent_since, other->late_answer_time);
+      if (since < start_time - 3 * options_.discovery_delay) {
+        request.add_silent_names(other->peer.name);
+      }
+    }
     const Result<FindPrimaryReply> reply =
         co_await client_.call(find_primary_method, member->peer, request,
                               start_time + options_.discovery_delay + options_.probe_timeout);
     if (reply.ok()) {
+      member->silent_since = no_deadline;
       member->unreachable_time.reset();
       observe_reply(*member, *reply);
       co_await yield(runtime_);
@@ -282,6 +291,7 @@ Task<> ReplicaSetClient::probe_member(MemberPointer member) {
     }
   } while (!watchers_.empty() && find_member(member->peer.name) == member);
   member->is_probing = false;
+  member->silent_since = no_deadline;
 }
 
 void ReplicaSetClient::start_watching(Watcher& watcher) {

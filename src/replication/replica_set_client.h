@@ -94,6 +94,8 @@ class ReplicaSetClient {
     std::optional<MonotonicTime> unreachable_time;
     // The error of that request.
     Error failure;
+    // When the first discovery request since its last answer to one was sent.
+    MonotonicTime silent_since = no_deadline;
     // When it last answered a call that was older than discovery_delay.
     MonotonicTime late_answer_time = MonotonicTime::min();
     // Follower reads try other members first until then.

@@ -11,8 +11,11 @@ constexpr Duration max_hold_duration = 10min;
 
 }  // namespace
 
-SnapshotHolder::SnapshotHolder(ReplicaState& state)
-    : state_(state), holds_changed_(state.runtime), tasks_(state.runtime) {
+SnapshotHolder::SnapshotHolder(MemberContext& context, const Consensus& consensus)
+    : context_(context),
+      consensus_(consensus),
+      holds_changed_(context.runtime),
+      tasks_(context.runtime) {
   tasks_.spawn(expire_holds());
 }
 
@@ -24,19 +27,20 @@ Status SnapshotHolder::hold_snapshot(HybridTime time, Duration duration) {
   if (!holds_.contains(time)) {
     if (to_underlying(time) == UINT64_MAX)
       return make_error(ErrorCode::bad_value, "no entry can follow time {}", time);
-    if (!state_.is_started || state_.is_rebuilding) {
-      return state_.make_refusal(ErrorCode::recovering, "is starting or rebuilding");
+    if (!context_.is_started || context_.is_rebuilding) {
+      return consensus_.make_refusal(ErrorCode::recovering, "is starting or rebuilding");
     }
-    if (state_.applied_position.time > time) {
+    if (context_.applied_position.time > time) {
       return make_error(ErrorCode::conflicting_operation_in_progress,
-                        "{} has already applied entries after time {}", state_.name, time);
+                        "{} has already applied entries after time {}", context_.name, time);
     }
     if (holds_.size() == max_hold_count) {
       return make_error(ErrorCode::overloaded, "{} already holds {} snapshots for other backups",
-                        state_.name, max_hold_count);
+                        context_.name, max_hold_count);
     }
   }
-  holds_[time].deadline = state_.runtime.get_deadline_after(std::min(duration, max_hold_duration));
+  holds_[time].deadline =
+      context_.runtime.get_deadline_after(std::min(duration, max_hold_duration));
   holds_changed_.notify_all();
   return {};
 }
@@ -44,13 +48,13 @@ Status SnapshotHolder::hold_snapshot(HybridTime time, Duration duration) {
 Result<std::optional<storage::Snapshot>> SnapshotHolder::find_snapshot(HybridTime time) const {
   const auto found = holds_.find(time);
   if (found != holds_.end()) return found->second.snapshot;
-  return state_.make_refusal(ErrorCode::recovering,
-                             fmt::format("holds no snapshot of time {}", time));
+  return consensus_.make_refusal(ErrorCode::recovering,
+                                 fmt::format("holds no snapshot of time {}", time));
 }
 
 Task<> SnapshotHolder::expire_holds() {
   while (true) {
-    const MonotonicTime now = state_.runtime.get_monotonic_time();
+    const MonotonicTime now = context_.runtime.get_monotonic_time();
     std::erase_if(holds_, [now](const auto& hold) { return hold.second.deadline <= now; });
     MonotonicTime deadline = no_deadline;
     for (const auto& [time, hold] : holds_) deadline = std::min(deadline, hold.deadline);

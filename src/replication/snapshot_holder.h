@@ -3,7 +3,7 @@
 #include <map>
 #include <optional>
 
-#include "replication/replica_state.h"
+#include "replication/control/consensus.h"
 
 namespace waybill::replication {
 
@@ -11,7 +11,7 @@ namespace waybill::replication {
 // form a causally consistent cut of the cluster, which a backup reads.
 class SnapshotHolder {
  public:
-  explicit SnapshotHolder(ReplicaState& state);
+  SnapshotHolder(MemberContext& context, const Consensus& consensus);
 
   // Fails with conflicting_operation_in_progress if a later entry has already been applied.
   Status hold_snapshot(HybridTime time, Duration duration);
@@ -22,7 +22,7 @@ class SnapshotHolder {
   // Call before applying each entry.
   void capture_before(HybridTime entry_time) {
     for (auto& [time, hold] : holds_) {
-      if (!hold.snapshot && time < entry_time) hold.snapshot = state_.store.get_snapshot();
+      if (!hold.snapshot && time < entry_time) hold.snapshot = context_.store.get_snapshot();
     }
   }
   // Call when the Store's content has been replaced.
@@ -36,7 +36,8 @@ class SnapshotHolder {
 
   Task<> expire_holds();
 
-  ReplicaState& state_;
+  MemberContext& context_;
+  const Consensus& consensus_;
   std::map<HybridTime, Hold> holds_;
   Condition holds_changed_;
   TaskGroup tasks_;

@@ -77,6 +77,15 @@ class Client::Connection final : StreamHandler {
     std::ignore = send_frame({FrameKind::ping, 0, first_unsent_id - 1}, nullptr);
   }
 
+  void verify_liveness() {
+    if (ping_deadline_ && runtime_.get_monotonic_time() > *ping_deadline_) {
+      close_stream(make_error(ErrorCode::unavailable, "no answer to a ping"));
+    }
+    if (!stream_) return;
+    verify_delivery();
+    send_ping();
+  }
+
   MonotonicTime get_silence_deadline() const {
     return last_input_time_ + client_.options_.silence_timeout;
   }
@@ -288,6 +297,11 @@ Client::Client(Runtime& runtime, Identity identity, ClientOptions options)
     : runtime_(runtime), identity_(std::move(identity)), options_(options) {}
 
 Client::~Client() = default;
+
+void Client::verify_connection(const Peer& peer) {
+  const auto found = connections_.find(peer);
+  if (found != connections_.end()) found->second->verify_liveness();
+}
 
 std::uint16_t Client::get_protocol_version(const Peer& peer) const {
   const auto found = connections_.find(peer);

@@ -80,6 +80,10 @@ class Client {
     co_return std::move(reply);
   }
 
+  // For calls without a deadline: fails the connection to `peer`, and with it those calls, if it
+  // has lost a frame, or has been silent for silence_timeout since an earlier call of this method.
+  void verify_connection(const Peer& peer);
+
   const Identity& get_identity() const { return identity_; }
   // The version in which to write the next request to `peer`: the agreed one, or this node's oldest
   // until the peer has answered the handshake.

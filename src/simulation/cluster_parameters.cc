@@ -17,7 +17,6 @@ void draw_storage_options(ParameterSource& source, node::Settings& settings) {
 
 void draw_replication_options(ParameterSource& source, node::Settings& settings) {
   DRAW_PARAMETER(source, settings, replication.election_timeout, 100ms, 300ms, 300ms);
-  DRAW_PARAMETER(source, settings, replication.election_backoff_interval, 0s, 1s, 30s);
   DRAW_PARAMETER(source, settings, replication.idle_heartbeat_interval, 300ms, 1s);
   DRAW_PARAMETER(source, settings, replication.max_follower_lag, 150ms, 500ms, 2s);
   DRAW_PARAMETER(source, settings, replication.log_window_bytes, 4 * kibibyte, 32 * kibibyte,
@@ -29,9 +28,8 @@ void draw_replication_options(ParameterSource& source, node::Settings& settings)
   DRAW_PARAMETER(source, settings, replication.group_commit_interval, 0us, 1500us, 10ms);
   DRAW_PARAMETER(source, settings, replication.group_commit_entries, 2, 64);
   DRAW_PARAMETER(source, settings, replication.deferred_follower_interval, 0ms, 20ms, 200ms);
-  DRAW_PARAMETER(source, settings, replication.slow_disk_timeout, 0ms, 10ms, 150ms);
-  DRAW_PARAMETER(source, settings, replication.max_pull_bytes, 1, 2 * kibibyte, mebibyte);
-  DRAW_PARAMETER(source, settings, replication.pull_window, 1, 2, 4);
+  DRAW_PARAMETER(source, settings, replication.fragment_bytes, 200, 2 * kibibyte, 60 * kibibyte);
+  DRAW_PARAMETER(source, settings, replication.pull_window, 1, 4, 32);
   DRAW_PARAMETER(source, settings, replication.rebuild_chunk_bytes, kibibyte, mebibyte);
   DRAW_PARAMETER(source, settings, storage.maintenance_bytes_per_second, 0, 800 * kibibyte);
   DRAW_PARAMETER(source, settings, replication.checkpoint_timeout, 1s, 10s);

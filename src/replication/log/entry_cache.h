@@ -22,9 +22,14 @@ class EntryCache {
                                 : end_offset_ - slots_[index - first_index_].end_offset;
   }
 
-  void append_entry(EntryPointer entry) {
+  // When the first cached entry after `index` was appended. Requires such an entry.
+  MonotonicTime get_append_time_after(LogIndex index) const {
+    return slots_[std::max(index + 1, first_index_) - first_index_].append_time;
+  }
+
+  void append_entry(EntryPointer entry, MonotonicTime now) {
     end_offset_ += get_record_size(*entry);
-    slots_.push_back({std::move(entry), end_offset_});
+    slots_.push_back({std::move(entry), end_offset_, now});
   }
   void evict_first() {
     begin_offset_ = slots_.front().end_offset;
@@ -42,6 +47,7 @@ class EntryCache {
     EntryPointer entry;
     // The total size of this and all earlier entries.
     std::uint64_t end_offset = 0;
+    MonotonicTime append_time;
   };
 
   LogIndex first_index_;

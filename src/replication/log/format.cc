@@ -91,6 +91,18 @@ void append_record_header(std::string& output, const Entry& entry, std::uint64_t
   store_little_endian(output.data() + start, compute_joined_checksum(covered, entry.payload, salt));
 }
 
+std::string encode_record_slice(const Entry& entry, std::uint64_t salt, std::size_t begin,
+                                std::size_t end) {
+  std::string slice;
+  if (begin < record_header_bytes) {
+    append_record_header(slice, entry, salt);
+    slice = slice.substr(begin, end - begin);
+    begin += slice.size();
+  }
+  if (begin < end) slice.append(entry.payload, begin - record_header_bytes, end - begin);
+  return slice;
+}
+
 std::optional<Record> RecordReader::read_record() {
   std::size_t offset = consumed_bytes_;
   std::optional<Record> record = decode_record(offset);

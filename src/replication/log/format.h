@@ -69,6 +69,9 @@ Result<SegmentHeader> decode_segment_header(std::string_view bytes);
 void append_record(std::string& output, const Entry& entry, std::uint64_t salt);
 // Appends the part of that record that precedes entry.payload.
 void append_record_header(std::string& output, const Entry& entry, std::uint64_t salt);
+// Returns the bytes [begin, end) of that record. Only a range within the header costs a checksum.
+std::string encode_record_slice(const Entry& entry, std::uint64_t salt, std::size_t begin,
+                                std::size_t end);
 
 // Iterates over the valid, consecutive records at the start of a byte range.
 class RecordReader {

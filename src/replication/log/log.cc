@@ -60,7 +60,7 @@ Log::Log(Runtime& runtime, const Options& options, std::string directory, Recove
       options_(options),
       directory_(std::move(directory)),
       handle_sync_(std::move(handle_sync)),
-      outline_(std::move(recovered.outline)),
+      term_index_(std::move(recovered.term_index)),
       last_position_(recovered.last_position),
       cache_(last_position_.index + 1),
       durable_index_(last_position_.index),
@@ -81,14 +81,20 @@ Log::Log(Runtime& runtime, const Options& options, std::string directory, Recove
 
 void Log::append_entry(Entry entry) {
   if (entry.position.index <= get_last_index()) truncate_from(entry.position.index);
-  outline_.append_record({entry.position, entry.kind, entry.payload});
+  term_index_.append_record({entry.position, entry.kind, entry.payload});
   last_position_ = entry.position;
   runtime_.get_hybrid_clock().observe_time(entry.position.time);
-  cache_.append_entry(std::make_shared<const Entry>(std::move(entry)));
+  cache_.append_entry(std::make_shared<const Entry>(std::move(entry)),
+                      runtime_.get_monotonic_time());
+}
+
+Duration Log::get_age_after(LogIndex index) const {
+  if (std::max(index + 1, cache_.get_first_index()) > get_last_index()) return {};
+  return runtime_.get_monotonic_time() - cache_.get_append_time_after(index);
 }
 
 void Log::truncate_from(LogIndex index) {
-  outline_.truncate_from(index);
+  term_index_.truncate_from(index);
   cache_.truncate_from(index);
   durable_index_ = std::min(durable_index_, index - 1);
   sync_target_index_ = std::min(sync_target_index_, index - 1);
@@ -115,7 +121,7 @@ Task<Result<std::vector<EntryPointer>>> Log::read_entries(LogIndex first_index, 
     co_return entries;
   }
 
-  if (first_index > outline_.get_base_index()) {
+  if (first_index > term_index_.get_base_index()) {
     WAYBILL_PROBE(runtime_, "log_read_from_disk");
     const Segment& segment =
         *std::ranges::lower_bound(segments_, first_index, {}, &Segment::last_index);
@@ -126,10 +132,10 @@ Task<Result<std::vector<EntryPointer>>> Log::read_entries(LogIndex first_index, 
         runtime_, ThreadPool::read, [&file_system, slice, first_index, last_index, max_bytes] {
           return read_slice(file_system, slice, first_index, last_index, max_bytes);
         });
-    if (entries.ok() || first_index > outline_.get_base_index()) co_return entries;
+    if (entries.ok() || first_index > term_index_.get_base_index()) co_return entries;
   }
   co_return make_error(ErrorCode::log_trimmed, "index {} is before the log's first index {}",
-                       first_index, outline_.get_base_index() + 1);
+                       first_index, term_index_.get_base_index() + 1);
 }
 
 void Log::set_applied_index(LogIndex index) {
@@ -142,7 +148,7 @@ void Log::evict_entries() {
     const LogIndex index = cache_.get_first_index();
     const std::uint64_t limit_bytes =
         options_.log_cache_bytes + (index <= applied_index_ ? 0 : options_.max_pending_bytes);
-    if (cache_.get_bytes() <= limit_bytes && index > outline_.get_base_index()) return;
+    if (cache_.get_bytes() <= limit_bytes && index > term_index_.get_base_index()) return;
     cache_.evict_first();
   }
 }
@@ -185,7 +191,7 @@ void Log::trim_to_window(LogIndex index) {
 
 void Log::trim_first_segment() {
   const Segment& segment = segments_.front();
-  outline_.trim_through(segment.last_index);
+  term_index_.trim_through(segment.last_index);
   pool_->dispose_file({segment.get_path(directory_), segment.file_bytes});
   segments_.pop_front();
 }

@@ -31,12 +31,17 @@ class Log {
   Log(Runtime& runtime, const Options& options, std::string directory, RecoveredLog recovered,
       SyncHandler handle_sync);
 
-  const LogOutline& get_outline() const { return outline_; }
+  const TermIndex& get_term_index() const { return term_index_; }
   const LogPosition& get_last_position() const { return last_position_; }
   LogIndex get_last_index() const { return last_position_.index; }
   LogIndex get_durable_index() const { return durable_index_; }
-  EntryId get_durable_id() const { return {durable_index_, *outline_.find_term(durable_index_)}; }
+  EntryId get_durable_id() const {
+    return {durable_index_, *term_index_.find_term(durable_index_)};
+  }
   const EntryCache& get_cache() const { return cache_; }
+  // How long ago the entry after `index` was appended, or a lower bound if it is no longer cached.
+  // Zero if there is none.
+  Duration get_age_after(LogIndex index) const;
 
   // Requires an index in (base index, last index + 1]. Replaces the entries from that index on.
   void append_entry(Entry entry);
@@ -81,7 +86,7 @@ class Log {
   const Options& options_;
   std::string directory_;
   SyncHandler handle_sync_;
-  LogOutline outline_;
+  TermIndex term_index_;
   LogPosition last_position_;
   EntryCache cache_;
   LogIndex durable_index_;

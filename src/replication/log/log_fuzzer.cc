@@ -53,16 +53,16 @@ void write_segment(FileSystem& file_system, Input& input) {
 }
 
 void check_entries(FileSystem& file_system, const RecoveredLog& log) {
-  LogIndex index = log.outline.get_base_index() + 1;
+  LogIndex index = log.term_index.get_base_index() + 1;
   for (const Segment& segment : log.segments) {
     CHECK(segment.get_first_index() == index);
     for (; index <= segment.last_index; ++index) {
       const auto entries =
           read_slice(file_system, segment.get_slice(directory, index, 1), index, index, 1);
-      CHECK(log.outline.contains(to_entry_id(entries->front()->position)));
+      CHECK(log.term_index.contains(to_entry_id(entries->front()->position)));
     }
   }
-  CHECK(index == log.outline.get_last_id().index + 1);
+  CHECK(index == log.term_index.get_last_id().index + 1);
 }
 
 void run_input(std::string_view bytes) {
@@ -80,7 +80,7 @@ void run_input(std::string_view bytes) {
   for (int count = 0; count < 6 && !input.is_empty(); ++count) write_segment(file_system, input);
 
   const RecoveredLog log = *recover_log(file_system, directory, anchor);
-  CHECK(log.outline.contains(to_entry_id(anchor)));
+  CHECK(log.term_index.contains(to_entry_id(anchor)));
   check_entries(file_system, log);
   CHECK(recover_log(file_system, directory, anchor)->last_position == log.last_position);
 }

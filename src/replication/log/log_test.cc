@@ -47,16 +47,16 @@ class LogTest : public ::testing::TestWithParam<bool> {
     }));
   }
 
-  // Every retained entry must be readable and match the outline.
+  // Every retained entry must be readable and match the term_index.
   void expect_intact_entries() {
-    for (LogIndex index = log_->get_outline().get_base_index() + 1;
+    for (LogIndex index = log_->get_term_index().get_base_index() + 1;
          index <= log_->get_last_index();) {
       const auto entries =
           runtime_->run_task(log_->read_entries(index, log_->get_last_index(), 3000));
       ASSERT_TRUE(entries.ok()) << entries.error().message;
       for (const EntryPointer& entry : *entries) {
         const Entry expected =
-            make_entry(index, to_underlying(*log_->get_outline().find_term(index)));
+            make_entry(index, to_underlying(*log_->get_term_index().find_term(index)));
         ASSERT_EQ(entry->position, expected.position);
         ASSERT_EQ(entry->payload, expected.payload);
         ++index;
@@ -107,9 +107,9 @@ TEST_P(LogTest, PowerLossAtEveryOperationKeepsDurableEntriesAndMixesNoTerms) {
     get_disk().get_faults() = {};
 
     ASSERT_TRUE(restart().ok());
-    const LogOutline& outline = log_->get_outline();
-    ASSERT_TRUE(outline.contains(durable)) << "operation_count=" << operation_count;
-    EXPECT_EQ(outline.find_term(12).value_or(Term{1}), outline.get_last_id().term);
+    const TermIndex& term_index = log_->get_term_index();
+    ASSERT_TRUE(term_index.contains(durable)) << "operation_count=" << operation_count;
+    EXPECT_EQ(term_index.find_term(12).value_or(Term{1}), term_index.get_last_id().term);
     expect_intact_entries();
     runtime_->crash();
   }
@@ -200,12 +200,14 @@ TEST_P(LogTest, UnknownFormatVersionIsRefused) {
   EXPECT_EQ(restart().error().code, ErrorCode::unsupported_format);
 }
 
-TEST(LogOutlineTest, FindsTheLastMatchingIndex) {
-  LogOutline outline({4, Term{1}});
+TEST(TermIndexTest, FindsTheLastMatchingIndex) {
+  TermIndex term_index({4, Term{1}});
   for (const auto& [index, term] : {std::pair{5, 1}, {6, 3}, {7, 3}}) {
-    outline.append_record({make_entry(index, term).position});
+    term_index.append_record({make_entry(index, term).position});
   }
-  const auto find_match = [&](std::vector<EntryId> ends) { return outline.find_last_match(ends); };
+  const auto find_match = [&](std::vector<EntryId> ends) {
+    return term_index.find_last_match(ends);
+  };
   EXPECT_EQ(find_match({{5, Term{1}}, {9, Term{3}}}), 7);
   EXPECT_EQ(find_match({{9, Term{1}}, {12, Term{2}}}), 5);
   EXPECT_EQ(find_match({{4, Term{1}}}), 4);

@@ -17,16 +17,16 @@ Status scan_segment(FileSystem& file_system, const std::string& directory, const
   Segment segment(*header);
   // A recycled file keeps its former header until its first write.
   if (segment.get_path(directory) != path || segment.get_first_index() == 0) return {};
-  if (runs.empty() || runs.back().outline.get_last_id() != header->previous) {
-    runs.push_back({LogOutline(header->previous)});
+  if (runs.empty() || runs.back().term_index.get_last_id() != header->previous) {
+    runs.push_back({TermIndex(header->previous)});
   }
   RecoveredLog& run = runs.back();
   RecordReader reader(std::string_view(bytes).substr(segment_header_bytes), segment_header_bytes,
                       header->salt, segment.get_first_index());
   while (const std::optional<Record> record = reader.read_record()) {
-    if (record->position.term < run.outline.get_last_id().term) break;
+    if (record->position.term < run.term_index.get_last_id().term) break;
     segment.add_record(reader.get_end_offset() - record->get_size(), record->get_size());
-    run.outline.append_record(*record);
+    run.term_index.append_record(*record);
     run.last_position = record->position;
   }
   segment.file_bytes = bytes.size();
@@ -35,14 +35,14 @@ Status scan_segment(FileSystem& file_system, const std::string& directory, const
 }
 
 RecoveredLog select_run(std::vector<RecoveredLog> runs, const LogPosition& anchor) {
-  RecoveredLog selected{LogOutline(to_entry_id(anchor)), {}, anchor};
+  RecoveredLog selected{TermIndex(to_entry_id(anchor)), {}, anchor};
   std::uint64_t discarded_entry_count = 0;
   for (RecoveredLog& run : runs) {
     if (run.segments.empty()) continue;
-    if (run.outline.contains(to_entry_id(anchor))) {
+    if (run.term_index.contains(to_entry_id(anchor))) {
       selected = std::move(run);
-    } else if (run.outline.get_base_index() > anchor.index) {
-      discarded_entry_count += run.last_position.index - run.outline.get_base_index();
+    } else if (run.term_index.get_base_index() > anchor.index) {
+      discarded_entry_count += run.last_position.index - run.term_index.get_base_index();
     }
   }
   selected.discarded_entry_count = discarded_entry_count;

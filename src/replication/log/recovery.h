@@ -3,14 +3,14 @@
 #include <deque>
 #include <string>
 
-#include "replication/log/outline.h"
 #include "replication/log/segment.h"
+#include "replication/log/term_index.h"
 
 namespace waybill::replication {
 
 // Consecutive segments and their content.
 struct RecoveredLog {
-  LogOutline outline;
+  TermIndex term_index;
   std::deque<Segment> segments;
   LogPosition last_position;
   // Entries after `anchor` that were intact, but cut off from it by damage or a missing segment.

@@ -105,7 +105,7 @@ TEST_F(ReplicationScenario, Interleaving13AcknowledgementArrivesAfterItsMemberWa
   const std::uint64_t write_index = primary_->get_status().last_index() + 1;
   const auto acknowledges_write = [write_index](const Message& message) {
     replication::PullRequest request;
-    return request.ParseFromString(message.body) && request.durable_index() >= write_index;
+    return request.ParseFromString(message.body) && request.report().durable_index() >= write_index;
   };
   MessageRule& acknowledgement =
       intercept_messages({replication::pull_method.id, MessageDirection::request,

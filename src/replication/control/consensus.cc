@@ -1,0 +1,278 @@
+#include "replication/control/consensus.h"
+
+#include "replication/membership.h"
+
+namespace waybill::replication {
+namespace {
+
+// A real vote includes a sync. This only frees the call: elections never wait for it.
+constexpr int vote_call_timeouts = 64;
+
+Core::Configuration make_configuration(const MemberContext& context) {
+  const Options& options = context.options;
+  return {context.name, context.runtime.generate_random(), options.election_timeout,
+          options.get_heartbeat_interval(), options.idle_heartbeat_interval};
+}
+
+}  // namespace
+
+Consensus::Consensus(MemberContext& context, const rpc::Identity& identity, LogSet& logs,
+                     Listener& listener)
+    : context_(context),
+      logs_(logs),
+      listener_(listener),
+      committed_members_(context.options.initial_set),
+      core_(make_configuration(context), committed_members_),
+      hard_state_file_(context.runtime, context.options),
+      marker_(context.runtime),
+      client_(context.runtime, identity),
+      tick_due_(context.runtime),
+      hard_state_changed_(context.runtime),
+      hard_state_synced_(context.runtime),
+      role_changed_(context.runtime),
+      commit_advanced_(context.runtime),
+      progress_changed_(context.runtime),
+      tasks_(context.runtime, WorkClass::control) {
+  bind_client(client_);
+}
+
+void Consensus::bind_client(rpc::Client& client) const {
+  client.bind_set_id([this] { return committed_members_.id(); });
+}
+
+Task<Status> Consensus::start() {
+  CO_RETURN_IF_ERROR(co_await hard_state_file_.open());
+  const HardState& hard_state = hard_state_file_.get_durable_state();
+  CO_ASSIGN_OR_RETURN(DiskState disk, marker_.open(context_.options.marker_path, hard_state,
+                                                   logs_.get_active_log()->get_term_index(),
+                                                   context_.applied_position.index));
+  core_.start(observe_local_state(), hard_state, std::move(disk));
+  refresh_members();
+  tasks_.spawn(run_hard_state_writes());
+  tasks_.spawn(run_ticks());
+  co_return Status();
+}
+
+LocalState Consensus::observe_local_state() const {
+  const Log& log = *logs_.get_active_log();
+  LocalState local{.now = context_.runtime.get_monotonic_time(),
+                   .hybrid_time = context_.runtime.get_hybrid_clock().get_time(),
+                   .last_entry = to_entry_id(log.get_last_position()),
+                   .durable_index = log.get_durable_index(),
+                   .applied_index = context_.applied_position.index,
+                   .log_generation = logs_.get_generation(),
+                   .is_staging = logs_.is_staging()};
+  listener_.complete_local_state(local);
+  return local;
+}
+
+void Consensus::execute_effects() {
+  Runtime& runtime = context_.runtime;
+  Effects effects = core_.take_effects();
+  for (const std::size_t index : effects.probe_indexes) runtime.record_probe(index);
+  for (const auto& [level, event, message] : effects.log_records) {
+    if (runtime.get_logger().is_enabled(level)) {
+      runtime.get_logger().write_record(level, event, message);
+    }
+  }
+  if (!core_.is_hard_state_durable()) hard_state_changed_.notify_all();
+  if (!core_.is_recovering()) {
+    marker_.update(hard_state_file_.get_durable_state(), logs_.get_active_log()->get_durable_id(),
+                   core_.get_commit_index(), core_.get_disk_state().epoch);
+  }
+  publish_role();
+  for (const ReplicaSet& members : effects.memberships) listener_.append_membership(members);
+  for (Effects::Message& message : effects.messages) {
+    rpc::Peer peer{std::move(message.member_name), std::move(message.address)};
+    tasks_.spawn_inline(std::visit(
+        [&](auto& body) { return send_message(std::move(peer), std::move(body)); }, message.body));
+  }
+  if (core_.get_tick_deadline() < tick_deadline_) tick_due_.notify_all();
+  if (std::exchange(published_.commit_index, core_.get_commit_index()) < core_.get_commit_index()) {
+    commit_advanced_.notify_all();
+  }
+  if (effects.lag_sample) listener_.handle_lag_sample(*effects.lag_sample);
+  if (!is_primary()) return;
+  progress_changed_.notify_all();
+  listener_.handle_progress();
+  if (effects.healthier_name) listener_.handle_healthier_follower(*effects.healthier_name);
+}
+
+void Consensus::publish_role() {
+  const Follower* follower = core_.find_follower_role();
+  const std::string_view followed_name =
+      follower != nullptr ? follower->primary_name : std::string_view();
+  const bool is_new_role = published_.term != core_.get_term() ||
+                           published_.is_primary != is_primary() ||
+                           published_.followed_name != followed_name;
+  if (is_new_role) is_serving_primary_ = false;
+  std::string_view alive_name = is_serving_primary_ ? context_.name : std::string_view();
+  if (follower != nullptr && follower->is_primary_alive) alive_name = followed_name;
+  if (!is_new_role && published_.alive_primary_name == alive_name) return;
+  published_ = {core_.get_term(), is_primary(), std::string(followed_name), std::string(alive_name),
+                published_.commit_index};
+  role_changed_.notify_all();
+  progress_changed_.notify_all();
+  if (is_new_role) listener_.handle_role_change();
+}
+
+void Consensus::set_serving_primary(bool is_serving) {
+  CHECK(is_primary(), "{} is not the primary of term {}", context_.name, core_.get_term());
+  is_serving_primary_ = is_serving;
+  publish_role();
+}
+
+// A later reply would be of no use to a primary, and a campaign has repeated its request by then.
+MonotonicTime Consensus::get_reply_deadline() const {
+  return context_.runtime.get_deadline_after(3 * context_.options.election_timeout);
+}
+
+Task<> Consensus::send_message(rpc::Peer peer, Heartbeat heartbeat) {
+  const MonotonicTime send_time = context_.runtime.get_monotonic_time();
+  const Result<FollowerReport> report =
+      co_await client_.call(heartbeat_method, peer, heartbeat, get_reply_deadline());
+  if (report.ok()) run_step([&](Core& core) { core.handle_heartbeat_reply(*report, send_time); });
+}
+
+Task<> Consensus::send_message(rpc::Peer peer, FollowerReport report) {
+  const Result<Heartbeat> heartbeat =
+      co_await client_.call(report_method, peer, report, get_reply_deadline());
+  if (heartbeat.ok()) {
+    handle_heartbeat(*heartbeat);
+  } else {
+    handle_primary_error(Term{report.term()}, heartbeat.error());
+  }
+}
+
+Task<> Consensus::send_message(rpc::Peer peer, VoteRequest request) {
+  const MonotonicTime deadline = request.is_pre_vote()
+                                     ? get_reply_deadline()
+                                     : context_.runtime.get_deadline_after(
+                                           vote_call_timeouts * context_.options.election_timeout);
+  const Result<VoteReply> reply = co_await client_.call(vote_method, peer, request, deadline);
+  run_step([&](Core& core) {
+    core.handle_vote_reply(peer.name, request, reply.ok() ? std::optional(*reply) : std::nullopt);
+  });
+}
+
+FollowerReport Consensus::handle_heartbeat(const Heartbeat& heartbeat) {
+  FollowerReport report = run_step([&](Core& core) {
+    core.handle_heartbeat(heartbeat);
+    return core.make_report();
+  });
+  if (heartbeat.term() == report.term()) listener_.handle_heartbeat(heartbeat);
+  return report;
+}
+
+Status Consensus::handle_report(const FollowerReport& report) {
+  if (context_.is_started) run_step([&](Core& core) { core.handle_report(report); });
+  if (!is_primary() || Term{report.term()} != core_.get_term()) {
+    return make_refusal(ErrorCode::not_primary,
+                        fmt::format("is not the primary of term {}", report.term()));
+  }
+  if (core_.find_progress(report.member_name()) != nullptr) return {};
+  return make_error(ErrorCode::node_not_found, "{} is not a member of replica set {}",
+                    report.member_name(), core_.get_members().name());
+}
+
+Task<Result<VoteReply>> Consensus::handle_vote_request(const VoteRequest& request) {
+  VoteReply reply = run_step([&](Core& core) { return core.handle_vote_request(request); });
+  if (reply.is_granted() && !request.is_pre_vote()) co_await wait_for_hard_state_sync();
+  co_return reply;
+}
+
+void Consensus::handle_primary_error(Term term, const Error& error) {
+  if (error.code != ErrorCode::not_primary && error.code != ErrorCode::unavailable) return;
+  Core::Failure failure = Core::Failure::not_primary;
+  if (error.code == ErrorCode::unavailable) {
+    failure = error.outcome_unknown ? Core::Failure::connection_closed
+                                    : Core::Failure::connection_refused;
+  }
+  run_step([&](Core& core) { core.handle_primary_failure(term, failure); });
+}
+
+Task<> Consensus::run_ticks() {
+  while (true) {
+    tick_deadline_ = core_.get_tick_deadline();
+    co_await tick_due_.wait(tick_deadline_);
+    run_step([](Core& core) { core.handle_tick(); });
+  }
+}
+
+Task<> Consensus::run_hard_state_writes() {
+  while (true) {
+    while (core_.is_hard_state_durable()) co_await hard_state_changed_.wait();
+    const Status written = co_await hard_state_file_.write_state(core_.get_hard_state());
+    if (!written.ok()) {
+      context_.runtime.stop_on_fatal_error("cannot write the vote: " + written.error().message);
+      co_return;
+    }
+    run_step(
+        [&](Core& core) { core.handle_hard_state_sync(hard_state_file_.get_durable_state()); });
+    hard_state_synced_.notify_all();
+  }
+}
+
+Task<> Consensus::wait_for_hard_state_sync() {
+  while (!core_.is_hard_state_durable()) co_await hard_state_synced_.wait();
+}
+
+// Addresses in options.initial_set override the logged ones.
+Result<ReplicaSet> Consensus::parse_members(const std::string& payload) const {
+  const ReplicaSet& initial_set = context_.options.initial_set;
+  ReplicaSet replica_set;
+  if (!replica_set.ParseFromString(payload)) {
+    return make_error(ErrorCode::corruption, "a membership entry is malformed");
+  }
+  if (replica_set.name() != initial_set.name()) {
+    return make_error(ErrorCode::invalid_replica_set_config,
+                      "the data belongs to replica set {}, but the settings name {}",
+                      replica_set.name(), initial_set.name());
+  }
+  for (Member& member : *replica_set.mutable_members()) {
+    const Member* configured = find_member(initial_set, member.name());
+    if (configured != nullptr) member.set_address(configured->address());
+  }
+  return replica_set;
+}
+
+Status Consensus::set_committed_members(const std::string& payload) {
+  ASSIGN_OR_RETURN(committed_members_, parse_members(payload));
+  return {};
+}
+
+void Consensus::refresh_members() {
+  const Entry* entry = logs_.get_active_log()->get_term_index().find_last_membership();
+  const Result<ReplicaSet> members =
+      entry == nullptr ? committed_members_ : parse_members(entry->payload);
+  if (!members.ok()) return context_.runtime.stop_on_fatal_error(members.error().message);
+  const LogIndex index = entry == nullptr ? 0 : entry->position.index;
+  run_step([&](Core& core) { core.set_members(*members, index); });
+}
+
+FindPrimaryReply Consensus::describe_primary() const {
+  FindPrimaryReply reply;
+  reply.set_primary_name(get_primary_name());
+  reply.set_term(to_underlying(core_.get_term()));
+  *reply.mutable_replica_set() = committed_members_;
+  return reply;
+}
+
+Error Consensus::make_refusal(ErrorCode code, std::string_view reason) const {
+  Error error = make_error(code, "{} {}", context_.name, reason);
+  error.detail = describe_primary().SerializeAsString();
+  return error;
+}
+
+Status Consensus::check_serving() const {
+  if (context_.is_rebuilding) return make_refusal(ErrorCode::recovering, "is rebuilding");
+  if (context_.damage && !is_primary()) {
+    return make_refusal(ErrorCode::recovering, "has damaged data: " + context_.damage->message);
+  }
+  if (!context_.is_started || core_.is_recovering()) {
+    return make_refusal(ErrorCode::recovering, "is recovering");
+  }
+  return {};
+}
+
+}  // namespace waybill::replication

@@ -1,0 +1,40 @@
+#pragma once
+
+#include <memory>
+#include <string>
+
+#include "replication/core/types.h"
+#include "replication/log/segment.h"
+#include "replication/options.h"
+#include "runtime/runtime.h"
+
+namespace waybill::replication {
+
+// The file `vote` in the data directory. It has two slots, overwritten in turn, so a torn write
+// leaves the previous state and a sync changes no file system metadata.
+class HardStateFile {
+ public:
+  HardStateFile(Runtime& runtime, const Options& options) : runtime_(runtime), options_(options) {}
+
+  // Creates the file if it is missing.
+  Task<Status> open();
+  const HardState& get_durable_state() const { return contents_.state; }
+  // Calls must not overlap.
+  Task<Status> write_state(HardState state);
+
+ private:
+  struct Contents {
+    std::shared_ptr<SynchronousFile> file;
+    HardState state;
+    std::size_t next_slot = 0;
+  };
+
+  static Result<Contents> read_contents(FileSystem& file_system, const std::string& directory,
+                                        bool use_direct_io);
+
+  Runtime& runtime_;
+  const Options& options_;
+  Contents contents_;
+};
+
+}  // namespace waybill::replication

@@ -1,0 +1,104 @@
+#include "replication/control/membership_change.h"
+
+#include <algorithm>
+#include <optional>
+
+#include "replication/control/leadership_transfer.h"
+#include "replication/membership.h"
+
+namespace waybill::replication {
+namespace {
+
+ReplicaSet remove_member(ReplicaSet members, const std::string& name) {
+  auto& list = *members.mutable_members();
+  list.erase(std::remove_if(list.begin(), list.end(),
+                            [&](const Member& member) { return member.name() == name; }),
+             list.end());
+  return members;
+}
+
+// Returns the membership after the next step of `request`, or nullopt if none remains.
+Result<std::optional<ReplicaSet>> plan_next_step(ReplicaSet members,
+                                                 const ChangeMembersRequest& request) {
+  const Member* existing = find_member(members, request.added().name());
+  if (existing != nullptr && existing->address() != request.added().address()) {
+    return make_error(ErrorCode::invalid_replica_set_config,
+                      "{} is already a member at {}; a member at a new address needs a new name",
+                      existing->name(), existing->address());
+  }
+  const Member* removed = find_member(members, request.removed_name());
+  if (request.has_added() && (existing == nullptr || existing->is_learner()) &&
+      (removed == nullptr || !removed->is_learner())) {
+    const bool is_learner = existing == nullptr;
+    const std::uint64_t disk_epoch = get_disk_epoch(members, request.added().name());
+    members = remove_member(std::move(members), request.added().name());
+    Member& added = *members.add_members() = request.added();
+    added.set_is_learner(is_learner);
+    added.set_disk_epoch(disk_epoch);
+  } else if (removed != nullptr) {
+    members = remove_member(std::move(members), request.removed_name());
+  } else {
+    return std::optional<ReplicaSet>();
+  }
+  members.set_version(members.version() + 1);
+  RETURN_IF_ERROR(validate_replica_set(members));
+  return std::optional(std::move(members));
+}
+
+// True if a quorum of `members` is healthy and holds `index`, and so does every promoted learner.
+bool can_adopt(const Core& core, const ReplicaSet& members, LogIndex index) {
+  std::size_t current_count = 1;
+  for (const FollowerProgress& follower : core.find_primary_role()->followers) {
+    if (!is_voter(members, follower.name)) continue;
+    const bool is_current = core.is_available(follower) && follower.durable_index >= index;
+    if (!is_current && !follower.is_voter) return false;
+    if (is_current) ++current_count;
+  }
+  return current_count >= get_quorum_size(members);
+}
+
+}  // namespace
+
+Task<Status> change_members(std::shared_ptr<Leadership> leadership,
+                            const ChangeMembersRequest& request, MonotonicTime deadline) {
+  if (request.has_added() && request.added().name() == request.removed_name()) {
+    co_return make_error(ErrorCode::invalid_replica_set_config,
+                         "the replacement of {} needs a new name", request.removed_name());
+  }
+  const MemberContext& context = leadership->get_context();
+  Runtime& runtime = context.runtime;
+  Consensus& consensus = leadership->get_consensus();
+  const Core& core = consensus.get_core();
+  // The followers must hold what was committed when the current attempt began.
+  LogIndex commit_index = 0;
+  MonotonicTime attempt_deadline = MonotonicTime::min();
+  while (leadership->is_serving()) {
+    CO_RETURN_IF_ERROR(co_await leadership->wait_for_membership(deadline));
+    if (!leadership->is_serving()) break;
+    CO_ASSIGN_OR_RETURN(const std::optional<ReplicaSet> next,
+                        plan_next_step(core.get_members(), request));
+    if (!next) co_return co_await leadership->confirm_leadership(deadline);
+    if (!is_voter(*next, context.name)) {
+      // The successor removes this member when the client repeats the request.
+      CO_RETURN_IF_ERROR(co_await transfer_leadership(leadership, deadline));
+      break;
+    }
+    if (runtime.get_monotonic_time() >= attempt_deadline) {
+      commit_index = core.get_commit_index();
+      attempt_deadline = runtime.get_deadline_after(context.options.election_timeout);
+    }
+    if (can_adopt(core, *next, commit_index)) {
+      WAYBILL_LOG(runtime, info, "membership_changed", "version={} members={} voters={}",
+                  next->version(), next->members_size(), count_voters(*next));
+      leadership->append_entry(EntryKind::membership, next->SerializeAsString(), true);
+      attempt_deadline = MonotonicTime::min();
+    } else if (!co_await consensus.get_progress_condition().wait(deadline)) {
+      co_return make_error(ErrorCode::timeout,
+                           "the next membership of {} is waiting for its members to catch up",
+                           core.get_members().name());
+    }
+  }
+  co_return leadership->make_inactive_error();
+}
+
+}  // namespace waybill::replication

@@ -1,0 +1,82 @@
+#include "replication/control/restart_marker.h"
+
+#include <algorithm>
+
+#include "base/bytes.h"
+
+namespace waybill::replication {
+namespace {
+
+// The body is term:8 vote_hash:8 entry_index:8 entry_term:8 commit_index:8 disk_epoch:8.
+constexpr std::size_t body_bytes = 48;
+// A marker of release b21c06d ends after entry_term.
+constexpr std::size_t first_body_bytes = 32;
+
+std::uint64_t hash_vote(const std::string& voted_name) {
+  return voted_name.empty() ? 0 : compute_checksum(voted_name);
+}
+
+}  // namespace
+
+Result<DiskState> RestartMarker::open(const std::string& path, const HardState& hard_state,
+                                      const TermIndex& log, LogIndex applied_index) {
+  FileSystem& file_system = runtime_.get_file_system();
+  RETURN_IF_ERROR(file_system.create_directories(path.substr(0, path.rfind('/'))));
+  ASSIGN_OR_RETURN(file_, file_system.open_file(path, OpenMode::read_write));
+  ASSIGN_OR_RETURN(const std::string bytes, file_->read_at(0, sealed_header_bytes + body_bytes));
+  const Result<std::string_view> body = unseal_bytes(bytes);
+  if (!body.ok() && body.error().code != ErrorCode::corruption) return body.error();
+
+  DiskState disk;
+  disk.recovery_reason = "there is no restart marker, as after a reboot or at the first start";
+  if (!body.ok() || (body->size() != body_bytes && body->size() != first_body_bytes)) return disk;
+  const auto load_field = [&](std::size_t index) {
+    return load_little_endian<std::uint64_t>(body->data() + index * sizeof(std::uint64_t));
+  };
+  const Term term{load_field(0)};
+  const bool has_vote = load_field(1) == 0 || load_field(1) == hash_vote(hard_state.voted_name);
+  const EntryId entry{load_field(2), Term{load_field(3)}};
+  disk.marker.set_entry_index(entry.index);
+  disk.marker.set_entry_term(to_underlying(entry.term));
+  disk.recovery_reason = "the restart marker is from an earlier release and has no disk epoch";
+  if (body->size() == first_body_bytes) return disk;
+
+  disk.marker.set_commit_index(load_field(4));
+  disk.epoch = load_field(5);
+  if (hard_state.term < term || (hard_state.term == term && !has_vote)) {
+    WAYBILL_PROBE(runtime_, "marker_detected_lost_vote");
+    disk.recovery_reason = fmt::format("the disk lacks this member's vote of term {}", term);
+  } else if (entry.index > applied_index && !log.contains(entry)) {
+    WAYBILL_PROBE(runtime_, "marker_detected_lost_entry");
+    disk.recovery_reason = fmt::format(
+        "the disk lacks the acknowledged entry of index {} and term {}", entry.index, entry.term);
+  } else {
+    WAYBILL_PROBE(runtime_, "restart_validated_by_marker");
+    inherited_commit_index_ = disk.marker.commit_index();
+    disk.is_recovering = false;
+    disk.marker.Clear();
+  }
+  return disk;
+}
+
+void RestartMarker::update(const HardState& durable_state, EntryId durable_entry,
+                           LogIndex commit_index, std::uint64_t disk_epoch) {
+  Contents contents{durable_state, durable_entry, disk_epoch};
+  if (written_ == contents) return;
+  if (written_ && written_->disk_epoch != disk_epoch) inherited_commit_index_ = 0;
+  written_ = std::move(contents);
+  std::string body;
+  body.reserve(body_bytes);
+  append_little_endian(body, durable_state.term);
+  append_little_endian(body, hash_vote(durable_state.voted_name));
+  append_little_endian(body, durable_entry.index);
+  append_little_endian(body, durable_entry.term);
+  append_little_endian(body, std::max(commit_index, inherited_commit_index_));
+  append_little_endian(body, disk_epoch);
+  const Status written = file_->write_at(0, seal_bytes(body));
+  if (!written.ok()) {
+    runtime_.stop_on_fatal_error("cannot write the restart marker: " + written.error().message);
+  }
+}
+
+}  // namespace waybill::replication

@@ -1,0 +1,46 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <string>
+
+#include "replication/core/types.h"
+#include "replication/log/term_index.h"
+#include "runtime/file_system.h"
+#include "runtime/runtime.h"
+
+namespace waybill::replication {
+
+// A memory-backed file outside the data directory that names what the member has acknowledged. It
+// is written after each sync and before the acknowledgement, and never while recovering. So a disk
+// that holds all that the marker names has lost nothing, unless the member has since recovered on
+// another host: the marker's disk epoch lets the other members detect that.
+class RestartMarker {
+ public:
+  explicit RestartMarker(Runtime& runtime) : runtime_(runtime) {}
+
+  // Compares the marker at `path` with the disk, all of which is durable. Entries through
+  // `applied_index` need not be in `log`.
+  Result<DiskState> open(const std::string& path, const HardState& hard_state, const TermIndex& log,
+                         LogIndex applied_index);
+  // Writes the marker unless only `commit_index` has changed. A failed write stops the node.
+  void update(const HardState& durable_state, EntryId durable_entry, LogIndex commit_index,
+              std::uint64_t disk_epoch);
+
+ private:
+  struct Contents {
+    HardState hard_state;
+    EntryId entry;
+    std::uint64_t disk_epoch = 0;
+
+    bool operator==(const Contents&) const = default;
+  };
+
+  Runtime& runtime_;
+  std::unique_ptr<File> file_;
+  std::optional<Contents> written_;
+  // From a marker that validated the disk. It may exceed what this process knows to be committed.
+  LogIndex inherited_commit_index_ = 0;
+};
+
+}  // namespace waybill::replication

@@ -1,0 +1,30 @@
+#pragma once
+
+#include <map>
+#include <string>
+
+#include "replication/core/types.h"
+
+namespace waybill::replication {
+
+// The replies to one request for votes, by voter, with the candidate's own.
+using Votes = std::map<std::string, VoteReply>;
+
+struct Tally {
+  // Either a quorum of members that are not recovering granted their votes, or is_unanimous.
+  bool is_won = false;
+  // Every voter granted its vote in a term above its own, and no marker shows a loss.
+  bool is_unanimous = false;
+  // If only restart markers prevent a unanimous win: an index that the set has acknowledged and the
+  // candidate lacks. Otherwise zero.
+  LogIndex lost_index = 0;
+};
+
+Tally count_votes(const ReplicaSet& members, const std::string& candidate_name, EntryId last_entry,
+                  const Votes& votes);
+
+// True if a log that ends with `last_entry` holds every entry that one with `other_entry` may have
+// committed.
+bool is_log_current(EntryId last_entry, EntryId other_entry);
+
+}  // namespace waybill::replication

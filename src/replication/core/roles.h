@@ -1,0 +1,89 @@
+#pragma once
+
+#include <string>
+#include <variant>
+#include <vector>
+
+#include "replication/core/election.h"
+
+// What a member knows only in one role of one term.
+namespace waybill::replication {
+
+struct Follower {
+  // Empty until the term's primary has sent a heartbeat.
+  std::string primary_name;
+  std::string primary_address;
+  // From a message of the primary until a timeout or a failed connection.
+  bool is_primary_alive = false;
+  // The primary has announced long pauses between heartbeats.
+  bool is_primary_idle = false;
+  MonotonicTime contact_time;
+  // The election timeout plus the round trip to the primary.
+  Duration timeout{};
+  // Failed calls to the primary since contact_time.
+  int failure_count = 0;
+  // The log that is being pulled into equals the primary's through this index.
+  LogIndex matched_index = 0;
+  LogIndex primary_commit_index = 0;
+  std::uint64_t round = 0;
+  Admission admission;
+  // The first and the last of the current series of clients' complaints about the primary.
+  MonotonicTime first_complaint_time;
+  MonotonicTime last_complaint_time = MonotonicTime::min();
+};
+
+// A member that asks for real votes. One that only asks for pre-votes keeps its role.
+struct Candidate {
+  MonotonicTime start_time;
+  Votes votes;
+  bool has_refusal = false;
+};
+
+// What a primary knows about one other member.
+struct FollowerProgress {
+  std::string name;
+  std::string address;
+  bool is_voter = false;
+  // Its disk counted in this term's unanimous election, so the first entry must reach that disk
+  // before any member ends its recovery.
+  bool is_witness = false;
+  // The last disk epoch that this term has assigned to the member.
+  Admission admission;
+  bool is_admission_granted = false;
+
+  // From the newest report.
+  std::uint64_t process_id = 0;
+  std::int64_t report_time_ns = 0;
+  bool is_recovering = true;
+  Duration peak_stall{};
+  Duration client_cut{};
+  // Of the last answered heartbeat, and at most the election timeout.
+  Duration round_trip{};
+  // These do not advance while the member is recovering.
+  LogIndex durable_index = 0;
+  std::uint64_t confirmed_round = 0;
+
+  // When the answer was expected to the first heartbeat since its last report, and to the first
+  // since its last report that counted toward a quorum.
+  MonotonicTime silent_since = no_deadline;
+  MonotonicTime unsupportive_since = no_deadline;
+};
+
+struct Primary {
+  LogIndex first_index = 0;
+  std::vector<FollowerProgress> followers;
+  // The voters that were last the first to acknowledge an entry, and to answer a quorum exchange.
+  // Empty if unknown.
+  std::string fastest_name;
+  std::string confirmer_name;
+  // Quorum exchanges are numbered. Invariant: confirmed_round <= round.
+  std::uint64_t round = 0;
+  std::uint64_t confirmed_round = 0;
+  MonotonicTime activity_time;
+  bool is_idle = false;
+  MonotonicTime heartbeat_time;
+};
+
+using Role = std::variant<Follower, Candidate, Primary>;
+
+}  // namespace waybill::replication

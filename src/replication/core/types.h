@@ -1,0 +1,93 @@
+#pragma once
+
+#include <optional>
+#include <string>
+#include <variant>
+#include <vector>
+
+#include "base/logger.h"
+#include "base/time.h"
+#include "replication/log/format.h"
+#include "replication/protocol.pb.h"
+#include "replication/replica_set.pb.h"
+
+// The inputs and outputs of Core.
+namespace waybill::replication {
+
+// What a member must have synced before it grants a vote or acknowledges an entry.
+struct HardState {
+  Term term{};
+  // Empty if the member has not voted in the term.
+  std::string voted_name;
+
+  // A later state compares greater.
+  auto operator<=>(const HardState&) const = default;
+};
+
+// Whether the member's disk holds all that the member has acknowledged.
+struct DiskState {
+  bool is_recovering = true;
+  std::string recovery_reason = "the member is starting";
+  // See Member::disk_epoch. While recovering, the highest that is known to have been assigned.
+  std::uint64_t epoch = 0;
+  // True from trust-disk until the set has recorded the new epoch.
+  bool is_trusted_by_operator = false;
+  // Empty unless the member is recovering.
+  MarkerEvidence marker;
+};
+
+// The member's clocks, log and store at the start of a step.
+struct LocalState {
+  MonotonicTime now;
+  HybridTime hybrid_time{};
+  EntryId last_entry;
+  LogIndex durable_index = 0;
+  LogIndex applied_index = 0;
+  // Changes whenever pulled entries start to go to another log.
+  std::uint64_t log_generation = 0;
+  // Pulled entries go to a rebuild's second log, which does not count yet.
+  bool is_staging = false;
+  // A checkpoint is replacing the store, which cannot be interrupted.
+  bool is_installing = false;
+  // A committed entry fails to apply.
+  bool is_halted = false;
+  // How long the member's own disk or store has delayed its oldest pending work.
+  // Duration::max() while the store is damaged or being replaced.
+  Duration stall{};
+};
+
+// A confirmed primary had committed no more than `commit_index` at some time after `request_time`,
+// when its hybrid clock showed `hybrid_time`.
+struct LagSample {
+  MonotonicTime request_time;
+  HybridTime hybrid_time{};
+  LogIndex commit_index = 0;
+};
+
+// What the caller of Core must do after a step. It first stores the hard state and the marker.
+struct Effects {
+  struct Message {
+    std::string member_name;
+    std::string address;
+    std::variant<Heartbeat, FollowerReport, VoteRequest> body;
+  };
+  struct LogRecord {
+    LogLevel level;
+    std::string_view event;
+    std::string message;
+  };
+
+  // For WAYBILL_PROBE.
+  void record_probe(std::size_t index) { probe_indexes.push_back(index); }
+
+  // To append, before any other entry.
+  std::vector<ReplicaSet> memberships;
+  std::vector<Message> messages;
+  std::optional<LagSample> lag_sample;
+  // The primary should transfer its leadership to this follower.
+  std::optional<std::string> healthier_name;
+  std::vector<LogRecord> log_records;
+  std::vector<std::size_t> probe_indexes;
+};
+
+}  // namespace waybill::replication

@@ -1,0 +1,157 @@
+#include "replication/leadership.h"
+
+#include <algorithm>
+
+namespace waybill::replication {
+
+Leadership::Leadership(MemberContext& context, Consensus& consensus, LogSet& logs, Applier& applier)
+    : context_(context),
+      consensus_(consensus),
+      logs_(logs),
+      applier_(applier),
+      log_(logs.get_active_log()),
+      term_(consensus.get_core().get_term()),
+      group_commit_(context, consensus.get_core(), *log_, [this] { handle_release(); }),
+      confirmer_(context, consensus, group_commit_),
+      tasks_(context.runtime, WorkClass::control) {
+  CHECK(consensus.is_primary() && !logs.is_staging(), "term={} is_staging={}", term_,
+        logs.is_staging());
+  tasks_.spawn(group_commit_.run_loop());
+  tasks_.spawn(confirmer_.run_loop());
+}
+
+void Leadership::handle_release() {
+  log_->request_sync();
+  for (const auto& [name, sender] : senders_) sender->wake_pull();
+}
+
+void Leadership::observe_progress() {
+  group_commit_.observe_progress();
+  confirmer_.observe_progress();
+}
+
+void Leadership::begin_transfer() {
+  is_transferring_ = true;
+  consensus_.set_serving_primary(false);
+}
+
+void Leadership::deactivate() {
+  is_active_ = false;
+  group_commit_.stop();
+  confirmer_.stop();
+  for (const auto& [name, sender] : senders_) sender->close(make_inactive_error());
+  senders_.clear();
+  applier_.wake_waiters();
+  // Entries that were waiting for their batch must reach the disk before a successor counts them.
+  log_->request_sync();
+}
+
+Error Leadership::make_inactive_error() const {
+  return consensus_.make_refusal(ErrorCode::not_primary,
+                                 fmt::format("is no longer the primary of term {}", term_));
+}
+
+LogPosition Leadership::append_entry(EntryKind kind, std::string payload, bool is_urgent) {
+  CHECK(is_active_, "the role of term {} has ended", term_);
+  const LogPosition position{get_last_index() + 1, term_, context_.runtime.generate_hybrid_time()};
+  log_->append_entry({position, kind, std::move(payload)});
+  group_commit_.schedule_release(is_urgent);
+  if (kind != EntryKind::membership) return position;
+  consensus_.refresh_members();
+  std::erase_if(senders_, [this](const auto& item) {
+    const auto& [name, sender] = item;
+    if (consensus_.get_core().find_progress(name) != nullptr) return false;
+    sender->close(make_error(ErrorCode::node_not_found, "{} has been removed", name));
+    return true;
+  });
+  return position;
+}
+
+std::shared_ptr<EntrySender> Leadership::get_sender(const std::string& follower_name) {
+  std::shared_ptr<EntrySender>& sender = senders_[follower_name];
+  if (!sender) {
+    sender =
+        std::make_shared<EntrySender>(context_, consensus_, log_, group_commit_, follower_name);
+  }
+  return sender;
+}
+
+bool Leadership::has_capacity() const {
+  const LogIndex settled_index =
+      std::min(context_.applied_position.index, log_->get_durable_index());
+  return log_->get_cache().get_bytes_after(settled_index) < context_.options.max_pending_bytes;
+}
+
+Task<Status> Leadership::wait_for_capacity(MonotonicTime deadline) {
+  while (is_active_ && !has_capacity()) {
+    const LogIndex applied_index = context_.applied_position.index;
+    bool is_notified = false;
+    if (applied_index < log_->get_durable_index()) {
+      is_notified = co_await applier_.wait_for_index(applied_index + 1, deadline);
+    } else {
+      is_notified = co_await consensus_.get_progress_condition().wait(deadline);
+    }
+    if (!is_notified) {
+      co_return make_error(ErrorCode::overloaded, "{} has more than {} bytes of pending writes",
+                           context_.name, context_.options.max_pending_bytes);
+    }
+  }
+  if (!is_serving()) co_return make_inactive_error();
+  co_return Status();
+}
+
+Task<Status> Leadership::wait_for_commit(LogIndex index, MonotonicTime deadline) {
+  bool is_notified = true;
+  while (is_active_ && is_notified && context_.applied_position.index < index) {
+    is_notified = co_await applier_.wait_for_index(index, deadline);
+  }
+  // After the role has ended, another term's entry may have been applied at that index.
+  if (context_.applied_position.index >= index &&
+      (is_active_ || logs_.get_active_log()->get_term_index().contains({index, term_}))) {
+    co_return Status();
+  }
+  Error error =
+      is_active_ ? make_error(ErrorCode::timeout, "{} did not commit index {} before the deadline",
+                              context_.name, index)
+                 : make_inactive_error();
+  error.outcome_unknown = true;
+  co_return error;
+}
+
+Task<Status> Leadership::wait_for_membership(MonotonicTime deadline) {
+  while (true) {
+    const Entry* entry = log_->get_term_index().find_last_membership();
+    if (entry == nullptr || entry->position.index <= context_.applied_position.index) break;
+    CO_RETURN_IF_ERROR(co_await wait_for_commit(entry->position.index, deadline));
+  }
+  co_return Status();
+}
+
+Task<Status> Leadership::confirm_leadership(MonotonicTime deadline) {
+  const std::uint64_t round = confirmer_.request_round();
+  while (is_active_ && !confirmer_.is_confirmed(round)) {
+    if (!co_await confirmer_.wait_for_round(round, deadline)) {
+      co_return make_error(ErrorCode::timeout, "no quorum confirmed {} as primary in time",
+                           context_.name);
+    }
+  }
+  if (!is_active_) co_return make_inactive_error();
+  co_return Status();
+}
+
+Task<Result<LogIndex>> Leadership::commit_through_time(HybridTime time, MonotonicTime deadline) {
+  if (!is_serving()) co_return make_inactive_error();
+  if (log_->get_last_position().time < time) {
+    WAYBILL_PROBE(context_.runtime, "idle_log_advanced");
+    context_.runtime.get_hybrid_clock().observe_time(time);
+    append_entry(EntryKind::no_op, {}, false);
+  }
+  if (context_.applied_position.time < time) {
+    CO_RETURN_IF_ERROR(co_await wait_for_commit(get_last_index(), deadline));
+  }
+  const LogIndex applied_index = context_.applied_position.index;
+  CO_RETURN_IF_ERROR(co_await confirm_leadership(deadline));
+  co_return applied_index;
+}
+
+}  // namespace waybill::replication

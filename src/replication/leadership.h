@@ -1,0 +1,79 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <string>
+
+#include "replication/applier.h"
+#include "replication/control/read_confirmer.h"
+#include "replication/shipping/entry_sender.h"
+
+namespace waybill::replication {
+
+// A primary's work in one term: appends entries, ships them, and lets callers wait for commits and
+// confirmations. Callers that suspend in a method hold a shared pointer to it.
+class Leadership {
+ public:
+  // Requires the primary role.
+  Leadership(MemberContext& context, Consensus& consensus, LogSet& logs, Applier& applier);
+
+  MemberContext& get_context() const { return context_; }
+  Consensus& get_consensus() const { return consensus_; }
+  Term get_term() const { return term_; }
+  LogIndex get_last_index() const { return log_->get_last_index(); }
+  // False once the role has ended.
+  bool is_active() const { return is_active_; }
+  // True from start_serving until a transfer or the role's end.
+  bool is_serving() const { return is_active_ && consensus_.is_serving_primary(); }
+  // True until a transfer or the role's end.
+  bool is_settled() const { return is_active_ && !is_transferring_; }
+  // Each requires is_settled().
+  void start_serving() { consensus_.set_serving_primary(true); }
+  void begin_transfer();
+  // Call after each step of the Core while is_active().
+  void observe_progress();
+  // Call when the role has ended. Fails the waiters. The owner then calls cancel_tasks from its own
+  // task.
+  void deactivate();
+  void cancel_tasks() { tasks_.cancel_all(); }
+  Error make_inactive_error() const;
+
+  // These require is_active().
+  LogPosition append_entry(EntryKind kind, std::string payload, bool is_urgent);
+  // Ends the group commit delay of the entries so far.
+  void release_entries() { group_commit_.schedule_release(true); }
+  // Sends every follower each batch for a while, because one of them is waiting for entries.
+  void suspend_deferral() { group_commit_.suspend_deferral(); }
+  // Also requires `follower_name` to be another member.
+  std::shared_ptr<EntrySender> get_sender(const std::string& follower_name);
+
+  bool has_capacity() const;
+  Task<Status> wait_for_capacity(MonotonicTime deadline);
+  // Fails with not_primary or timeout, both with outcome_unknown.
+  Task<Status> wait_for_commit(LogIndex index, MonotonicTime deadline);
+  // Waits until the last membership entry is applied. Fails like wait_for_commit.
+  Task<Status> wait_for_membership(MonotonicTime deadline);
+  // Succeeds once a quorum has acknowledged this term after the call began.
+  Task<Status> confirm_leadership(MonotonicTime deadline);
+  // Returns the applied index, once it is known to be current and to reach the hybrid time `time`.
+  Task<Result<LogIndex>> commit_through_time(HybridTime time, MonotonicTime deadline);
+
+ private:
+  void handle_release();
+
+  MemberContext& context_;
+  Consensus& consensus_;
+  LogSet& logs_;
+  Applier& applier_;
+  // No rebuild replaces it during the role.
+  std::shared_ptr<Log> log_;
+  Term term_;
+  bool is_active_ = true;
+  bool is_transferring_ = false;
+  GroupCommit group_commit_;
+  ReadConfirmer confirmer_;
+  std::map<std::string, std::shared_ptr<EntrySender>> senders_;
+  TaskGroup tasks_;
+};
+
+}  // namespace waybill::replication

@@ -1,0 +1,27 @@
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "replication/entry.h"
+#include "replication/options.h"
+#include "storage/store.h"
+
+namespace waybill::replication {
+
+// What every part of one Replica needs: its surroundings, and the condition of its Store.
+struct MemberContext {
+  Runtime& runtime;
+  const Options options;
+  const std::string name;
+  storage::Store& store;
+
+  // Each has one writer: LocalMember, Rebuild, Repair and Applier.
+  bool is_started = false;
+  bool is_rebuilding = false;
+  // Why the applied state cannot be trusted.
+  std::optional<Error> damage;
+  LogPosition applied_position;
+};
+
+}  // namespace waybill::replication

@@ -1,0 +1,78 @@
+// The methods of LocalMember that describe the member to operators.
+
+#include <fmt/format.h>
+
+#include "replication/local_member.h"
+#include "replication/membership.h"
+
+namespace waybill::replication {
+
+const char* LocalMember::get_state_name() const {
+  if (context_.is_rebuilding) return "rebuilding";
+  if (context_.damage && !consensus_.is_primary()) return "damaged";
+  if (!context_.is_started || consensus_.get_core().is_recovering()) return "recovering";
+  if (consensus_.get_primary_name().empty()) return "candidate";
+  return consensus_.is_primary() ? "primary" : "follower";
+}
+
+std::string LocalMember::describe_wait() const {
+  if (context_.is_rebuilding) return "a checkpoint to be copied and installed";
+  if (context_.damage) return "a member with undamaged data";
+  if (!context_.is_started) return "its log to be read";
+  const Core& core = consensus_.get_core();
+  const std::string cause =
+      core.is_recovering() ? " because " + core.get_disk_state().recovery_reason : "";
+  if (!consensus_.get_primary_name().empty()) {
+    if (!core.is_recovering()) return {};
+    return fmt::format("the log of {}, confirmed by a quorum{}", consensus_.get_primary_name(),
+                       cause);
+  }
+  if (consensus_.is_primary()) return "a quorum to store the first entry of its term";
+  if (!is_voter(core.get_members(), context_.name)) return "a primary that lists it as a member";
+  if (core.get_lost_index() > 0) {
+    return fmt::format(
+        "a disk with acknowledged entry {}: the longest log of the set ends at {}; restore a "
+        "member's data directory, or accept the loss with trust-disk",
+        core.get_lost_index(), logs_.get_active_log()->get_last_index());
+  }
+  const std::vector<std::string> silent_names = core.list_silent_voters();
+  const std::string silence =
+      silent_names.empty() ? "" : fmt::format("; no answer from {}", fmt::join(silent_names, ", "));
+  if (!core.is_recovering()) {
+    return "an election by a majority that is not recovering, or by every member" + silence;
+  }
+  return fmt::format("a primary, an election by every member, or trust-disk{}{}", cause, silence);
+}
+
+MemberStatus LocalMember::describe_status() {
+  const Core& core = consensus_.get_core();
+  MemberStatus status;
+  status.set_name(context_.name);
+  status.set_state(get_state_name());
+  status.set_waiting_for(describe_wait());
+  *status.mutable_replica_set() = core.get_members();
+  status.set_is_recovering(!context_.is_started || core.is_recovering());
+  if (context_.damage) status.set_damage(context_.damage->message);
+  if (const CheckpointCopy* copy = rebuild_.get_copy()) {
+    status.set_rebuild_copied_bytes(copy->get_copied_bytes());
+    status.set_rebuild_total_bytes(copy->get_total_bytes());
+  }
+  if (!context_.is_started) return status;
+
+  const Log& log = *logs_.get_active_log();
+  status.set_term(to_underlying(core.get_term()));
+  status.set_primary_name(consensus_.get_primary_name());
+  status.set_first_index(log.get_term_index().get_base_index() + 1);
+  status.set_last_index(log.get_last_index());
+  status.set_durable_index(log.get_durable_index());
+  status.set_commit_index(core.get_commit_index());
+  status.set_applied_index(context_.applied_position.index);
+  status.set_log_bytes(log.get_file_bytes_after(0));
+  if (!consensus_.is_primary()) status.set_lag_ms(to_milliseconds(lag_tracker_.estimate_lag()));
+  const Duration client_cut = consensus_.is_primary() ? core.get_stall() : Duration::zero();
+  status.set_is_late(std::max({measure_stall(), measure_uncommitted_age(), client_cut}) >=
+                     context_.options.election_timeout);
+  return status;
+}
+
+}  // namespace waybill::replication

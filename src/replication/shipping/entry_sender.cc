@@ -1,0 +1,164 @@
+#include "replication/shipping/entry_sender.h"
+
+namespace waybill::replication {
+
+EntrySender::EntrySender(MemberContext& context, Consensus& consensus, std::shared_ptr<Log> log,
+                         const GroupCommit& group_commit, std::string follower_name)
+    : context_(context),
+      consensus_(consensus),
+      log_(std::move(log)),
+      group_commit_(group_commit),
+      follower_name_(std::move(follower_name)),
+      reply_due_(context.runtime) {}
+
+Task<Result<rpc::SharedReply<PullReply>>> EntrySender::serve_pull(const PullRequest& request) {
+  CO_RETURN_IF_ERROR(join_session(request));
+  const Session session = session_;
+  while (!is_reply_due()) {
+    co_await reply_due_.wait();
+    CO_RETURN_IF_ERROR(check_session(session));
+  }
+  if (entries_.empty() && has_released_entries()) {
+    co_await read_entries();
+    CO_RETURN_IF_ERROR(check_session(session));
+  }
+  rpc::SharedReply<PullReply> reply = build_reply();
+  wake_pull();
+  co_return reply;
+}
+
+void EntrySender::wake_pull() {
+  if (is_reply_due()) reply_due_.notify_one();
+}
+
+void EntrySender::close(Error error) {
+  closing_error_ = std::move(error);
+  reply_due_.notify_all();
+}
+
+Status EntrySender::check_session(Session session) const {
+  if (closing_error_) return *closing_error_;
+  if (session == session_) return {};
+  return make_error(ErrorCode::cancelled, "pull session {} is not current", session.id);
+}
+
+Status EntrySender::join_session(const PullRequest& request) {
+  const Session session{request.report().process_id(), request.session_id()};
+  const bool is_newer = session.process_id != session_.process_id || session.id > session_.id;
+  if (!is_newer || request.term_ends().empty()) return check_session(session);
+  std::vector<EntryId> term_ends;
+  for (const TermEnd& end : request.term_ends()) {
+    term_ends.push_back({end.index(), Term{end.term()}});
+  }
+  const TermIndex& term_index = log_->get_term_index();
+  const std::optional<LogIndex> index = term_index.find_last_match(term_ends);
+  session_ = session;
+  is_position_due_ = true;
+  sent_entry_ =
+      index ? std::optional(EntryId{*index, *term_index.find_term(*index)}) : std::nullopt;
+  sent_record_bytes_ = index && *index + 1 == request.partial_index() ? request.partial_bytes() : 0;
+  entries_.clear();
+  reply_due_.notify_all();
+  return {};
+}
+
+bool EntrySender::has_released_entries() const {
+  return sent_entry_ && sent_entry_->index < group_commit_.get_released_index();
+}
+
+bool EntrySender::is_reply_due() const {
+  if (closing_error_ || is_reading_) return false;
+  if (is_position_due_ || !entries_.empty()) return true;
+  // With a third follower, as during a replacement, a commit may need two of them.
+  const Primary& primary = *consensus_.get_core().find_primary_role();
+  const bool is_deferred = primary.followers.size() == 2 && !primary.fastest_name.empty() &&
+                           primary.fastest_name != follower_name_;
+  return is_deferred ? sent_entry_ && sent_entry_->index < group_commit_.get_deferred_index()
+                     : has_released_entries();
+}
+
+// Reads up to one window ahead.
+Task<> EntrySender::read_entries() {
+  const Options& options = context_.options;
+  const Session session = session_;
+  is_reading_ = true;
+  Result<std::vector<EntryPointer>> entries =
+      co_await log_->read_entries(sent_entry_->index + 1, group_commit_.get_released_index(),
+                                  options.pull_window * options.fragment_bytes);
+  is_reading_ = false;
+  if (!check_session(session).ok()) co_return wake_pull();
+  if (entries.ok()) {
+    entries_.assign(std::make_move_iterator(entries->begin()),
+                    std::make_move_iterator(entries->end()));
+    co_return;
+  }
+  // The follower then copies the store, which does not depend on the damaged segment.
+  if (entries.error().code != ErrorCode::log_trimmed) {
+    WAYBILL_LOG(context_.runtime, error, "log_unreadable", "{}", entries.error().to_string());
+  }
+  sent_entry_.reset();
+}
+
+void EntrySender::add_slice(rpc::SharedReply<PullReply>& reply) {
+  const Entry& entry = *entries_.front();
+  const std::uint64_t record_bytes = get_record_size(entry);
+  // The follower chose the first offset.
+  const std::uint64_t begin = sent_record_bytes_ < record_bytes ? sent_record_bytes_ : 0;
+  const std::uint64_t end = std::min(begin + context_.options.fragment_bytes, record_bytes);
+  reply.message.set_slice_offset(begin);
+  reply.message.set_sliced_record_bytes(record_bytes);
+  reply.add_field(PullReply::kRecordsFieldNumber)
+      .add_part(encode_record_slice(entry, network_salt, begin, end));
+  sent_record_bytes_ = end;
+  if (end < record_bytes) return;
+  sent_record_bytes_ = 0;
+  sent_entry_ = to_entry_id(entry.position);
+  entries_.pop_front();
+}
+
+// Large payloads are not copied.
+void EntrySender::add_records(rpc::SharedReply<PullReply>& reply) {
+  rpc::SharedField& field = reply.add_field(PullReply::kRecordsFieldNumber);
+  std::size_t entry_count = 0;
+  std::uint64_t total_bytes = 0;
+  for (const EntryPointer& entry : entries_) {
+    if (total_bytes + get_record_size(*entry) > context_.options.fragment_bytes) break;
+    total_bytes += get_record_size(*entry);
+    ++entry_count;
+  }
+  std::string records;
+  records.reserve(total_bytes);
+  for (; entry_count > 0; --entry_count, entries_.pop_front()) {
+    const EntryPointer& entry = entries_.front();
+    sent_entry_ = to_entry_id(entry->position);
+    if (entry->payload.size() < Stream::min_shared_output_bytes) {
+      append_record(records, *entry, network_salt);
+    } else {
+      append_record_header(records, *entry, network_salt);
+      field.add_part(std::exchange(records, {}));
+      field.parts.emplace_back(entry, &entry->payload);
+    }
+  }
+  field.add_part(std::move(records));
+  sent_record_bytes_ = 0;
+}
+
+rpc::SharedReply<PullReply> EntrySender::build_reply() {
+  rpc::SharedReply<PullReply> reply;
+  is_position_due_ = false;
+  *reply.message.mutable_notice() =
+      consensus_.run_step([this](Core& core) { return core.make_notice(follower_name_); });
+  reply.message.set_is_log_trimmed(!sent_entry_);
+  if (!sent_entry_) return reply;
+  reply.message.set_previous_index(sent_entry_->index);
+  reply.message.set_previous_term(to_underlying(sent_entry_->term));
+  if (entries_.empty()) return reply;
+  if (get_record_size(*entries_.front()) > context_.options.fragment_bytes) {
+    add_slice(reply);
+  } else {
+    add_records(reply);
+  }
+  return reply;
+}
+
+}  // namespace waybill::replication

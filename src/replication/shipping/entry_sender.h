@@ -1,0 +1,65 @@
+#pragma once
+
+#include <deque>
+#include <memory>
+#include <optional>
+#include <string>
+
+#include "replication/control/consensus.h"
+#include "replication/shipping/group_commit.h"
+#include "rpc/shared_reply.h"
+
+namespace waybill::replication {
+
+// The primary's end of one follower's stream. Each pull permits one fragment, and waits without a
+// timeout until there is one. Fragments continue one another, and nothing is sent twice unless the
+// follower starts a new session. A caller that suspends holds a shared pointer to it.
+class EntrySender {
+ public:
+  EntrySender(MemberContext& context, Consensus& consensus, std::shared_ptr<Log> log,
+              const GroupCommit& group_commit, std::string follower_name);
+
+  Task<Result<rpc::SharedReply<PullReply>>> serve_pull(const PullRequest& request);
+  // Call after GroupCommit has released entries.
+  void wake_pull();
+  // Fails the waiting pulls with `error`. The log and the GroupCommit are not used afterwards.
+  void close(Error error);
+
+ private:
+  struct Session {
+    std::uint64_t process_id = 0;
+    std::uint64_t id = 0;
+
+    bool operator==(const Session&) const = default;
+  };
+
+  Status join_session(const PullRequest& request);
+  Status check_session(Session session) const;
+  bool has_released_entries() const;
+  bool is_reply_due() const;
+  Task<> read_entries();
+  void add_slice(rpc::SharedReply<PullReply>& reply);
+  void add_records(rpc::SharedReply<PullReply>& reply);
+  rpc::SharedReply<PullReply> build_reply();
+
+  MemberContext& context_;
+  Consensus& consensus_;
+  std::shared_ptr<Log> log_;
+  const GroupCommit& group_commit_;
+  std::string follower_name_;
+  std::optional<Error> closing_error_;
+
+  Session session_;
+  // The follower learns where the stream starts, or that it cannot, even without entries.
+  bool is_position_due_ = false;
+  // The last entry that has been sent whole. Nullopt if the log cannot supply the next.
+  std::optional<EntryId> sent_entry_;
+  // The sent part of the next record.
+  std::uint64_t sent_record_bytes_ = 0;
+  // The entries after sent_entry_ that have been read.
+  std::deque<EntryPointer> entries_;
+  bool is_reading_ = false;
+  Condition reply_due_;
+};
+
+}  // namespace waybill::replication

@@ -1,0 +1,52 @@
+#pragma once
+
+#include <deque>
+#include <optional>
+
+#include "replication/applier.h"
+
+namespace waybill::replication {
+
+// Measures a follower's lag on its own monotonic clock, and brings it up to date on demand.
+class LagTracker {
+ public:
+  LagTracker(MemberContext& context, Consensus& consensus, Applier& applier);
+
+  void add_sample(const LagSample& sample);
+  // Returns how long ago the applied state was last known to be current, or nullopt if never.
+  std::optional<Duration> measure_lag();
+  // Returns the least time by which this node's hybrid clock is ahead of the last applied sample.
+  // Requests carry the hybrid time, so this reveals a pause during which all local clocks stopped.
+  Duration measure_hybrid_lag();
+  // For operators: zero while the primary is in contact and all its commits are applied, which
+  // measure_lag cannot prove in an idle set.
+  Duration estimate_lag();
+
+  // Asks the primary for a commit index that covers `time` and everything committed before the
+  // call, and waits until it is applied. Concurrent callers share one request.
+  Task<Status> catch_up(HybridTime time, MonotonicTime deadline);
+
+ private:
+  void drop_applied_samples();
+  Task<> run_requests();
+  Task<Result<LogIndex>> request_commit_index();
+
+  MemberContext& context_;
+  Consensus& consensus_;
+  Applier& applier_;
+  MonotonicTime start_time_;
+  std::deque<LagSample> unapplied_samples_;
+  std::optional<MonotonicTime> current_time_;
+  HybridTime current_hybrid_time_{};
+
+  HybridTime requested_time_{};
+  // Requests to the primary are numbered, and at most one is in flight.
+  std::uint64_t required_request_count_ = 0;
+  std::uint64_t started_request_count_ = 0;
+  std::uint64_t finished_request_count_ = 0;
+  Result<LogIndex> last_result_ = LogIndex{0};
+  Condition request_finished_;
+  TaskGroup tasks_;
+};
+
+}  // namespace waybill::replication
