@@ -67,3 +67,6 @@ unprotected, and the commands that filled the pool in them stayed for 10 s. And 
   made a stall. `IsolatedRouterFailsHelloAndItsCommandsUntilAShardAnswers` found it.
 - Second attempt: an isolated router failed its commands with 262. The driver retried on the same router, before its monitor saw
   `hello` fail, and so lost its only retry. Code 91 marks the router as unknown at once.
+- Third attempt: the count of overdue commands included timeouts, and a full count shortened the timeout of new requests to 1 ms
+  so that they would not queue behind a fence. 64 slow scans that timed out then failed 15,500 point reads, whose quorum confirmation
+  had that deadline too. Timeouts no longer count, and a flag skips only the queue.

@@ -1,7 +1,7 @@
 // Change streams through the official driver.
 import assert from 'node:assert/strict';
 import { after, before, test } from 'node:test';
-import { Timestamp } from 'mongodb';
+import { MongoClient, Timestamp } from 'mongodb';
 import { startCluster } from '../harness/cluster.js';
 import { waitUntil } from '../harness/process.js';
 import { createShardedCollection, listRanges, moveRange } from '../harness/sharding.js';
@@ -9,8 +9,8 @@ import { createShardedCollection, listRanges, moveRange } from '../harness/shard
 let cluster;
 let client;
 before(async () => {
-  cluster = await startCluster({ shards: 2, routers: 2 });
-  client = await cluster.connect();
+  cluster = await startCluster({ shards: 2, routers: 3 });
+  client = await cluster.connect({ router: 2 });
 });
 after(() => cluster.destroy());
 
@@ -152,7 +152,12 @@ test('refuses what it does not support', async () => {
 test('delivers each write once and in order across moves, a failover and a lost router', async (context) => {
   const namespace = 'faults.shipments';
   const shipments = await createShardedCollection(client, namespace, { _id: 1 }, [{ _id: 4 }]);
-  const stream = await openStream(context, shipments, [], { batchSize: 50 });
+  // Only the consumer uses the routers that are killed.
+  const consumer = new MongoClient(
+    `mongodb://127.0.0.1:${cluster.basePort},127.0.0.1:${cluster.basePort + 1}`,
+  );
+  const stream = await openStream(context, consumer.db('faults'), [], { batchSize: 50 });
+  context.after(() => consumer.close());
   let isWriting = true;
   let writeCount = 0;
   const writer = client.withSession(async (session) => {
@@ -181,7 +186,7 @@ test('delivers each write once and in order across moves, a failover and a lost 
       await cluster.start();
       await readUntil(writeCount + 100);
       await waitUntil('the driver sees both routers', () =>
-        [...client.topology.description.servers.values()].every(
+        [...consumer.topology.description.servers.values()].every(
           (server) => server.type === 'Mongos',
         ),
       );

@@ -70,14 +70,12 @@ void Dispatcher::fill_header(const routing::RoutingTable& table, ShardId shard,
   header.set_incarnation(to_underlying(table.get_incarnation()));
   header.set_routing_version(to_underlying(table.get_version()));
   header.set_shard_version(to_underlying(table.get_shard_version(shard)));
-  // The shard gives up first, so a queued request ends as "not applied" and not as a timeout. If
-  // a fence already holds up too many commands, the request does not queue behind it.
-  ShardState* state = context_.services.shards.find_shard(shard);
-  const bool may_queue =
-      state == nullptr || !state->is_full_for_retries() || !retained_waits_.empty();
-  const Duration queue_timeout =
-      may_queue ? (attempt_deadline_ - attempt_start_time_) * 3 / 4 : 0ms;
+  // The shard gives up first, so a queued request ends as "not applied" and not as a timeout.
+  const Duration queue_timeout = (attempt_deadline_ - attempt_start_time_) * 3 / 4;
   header.set_timeout_ms(std::max<std::int64_t>(1, to_milliseconds(queue_timeout)));
+  ShardState* state = context_.services.shards.find_shard(shard);
+  header.set_skips_queue(state != nullptr && state->is_full_for_retries() &&
+                         retained_waits_.empty());
 }
 
 bool Dispatcher::is_answer(const Error& error) { return get_significance(error) > 0; }
@@ -113,7 +111,8 @@ Result<Dispatcher::Wait> Dispatcher::enter_gate(ShardId shard, ShardGate& gate) 
   return wait;
 }
 
-void Dispatcher::leave_gate(ShardId shard, Wait wait, bool is_answered) {
+void Dispatcher::leave_gate(ShardId shard, Wait wait, const Error* error) {
+  const bool is_answered = error == nullptr || is_answer(*error);
   Services& services = context_.services;
   const MonotonicTime now = services.runtime.get_monotonic_time();
   ShardGate& gate = *wait.gate;
@@ -125,7 +124,8 @@ void Dispatcher::leave_gate(ShardId shard, Wait wait, bool is_answered) {
     return;
   }
   if (is_refused_) return;
-  if (!wait.overdue_permit && !gate.is_full_for_retries() &&
+  // A timeout may be the request's own cost, which is no reason to refuse others.
+  if (error->code != ErrorCode::timeout && !wait.overdue_permit && !gate.is_full_for_retries() &&
       now - progress_time_ >= services.options.attempt_timeout) {
     wait.overdue_permit = gate.acquire_overdue_permit();
   }

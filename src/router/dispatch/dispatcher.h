@@ -110,7 +110,7 @@ class Dispatcher {
     if (!reply)
       reply = make_refusal(shard, /*outcome_unknown=*/gate.get_kind() == RequestKind::write);
     if (reply->ok()) context_.profile.record_reply(**reply);
-    leave_gate(shard, std::move(wait), reply->ok() || is_answer(reply->error()));
+    leave_gate(shard, std::move(wait), reply->ok() ? nullptr : &reply->error());
     co_return *std::move(reply);
   }
 
@@ -124,7 +124,8 @@ class Dispatcher {
   static bool is_answer(const Error& error);
   bool is_driver_retryable(const ShardGate& gate) const;
   Result<Wait> enter_gate(ShardId shard, ShardGate& gate);
-  void leave_gate(ShardId shard, Wait wait, bool is_answered);
+  // `error` is null if the call succeeded.
+  void leave_gate(ShardId shard, Wait wait, const Error* error);
   Error make_refusal(ShardId shard, bool outcome_unknown);
   messages::ReadMode select_read_mode(const ReadSettings& settings) const;
   MonotonicTime get_primary_read_deadline(const ReadSettings& settings) const;

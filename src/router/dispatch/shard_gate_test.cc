@@ -159,6 +159,13 @@ TEST_F(ShardGateTest, SlowRequestsOfAHealthyShardAreNotRefused) {
   EXPECT_EQ(reply_counts_[success_code], client_count);
 }
 
+TEST_F(ShardGateTest, ScansThatTimeOutCauseNoRefusal) {
+  cluster_.scan_documents = [](const auto&) { return make_error(ErrorCode::timeout, "scripted"); };
+  start_clients("{'find': 'parcels', 'filter': {'_id': {'$lt': 50}}, '$db': 'test'}");
+  cluster_.world.run_for(11s);
+  EXPECT_EQ(reply_counts_[time_limit_code], client_count);
+}
+
 TEST_F(ShardGateTest, IsolatedRouterFailsHelloAndItsCommandsUntilAShardAnswers) {
   const auto get_status = cluster_.get_status;
   make_shards_unreachable();

@@ -83,7 +83,7 @@ Task<Result<const Collection*>> OwnershipCheck::admit_request(const messages::Re
     return verdict == Verdict::fenced || verdict == Verdict::behind;
   };
   Verdict verdict = check_request(catalog_, header, access);
-  if (must_wait(verdict)) {
+  if (must_wait(verdict) && !header.skips_queue()) {
     if (queued_count_ >= options_.max_queued_requests) {
       WAYBILL_PROBE(runtime_, "shard_queue_full");
       co_return make_error(ErrorCode::overloaded, "{} requests already wait for a migration",
