@@ -90,6 +90,15 @@ export class CollectionWorker {
     };
   }
 
+  #generateName() {
+    const { random, values, client } = this;
+    const maxBytes = 254 - Buffer.byteLength(client.database);
+    return random.choose([
+      values.insertFragment('c'),
+      values.generateLongText(values.drawNear(maxBytes)),
+    ]);
+  }
+
   /** Creates the collection under the first extreme name that the cluster accepts. */
   async createCollection() {
     const { random, values, client } = this;
@@ -102,10 +111,7 @@ export class CollectionWorker {
           values.insertFragment(''),
           values.generateLongText(values.drawNear(63 - prefix.length)),
         ]);
-      this.name = random.choose([
-        values.insertFragment('c'),
-        values.generateLongText(values.drawNear(254 - client.database.length)),
-      ]);
+      this.name = this.#generateName();
       if ((await client.runCommand({ create: this.name }))?.ok) return;
     }
     [client.database, this.name] = [prefix, 'c'];
@@ -302,11 +308,48 @@ export class CollectionWorker {
       });
       return;
     }
+    if (this.generator.hasTtl && random.drawChance(10)) {
+      const index = { keyPattern: { t: 1 }, expireAfterSeconds: random.drawInteger(2) };
+      await client.runCommand({ collMod: this.name, ...values.mutateFields({ index }) });
+      return;
+    }
     const { fields } = this.generator.generateIndexBuild(this.#shardKey);
     await client.runCommand({
       createIndexes: this.name,
       ...(random.drawChance(15) ? values.mutateFields(fields) : fields),
     });
+  }
+
+  async #renameCollection() {
+    const { client } = this;
+    const name = this.#generateName();
+    const reply = await client.runCommand({
+      renameCollection: this.namespace,
+      to: `${client.database}.${name}`,
+      $db: 'admin',
+    });
+    // An attempt without a reply may have renamed it.
+    const isRenamed = reply?.ok || (client.wasRepeated && [26, 48].includes(reply?.code));
+    if (isRenamed) this.name = name;
+  }
+
+  /** Opens a change stream, and reads the events of a few commands. */
+  async #watchChanges() {
+    const { random, values, client } = this;
+    const options = {
+      ...random.maybe(60, { fullDocument: 'updateLookup' }),
+      ...random.maybe(10, { resumeAfter: { _data: values.generateText() } }),
+    };
+    const fields = { pipeline: [{ $changeStream: options }], cursor: {} };
+    const opened = await client.runCommand({
+      aggregate: this.name,
+      ...(random.drawChance(20) ? values.mutateFields(fields) : fields),
+    });
+    const id = opened?.cursor?.id;
+    if (!id) return;
+    for (let count = 0; count < 5; count++) await this.runDataCommand();
+    await client.runCommand({ getMore: id, collection: this.name, maxTimeMS: 100 });
+    await client.runCommand({ killCursors: this.name, cursors: [id] });
   }
 
   async #useCursor() {
@@ -336,6 +379,9 @@ export class CollectionWorker {
     if (random.drawChance(this.rangeChangePercent))
       return this.checkUnchanged('a change of ranges', () => this.#changeRanges());
     if (random.drawChance(3)) return this.#useCursor();
+    if (random.drawChance(2)) return this.#watchChanges();
+    if (random.drawChance(1))
+      return this.checkUnchanged('a rename', () => this.#renameCollection());
     if (random.drawChance(6)) {
       return client.runCommand(
         generator.generateServerCommand(this.name, this.#createSession().lsid),

@@ -381,7 +381,7 @@ export class CommandGenerator {
       () => ({
         saslStart: 1,
         mechanism: 'SCRAM-SHA-256',
-        payload: new BSON.Binary(Buffer.from(`n,,n=${text},r=a`)),
+        payload: new BSON.Binary(Buffer.from(`n,,n=${text.slice(0, 2 ** 20)},r=a`)),
         $db: 'admin',
       }),
       () => ({
@@ -392,6 +392,12 @@ export class CommandGenerator {
       () => ({ find: 'absent', $db: text }),
       () => ({ find: 'absent', $readPreference: { mode: 'secondary', maxStalenessSeconds: 90 } }),
       () => ({ [`x${text}`]: 1 }),
+      () => ({
+        aggregate: 1,
+        pipeline: [{ $currentOp: {} }, { $match: generateFilter(random) }],
+        cursor: {},
+        $db: 'admin',
+      }),
     );
     const [first, ...rest] = Object.entries(command);
     const options = Object.fromEntries(rest);

@@ -1,0 +1,52 @@
+# Finding the requests that wedge a shard
+
+## Problem
+
+Two single requests could stop a collection or abort a primary in commit b21c06d, after 100,000 simulator seeds and a million
+differential commands had passed. Both generators draw small, ordinary values. One fault needed invalid text in an error
+message. The other needed a long `_id`, a long array and seven indexes at once.
+
+## Options
+
+| Option | Assessment |
+|---|---|
+| Extreme values in the simulator | Exact replay, but no RocksDB, allocator or sockets, and documents of 16 MiB would slow every seed. Not built. |
+| Extreme values in the differential test | MongoDB has other limits, and the test has no node faults. Not built. |
+| A full model of the documents | Would duplicate the query engine. Not built. |
+| **Mutated differential commands on real processes, with one writer per collection** | Chosen. The replies' counts and digests of the documents are enough to see a loss or a duplicate. |
+
+Each collection draws a shape once: the length of `_id`, of one array and of the documents, and how often it gets an index.
+
+## What it found
+
+On b21c06d, three runs of 12 minutes (seeds 31 to 33, with an earlier revision of the generator) ended most rounds with a
+finding. Invalid text in `WriteError.message` was the most frequent, mostly from a duplicate key that quotes the client's bytes.
+One round of about 60 aborted a primary with a log entry of 164 MB. These faults were new:
+
+| Finding | Cause |
+|---|---|
+| Config members exit | An index name with invalid text in a config log entry |
+| A backup cannot be restored | A document had grown past a limit that only inserts checked; or two shards held one `_id` |
+| A range cannot move, and `moveRange` never returns | The recipient checked the limit on index entries, and the coordinator tried again for good |
+| A range cannot be named | A split chose a document's key of MaxKey, which as a bound means the end of the key space |
+| A backup beside `compare-members` fails | Both chose the same cut, and the first to finish released it |
+| 1,300 writes without the shard key never end | Each statement conflicted with the attempt numbers of the earlier ones, and backed off |
+| A count by a multikey index never ends | It derived all 100,000 keys of a document for each of its entries |
+| No driver can list the collections | A name with invalid UTF-8 was accepted |
+| A node freezes (only after b21c06d) | jemalloc deadlocked on the new log thread's first `free`, after a line of 16 KB |
+
+## Wrong guesses
+
+- The first "lost" and "changed" documents were writes that had timed out and took effect after the next read. A write with
+  `maxTimeMS` is now repeated until its outcome is known.
+- A logged error ended a round at once, so the most frequent finding hid all others. Logs are now checked last.
+- Collections that began empty never reached the log entry's limit, because inserts refuse what index builds accepted. They now
+  begin with documents.
+
+## The multikey scan
+
+A cursor keeps no state on the shard, so a set of visited documents is not available. Remembering each document's first entry
+within one batch does not help either: a batch ends after 50 ms, which is less than deriving the keys of a few such documents.
+`FirstEntryCache` keeps that entry across batches as a hint, and the scan verifies it with one read of its own snapshot, so
+nothing has to invalidate it. Three documents of 100,000 elements now take about a second in both directions together; on
+b21c06d the first direction did not end in 60 s.
