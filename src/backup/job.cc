@@ -53,7 +53,8 @@ std::vector<rpc::Peer> list_peers(const replication::ReplicaSet& replica_set) {
 
 Task<Status> run_in_parallel(Runtime& runtime, std::vector<Task<Status>> tasks) {
   Status status;
-  TaskGroup group(runtime);
+  // A member serves a call in its caller's class.
+  TaskGroup group(runtime, WorkClass::bulk);
   for (Task<Status>& task : tasks) {
     co_await group.wait_until_below(max_parallel_tasks);
     if (!status.ok()) break;

@@ -94,6 +94,8 @@ test('the status page shows members, ranges, load and migrations', async (contex
     client.db('admin').command(move),
     waitForText('#migrations', hostile.namespace),
   ]);
+  await waitForText('#recent-migrations tr:first-child', hostile.namespace);
+  await waitForText('#recent-migrations tr:first-child', 'committed');
 
   await cluster.killNodes((await cluster.getMembers('shard1'))[0]);
   await waitForText('.member.unreachable', 'shard1-0');

@@ -21,6 +21,7 @@
  * @property {{name: string, incarnation: number}[]} collections
  * @property {Shard[]} shards
  * @property {Migration[]} migrations
+ * @property {{unix_ms: number, collection: string, donor: string, recipient: string, reason: string, outcome: string}[]} recent_migrations
  * @property {boolean} is_balancer_enabled
  * @property {{incarnation: number, range_count: number, columns: Column[]}} [key_space]
  */
@@ -156,6 +157,19 @@ async function refreshPlacement() {
   // The sum is unknown if any shard's rate is.
   const rate = shards.reduce((sum, shard) => sum + (shard.operations_per_second ?? NaN), 0);
   getElement('cluster-rate').textContent = formatNumber(Number.isNaN(rate) ? undefined : rate);
+  getElement('recent-migrations').replaceChildren(
+    ...placement.recent_migrations.map(
+      ({ unix_ms, collection, donor, recipient, reason, outcome }) =>
+        createRow(
+          new Date(unix_ms).toISOString().slice(0, 19).replace('T', ' '),
+          collection,
+          donor,
+          recipient,
+          reason,
+          outcome,
+        ),
+    ),
+  );
   getElement('migrations').replaceChildren(
     ...placement.migrations.map(({ collection, min, max, donor_id, recipient_id, reason }) =>
       createRow(collection, min, max, getShardName(donor_id), getShardName(recipient_id), reason),

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <map>
+#include <ranges>
 
 #include "document/json.h"
 #include "document/shard_key_pattern.h"
@@ -17,6 +18,7 @@ using messages::CollectionSummary;
 namespace config_methods = messages::config_methods;
 
 constexpr std::size_t max_column_count = 500;
+constexpr int max_recent_migration_count = 10;
 constexpr Duration report_timeout = 3s;
 
 struct ShardLoad {
@@ -173,6 +175,24 @@ void append_migrations(Builder& builder, const messages::BalancerStatusReply& ba
   builder.end_nested();
 }
 
+// Newest first.
+void append_recent_migrations(Builder& builder, const messages::ListMigrationsReply& history) {
+  builder.begin_array("recent_migrations");
+  for (const messages::MigrationOutcome& outcome :
+       history.outcomes() | std::views::reverse | std::views::take(max_recent_migration_count)) {
+    builder.begin_document("")
+        .append_double("unix_ms", double(outcome.unix_ms()))
+        .append_string("collection", outcome.collection())
+        .append_string("donor", outcome.donor_name())
+        .append_string("recipient", outcome.recipient_name())
+        .append_string("reason", outcome.start_reason())
+        .append_string("outcome",
+                       outcome.is_committed() ? "committed" : "aborted: " + outcome.abort_reason())
+        .end_nested();
+  }
+  builder.end_nested();
+}
+
 }  // namespace
 
 PlacementReporter::PlacementReporter(Runtime& runtime, rpc::Client& client,
@@ -197,6 +217,8 @@ Task<Result<std::string>> PlacementReporter::describe_placement(IncarnationId in
   CO_ASSIGN_OR_RETURN(const auto balancer,
                       co_await config.call_primary_idempotent(config_methods::configure_balancer,
                                                               balancer_request, deadline));
+  CO_ASSIGN_OR_RETURN(const auto history, co_await config.call_primary_idempotent(
+                                              config_methods::list_migrations, {}, deadline));
   std::vector<Task<ShardLoad>> fetches;
   for (const auto& shard : shards.shards()) fetches.push_back(fetch_load(runtime_, client_, shard));
   const std::vector<ShardLoad> loads = co_await when_all(runtime_, std::move(fetches));
@@ -205,6 +227,7 @@ Task<Result<std::string>> PlacementReporter::describe_placement(IncarnationId in
   append_collections(builder, catalog);
   append_shards(builder, loads);
   append_migrations(builder, balancer, catalog);
+  append_recent_migrations(builder, history);
   if (const CollectionSummary* collection = select_collection(catalog, incarnation)) {
     const routing::RoutingPosition position{IncarnationId{collection->metadata().incarnation()},
                                             RoutingVersion{collection->routing_version()}};

@@ -12,9 +12,9 @@ class PlacementReporter {
  public:
   PlacementReporter(Runtime& runtime, rpc::Client& client, ClusterObserver& observer);
 
-  // Returns a BSON document with all `collections`, `shards` and `migrations`, and the `key_space`
-  // of the collection `incarnation`, or else of the one with the most ranges. The key space has a
-  // bounded number of columns, each of consecutive ranges.
+  // Returns a BSON document with all `collections`, `shards`, `migrations`, `recent_migrations`,
+  // and the `key_space` of the collection `incarnation`, or else of the one with the most ranges.
+  // The key space has a bounded number of columns, each of consecutive ranges.
   Task<Result<std::string>> describe_placement(IncarnationId incarnation);
 
  private:
