@@ -15,13 +15,14 @@ namespace waybill {
 enum class ThreadPool : std::uint8_t {
   log,          // One thread, in submission order: log writes and syncs.
   storage,      // One thread, in submission order: storage writes, flushes and checkpoints.
-  bulk,         // One thread, in submission order: long scans and file copies.
+  bulk,         // One thread, in submission order: file copies.
   read,         // Several threads, shared by class: cache misses.
   compute,      // Several threads, shared by class: large documents, sorts, cryptography. No disk.
+  scan,         // Several threads, shared by class: long scans.
   maintenance,  // Several threads, in any order: file jobs that take seconds, such as scrubs.
   resolver,     // One thread per job: name look-ups.
 };
-inline constexpr std::size_t thread_pool_count = 7;
+inline constexpr std::size_t thread_pool_count = 8;
 
 constexpr bool is_ordered(ThreadPool pool) { return pool <= ThreadPool::bulk; }
 

@@ -2,7 +2,6 @@
 
 #include "replication/replica.h"
 #include "runtime/runtime.h"
-#include "runtime/semaphore.h"
 #include "shard/index/first_entry_cache.h"
 #include "shard/options.h"
 #include "storage/store.h"
@@ -30,8 +29,6 @@ struct ShardContext {
   Statistics& statistics;
   FragmentRegistry& fragments;
   KeyLocks& key_locks;
-  // Scan requests on ThreadPool::bulk: one that runs and one that is next.
-  Semaphore scan_permits{runtime, 2};
   // Shared with the scans' background jobs.
   std::shared_ptr<FirstEntryCache> first_entries = std::make_shared<FirstEntryCache>();
 };

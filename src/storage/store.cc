@@ -225,6 +225,17 @@ Task<> Store::wait_for_capacity() {
   while (is_overloaded()) co_await layer_written_.wait();
 }
 
+bool Store::has_headroom() const {
+  return get_unwritten_bytes() <= layer_limit_bytes_ + layer_limit_bytes_ / 4;
+}
+
+Task<> Store::wait_for_headroom() {
+  while (!has_headroom()) {
+    *is_write_back_paced_ = false;
+    co_await layer_written_.wait();
+  }
+}
+
 Task<Status> Store::flush(FlushSpeed speed) {
   const bool is_unchanged = state_.position_ == durable_position_ && state_.position_.index > 0 &&
                             get_unwritten_bytes() == 0;

@@ -74,6 +74,9 @@ class Store {
   // caller should wait first.
   bool is_overloaded() const;
   Task<> wait_for_capacity();
+  // False well before is_overloaded. Bulk writes wait then, so that they never stall apply().
+  bool has_headroom() const;
+  Task<> wait_for_headroom();
   // How long is_overloaded() has been true, because the write-back is slow, hangs or fails.
   Duration get_write_back_stall() const;
   // How long reads by key have been waiting for the disk without any of them ending.

@@ -120,7 +120,7 @@ void ThreadExecutor::cancel_job(BackgroundJob& job) {
 
 void ThreadExecutor::run_worker(const std::shared_ptr<State>& state, ThreadPool pool_id) {
   constexpr const char* thread_names[thread_pool_count] = {
-      "log", "storage", "bulk", "read", "compute", "maintenance", "resolver"};
+      "log", "storage", "bulk", "read", "compute", "scan", "maintenance", "resolver"};
   ::pthread_setname_np(::pthread_self(), thread_names[to_underlying(pool_id)]);
   if (pool_id != ThreadPool::log && pool_id != ThreadPool::read) mark_thread_as_background();
   Pool& pool = state->pools[to_underlying(pool_id)];

@@ -7,7 +7,7 @@
 #include "shard/index/entry_sorter.h"
 #include "shard/index/index_entry.h"
 #include "shard/ownership/catalog_changes.h"
-#include "storage/range_reader.h"
+#include "shard/state/paced_read.h"
 
 namespace waybill::shard {
 namespace {
@@ -127,6 +127,7 @@ class IndexBuild {
         CO_RETURN_IF_ERROR(co_await write_batch_.run_step(checkpoint));
         checkpoint_count = document_count;
       }
+      CO_RETURN_IF_ERROR(context_.store.check_free_space());
       MatchBatch batch(consume);
       CO_RETURN_IF_ERROR(co_await read_batch(cursor, batch, collector));
       CO_RETURN_IF_ERROR(co_await log_batch(indexes, batch, *collector));
@@ -160,7 +161,7 @@ class IndexBuild {
                          EntryCollector& collector) {
     const WriteBatch::Step fill = [&] { return stage_entries(indexes, batch, collector); };
     for (next_key_.emplace(); next_key_;) {
-      CO_RETURN_IF_ERROR(co_await write_batch_.wait_for_commit());
+      if (!collector.empty()) CO_RETURN_IF_ERROR(co_await write_batch_.wait_for_commit());
       CO_RETURN_IF_ERROR(co_await write_batch_.run_step(fill));
     }
     co_return Status();
@@ -178,7 +179,7 @@ class IndexBuild {
     std::optional<std::string> previous_key;
     while (!reader.is_complete()) {
       CO_ASSIGN_OR_RETURN(const std::vector<storage::KeyValue> entries,
-                          co_await reader.read_chunk());
+                          co_await read_paced_chunk(context_.store, reader));
       CO_ASSIGN_OR_RETURN(collection, find_collection());
       for (const auto& [key, value] : entries) {
         const IndexEntry entry =

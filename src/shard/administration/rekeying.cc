@@ -78,10 +78,14 @@ class Rekeying {
   }
 
   Task<Status> copy_documents() {
+    // Clients' writes wait for the copy, so the I/O budget does not pace it.
+    set_work_class(context_.runtime, WorkClass::bulk);
     storage::RangeReader reader(context_.store,
                                 storage::make_prefix_range(old_schema_->document_prefix),
                                 context_.options.slice_documents, context_.options.slice_bytes);
+    reader.avoid_loop_thread();
     while (!reader.is_complete()) {
+      CO_RETURN_IF_ERROR(context_.store.check_free_space());
       CO_ASSIGN_OR_RETURN(const std::vector<storage::KeyValue> entries,
                           co_await reader.read_chunk());
       auto next = entries.begin();
@@ -94,10 +98,8 @@ class Rekeying {
         ASSIGN_OR_RETURN(next, write_batch_.stage_slice(next, entries.end(), stage_entry));
         return {};
       };
-      while (next != entries.end()) {
-        CO_RETURN_IF_ERROR(co_await write_batch_.wait_for_commit());
-        CO_RETURN_IF_ERROR(co_await write_batch_.run_step(step));
-      }
+      CO_RETURN_IF_ERROR(co_await write_batch_.wait_for_commit());
+      while (next != entries.end()) CO_RETURN_IF_ERROR(co_await write_batch_.run_step(step));
     }
     co_return Status();
   }

@@ -75,22 +75,20 @@ Task<Status> DocumentCursor::read_batch(ShardContext& context, Visitor visitor,
     status = co_await read_in_background(context, ThreadPool::read, batch);
   }
   if (batch.has_slow_document) status = {};
+  batch.has_slow_document |= avoids_loop_thread_ && !is_streaming_;
   if (status.ok() && !is_complete_ && !batch.is_ended) {
-    Semaphore::Permit permit;
-    if (get_work_class(runtime) != WorkClass::maintenance) {
-      set_work_class(runtime, WorkClass::bulk);
-      permit = co_await context.scan_permits.acquire(get_request_deadline(runtime));
-      if (!permit)
-        co_return make_error(ErrorCode::overloaded,
-                             "a scan waited for other scans until its deadline");
-    }
+    if (get_work_class(runtime) == WorkClass::point) set_work_class(runtime, WorkClass::bulk);
     // In its own pool, so that long scans never delay the cache misses of point reads.
     batch.max_entries = options.scan_batch_entries;
     batch.is_last_read = true;
-    status = co_await read_in_background(context, ThreadPool::bulk, batch);
+    status = co_await read_in_background(context, ThreadPool::scan, batch);
   }
   context.store.resize_value_cache();
   if (!status.ok()) context.store.report_read_error(batch.snapshot, status.error());
+  if (get_work_class(runtime) == WorkClass::maintenance) {
+    batch.snapshot = {};
+    co_await context.store.get_io_budget().acquire_bytes(batch.byte_count);
+  }
   co_return status;
 }
 
@@ -118,8 +116,8 @@ bool DocumentCursor::Batch::count_entry(bool is_fast) {
   // Reading the clock for every entry would slow a long scan measurably.
   constexpr std::size_t entries_per_check = 16;
   ++entry_count;
-  const bool is_check_due =
-      (mode == storage::ReadMode::memory_only && !is_fast) || entry_count % entries_per_check == 0;
+  const bool is_check_due = (mode == storage::ReadMode::memory_only && !is_fast) ||
+                            has_slow_document || entry_count % entries_per_check == 0;
   if (is_check_due && runtime->get_monotonic_time() >= end_time) max_entries = entry_count;
   return entry_count < max_entries;
 }
@@ -324,6 +322,7 @@ Status DocumentCursor::visit_document(Batch& batch, std::string_view key,
   const Result<bool> is_match = matcher_.matches(DocumentView(document));
   if (is_slow()) return batch.defer_slow_document();
   ++examined_document_count_;
+  batch.byte_count += document.size();
   RETURN_IF_ERROR(is_match);
   if (!*is_match) return {};
   Result<bool> visit = batch.visitor(key, document);

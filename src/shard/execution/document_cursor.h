@@ -49,8 +49,8 @@ class DocumentCursor {
   void expect_fast_visits() { has_fast_visits_ = true; }
 
   // Reads one batch from the state that is applied when the task starts. A small batch of cached
-  // data is read without suspending. A large one makes a request bulk work, and fails with
-  // `overloaded` if other scans delay it until the request's deadline. `visitor_state` owns all
+  // data is read without suspending. A large one makes a request bulk work, and maintenance
+  // pays the I/O budget. `visitor_state` owns all
   // that `visitor` uses, because a background job can outlive the caller.
   Task<Status> read_batch(ShardContext& context, Visitor visitor,
                           std::shared_ptr<void> visitor_state);
@@ -85,6 +85,8 @@ class DocumentCursor {
     MonotonicTime end_time;
     storage::ReadMode mode = storage::ReadMode::memory_only;
     std::size_t entry_count = 0;
+    // Of the examined documents.
+    std::size_t byte_count = 0;
     // Unknown until the index's markers have been read.
     std::optional<bool> is_multikey;
     // What ScanPlan::branches leave of the cursor's intervals; unknown until they have been read.

@@ -53,7 +53,8 @@ Task<Status> run_pass(ShardContext& context, const ExpiryPass& pass) {
       ASSIGN_OR_RETURN(is_batch_deleted, delete_matches(write_batch, pass, batch, shard_version));
       return {};
     };
-    while (!is_batch_deleted) CO_RETURN_IF_ERROR(co_await write_batch.commit_step(step));
+    while (!is_batch_deleted) CO_RETURN_IF_ERROR(co_await write_batch.run_step(step));
+    CO_RETURN_IF_ERROR(co_await write_batch.wait_for_commit());
   }
   co_return Status();
 }

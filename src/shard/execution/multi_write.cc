@@ -43,6 +43,7 @@ class MultiWrite {
         cursor_->add_profile(reply);
         co_return *std::move(result_);
       }
+      if (std::exchange(is_batch_unfinished_, false)) continue;
       const std::size_t max_matches = is_in_key_order() ? context_.options.slice_documents
                                                         : std::numeric_limits<std::size_t>::max();
       CO_RETURN_IF_ERROR(co_await batch_.read_batch(context_, *cursor_, max_matches));
@@ -72,7 +73,9 @@ class MultiWrite {
       }
       return {};
     }
-    ASSIGN_OR_RETURN(result_, apply_batch(collection, session, intervals));
+    ASSIGN_OR_RETURN(StatementResult result, apply_batch(collection, session, intervals));
+    // The next step finds this one's counts in its records.
+    if (!is_batch_unfinished_) result_ = std::move(result);
     return {};
   }
 
@@ -127,7 +130,9 @@ class MultiWrite {
       const auto& [key, document] = *match;
       if (!piece.contains(key)) break;
       if (std::exchange(has_applied_match_, true) && write_batch_.is_slice_full()) {
-        piece.max = key;
+        // A full log entry ends the request, which bounds what awaits its commit.
+        is_batch_unfinished_ = write_batch_.get_staged_bytes() < context_.options.slice_bytes;
+        piece.max = unrecorded_key_ = key;
         break;
       }
       Result<StatementResult> outcome =
@@ -156,6 +161,8 @@ class MultiWrite {
   std::optional<StatementResult> result_;
   // In this step, whose first match is always written.
   bool has_applied_match_ = false;
+  // The last step ended for lack of time.
+  bool is_batch_unfinished_ = false;
   // Earlier steps of this request have recorded the keys below it.
   std::string unrecorded_key_;
 };

@@ -97,7 +97,7 @@ Task<Status> BackgroundUniqueCheck::search_snapshot(ShardContext& context,
                                      change.new_document, std::move(keys));
   const storage::Snapshot snapshot = context.store.get_snapshot();
   Result<Search::Conflict> conflict = co_await run_in_background(
-      context.runtime, ThreadPool::bulk,
+      context.runtime, ThreadPool::scan,
       [search = search_, snapshot](const CancellationFlag& is_cancelled) {
         return search->find_conflict(snapshot, is_cancelled);
       });

@@ -24,9 +24,8 @@ Task<Status> WriteCommand::run_step(const KeyAccess& access, Step step) {
   while (true) {
     co_await yield_if_needed(context_.runtime);
     CO_RETURN_IF_ERROR(write_batch_.check_primary());
-    if (!context_.replica.has_capacity()) {
-      CO_RETURN_IF_ERROR(co_await context_.replica.wait_for_capacity(get_deadline()));
-    }
+    if (write_batch_.lacks_capacity())
+      CO_RETURN_IF_ERROR(co_await write_batch_.wait_for_capacity());
     CO_ASSIGN_OR_RETURN(const Collection* collection,
                         co_await context_.ownership_check.admit_request(
                             header_, access, context_.ownership_check.get_deadline(header_)));

@@ -4,7 +4,7 @@
 
 #include "shard/execution/document_writer.h"
 #include "shard/ownership/catalog_changes.h"
-#include "storage/range_reader.h"
+#include "shard/state/paced_read.h"
 
 namespace waybill::shard {
 namespace {
@@ -53,7 +53,8 @@ Task<Status> OrphanCleaner::remove_index_entries(IncarnationId incarnation,
   storage::RangeReader reader(context_.store, make_interval_range(prefix, interval),
                               context_.options.slice_documents, context_.options.slice_bytes);
   while (!reader.is_complete()) {
-    CO_ASSIGN_OR_RETURN(std::vector<storage::KeyValue> entries, co_await reader.read_chunk());
+    CO_ASSIGN_OR_RETURN(std::vector<storage::KeyValue> entries,
+                        co_await read_paced_chunk(context_.store, reader));
     WriteBatch write_batch(context_);
     auto next = entries.begin();
     const WriteBatch::Step step = [&]() -> Status {
@@ -70,7 +71,8 @@ Task<Status> OrphanCleaner::remove_index_entries(IncarnationId incarnation,
       ASSIGN_OR_RETURN(next, write_batch.stage_slice(next, entries.end(), stage_removal));
       return {};
     };
-    while (next != entries.end()) CO_RETURN_IF_ERROR(co_await write_batch.commit_step(step));
+    while (next != entries.end()) CO_RETURN_IF_ERROR(co_await write_batch.run_step(step));
+    CO_RETURN_IF_ERROR(co_await write_batch.wait_for_commit());
   }
   co_return Status();
 }

@@ -198,9 +198,6 @@ Task<Status> Recipient::append_chunk(WriteBatch& write_batch, std::uint64_t migr
     return {};
   };
   while (true) {
-    if (!context_.replica.has_capacity()) {
-      CO_RETURN_IF_ERROR(co_await context_.replica.wait_for_capacity(no_deadline));
-    }
     CO_RETURN_IF_ERROR(co_await write_batch.run_step(step, urgency));
     if (writer.is_complete()) co_return Status();
   }

@@ -2,7 +2,7 @@
 
 #include "shard/ownership/catalog_changes.h"
 #include "shard/sessions/session_records.h"
-#include "storage/range_reader.h"
+#include "shard/state/paced_read.h"
 
 namespace waybill::shard {
 namespace {
@@ -53,7 +53,8 @@ Task<Result<std::size_t>> sweep_entries(ShardContext& context, std::string_view 
   storage::RangeReader reader(context.store, storage::make_prefix_range(tag),
                               context.options.slice_documents);
   while (!reader.is_complete()) {
-    CO_ASSIGN_OR_RETURN(const std::vector<storage::KeyValue> entries, co_await reader.read_chunk());
+    CO_ASSIGN_OR_RETURN(const std::vector<storage::KeyValue> entries,
+                        co_await read_paced_chunk(context.store, reader));
     entry_count += entries.size();
     WriteBatch write_batch(context);
     const WriteBatch::Step step = [&]() -> Status {

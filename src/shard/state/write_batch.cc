@@ -146,7 +146,16 @@ void WriteBatch::remove_range(storage::KeyRange range) {
                   storage::make_value(std::move(range.end))});
 }
 
+bool WriteBatch::is_slice_full() {
+  const bool has_used_quantum = should_yield(context_.runtime);
+  const MonotonicTime now = context_.runtime.get_scheduler().get_recent_time();
+  if (slice_end_time_ == no_deadline) slice_end_time_ = now + Scheduler::get_quantum();
+  return get_staged_bytes() >= context_.options.slice_bytes ||
+         (has_used_quantum && now >= slice_end_time_);
+}
+
 void WriteBatch::append_staged(replication::Urgency urgency) {
+  slice_end_time_ = no_deadline;
   if (get_staged_bytes() == 0) return;
   const Result<replication::LogPosition> position =
       context_.replica.append_entry(context_.overlay.encode_staged(), urgency);
@@ -158,9 +167,24 @@ void WriteBatch::append_staged(replication::Urgency urgency) {
   if (std::exchange(has_staged_catalog_change_, false)) context_.catalog.begin_pending_change();
 }
 
+bool WriteBatch::lacks_capacity() const {
+  return !context_.replica.has_capacity() ||
+         (get_work_class(context_.runtime) != WorkClass::point && !context_.store.has_headroom());
+}
+
+Task<Status> WriteBatch::wait_for_capacity() {
+  Runtime& runtime = context_.runtime;
+  if (get_work_class(runtime) != WorkClass::point) co_await context_.store.wait_for_headroom();
+  co_return co_await context_.replica.wait_for_capacity(get_request_deadline(runtime));
+}
+
 Task<Status> WriteBatch::run_step(const Step& step, replication::Urgency urgency) {
   while (true) {
     co_await yield_if_needed(context_.runtime);
+    // Clients wait for the catalog changes that point work appends.
+    if (get_work_class(context_.runtime) != WorkClass::point && lacks_capacity()) {
+      CO_RETURN_IF_ERROR(co_await wait_for_capacity());
+    }
     CO_RETURN_IF_ERROR(check_primary());
     if (context_.catalog.has_pending_change()) {
       co_await context_.catalog.wait_for_change();

@@ -79,10 +79,9 @@ class WriteBatch {
   // See Overlay for the precondition.
   void remove_range(storage::KeyRange range);
   std::size_t get_staged_bytes() const { return context_.overlay.get_staged_bytes(); }
-  // Counts the work of one item. True if the step has filled a log entry or used its quantum.
-  bool is_slice_full() const {
-    return get_staged_bytes() >= context_.options.slice_bytes || should_yield(context_.runtime);
-  }
+  // Call it after each item. True if the step has filled a log entry, or used a quantum since its
+  // first item. So a step whose set-up is slow still does more than one.
+  bool is_slice_full();
   // Calls `stage_item` for the items from `first` until `last` or a full slice, and for at least
   // one. Returns the first item of the next step. That is the first one with a missing read; later
   // items are tried only to find their missing keys, so `stage_item` must be idempotent.
@@ -102,6 +101,10 @@ class WriteBatch {
 
   bool has_appended() const { return last_position_.index != 0; }
   replication::LogPosition get_last_position() const { return last_position_; }
+
+  // True if a step should wait_for_capacity first. Work of another class than point waits earlier.
+  bool lacks_capacity() const;
+  Task<Status> wait_for_capacity();
 
   // For background work and catalog changes: runs `step` and appends what it staged, again after
   // each load_missing, so `step` must be idempotent. No catalog change is pending while it runs.
@@ -141,6 +144,7 @@ class WriteBatch {
   std::size_t missing_range_count_ = 0;
   std::unique_ptr<Preparation> preparation_;
   bool is_preparation_pending_ = false;
+  MonotonicTime slice_end_time_ = no_deadline;
 };
 
 }  // namespace waybill::shard

@@ -63,9 +63,12 @@ Task<Result<std::vector<MeasuredInterval>>> measure_interval(ShardContext& conte
     return scan->read_batch(bytes);
   };
   for (Result<bool> has_more = true; *has_more;) {
-    has_more = co_await run_in_background(context.runtime, ThreadPool::bulk, read);
+    has_more = co_await run_in_background(context.runtime, ThreadPool::scan, read);
     if (!has_more.ok()) context.store.report_read_error(scan->snapshot, has_more.error());
     CO_RETURN_IF_ERROR(has_more);
+    if (*has_more) {
+      co_await context.store.get_io_budget().acquire_bytes(context.options.scan_batch_bytes);
+    }
   }
   std::vector<MeasuredInterval> pieces = std::move(scan->pieces);
   Counter& scanned_bytes = context.runtime.get_metrics().get_counter(
