@@ -200,7 +200,8 @@ Task<Status> Dispatcher::recover_from_failure(Error error) {
                               error.code == ErrorCode::wrong_peer ||
                               error.code == ErrorCode::follower_lagging;
   // A shard that has replaced a lost one knows nothing of incarnations that were dropped before.
-  const bool is_waiting = error.code == ErrorCode::timeout || error.code == ErrorCode::shard_behind;
+  const bool is_waiting = error.code == ErrorCode::timeout ||
+                          (error.code == ErrorCode::shard_behind && !error.detail.empty());
   if ((is_waiting && is_stalled()) || (is_unreachable && failure_count_ > 2)) {
     services.shards.report_unreachable_shard(collection_name_);
   }

@@ -127,6 +127,14 @@ Error OwnershipCheck::describe_refusal(Verdict verdict, const messages::RequestH
                                                         record.recent_changes());
     return error;
   }
+  if (verdict == Verdict::behind &&
+      catalog_.find_latest_collection(IncarnationId{incarnation}) == nullptr) {
+    Error error =
+        make_error(ErrorCode::shard_behind, "the shard does not know incarnation {}", incarnation);
+    // Any detail makes a router check, after a while, that the incarnation still exists.
+    error.detail = "unknown incarnation";
+    return error;
+  }
   if (verdict == Verdict::behind) {
     return make_error(ErrorCode::shard_behind,
                       "the shard has not reached version {} of incarnation {}",
