@@ -32,6 +32,8 @@ struct PreparedWrite {
 
   CompiledStatement::Effect effect;
   ChangePlan plan;
+  // Why an upsert has no plan. As in MongoDB, a duplicate `_id` is reported first.
+  Status plan_status;
   // Of plan.mutations, if they exceed a log entry.
   std::vector<storage::Value> fragments;
 };
@@ -63,10 +65,14 @@ Result<std::optional<PreparedWrite>> prepare_write(const WriteInput& input,
   }
   const DocumentChange change = write.get_change(input);
   if (input.statement && change.new_document == change.old_document) return write;
-  ASSIGN_OR_RETURN(std::optional<ChangePlan> plan,
-                   plan_change(*input.schema, change, input.rules, limits));
-  if (!plan) return std::nullopt;
-  write.plan = *std::move(plan);
+  Result<std::optional<ChangePlan>> plan = plan_change(*input.schema, change, input.rules, limits);
+  if (!plan.ok()) {
+    if (write.effect.upserted_key.empty()) return std::move(plan).error();
+    write.plan_status = std::move(plan).error();
+    return write;
+  }
+  if (!*plan) return std::nullopt;
+  write.plan = **std::move(plan);
   return write;
 }
 
@@ -120,6 +126,7 @@ Status accept_write(WriteBatch& write_batch, const Collection& collection, const
   const DocumentChange change = write.get_change(input);
   if (!write.effect.upserted_key.empty()) {
     RETURN_IF_ERROR(check_absent(write_batch, schema, change.key, change.new_document));
+    RETURN_IF_ERROR(Status(write.plan_status));
   }
   const bool is_growing =
       change.new_document &&
