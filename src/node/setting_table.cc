@@ -38,7 +38,9 @@ std::vector<Setting> list_process_settings(Settings& settings) {
 std::vector<Setting> list_replication_settings(replication::Options& options) {
   return {
       {"election_timeout_ms", &options.election_timeout,
-       "Silence after which a follower campaigns; must be equal on all members of a set", 20},
+       "Silence after which a follower campaigns, and stall after which a primary hands over; must "
+       "be equal on all members of a set",
+       20},
       {"max_follower_lag_ms", &options.max_follower_lag, "A follower further behind refuses reads",
        1},
       {"log_window_bytes", Bytes{&options.log_window_bytes}, "Most log that a member retains",

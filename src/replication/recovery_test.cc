@@ -155,14 +155,46 @@ TEST_F(FormerHostTest, TrustDiskOverridesTheDiskEpoch) {
   set_.write_commands(1);
 }
 
-TEST_F(RecoveryTest, UnanimousElectionEndsNoRecoveryBeforeTheTrustedVoterHasItsFirstEntry) {
+TEST(WitnessTest, RebuildingFollowerWitnessesARecoveryAndRefusesTheFormerDisk) {
+  TestSet set(make_small_log_options());
+  const std::string primary = set.wait_until_converged();
+  const std::string moved = set.list_others(primary)[0];
+  const std::string witness = set.list_others(primary)[1];
+  set.kill_member(witness);
+  set.write_commands(300, 1000);
+  set.kill_member(moved);
+  const TestSet::HostImage former_host = set.exchange_host(moved, {});
+  // The witness answers heartbeats, but receives neither entries nor a checkpoint.
+  simulated_runtime::Fabric& fabric = set.get_world().get_fabric();
+  fabric.set_interceptor([&](simulated_runtime::Segment& segment) {
+    if (segment.get_destination().host->name == witness && segment.destination_index == 0 &&
+        segment.get_source().host->name == primary) {
+      segment.bytes.clear();
+    }
+  });
+  set.start_member(witness);
+  set.start_member(moved);
+  set.write_commands(3);
+  for (const char* name : {"a", "b", "c"}) set.kill_member(name);
+  fabric.set_interceptor({});
+  set.exchange_host(moved, former_host);
+  set.start_member(witness);
+  set.start_member(moved);
+  set.get_world().run_for(5s);
+  EXPECT_EQ(set.find_primary(), "");
+  set.start_member(primary);
+  EXPECT_TRUE(set.check_commands().ok());
+}
+
+TEST_F(RecoveryTest, UnanimousElectionEndsNoRecoveryBeforeTheTrustedVoterHasWitnessedIt) {
   set_.cut_power(primary_);
   set_.kill_member(holder_);
   set_.exchange_host(holder_, {});
   set_.kill_member(laggard_);
-  // laggard_ votes, but receives no entries.
+  // laggard_ votes, but receives nothing from the winner.
   get_world().get_fabric().set_interceptor([&](simulated_runtime::Segment& segment) {
-    if (segment.get_destination().host->name == laggard_ && segment.destination_index == 0) {
+    if (segment.get_destination().host->name != laggard_) return;
+    if (get_world().get_probe_count("recovered_by_unanimous_election") > 1) {
       segment.bytes.clear();
     }
   });

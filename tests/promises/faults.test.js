@@ -223,6 +223,8 @@ test('the check reports the writes that are lost with two disks of one shard', (
       await cluster.killNodes(lagging);
       await recorder.writeToEveryShard();
       await cluster.killNodes(...victims);
+      // With their markers, the members would wait for trust-disk.
+      await cluster.removeMarkers(...victims);
       for (const victim of victims) await rm(victim.data_directory, { recursive: true });
       await cluster.start();
     },

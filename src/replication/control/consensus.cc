@@ -78,7 +78,7 @@ void Consensus::execute_effects() {
   if (!core_.is_hard_state_durable()) hard_state_changed_.notify_all();
   if (!core_.is_recovering()) {
     marker_.update(hard_state_file_.get_durable_state(), logs_.get_active_log()->get_durable_id(),
-                   core_.get_commit_index(), core_.get_disk_state().epoch);
+                   core_.get_commit_index(), core_.get_disk_state());
   }
   publish_role();
   for (const ReplicaSet& members : effects.memberships) listener_.append_membership(members);
@@ -252,7 +252,9 @@ void Consensus::refresh_members() {
 
 FindPrimaryReply Consensus::describe_primary() const {
   FindPrimaryReply reply;
-  reply.set_primary_name(get_primary_name());
+  // A client that a new primary refuses would wait for its next round of questions.
+  const Follower* follower = core_.find_follower_role();
+  if (follower == nullptr || follower->is_primary_ready) reply.set_primary_name(get_primary_name());
   reply.set_term(to_underlying(core_.get_term()));
   *reply.mutable_replica_set() = committed_members_;
   return reply;

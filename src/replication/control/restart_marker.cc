@@ -7,8 +7,10 @@
 namespace waybill::replication {
 namespace {
 
-// The body is term:8 vote_hash:8 entry_index:8 entry_term:8 commit_index:8 disk_epoch:8.
-constexpr std::size_t body_bytes = 48;
+// The body is term:8 vote_hash:8 entry_index:8 entry_term:8 commit_index:8 disk_epoch:8, and then
+// name_hash:8 disk_epoch:8 for each witnessed member.
+constexpr std::size_t own_field_count = 6;
+constexpr std::size_t body_bytes = 8 * (own_field_count + 2 * std::size_t{max_member_count});
 // A marker of release b21c06d ends after entry_term.
 constexpr std::size_t first_body_bytes = 32;
 
@@ -43,6 +45,10 @@ Result<DiskState> RestartMarker::open(const std::string& path, const HardState& 
 
   disk.marker.set_commit_index(load_field(4));
   disk.epoch = load_field(5);
+  for (std::size_t index = own_field_count; MemberEpoch & witnessed : disk.witnessed_epochs) {
+    witnessed = {load_field(index), load_field(index + 1)};
+    index += 2;
+  }
   if (hard_state.term < term || (hard_state.term == term && !has_vote)) {
     WAYBILL_PROBE(runtime_, "marker_detected_lost_vote");
     disk.recovery_reason = fmt::format("the disk lacks this member's vote of term {}", term);
@@ -60,10 +66,10 @@ Result<DiskState> RestartMarker::open(const std::string& path, const HardState& 
 }
 
 void RestartMarker::update(const HardState& durable_state, EntryId durable_entry,
-                           LogIndex commit_index, std::uint64_t disk_epoch) {
-  Contents contents{durable_state, durable_entry, disk_epoch};
+                           LogIndex commit_index, const DiskState& disk) {
+  Contents contents{durable_state, durable_entry, disk.epoch, disk.witnessed_epochs};
   if (written_ == contents) return;
-  if (written_ && written_->disk_epoch != disk_epoch) inherited_commit_index_ = 0;
+  if (written_ && written_->disk_epoch != disk.epoch) inherited_commit_index_ = 0;
   written_ = std::move(contents);
   std::string body;
   body.reserve(body_bytes);
@@ -72,7 +78,11 @@ void RestartMarker::update(const HardState& durable_state, EntryId durable_entry
   append_little_endian(body, durable_entry.index);
   append_little_endian(body, durable_entry.term);
   append_little_endian(body, std::max(commit_index, inherited_commit_index_));
-  append_little_endian(body, disk_epoch);
+  append_little_endian(body, disk.epoch);
+  for (const MemberEpoch& witnessed : disk.witnessed_epochs) {
+    append_little_endian(body, witnessed.name_hash);
+    append_little_endian(body, witnessed.disk_epoch);
+  }
   const Status written = file_->write_at(0, seal_bytes(body));
   if (!written.ok()) {
     runtime_.stop_on_fatal_error("cannot write the restart marker: " + written.error().message);

@@ -25,13 +25,14 @@ class RestartMarker {
                          LogIndex applied_index);
   // Writes the marker unless only `commit_index` has changed. A failed write stops the node.
   void update(const HardState& durable_state, EntryId durable_entry, LogIndex commit_index,
-              std::uint64_t disk_epoch);
+              const DiskState& disk);
 
  private:
   struct Contents {
     HardState hard_state;
     EntryId entry;
     std::uint64_t disk_epoch = 0;
+    MemberEpochs witnessed_epochs;
 
     bool operator==(const Contents&) const = default;
   };

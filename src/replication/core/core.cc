@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <array>
 
-#include "replication/membership.h"
+#include "base/bytes.h"
 
 namespace waybill::replication {
 namespace {
@@ -132,6 +132,13 @@ void Core::set_members(ReplicaSet members, LogIndex index) {
   advance_role();
 }
 
+std::uint64_t Core::get_known_epoch(const std::string& member_name) const {
+  const auto* witnessed = std::ranges::find(disk_.witnessed_epochs, compute_checksum(member_name),
+                                            &MemberEpoch::name_hash);
+  return std::max(get_disk_epoch(members_, member_name),
+                  witnessed == disk_.witnessed_epochs.end() ? 0 : witnessed->disk_epoch);
+}
+
 void Core::observe_disk_epoch(std::uint64_t epoch) {
   if (epoch == disk_.epoch) disk_.is_trusted_by_operator = false;
   if (epoch <= disk_.epoch) return;
@@ -231,6 +238,16 @@ void Core::handle_heartbeat(const Heartbeat& heartbeat) {
   if (heartbeat.admission().process_id() == configuration_.process_id) {
     follower->admission = heartbeat.admission();
   }
+  // The log of every primary has each epoch that a member has used, so none is forgotten here.
+  if (heartbeat.membership_index() > follower->witnessed_index &&
+      heartbeat.members().members_size() <= max_member_count) {
+    follower->witnessed_index = heartbeat.membership_index();
+    disk_.witnessed_epochs = {};
+    std::ranges::transform(
+        heartbeat.members().members(), disk_.witnessed_epochs.begin(), [](const Member& member) {
+          return MemberEpoch{compute_checksum(member.name()), member.disk_epoch()};
+        });
+  }
   observe_notice(*follower, heartbeat.notice());
 }
 
@@ -246,6 +263,7 @@ void Core::handle_fragment(Term term, LogIndex matched_index, const PrimaryNotic
 void Core::observe_notice(Follower& follower, const PrimaryNotice& notice) {
   pre_vote_.reset();
   follower.is_primary_alive = true;
+  follower.is_primary_ready |= notice.is_ready();
   follower.contact_time = local_.now;
   follower.failure_count = 0;
   follower.round = std::max(follower.round, notice.round());
@@ -299,6 +317,7 @@ FollowerReport Core::make_report() const {
   if (follower == nullptr) return report;
   report.set_durable_index(get_acknowledged_index(*follower));
   report.set_round(follower->round);
+  if (is_hard_state_durable_) report.set_witnessed_index(follower->witnessed_index);
   if (follower->last_complaint_time >= local_.now - 2 * configuration_.election_timeout) {
     report.set_client_cut_ns(
         (follower->last_complaint_time - follower->first_complaint_time).count());
@@ -370,7 +389,7 @@ VoteReply Core::make_vote_reply(Term term, const std::string& candidate_name) co
   reply.set_is_recovering(is_recovering());
   reply.set_process_id(configuration_.process_id);
   reply.set_disk_epoch(disk_.epoch);
-  reply.set_candidate_disk_epoch(get_disk_epoch(members_, candidate_name));
+  reply.set_candidate_disk_epoch(get_known_epoch(candidate_name));
   *reply.mutable_marker() = disk_.marker;
   reply.set_is_trusted_by_operator(disk_.is_trusted_by_operator);
   return reply;
@@ -467,7 +486,7 @@ void Core::handle_vote_reply(const std::string& voter_name, const VoteRequest& r
   votes->erase(voter_name);
   if (reply) {
     observe_disk_epoch(reply->candidate_disk_epoch());
-    if (reply->disk_epoch() < get_disk_epoch(members_, voter_name)) reply->set_is_recovering(true);
+    if (reply->disk_epoch() < get_known_epoch(voter_name)) reply->set_is_recovering(true);
     votes->emplace(voter_name, *reply);
   }
   if (reply && !request.is_pre_vote() && !reply->is_granted() &&
@@ -611,8 +630,8 @@ void Core::handle_heartbeat_reply(const FollowerReport& report, MonotonicTime se
       std::max(report.disk_epoch(), get_disk_epoch(members_, follower->name));
   const Admission& admission = follower->admission;
   if (admission.process_id() == report.process_id() && admission.disk_epoch() == epoch) return;
-  // No earlier process of the member counts from this entry on, so every other voter stores it
-  // before it commits.
+  // No earlier process of the member counts from this entry on, so a quorum of witnesses
+  // consists of all other voters.
   follower->admission = make_admission(report.process_id(), epoch + 1, local_.last_entry.index + 1);
   follower->is_admission_granted = false;
   append_disk_epoch(report.member_name(), epoch + 1);
@@ -626,7 +645,7 @@ FollowerProgress* Core::record_report(const FollowerReport& report) {
   FollowerProgress* follower = find_by_name(primary->followers, report.member_name());
   if (follower == nullptr) return nullptr;
   if (std::exchange(follower->process_id, report.process_id()) != report.process_id()) {
-    follower->durable_index = 0;
+    follower->durable_index = follower->witnessed_index = 0;
   } else if (report.time_ns() < follower->report_time_ns) {
     return nullptr;
   }
@@ -663,13 +682,14 @@ void Core::record_acknowledgements(Primary& primary, FollowerProgress& follower,
     primary.fastest_name = primary.confirmer_name = follower.name;
   }
   follower.durable_index = std::max(follower.durable_index, index);
+  follower.witnessed_index = std::max({follower.witnessed_index, index, report.witnessed_index()});
   follower.confirmed_round = std::max(follower.confirmed_round, round);
 }
 
 bool Core::is_first_entry_witnessed(const Primary& primary) const {
   return local_.durable_index >= primary.first_index &&
          std::ranges::none_of(primary.followers, [&](const FollowerProgress& follower) {
-           return follower.is_witness && follower.durable_index < primary.first_index;
+           return follower.is_witness && follower.witnessed_index < primary.first_index;
          });
 }
 
@@ -690,9 +710,11 @@ void Core::advance_primary(Primary& primary) {
     const LogIndex admission_index = follower.admission.index();
     if (admission_index == 0 || follower.is_admission_granted) continue;
     // A unanimous election compared this log with that of every voter, after its process started.
-    follower.is_admission_granted = admission_index == primary.first_index
-                                        ? is_first_entry_witnessed(primary)
-                                        : commit_index_ >= admission_index;
+    follower.is_admission_granted =
+        admission_index == primary.first_index
+            ? is_first_entry_witnessed(primary)
+            : find_quorum_value(primary, own_index, &FollowerProgress::witnessed_index) >=
+                  admission_index;
     if (follower.is_admission_granted) send_heartbeat(follower);
   }
 }
@@ -722,6 +744,7 @@ PrimaryNotice Core::make_notice(const std::string& member_name) const {
   // A follower must not serve an entry that reads on this member do not see yet.
   notice.set_commit_index(local_.applied_index);
   notice.set_round(find_primary_role()->round);
+  notice.set_is_ready(local_.applied_index >= find_primary_role()->first_index);
   // Every quorum of at most four voters includes this member or that follower.
   if (follower->is_voter && !follower->is_recovering && membership_index_ <= local_.applied_index) {
     notice.set_report_process_id(follower->process_id);
@@ -742,6 +765,10 @@ Heartbeat Core::make_heartbeat(const std::string& member_name) const {
                                 .count());
   heartbeat.set_last_index(local_.last_entry.index);
   const FollowerProgress& follower = *find_progress(member_name);
+  if (follower.witnessed_index < membership_index_) {
+    *heartbeat.mutable_members() = members_;
+    heartbeat.set_membership_index(membership_index_);
+  }
   heartbeat.set_round_trip_ns(follower.round_trip.count());
   if (follower.is_recovering && follower.is_admission_granted) {
     *heartbeat.mutable_admission() = follower.admission;

@@ -17,7 +17,8 @@ namespace waybill::replication {
 // 1. The hard state and commit_index never decrease.
 // 2. commit_index <= the last index of the log.
 // 3. A recovering member counts toward no quorum, and its vote only in a unanimous election.
-// 4. A member ends a recovery only when every other trusted voter has stored its new disk epoch.
+// 4. A member ends a recovery only when every other trusted voter has witnessed its new disk
+//    epoch, in the log or in the restart marker.
 // 5. No timeout affects safety, and none invalidates a reply that is on its way.
 class Core {
  public:
@@ -119,6 +120,7 @@ class Core {
   }
   Duration draw_duration(Duration maximum);
   void set_hard_state(HardState hard_state);
+  std::uint64_t get_known_epoch(const std::string& member_name) const;
   void observe_disk_epoch(std::uint64_t epoch);
   void end_recovery();
   void advance_role();

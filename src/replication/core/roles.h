@@ -25,7 +25,9 @@ struct Follower {
   // The log that is being pulled into equals the primary's through this index.
   LogIndex matched_index = 0;
   LogIndex primary_commit_index = 0;
+  bool is_primary_ready = false;
   std::uint64_t round = 0;
+  LogIndex witnessed_index = 0;
   Admission admission;
   // The first and the last of the current series of clients' complaints about the primary.
   MonotonicTime first_complaint_time;
@@ -44,7 +46,7 @@ struct FollowerProgress {
   std::string name;
   std::string address;
   bool is_voter = false;
-  // Its disk counted in this term's unanimous election, so the first entry must reach that disk
+  // Its disk counted in this term's unanimous election, so it must witness the first entry
   // before any member ends its recovery.
   bool is_witness = false;
   // The last disk epoch that this term has assigned to the member.
@@ -61,6 +63,8 @@ struct FollowerProgress {
   Duration round_trip{};
   // These do not advance while the member is recovering.
   LogIndex durable_index = 0;
+  // Its log or its marker holds the disk epochs of the entries through this index.
+  LogIndex witnessed_index = 0;
   std::uint64_t confirmed_round = 0;
 
   // When the answer was expected to the first heartbeat since its last report, and to the first

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <optional>
 #include <string>
 #include <variant>
@@ -8,8 +9,8 @@
 #include "base/logger.h"
 #include "base/time.h"
 #include "replication/log/format.h"
+#include "replication/membership.h"
 #include "replication/protocol.pb.h"
-#include "replication/replica_set.pb.h"
 
 // The inputs and outputs of Core.
 namespace waybill::replication {
@@ -24,6 +25,14 @@ struct HardState {
   auto operator<=>(const HardState&) const = default;
 };
 
+struct MemberEpoch {
+  std::uint64_t name_hash = 0;
+  std::uint64_t disk_epoch = 0;
+
+  bool operator==(const MemberEpoch&) const = default;
+};
+using MemberEpochs = std::array<MemberEpoch, max_member_count>;
+
 // Whether the member's disk holds all that the member has acknowledged.
 struct DiskState {
   bool is_recovering = true;
@@ -32,6 +41,8 @@ struct DiskState {
   std::uint64_t epoch = 0;
   // True from trust-disk until the set has recorded the new epoch.
   bool is_trusted_by_operator = false;
+  // From a primary's heartbeat, which may be ahead of this member's log.
+  MemberEpochs witnessed_epochs;
   // Empty unless the member is recovering.
   MarkerEvidence marker;
 };
