@@ -169,6 +169,7 @@ std::size_t ReplicaSetClient::partition_nearest(std::vector<MemberPointer>& memb
 
 rpc::Client::PendingCall& ReplicaSetClient::start_attempt(Call& call, MemberPointer member) {
   Attempt& attempt = call.attempt.emplace(runtime_, call.reply);
+  member->attempts.push_back(attempt);
   attempt.member = std::move(member);
   attempt.term = primary_term_;
   attempt.start_time = runtime_.get_monotonic_time();
@@ -217,6 +218,8 @@ Task<Status> ReplicaSetClient::finish_attempt(Attempt& attempt, MonotonicTime de
     if (!watcher.is_linked()) start_watching(watcher);
     if (requires_primary && primary_ && primary_ != member) {
       WAYBILL_PROBE(runtime_, "client_abandoned_former_primary");
+      // The later calls to it would each wait out their own discovery_delay.
+      member->attempts.clear_and_dispose([](Attempt* other) { other->pending.finished.notify_all(); });
       co_return merge_outcome(make_error(ErrorCode::not_primary, "{} replaced {} as primary",
                                          primary_->peer.name, member->peer.name),
                               true);

@@ -86,8 +86,11 @@ class ReplicaSetClient {
  private:
   enum class Policy : std::uint8_t { primary, primary_idempotent, follower, any_member, nearest };
 
+  struct Attempt;
   struct MemberState {
     rpc::Peer peer;
+    // The attempts sent since a call last abandoned this member as a former primary.
+    IntrusiveList<Attempt> attempts;
     bool is_probing = false;
     bool is_connecting = false;
     // When a discovery request last failed, unless one has succeeded since.
@@ -107,7 +110,7 @@ class ReplicaSetClient {
   using MemberPointer = std::shared_ptr<MemberState>;
 
   // A request that has been sent to one member.
-  struct Attempt {
+  struct Attempt : ListHook<> {
     Attempt(Runtime& runtime, google::protobuf::MessageLite& reply) : pending(runtime, reply) {}
 
     rpc::Client::PendingCall pending;
@@ -155,6 +158,7 @@ class ReplicaSetClient {
   }
   // A member that answers other calls is only busy, and discovery would add to its load.
   MonotonicTime get_discovery_time(const Attempt& attempt) const {
+    if (!attempt.is_linked()) return attempt.start_time;
     return std::max(attempt.start_time, attempt.member->late_answer_time) +
            options_.discovery_delay;
   }
