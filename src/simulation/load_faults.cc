@@ -108,11 +108,14 @@ Task<StallLimits> LoadFaults::slow_processors() {
 
 Task<StallLimits> LoadFaults::reduce_capacity(std::function<double()> read_usage,
                                               CapacitySetter set_capacity, double ample_capacity) {
-  set_capacity(ample_capacity);
-  const double initial_usage = read_usage();
-  co_await sleep_for(runtime_, measurement_duration);
-  const double capacity =
-      (read_usage() - initial_usage) / to_seconds(measurement_duration) / utilization_;
+  // A slower resource changes the demand, through batch sizes and yields, so it is measured twice.
+  double capacity = ample_capacity;
+  for (int round = 0; round < 2; ++round) {
+    set_capacity(capacity);
+    const double initial_usage = read_usage();
+    co_await sleep_for(runtime_, measurement_duration);
+    capacity = (read_usage() - initial_usage) / to_seconds(measurement_duration) / utilization_;
+  }
   WAYBILL_LOG(runtime_, warning, "capacity_limited", "capacity={}", capacity);
   set_capacity(capacity * capacity_fraction_);
   co_await wait_for_fault_duration();

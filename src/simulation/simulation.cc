@@ -14,14 +14,6 @@
 namespace waybill::simulation {
 namespace {
 
-// These find faults that are not fixed yet, so they run only with --emphasize.
-BehaviorSelection disable_pending_behaviors(BehaviorSelection selection) {
-  selection.disabled_names.insert({
-      "load",
-  });
-  return selection;
-}
-
 std::vector<std::string> draw_collections(ParameterSource& source) {
   std::size_t collection_count = 0;
   source.draw_value("collection_count", collection_count, {1, 1, 2, 3});
@@ -137,7 +129,7 @@ bool draw_load_switch(ParameterSource& source) { return source.draw_switch("load
 SimulationReport run_simulation(std::uint64_t seed, const SimulationOptions& options) {
   simulated_runtime::World world(seed);
   world.set_log_level(options.log_level);
-  ParameterSource source(world.get_random().fork(), disable_pending_behaviors(options.behaviors));
+  ParameterSource source(world.get_random().fork(), options.behaviors);
   return draw_load_switch(source) ? run_in_world<LoadSimulation>(world, source)
                                   : run_in_world<FaultSimulation>(world, source);
 }

@@ -38,6 +38,22 @@ TEST_P(SimulationSeed, KeepsEveryPromise) {
 INSTANTIATE_TEST_SUITE_P(Fixed, SimulationSeed, testing::Range<std::uint64_t>(1, 21),
                          testing::PrintToStringParamName());
 
+class EmphasizedBehavior : public testing::TestWithParam<const char*> {};
+
+// The fixed seeds rarely draw these.
+TEST_P(EmphasizedBehavior, KeepsEveryPromise) {
+  for (std::uint64_t seed = 1; seed <= 5; ++seed) {
+    const SimulationOptions options = {.behaviors = {.emphasized_names = {GetParam()}}};
+    for (const checker::Violation& violation : run_simulation(seed, options).violations) {
+      ADD_FAILURE() << "seed " << seed << ": " << violation.checker << ": " << violation.description;
+    }
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(Rare, EmphasizedBehavior,
+                         testing::Values("load", "host_move", "freeze", "emptied_set", "corrupted_set", "serial_writes"),
+                         [](const auto& test) { return std::string(test.param); });
+
 // Every seed that has failed on some commit. A change to the code changes what a seed does, so a
 // bug that a seed finds also needs a scenario, a unit test or an entry in tests/mutations.
 constexpr auto once_failed_seeds = std::to_array<std::uint64_t>(
