@@ -219,7 +219,8 @@ Task<Status> ReplicaSetClient::finish_attempt(Attempt& attempt, MonotonicTime de
     if (requires_primary && primary_ && primary_ != member) {
       WAYBILL_PROBE(runtime_, "client_abandoned_former_primary");
       // The later calls to it would each wait out their own discovery_delay.
-      member->attempts.clear_and_dispose([](Attempt* other) { other->pending.finished.notify_all(); });
+      member->attempts.clear_and_dispose(
+          [](Attempt* other) { other->pending.finished.notify_all(); });
       co_return merge_outcome(make_error(ErrorCode::not_primary, "{} replaced {} as primary",
                                          primary_->peer.name, member->peer.name),
                               true);

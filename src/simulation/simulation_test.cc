@@ -45,13 +45,15 @@ TEST_P(EmphasizedBehavior, KeepsEveryPromise) {
   for (std::uint64_t seed = 1; seed <= 5; ++seed) {
     const SimulationOptions options = {.behaviors = {.emphasized_names = {GetParam()}}};
     for (const checker::Violation& violation : run_simulation(seed, options).violations) {
-      ADD_FAILURE() << "seed " << seed << ": " << violation.checker << ": " << violation.description;
+      ADD_FAILURE() << "seed " << seed << ": " << violation.checker << ": "
+                    << violation.description;
     }
   }
 }
 
 INSTANTIATE_TEST_SUITE_P(Rare, EmphasizedBehavior,
-                         testing::Values("load", "host_move", "freeze", "emptied_set", "corrupted_set", "serial_writes"),
+                         testing::Values("load", "host_move", "freeze", "emptied_set",
+                                         "corrupted_set", "serial_writes"),
                          [](const auto& test) { return std::string(test.param); });
 
 // Every seed that has failed on some commit. A change to the code changes what a seed does, so a
