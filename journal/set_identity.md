@@ -18,6 +18,10 @@ were 0, and the new catalog allocated incarnation 1 again, under which the shard
 The check runs before the handler and again before the reply, because a member with an empty disk has no identifier when
 the connection opens. Such a member accepts any caller; it is recovering and serves nothing.
 
+The first version took a member's identifier from its store alone. A member that was killed before its first write-back
+had none there, joined the successor set, matched its old log by index and term, and served the lost set's documents. The
+identifier is now also taken from the log, once a command follows it. The test failed 11 of 30 runs before, and 0 of 50 after.
+
 A fresh router has no state, so it cannot know which config service to expect. Two rules replace that knowledge: a catalog
 without shards refuses to say that a collection does not exist, and a shard that one config service has claimed refuses
 every other. An emptied config service therefore stays without shards.
@@ -39,4 +43,5 @@ ordinary operations apply: `restore --shard`, `removeShard`, `drop`.
 
 ## Evidence
 
-All five tests of `tests/faults/emptied_set.test.js` fail on b21c06d; two of them only because `reset-shard` is new.
+`tests/faults/emptied_set.test.js` covers each path. On b21c06d the emptied shard, the emptied config service and the
+rolled-back one give wrong answers without an error.

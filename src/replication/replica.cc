@@ -37,7 +37,7 @@ Replica::Replica(Runtime& runtime, Options options, rpc::Server& server, storage
     : member_(std::make_unique<LocalMember>(runtime, std::move(options), server.get_identity(),
                                             store, state_machine)) {
   register_handlers(server, *this, *member_);
-  server.bind_set_id([this] { return get_replica_set().id(); });
+  server.bind_set_id([this] { return member_->get_consensus().get_set_id(); });
 }
 
 Replica::~Replica() = default;

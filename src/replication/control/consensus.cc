@@ -37,10 +37,14 @@ Consensus::Consensus(MemberContext& context, const rpc::Identity& identity, LogS
 }
 
 void Consensus::bind_client(rpc::Client& client) const {
-  client.bind_set_id([this] { return committed_members_.id(); });
+  client.bind_set_id([this] { return get_set_id(); });
 }
 
 Task<Status> Consensus::start() {
+  if (const Entry* entry = logs_.get_active_log()->get_term_index().find_established_membership()) {
+    CO_ASSIGN_OR_RETURN(const ReplicaSet established, parse_members(entry->payload));
+    logged_set_id_ = established.id();
+  }
   CO_RETURN_IF_ERROR(co_await hard_state_file_.open());
   const HardState& hard_state = hard_state_file_.get_durable_state();
   CO_ASSIGN_OR_RETURN(DiskState disk, marker_.open(context_.options.marker_path, hard_state,

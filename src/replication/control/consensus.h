@@ -73,6 +73,10 @@ class Consensus {
   // Takes the payload of an applied membership entry.
   Status set_committed_members(const std::string& payload);
   const ReplicaSet& get_committed_members() const { return committed_members_; }
+  // The committed identifier of the set that this disk belongs to, or zero.
+  std::uint64_t get_set_id() const {
+    return committed_members_.id() != 0 ? committed_members_.id() : logged_set_id_;
+  }
 
   bool is_primary() const { return core_.find_primary_role() != nullptr; }
   // A primary names itself to clients only while it serves.
@@ -122,6 +126,8 @@ class Consensus {
   LogSet& logs_;
   Listener& listener_;
   ReplicaSet committed_members_;
+  // Found in the log at the start, when the store may not have been written back that far.
+  std::uint64_t logged_set_id_ = 0;
   Core core_;
   HardStateFile hard_state_file_;
   RestartMarker marker_;

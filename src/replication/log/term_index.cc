@@ -20,6 +20,14 @@ std::optional<LogIndex> TermIndex::find_last_match(std::span<const EntryId> othe
   return std::nullopt;
 }
 
+const Entry* TermIndex::find_established_membership() const {
+  LogIndex end_index = get_last_id().index;
+  for (auto entry = memberships_.rbegin(); entry != memberships_.rend(); ++entry, --end_index) {
+    if (entry->position.index < end_index) return &*entry;
+  }
+  return nullptr;
+}
+
 void TermIndex::append_record(const Record& record) {
   const EntryId id = to_entry_id(record.position);
   const EntryId last = get_last_id();

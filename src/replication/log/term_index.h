@@ -30,6 +30,9 @@ class TermIndex {
   const Entry* find_last_membership() const {
     return memberships_.empty() ? nullptr : &memberships_.back();
   }
+  // Returns the last membership that an entry of another kind follows, or null. A primary appends
+  // those only after its first entry has committed, so the set's identifier in it is final.
+  const Entry* find_established_membership() const;
 
   // Requires the index after the last, and a term that is not lower.
   void append_record(const Record& record);
