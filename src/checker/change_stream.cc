@@ -1,6 +1,6 @@
 #include "checker/change_stream.h"
 
-#include <map>
+#include <fmt/ranges.h>
 
 namespace waybill::checker {
 namespace {
@@ -73,6 +73,30 @@ Violations check_change_stream(const History& history, const std::vector<Streame
     if (!status.ok()) violations.push_back({"change_stream", status.error().message});
   }
   return violations;
+}
+
+Status check_restore(const std::vector<StreamedChange>& changes, HybridTime time,
+                     std::map<std::string, CollectionState> restored) {
+  std::map<std::string, CollectionState> expected;
+  for (const StreamedChange& change : changes) {
+    if (change.time > time) break;
+    CollectionState& documents = expected[change.collection];
+    if (change.action == Action::drop) {
+      documents.clear();
+    } else if (change.action == Action::remove) {
+      documents.erase(change.key);
+    } else {
+      if (!documents.contains(change.key)) documents.insert({change.key, {}});
+      documents.find(change.key)->second.push_back(change.event);
+    }
+  }
+  for (const auto& [name, documents] : restored) expected[name];
+  for (const auto& [name, documents] : expected) {
+    if (documents == restored[name]) continue;
+    return make_error(ErrorCode::internal_error, "{} is restored as {}, expected {}", name,
+                      restored[name], documents);
+  }
+  return {};
 }
 
 }  // namespace waybill::checker

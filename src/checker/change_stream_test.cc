@@ -54,5 +54,17 @@ TEST_F(ChangeStreamCheckTest, RejectsAWriteAfterTheDropOfItsCollection) {
   EXPECT_EQ(count_violations(), 1);
 }
 
+TEST_F(ChangeStreamCheckTest, RestoreMustHoldExactlyTheChangesUpToItsTime) {
+  for (std::size_t index = 0; index < changes_.size(); ++index)
+    changes_[index].time = HybridTime{index + 1};
+  const auto is_accepted = [&](CollectionState documents) {
+    return check_restore(changes_, HybridTime{2}, {{"c", std::move(documents)}}).ok();
+  };
+  EXPECT_TRUE(is_accepted({{1, {1}}, {2, {2}}}));
+  EXPECT_FALSE(is_accepted({{1, {1}}}));
+  EXPECT_FALSE(is_accepted({{1, {1, 3}}, {2, {2}}}));
+  EXPECT_FALSE(is_accepted({{1, {1}}, {2, {2}}, {2, {2}}}));
+}
+
 }  // namespace
 }  // namespace waybill::checker

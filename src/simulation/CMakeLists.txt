@@ -1,1 +1,1 @@
-waybill_library(simulation DEPENDS base runtime simulated_runtime document storage rpc replication wire messages shard node checker)
+waybill_library(simulation DEPENDS base runtime simulated_runtime document storage rpc replication wire messages shard backup node checker)

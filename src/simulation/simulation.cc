@@ -8,6 +8,7 @@
 #include "simulation/index_workload.h"
 #include "simulation/load_simulation.h"
 #include "simulation/recovery_check.h"
+#include "simulation/restore_workload.h"
 #include "simulation/serial_workload.h"
 #include "simulation/stream_workload.h"
 
@@ -35,6 +36,7 @@ class FaultSimulation {
         index_workload_(cluster_, recorder_, source),
         serial_workload_(cluster_, recorder_, source),
         stream_workload_(cluster_, recorder_, source, collections_),
+        restore_workload_(cluster_, recorder_, source, stream_workload_),
         administration_workload_(cluster_, recorder_, source, list_all_collections()),
         fault_injector_(cluster_, recorder_, source, collections_) {
     source.draw_value("fault_phase_duration", fault_phase_duration_,
@@ -60,7 +62,10 @@ class FaultSimulation {
                            ? recovery_check.run()
                            : check_after_disaster(cluster_, recorder_, collections_));
       report.recovery_time = world_.get_time() - recovery_start;
-      if (recorder_.get_lost_sets().empty()) runtime.run_task(stream_workload_.finish());
+      if (recorder_.get_lost_sets().empty()) {
+        runtime.run_task(stream_workload_.finish());
+        runtime.run_task(restore_workload_.finish());
+      }
     } else {
       recorder_.add_violation("startup", started.error().to_string() + describe_members(cluster_));
     }
@@ -79,6 +84,7 @@ class FaultSimulation {
   }
 
   void run_fault_phase() {
+    cluster_.get_client_runtime().run_task(restore_workload_.start());
     cluster_.get_client_runtime().run_task(stream_workload_.start());
     index_workload_.start();
     serial_workload_.start();
@@ -94,6 +100,7 @@ class FaultSimulation {
     serial_workload_.stop();
     index_workload_.stop();
     stream_workload_.stop();
+    restore_workload_.stop();
   }
 
   simulated_runtime::World& world_;
@@ -105,6 +112,7 @@ class FaultSimulation {
   IndexWorkload index_workload_;
   SerialWorkload serial_workload_;
   StreamWorkload stream_workload_;
+  RestoreWorkload restore_workload_;
   AdministrationWorkload administration_workload_;
   FaultInjector fault_injector_;
   Duration fault_phase_duration_{};

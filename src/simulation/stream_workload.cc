@@ -77,10 +77,10 @@ Task<> StreamWorkload::read_batch() {
 
 void StreamWorkload::record_event(DocumentView event) {
   const document::ValueView collection = event.get_path("ns.coll");
-  if (!collection.is_string() || std::ranges::count(collections_, collection.as_string()) == 0)
-    return;
+  if (!collection.is_string() || !includes_collection(collection.as_string())) return;
   checker::StreamedChange& change = changes_.emplace_back();
   change.collection = collection.as_string();
+  change.time = HybridTime{event.get("clusterTime").as_timestamp()};
   const std::string_view type = event.get("operationType").as_string();
   if (type == "drop") {
     change.action = Action::drop;

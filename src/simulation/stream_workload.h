@@ -19,6 +19,12 @@ class StreamWorkload {
   // Reads the remaining changes of a healthy cluster, and records the violations.
   Task<> finish();
 
+  bool is_enabled() const { return is_enabled_; }
+  bool includes_collection(std::string_view name) const {
+    return std::ranges::count(collections_, name) > 0;
+  }
+  const std::vector<checker::StreamedChange>& get_changes() const { return changes_; }
+
  private:
   Task<> follow_changes();
   // Runs one aggregate or getMore command.

@@ -37,9 +37,10 @@ class Archiver {
     replication::ReplicaSet config_set = cluster_.config.get_replica_set();
     config_set.set_id(listed.config_set_id());
     FileSystem& file_system = runtime_.get_file_system();
-    const bool is_new =
-        !file_system.path_exists(get_set_directory(directory_, config_set.name(), config_set.id()));
-    CO_RETURN_IF_ERROR(file_system.create_directories(directory_));
+    const std::string config_directory =
+        get_set_directory(directory_, config_set.name(), config_set.id());
+    const bool is_new = !file_system.path_exists(config_directory);
+    CO_RETURN_IF_ERROR(file_system.create_directories(config_directory));
     CO_ASSIGN_OR_RETURN(cluster_time_, co_await read_cluster_time(cluster_));
     add_source(0, config_set, is_new);
     for (const messages::ShardRecord& shard : listed.shards()) {
@@ -117,7 +118,8 @@ class Archiver {
       const MonotonicTime next_poll_time = runtime_.get_deadline_after(poll_interval);
       const Result<bool> is_behind = co_await archive_frame(source, writer);
       if (!is_behind.ok() && is_behind.error().code == ErrorCode::change_stream_history_lost) {
-        if (source.has_begun) report_gap(source, is_behind.error(), gap_seconds);
+        if (std::exchange(source.has_begun, true))
+          report_gap(source, is_behind.error(), gap_seconds);
         source.position = cluster_time_;
         source.next_index = 0;
       } else if (!is_behind.ok() && source.end_time) {

@@ -1,0 +1,37 @@
+#pragma once
+
+#include "backup/job.h"
+#include "simulation/stream_workload.h"
+
+namespace waybill::simulation {
+
+// Takes a backup and archives all later changes, with an archiver that it restarts at random. Then
+// rolls the backup forward to random times, and compares each result with the change stream.
+class RestoreWorkload {
+ public:
+  RestoreWorkload(Cluster& cluster, Recorder& recorder, ParameterSource& source,
+                  const StreamWorkload& stream);
+
+  // Requires that no fault has begun.
+  Task<> start();
+  void stop() { tasks_.cancel_all(); }
+  // Records the violations. Call after StreamWorkload::finish.
+  Task<> finish();
+
+ private:
+  backup::ClusterAccess get_access() { return {runtime_, cluster_.get_rpc_client(), config_}; }
+  Task<> run_archivers();
+  Status check_time(HybridTime time, const std::string& output_directory);
+
+  Cluster& cluster_;
+  Runtime& runtime_;
+  Recorder& recorder_;
+  const StreamWorkload& stream_;
+  simulated_runtime::Random random_;
+  bool is_enabled_;
+  replication::ReplicaSetClient config_;
+  std::optional<backup::Manifest> backup_;
+  TaskGroup tasks_;
+};
+
+}  // namespace waybill::simulation
