@@ -22,7 +22,9 @@ struct Collection {
   IncarnationId get_incarnation() const { return get_table().get_incarnation(); }
   const routing::RoutingTable& get_table() const { return ranges.get_table(); }
   bool is_active() const { return record.state() == CollectionRecord::ACTIVE; }
-  bool is_visible() const { return record.state() != CollectionRecord::CREATING; }
+  bool is_visible() const {
+    return record.state() != CollectionRecord::CREATING && !record.has_tombstones();
+  }
   messages::CollectionReference make_reference() const {
     return messages::make_reference(record.metadata());
   }

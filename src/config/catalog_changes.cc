@@ -20,12 +20,14 @@ Task<Status> decode_changes(const messages::ChangeSource& source, std::string_vi
     change.set_ordinal(ordinal++);
     return change;
   };
+  for (const CollectionChange& collection : entry.collections()) {
+    if (!collection.record().has_tombstones()) continue;
+    const std::string& name = collection.record().metadata().name();
+    add_change(Change::DROP, messages::is_in_scope(source.request.scope(), name)).set_name(name);
+  }
   for (const std::string& name : entry.removed_collections()) {
+    if (entry.collections().empty()) continue;
     const bool is_selected = messages::is_in_scope(source.request.scope(), name);
-    if (entry.collections().empty()) {
-      add_change(Change::DROP, is_selected).set_name(name);
-      continue;
-    }
     // Only finish_rename removes one record and writes another.
     const std::string& new_name = entry.collections(0).record().metadata().name();
     Change& rename = add_change(

@@ -175,6 +175,14 @@ Task<Status> CollectionCoordinator::drop_incarnation(const Step& step) {
   request.set_incarnation(to_underlying(step.incarnation));
   co_await context_.shards.call_each_until_answered(shards, shard_methods::drop_incarnation,
                                                     request);
+  co_await context_.commit_until_done([&]() -> Plan {
+    CatalogChange change;
+    const Collection* dropped = find_collection_at(step);
+    if (dropped != nullptr && !dropped->record.has_tombstones()) {
+      edit_collection(*dropped, change).mutable_record()->set_has_tombstones(true);
+    }
+    return change;
+  });
   messages::ReadMarksRequest read_request;
   read_request.set_incarnation(request.incarnation());
   CO_RETURN_IF_ERROR(co_await marks_.collect_marks(step.collection, read_request, shards));

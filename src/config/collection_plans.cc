@@ -171,7 +171,7 @@ Plan plan_drop(const Catalog& catalog, const messages::DropCollectionRequest& re
   CatalogChange change;
   const Collection* collection =
       catalog.find_collection(request.name(), IncarnationId{request.incarnation()});
-  if (collection == nullptr) return change;
+  if (collection == nullptr || collection->record.has_tombstones()) return change;
   if (collection->record.state() == CollectionRecord::DROPPING) {
     return make_deferral("a shard has not confirmed the drop of {}", request.name());
   }

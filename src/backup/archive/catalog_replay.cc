@@ -46,6 +46,10 @@ Status CatalogReplay::apply_collection(const config::CollectionChange& change, H
   const config::CollectionRecord& record = change.record();
   const std::uint64_t incarnation = record.metadata().incarnation();
   const bool is_known = collections_.contains(incarnation);
+  if (record.has_tombstones()) {
+    collections_.erase(incarnation);
+    return {};
+  }
   // A backup omits a collection whose drop had begun.
   if (!is_known && record.state() == config::CollectionRecord::DROPPING) return {};
   // A rename may replace another collection.

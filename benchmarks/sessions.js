@@ -1,0 +1,56 @@
+#!/usr/bin/env node
+// Times a move of 10 documents, a drop and the next insert, after many sessions have each written
+// once in another range of the collection.
+import { randomUUID } from 'node:crypto';
+import { parseArgs } from 'node:util';
+import { Long, UUID } from 'mongodb';
+import { startCluster } from '../tests/harness/cluster.js';
+import { createShardedCollection, listRanges, moveRange } from '../tests/harness/sharding.js';
+
+const { values: flags } = parseArgs({
+  options: { sessions: { type: 'string', default: '1000000' } },
+});
+const sessionCount = Number(flags.sessions);
+const clientCount = 200;
+const namespace = 'ravelo.scans';
+
+/**
+ * @param {string} name
+ * @param {() => Promise<unknown>} operation
+ */
+async function printDuration(name, operation) {
+  const startTime = performance.now();
+  await operation();
+  console.log(`${name}: ${Math.round(performance.now() - startTime)} ms`);
+}
+
+const cluster = await startCluster({
+  routers: 1,
+  settings: { max_session_count: 4 * sessionCount, request_timeout_ms: 60_000 },
+});
+try {
+  const client = await cluster.connect({ maxPoolSize: clientCount });
+  const scans = await createShardedCollection(client, namespace, { _id: 1 });
+  await client.db('admin').command({ split: namespace, middle: { _id: 0 } });
+  await scans.insertMany(/** @type {any[]} */ ([...Array(10).keys()].map((_id) => ({ _id: -1 - _id }))));
+
+  let nextId = 0;
+  const runClient = () =>
+    client.withSession(async (session) => {
+      while (nextId < sessionCount) {
+        Object.assign(session.id ?? {}, { id: new UUID(randomUUID()) });
+        const command = { insert: 'scans', documents: [{ _id: nextId++ }], txnNumber: Long.ONE };
+        await client.db('ravelo').command(command, { session });
+      }
+    });
+  await Promise.all(Array.from({ length: clientCount }, runClient));
+
+  const [range] = await listRanges(client, namespace);
+  for (const shard of ['shard1', 'shard0', 'shard1']) {
+    await printDuration(`move to ${shard}`, () => moveRange(client, namespace, range, shard));
+  }
+  await printDuration('drop', () => scans.drop());
+  await printDuration('first insert after the drop', () => scans.insertOne({}));
+} finally {
+  await cluster.destroy();
+}
