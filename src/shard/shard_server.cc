@@ -6,6 +6,7 @@
 #include "shard/administration/schema_changes.h"
 #include "shard/administration/shard_claim.h"
 #include "shard/execution/document_expiry.h"
+#include "shard/execution/document_writer.h"
 #include "shard/execution/key_prefetch.h"
 #include "shard/execution/reads.h"
 #include "shard/execution/writes.h"
@@ -14,8 +15,6 @@
 #include "shard/ownership/ownership_check.h"
 #include "shard/sessions/session_expiry.h"
 #include "shard/state/change_record.h"
-#include "shard/state/fragment_log.h"
-#include "shard/state/key_locks.h"
 #include "shard/state/shard_key_cache.h"
 #include "shard/state/state_machine.h"
 #include "shard/statistics/interval_measurement.h"
@@ -41,12 +40,11 @@ class ShardServer::Components final : StateMachine::Listener {
         catalog_(runtime),
         ownership_check_(runtime, options_, catalog_),
         statistics_(runtime, context_),
-        fragments_(runtime),
-        key_locks_(runtime),
+        document_writer_(runtime, statistics_),
         state_machine_(runtime, context_, *this),
         replica_(runtime, options_.replication, server, store, state_machine_),
-        context_{runtime,          options_,         store,       replica_,   catalog_,  overlay_,
-                 shard_key_cache_, ownership_check_, statistics_, fragments_, key_locks_},
+        context_{{{runtime, options_, store, shard_key_cache_}, replica_, catalog_, overlay_},
+ ownership_check_, statistics_, document_writer_},
         resolver_(context_, client),
         cleaner_(context_),
         donor_(context_, resolver_),
@@ -150,7 +148,7 @@ class ShardServer::Components final : StateMachine::Listener {
   void start_primary_tasks() override {
     resolver_.start_tasks();
     primary_tasks_.spawn(cleaner_.run_cleanup());
-    primary_tasks_.spawn(fragments_.run_cleanup(context_));
+    primary_tasks_.spawn(document_writer_.run_cleanup(context_));
     primary_tasks_.spawn(donor_.run_release());
     primary_tasks_.spawn(statistics_.run_maintenance());
     primary_tasks_.spawn(run_session_expiry(context_));
@@ -176,8 +174,7 @@ class ShardServer::Components final : StateMachine::Listener {
   ShardKeyCache shard_key_cache_{options_.shard_key_cache_slots};
   OwnershipCheck ownership_check_;
   Statistics statistics_;
-  FragmentRegistry fragments_;
-  KeyLocks key_locks_;
+  DocumentWriter document_writer_;
   StateMachine state_machine_;
   replication::Replica replica_;
   ShardContext context_;

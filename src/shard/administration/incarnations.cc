@@ -14,7 +14,7 @@ Status check_dropped(const Catalog& catalog, IncarnationId incarnation) {
 
 }  // namespace
 
-Task<Status> create_incarnation(ShardContext& context,
+Task<Status> create_incarnation(LogContext& context,
                                 const messages::CreateIncarnationRequest& request) {
   const IncarnationId incarnation{request.metadata().incarnation()};
   WriteBatch write_batch(context);
@@ -34,7 +34,7 @@ Task<Status> create_incarnation(ShardContext& context,
   co_return co_await write_batch.commit_step(step);
 }
 
-Task<Status> inherit_marks(ShardContext& context, const messages::InheritMarksRequest& request) {
+Task<Status> inherit_marks(LogContext& context, const messages::InheritMarksRequest& request) {
   const IncarnationId incarnation{request.incarnation()};
   WriteBatch write_batch(context);
   const WriteBatch::Step step = [&]() -> Status {
@@ -53,7 +53,7 @@ Task<Status> inherit_marks(ShardContext& context, const messages::InheritMarksRe
   co_return co_await write_batch.commit_step(step);
 }
 
-Task<Status> rename_incarnation(ShardContext& context,
+Task<Status> rename_incarnation(LogContext& context,
                                 const messages::RenameIncarnationRequest& request) {
   const routing::CollectionMetadata& metadata = request.metadata();
   const IncarnationId incarnation{metadata.incarnation()};
@@ -74,7 +74,7 @@ Task<Status> rename_incarnation(ShardContext& context,
   co_return co_await write_batch.commit_step(step);
 }
 
-Task<Status> drop_incarnation(ShardContext& context,
+Task<Status> drop_incarnation(LogContext& context,
                               const messages::DropIncarnationRequest& request) {
   const IncarnationId incarnation{request.incarnation()};
   WriteBatch write_batch(context);
@@ -99,7 +99,7 @@ Task<Status> drop_incarnation(ShardContext& context,
   co_return co_await write_batch.commit_step(step);
 }
 
-Task<Result<messages::ReadMarksReply>> read_marks(ShardContext& context,
+Task<Result<messages::ReadMarksReply>> read_marks(LogContext& context,
                                                   const messages::ReadMarksRequest& request) {
   const IncarnationId incarnation{request.incarnation()};
   CO_RETURN_IF_ERROR(context.replica.check_primary());
@@ -124,7 +124,7 @@ Task<Result<messages::ReadMarksReply>> read_marks(ShardContext& context,
   co_return reply;
 }
 
-Task<Status> purge_marks(ShardContext& context, const messages::PurgeMarksRequest& request) {
+Task<Status> purge_marks(LogContext& context, const messages::PurgeMarksRequest& request) {
   const IncarnationId incarnation{request.incarnation()};
   WriteBatch write_batch(context);
   const WriteBatch::Step step = [&]() -> Status {

@@ -5,14 +5,14 @@
 
 #include "messages/shard_administration.pb.h"
 #include "runtime/task_group.h"
-#include "shard/shard_context.h"
+#include "shard/state/contexts.h"
 
 namespace waybill::shard {
 
 // Runs one long operation at a time on the primary, and answers the config service's polls.
 class OperationRunner {
  public:
-  explicit OperationRunner(ShardContext& context)
+  explicit OperationRunner(LogContext& context)
       : context_(context), finished_(context.runtime), tasks_(context.runtime) {}
 
   // Identifies the running or last operation of this term; zero if there is none.
@@ -29,7 +29,7 @@ class OperationRunner {
   Task<Status> confirm_failure(Error failure);
   Task<> run_operation(Task<Status> operation);
 
-  ShardContext& context_;
+  LogContext& context_;
   std::uint64_t id_ = 0;
   std::optional<Status> outcome_;
   Condition finished_;

@@ -107,7 +107,7 @@ class Rekeying {
   Status stage_copy(const std::string& document, const Collection& rekeyed) {
     ASSIGN_OR_RETURN(const std::string key,
                      new_schema_->pattern.extract_document_key(document::DocumentView(document)));
-    return stage_change(write_batch_, rekeyed, {key, nullptr, storage::make_value(document)},
+    return context_.document_writer.stage_change(write_batch_, rekeyed, {key, nullptr, storage::make_value(document)},
                         {.put_kind = MutationKind::put_uncached});
   }
 

@@ -4,6 +4,7 @@
 #include <memory>
 
 #include "shard/administration/operation_runner.h"
+#include "shard/shard_context.h"
 
 namespace waybill::shard {
 

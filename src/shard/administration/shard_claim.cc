@@ -31,7 +31,7 @@ Status check_claim(const Catalog& catalog, const std::string& shard_name,
 
 }  // namespace
 
-Task<Result<replication::ReplicaSet>> claim_shard(ShardContext& context,
+Task<Result<replication::ReplicaSet>> claim_shard(LogContext& context,
                                                   const messages::ClaimShardRequest& request) {
   WriteBatch write_batch(context);
   const WriteBatch::Step step = [&]() -> Status {

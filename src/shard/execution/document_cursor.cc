@@ -54,7 +54,7 @@ void DocumentCursor::set_position(std::string position) {
   (is_ascending() ? remaining_.min : remaining_.max) = std::move(position);
 }
 
-Task<Status> DocumentCursor::read_batch(ShardContext& context, Visitor visitor,
+Task<Status> DocumentCursor::read_batch(StoreContext& context, Visitor visitor,
                                         std::shared_ptr<void> visitor_state) {
   Runtime& runtime = context.runtime;
   const Options& options = context.options;
@@ -93,7 +93,7 @@ Task<Status> DocumentCursor::read_batch(ShardContext& context, Visitor visitor,
 }
 
 // The job owns the cursor and the batch while it runs.
-Task<Status> DocumentCursor::read_in_background(ShardContext& context, ThreadPool pool,
+Task<Status> DocumentCursor::read_in_background(StoreContext& context, ThreadPool pool,
                                                 Batch& batch) {
   const auto state =
       std::make_shared<std::pair<DocumentCursor, Batch>>(std::move(*this), std::move(batch));
@@ -132,7 +132,7 @@ bool DocumentCursor::is_prefix_lookup() const {
 
 // Completes the cursor if memory shows that the prefix holds at most one document. Otherwise, or if
 // a read fails, it visits nothing and leaves the work to the scan.
-Status DocumentCursor::read_single_document(ShardContext& context, Batch& batch) {
+Status DocumentCursor::read_single_document(StoreContext& context, Batch& batch) {
   const storage::KeyRange range = get_document_range();
   std::string key;
   if (const std::string* cached_key = context.shard_key_cache.find_document_key(range.begin)) {

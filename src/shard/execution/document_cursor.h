@@ -9,7 +9,7 @@
 #include "query/matcher.h"
 #include "runtime/executor.h"
 #include "shard/ownership/catalog.h"
-#include "shard/shard_context.h"
+#include "shard/state/contexts.h"
 
 namespace waybill::shard {
 
@@ -52,7 +52,7 @@ class DocumentCursor {
   // data is read without suspending. A large one makes a request bulk work, and maintenance
   // pays the I/O budget. `visitor_state` owns all
   // that `visitor` uses, because a background job can outlive the caller.
-  Task<Status> read_batch(ShardContext& context, Visitor visitor,
+  Task<Status> read_batch(StoreContext& context, Visitor visitor,
                           std::shared_ptr<void> visitor_state);
   // True if the last batch failed because the visitor evaluated expressions for longer than a
   // quantum. Repeat it with a new cursor and visitor, after avoid_loop_thread.
@@ -105,8 +105,8 @@ class DocumentCursor {
   bool is_ascending() const { return plan_.direction == document::Direction::ascending; }
   std::string get_index_names() const;
   bool is_prefix_lookup() const;
-  Task<Status> read_in_background(ShardContext& context, ThreadPool pool, Batch& batch);
-  Status read_single_document(ShardContext& context, Batch& batch);
+  Task<Status> read_in_background(StoreContext& context, ThreadPool pool, Batch& batch);
+  Status read_single_document(StoreContext& context, Batch& batch);
   Status read_entries(Batch& batch);
   Status read_interval(Batch& batch, const KeyInterval& interval);
   Result<bool> has_multikey_marker(const Batch& batch, const ScanPlan& plan) const;

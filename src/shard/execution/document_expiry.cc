@@ -14,9 +14,9 @@ struct ExpiryPass {
 
 // Deletes the matches that are owned and not fenced; a later pass, here or on the recipient of a
 // migration, finds the others. Returns false if the slice was full before the last match.
-Result<bool> delete_matches(WriteBatch& write_batch, const ExpiryPass& pass,
+Result<bool> delete_matches(ShardContext& context, WriteBatch& write_batch, const ExpiryPass& pass,
                             const MatchBatch& batch, std::uint64_t shard_version) {
-  const Catalog& catalog = write_batch.get_context().catalog;
+  const Catalog& catalog = context.catalog;
   const Collection* collection = catalog.find_collection(pass.schema->incarnation);
   if (collection == nullptr || collection->schema != pass.schema ||
       collection->record.shard_version() != shard_version) {
@@ -28,7 +28,7 @@ Result<bool> delete_matches(WriteBatch& write_batch, const ExpiryPass& pass,
   const auto stage_removal = [&](const auto& match) -> Status {
     const auto& [key, document] = match;
     if (fence != nullptr && fence->contains(key)) return {};
-    return stage_document_write(write_batch, *collection, {key, document, nullptr});
+    return context.document_writer.stage_document_write(write_batch, *collection, {key, document, nullptr});
   };
   ASSIGN_OR_RETURN(const auto next,
                    write_batch.stage_slice(matches.begin(), matches.end(), stage_removal));
@@ -50,7 +50,7 @@ Task<Status> run_pass(ShardContext& context, const ExpiryPass& pass) {
     WriteBatch write_batch(context);
     bool is_batch_deleted = false;
     const WriteBatch::Step step = [&]() -> Status {
-      ASSIGN_OR_RETURN(is_batch_deleted, delete_matches(write_batch, pass, batch, shard_version));
+      ASSIGN_OR_RETURN(is_batch_deleted, delete_matches(context, write_batch, pass, batch, shard_version));
       return {};
     };
     while (!is_batch_deleted) CO_RETURN_IF_ERROR(co_await write_batch.run_step(step));

@@ -5,8 +5,6 @@
 #include "query/work_budget.h"
 #include "runtime/executor.h"
 #include "shard/execution/unique_check.h"
-#include "shard/state/fragment_log.h"
-#include "shard/state/key_locks.h"
 #include "shard/statistics/statistics.h"
 
 namespace waybill::shard {
@@ -124,6 +122,10 @@ Status accept_write(WriteBatch& write_batch, const Collection& collection, const
                     const PreparedWrite& write) {
   const Schema& schema = *input.schema;
   const DocumentChange change = write.get_change(input);
+  CHECK(input.rules.put_kind != MutationKind::put || write.plan.mutations.empty() ||
+            collection.owned.contains(change.key),
+        "a client's write to {} reached the unowned key 0x{} at shard_version={}", schema.name,
+        to_hex(change.key), collection.record.shard_version());
   if (!write.effect.upserted_key.empty()) {
     RETURN_IF_ERROR(check_absent(write_batch, schema, change.key, change.new_document));
     RETURN_IF_ERROR(Status(write.plan_status));
@@ -137,10 +139,10 @@ Status accept_write(WriteBatch& write_batch, const Collection& collection, const
   return check_unique_keys(write_batch, schema, collection.owned, change, write.plan);
 }
 
-void count_write(ShardContext& context, const WriteInput& input, const PreparedWrite& write) {
+void count_write(Statistics& statistics, const WriteInput& input, const PreparedWrite& write) {
   if (input.rules.put_kind != MutationKind::put || write.plan.mutations.empty()) return;
   const DocumentChange change = write.get_change(input);
-  context.statistics.record_size_change(
+  statistics.record_size_change(
       input.schema->incarnation, change.key,
       get_size(change.new_document) - get_size(change.old_document));
 }
@@ -148,9 +150,9 @@ void count_write(ShardContext& context, const WriteInput& input, const PreparedW
 // Holds the lock of one document, and then the background work for one input.
 class DeferredWrite final : public WriteBatch::Preparation {
  public:
-  DeferredWrite(ShardContext& context, const Schema& schema, std::string_view key)
-      : context_(context), key_(key) {
-    if (!key.empty()) document_lock_.emplace(context.key_locks, schema.make_document_key(key));
+  DeferredWrite(LogContext& context, DocumentWriter::State& state, const Schema& schema, std::string_view key)
+      : context_(context), state_(state), key_(key) {
+    if (!key.empty()) document_lock_.emplace(state.key_locks, schema.make_document_key(key));
   }
 
   const std::string& get_key() const { return key_; }
@@ -178,7 +180,7 @@ class DeferredWrite final : public WriteBatch::Preparation {
     RETURN_IF_ERROR(accept_write(write_batch, collection, attempt_->input, write));
     ASSIGN_OR_RETURN(const bool is_current, attempt_->unique_check.check_latest_state());
     if (!is_current) return std::nullopt;
-    count_write(context_, attempt_->input, write);
+    count_write(state_.statistics, attempt_->input, write);
     if (attempt_->fragments) {
       attempt_->fragments->stage_mutations(write_batch, std::move(write.plan.mutations));
     } else {
@@ -198,7 +200,7 @@ class DeferredWrite final : public WriteBatch::Preparation {
     if (get_work_class(runtime) == WorkClass::point) set_work_class(runtime, WorkClass::bulk);
     if (get_input_bytes(attempt_->input) > context_.options.slice_bytes) {
       // One such write at a time bounds their memory and their share of the log.
-      if (!size_lock_) size_lock_.emplace(context_.key_locks, std::string(fragment_tag));
+      if (!size_lock_) size_lock_.emplace(state_.key_locks, std::string(fragment_tag));
       CO_RETURN_IF_ERROR(co_await size_lock_->wait_until_granted(deadline));
     }
     Result<PreparedWrite> write = co_await run_in_background(
@@ -242,28 +244,29 @@ class DeferredWrite final : public WriteBatch::Preparation {
           std::exchange(write.plan.unique_keys, {})));
     }
     if (write.fragments.empty()) co_return Status();
-    co_return co_await attempt.fragments.emplace(context_).commit_fragments(
+    co_return co_await attempt.fragments.emplace(context_, state_.fragments).commit_fragments(
         std::move(write.fragments));
   }
 
-  ShardContext& context_;
+  LogContext& context_;
+  DocumentWriter::State& state_;
   std::string key_;
   std::optional<KeyLocks::Ticket> document_lock_;
   std::optional<KeyLocks::Ticket> size_lock_;
   std::optional<Attempt> attempt_;
 };
 
-Result<StatementResult> stage_prepared(WriteBatch& write_batch, const Collection& collection,
+Result<StatementResult> stage_prepared(DocumentWriter::State& state, WriteBatch& write_batch, const Collection& collection,
                                        const WriteInput& input, PreparedWrite write) {
   RETURN_IF_ERROR(accept_write(write_batch, collection, input, write));
-  count_write(write_batch.get_context(), input, write);
+  count_write(state.statistics, input, write);
   for (Mutation& mutation : write.plan.mutations) write_batch.stage_mutation(std::move(mutation));
   return std::move(write.effect.result);
 }
 
-Result<StatementResult> stage_write(WriteBatch& write_batch, const Collection& collection,
+Result<StatementResult> stage_write(DocumentWriter::State& state, WriteBatch& write_batch, const Collection& collection,
                                     WriteInput input) {
-  ShardContext& context = write_batch.get_context();
+  LogContext& context = write_batch.get_context();
   const std::string_view key = input.change.key;
   // This file creates every Preparation.
   auto* deferred = static_cast<DeferredWrite*>(write_batch.get_preparation());
@@ -276,23 +279,23 @@ Result<StatementResult> stage_write(WriteBatch& write_batch, const Collection& c
       write_batch.set_preparation(nullptr);
       return *std::move(result);
     }
-  } else if (deferred != nullptr || context.key_locks.empty() ||
-             !context.key_locks.is_locked(input.schema->make_document_key(key))) {
+  } else if (deferred != nullptr || state.key_locks.empty() ||
+             !state.key_locks.is_locked(input.schema->make_document_key(key))) {
     ASSIGN_OR_RETURN(std::optional<PreparedWrite> write, prepare_on_loop(input, context.options));
-    if (write) return stage_prepared(write_batch, collection, input, *std::move(write));
+    if (write) return stage_prepared(state, write_batch, collection, input, *std::move(write));
   }
   if (deferred != nullptr) {
     deferred->begin_attempt(collection, std::move(input));
   } else {
     // The step is repeated under the lock, so the attempt starts from the latest predecessor.
-    write_batch.set_preparation(std::make_unique<DeferredWrite>(context, *input.schema, key));
+    write_batch.set_preparation(std::make_unique<DeferredWrite>(context, state, *input.schema, key));
   }
   return write_batch.request_preparation();
 }
 
 }  // namespace
 
-Task<Status> compile_statement(ShardContext& context,
+Task<Status> compile_statement(LogContext& context,
                                std::shared_ptr<CompiledStatement> statement) {
   if (statement->get_byte_count() < context.options.large_document_bytes) {
     const query::WorkBudget budget(Scheduler::get_quantum());
@@ -304,28 +307,28 @@ Task<Status> compile_statement(ShardContext& context,
                                        [statement] { return statement->compile(); });
 }
 
-Result<StatementResult> stage_statement(WriteBatch& write_batch, const Collection& collection,
+Result<StatementResult> DocumentWriter::stage_statement(WriteBatch& write_batch, const Collection& collection,
                                         std::shared_ptr<CompiledStatement> statement,
                                         std::string_view key, storage::Value document) {
-  return stage_write(write_batch, collection,
+  return stage_write(state_, write_batch, collection,
                      {collection.schema, {key, std::move(document)}, std::move(statement)});
 }
 
-Status stage_insert(WriteBatch& write_batch, const Collection& collection, std::string_view key,
+Status DocumentWriter::stage_insert(WriteBatch& write_batch, const Collection& collection, std::string_view key,
                     storage::Value document, ChangeRules rules) {
   RETURN_IF_ERROR(check_absent(write_batch, *collection.schema, key, document));
   return stage_change(write_batch, collection, {key, nullptr, std::move(document)},
                       std::move(rules));
 }
 
-Status stage_document_write(WriteBatch& write_batch, const Collection& collection,
+Status DocumentWriter::stage_document_write(WriteBatch& write_batch, const Collection& collection,
                             DocumentChange change) {
   return stage_change(write_batch, collection, std::move(change), {});
 }
 
-Status stage_change(WriteBatch& write_batch, const Collection& collection, DocumentChange change,
+Status DocumentWriter::stage_change(WriteBatch& write_batch, const Collection& collection, DocumentChange change,
                     ChangeRules rules) {
-  RETURN_IF_ERROR(stage_write(write_batch, collection,
+  RETURN_IF_ERROR(stage_write(state_, write_batch, collection,
                               {collection.schema, std::move(change), nullptr, std::move(rules)}));
   return {};
 }

@@ -12,12 +12,27 @@
 #include "shard/execution/change_plan.h"
 #include "shard/execution/compiled_statement.h"
 #include "shard/ownership/catalog.h"
-#include "shard/state/write_batch.h"
+#include "shard/state/fragment_log.h"
+#include "shard/state/key_locks.h"
 
 namespace waybill::shard {
 
+class Statistics;
+
 // CompiledStatement::compile, in the background if the statement is large or slow.
-Task<Status> compile_statement(ShardContext& context, std::shared_ptr<CompiledStatement> statement);
+Task<Status> compile_statement(LogContext& context, std::shared_ptr<CompiledStatement> statement);
+
+class DocumentWriter {
+ public:
+  // What the writes in progress share.
+  struct State {
+    Statistics& statistics;
+    KeyLocks key_locks;
+    FragmentRegistry fragments;
+  };
+
+  DocumentWriter(Runtime& runtime, Statistics& statistics)
+      : state_{statistics, KeyLocks(runtime), FragmentRegistry(runtime)} {}
 
 // Executes an update or delete on the latest `document` under `key`; see
 // CompiledStatement::evaluate.
@@ -37,5 +52,12 @@ Status stage_document_write(WriteBatch& write_batch, const Collection& collectio
 // A change by other rules, which the statistics do not count.
 Status stage_change(WriteBatch& write_batch, const Collection& collection, DocumentChange change,
                     ChangeRules rules);
+
+// See FragmentRegistry::run_cleanup.
+Task<> run_cleanup(LogContext& context) { return state_.fragments.run_cleanup(context); }
+
+ private:
+  State state_;
+};
 
 }  // namespace waybill::shard

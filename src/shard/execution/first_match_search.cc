@@ -63,7 +63,7 @@ Result<std::optional<FirstMatchSearch::Match>> FirstMatchSearch::evaluate(
   return best;
 }
 
-Task<Status> FirstMatchSearch::read_batch(ShardContext& context) {
+Task<Status> FirstMatchSearch::read_batch(LogContext& context) {
   return batch_.read_batch(context, *cursor_,
                            cursor_->get_plan().is_sorted ? sorted_batch_matches
                                                          : std::numeric_limits<std::size_t>::max());

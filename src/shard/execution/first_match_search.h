@@ -29,7 +29,7 @@ class FirstMatchSearch {
   Result<std::optional<Match>> evaluate(WriteBatch& write_batch, const Collection& collection,
                                         const KeyAccess& access);
   // Must start with no suspension after `evaluate`.
-  Task<Status> read_batch(ShardContext& context);
+  Task<Status> read_batch(LogContext& context);
   // See DocumentCursor::add_profile.
   template <typename Reply>
   void add_profile(Reply& reply) const {

@@ -8,7 +8,7 @@
 namespace waybill::shard {
 namespace {
 
-void queue_documents(ShardContext& context, IncarnationId incarnation, auto&& keys) {
+void queue_documents(LogContext& context, IncarnationId incarnation, auto&& keys) {
   const Collection* collection = context.catalog.find_collection(incarnation);
   if (collection == nullptr) return;
   for (const std::string& key : keys | std::views::take(storage::ValueCache::max_prefetch_count)) {
@@ -18,11 +18,11 @@ void queue_documents(ShardContext& context, IncarnationId incarnation, auto&& ke
 
 }  // namespace
 
-void queue_key_prefetches(ShardContext& context, const messages::GetRequest& request) {
+void queue_key_prefetches(LogContext& context, const messages::GetRequest& request) {
   queue_documents(context, IncarnationId{request.header().incarnation()}, request.keys());
 }
 
-void queue_key_prefetches(ShardContext& context, const messages::WriteRequest& request) {
+void queue_key_prefetches(LogContext& context, const messages::WriteRequest& request) {
   const IncarnationId incarnation{request.header().incarnation()};
   context.store.queue_prefetch(make_high_water_mark_key(incarnation, request.identity().session()));
   queue_documents(context, incarnation,

@@ -2,7 +2,7 @@
 
 namespace waybill::shard {
 
-Task<Status> MatchBatch::read_batch(ShardContext& context, DocumentCursor& cursor,
+Task<Status> MatchBatch::read_batch(LogContext& context, DocumentCursor& cursor,
                                     std::size_t max_matches) {
   scanned_matches_.clear();
   cursor_ = &cursor;
@@ -14,12 +14,12 @@ Task<Status> MatchBatch::read_batch(ShardContext& context, DocumentCursor& curso
   co_return Status();
 }
 
-Task<Status> MatchBatch::extend_batch(ShardContext& context, std::size_t max_matches) {
+Task<Status> MatchBatch::extend_batch(LogContext& context, std::size_t max_matches) {
   CO_RETURN_IF_ERROR(Status(filter_status_));
   co_return co_await collect_matches(context, max_matches);
 }
 
-Task<Status> MatchBatch::collect_matches(ShardContext& context, std::size_t max_matches) {
+Task<Status> MatchBatch::collect_matches(LogContext& context, std::size_t max_matches) {
   struct Collector {
     bool add_match(std::string_view key, std::string_view document) {
       if (consume && consume(key, document)) return true;

@@ -28,12 +28,12 @@ class MatchBatch {
 
   // Reads the next batch of `cursor`, which must outlive this object. Consumed matches do not count
   // for `max_matches`, which is positive.
-  Task<Status> read_batch(ShardContext& context, DocumentCursor& cursor, std::size_t max_matches);
+  Task<Status> read_batch(LogContext& context, DocumentCursor& cursor, std::size_t max_matches);
 
   // The methods below require a batch.
 
   // Adds the cursor's next batch to this one.
-  Task<Status> extend_batch(ShardContext& context, std::size_t max_matches);
+  Task<Status> extend_batch(LogContext& context, std::size_t max_matches);
   // Counts the scanned documents that were not consumed, and the changed ones.
   bool retains_less_than(std::size_t document_count, std::size_t byte_count) const;
   // Omits the keys below `min_key`. Also returns the error of a filter that failed on a scanned
@@ -43,7 +43,7 @@ class MatchBatch {
   bool is_changed(std::string_view key) const;
 
  private:
-  Task<Status> collect_matches(ShardContext& context, std::size_t max_matches);
+  Task<Status> collect_matches(LogContext& context, std::size_t max_matches);
 
   Scope scope_ = Scope::last_batch;
   Consumer consume_;

@@ -23,7 +23,7 @@ class MultiWrite {
   MultiWrite(WriteCommand& command, std::shared_ptr<CompiledStatement> compiled)
       : command_(command),
         write_batch_(command.get_write_batch()),
-        context_(write_batch_.get_context()),
+        context_(command.get_context()),
         statement_(compiled->get_statement()),
         compiled_(std::move(compiled)) {}
 
@@ -136,7 +136,7 @@ class MultiWrite {
         break;
       }
       Result<StatementResult> outcome =
-          stage_statement(write_batch_, collection, compiled_, key, document);
+          context_.document_writer.stage_statement(write_batch_, collection, compiled_, key, document);
       if (outcome.ok()) {
         add_result(result, *outcome);
       } else if (command_.is_statement_error(outcome.error())) {
@@ -172,7 +172,7 @@ class MultiWrite {
 Task<Result<StatementResult>> execute_multi_write(WriteCommand& command,
                                                   std::shared_ptr<CompiledStatement> statement,
                                                   messages::WriteReply& reply) {
-  Status syntax = co_await compile_statement(command.get_write_batch().get_context(), statement);
+  Status syntax = co_await compile_statement(command.get_context(), statement);
   if (!syntax.ok()) co_return messages::make_failed_result(std::move(syntax).error());
   MultiWrite write(command, std::move(statement));
   co_return co_await write.execute(reply);

@@ -83,7 +83,7 @@ struct BackgroundUniqueCheck::Search {
   std::vector<ChangePlan::UniqueKeys> keys;
 };
 
-Task<Status> BackgroundUniqueCheck::search_snapshot(ShardContext& context,
+Task<Status> BackgroundUniqueCheck::search_snapshot(LogContext& context,
                                                     std::shared_ptr<const Schema> schema,
                                                     IntervalSet owned, const DocumentChange& change,
                                                     std::vector<ChangePlan::UniqueKeys> keys) {

@@ -19,7 +19,7 @@ Status check_unique_keys(WriteBatch& write_batch, const Schema& schema, const In
 class BackgroundUniqueCheck {
  public:
   // `keys` point into `schema`, and `owned` must not change until the last call.
-  Task<Status> search_snapshot(ShardContext& context, std::shared_ptr<const Schema> schema,
+  Task<Status> search_snapshot(LogContext& context, std::shared_ptr<const Schema> schema,
                                IntervalSet owned, const DocumentChange& change,
                                std::vector<ChangePlan::UniqueKeys> keys);
   // Within a step. Returns false if the search must be repeated, or else true or duplicate_key.

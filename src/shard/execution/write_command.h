@@ -5,6 +5,7 @@
 #include "messages/query_context.h"
 #include "shard/ownership/ownership_check.h"
 #include "shard/sessions/write_session.h"
+#include "shard/shard_context.h"
 #include "shard/state/write_batch.h"
 
 namespace waybill::shard {
@@ -18,6 +19,7 @@ class WriteCommand {
   WriteCommand(ShardContext& context, const messages::RequestHeader& header,
                const messages::WriteIdentity& identity, std::string_view let_variables);
 
+  ShardContext& get_context() const { return context_; }
   WriteBatch& get_write_batch() { return write_batch_; }
   MonotonicTime get_deadline() const { return get_request_deadline(context_.runtime); }
   const query::QueryContext& get_query_context() const { return query_context_; }

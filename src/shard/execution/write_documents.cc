@@ -19,7 +19,7 @@ Status validate_request(const messages::WriteRequest& request) {
     const bool may_search =
         statement.attempt() == 0 && (statement.kind() == messages::STATEMENT_KIND_UPDATE ||
                                      statement.kind() == messages::STATEMENT_KIND_DELETE);
-    const bool is_target_valid = statement.key().empty() ? may_search : !statement.is_multi();
+    const bool is_target_valid = statement.key().empty() ? may_search : !statement.is_multi() && statement.intervals().empty();
     const bool lacks_document =
         statement.kind() == messages::STATEMENT_KIND_INSERT && statement.document().empty();
     const bool lacks_id =
@@ -139,7 +139,7 @@ class StatementBatch {
       if (!statement.document().empty()) {
         inserted_document_ = storage::make_value(std::exchange(*statement.mutable_document(), {}));
       }
-      RETURN_IF_ERROR(stage_insert(write_batch_, collection, key, inserted_document_,
+      RETURN_IF_ERROR(context_.document_writer.stage_insert(write_batch_, collection, key, inserted_document_,
                                    {.allows_repeated_id = request_.allows_repeated_id()}));
       result.set_count(1);
     } else if (statement.kind() == messages::STATEMENT_KIND_RECORD_VALUE) {
@@ -147,7 +147,7 @@ class StatementBatch {
     } else if (statement.kind() != messages::STATEMENT_KIND_NO_MATCH) {
       ASSIGN_OR_RETURN(storage::Value document,
                        write_batch_.read(collection.schema->make_document_key(key)));
-      return stage_statement(write_batch_, collection, get_compiled_statement(), key,
+      return context_.document_writer.stage_statement(write_batch_, collection, get_compiled_statement(), key,
                              std::move(document));
     }
     return result;
@@ -175,7 +175,7 @@ class StatementBatch {
       if (match.document)
         context_.statistics.record_operation(collection.schema->incarnation, match.key);
       return finish_statement(
-          session, stage_statement(write_batch_, collection, compiled, match.key, match.document),
+          session, context_.document_writer.stage_statement(write_batch_, collection, compiled, match.key, match.document),
           hull.min, hull.max);
     };
     while (true) {

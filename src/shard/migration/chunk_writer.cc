@@ -1,12 +1,11 @@
 #include "shard/migration/chunk_writer.h"
 
-#include "shard/execution/document_writer.h"
 #include "shard/sessions/session_records.h"
 
 namespace waybill::shard {
 
-ChunkWriter::ChunkWriter(messages::FetchChunkReply& chunk)
-    : holds_changes_(chunk.holds_changes()), donor_time_ms_(chunk.logged_time_ms()) {
+ChunkWriter::ChunkWriter(DocumentWriter& writer, messages::FetchChunkReply& chunk)
+    : writer_(writer), holds_changes_(chunk.holds_changes()), donor_time_ms_(chunk.logged_time_ms()) {
   items_.reserve(chunk.keys_size());
   for (int index = 0; index < chunk.keys_size(); ++index) {
     std::string& value = *chunk.mutable_values(index);
@@ -61,7 +60,7 @@ Status ChunkWriter::stage_document(WriteBatch& write_batch, const Collection& co
   if (holds_changes_ && !schema.indexes.get_indexes().empty()) {
     ASSIGN_OR_RETURN(change.old_document, write_batch.read(item.key));
   }
-  return stage_change(write_batch, collection, std::move(change),
+  return writer_.stage_change(write_batch, collection, std::move(change),
                       {.is_checked = false, .put_kind = MutationKind::put_uncached});
 }
 

@@ -3,8 +3,7 @@
 #include <vector>
 
 #include "messages/migration.pb.h"
-#include "shard/ownership/catalog.h"
-#include "shard/state/write_batch.h"
+#include "shard/execution/document_writer.h"
 
 namespace waybill::shard {
 
@@ -13,7 +12,7 @@ namespace waybill::shard {
 class ChunkWriter {
  public:
   // Takes the items of `chunk`, which has a value for each key.
-  explicit ChunkWriter(messages::FetchChunkReply& chunk);
+  ChunkWriter(DocumentWriter& writer, messages::FetchChunkReply& chunk);
 
   // An idempotent step that stages the next slice of items.
   Status stage_items(WriteBatch& write_batch, const Collection& collection);
@@ -31,6 +30,7 @@ class ChunkWriter {
   Status stage_document(WriteBatch& write_batch, const Collection& collection,
                         const Item& item) const;
 
+  DocumentWriter& writer_;
   std::vector<Item> items_;
   std::vector<Item>::const_iterator next_item_;
   bool holds_changes_;

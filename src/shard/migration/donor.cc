@@ -4,7 +4,7 @@
 
 namespace waybill::shard {
 
-Donor::Transfer::Transfer(ShardContext& context, const Collection& collection,
+Donor::Transfer::Transfer(LogContext& context, const Collection& collection,
                           const messages::BeginTransferRequest& begin_request)
     : request(begin_request),
       transfer_id(context.runtime.generate_random()),

@@ -15,7 +15,7 @@ class Donor {
  public:
   using ChunkReply = rpc::SharedReply<messages::FetchChunkReply>;
 
-  Donor(ShardContext& context, MigrationResolver& resolver)
+  Donor(LogContext& context, MigrationResolver& resolver)
       : context_(context), resolver_(resolver) {}
 
   Task<Result<messages::BeginTransferReply>> begin_transfer(
@@ -31,7 +31,7 @@ class Donor {
 
  private:
   struct Transfer {
-    Transfer(ShardContext& context, const Collection& collection,
+    Transfer(LogContext& context, const Collection& collection,
              const messages::BeginTransferRequest& begin_request);
 
     messages::BeginTransferRequest request;
@@ -53,7 +53,7 @@ class Donor {
                              const messages::FetchChunkRequest& request);
   Task<Status> commit_fence(const std::shared_ptr<Transfer>& transfer);
 
-  ShardContext& context_;
+  LogContext& context_;
   MigrationResolver& resolver_;
   // Shared with the fetches in progress.
   std::shared_ptr<Transfer> transfer_;

@@ -29,6 +29,8 @@ Status MigrationResolver::stage_decision(WriteBatch& write_batch,
   const Collection& collection = *catalog.find_collection(incarnation);
   const KeyInterval interval = decode_interval(migration.interval());
   const bool is_donor = migration.phase() == MigrationRecord::FENCED;
+  CHECK(is_donor ? collection.owned.contains(interval) : !collection.owned.overlaps(interval),
+        "the owned ranges contradict phase={} of migration {}", int{migration.phase()}, decision.id());
 
   CollectionRecord record = collection.record;
   if (is_donor == decision.is_committed()) *record.add_orphaned_ranges() = migration.interval();
@@ -99,7 +101,7 @@ Task<> MigrationResolver::resolve_migration(std::uint64_t id, bool should_commit
   }
 }
 
-Task<> wait_for_previous_migration(ShardContext& context, std::uint64_t id) {
+Task<> wait_for_previous_migration(LogContext& context, std::uint64_t id) {
   const MonotonicTime deadline =
       context.runtime.get_deadline_after(context.options.migration_call_timeout);
   const MigrationRecord& migration = context.catalog.get_migration();

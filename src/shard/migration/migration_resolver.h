@@ -4,6 +4,7 @@
 
 #include "messages/config_records.pb.h"
 #include "replication/replica_set_client.h"
+#include "shard/shard_context.h"
 #include "shard/state/write_batch.h"
 
 namespace waybill::shard {
@@ -36,7 +37,7 @@ class MigrationResolver {
 };
 
 // Waits, up to Options::migration_call_timeout, for the decision of a migration before `id`.
-Task<> wait_for_previous_migration(ShardContext& context, std::uint64_t id);
+Task<> wait_for_previous_migration(LogContext& context, std::uint64_t id);
 // Fails with migration_finished unless the shard may join migration `id` of `incarnation` now.
 Status check_joinable(const Catalog& catalog, std::uint64_t id, IncarnationId incarnation);
 

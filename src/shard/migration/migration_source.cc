@@ -23,7 +23,7 @@ void MigrationSource::Chunk::add_item(std::string key, storage::Value value) {
   if (value) field.parts.push_back(std::move(value));
 }
 
-MigrationSource::MigrationSource(ShardContext& context, const Collection& collection,
+MigrationSource::MigrationSource(StoreContext& context, const Collection& collection,
                                  KeyInterval interval)
     : context_(context),
       filter_{collection.schema->key_version, interval,

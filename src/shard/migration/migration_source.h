@@ -6,7 +6,7 @@
 #include "messages/migration.pb.h"
 #include "rpc/shared_reply.h"
 #include "shard/ownership/catalog.h"
-#include "shard/shard_context.h"
+#include "shard/state/contexts.h"
 #include "shard/state/overlay.h"
 
 namespace waybill::shard {
@@ -25,7 +25,7 @@ class MigrationSource {
     std::size_t byte_count = 0;
   };
 
-  MigrationSource(ShardContext& context, const Collection& collection, KeyInterval interval);
+  MigrationSource(StoreContext& context, const Collection& collection, KeyInterval interval);
 
   void collect_changes(std::span<const Mutation> mutations);
   // True if changes were discarded for lack of memory, so that the migration must fail.
@@ -52,7 +52,7 @@ class MigrationSource {
   Task<Status> read_entries();
   void take_changes(std::size_t max_bytes, Chunk& chunk);
 
-  ShardContext& context_;
+  StoreContext& context_;
   Filter filter_;
   std::deque<storage::KeyRange> unread_ranges_;
   // Read for the copy, and not yet taken.

@@ -183,12 +183,14 @@ Task<Status> Recipient::append_chunk(WriteBatch& write_batch, std::uint64_t migr
                                      messages::FetchChunkReply& chunk, Urgency urgency) {
   const Catalog& catalog = context_.catalog;
   received_bytes_.increment(chunk.ByteSizeLong());
-  ChunkWriter writer(chunk);
+  ChunkWriter writer(context_.document_writer, chunk);
   const WriteBatch::Step step = [&]() -> Status {
     if (!catalog.is_migration_active(migration_id)) {
       return make_error(ErrorCode::migration_finished, "migration {} was aborted", migration_id);
     }
     MigrationRecord record = catalog.get_migration();
+    CHECK(record.phase() == MigrationRecord::RECEIVING, "migration {} receives a chunk in phase={}",
+          migration_id, int{record.phase()});
     const Collection& collection = *catalog.find_collection(IncarnationId{record.incarnation()});
     RETURN_IF_ERROR(writer.stage_items(write_batch, collection));
     if (chunk.is_final() && writer.is_complete()) {

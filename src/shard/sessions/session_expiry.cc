@@ -9,7 +9,7 @@ namespace {
 
 enum class MarkAction : std::uint8_t { keep, seal, remove };
 
-MarkAction choose_action(const ShardContext& context, const HighWaterMark& mark) {
+MarkAction choose_action(const LogContext& context, const HighWaterMark& mark) {
   // A mark holds the time of the last sweep before its write.
   const Duration age =
       std::chrono::milliseconds(context.catalog.get_logged_time_ms() - mark.logged_time_ms()) -
@@ -21,7 +21,7 @@ MarkAction choose_action(const ShardContext& context, const HighWaterMark& mark)
 }
 
 Status expire_mark(WriteBatch& write_batch, const storage::KeyValue& entry) {
-  const ShardContext& context = write_batch.get_context();
+  const LogContext& context = write_batch.get_context();
   ASSIGN_OR_RETURN(const HighWaterMark scanned, parse_record<HighWaterMark>(entry.value));
   if (choose_action(context, scanned) == MarkAction::keep) return {};
   ASSIGN_OR_RETURN(const std::optional<HighWaterMark> mark,
@@ -47,7 +47,7 @@ Status expire_record(WriteBatch& write_batch, const storage::KeyValue& entry) {
 }
 
 // Passes every entry under `tag` to `expire`. Returns the number of entries.
-Task<Result<std::size_t>> sweep_entries(ShardContext& context, std::string_view tag,
+Task<Result<std::size_t>> sweep_entries(LogContext& context, std::string_view tag,
                                         Status (*expire)(WriteBatch&, const storage::KeyValue&)) {
   std::size_t entry_count = 0;
   storage::RangeReader reader(context.store, storage::make_prefix_range(tag),
@@ -68,7 +68,7 @@ Task<Result<std::size_t>> sweep_entries(ShardContext& context, std::string_view 
   co_return entry_count;
 }
 
-Task<Status> sweep_sessions(ShardContext& context) {
+Task<Status> sweep_sessions(LogContext& context) {
   CO_ASSIGN_OR_RETURN(const std::size_t mark_count,
                       co_await sweep_entries(context, high_water_mark_tag, expire_mark));
   CO_RETURN_IF_ERROR(co_await sweep_entries(context, record_tag, expire_record));
@@ -85,7 +85,7 @@ Task<Status> sweep_sessions(ShardContext& context) {
 
 }  // namespace
 
-Task<> run_session_expiry(ShardContext& context) {
+Task<> run_session_expiry(LogContext& context) {
   while (true) {
     co_await sleep_for(context.runtime, context.options.session_sweep_interval);
     const Status status = co_await sweep_sessions(context);

@@ -16,7 +16,7 @@ std::string make_term_prefix(replication::Term term) {
 }
 
 // A range removal slows later scans, so an empty range is left alone.
-Task<Status> remove_fragments(ShardContext& context, storage::KeyRange range) {
+Task<Status> remove_fragments(LogContext& context, storage::KeyRange range) {
   WriteBatch write_batch(context);
   const WriteBatch::Step step = [&]() -> Status {
     ASSIGN_OR_RETURN(const WriteBatch::RangeContent content, write_batch.read_range(range, 1));
@@ -48,7 +48,7 @@ void FragmentRegistry::abandon_fragments(std::string_view prefix) {
   abandoned_.notify_all();
 }
 
-Task<> FragmentRegistry::run_cleanup(ShardContext& context) {
+Task<> FragmentRegistry::run_cleanup(LogContext& context) {
   bool has_earlier_terms = true;
   while (true) {
     while (!has_earlier_terms && abandoned_ranges_.empty()) co_await abandoned_.wait();
@@ -69,13 +69,13 @@ Task<> FragmentRegistry::run_cleanup(ShardContext& context) {
 }
 
 LoggedFragments::~LoggedFragments() {
-  if (!prefix_.empty()) context_.fragments.abandon_fragments(prefix_);
+  if (!prefix_.empty()) registry_.abandon_fragments(prefix_);
 }
 
 Task<Status> LoggedFragments::commit_fragments(std::vector<storage::Value> fragments) {
   CHECK(prefix_.empty(), "a write has already logged {} fragments", consumptions_.size());
   CO_ASSIGN_OR_RETURN(const replication::Term term, context_.replica.check_primary());
-  prefix_ = context_.fragments.allocate_prefix(term);
+  prefix_ = registry_.allocate_prefix(term);
   WriteBatch write_batch(context_);
   for (storage::Value& fragment : fragments) {
     Mutation consumption{MutationKind::consume_fragment, prefix_};
@@ -105,7 +105,7 @@ void LoggedFragments::stage_mutations(WriteBatch& write_batch, std::vector<Mutat
   }
 }
 
-Task<Status> expand_fragments(ShardContext& context, std::vector<Mutation>& mutations) {
+Task<Status> expand_fragments(LogContext& context, std::vector<Mutation>& mutations) {
   WAYBILL_PROBE(context.runtime, "shard_fragments_applied");
   std::vector<storage::Value> fragments;
   for (const Mutation& mutation : mutations | std::views::filter(is_fragment_consumption)) {

@@ -19,7 +19,7 @@ class FragmentRegistry {
   std::string allocate_prefix(replication::Term term);
   void abandon_fragments(std::string_view prefix);
   // The primary's task. It never returns.
-  Task<> run_cleanup(ShardContext& context);
+  Task<> run_cleanup(LogContext& context);
 
  private:
   std::uint64_t write_count_ = 0;
@@ -30,7 +30,7 @@ class FragmentRegistry {
 // The fragments of one write, on the primary.
 class LoggedFragments {
  public:
-  explicit LoggedFragments(ShardContext& context) : context_(context) {}
+  LoggedFragments(LogContext& context, FragmentRegistry& registry) : context_(context), registry_(registry) {}
   LoggedFragments(const LoggedFragments&) = delete;
   LoggedFragments& operator=(const LoggedFragments&) = delete;
   ~LoggedFragments();
@@ -42,14 +42,15 @@ class LoggedFragments {
   void stage_mutations(WriteBatch& write_batch, std::vector<Mutation> mutations);
 
  private:
-  ShardContext& context_;
+  LogContext& context_;
+  FragmentRegistry& registry_;
   // Empty if there is nothing to abandon.
   std::string prefix_;
   std::vector<Mutation> consumptions_;
 };
 
 // For a member that did not append the entry: inserts the mutations that its fragments hold.
-Task<Status> expand_fragments(ShardContext& context, std::vector<Mutation>& mutations);
+Task<Status> expand_fragments(LogContext& context, std::vector<Mutation>& mutations);
 
 inline bool is_fragment_consumption(const Mutation& mutation) {
   return mutation.kind == MutationKind::consume_fragment;

@@ -29,7 +29,7 @@ void add_to_batch(storage::WriteBatch& batch, Mutation mutation) {
             is_cached ? storage::CachePolicy::keep : storage::CachePolicy::bypass);
 }
 
-void update_shard_key_cache(ShardContext& context, const Mutation& mutation) {
+void update_shard_key_cache(LogContext& context, const Mutation& mutation) {
   const std::string_view key = mutation.key;
   if (!key.starts_with(document_tag) || !mutation.value ||
       mutation.kind == MutationKind::remove_range)
@@ -49,7 +49,7 @@ Task<> load_into_cache(storage::Store& store, std::string key) {
 
 bool is_patch(const Mutation& mutation) { return mutation.kind == MutationKind::patch; }
 
-Task<Result<std::string>> compute_successor(ShardContext& context, storage::Value predecessor,
+Task<Result<std::string>> compute_successor(LogContext& context, storage::Value predecessor,
                                             std::string patch) {
   const bool is_large = predecessor && predecessor->size() > context.options.slice_bytes;
   auto apply = [predecessor = std::move(predecessor), patch = std::move(patch)] {
@@ -60,7 +60,7 @@ Task<Result<std::string>> compute_successor(ShardContext& context, storage::Valu
 }
 
 // Computes the values of the patches among the mutations of the next entry.
-Task<Status> resolve_patches(ShardContext& context, std::span<Mutation> mutations) {
+Task<Status> resolve_patches(LogContext& context, std::span<Mutation> mutations) {
   std::map<std::string_view, storage::Value> values;
   for (Mutation& mutation : mutations) {
     if (is_patch(mutation)) {
@@ -82,7 +82,7 @@ Task<Status> resolve_patches(ShardContext& context, std::span<Mutation> mutation
   co_return Status();
 }
 
-Task<Status> load_catalog(ShardContext& context) {
+Task<Status> load_catalog(LogContext& context) {
   std::vector<Mutation> content;
   storage::RangeReader reader(context.store, storage::make_prefix_range(catalog_tag),
                               catalog_chunk_entries);

@@ -3,7 +3,7 @@
 #include <span>
 
 #include "replication/state_machine.h"
-#include "shard/shard_context.h"
+#include "shard/state/contexts.h"
 #include "shard/state/log_entry.h"
 
 namespace waybill::shard {
@@ -24,7 +24,7 @@ class StateMachine final : public replication::StateMachine {
   };
 
   // Neither `context` nor `listener` is used before load_state.
-  StateMachine(Runtime& runtime, ShardContext& context, Listener& listener)
+  StateMachine(Runtime& runtime, LogContext& context, Listener& listener)
       : context_(context), listener_(listener), prefetches_(runtime, WorkClass::point) {}
 
   Task<Status> load_state() override;
@@ -34,7 +34,7 @@ class StateMachine final : public replication::StateMachine {
   void handle_step_down() override;
 
  private:
-  ShardContext& context_;
+  LogContext& context_;
   Listener& listener_;
   TaskGroup prefetches_;
 };

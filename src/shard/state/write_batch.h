@@ -7,7 +7,7 @@
 #include <string_view>
 #include <vector>
 
-#include "shard/shard_context.h"
+#include "shard/state/contexts.h"
 #include "shard/state/overlay.h"
 
 namespace waybill::shard {
@@ -35,11 +35,11 @@ class WriteBatch {
     virtual Task<Status> run() = 0;
   };
 
-  explicit WriteBatch(ShardContext& context) : context_(context) {}
+  explicit WriteBatch(LogContext& context) : context_(context) {}
   WriteBatch(const WriteBatch&) = delete;
   WriteBatch& operator=(const WriteBatch&) = delete;
 
-  ShardContext& get_context() const { return context_; }
+  LogContext& get_context() const { return context_; }
 
   // Fails with not_primary unless this member is the primary of the term of the first call.
   Status check_primary();
@@ -132,7 +132,7 @@ class WriteBatch {
                                                 std::size_t max_entries);
   Task<Status> load_range(LoadedRange& range);
 
-  ShardContext& context_;
+  LogContext& context_;
   replication::Term term_{};
   replication::LogPosition last_position_;
   bool has_read_since_append_ = false;

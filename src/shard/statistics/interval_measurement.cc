@@ -47,7 +47,7 @@ struct IntervalScan {
 
 }  // namespace
 
-Task<Result<std::vector<MeasuredInterval>>> measure_interval(ShardContext& context,
+Task<Result<std::vector<MeasuredInterval>>> measure_interval(LogContext& context,
                                                              std::shared_ptr<const Schema> schema,
                                                              KeyInterval interval,
                                                              std::int64_t piece_bytes,
@@ -77,7 +77,7 @@ Task<Result<std::vector<MeasuredInterval>>> measure_interval(ShardContext& conte
   co_return pieces;
 }
 
-Task<Result<messages::SplitKeysReply>> find_split_keys(ShardContext& context,
+Task<Result<messages::SplitKeysReply>> find_split_keys(LogContext& context,
                                                        const messages::SplitKeysRequest& request) {
   CO_RETURN_IF_ERROR(context.replica.check_primary());
   const KeyInterval interval = decode_interval(request.interval());
