@@ -32,7 +32,9 @@ try {
   const client = await cluster.connect({ maxPoolSize: clientCount });
   const scans = await createShardedCollection(client, namespace, { _id: 1 });
   await client.db('admin').command({ split: namespace, middle: { _id: 0 } });
-  await scans.insertMany(/** @type {any[]} */ ([...Array(10).keys()].map((_id) => ({ _id: -1 - _id }))));
+  await scans.insertMany(
+    /** @type {any[]} */ ([...Array(10).keys()].map((_id) => ({ _id: -1 - _id }))),
+  );
 
   let nextId = 0;
   const runClient = () =>
@@ -49,8 +51,12 @@ try {
   for (const shard of ['shard1', 'shard0', 'shard1']) {
     await printDuration(`move to ${shard}`, () => moveRange(client, namespace, range, shard));
   }
+  // The first client's pooled sessions have used their first txnNumber.
+  const newClient = await cluster.connect();
   await printDuration('drop', () => scans.drop());
-  await printDuration('first insert after the drop', () => scans.insertOne({}));
+  await printDuration('first insert after the drop', () =>
+    newClient.db('ravelo').collection('scans').insertOne({}),
+  );
 } finally {
   await cluster.destroy();
 }

@@ -30,7 +30,9 @@ struct Options {
   // At least 1. A used slot takes about 100 bytes; see ShardKeyCache.
   std::uint32_t shard_key_cache_slots = 131072;
 
-  // The most keys that one step loads, checks or adds to indexes.
+  // The most documents that a request loads by key at once. Each may have 16 MiB.
+  std::uint32_t max_loaded_documents = 32;
+  // The most keys that one step reads, checks or adds to indexes.
   std::uint32_t slice_documents = 256;
   // A log entry ends at this size, and a larger write is logged in fragments of it.
   std::uint64_t slice_bytes = 256 * kibibyte;

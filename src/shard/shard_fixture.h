@@ -74,7 +74,7 @@ class TestShard {
 class ShardFixture : public testing::Test {
  protected:
   void SetUp() override {
-    options_.slice_documents = 4;
+    options_.slice_documents = options_.max_loaded_documents = 4;
     options_.migration_chunk_bytes = 100;
     options_.migration_window_bytes = 400;
     options_.min_segment_bytes = 100;

@@ -39,6 +39,7 @@ void draw_shard_options(ParameterSource& source, node::Settings& settings) {
   DRAW_PARAMETER(source, settings, shard.behind_timeout, 2ms, 200ms);
   DRAW_PARAMETER(source, settings, shard.max_queued_requests, 1, 16384, 16384);
   DRAW_PARAMETER(source, settings, shard.max_concurrent_requests, 4, 32768, 32768);
+  DRAW_PARAMETER(source, settings, shard.max_loaded_documents, 1, 3, 32);
   DRAW_PARAMETER(source, settings, shard.slice_documents, 1, 3, 256);
   DRAW_PARAMETER(source, settings, shard.index_build_documents, 1, 3, 1024);
   DRAW_PARAMETER(source, settings, shard.index_sort_bytes, 100, 16 * mebibyte);

@@ -12,8 +12,7 @@ Task<Status> create_incarnation(LogContext& context,
 Task<Status> inherit_marks(LogContext& context, const messages::InheritMarksRequest& request);
 Task<Status> rename_incarnation(LogContext& context,
                                 const messages::RenameIncarnationRequest& request);
-Task<Status> drop_incarnation(LogContext& context,
-                              const messages::DropIncarnationRequest& request);
+Task<Status> drop_incarnation(LogContext& context, const messages::DropIncarnationRequest& request);
 Task<Result<messages::ReadMarksReply>> read_marks(LogContext& context,
                                                   const messages::ReadMarksRequest& request);
 Task<Status> purge_marks(LogContext& context, const messages::PurgeMarksRequest& request);

@@ -250,7 +250,8 @@ class IndexBuild {
     ChangeRules rules{.put_kind = std::nullopt};
     for (const Index& index : indexes) rules.index_ids.push_back(index.get_id());
     const auto stage_document = [&](const auto& match) {
-      return context_.document_writer.stage_change(write_batch_, *collection, {match.first, nullptr, match.second}, rules);
+      return context_.document_writer.stage_change(write_batch_, *collection,
+                                                   {match.first, nullptr, match.second}, rules);
     };
     ASSIGN_OR_RETURN(const auto next,
                      write_batch_.stage_slice(documents.begin(), documents.end(), stage_document));

@@ -107,8 +107,9 @@ class Rekeying {
   Status stage_copy(const std::string& document, const Collection& rekeyed) {
     ASSIGN_OR_RETURN(const std::string key,
                      new_schema_->pattern.extract_document_key(document::DocumentView(document)));
-    return context_.document_writer.stage_change(write_batch_, rekeyed, {key, nullptr, storage::make_value(document)},
-                        {.put_kind = MutationKind::put_uncached});
+    return context_.document_writer.stage_change(write_batch_, rekeyed,
+                                                 {key, nullptr, storage::make_value(document)},
+                                                 {.put_kind = MutationKind::put_uncached});
   }
 
   Status stage_outcome(const Status& outcome) {

@@ -28,7 +28,8 @@ Result<bool> delete_matches(ShardContext& context, WriteBatch& write_batch, cons
   const auto stage_removal = [&](const auto& match) -> Status {
     const auto& [key, document] = match;
     if (fence != nullptr && fence->contains(key)) return {};
-    return context.document_writer.stage_document_write(write_batch, *collection, {key, document, nullptr});
+    return context.document_writer.stage_document_write(write_batch, *collection,
+                                                        {key, document, nullptr});
   };
   ASSIGN_OR_RETURN(const auto next,
                    write_batch.stage_slice(matches.begin(), matches.end(), stage_removal));
@@ -50,7 +51,8 @@ Task<Status> run_pass(ShardContext& context, const ExpiryPass& pass) {
     WriteBatch write_batch(context);
     bool is_batch_deleted = false;
     const WriteBatch::Step step = [&]() -> Status {
-      ASSIGN_OR_RETURN(is_batch_deleted, delete_matches(context, write_batch, pass, batch, shard_version));
+      ASSIGN_OR_RETURN(is_batch_deleted,
+                       delete_matches(context, write_batch, pass, batch, shard_version));
       return {};
     };
     while (!is_batch_deleted) CO_RETURN_IF_ERROR(co_await write_batch.run_step(step));

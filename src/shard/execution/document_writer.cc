@@ -142,15 +142,15 @@ Status accept_write(WriteBatch& write_batch, const Collection& collection, const
 void count_write(Statistics& statistics, const WriteInput& input, const PreparedWrite& write) {
   if (input.rules.put_kind != MutationKind::put || write.plan.mutations.empty()) return;
   const DocumentChange change = write.get_change(input);
-  statistics.record_size_change(
-      input.schema->incarnation, change.key,
-      get_size(change.new_document) - get_size(change.old_document));
+  statistics.record_size_change(input.schema->incarnation, change.key,
+                                get_size(change.new_document) - get_size(change.old_document));
 }
 
 // Holds the lock of one document, and then the background work for one input.
 class DeferredWrite final : public WriteBatch::Preparation {
  public:
-  DeferredWrite(LogContext& context, DocumentWriter::State& state, const Schema& schema, std::string_view key)
+  DeferredWrite(LogContext& context, DocumentWriter::State& state, const Schema& schema,
+                std::string_view key)
       : context_(context), state_(state), key_(key) {
     if (!key.empty()) document_lock_.emplace(state.key_locks, schema.make_document_key(key));
   }
@@ -244,8 +244,8 @@ class DeferredWrite final : public WriteBatch::Preparation {
           std::exchange(write.plan.unique_keys, {})));
     }
     if (write.fragments.empty()) co_return Status();
-    co_return co_await attempt.fragments.emplace(context_, state_.fragments).commit_fragments(
-        std::move(write.fragments));
+    co_return co_await attempt.fragments.emplace(context_, state_.fragments)
+        .commit_fragments(std::move(write.fragments));
   }
 
   LogContext& context_;
@@ -256,16 +256,17 @@ class DeferredWrite final : public WriteBatch::Preparation {
   std::optional<Attempt> attempt_;
 };
 
-Result<StatementResult> stage_prepared(DocumentWriter::State& state, WriteBatch& write_batch, const Collection& collection,
-                                       const WriteInput& input, PreparedWrite write) {
+Result<StatementResult> stage_prepared(DocumentWriter::State& state, WriteBatch& write_batch,
+                                       const Collection& collection, const WriteInput& input,
+                                       PreparedWrite write) {
   RETURN_IF_ERROR(accept_write(write_batch, collection, input, write));
   count_write(state.statistics, input, write);
   for (Mutation& mutation : write.plan.mutations) write_batch.stage_mutation(std::move(mutation));
   return std::move(write.effect.result);
 }
 
-Result<StatementResult> stage_write(DocumentWriter::State& state, WriteBatch& write_batch, const Collection& collection,
-                                    WriteInput input) {
+Result<StatementResult> stage_write(DocumentWriter::State& state, WriteBatch& write_batch,
+                                    const Collection& collection, WriteInput input) {
   LogContext& context = write_batch.get_context();
   const std::string_view key = input.change.key;
   // This file creates every Preparation.
@@ -288,15 +289,15 @@ Result<StatementResult> stage_write(DocumentWriter::State& state, WriteBatch& wr
     deferred->begin_attempt(collection, std::move(input));
   } else {
     // The step is repeated under the lock, so the attempt starts from the latest predecessor.
-    write_batch.set_preparation(std::make_unique<DeferredWrite>(context, state, *input.schema, key));
+    write_batch.set_preparation(
+        std::make_unique<DeferredWrite>(context, state, *input.schema, key));
   }
   return write_batch.request_preparation();
 }
 
 }  // namespace
 
-Task<Status> compile_statement(LogContext& context,
-                               std::shared_ptr<CompiledStatement> statement) {
+Task<Status> compile_statement(LogContext& context, std::shared_ptr<CompiledStatement> statement) {
   if (statement->get_byte_count() < context.options.large_document_bytes) {
     const query::WorkBudget budget(Scheduler::get_quantum());
     Status status = statement->compile();
@@ -307,27 +308,28 @@ Task<Status> compile_statement(LogContext& context,
                                        [statement] { return statement->compile(); });
 }
 
-Result<StatementResult> DocumentWriter::stage_statement(WriteBatch& write_batch, const Collection& collection,
-                                        std::shared_ptr<CompiledStatement> statement,
-                                        std::string_view key, storage::Value document) {
+Result<StatementResult> DocumentWriter::stage_statement(
+    WriteBatch& write_batch, const Collection& collection,
+    std::shared_ptr<CompiledStatement> statement, std::string_view key, storage::Value document) {
   return stage_write(state_, write_batch, collection,
                      {collection.schema, {key, std::move(document)}, std::move(statement)});
 }
 
-Status DocumentWriter::stage_insert(WriteBatch& write_batch, const Collection& collection, std::string_view key,
-                    storage::Value document, ChangeRules rules) {
+Status DocumentWriter::stage_insert(WriteBatch& write_batch, const Collection& collection,
+                                    std::string_view key, storage::Value document,
+                                    ChangeRules rules) {
   RETURN_IF_ERROR(check_absent(write_batch, *collection.schema, key, document));
   return stage_change(write_batch, collection, {key, nullptr, std::move(document)},
                       std::move(rules));
 }
 
 Status DocumentWriter::stage_document_write(WriteBatch& write_batch, const Collection& collection,
-                            DocumentChange change) {
+                                            DocumentChange change) {
   return stage_change(write_batch, collection, std::move(change), {});
 }
 
-Status DocumentWriter::stage_change(WriteBatch& write_batch, const Collection& collection, DocumentChange change,
-                    ChangeRules rules) {
+Status DocumentWriter::stage_change(WriteBatch& write_batch, const Collection& collection,
+                                    DocumentChange change, ChangeRules rules) {
   RETURN_IF_ERROR(stage_write(state_, write_batch, collection,
                               {collection.schema, std::move(change), nullptr, std::move(rules)}));
   return {};

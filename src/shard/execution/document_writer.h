@@ -34,27 +34,27 @@ class DocumentWriter {
   DocumentWriter(Runtime& runtime, Statistics& statistics)
       : state_{statistics, KeyLocks(runtime), FragmentRegistry(runtime)} {}
 
-// Executes an update or delete on the latest `document` under `key`; see
-// CompiledStatement::evaluate.
-Result<messages::StatementResult> stage_statement(WriteBatch& write_batch,
-                                                  const Collection& collection,
-                                                  std::shared_ptr<CompiledStatement> statement,
-                                                  std::string_view key, storage::Value document);
+  // Executes an update or delete on the latest `document` under `key`; see
+  // CompiledStatement::evaluate.
+  Result<messages::StatementResult> stage_statement(WriteBatch& write_batch,
+                                                    const Collection& collection,
+                                                    std::shared_ptr<CompiledStatement> statement,
+                                                    std::string_view key, storage::Value document);
 
-// A client's insert. Fails with duplicate_key if the key exists.
-Status stage_insert(WriteBatch& write_batch, const Collection& collection, std::string_view key,
-                    storage::Value document, ChangeRules rules);
+  // A client's insert. Fails with duplicate_key if the key exists.
+  Status stage_insert(WriteBatch& write_batch, const Collection& collection, std::string_view key,
+                      storage::Value document, ChangeRules rules);
 
-// A change with the rules of a client's write. change.old_document is the latest under its key.
-Status stage_document_write(WriteBatch& write_batch, const Collection& collection,
-                            DocumentChange change);
+  // A change with the rules of a client's write. change.old_document is the latest under its key.
+  Status stage_document_write(WriteBatch& write_batch, const Collection& collection,
+                              DocumentChange change);
 
-// A change by other rules, which the statistics do not count.
-Status stage_change(WriteBatch& write_batch, const Collection& collection, DocumentChange change,
-                    ChangeRules rules);
+  // A change by other rules, which the statistics do not count.
+  Status stage_change(WriteBatch& write_batch, const Collection& collection, DocumentChange change,
+                      ChangeRules rules);
 
-// See FragmentRegistry::run_cleanup.
-Task<> run_cleanup(LogContext& context) { return state_.fragments.run_cleanup(context); }
+  // See FragmentRegistry::run_cleanup.
+  Task<> run_cleanup(LogContext& context) { return state_.fragments.run_cleanup(context); }
 
  private:
   State state_;

@@ -126,6 +126,8 @@ Task<Result<Reply>> get_documents(ShardContext& context, const messages::GetRequ
         const Collection* collection,
         co_await context.ownership_check.admit_request(request.header(), access, deadline));
     if (read_cached(context.store, *collection->schema, access, documents)) break;
+    access.keys.resize(std::min<std::size_t>(
+        access.keys.size(), documents.size() + context.options.max_loaded_documents));
     std::vector<std::string> keys = make_storage_keys(*collection->schema, access);
     CO_ASSIGN_OR_RETURN(pin, co_await context.store.pin_keys(std::move(keys)));
   }

@@ -135,8 +135,8 @@ class MultiWrite {
         piece.max = unrecorded_key_ = key;
         break;
       }
-      Result<StatementResult> outcome =
-          context_.document_writer.stage_statement(write_batch_, collection, compiled_, key, document);
+      Result<StatementResult> outcome = context_.document_writer.stage_statement(
+          write_batch_, collection, compiled_, key, document);
       if (outcome.ok()) {
         add_result(result, *outcome);
       } else if (command_.is_statement_error(outcome.error())) {

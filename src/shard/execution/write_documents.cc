@@ -19,7 +19,9 @@ Status validate_request(const messages::WriteRequest& request) {
     const bool may_search =
         statement.attempt() == 0 && (statement.kind() == messages::STATEMENT_KIND_UPDATE ||
                                      statement.kind() == messages::STATEMENT_KIND_DELETE);
-    const bool is_target_valid = statement.key().empty() ? may_search : !statement.is_multi() && statement.intervals().empty();
+    const bool is_target_valid = statement.key().empty()
+                                     ? may_search
+                                     : !statement.is_multi() && statement.intervals().empty();
     const bool lacks_document =
         statement.kind() == messages::STATEMENT_KIND_INSERT && statement.document().empty();
     const bool lacks_id =
@@ -101,7 +103,7 @@ class StatementBatch {
     KeyAccess access{.is_write = true};
     int end = reply_.results_size();
     for (; end < request_.statements_size() && !request_.statements(end).key().empty() &&
-           access.keys.size() < context_.options.slice_documents;
+           access.keys.size() < context_.options.max_loaded_documents;
          ++end) {
       access.keys.push_back(request_.statements(end).key());
     }
@@ -139,16 +141,17 @@ class StatementBatch {
       if (!statement.document().empty()) {
         inserted_document_ = storage::make_value(std::exchange(*statement.mutable_document(), {}));
       }
-      RETURN_IF_ERROR(context_.document_writer.stage_insert(write_batch_, collection, key, inserted_document_,
-                                   {.allows_repeated_id = request_.allows_repeated_id()}));
+      RETURN_IF_ERROR(context_.document_writer.stage_insert(
+          write_batch_, collection, key, inserted_document_,
+          {.allows_repeated_id = request_.allows_repeated_id()}));
       result.set_count(1);
     } else if (statement.kind() == messages::STATEMENT_KIND_RECORD_VALUE) {
       result.set_document(statement.document());
     } else if (statement.kind() != messages::STATEMENT_KIND_NO_MATCH) {
       ASSIGN_OR_RETURN(storage::Value document,
                        write_batch_.read(collection.schema->make_document_key(key)));
-      return context_.document_writer.stage_statement(write_batch_, collection, get_compiled_statement(), key,
-                             std::move(document));
+      return context_.document_writer.stage_statement(
+          write_batch_, collection, get_compiled_statement(), key, std::move(document));
     }
     return result;
   }
@@ -174,9 +177,10 @@ class StatementBatch {
       const FirstMatchSearch::Match& match = **outcome;
       if (match.document)
         context_.statistics.record_operation(collection.schema->incarnation, match.key);
-      return finish_statement(
-          session, context_.document_writer.stage_statement(write_batch_, collection, compiled, match.key, match.document),
-          hull.min, hull.max);
+      return finish_statement(session,
+                              context_.document_writer.stage_statement(
+                                  write_batch_, collection, compiled, match.key, match.document),
+                              hull.min, hull.max);
     };
     while (true) {
       CO_RETURN_IF_ERROR(co_await command_.run_step(access, step));

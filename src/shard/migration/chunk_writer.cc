@@ -5,7 +5,9 @@
 namespace waybill::shard {
 
 ChunkWriter::ChunkWriter(DocumentWriter& writer, messages::FetchChunkReply& chunk)
-    : writer_(writer), holds_changes_(chunk.holds_changes()), donor_time_ms_(chunk.logged_time_ms()) {
+    : writer_(writer),
+      holds_changes_(chunk.holds_changes()),
+      donor_time_ms_(chunk.logged_time_ms()) {
   items_.reserve(chunk.keys_size());
   for (int index = 0; index < chunk.keys_size(); ++index) {
     std::string& value = *chunk.mutable_values(index);
@@ -61,7 +63,7 @@ Status ChunkWriter::stage_document(WriteBatch& write_batch, const Collection& co
     ASSIGN_OR_RETURN(change.old_document, write_batch.read(item.key));
   }
   return writer_.stage_change(write_batch, collection, std::move(change),
-                      {.is_checked = false, .put_kind = MutationKind::put_uncached});
+                              {.is_checked = false, .put_kind = MutationKind::put_uncached});
 }
 
 }  // namespace waybill::shard

@@ -30,7 +30,8 @@ Status MigrationResolver::stage_decision(WriteBatch& write_batch,
   const KeyInterval interval = decode_interval(migration.interval());
   const bool is_donor = migration.phase() == MigrationRecord::FENCED;
   CHECK(is_donor ? collection.owned.contains(interval) : !collection.owned.overlaps(interval),
-        "the owned ranges contradict phase={} of migration {}", int{migration.phase()}, decision.id());
+        "the owned ranges contradict phase={} of migration {}", int{migration.phase()},
+        decision.id());
 
   CollectionRecord record = collection.record;
   if (is_donor == decision.is_committed()) *record.add_orphaned_ranges() = migration.interval();

@@ -38,8 +38,8 @@ bool MigrationSource::Filter::is_transferred(std::string_view key,
   // Each shard expires its own marks and records.
   if (!value) return false;
   if (marks.contains(key)) {
-    const Result<HighWaterMark> mark = parse_record<HighWaterMark>(*value);
-    return !mark.ok() || may_have_written(*mark, key_version, interval);
+    if (!parsed_mark.ParseFromArray(value->data(), static_cast<int>(value->size()))) return true;
+    return may_have_written(parsed_mark, key_version, interval);
   }
   if (!records.contains(key)) return false;
   const Result<RetryRecord> record = parse_record<RetryRecord>(*value);

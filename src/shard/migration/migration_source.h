@@ -47,6 +47,8 @@ class MigrationSource {
     storage::KeyRange marks;
     storage::KeyRange records;
     storage::KeyRange documents;
+    // Reused, because a migration examines the mark of every session.
+    mutable HighWaterMark parsed_mark;
   };
 
   Task<Status> read_entries();

@@ -38,7 +38,8 @@ inline bool pack_result(std::string& packed, std::uint32_t statement_index,
   CHECK(result.modified_count() <= result.count() && result.count() <= 1,
         "a single-document statement has count={} modified_count={}", result.count(),
         result.modified_count());
-  CHECK(!find_packed_result(packed, statement_index), "statement {} was executed twice", statement_index);
+  CHECK(!find_packed_result(packed, statement_index), "statement {} was executed twice",
+        statement_index);
   packed.resize(std::max<std::size_t>(packed.size(), statement_index / 4 + 1));
   const std::uint64_t code = 1 + result.count() + result.modified_count();
   char& byte = packed[statement_index / 4];

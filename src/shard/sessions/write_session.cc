@@ -171,9 +171,10 @@ void WriteSession::raise_attempt(std::uint64_t attempt) {
 
 void WriteSession::stage_mark() {
   if (!std::exchange(is_changed_, false)) return;
-  CHECK(mark_.state() == HighWaterMark::ACTIVE && mark_.transaction_number() == identity_.transaction_number(),
-        "txnNumber {} wrote under a mark with txnNumber {} and state={}", identity_.transaction_number(),
-        mark_.transaction_number(), int{mark_.state()});
+  CHECK(mark_.state() == HighWaterMark::ACTIVE &&
+            mark_.transaction_number() == identity_.transaction_number(),
+        "txnNumber {} wrote under a mark with txnNumber {} and state={}",
+        identity_.transaction_number(), mark_.transaction_number(), int{mark_.state()});
   mark_.set_logged_time_ms(write_batch_.get_context().catalog.get_logged_time_ms());
   write_batch_.put(mark_key_, mark_.SerializeAsString());
 }

@@ -30,7 +30,8 @@ class FragmentRegistry {
 // The fragments of one write, on the primary.
 class LoggedFragments {
  public:
-  LoggedFragments(LogContext& context, FragmentRegistry& registry) : context_(context), registry_(registry) {}
+  LoggedFragments(LogContext& context, FragmentRegistry& registry)
+      : context_(context), registry_(registry) {}
   LoggedFragments(const LoggedFragments&) = delete;
   LoggedFragments& operator=(const LoggedFragments&) = delete;
   ~LoggedFragments();

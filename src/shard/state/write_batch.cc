@@ -165,8 +165,8 @@ void WriteBatch::append_staged(replication::Urgency urgency) {
   context_.overlay.seal_entry(last_position_.index);
   has_read_since_append_ = false;
   if (!std::exchange(has_staged_catalog_change_, false)) return;
-  CHECK(!context_.catalog.has_pending_change(), "index={} changes the catalog behind a pending change",
-        last_position_.index);
+  CHECK(!context_.catalog.has_pending_change(),
+        "index={} changes the catalog behind a pending change", last_position_.index);
   context_.catalog.begin_pending_change();
 }
 
