@@ -77,7 +77,7 @@ void EventLoop::arm_timer(MonotonicTime deadline, MonotonicTime now) {
 void EventLoop::poll_events() {
   const MonotonicTime deadline =
       end_of_turn_.empty() ? scheduler_.get_next_deadline() : MonotonicTime::min();
-  const MonotonicTime now = read_boot_clock();
+  const MonotonicTime now = scheduler_.get_recent_time();
   const bool should_block = now < deadline;
   if (should_block) arm_timer(deadline, now);
   const auto max_count = static_cast<int>(is_saturated_ ? saturated_event_count : events_.size());
@@ -120,7 +120,7 @@ void EventLoop::run_turn() {
     }
   }
   if (is_saturated_) read_priority_descriptors();
-  scheduler_.run_tasks(read_boot_clock());
+  scheduler_.run_tasks(scheduler_.get_recent_time());
   run_deferred_call();
 
   transfer_time_ = {};
