@@ -220,7 +220,11 @@ class Client::Connection final : StreamHandler {
         return {};
       case FrameKind::fragment:
         return handle_fragment(frame);
+      case FrameKind::credit:
+        writer_->handle_credit(frame.header);
+        return {};
       case FrameKind::pong:
+        writer_->reopen_window();
         return handle_pong(frame);
       case FrameKind::acceptance:
         return handle_acceptance(frame);
@@ -236,6 +240,7 @@ class Client::Connection final : StreamHandler {
       ASSIGN_OR_RETURN(const std::optional<Frame> frame,
                        parse_frame(data.substr(offset), max_body_bytes));
       if (!frame) {
+        assembler_.write_credit(*stream_, data.size());
         stream_->reserve_input(get_frame_size(data.substr(offset)));
         return offset;
       }

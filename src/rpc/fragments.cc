@@ -7,38 +7,67 @@
 namespace waybill::rpc {
 namespace {
 
-// A channel carries one frame at a time. The large frames of a class use the class's number.
-constexpr std::size_t channel_count = work_classes.size();
-constexpr std::uint16_t small_frame_channel = 0;
+// A channel carries one frame at a time. Each class has one for its large frames, with the class's
+// number, and one for its small frames.
+constexpr std::uint16_t first_small_channel = work_classes.size();
+constexpr std::uint16_t channel_count = 2 * first_small_channel;
+
+bool is_bulk_channel(std::uint16_t channel) {
+  return channel % first_small_channel == to_underlying(WorkClass::bulk);
+}
 
 }  // namespace
 
 void FrameWriter::write_frame(const OutgoingFrame& frame, WorkClass work_class) {
   const bool is_small = frame.get_body_bytes() <= fragment_bytes;
   if (is_urgent(frame, work_class) ||
-      (is_small && queued_bytes_ == 0 && stream_.get_unsent_bytes() < fragment_bytes)) {
+      (frame.get_body_bytes() < Stream::min_shared_output_bytes && stream_.get_unsent_bytes() < fragment_bytes)) {
     return frame.write_to(stream_);
   }
   QueuedFrame queued{frame.get_header().call_id, frame.encode_parts()};
   for (const SharedBytes& part : queued.parts) queued.remaining_bytes += part->size();
   queued_bytes_ += queued.remaining_bytes;
   if (!queues_) queues_ = std::make_unique<PerWorkClass<ClassQueues>>();
-  ClassQueues& queues = (*queues_)[std::max(work_class, WorkClass::point)];
+  const bool is_long = work_class == WorkClass::point && frame.get_body_bytes() > mebibyte;
+  ClassQueues& queues = (*queues_)[is_long ? WorkClass::bulk : work_class];
   (is_small ? queues.small_frames : queues.large_frames).push_back(std::move(queued));
+  write_fragments();
+}
+
+bool FrameWriter::can_write(WorkClass work_class) const {
+  const ClassQueues& queues = (*queues_)[work_class];
+  return (!queues.small_frames.empty() || !queues.large_frames.empty()) &&
+         (work_class != WorkClass::bulk || written_bytes_ - credited_bytes_ < window_bytes_);
+}
+
+void FrameWriter::handle_credit(const FrameHeader& credit) {
+  if (credit.call_id <= credited_bytes_ || credit.call_id > written_bytes_) return;
+  if (credit.method_id != 0) {
+    window_bytes_ = std::max<std::uint64_t>(min_window_bytes, window_bytes_ / 2);
+  } else if (written_bytes_ - credited_bytes_ >= window_bytes_) {
+    window_bytes_ += credit.call_id - credited_bytes_;
+  }
+  credited_bytes_ = credit.call_id;
+  write_fragments();
+}
+
+void FrameWriter::reopen_window() {
+  credited_bytes_ = written_bytes_;
   write_fragments();
 }
 
 void FrameWriter::write_fragments() {
   while (queued_bytes_ > 0 && stream_.get_unsent_bytes() < fragment_bytes) {
-    const WorkClass work_class = *shares_.find_next_class([&](WorkClass each) {
-      return !(*queues_)[each].small_frames.empty() || !(*queues_)[each].large_frames.empty();
-    });
+    const std::optional<WorkClass> next_class =
+        shares_.find_next_class([&](WorkClass each) { return can_write(each); });
+    if (!next_class) return;
+    const WorkClass work_class = *next_class;
     shares_.begin_service(work_class);
     const std::size_t previous_bytes = queued_bytes_;
     ClassQueues& queues = (*queues_)[work_class];
     // The two kinds alternate, by about a fragment each.
     while (!queues.small_frames.empty() && previous_bytes - queued_bytes_ < fragment_bytes) {
-      write_fragment(queues.small_frames, small_frame_channel);
+      write_fragment(queues.small_frames, first_small_channel + to_underlying(work_class));
     }
     if (!queues.large_frames.empty())
       write_fragment(queues.large_frames, to_underlying(work_class));
@@ -48,7 +77,7 @@ void FrameWriter::write_fragments() {
 
 void FrameWriter::write_fragment(std::deque<QueuedFrame>& queue, std::uint16_t channel) {
   QueuedFrame& frame = queue.front();
-  std::size_t byte_count = channel == small_frame_channel
+  std::size_t byte_count = channel >= first_small_channel
                                ? frame.remaining_bytes
                                : std::min(frame.remaining_bytes, fragment_bytes);
   append_frame_header(stream_.get_output_buffer(),
@@ -56,6 +85,7 @@ void FrameWriter::write_fragment(std::deque<QueuedFrame>& queue, std::uint16_t c
                       byte_count);
   frame.remaining_bytes -= byte_count;
   queued_bytes_ -= byte_count;
+  if (is_bulk_channel(channel)) written_bytes_ += byte_count;
   while (byte_count > 0) {
     SharedBytes& part = frame.parts[frame.part_index];
     const std::string_view bytes = std::string_view(*part).substr(frame.part_offset, byte_count);
@@ -116,6 +146,7 @@ Result<std::optional<AssembledFrame>> FrameAssembler::add_fragment(const Frame& 
                       fragment_count_);
   }
   ++fragment_count_;
+  if (is_bulk_channel(channel)) received_bytes_ += fragment.body.size();
   partial_frames_.resize(channel_count);
   InputBuffer& buffer = partial_frames_[channel];
   const std::size_t frame_bytes =
@@ -131,6 +162,12 @@ Result<std::optional<AssembledFrame>> FrameAssembler::add_fragment(const Frame& 
                    parse_frame(buffer.get_bytes(), max_body_bytes));
   if (!frame) return std::nullopt;
   return AssembledFrame{std::move(buffer), *frame};
+}
+
+void FrameAssembler::write_credit(Stream& stream, std::size_t input_bytes) {
+  if (std::exchange(credited_bytes_, received_bytes_) == received_bytes_) return;
+  const bool has_backlog = input_bytes >= min_window_bytes - fragment_bytes;
+  append_frame_header(stream.get_output_buffer(), {FrameKind::credit, has_backlog, received_bytes_}, 0);
 }
 
 }  // namespace waybill::rpc

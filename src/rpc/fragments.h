@@ -13,10 +13,15 @@
 namespace waybill::rpc {
 
 inline constexpr std::size_t fragment_bytes = 64 * kibibyte;
+inline constexpr std::size_t min_window_bytes = 4 * fragment_bytes;
 
 // Orders the output of one connection. A small frame of class control or point goes to the stream
 // at once. The others follow as fragments when the stream has drained, so that such a frame waits
 // for one fragment at most.
+//
+// A receiver that reads more slowly than the sender writes would queue megabytes in its socket, ahead
+// of the small frames. So fragments of class bulk also have a window, which grows until the receiver
+// reports such a queue. The other classes' large frames do not share connections with client requests.
 class FrameWriter {
  public:
   explicit FrameWriter(Stream& stream) : stream_(stream) {}
@@ -28,6 +33,9 @@ class FrameWriter {
   void write_frame(const OutgoingFrame& frame, WorkClass work_class);
   // Call it when the stream has drained.
   void write_fragments();
+  void handle_credit(const FrameHeader& credit);
+  // Call it on a ping or a pong, which show that a call is late: a credit may have been lost.
+  void reopen_window();
   // Removes the call's frame if none of it has been written, and returns whether it did.
   bool withdraw_frame(std::uint64_t call_id);
 
@@ -51,6 +59,7 @@ class FrameWriter {
     std::deque<QueuedFrame> large_frames;
   };
 
+  bool can_write(WorkClass work_class) const;
   void write_fragment(std::deque<QueuedFrame>& queue, std::uint16_t channel);
 
   Stream& stream_;
@@ -59,6 +68,10 @@ class FrameWriter {
   FairShares shares_;
   std::size_t queued_bytes_ = 0;
   std::uint64_t fragment_count_ = 0;
+  // Of class bulk.
+  std::uint64_t written_bytes_ = 0;
+  std::uint64_t credited_bytes_ = 0;
+  std::uint64_t window_bytes_ = min_window_bytes;
 };
 
 // A frame with the buffer that it refers to.
@@ -76,10 +89,15 @@ class FrameAssembler {
   // Returns the frame that `fragment` completes, if any. Ignores a duplicate. Fails if a fragment
   // is missing or malformed, after which the connection must be closed.
   Result<std::optional<AssembledFrame>> add_fragment(const Frame& fragment);
+  // Call it after handling `input_bytes` that arrived together.
+  void write_credit(Stream& stream, std::size_t input_bytes);
 
  private:
   // Indexed by channel.
   std::vector<InputBuffer> partial_frames_;
+  // Of class bulk.
+  std::uint64_t received_bytes_ = 0;
+  std::uint64_t credited_bytes_ = 0;
   std::uint64_t fragment_count_ = 0;
 };
 

@@ -35,6 +35,9 @@ enum class FrameKind : std::uint16_t {
   // whose call is in the call field. The time field counts the connection's fragments in this
   // direction.
   fragment = 10,
+  // Both; no body. The call field is the number of bytes received in fragments of class bulk. The
+  // method field is 1 if input has accumulated in the receiver's socket.
+  credit = 11,
 };
 
 struct FrameHeader {

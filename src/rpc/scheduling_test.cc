@@ -189,15 +189,37 @@ TEST_F(RpcSchedulingTest, TimeoutDoesNotDiscardAReplyThatIsArriving) {
     held_segments.push_back(segment);
     segment.bytes.clear();
   });
+  const MonotonicTime start_time = runtime.get_monotonic_time();
   calls.spawn(call_method(client, bulk_method, results.emplace_back(), 2 * mebibyte, 0, 1s));
-  world.run_for(500ms);
-  ASSERT_GT(held_segments.size(), 10);
-  for (Segment& segment : std::exchange(held_segments, {})) {
-    world.get_fabric().send_segment(std::move(segment));
-    world.run_for(500ms);
+  for (world.run_for(500ms); !held_segments.empty(); world.run_for(500ms)) {
+    world.get_fabric().send_segment(std::move(held_segments.front()));
+    held_segments.pop_front();
   }
+  EXPECT_GT(runtime.get_monotonic_time() - start_time, 5s);
   wait_for_calls();
   EXPECT_EQ((*results.back())->message().size(), 2 * mebibyte);
+}
+
+TEST_F(RpcSchedulingTest, BulkFragmentsDoNotAccumulateAtASlowReceiver) {
+  std::size_t sent_bytes = 0;
+  world.get_fabric().set_interceptor([&](Segment& segment) {
+    if (segment.destination_index == 0) sent_bytes += segment.bytes.size();
+  });
+  calls.spawn(call_method(client, point_method, results.emplace_back(), 15 * mebibyte));
+  ASSERT_TRUE(world.run_until([&] { return start_count > 0; }, 1s));
+  runtime.pause();
+  world.run_for(1s);
+  EXPECT_LE(sent_bytes, min_window_bytes + fragment_bytes);
+  runtime.resume();
+  wait_for_calls();
+  EXPECT_TRUE(results.back()->ok());
+}
+
+TEST_F(RpcSchedulingTest, WindowGrowsOnALongLink) {
+  world.get_fabric().get_conditions().latency = {40ms, 40ms};
+  const MonotonicTime start_time = runtime.get_monotonic_time();
+  runtime.run_task(call_method(client, bulk_method, results.emplace_back(), 30 * mebibyte));
+  EXPECT_LT(runtime.get_monotonic_time() - start_time, 1s);
 }
 
 TEST_F(RpcSchedulingTest, ReplyThatStopsArrivingTimesOut) {

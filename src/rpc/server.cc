@@ -84,9 +84,7 @@ class Server::Connection final : StreamHandler {
     const FrameHeader header = make_header(kind, caller.call_id);
     ASSIGN_OR_RETURN(const OutgoingFrame frame,
                      OutgoingFrame::create(header, &body, shared_fields));
-    const bool is_large = frame.get_body_bytes() > mebibyte;
-    writer_.write_frame(
-        frame, is_large ? std::max(caller.work_class, WorkClass::bulk) : caller.work_class);
+    writer_.write_frame(frame, caller.work_class);
     --unanswered_count_;
     return {};
   }
@@ -307,7 +305,11 @@ class Server::Connection final : StreamHandler {
       case FrameKind::cancel:
         cancel_request(frame.header.call_id);
         return {};
+      case FrameKind::credit:
+        writer_.handle_credit(frame.header);
+        return {};
       case FrameKind::ping: {
+        writer_.reopen_window();
         Pong pong;
         pong.set_running_request_count(unanswered_count_ + writer_.get_queued_count());
         return write_frame(*stream_, make_header(FrameKind::pong, frame.header.call_id), &pong);
@@ -334,6 +336,7 @@ class Server::Connection final : StreamHandler {
       if (frame_count % max_batch_frames == 0) start_requests();
     }
     start_requests();
+    assembler_.write_credit(*stream_, data.size());
     stream_->reserve_input(get_frame_size(data.substr(offset)));
     return offset;
   }

@@ -7,11 +7,12 @@
 namespace waybill {
 namespace {
 
-// The time after which a task should yield, and after which bulk and maintenance tasks together end
-// a turn. See journal/scheduler.md for both values.
-constexpr Duration quantum = 250us;
-// The time after which any turn ends. A longer turn shares its system calls among more requests.
-constexpr Duration turn_budget = 4 * quantum;
+// The time after which a task should yield, and the time of a turn's bulk and maintenance tasks
+// together. See journal/scheduler.md for both values.
+constexpr Duration quantum = 100us;
+// The time of a turn's control and point tasks. A longer turn shares its system calls among more
+// requests.
+constexpr Duration turn_budget = 1ms;
 // Most of a typical coroutine frame, which leaves the CPU's cache while it waits for a reply.
 constexpr std::size_t prefetched_frame_bytes = 896;
 
@@ -97,10 +98,9 @@ void Scheduler::begin_turn() {
     }
   }
   turn_start_time_ = budget_start_time_ = time_;
-  long_work_time_ = {};
 }
 
-void Scheduler::run_tasks(MonotonicTime now) {
+void Scheduler::run_urgent_tasks(MonotonicTime now) {
   advance_time();
   while (!timers_.empty() && timers_.begin()->deadline <= now) {
     Waiter& waiter = *timers_.begin();
@@ -109,13 +109,15 @@ void Scheduler::run_tasks(MonotonicTime now) {
   }
   while (!next_turn_.empty()) wake_last(next_turn_.front());
   // Input callbacks may have used the budget, but must not keep the tasks from running.
-  if (is_turn_exhausted()) {
-    budget_start_time_ = time_;
-    long_work_time_ = {};
+  if (is_turn_exhausted()) budget_start_time_ = time_;
+  run_ready_tasks(WorkClass::control, WorkClass::point, budget_start_time_ + turn_budget);
+}
+
+void Scheduler::run_long_tasks() {
+  if (has_ready_task(WorkClass::bulk) || has_ready_task(WorkClass::maintenance)) {
+    advance_time();
+    run_ready_tasks(WorkClass::bulk, WorkClass::maintenance, time_ + quantum);
   }
-  while (WaiterList* queue = select_queue()) resume_first_task(*queue);
-  context_ = {};
-  has_point_backlog_ = has_ready_task(WorkClass::point);
   if (!has_ready_task()) shares_ = {};
 }
 
@@ -148,23 +150,30 @@ bool Scheduler::has_ready_task() const {
 }
 
 bool Scheduler::is_turn_exhausted() const {
-  return time_ - budget_start_time_ >= turn_budget || long_work_time_ >= quantum;
+  return time_ - budget_start_time_ >= turn_budget;
 }
 
-// Returns null at the end of the turn.
-WaiterList* Scheduler::select_queue() {
-  const std::optional<WorkClass> next =
-      is_turn_exhausted()
-          ? std::nullopt
-          : shares_.find_next_class([&](WorkClass each) { return has_ready_task(each); });
-  if ((!next || *next >= WorkClass::bulk) && !end_of_turn_.empty()) {
-    end_of_turn_.front().ready_time = time_;
-    return &end_of_turn_;
+// Stops at `deadline`, and when the shares select a class outside [first_class, last_class].
+void Scheduler::run_ready_tasks(WorkClass first_class, WorkClass last_class, MonotonicTime deadline) {
+  const bool is_urgent = last_class < WorkClass::bulk;
+  while (true) {
+    // Urgent tasks that wake after the output has been sent wait for the next turn in any case.
+    const std::optional<WorkClass> next = shares_.find_next_class([&](WorkClass each) {
+      return has_ready_task(each) && (each >= first_class || has_point_backlog_);
+    });
+    if (next && *next >= first_class && *next <= last_class && time_ < deadline) {
+      shares_.begin_service(*next);
+      const bool has_woken_task = *next == WorkClass::point && !woken_point_tasks_.empty();
+      resume_first_task(has_woken_task ? woken_point_tasks_ : ready_[*next]);
+    } else if (!end_of_turn_.empty()) {
+      end_of_turn_.front().ready_time = time_;
+      resume_first_task(end_of_turn_);
+    } else {
+      break;
+    }
   }
-  if (!next) return nullptr;
-  shares_.begin_service(*next);
-  return *next == WorkClass::point && !woken_point_tasks_.empty() ? &woken_point_tasks_
-                                                                  : &ready_[*next];
+  context_ = {};
+  if (is_urgent) has_point_backlog_ = has_ready_task(WorkClass::point);
 }
 
 void Scheduler::resume_first_task(WaiterList& queue) {
@@ -198,7 +207,6 @@ void Scheduler::advance_time(std::uint64_t work_unit_count) {
   }
   statistics_.cpu_times[context_.work_class] += elapsed;
   if (context_.work_class >= WorkClass::bulk) {
-    long_work_time_ += elapsed;
     shares_.charge_cost(context_.work_class, elapsed.count());
   } else {
     // A step that the kernel interrupted must not cost its class the following turns.

@@ -107,11 +107,14 @@ class Scheduler {
   // The latest reading of the clock, which is at most one task's step old.
   MonotonicTime get_recent_time() const { return time_; }
 
-  // A turn of the event loop is: begin_turn, input callbacks, run_tasks, output, end_turn.
+  // A turn of the event loop is: begin_turn, input callbacks, run_urgent_tasks, output,
+  // run_long_tasks, output, end_turn. So urgent work waits for one quantum of long work at most.
   void begin_turn();
-  // Fires the timers that are due at `now`, then resumes tasks until none is ready or the turn has
-  // used its budget.
-  void run_tasks(MonotonicTime now);
+  // Fires the timers that are due at `now`, then resumes control and point tasks until none is ready,
+  // they have used the turn's budget, or another class is due.
+  void run_urgent_tasks(MonotonicTime now);
+  // Resumes bulk and maintenance tasks for up to a quantum.
+  void run_long_tasks();
   void end_turn();
 
   static Duration get_quantum();
@@ -128,7 +131,7 @@ class Scheduler {
   bool has_ready_task(WorkClass work_class) const;
   bool has_ready_task() const;
   bool is_turn_exhausted() const;
-  WaiterList* select_queue();
+  void run_ready_tasks(WorkClass first_class, WorkClass last_class, MonotonicTime deadline);
   void resume_first_task(WaiterList& queue);
   void resume_task(std::coroutine_handle<> handle, const TaskContext& context);
   // Reads the clock, and charges the elapsed time to the running task, if there is one.
@@ -141,15 +144,13 @@ class Scheduler {
   MonotonicTime resume_time_;
   MonotonicTime turn_start_time_;
   MonotonicTime budget_start_time_;
-  // Time of bulk and maintenance tasks in this turn.
-  Duration long_work_time_{};
   std::uint64_t turn_count_ = 0;
   // Resumptions that the clock has not been told of.
   std::uint64_t unmeasured_task_count_ = 0;
   bool is_task_running_ = false;
   // The running task has suspended, so time_ is the end of its step.
   bool is_step_measured_ = false;
-  // The previous turn ended before it had run all point tasks.
+  // The last run_urgent_tasks left point tasks ready.
   bool has_point_backlog_ = false;
   FairShares shares_;
   WaiterList woken_point_tasks_;

@@ -16,7 +16,8 @@ class CountingRuntime final : public Runtime {
   Duration run_turn() {
     const MonotonicTime start_time = time_;
     get_scheduler().begin_turn();
-    get_scheduler().run_tasks(time_);
+    get_scheduler().run_urgent_tasks(time_);
+    get_scheduler().run_long_tasks();
     get_scheduler().end_turn();
     return time_ - start_time;
   }
@@ -105,7 +106,7 @@ TEST_F(SchedulerTest, TurnBudgetCoversWakeUps) {
 TEST_F(SchedulerTest, OnlyARequestThatExceedsItsQuantumBecomesBulkWork) {
   std::vector<WorkClass> classes;
   tasks.spawn(serve_request(10'000, classes));
-  tasks.spawn(serve_request(100, classes));
+  tasks.spawn(serve_request(50, classes));
   run_until_idle();
   EXPECT_THAT(classes, testing::ElementsAre(WorkClass::point, WorkClass::bulk));
   EXPECT_EQ(runtime.get_scheduler().take_statistics().demoted_request_count, 1);

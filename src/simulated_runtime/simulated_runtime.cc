@@ -81,7 +81,8 @@ void SimulatedRuntime::run_turn() {
     if (!has_crashed()) callback();
   }
   if (!has_crashed()) {
-    get_scheduler().run_tasks(get_monotonic_time());
+    get_scheduler().run_urgent_tasks(get_monotonic_time());
+    if (!has_crashed()) get_scheduler().run_long_tasks();
     network_.flush_streams();
     get_scheduler().end_turn();
   }

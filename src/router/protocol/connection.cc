@@ -63,6 +63,11 @@ Task<> Connection::serve() {
       continue;
     }
     co_await begin_request(services_.runtime);
+    if (!state_.is_trusted) {
+      // A burst of logins must not delay the clients that have logged in.
+      set_work_class(services_.runtime, WorkClass::bulk);
+      co_await yield(services_.runtime);
+    }
     if (frame_size_ > max_inline_bytes) co_await prepare_large_request();
     Result<wire::Message> message =
         state_.large_request ? state_.large_request->message : wire::parse_message(frame_);

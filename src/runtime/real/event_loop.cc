@@ -108,7 +108,6 @@ void EventLoop::read_priority_descriptors() {
 void EventLoop::run_turn() {
   poll_events();
   scheduler_.begin_turn();
-  transfer_time_ = {};
   while (!pending_events_.empty()) {
     const epoll_event event = pending_events_.front();
     pending_events_ = pending_events_.subspan(1);
@@ -120,10 +119,18 @@ void EventLoop::run_turn() {
     }
   }
   if (is_saturated_) read_priority_descriptors();
-  scheduler_.run_tasks(scheduler_.get_recent_time());
+  scheduler_.run_urgent_tasks(scheduler_.get_recent_time());
+  send_output();
+  scheduler_.run_long_tasks();
   run_deferred_call();
-
+  is_transfer_phase_ = true;
   transfer_time_ = {};
+  send_output();
+  is_transfer_phase_ = false;
+  scheduler_.end_turn();
+}
+
+void EventLoop::send_output() {
   IntrusiveList<Pollable> owners;
   owners.swap(end_of_turn_);
   while (!owners.empty()) {
@@ -132,7 +139,6 @@ void EventLoop::run_turn() {
     if (!owners.empty()) prefetch_bytes(&owners.front(), prefetched_owner_bytes);
     owner.handle_end_of_turn();
   }
-  scheduler_.end_turn();
 }
 
 }  // namespace waybill

@@ -47,8 +47,10 @@ class EventLoop {
     end_of_turn_.insert(has_priority ? end_of_turn_.begin() : end_of_turn_.end(), owner);
   }
 
-  // Transfers of large messages share one quantum for input and one for output per turn. An owner
+  // handle_end_of_turn is called after the urgent tasks, and after the long ones. Large messages are
+  // transferred only in the second phase, and those of clients share one quantum per turn. An owner
   // that finds it used up does nothing, and epoll reports its descriptor again.
+  bool is_transfer_phase() const { return is_transfer_phase_; }
   bool has_transfer_budget() const { return transfer_time_ < Scheduler::get_quantum(); }
   void charge_transfer(Duration duration) { transfer_time_ += duration; }
 
@@ -61,6 +63,7 @@ class EventLoop {
   // Waits for events or for the scheduler's next deadline, and fills pending_events_.
   void poll_events();
   void read_priority_descriptors();
+  void send_output();
 
   Scheduler& scheduler_;
   FileDescriptor epoll_;
@@ -70,6 +73,7 @@ class EventLoop {
   std::span<epoll_event> pending_events_;
   // True if the last poll returned as many events as it asked for.
   bool is_saturated_ = false;
+  bool is_transfer_phase_ = false;
   Duration transfer_time_{};
   std::map<int, Pollable*> priority_owners_;
   IntrusiveList<Pollable> end_of_turn_;

@@ -14,8 +14,8 @@ namespace {
 constexpr Duration tls_handshake_timeout = 10s;
 constexpr int client_keep_alive_seconds = 5;
 constexpr int max_kernel_unsent_bytes = 128 * kibibyte;
-// One system call transfers at most this much. A client's larger message is a large transfer.
-constexpr std::size_t large_transfer_bytes = 256 * kibibyte;
+// A client's larger message is transferred in steps of this size.
+constexpr std::size_t large_transfer_bytes = 128 * kibibyte;
 // A drained output buffer keeps at most this capacity.
 constexpr std::size_t max_idle_buffer_bytes = 256 * kibibyte;
 
@@ -192,8 +192,9 @@ Result<std::size_t> SocketStream::check_sent_count(ssize_t count) const {
 bool SocketStream::receive_input() {
   if (is_internal_ || !has_large_input_) return receive_some_input();
   EventLoop& loop = environment_.loop;
-  if (!loop.has_transfer_budget()) {
-    if (has_buffered_input()) request_delivery();
+  if (!loop.is_transfer_phase() || !loop.has_transfer_budget()) {
+    is_input_deferred_ = !loop.is_transfer_phase() || has_buffered_input();
+    if (is_input_deferred_) request_flush();
     return true;
   }
   const MonotonicTime start_time = read_boot_clock();
@@ -206,16 +207,16 @@ bool SocketStream::receive_some_input() {
   has_large_input_ = false;
   for (std::size_t total_bytes = 0; total_bytes < large_transfer_bytes;) {
     const std::span<char> reserved = get_reserved_input();
-    Result<std::size_t> count = read_some(
-        reserved.empty() ? environment_.read_buffer
-                         : reserved.first(std::min(reserved.size(), large_transfer_bytes)));
+    std::span<char> buffer = reserved.empty() ? environment_.read_buffer : reserved;
+    if (!is_internal_) buffer = buffer.first(std::min(buffer.size(), large_transfer_bytes));
+    Result<std::size_t> count = read_some(buffer);
     if (!count.ok()) {
       fail_stream(std::move(count).error());
       return false;
     }
     if (*count == 0) return true;
     total_bytes += *count;
-    has_large_input_ = total_bytes >= large_transfer_bytes / 4;
+    has_large_input_ = total_bytes >= large_transfer_bytes / 2;
     const bool is_alive = reserved.empty() ? deliver_data({environment_.read_buffer.data(), *count})
                                            : deliver_reserved_input(*count);
     if (!is_alive) return false;
@@ -228,7 +229,8 @@ bool SocketStream::receive_some_input() {
 
 Status SocketStream::send_large_output() {
   EventLoop& loop = environment_.loop;
-  if (!loop.has_transfer_budget()) return {};
+  if (!loop.is_transfer_phase()) request_flush();
+  if (!loop.is_transfer_phase() || !loop.has_transfer_budget()) return {};
   const MonotonicTime start_time = read_boot_clock();
   Status status = send_output(large_transfer_bytes);
   loop.charge_transfer(read_boot_clock() - start_time);
@@ -274,8 +276,9 @@ void SocketStream::handle_end_of_turn() {
   if (std::exchange(is_delivery_requested_, false)) {
     is_input_blocked_ = false;
     if (!deliver_data({})) return;
-    if (has_buffered_input() && !is_paused() && !receive_input()) return;
+    is_input_deferred_ = is_input_deferred_ || has_buffered_input();
   }
+  if (std::exchange(is_input_deferred_, false) && !is_paused() && !receive_input()) return;
   // The handler may answer a drain with more output, which is sent too for up to one quantum.
   std::optional<MonotonicTime> deadline;
   while (true) {
@@ -285,7 +288,7 @@ void SocketStream::handle_end_of_turn() {
     if (!status.ok()) return fail_stream(std::move(status).error());
     update_interest();
     if (!had_output || get_unsent_bytes() > 0 || !deliver_drain()) return;
-    if (get_unsent_bytes() == 0) return;
+    if (get_unsent_bytes() == 0 || !environment_.loop.is_transfer_phase()) return;
     const MonotonicTime now = read_boot_clock();
     if (!deadline) deadline = now + Scheduler::get_quantum();
     if (now >= *deadline) return;

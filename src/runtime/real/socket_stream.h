@@ -85,6 +85,8 @@ class SocketStream final : Pollable, public Stream {
   bool is_input_blocked_ = false;
   // The last input was large, so the next one probably continues a large message.
   bool has_large_input_ = false;
+  // handle_end_of_turn must read.
+  bool is_input_deferred_ = false;
   bool is_delivery_requested_ = false;
   std::optional<Error> unreported_error_;
   TaskGroup setup_tasks_;
