@@ -20,8 +20,8 @@ bool is_bulk_channel(std::uint16_t channel) {
 
 void FrameWriter::write_frame(const OutgoingFrame& frame, WorkClass work_class) {
   const bool is_small = frame.get_body_bytes() <= fragment_bytes;
-  if (is_urgent(frame, work_class) ||
-      (frame.get_body_bytes() < Stream::min_shared_output_bytes && stream_.get_unsent_bytes() < fragment_bytes)) {
+  if (is_urgent(frame, work_class) || (frame.get_body_bytes() < Stream::min_shared_output_bytes &&
+                                       stream_.get_unsent_bytes() < fragment_bytes)) {
     return frame.write_to(stream_);
   }
   QueuedFrame queued{frame.get_header().call_id, frame.encode_parts()};
@@ -167,7 +167,8 @@ Result<std::optional<AssembledFrame>> FrameAssembler::add_fragment(const Frame& 
 void FrameAssembler::write_credit(Stream& stream, std::size_t input_bytes) {
   if (std::exchange(credited_bytes_, received_bytes_) == received_bytes_) return;
   const bool has_backlog = input_bytes >= min_window_bytes - fragment_bytes;
-  append_frame_header(stream.get_output_buffer(), {FrameKind::credit, has_backlog, received_bytes_}, 0);
+  append_frame_header(stream.get_output_buffer(), {FrameKind::credit, has_backlog, received_bytes_},
+                      0);
 }
 
 }  // namespace waybill::rpc

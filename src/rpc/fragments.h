@@ -19,9 +19,10 @@ inline constexpr std::size_t min_window_bytes = 4 * fragment_bytes;
 // at once. The others follow as fragments when the stream has drained, so that such a frame waits
 // for one fragment at most.
 //
-// A receiver that reads more slowly than the sender writes would queue megabytes in its socket, ahead
-// of the small frames. So fragments of class bulk also have a window, which grows until the receiver
-// reports such a queue. The other classes' large frames do not share connections with client requests.
+// A receiver that reads more slowly than the sender writes would queue megabytes in its socket,
+// ahead of the small frames. So fragments of class bulk also have a window, which grows until the
+// receiver reports such a queue. The other classes' large frames do not share connections with
+// client requests.
 class FrameWriter {
  public:
   explicit FrameWriter(Stream& stream) : stream_(stream) {}

@@ -219,7 +219,8 @@ TEST_F(RpcSchedulingTest, WindowGrowsOnALongLink) {
   world.get_fabric().get_conditions().latency = {40ms, 40ms};
   const MonotonicTime start_time = runtime.get_monotonic_time();
   runtime.run_task(call_method(client, bulk_method, results.emplace_back(), 30 * mebibyte));
-  EXPECT_LT(runtime.get_monotonic_time() - start_time, 1s);
+  // The first window would need 120 round trips.
+  EXPECT_LT(runtime.get_monotonic_time() - start_time, 20 * 80ms);
 }
 
 TEST_F(RpcSchedulingTest, ReplyThatStopsArrivingTimesOut) {

@@ -47,8 +47,6 @@ class Executor {
   // Takes a submitted job whose waiter has not resumed, and destroys it: at once unless it is
   // running, and otherwise when it has returned. Never blocks.
   virtual void detach_job(std::unique_ptr<BackgroundJob> job) = 0;
-  // Forgets a submitted job that has not been resumed. If it is running, blocks until it returns.
-  virtual void cancel_job(BackgroundJob& job) = 0;
 
  protected:
   // For the loop thread, after job.run() has returned.
@@ -94,19 +92,14 @@ class FunctionJob final : public BackgroundJob {
   std::optional<std::conditional_t<std::is_void_v<Value>, bool, Value>> value_;
 };
 
-template <typename Function, bool owns_data = true>
+template <typename Function>
 class [[nodiscard]] BackgroundAwaiter {
  public:
   BackgroundAwaiter(Runtime& runtime, ThreadPool pool, Function function)
       : runtime_(runtime),
         job_(std::make_unique<FunctionJob<Function>>(pool, std::move(function))) {}
   ~BackgroundAwaiter() {
-    if (!is_pending_) return;
-    if constexpr (owns_data) {
-      runtime_.get_executor().detach_job(std::move(job_));
-    } else {
-      runtime_.get_executor().cancel_job(*job_);
-    }
+    if (is_pending_) runtime_.get_executor().detach_job(std::move(job_));
   }
 
   bool await_ready() const noexcept { return false; }
@@ -149,16 +142,6 @@ void destroy_in_background(Runtime& runtime, Value value) {
       std::make_unique<FunctionJob<decltype(destroy)>>(ThreadPool::compute, std::move(destroy));
   job->is_detached = true;
   runtime.get_executor().submit_job(*job.release());
-}
-
-// Deprecated: a job that captures by reference, whose cancellation blocks the loop until it
-// returns.
-enum class Lane : std::uint8_t { log, storage, bulk, read };
-
-template <typename Function>
-BackgroundAwaiter<Function, false> run_in_background(Runtime& runtime, Lane lane,
-                                                     Function function) {
-  return {runtime, static_cast<ThreadPool>(lane), std::move(function)};
 }
 
 }  // namespace waybill

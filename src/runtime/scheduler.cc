@@ -149,12 +149,11 @@ bool Scheduler::has_ready_task() const {
   return std::ranges::any_of(work_classes, [&](WorkClass each) { return has_ready_task(each); });
 }
 
-bool Scheduler::is_turn_exhausted() const {
-  return time_ - budget_start_time_ >= turn_budget;
-}
+bool Scheduler::is_turn_exhausted() const { return time_ - budget_start_time_ >= turn_budget; }
 
 // Stops at `deadline`, and when the shares select a class outside [first_class, last_class].
-void Scheduler::run_ready_tasks(WorkClass first_class, WorkClass last_class, MonotonicTime deadline) {
+void Scheduler::run_ready_tasks(WorkClass first_class, WorkClass last_class,
+                                MonotonicTime deadline) {
   const bool is_urgent = last_class < WorkClass::bulk;
   while (true) {
     // Urgent tasks that wake after the output has been sent wait for the next turn in any case.

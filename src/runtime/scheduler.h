@@ -110,8 +110,8 @@ class Scheduler {
   // A turn of the event loop is: begin_turn, input callbacks, run_urgent_tasks, output,
   // run_long_tasks, output, end_turn. So urgent work waits for one quantum of long work at most.
   void begin_turn();
-  // Fires the timers that are due at `now`, then resumes control and point tasks until none is ready,
-  // they have used the turn's budget, or another class is due.
+  // Fires the timers that are due at `now`, then resumes control and point tasks until none is
+  // ready, they have used the turn's budget, or another class is due.
   void run_urgent_tasks(MonotonicTime now);
   // Resumes bulk and maintenance tasks for up to a quantum.
   void run_long_tasks();

@@ -25,7 +25,6 @@ class SimulatedExecutor final : public Executor {
   void submit_job(BackgroundJob& job) override;
   // Half of the jobs that a thread could have started still run.
   void detach_job(std::unique_ptr<BackgroundJob> job) override;
-  void cancel_job(BackgroundJob& job) override { job.unlink(); }
 
  private:
   struct PoolState {

@@ -114,17 +114,20 @@ TEST(HostClock, FastClockFiresTimersEarly) {
 }
 
 Task<> append_in_background(Runtime& runtime, std::vector<int>& values, int value) {
-  co_await run_in_background(runtime, Lane::log, [&] { values.push_back(value); });
+  co_await run_in_background(runtime, ThreadPool::log,
+                             [&values, value] { values.push_back(value); });
 }
 
-TEST(SimulatedExecutor, OrderedLaneKeepsOrderAndSkipsCancelledJobs) {
+TEST(SimulatedExecutor, OrderedPoolKeepsOrderAndSkipsQueuedJobsThatAreCancelled) {
   World world;
   SimulatedRuntime runtime(world, "host");
   std::vector<int> values;
   TaskGroup tasks(runtime);
-  tasks.spawn_inline(append_in_background(runtime, values, 0));
-  tasks.cancel_all();
-  for (const int value : {1, 2, 3}) tasks.spawn(append_in_background(runtime, values, value));
+  for (const int value : {1, 2, 3}) {
+    tasks.spawn_inline(append_in_background(runtime, values, value));
+    TaskGroup cancelled_tasks(runtime);
+    cancelled_tasks.spawn_inline(append_in_background(runtime, values, 0));
+  }
   runtime.run_task(tasks.wait_until_empty());
   EXPECT_EQ(values, (std::vector{1, 2, 3}));
 }

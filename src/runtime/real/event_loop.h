@@ -47,9 +47,9 @@ class EventLoop {
     end_of_turn_.insert(has_priority ? end_of_turn_.begin() : end_of_turn_.end(), owner);
   }
 
-  // handle_end_of_turn is called after the urgent tasks, and after the long ones. Large messages are
-  // transferred only in the second phase, and those of clients share one quantum per turn. An owner
-  // that finds it used up does nothing, and epoll reports its descriptor again.
+  // handle_end_of_turn is called after the urgent tasks, and after the long ones. Large messages
+  // are transferred only in the second phase, and those of clients share one quantum per turn. An
+  // owner that finds it used up does nothing, and epoll reports its descriptor again.
   bool is_transfer_phase() const { return is_transfer_phase_; }
   bool has_transfer_budget() const { return transfer_time_ < Scheduler::get_quantum(); }
   void charge_transfer(Duration duration) { transfer_time_ += duration; }

@@ -44,7 +44,6 @@ struct ThreadExecutor::State {
   std::array<Pool, thread_pool_count> pools;
   std::vector<const BackgroundJob*> running_jobs;
   IntrusiveList<BackgroundJob> completed_jobs;
-  std::condition_variable job_completed;
   bool is_stopping = false;
 };
 
@@ -112,12 +111,6 @@ void ThreadExecutor::detach_job(std::unique_ptr<BackgroundJob> job) {
   }
 }
 
-void ThreadExecutor::cancel_job(BackgroundJob& job) {
-  std::unique_lock lock(state_->mutex);
-  state_->job_completed.wait(lock, [&] { return !state_->is_running(job); });
-  job.unlink();
-}
-
 void ThreadExecutor::run_worker(const std::shared_ptr<State>& state, ThreadPool pool_id) {
   constexpr const char* thread_names[thread_pool_count] = {
       "log", "storage", "bulk", "read", "compute", "scan", "maintenance", "resolver"};
@@ -149,7 +142,6 @@ void ThreadExecutor::run_worker(const std::shared_ptr<State>& state, ThreadPool 
     const bool is_signalled = !state->completed_jobs.empty();
     state->completed_jobs.push_back(job);
     lock.unlock();
-    state->job_completed.notify_all();
     if (!is_signalled) ::eventfd_write(state->completion_event.get(), 1);
     lock.lock();
   }

@@ -19,7 +19,6 @@ class ThreadExecutor final : public Executor, Pollable {
 
   void submit_job(BackgroundJob& job) override;
   void detach_job(std::unique_ptr<BackgroundJob> job) override;
-  void cancel_job(BackgroundJob& job) override;
 
  private:
   struct Pool;
