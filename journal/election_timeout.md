@@ -1,5 +1,7 @@
 # An election timeout that adapts
 
+This design is in commit b21c06d. [The progress rule](progress_rule.md) has replaced it.
+
 ## Problem
 
 A failover may stall writes for 500 ms, which requires a timeout of 200 ms ([leases.md](leases.md)). On saturated machines

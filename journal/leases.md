@@ -1,5 +1,7 @@
 # Leases, failover time and idle sets
 
+Leases have been removed; the [last section](#without-leases) says why.
+
 ## Problem
 
 Reads must be linearizable, a failover may stall writes for 500 ms, and hundreds of idle replica sets must share two
@@ -61,3 +63,17 @@ On separate machines that was too short, so it now adapts; see [election_timeout
 The cut-off drops a real process's packets. All local nodes share one address, and a member's outgoing connections have no
 fixed port, so the member runs under its own user ID and a routing rule selects that ID. Dropping only the packets to its
 port would leave its announcements to the followers intact.
+
+## Without leases
+
+A lease assumes that the primary's clock runs while it is paused. A paused virtual machine's does not, so a deposed primary served
+stale reads (`tests/faults/paused_machine.test.js`). No switch remains: with leases, every member withholds its vote for 200 ms, which
+made a killed primary cost 208 ms instead of 46.
+
+The first table overstates the price of a quorum exchange, because it started one for every turn and asked both followers. Now one
+exchange is in flight, it asks one follower, and while writers overlap it leaves with their batch.
+
+CONFIRM
+
+The same pause stops a follower's measure of its lag. It now also compares the hybrid time of its last sample with the one that
+requests bring. A difference only makes it ask the primary, since an idle set's time legitimately falls behind the cluster's.

@@ -28,3 +28,23 @@ makes no reads.
 
 `src/replication/recovery_test.cc` scripts the cases. `fault_test.cc` draws kills, power cuts, crashes inside disk
 operations, pauses, one-way partitions, old and empty disks and transfers; 3,700 seeds passed, at about 0.15 s each.
+
+## A member that returns to its former host
+
+A marker speaks only for its host. A member that had moved, acknowledged a write and moved back found a valid marker beside its old
+disk, and helped to elect a primary without that write.
+
+| Obvious implementation | What breaks | Chosen |
+|---|---|---|
+| A random identifier in the data directory | A copied directory has the same one on both hosts | A number per recovery, the disk epoch, kept in the marker |
+| The primary refuses an old epoch | The primary may be the member that is down | A recovery ends only when all other voters know the epoch. It needed their confirmation anyway. |
+| They know it by committing the entry | A follower that is rebuilding stores no entry, so a reboot of the other one stopped all writes until the rebuild ended. My first version did that. | Heartbeats carry the epochs too, and the marker keeps them. A member that loses its marker recovers the whole log. |
+| After a unanimous election, each member recovers with the first entry | A healthy voter that has not received it later votes with the old disk | Every recovery, also the winner's, waits until the trusted voters know that entry |
+| Markers of the earlier release have epoch 0 | The former host's has too | They validate nothing, so the first election after the upgrade needs every member |
+
+## Markers in a unanimous election
+
+Three emptied members used to elect a primary at index 0, although their markers named acknowledged entries. Requiring the winner to
+hold every marker's entry is too strict: a primary's last entry may have existed only on the disk that it lost, and one lost disk must not
+need an operator. So the marker also records the commit index, and an election fails only if that, or the last entries of most markers, is
+beyond the winner's log.

@@ -1,0 +1,37 @@
+# Shipping the log as a stream
+
+## Problem
+
+A shard's writes stalled for 15 s on separate machines, long after any trigger. The cause was a loop. A follower that had no
+whole reply for 150 ms started a new session and ignored the replies in transit. The primary then queued the same MiB again, behind
+them. Once a reply needed more than 150 ms, none was ever accepted.
+
+The reproduction gives one shard 12,500 operations/s, which need 44 Mbit/s per follower, on links of 55 Mbit/s that fall to
+35 Mbit/s for 5 s. The host was shared, with a load average of 70 to 130.
+
+| Design | Recovery after the links return | Longest write | Errors | Elections |
+|---|---|---|---|---|
+| Replies of 1 MiB, a window of 2, a timeout per reply (8e007cf, one run) | 19 s | 12.5 s | 14,863 | 1 |
+| **Fragments of 60 KiB, a window of 32, no timeout** | COLLAPSE
+
+The deficit is 45 Mbit and the spare bandwidth 11 Mbit/s, so 4 s is the least possible.
+
+## Choices
+
+- **Pulls stay.** Pushing would be slightly simpler, but a pull is acknowledgement and flow control in one message, and only
+  replies are sent without a copy. A pull that is sent again only after its entries are durable makes one window bound both the
+  network and the follower's disk queue, so the former "saturated" flag is gone.
+- **60 KiB, not 64.** The RPC layer splits larger messages and lets small ones overtake them.
+- **Large entries are sliced by the stream**, not by the RPC layer, so that a new connection continues within the entry.
+- **Fragments count as contact.** When the primary's whole link is congested, heartbeats share its queue whatever their connection.
+
+## What failed
+
+- A new session first reused the connection. One seed in 1,000 then never converged: the session's first pull was lost, and the
+  ping that should have revealed it counted the 31 abandoned pulls of the earlier session as running. Each session now has its own
+  connection, which also drops the bytes that nobody will accept.
+- The deferred follower never received the last batch after writes had ended. Heartbeats used to be pull replies and had flushed it.
+- Several recovery tests made a follower lag by isolating it and healing the link later. With 32 open pulls, the held replies then
+  delivered everything, and the follower did not lag. They now stop it.
+
+`src/replication/shipping/stream_test.cc` counts the bytes on a slow link.
