@@ -56,8 +56,9 @@ void LocalMember::complete_local_state(LocalState& local) const {
 // only while they make no progress: a backlog is no reason to change the primary.
 Duration LocalMember::measure_stall() const {
   if (context_.damage || context_.is_rebuilding) return Duration::max();
-  return std::max(
-      {measure_unsynced_age(), applier_.measure_stall(), context_.store.get_read_stall()});
+  // A primary's entry waits for its batch first.
+  const Duration sync_stall = measure_unsynced_age() - context_.options.group_commit_interval;
+  return std::max({sync_stall, applier_.measure_stall(), context_.store.get_read_stall()});
 }
 
 Duration LocalMember::measure_unsynced_age() const {

@@ -74,7 +74,7 @@ Log::Log(Runtime& runtime, const Options& options, std::string directory, Recove
       sync_duration_(get_sync_histogram(runtime)),
       files_mutex_(runtime),
       work_added_(runtime),
-      tasks_(runtime) {
+      tasks_(runtime, WorkClass::point) {
   runtime_.get_hybrid_clock().observe_time(last_position_.time);
   tasks_.spawn(run_writer());
 }

@@ -49,7 +49,7 @@ SegmentPool::SegmentPool(Runtime& runtime, const Options& options, const std::st
       options_(options),
       spare_path_(directory + "/spare"),
       work_added_(runtime),
-      tasks_(runtime) {
+      tasks_(runtime, WorkClass::point) {
   tasks_.spawn(run_maintenance());
 }
 
