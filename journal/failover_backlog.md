@@ -1,5 +1,7 @@
 # The backlog after a failover
 
+The [scheduler](scheduler.md) has since replaced the limits of frames and accepts per turn.
+
 ## Problem
 
 At 60 shards, elections took 0.2 to 0.3 s, but the failed shard stalled for 0.5 to 4.8 s. Elections without any fault stalled
