@@ -142,8 +142,29 @@ class CollectionRestore {
     return {};
   }
 
+  // Sharding adds an index on the shard key, for which the backup may have another name or options.
+  Task<Status> drop_unlisted_indexes() {
+    messages::ListCollectionsRequest query;
+    query.set_name(metadata_.name());
+    CO_ASSIGN_OR_RETURN(const messages::ListCollectionsReply listed,
+                        co_await call_with_retries(cluster_.runtime, cluster_.config,
+                                                   methods::list_collections, query));
+    if (listed.collections().empty()) co_return Status();
+    messages::DropIndexesRequest request;
+    *request.mutable_collection() = loader_.make_reference();
+    for (const routing::IndexDefinition& index : listed.collections(0).metadata().indexes()) {
+      if (std::ranges::count(metadata_.indexes(), index.specification(),
+                             &routing::IndexDefinition::specification) == 0) {
+        request.add_index_ids(index.id());
+      }
+    }
+    if (request.index_ids().empty()) co_return Status();
+    co_return co_await run_command(cluster_, methods::drop_indexes, request);
+  }
+
   Task<Status> create_indexes() {
     if (metadata_.indexes().empty()) co_return Status();
+    CO_RETURN_IF_ERROR(co_await drop_unlisted_indexes());
     messages::CreateIndexesRequest request;
     *request.mutable_collection() = loader_.make_reference();
     *request.mutable_indexes() = metadata_.indexes();

@@ -20,6 +20,15 @@ after(() => cluster?.destroy());
 
 const listNumbers = (length) => Array.from({ length }, (_, index) => index);
 
+async function restoreCopy({ namespace, collectionName }) {
+  const directory = ['--directory', cluster.directory];
+  const backup = path.join(cluster.directory, `backup-${collectionName}`);
+  await runProcess(waybillBinary, ['backup', ...directory, '--output', backup]);
+  const names = ['--collection', namespace, '--as', `copies.${collectionName}`];
+  await runProcess(waybillBinary, ['restore', ...directory, '--input', backup, ...names]);
+  return client.db('copies').collection(collectionName);
+}
+
 for (const [name, value] of Object.entries({ maxKey: new MaxKey(), regex: /a/ })) {
   test(`a split at the median chooses no ${name}, so that every range can be named`, async () => {
     const collection = await createShardedCollection(client, `test.${name}`, { k: 1 });
@@ -86,13 +95,8 @@ test('a restore keeps documents of different shards that have one _id', async ()
   ]);
   const documents = [-1, 0].flatMap((k) => listNumbers(3).map((_id) => ({ _id, k })));
   await collection.insertMany([...documents, { _id: 3, k: 1, text: 'x'.repeat(100_000) }]);
-  const directory = ['--directory', cluster.directory];
-  const backup = path.join(cluster.directory, 'backup');
-  await runProcess(waybillBinary, ['backup', ...directory, '--output', backup]);
   // The large document makes the restore give the first two ranges to one shard.
-  const names = ['--collection', collection.namespace, '--as', 'test.copy'];
-  await runProcess(waybillBinary, ['restore', ...directory, '--input', backup, ...names]);
-  const copy = client.db('test').collection('copy');
+  const copy = await restoreCopy(collection);
   assert.deepEqual(
     await copy
       .find({ k: { $lt: 1 } })
@@ -102,3 +106,18 @@ test('a restore keeps documents of different shards that have one _id', async ()
   );
   await assert.rejects(copy.insertOne({ _id: 0, k: -2 }), { code: 11000 });
 });
+
+for (const [name, options] of Object.entries({
+  named: { name: 'by_k' },
+  unique: { unique: true },
+})) {
+  test(`a restore keeps a ${name} index on the shard key that preceded the sharding`, async () => {
+    const collection = client.db('test').collection(name);
+    await collection.createIndex({ k: 1 }, options);
+    await collection.insertOne({ k: 1 });
+    await createShardedCollection(client, collection.namespace, { k: 1 });
+    const copy = await restoreCopy(collection);
+    assert.deepEqual(await copy.indexes(), await collection.indexes());
+    assert.deepEqual(await copy.find().toArray(), await collection.find().toArray());
+  });
+}

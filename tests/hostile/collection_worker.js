@@ -17,6 +17,8 @@ const maxCollectionBytes = 40 * 2 ** 20;
 const maxDocumentCount = 2000;
 /** An attempt whose reply was lost can take effect until request_timeout_ms has passed. */
 const abandonedWriteMs = 10_000;
+/** An update of every document can write gigabytes, which would be taken for a hang. */
+const maxMultiUpdateMs = 5000;
 
 /**
  * Returns by how much a successful write changed the number of documents.
@@ -176,6 +178,7 @@ export class CollectionWorker {
     };
     // Only a retry tells the outcome of a write that timed out.
     if (isWrite && !isRetryable) delete command.maxTimeMS;
+    if (isMultiWrite && name === 'update') command.maxTimeMS = maxMultiUpdateMs;
     let reply = await client.runCommand(command);
     let wasRepeated = client.wasRepeated;
     if (isRetryable && !reply?.ok && 'maxTimeMS' in command) {
@@ -184,8 +187,9 @@ export class CollectionWorker {
     }
     if (reply?.cursor?.id) this.#cursorIds.push(reply.cursor.id);
     if (!reply || !isWrite) return;
-    if (wasRepeated && !(isRetryable && reply.ok)) {
-      if (client.wasRepeated) await sleep(abandonedWriteMs);
+    const hasTimedOut = [50, 262].includes(reply.code);
+    if (hasTimedOut || (wasRepeated && !(isRetryable && reply.ok))) {
+      if (hasTimedOut || client.wasRepeated) await sleep(abandonedWriteMs);
       this.#expectedCount = undefined;
     } else if (!reply.ok) {
       if (!reply.errorLabels?.includes('NoWritesPerformed')) this.#expectedCount = undefined;
