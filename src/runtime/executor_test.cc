@@ -30,6 +30,11 @@ Task<int> return_from_pool(Runtime& runtime, ThreadPool pool, int value) {
   co_return co_await run_in_background(runtime, pool, [value] { return value; });
 }
 
+Task<> append_value(Runtime& runtime, std::shared_ptr<std::vector<int>> values, int value) {
+  co_await run_in_background(runtime, ThreadPool::compute,
+                             [values, value] { values->push_back(value); });
+}
+
 TEST(RunInBackground, CancellationDetachesARunningJobAndSkipsAQueuedOne) {
   RealRuntime runtime;
   const auto running = std::make_shared<BlockingJob>();
@@ -69,15 +74,12 @@ TEST(RunInBackground, ControlJobOvertakesABulkBacklog) {
   RealRuntime runtime({.read_thread_count = 1});
   const auto blocker = std::make_shared<BlockingJob>();
   const auto order = std::make_shared<std::vector<int>>();
-  const auto append_value = [&](int value) -> Task<> {
-    co_await run_in_background(runtime, ThreadPool::compute,
-                               [order, value] { order->push_back(value); });
-  };
   TaskGroup tasks(runtime);
   tasks.spawn_inline(run_blocking_job(runtime, ThreadPool::compute, blocker), WorkClass::bulk);
   blocker->started.wait();
-  for (const int value : {1, 2}) tasks.spawn_inline(append_value(value), WorkClass::bulk);
-  tasks.spawn_inline(append_value(3), WorkClass::control);
+  for (const int value : {1, 2})
+    tasks.spawn_inline(append_value(runtime, order, value), WorkClass::bulk);
+  tasks.spawn_inline(append_value(runtime, order, 3), WorkClass::control);
   blocker->released.count_down();
   runtime.run_task(tasks.wait_until_empty());
   EXPECT_THAT(*order, testing::ElementsAre(3, 1, 2));

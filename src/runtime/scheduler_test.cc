@@ -57,6 +57,14 @@ class SchedulerTest : public testing::Test {
       co_await condition.wait();
     }
   }
+  Task<> spawn_children(std::vector<WorkClass>& classes) {
+    TaskGroup inheriting(runtime);
+    TaskGroup shared(runtime, WorkClass::point);
+    co_await yield(runtime);
+    inheriting.spawn_inline(record_class(classes));
+    shared.spawn_inline(record_class(classes));
+    co_await record_class(classes);
+  }
   void run_until_idle() {
     while (runtime.get_scheduler().get_next_deadline() != no_deadline) runtime.run_turn();
   }
@@ -114,15 +122,7 @@ TEST_F(SchedulerTest, OnlyARequestThatExceedsItsQuantumBecomesBulkWork) {
 
 TEST_F(SchedulerTest, TaskInheritsItsCreatorsClassUnlessItsGroupHasOne) {
   std::vector<WorkClass> classes;
-  const auto spawn_children = [&]() -> Task<> {
-    TaskGroup inheriting(runtime);
-    TaskGroup shared(runtime, WorkClass::point);
-    co_await yield(runtime);
-    inheriting.spawn_inline(record_class(classes));
-    shared.spawn_inline(record_class(classes));
-    co_await record_class(classes);
-  };
-  tasks.spawn(spawn_children(), WorkClass::maintenance);
+  tasks.spawn(spawn_children(classes), WorkClass::maintenance);
   run_until_idle();
   EXPECT_THAT(classes, testing::ElementsAre(WorkClass::maintenance, WorkClass::point,
                                             WorkClass::maintenance));

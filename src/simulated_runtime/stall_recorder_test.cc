@@ -58,14 +58,15 @@ TEST_F(StallRecorderTest, LogsAStallThatDoesNotEndOnceAMinute) {
               testing::ElementsAre(HasSubstr("has_ended=false"), HasSubstr("has_ended=false")));
 }
 
+Task<> compute(Runtime& runtime) { co_await yield_if_needed(runtime, 10'000); }
+
 TEST(StallRecorder, TasksThatWaitedForTheFirstTurnAreNoStall) {
   World world;
   world.run_for(100s);
   SimulatedRuntime runtime(world, "host");
   const StallRecorder recorder(runtime);
   TaskGroup tasks(runtime);
-  const auto compute = [&]() -> Task<> { co_await yield_if_needed(runtime, 10'000); };
-  for (int index = 0; index < 10; ++index) tasks.spawn(compute(), WorkClass::point);
+  for (int index = 0; index < 10; ++index) tasks.spawn(compute(runtime), WorkClass::point);
   world.run_for(5s);
   EXPECT_EQ(runtime.get_metrics().get_counter("waybill_stalls_total", "").get_value(), 0);
 }
