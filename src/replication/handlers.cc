@@ -167,6 +167,16 @@ Task<Result<Empty>> serve_take_over(LocalMember& member, const TakeOverRequest& 
   co_return Empty();
 }
 
+Task<Result<Empty>> serve_commit_announcement(LocalMember& member, const TermEnd& entry) {
+  CO_RETURN_IF_ERROR(check_started(member));
+  const TermIndex& term_index = member.get_logs().get_active_log()->get_term_index();
+  if (term_index.contains({entry.index(), Term{entry.term()}})) {
+    member.get_consensus().run_step(
+        [&](Core& core) { core.handle_committed_entry(entry.index()); });
+  }
+  co_return Empty();
+}
+
 Task<Result<IndexReply>> serve_commit_index(LocalMember& member, const CommitRequest& request) {
   CO_ASSIGN_OR_RETURN(const auto leadership, member.find_active_leadership());
   if (leadership->get_term() != Term{request.term()}) co_return leadership->make_inactive_error();
@@ -223,6 +233,7 @@ void register_handlers(rpc::Server& server, Replica& replica, LocalMember& membe
   bind_handler(server, take_over_method, member, serve_take_over);
   bind_handler(server, report_method, member.get_consensus(), serve_report);
   bind_handler(server, get_commit_index_method, member, serve_commit_index);
+  bind_handler(server, announce_commit_method, member, serve_commit_announcement);
   CheckpointServer& checkpoints = member.get_checkpoint_server();
   bind_handler(server, create_checkpoint_method, checkpoints, serve_checkpoint);
   bind_handler(server, read_chunk_method, checkpoints, serve_chunk);

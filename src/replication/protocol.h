@@ -20,5 +20,7 @@ inline constexpr rpc::Method<CheckpointRequest, CheckpointManifest> create_check
 inline constexpr rpc::Method<ChunkRequest, ChunkReply> read_chunk_method{
     117, WorkClass::maintenance, rpc::Cancellation::at_any_time};
 inline constexpr rpc::Method<CheckpointUpdate, CheckpointUpdateReply> update_checkpoint_method{118};
+// From a member without a usable Store: the entry of this index and term is committed.
+inline constexpr rpc::Method<TermEnd, Empty> announce_commit_method{119};
 
 }  // namespace waybill::replication

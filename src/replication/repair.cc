@@ -6,24 +6,32 @@
 
 #include "replication/membership.h"
 #include "replication/methods.h"
+#include "replication/protocol.h"
 #include "runtime/executor.h"
 
 namespace waybill::replication {
 namespace {
 
-// Returns the lowest index of a state that the log in `directory` continues. The lost state was at
-// or after it, and the log holds the rest. Without a log, any state but an empty one will do.
-Result<LogIndex> find_log_base(FileSystem& file_system, const std::string& directory) {
+// Returns the last entry of the earliest state that the log in `directory` continues. It is
+// committed: the lost state was at or after it, and the log holds the rest. Its term is zero if
+// unknown. Without a log, any state but an empty one will do.
+Result<EntryId> find_log_base(FileSystem& file_system, const std::string& directory) {
   RETURN_IF_ERROR(file_system.create_directories(directory));
   ASSIGN_OR_RETURN(const auto names, file_system.list_directory(directory));
   for (const std::string& name : names) {
     LogIndex first_index = 0;
-    if (is_segment_name(name) && absl::SimpleAtoi(name.substr(0, name.find('.')), &first_index) &&
-        first_index > 0) {
-      return first_index - 1;
+    if (!is_segment_name(name) || !absl::SimpleAtoi(name.substr(0, name.find('.')), &first_index) ||
+        first_index == 0) {
+      continue;
     }
+    ASSIGN_OR_RETURN(const auto file,
+                     file_system.open_file(directory + "/" + name, OpenMode::read_only));
+    ASSIGN_OR_RETURN(const std::string bytes, file->read_at(0, segment_header_bytes));
+    const Result<SegmentHeader> header = decode_segment_header(bytes);
+    const bool is_valid = header.ok() && header->previous.index == first_index - 1;
+    return is_valid ? header->previous : EntryId{first_index - 1};
   }
-  return 1;
+  return EntryId{1};
 }
 
 }  // namespace
@@ -47,27 +55,31 @@ Task<Status> Repair::load_store() {
     publish_damage(&loaded.error());
     // The replacement may be older than what the attempt has loaded.
     context_.applied_position = {};
-    CO_ASSIGN_OR_RETURN(const LogIndex log_base,
+    CO_ASSIGN_OR_RETURN(const EntryId log_base,
                         co_await run_in_background(runtime, ThreadPool::log,
                                                    [&file_system = runtime.get_file_system(),
                                                     directory = logs_.get_active_directory()] {
                                                      return find_log_base(file_system, directory);
                                                    }));
-    const std::vector<Source> sources = co_await find_sources(0);
-    // Without a primary, a peer that stores the entries through log_base cannot apply them.
-    const auto has_applied = [&](const Source& source) {
-      return source.status.applied_index() >= log_base || !source.status.primary_name().empty();
-    };
-    const auto has_stored = [&](const Source& source) {
-      return source.status.last_index() >= log_base;
-    };
-    if (std::ranges::any_of(sources, has_applied)) {
-      co_await copy_from_peer(log_base);
-    } else if (std::ranges::any_of(sources, has_stored)) {
-      WAYBILL_PROBE(runtime, "store_replaced_before_its_log");
-      co_await copy_from_peer(0);
-    }
+    co_await announce_commit(log_base);
+    co_await copy_from_peer(log_base.index);
     co_await sleep_for(runtime, context_.options.election_timeout);
+  }
+}
+
+// Without a primary, a peer that stores the entry cannot learn otherwise that it may apply it. A
+// copy of an earlier state would cost this member its log, which may hold the only copy of a write.
+Task<> Repair::announce_commit(EntryId entry) {
+  TermEnd request;
+  request.set_index(entry.index);
+  request.set_term(to_underlying(entry.term));
+  for (const Source& source : co_await find_sources(0)) {
+    if (source.status.applied_index() >= entry.index) co_return;
+    const MonotonicTime deadline =
+        context_.runtime.get_deadline_after(context_.options.election_timeout);
+    // The caller repeats it.
+    std::ignore = co_await consensus_.get_control_client().call(announce_commit_method, source.peer,
+                                                                request, deadline);
   }
 }
 

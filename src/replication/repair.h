@@ -31,6 +31,7 @@ class Repair {
   Task<> watch_damage();
   Task<> run_repairs();
   Task<> check_primary();
+  Task<> announce_commit(EntryId entry);
   Task<> copy_from_peer(LogIndex minimum_index);
   // Returns the undamaged peers that have applied `minimum_index`.
   Task<std::vector<Source>> find_sources(LogIndex minimum_index);

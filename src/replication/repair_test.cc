@@ -11,6 +11,8 @@ constexpr std::uint64_t command_offset = 5000;
 constexpr std::array member_names = {"a", "b", "c"};
 
 // Starts with commands that are in every member's table file and in no log.
+const std::string log_directory = "/data/replication/log";
+
 class RepairTest : public ::testing::Test {
  protected:
   RepairTest() : set_(make_small_log_options()) {
@@ -22,6 +24,13 @@ class RepairTest : public ::testing::Test {
 
   void damage_command(const std::string& name) {
     set_.get_disk(name).corrupt_byte(table_path, command_offset);
+  }
+  // The remaining segment begins after the peers' stores.
+  void keep_only_last_segment(const std::string& name) {
+    auto segments = set_.get_disk(name).capture_image(log_directory);
+    std::erase_if(segments, [](const auto& file) { return !file.first.ends_with(".segment"); });
+    segments.erase(segments.begin(), std::prev(segments.end()));
+    set_.get_disk(name).restore_image(log_directory, segments);
   }
   void scrub_member(const std::string& name) { set_.get_member(name).get_store().request_scrub(); }
   std::string get_damage(const std::string& name) {
@@ -77,21 +86,27 @@ TEST_F(RepairTest, StoreThatDoesNotOpenIsReplacedAfterAPowerCutOfTheSet) {
   expect_one_repair();
 }
 
-TEST_F(RepairTest, StoreThatDoesNotOpenIsReplacedByAStateBeforeItsLog) {
-  const LogIndex last_index = set_.get_replica(primary_).get_last_position().index;
+TEST_F(RepairTest, StoreThatDoesNotOpenKeepsItsLogWhenThePeersStoresAreOlder) {
   for (const char* name : member_names) set_.cut_power(name);
-  // The remaining segment begins after the peers' stores.
-  const std::string log = "/data/replication/log";
-  auto segments = set_.get_disk(primary_).capture_image(log);
-  std::erase_if(segments, [](const auto& file) { return !file.first.ends_with(".segment"); });
-  segments.erase(segments.begin(), std::prev(segments.end()));
-  ASSERT_LE(std::stoull(segments.begin()->first), last_index);
-  set_.get_disk(primary_).restore_image(log, segments);
+  keep_only_last_segment(primary_);
   set_.get_disk(primary_).corrupt_byte(table_path, metadata_offset);
   for (const char* name : member_names) set_.start_member(name);
   expect_one_repair();
-  EXPECT_GT(set_.get_world().get_probe_count("store_replaced_before_its_log"), 0);
-  EXPECT_EQ(set_.get_disk(primary_).capture_image(log + "-unusable"), segments);
+  EXPECT_GT(set_.get_world().get_probe_count("commit_learned_from_damaged_member"), 0);
+  EXPECT_TRUE(set_.get_disk(primary_).capture_image(log_directory + "-unusable").empty());
+}
+
+TEST_F(RepairTest, StoreThatDoesNotOpenKeepsWritesThatOnlyItsLogHolds) {
+  const std::string lagging = set_.list_others(primary_).back();
+  set_.cut_power(lagging);
+  set_.write_commands(1);
+  set_.cut_power(primary_);
+  set_.cut_power(follower_);
+  set_.wipe_disk(follower_);
+  keep_only_last_segment(primary_);
+  set_.get_disk(primary_).corrupt_byte(table_path, metadata_offset);
+  for (const char* name : member_names) set_.start_member(name);
+  expect_one_repair();
 }
 
 TEST_F(RepairTest, StoreThatDoesNotOpenIsNotReplacedByAnEmptyOne) {

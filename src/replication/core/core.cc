@@ -281,6 +281,12 @@ void Core::handle_commit_index(Term term, LogIndex commit_index) {
   advance_follower(*follower);
 }
 
+void Core::handle_committed_entry(LogIndex index) {
+  if (local_.is_staging || index <= commit_index_) return;
+  WAYBILL_PROBE(effects_, "commit_learned_from_damaged_member");
+  raise_commit_index(index);
+}
+
 void Core::advance_follower(Follower& follower) {
   if (local_.is_staging) return;
   raise_commit_index(std::min(follower.primary_commit_index, follower.matched_index));

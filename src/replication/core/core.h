@@ -70,6 +70,8 @@ class Core {
   // A fragment has arrived, and the pull log now equals the primary's through `matched_index`.
   void handle_fragment(Term term, LogIndex matched_index, const PrimaryNotice& notice);
   void handle_commit_index(Term term, LogIndex commit_index);
+  // Another member has applied the entry that the active log holds at `index`. For any role.
+  void handle_committed_entry(LogIndex index);
   FollowerReport make_report() const;
 
   // These require the primary role.
