@@ -49,7 +49,7 @@ struct Settings {
   std::string credentials_directory;
   std::string pid_file;
   LogLevel log_level = LogLevel::info;
-  std::uint32_t read_thread_count = 4;
+  std::uint32_t read_thread_count = 32;
 
   // The longest that a stopping member spends on handing over leadership, and then on a flush.
   Duration shutdown_timeout = 2s;

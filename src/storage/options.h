@@ -23,6 +23,9 @@ struct Options {
   // A scan that meets this many removed keys in a row leaves the loop thread, and a range tombstone
   // replaces them. At least 1.
   std::uint32_t max_inline_tombstones = 1000;
+  // Above this share of page cache misses, uncached keys go straight to the read threads. See
+  // ProbePolicy.
+  double max_probe_failure_share = 0.5;
   // Entries per copy-on-write page of a write-back layer, from 2 to 64.
   std::uint32_t layer_page_entries = 64;
   // Above 1, a standby batch caches only a key that is written twice in one layer, and one in this

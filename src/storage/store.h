@@ -16,6 +16,7 @@
 #include "storage/io_budget.h"
 #include "storage/options.h"
 #include "storage/pending_reads.h"
+#include "storage/probe_policy.h"
 #include "storage/scrubber.h"
 #include "storage/snapshot.h"
 #include "storage/tombstone_span.h"
@@ -186,6 +187,7 @@ class Store {
   // The last key that get_cached could not read without the disk, until a load begins. Its caller
   // pins it next, which would otherwise repeat the engine's lookup.
   std::string uncached_key_;
+  ProbePolicy probe_policy_{options_.max_probe_failure_share};
   PendingReads pending_reads_;
   // While collapse_tombstones runs. It excludes every key that has been put since then.
   std::optional<TombstoneSpan> tombstone_span_;

@@ -1,15 +1,19 @@
 // CPU per operation of one member's storage under the tracking workload, background work included.
 // The environment variables DOCUMENTS, OPERATIONS, CACHE_MIB and ROCKSDB_OPTIONS set the scenario.
+// EVICTION_MS empties the page cache at that interval, and PROBE_FAILURE_SHARE sets ProbePolicy.
 
 #include <benchmark/benchmark.h>
+#include <fcntl.h>
 
 #include <cmath>
 #include <cstdlib>
 #include <filesystem>
 #include <fstream>
+#include <future>
 #include <random>
 #include <thread>
 
+#include "runtime/real/posix.h"
 #include "runtime/real/real_runtime.h"
 #include "storage/rocksdb_engine.h"
 #include "storage/store.h"
@@ -79,7 +83,7 @@ class Workload {
 class StoreDriver {
  public:
   StoreDriver(const std::string& directory, const EngineFactory& factory, std::uint64_t cache_bytes)
-      : store_(*Store::open(runtime_, directory, factory, {.cache_bytes = cache_bytes})) {}
+      : store_(*Store::open(runtime_, directory, factory, {.cache_bytes = cache_bytes, .max_probe_failure_share = std::stod(get_variable("PROBE_FAILURE_SHARE", "0.5"))})) {}
 
   void run_operations(Workload& workload, std::uint64_t count, bool is_load) {
     TaskGroup clients(runtime_);
@@ -90,6 +94,9 @@ class StoreDriver {
     CHECK(runtime_.run_task(store_->flush()).ok());
   }
 
+  std::uint64_t count_reads(std::string_view source) {
+    return runtime_.get_metrics().get_counter("waybill_storage_reads_total", "", fmt::format("source=\"{}\"", source)).get_value();
+  }
   void scan_documents() { CHECK(store_->get_snapshot().compute_digest().ok()); }
 
  private:
@@ -117,6 +124,25 @@ void wait_for_compactions() {
   }
 }
 
+double get_thread_cpu_us() {
+  timespec time{};
+  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
+  return double(time.tv_sec) * 1e6 + double(time.tv_nsec) / 1e3;
+}
+
+// Returns its own CPU time.
+double evict_files(const std::string& directory, const std::atomic<bool>& is_finished) {
+  const Duration interval = std::stoi(get_variable("EVICTION_MS", "0")) * 1ms;
+  while (interval > 0ms && !is_finished) {
+    for (const auto& entry : std::filesystem::directory_iterator(directory + "/engine-1")) {
+      const FileDescriptor file(open(entry.path().c_str(), O_RDONLY | O_CLOEXEC));
+      posix_fadvise(file.get(), 0, 0, POSIX_FADV_DONTNEED);
+    }
+    std::this_thread::sleep_for(interval);
+  }
+  return get_thread_cpu_us();
+}
+
 void measure_operations(benchmark::State& state) {
   std::string directory = std::filesystem::temp_directory_path() / "waybill-benchmark-XXXXXX";
   CHECK(mkdtemp(directory.data()) != nullptr);
@@ -135,11 +161,18 @@ void measure_operations(benchmark::State& state) {
 
     const std::clock_t start_time = std::clock();
     const std::uint64_t start_bytes = read_process_counter("io", "wchar:");
+    const double start_loop_us = get_thread_cpu_us();
+    const std::uint64_t start_read_count = driver.count_reads("background");
+    std::atomic<bool> is_finished = false;
+    auto eviction_us = std::async(std::launch::async, evict_files, directory, std::cref(is_finished));
     while (state.KeepRunning()) {
       driver.run_operations(workload, count, false);
+      is_finished = true;
       wait_for_compactions();
     }
-    state.counters["cpu_us"] = double(std::clock() - start_time) / double(count);
+    state.counters["cpu_us"] = (double(std::clock() - start_time) - eviction_us.get()) / double(count);
+    state.counters["loop_us"] = (get_thread_cpu_us() - start_loop_us) / double(count);
+    state.counters["thread_reads"] = double(driver.count_reads("background") - start_read_count) / double(count);
     state.counters["written_bytes"] =
         double(read_process_counter("io", "wchar:") - start_bytes) / double(count);
     const std::clock_t scan_time = std::clock();

@@ -84,7 +84,12 @@ std::optional<Value> Store::get_cached(std::string_view key) {
   value = find_in_layers(key);
   if (!value) {
     if (key == uncached_key_) return std::nullopt;
+    if (!probe_policy_.should_probe()) {
+      uncached_key_ = key;
+      return std::nullopt;
+    }
     Result<Value> stored = state_.base_->get(key, ReadMode::memory_only, CachePolicy::bypass);
+    probe_policy_.record_probe(!stored.ok());
     if (!stored.ok()) {
       uncached_key_ = key;
       return std::nullopt;

@@ -15,7 +15,7 @@ struct RealRuntimeOptions {
   // The "node" field of log records, which go to standard error as JSON lines.
   std::string node_name;
   LogLevel log_level = LogLevel::info;
-  std::size_t read_thread_count = 4;
+  std::size_t read_thread_count = 32;
   // Enables wait_for_termination_signal. It blocks SIGINT and SIGTERM in the calling thread, so
   // construct the runtime before any other thread starts.
   bool handles_termination_signals = false;

@@ -13,6 +13,9 @@
 
 namespace waybill {
 
+// Of a pool whose jobs use a CPU. Read threads mostly wait for the disk.
+constexpr std::size_t max_computing_thread_count = 4;
+
 struct ThreadExecutor::Pool {
   std::optional<WorkClass> find_next_class() const {
     return shares.find_next_class([&](WorkClass each) { return !queues[each].empty(); });
@@ -47,9 +50,9 @@ struct ThreadExecutor::State {
   bool is_stopping = false;
 };
 
-ThreadExecutor::ThreadExecutor(Scheduler& scheduler, EventLoop& loop, std::size_t pool_thread_count)
+ThreadExecutor::ThreadExecutor(Scheduler& scheduler, EventLoop& loop, std::size_t read_thread_count)
     : scheduler_(scheduler),
-      pool_thread_count_(pool_thread_count),
+      read_thread_count_(read_thread_count),
       state_(std::make_shared<State>()) {
   // Edge-triggered, so the counter never has to be read.
   loop.add_descriptor(state_->completion_event.get(), EPOLLIN | EPOLLET, *this);
@@ -76,7 +79,8 @@ ThreadExecutor::~ThreadExecutor() {
 
 std::size_t ThreadExecutor::get_max_thread_count(ThreadPool pool) const {
   if (pool == ThreadPool::resolver) return std::numeric_limits<std::size_t>::max();
-  return is_ordered(pool) ? 1 : pool_thread_count_;
+  if (pool == ThreadPool::read) return read_thread_count_;
+  return is_ordered(pool) ? 1 : std::min(read_thread_count_, max_computing_thread_count);
 }
 
 void ThreadExecutor::submit_job(BackgroundJob& job) {

@@ -12,8 +12,8 @@ namespace waybill {
 // Runs each pool's jobs on its own threads and reports completions through an eventfd.
 class ThreadExecutor final : public Executor, Pollable {
  public:
-  // Each pool with several threads has `pool_thread_count` threads.
-  ThreadExecutor(Scheduler& scheduler, EventLoop& loop, std::size_t pool_thread_count);
+  // No pool but that of name look-ups has more than `read_thread_count` threads.
+  ThreadExecutor(Scheduler& scheduler, EventLoop& loop, std::size_t read_thread_count);
   // Waits for the running jobs, except name look-ups.
   ~ThreadExecutor() override;
 
@@ -30,7 +30,7 @@ class ThreadExecutor final : public Executor, Pollable {
   void handle_events(std::uint32_t events) override;
 
   Scheduler& scheduler_;
-  std::size_t pool_thread_count_;
+  std::size_t read_thread_count_;
   std::shared_ptr<State> state_;
   std::vector<std::thread> threads_;
 };
