@@ -599,6 +599,37 @@ TEST_F(RocksDbStoreTest, AScanOverManyRemovedKeysLeavesTheLoopOnlyOnce) {
   }
 }
 
+// RocksDB 7.8.3 drops the error, and with it the rest of the file.
+TEST_F(RocksDbStoreTest, AScanReportsACorruptBlockThatATombstoneOfItsFileCovers) {
+  const auto engine = *make_rocksdb_engine_factory().open_engine(directory_, {mebibyte});
+  std::mt19937_64 random(1);
+  Model content;
+  for (int index = 10'000; index < 20'000; ++index) {
+    content[std::to_string(index)] = std::to_string(random());
+  }
+  EngineBatch batch;
+  for (const auto& [key, value] : content) batch.entries.push_back({key, value});
+  ASSERT_TRUE(engine->write(batch).ok());
+  // With it, the compaction writes the tombstone and the keys that it covers to one file.
+  const auto old_snapshot = engine->create_snapshot();
+  for (int count = 0; count < 8; ++count) {
+    ASSERT_TRUE(engine->write({.removed_ranges = {{"11000", "19000"}}}).ok());
+  }
+  for (int count = 0; count < 60'000 && engine->list_files().size() > 2; ++count) {
+    std::this_thread::sleep_for(1ms);
+  }
+  const EngineFile table = engine->list_files().back();
+  const auto file = *get_file_system().open_file(directory_ + "/" + table.name, OpenMode::read_write);
+  ASSERT_TRUE(file->write_at(table.size / 2, "damage").ok());
+
+  int key_count = 0;
+  const Status status = engine->create_snapshot()->visit_range(
+      {}, Direction::ascending, ReadMode::blocking,
+      [&](auto /*key*/, auto /*value*/) { return ++key_count > 0; });
+  ASSERT_FALSE(status.ok()) << "the scan returned " << key_count << " of 2000 keys";
+  EXPECT_EQ(status.error().code, ErrorCode::corruption);
+}
+
 TEST_F(RocksDbStoreTest, AScanUnderARangeTombstoneReportsACorruptBlock) {
   std::mt19937_64 random(1);
   {
