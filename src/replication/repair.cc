@@ -51,6 +51,10 @@ Task<Status> Repair::load_store() {
   Runtime& runtime = context_.runtime;
   while (true) {
     const Status loaded = co_await applier_.load_state();
+    if (!loaded.ok() && loaded.error().code == ErrorCode::out_of_disk_space) {
+      co_await sleep_for(runtime, context_.options.election_timeout);
+      continue;
+    }
     if (loaded.ok() || loaded.error().code != ErrorCode::corruption) co_return loaded;
     publish_damage(&loaded.error());
     // The replacement may be older than what the attempt has loaded.

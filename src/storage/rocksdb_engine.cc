@@ -347,9 +347,18 @@ class RocksDbEngine final : public Engine {
     return std::stoi(file_count);
   }
 
+  // Merges within level 0 keep its file count low while a bulk load outruns the deeper compactions.
+  bool has_oversized_upper_levels() const {
+    rocksdb::ColumnFamilyMetaData files;
+    database_->GetColumnFamilyMetaData(&files);
+    const std::uint64_t last_level_bytes = files.levels.back().size;
+    return files.size - last_level_bytes >
+           last_level_bytes / (level_size_ratio - 1) + 2 * base_level_bytes;
+  }
+
   // RocksDB's own write stalls do not apply to ingested files.
   void wait_for_compaction() {
-    while (count_level0_files() > max_level0_file_count &&
+    while ((count_level0_files() > max_level0_file_count || has_oversized_upper_levels()) &&
            get_property(rocksdb::DB::Properties::kNumRunningCompactions) > 0) {
       policy_.compaction_weight = 0;
       std::this_thread::sleep_for(10ms);

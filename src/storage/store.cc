@@ -315,7 +315,7 @@ Task<Status> Store::install_checkpoint(AppliedPosition position) {
 void Store::adopt_engine(OpenedEngine opened, const PinnedValues& pinned_values) {
   scrubber_.watch_engine(opened);
   open_error_ = std::move(opened.open_error);
-  if (open_error_) WAYBILL_LOG(runtime_, error, "store_damaged", "{}", open_error_->message);
+  if (open_error_) WAYBILL_LOG(runtime_, error, "store_not_opened", "{}", open_error_->to_string());
   write_back_.reset();
   write_back_error_.reset();
   overload_time_.reset();

@@ -166,6 +166,6 @@ test('if every copy is damaged, only requests that touch the damage fail', async
   await parcels.insertOne({ _id: -1 });
   await assert.rejects(compareMembers(cluster), /damaged/);
   const table = await cluster.runCommand('status').catch((error) => error.message);
-  assert.equal(table.match(/damaged data: .*checksum mismatch/g).length, 3);
+  for (const { name } of members) assert.match(table, RegExp(`${name} .*damaged data: .*checksum mismatch`));
   await Promise.all(files.map((file) => stat(file)));
 });
