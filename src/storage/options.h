@@ -8,7 +8,7 @@
 namespace waybill::storage {
 
 struct Options {
-  // The value cache, the scan cache, the write-back layers and the engine's caches together. Any
+  // The value cache, the scan cache, the memtables and the engine's caches together. Any
   // value works.
   std::uint64_t cache_bytes = 256 * mebibyte;
   // The store writes back after applying this much, overwrites included, which bounds replay at
@@ -26,9 +26,9 @@ struct Options {
   // Above this share of page cache misses, uncached keys go straight to the read threads. See
   // ProbePolicy.
   double max_probe_failure_share = 0.5;
-  // Entries per copy-on-write page of a write-back layer, from 2 to 64.
-  std::uint32_t layer_page_entries = 64;
-  // Above 1, a standby batch caches only a key that is written twice in one layer, and one in this
+  // Entries per copy-on-write page of a memtable, from 2 to 64.
+  std::uint32_t memtable_page_entries = 64;
+  // Above 1, a standby batch caches only a key that is written twice in one memtable, and one in this
   // many others, and its table files bypass the page cache. 16 saves followers memory and a few
   // percent of all CPU time, but a successor then starts with cold caches, which lengthens a
   // failover. Raise it where that does not matter. See journal/storage_cache.md.

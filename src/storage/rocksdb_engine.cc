@@ -75,7 +75,7 @@ rocksdb::Options make_options(rocksdb::Env& environment,
   options.table_factory.reset(rocksdb::NewBlockBasedTableFactory(table));
   options.statistics = make_block_read_monitor();
   options.compression = rocksdb::kLZ4Compression;
-  // The memtable stays empty.
+  // RocksDB's own memtable stays empty.
   options.write_buffer_size = 64 * kibibyte;
   options.level_compaction_dynamic_level_bytes = true;
   options.level0_file_num_compaction_trigger = compaction_trigger_file_count;
@@ -234,7 +234,7 @@ class RocksDbEngine final : public Engine {
     return {};
   }
 
-  // A batch is already sorted, so it becomes a table file without passing through a memtable.
+  // A batch is already sorted, so it becomes a table file without passing through RocksDB's memtable.
   Status write(const EngineBatch& batch) override {
     const std::string path = fmt::format("{}/{}", database_->GetName(), batch_file_name);
     // A failed write of the manifest leaves the database read-only until this call.

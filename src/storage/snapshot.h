@@ -8,7 +8,7 @@
 
 #include "base/bytes.h"
 #include "storage/engine.h"
-#include "storage/layer.h"
+#include "storage/memtable.h"
 #include "storage/scan_cache.h"
 #include "storage/value_cache.h"
 
@@ -75,8 +75,8 @@ class Snapshot {
 
   AppliedPosition position_;
   // `active_` overrides `frozen_`, which overrides `base_`.
-  Layer active_;
-  Layer frozen_;
+  Memtable active_;
+  Memtable frozen_;
   std::shared_ptr<const EngineSnapshot> base_;
   ValueCache::View cached_values_;
   // Only memory_only reads use it.

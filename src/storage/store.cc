@@ -11,25 +11,25 @@
 namespace waybill::storage {
 namespace {
 
-// Shares of cache_bytes: the engine takes a tenth, the allocator an eighth, the layers up to twice
+// Shares of cache_bytes: the engine takes a tenth, the allocator an eighth, the memtables up to twice
 // their limit, the scan cache up to a quarter, and the value cache whatever they leave. See
 // journal/storage_cache.md.
-constexpr std::uint64_t layers_per_limit = 2;
-constexpr std::uint64_t max_layer_bytes = 128 * mebibyte;
-// A layer that filled faster than this is written back at full speed.
+constexpr std::uint64_t memtables_per_limit = 2;
+constexpr std::uint64_t max_memtable_bytes = 128 * mebibyte;
+// A memtable that filled faster than this is written back at full speed.
 constexpr Duration min_paced_fill_duration = 2s;
-// A layer that filled faster than this is part of a bulk load.
+// A memtable that filled faster than this is part of a bulk load.
 constexpr Duration max_bulk_fill_duration = 4s;
 constexpr Duration maintenance_interval = 1s;
 constexpr std::size_t prefetched_mutation_count = 64;
 
-std::uint64_t get_layer_limit_bytes(const Options& options) {
-  return std::clamp<std::uint64_t>(options.cache_bytes / 8, 1, max_layer_bytes);
+std::uint64_t get_memtable_limit_bytes(const Options& options) {
+  return std::clamp<std::uint64_t>(options.cache_bytes / 8, 1, max_memtable_bytes);
 }
 
-// Members apply the same entries, and evenly loaded shards similar ones. First layers of different
+// Members apply the same entries, and evenly loaded shards similar ones. First memtables of different
 // sizes keep their write-backs apart from then on. See journal/tail_latency.md.
-std::uint64_t choose_first_layer_bytes(Runtime& runtime, std::uint64_t limit_bytes) {
+std::uint64_t choose_first_memtable_bytes(Runtime& runtime, std::uint64_t limit_bytes) {
   return limit_bytes - runtime.generate_random() % (limit_bytes - limit_bytes / 8);
 }
 
@@ -47,7 +47,7 @@ Counter& get_read_counter(Runtime& runtime, std::string_view source) {
 }
 
 // A document and its session mark are not worth a second search, but a batch's misses overlap.
-void prefetch_targets(ValueCache& cache, const Layer& layer,
+void prefetch_targets(ValueCache& cache, const Memtable& memtable,
                       std::span<const WriteBatch::Mutation> mutations) {
   constexpr std::size_t min_count = 4;
   if (mutations.size() < min_count) return;
@@ -55,25 +55,25 @@ void prefetch_targets(ValueCache& cache, const Layer& layer,
        mutations | std::views::take(prefetched_mutation_count)) {
     if (const auto* put = std::get_if<WriteBatch::KeyMutation>(&mutation)) {
       cache.queue_prefetch(put->key, PrefetchTarget::entry);
-      layer.prefetch_page(put->key);
+      memtable.prefetch_page(put->key);
     }
   }
   cache.run_prefetches();
 }
 
-struct WrittenLayer {
+struct WrittenMemtable {
   ScanCache::Version version;
   std::shared_ptr<const EngineSnapshot> base;
 };
 
-Result<WrittenLayer> write_layer(const std::shared_ptr<Engine>& engine, ScanCache& scan_cache,
-                                 const Layer& layer, const AppliedPosition& position,
+Result<WrittenMemtable> write_memtable(const std::shared_ptr<Engine>& engine, ScanCache& scan_cache,
+                                 const Memtable& memtable, const AppliedPosition& position,
                                  const WriteHints& hints) {
-  EngineBatch batch = layer.to_engine_batch(hints);
+  EngineBatch batch = memtable.to_engine_batch(hints);
   const std::string metadata = encode_metadata(position);
   batch.entries.insert(batch.entries.begin(), {{}, metadata});
   RETURN_IF_ERROR(engine->write(batch));
-  return WrittenLayer{scan_cache.apply_batch(batch), create_owning_snapshot(engine)};
+  return WrittenMemtable{scan_cache.apply_batch(batch), create_owning_snapshot(engine)};
 }
 
 }  // namespace
@@ -99,13 +99,13 @@ Store::Store(Runtime& runtime, DataDirectory directory, const Options& options,
     : runtime_(runtime),
       directory_(std::make_shared<DataDirectory>(std::move(directory))),
       options_(options),
-      layer_limit_bytes_(get_layer_limit_bytes(options)),
-      write_back_threshold_bytes_(choose_first_layer_bytes(runtime, layer_limit_bytes_)),
+      memtable_limit_bytes_(get_memtable_limit_bytes(options)),
+      write_back_threshold_bytes_(choose_first_memtable_bytes(runtime, memtable_limit_bytes_)),
       caches_(std::make_shared<Caches>(get_scan_cache_bytes(options), options)),
       pending_reads_(runtime),
       engine_mutex_(runtime),
       write_back_due_(runtime),
-      layer_written_(runtime),
+      memtable_written_(runtime),
       damage_changed_(runtime),
       scrubber_(runtime, directory_, options.scrub_interval, damage_changed_),
       cache_hits_(get_read_counter(runtime, "cache")),
@@ -128,7 +128,7 @@ Store::Store(Runtime& runtime, DataDirectory directory, const Options& options,
   io_budget_.watch_latency(pending_reads_.get_durations());
   state_.store_ = this;
   state_.caches_ = caches_;
-  state_.active_ = Layer(options.layer_page_entries);
+  state_.active_ = Memtable(options.memtable_page_entries);
 }
 
 Store::~Store() { *is_write_back_paced_ = false; }
@@ -165,7 +165,7 @@ void Store::apply(WriteBatch batch, const AppliedPosition& position) {
   state_.position_ = position;
   disk_space_.record_write(replay_bytes_ - previous_replay_bytes);
   resize_value_cache();
-  if (*is_write_back_paced_ && state_.active_.get_byte_count() >= layer_limit_bytes_ / 2) {
+  if (*is_write_back_paced_ && state_.active_.get_byte_count() >= memtable_limit_bytes_ / 2) {
     *is_write_back_paced_ = false;
   }
   if (is_write_back_due()) write_back_due_.notify_all();
@@ -177,18 +177,18 @@ void Store::apply_mutation(WriteBatch::KeyMutation& mutation) {
   CHECK(!key.empty());
   replay_bytes_ += key.size() + (value ? value->size() : 0);
   if (tombstone_span_ && value) tombstone_span_->exclude_key(key);
-  Layer& layer = state_.active_;
+  Memtable& memtable = state_.active_;
   if (cache_policy == CachePolicy::bypass) {
     cache_.invalidate_key(key);
-    layer.put(key, std::move(value), {});
+    memtable.put(key, std::move(value), {});
   } else if (!is_standby_ || cache_.contains(key) ||
              ++standby_put_count_ % options_.standby_cache_interval == 0) {
-    Layer::Hint& hint = cache_.put(key, value);
-    hint = layer.put(key, std::move(value), hint);
+    Memtable::Hint& hint = cache_.put(key, value);
+    hint = memtable.put(key, std::move(value), hint);
   } else {
-    const std::uint64_t overwrite_count = layer.get_overwrite_count();
-    const Layer::Hint hint = layer.put(key, value, {});
-    if (layer.get_overwrite_count() > overwrite_count) cache_.put(key, std::move(value)) = hint;
+    const std::uint64_t overwrite_count = memtable.get_overwrite_count();
+    const Memtable::Hint hint = memtable.put(key, value, {});
+    if (memtable.get_overwrite_count() > overwrite_count) cache_.put(key, std::move(value)) = hint;
   }
 }
 
@@ -213,7 +213,7 @@ std::uint64_t Store::get_unwritten_bytes() const {
 }
 
 bool Store::is_overloaded() const {
-  return get_unwritten_bytes() >= layers_per_limit * layer_limit_bytes_;
+  return get_unwritten_bytes() >= memtables_per_limit * memtable_limit_bytes_;
 }
 
 Duration Store::get_write_back_stall() const {
@@ -222,17 +222,17 @@ Duration Store::get_write_back_stall() const {
 }
 
 Task<> Store::wait_for_capacity() {
-  while (is_overloaded()) co_await layer_written_.wait();
+  while (is_overloaded()) co_await memtable_written_.wait();
 }
 
 bool Store::has_headroom() const {
-  return get_unwritten_bytes() <= layer_limit_bytes_ + layer_limit_bytes_ / 4;
+  return get_unwritten_bytes() <= memtable_limit_bytes_ + memtable_limit_bytes_ / 4;
 }
 
 Task<> Store::wait_for_headroom() {
   while (!has_headroom()) {
     *is_write_back_paced_ = false;
-    co_await layer_written_.wait();
+    co_await memtable_written_.wait();
   }
 }
 
@@ -247,7 +247,7 @@ Task<Status> Store::flush(FlushSpeed speed) {
     *is_write_back_paced_ = false;
   }
   write_back_due_.notify_all();
-  while (completed_flush_count_ < flush_number) co_await layer_written_.wait();
+  while (completed_flush_count_ < flush_number) co_await memtable_written_.wait();
   co_return Status();
 }
 
@@ -308,7 +308,7 @@ Task<Status> Store::install_checkpoint(AppliedPosition position) {
   auto replaced = std::tuple(engine_, state_.base_, state_.active_, state_.frozen_);
   adopt_engine(*std::move(opened), values);
   destroy_in_background(runtime_, std::move(replaced));
-  layer_written_.notify_all();
+  memtable_written_.notify_all();
   co_return Status();
 }
 
@@ -324,7 +324,7 @@ void Store::adopt_engine(OpenedEngine opened, const PinnedValues& pinned_values)
   state_.base_ = std::move(opened.snapshot);
   state_.base_version_ = scan_cache_.invalidate_all();
   state_.active_.take_content();
-  state_.frozen_ = Layer();
+  state_.frozen_ = Memtable();
   state_.position_ = durable_position_ = opened.position;
   state_.generation_ = opened.generation;
   was_opened_with_data_ = opened.position.index > 0;
@@ -376,7 +376,7 @@ Task<> Store::run_maintenance() {
     file_bytes.set_value(double(statistics.file_bytes));
     level0_files.set_value(double(statistics.level0_file_count));
     pending_bytes.set_value(double(statistics.pending_compaction_bytes));
-    co_await layer_written_.wait(runtime_.get_deadline_after(maintenance_interval));
+    co_await memtable_written_.wait(runtime_.get_deadline_after(maintenance_interval));
   }
 }
 
@@ -387,7 +387,7 @@ Task<> Store::run_write_back() {
            runtime_.get_monotonic_time() < write_back_deadline_) {
       co_await write_back_due_.wait(write_back_deadline_);
     }
-    const Status status = co_await write_frozen_layer();
+    const Status status = co_await write_frozen_memtable();
     if (status.ok()) {
       backoff.reset();
     } else if (is_recoverable(status.error())) {
@@ -398,11 +398,11 @@ Task<> Store::run_write_back() {
   }
 }
 
-void Store::freeze_active_layer() {
-  CHECK(state_.frozen_.get_byte_count() == 0, "an unwritten layer of {} bytes is still frozen",
+void Store::freeze_active_memtable() {
+  CHECK(state_.frozen_.get_byte_count() == 0, "an unwritten memtable of {} bytes is still frozen",
         state_.frozen_.get_byte_count());
-  const bool is_layer_full = state_.active_.get_byte_count() >= write_back_threshold_bytes_;
-  if (is_layer_full) write_back_threshold_bytes_ = layer_limit_bytes_;
+  const bool is_memtable_full = state_.active_.get_byte_count() >= write_back_threshold_bytes_;
+  if (is_memtable_full) write_back_threshold_bytes_ = memtable_limit_bytes_;
   replay_bytes_ = 0;
   write_back_deadline_ = no_deadline;
   state_.frozen_ = state_.active_.take_content();
@@ -414,24 +414,24 @@ void Store::freeze_active_layer() {
       state_.position_,
       requested_flush_count_,
       {.is_paced = is_write_back_paced_.get(),
-       .is_bulk = is_layer_full && fill_duration < max_bulk_fill_duration,
+       .is_bulk = is_memtable_full && fill_duration < max_bulk_fill_duration,
        .is_read_expected = !is_standby_ && (was_opened_with_data_ || cache_.has_evicted())}};
 }
 
-// Repeats a failed write-back, and otherwise freezes the active layer first.
-Task<Status> Store::write_frozen_layer() {
+// Repeats a failed write-back, and otherwise freezes the active memtable first.
+Task<Status> Store::write_frozen_memtable() {
   const Mutex::Lock lock = co_await engine_mutex_.lock();
-  if (!write_back_) freeze_active_layer();
+  if (!write_back_) freeze_active_memtable();
   const WriteBack write_back = *write_back_;
   CHECK(write_back.position.index >= durable_position_.index,
         "the write-back's index={} precedes durable_index={}", write_back.position.index,
         durable_position_.index);
   // The jobs keep `is_paced` alive for the hints.
-  Result<WrittenLayer> written = co_await run_in_background(
+  Result<WrittenMemtable> written = co_await run_in_background(
       runtime_, ThreadPool::storage,
-      [engine = engine_, caches = caches_, layer = state_.frozen_, write_back,
+      [engine = engine_, caches = caches_, memtable = state_.frozen_, write_back,
        is_paced = is_write_back_paced_] {
-        return write_layer(engine, caches->scans, layer, write_back.position, write_back.hints);
+        return write_memtable(engine, caches->scans, memtable, write_back.position, write_back.hints);
       });
   if (!written.ok()) {
     WAYBILL_LOG(runtime_, error, "write_back_failed", "{}", written.error().to_string());
@@ -444,28 +444,28 @@ Task<Status> Store::write_frozen_layer() {
   durable_position_ = write_back.position;
   completed_flush_count_ = write_back.flush_number;
   written_bytes_.increment(state_.frozen_.get_byte_count());
-  auto free_layer = [layer = state_.frozen_, base = state_.base_, write_back,
+  auto free_memtable = [memtable = state_.frozen_, base = state_.base_, write_back,
                      is_paced = is_write_back_paced_]() mutable {
-    layer.free_content(write_back.hints);
+    memtable.free_content(write_back.hints);
     // Releasing a snapshot waits for RocksDB's mutex.
     base.reset();
   };
-  retire_frozen_layer(std::move(written->base), written->version);
-  co_await run_in_background(runtime_, ThreadPool::storage, std::move(free_layer));
+  retire_frozen_memtable(std::move(written->base), written->version);
+  co_await run_in_background(runtime_, ThreadPool::storage, std::move(free_memtable));
   co_return Status();
 }
 
-void Store::retire_frozen_layer(std::shared_ptr<const EngineSnapshot> base,
+void Store::retire_frozen_memtable(std::shared_ptr<const EngineSnapshot> base,
                                 ScanCache::Version version) {
   for (auto& [key, pinned] : pinned_keys_) {
     if (auto value = state_.frozen_.find(key)) pinned.base_value = std::move(value);
   }
-  state_.frozen_ = Layer();
+  state_.frozen_ = Memtable();
   if (!is_overloaded()) overload_time_.reset();
   state_.base_ = std::move(base);
   state_.base_version_ = version;
   resize_value_cache();
-  layer_written_.notify_all();
+  memtable_written_.notify_all();
 }
 
 const Error* Store::find_damage() const {

@@ -110,7 +110,7 @@ class Store {
   Task<Result<Value>> get(Snapshot snapshot, std::string key);
   Task<Result<ScanResult>> scan(Snapshot snapshot, ScanRequest request);
   Task<Result<std::uint64_t>> compute_digest(Snapshot snapshot, KeyRange range);
-  // Gives the value cache the memory that the layers and the scan cache do not use. Call it after a
+  // Gives the value cache the memory that the memtables and the scan cache do not use. Call it after a
   // scan with CachePolicy::keep.
   void resize_value_cache();
   // Records the damage, if any, that `error` from a direct read of `snapshot` shows.
@@ -138,7 +138,7 @@ class Store {
 
   struct PinnedKey {
     std::size_t pin_count = 0;
-    // The key's value in the state beneath both layers; nullopt until it is loaded.
+    // The key's value in the state beneath both memtables; nullopt until it is loaded.
     std::optional<Value> base_value;
   };
   struct WriteBack {
@@ -157,7 +157,7 @@ class Store {
   // Returns the values in `base` of the keys that are pinned when the task completes.
   Task<PinnedValues> read_pinned_keys(std::shared_ptr<const EngineSnapshot> base);
   void adopt_engine(OpenedEngine opened, const PinnedValues& pinned_values = {});
-  std::optional<Value> find_in_layers(std::string_view key) const;
+  std::optional<Value> find_in_memtables(std::string_view key) const;
   PinnedKeys::value_type& add_pinned_key(Pin& pin, std::string key);
   Task<Status> load_pinned_keys(const Pin& pin);
   void report_tombstones(TombstoneSpan span);
@@ -168,15 +168,15 @@ class Store {
   Task<> run_maintenance();
   void schedule_write_back();
   std::uint64_t get_unwritten_bytes() const;
-  void freeze_active_layer();
-  Task<Status> write_frozen_layer();
-  void retire_frozen_layer(std::shared_ptr<const EngineSnapshot> base, ScanCache::Version version);
+  void freeze_active_memtable();
+  Task<Status> write_frozen_memtable();
+  void retire_frozen_memtable(std::shared_ptr<const EngineSnapshot> base, ScanCache::Version version);
 
   Runtime& runtime_;
   std::shared_ptr<DataDirectory> directory_;
   Options options_;
-  std::uint64_t layer_limit_bytes_;
-  // The size at which the active layer is written back.
+  std::uint64_t memtable_limit_bytes_;
+  // The size at which the active memtable is written back.
   std::uint64_t write_back_threshold_bytes_;
   std::shared_ptr<Engine> engine_;
   std::shared_ptr<Caches> caches_;
@@ -210,7 +210,7 @@ class Store {
   std::uint64_t completed_flush_count_ = 0;
   // The value of requested_flush_count_ after the last request with FlushSpeed::full.
   std::uint64_t full_speed_flush_number_ = 0;
-  // Set from when a layer is frozen until it is written.
+  // Set from when a memtable is frozen until it is written.
   std::optional<WriteBack> write_back_;
   // Of the last attempt.
   std::optional<Error> write_back_error_;
@@ -218,7 +218,7 @@ class Store {
   // Held while the engine is written or replaced.
   Mutex engine_mutex_;
   Condition write_back_due_;
-  Condition layer_written_;
+  Condition memtable_written_;
   Condition damage_changed_;
   Scrubber scrubber_;
   Counter& cache_hits_;

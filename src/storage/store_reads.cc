@@ -81,7 +81,7 @@ std::optional<Value> Store::get_cached(std::string_view key) {
     cache_hits_.increment();
     return value;
   }
-  value = find_in_layers(key);
+  value = find_in_memtables(key);
   if (!value) {
     if (key == uncached_key_) return std::nullopt;
     if (!probe_policy_.should_probe()) {
@@ -102,7 +102,7 @@ std::optional<Value> Store::get_cached(std::string_view key) {
   return value;
 }
 
-std::optional<Value> Store::find_in_layers(std::string_view key) const {
+std::optional<Value> Store::find_in_memtables(std::string_view key) const {
   if (auto value = state_.active_.find(key)) return value;
   if (auto value = state_.frozen_.find(key)) return value;
   const auto pinned = pinned_keys_.find(key);
@@ -148,7 +148,7 @@ Task<Status> Store::load_pinned_keys(const Pin& pin) {
   uncached_key_.clear();
   disk_reads_.increment(keys.size());
   const PendingReads::Read pending(pending_reads_);
-  // It only names the generation: with the layers, the next apply() would copy their pages.
+  // It only names the generation: with the memtables, the next apply() would copy their pages.
   Snapshot snapshot;
   snapshot.generation_ = state_.generation_;
   Result<std::vector<Value>> values = co_await run_in_background(

@@ -47,7 +47,7 @@ class ModelChecker {
     return {.cache_bytes = 1ULL << (8 + random_() % 12),
             .max_replay_bytes = 1ULL << (10 + random_() % 10),
             .max_inline_tombstones = std::uint32_t(1 + random_() % 6),
-            .layer_page_entries = std::uint32_t(2 + random_() % 8),
+            .memtable_page_entries = std::uint32_t(2 + random_() % 8),
             .tracked_range_removals = std::uint32_t(random_() % 8),
             .scan_segment_bytes = 1U << (4 + random_() % 6),
             .min_cached_scan_entries = std::uint32_t(random_() % 4)};
@@ -78,7 +78,7 @@ class ModelChecker {
   const Model& get_model() const { return states_.back(); }
 
  private:
-  // Half of the keys differ only after the prefix that a layer compares first.
+  // Half of the keys differ only after the prefix that a memtable compares first.
   std::string draw_key() {
     const std::uint64_t number = random_() % 100;
     return std::string(number % 2 == 0 ? 1 : 47, 'k') + std::to_string(number);

@@ -75,7 +75,7 @@ bool ValueCache::contains(std::string_view key) const {
   return get_table(hash).find_entry({key, hash}) != nullptr;
 }
 
-Layer::Hint& ValueCache::put(std::string_view key, Value value) {
+Memtable::Hint& ValueCache::put(std::string_view key, Value value) {
   evict_entries(get_entry_bytes(key, value));
   const std::uint64_t hash = compute_checksum(key);
   Table& table = get_table(hash);
@@ -94,8 +94,8 @@ Layer::Hint& ValueCache::put(std::string_view key, Value value) {
     (entry->is_on_probation ? probation_queue_ : main_queue_).push_back(*entry);
     ++get_entry_count(key);
   } else {
-    // The caller passes the hint to Layer::put next. A prefetch of a freed record is harmless.
-    if (entry->hint.record != nullptr) prefetch_bytes(entry->hint.record, sizeof(LayerRecord));
+    // The caller passes the hint to Memtable::put next. A prefetch of a freed record is harmless.
+    if (entry->hint.record != nullptr) prefetch_bytes(entry->hint.record, sizeof(MemtableRecord));
     subtract_entry_bytes(*entry);
   }
   entry->value.swap(value);
@@ -128,7 +128,7 @@ void ValueCache::run_prefetches() {
     prefetch_line(reinterpret_cast<const char*>(entry->value.get()) - sizeof(std::uint64_t));
     prefetch_line(entry->value.get());
     if (target == PrefetchTarget::entry && entry->hint.record != nullptr) {
-      prefetch_bytes(entry->hint.record, sizeof(LayerRecord));
+      prefetch_bytes(entry->hint.record, sizeof(MemtableRecord));
     }
   }
   for (const auto& [entry, target] : entries) {

@@ -14,7 +14,7 @@
 #include <vector>
 
 #include "runtime/scheduler.h"
-#include "storage/layer.h"
+#include "storage/memtable.h"
 
 namespace waybill::storage {
 
@@ -57,7 +57,7 @@ class ValueCache {
   // True if the key has an entry, even an invalidated one. Does not count as a use.
   bool contains(std::string_view key) const;
   // Returns the hint that is stored with the key; the reference is valid until the next call.
-  Layer::Hint& put(std::string_view key, Value value);
+  Memtable::Hint& put(std::string_view key, Value value);
   void invalidate_key(std::string_view key);
   void invalidate_range(KeyRange range);
 
@@ -90,7 +90,7 @@ class ValueCache {
     std::uint64_t hash = 0;
     absl::InlinedVector<char, 40> key;
     Value value;
-    Layer::Hint hint;
+    Memtable::Hint hint;
     // The entry is unaffected by the first `epoch` range invalidations.
     std::uint64_t epoch = 0;
     // The cache's put_count_ after `value` was stored.

@@ -57,6 +57,8 @@ describe('a shard whose disks fill up', { skip: process.getuid() !== 0 }, () => 
     waitUntil('the disks have room', async () => {
       const members = await cluster.getMembers('shard0');
       if ((await cluster.sumMetric(members, 'waybill_storage_disk_full')) > 0) return false;
+      // The remaining documents take a few MiB on each member.
+      if ((await cluster.sumMetric(members, 'waybill_storage_file_bytes')) > 48 << 20) return false;
       return insertMebibyte('parcels').catch((error) => assert.equal(error.code, outOfDiskSpace));
     });
 

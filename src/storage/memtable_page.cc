@@ -1,4 +1,4 @@
-#include "storage/layer_page.h"
+#include "storage/memtable_page.h"
 
 #include <algorithm>
 #include <span>
@@ -9,14 +9,14 @@
 
 namespace waybill::storage {
 
-void LayerPage::prefetch_slots() const {
+void MemtablePage::prefetch_slots() const {
   // The reference count precedes the page.
   prefetch_line(reinterpret_cast<const char*>(this) - sizeof(std::uint64_t));
   prefetch_line(this);
   for (std::size_t offset = 0; offset < capacity; offset += 8) prefetch_line(&slots_[offset]);
 }
 
-LayerPage::SearchResult LayerPage::find_lower_bound(std::string_view key) const {
+MemtablePage::SearchResult MemtablePage::find_lower_bound(std::string_view key) const {
   prefetch_slots();
   if (!key.starts_with(get_prefix())) return {key < get_prefix() ? 0 : size_, false};
   const std::uint64_t head = make_head(key);
@@ -31,7 +31,7 @@ LayerPage::SearchResult LayerPage::find_lower_bound(std::string_view key) const 
           slot != slots.end() && (*slot & ~index_mask) == head && get_key(*slot) == key};
 }
 
-void LayerPage::insert_record(std::size_t offset, RecordPointer record) {
+void MemtablePage::insert_record(std::size_t offset, RecordPointer record) {
   const std::string_view key = record->get_key();
   const bool has_prefix = size_ > 0 && key.starts_with(get_prefix());
   std::shift_right(slots_.begin() + offset, slots_.begin() + size_ + 1, 1);
@@ -41,11 +41,11 @@ void LayerPage::insert_record(std::size_t offset, RecordPointer record) {
   if (!has_prefix) recompute_prefix();
 }
 
-LayerPage LayerPage::extract_records(std::size_t first, std::size_t last) {
-  LayerPage extracted;
-  LayerPage kept;
+MemtablePage MemtablePage::extract_records(std::size_t first, std::size_t last) {
+  MemtablePage extracted;
+  MemtablePage kept;
   for (std::size_t offset = 0; offset < size_; ++offset) {
-    LayerPage& target = first <= offset && offset < last ? extracted : kept;
+    MemtablePage& target = first <= offset && offset < last ? extracted : kept;
     RecordPointer& record = records_[slots_[offset] & index_mask];
     prefetch_line(record.get());
     target.slots_[target.size_] = target.size_;
@@ -57,13 +57,13 @@ LayerPage LayerPage::extract_records(std::size_t first, std::size_t last) {
   return extracted;
 }
 
-std::uint64_t LayerPage::make_head(std::string_view key) const {
+std::uint64_t MemtablePage::make_head(std::string_view key) const {
   std::array<char, sizeof(std::uint64_t)> bytes{};
   key.copy(bytes.data(), bytes.size() - 1, prefix_.size());
   return load_big_endian<std::uint64_t>(bytes.data());
 }
 
-void LayerPage::recompute_prefix() {
+void MemtablePage::recompute_prefix() {
   if (empty()) return;
   const std::string_view first_key = (*this)[0].get_key();
   prefix_.assign(first_key.begin(), std::ranges::mismatch(first_key, back().get_key()).in1);

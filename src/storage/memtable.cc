@@ -1,4 +1,4 @@
-#include "storage/layer.h"
+#include "storage/memtable.h"
 
 #include <absl/container/inlined_vector.h>
 
@@ -30,13 +30,13 @@ std::size_t get_record_bytes(std::string_view key, const Value& value) {
 }  // namespace
 
 // Iterates over the records in a key range.
-class Layer::Cursor {
+class Memtable::Cursor {
  public:
-  Cursor(const Layer& layer, const KeyRange& range, Direction direction)
-      : pages_(layer.root_->pages),
+  Cursor(const Memtable& memtable, const KeyRange& range, Direction direction)
+      : pages_(memtable.root_->pages),
         is_ascending_(direction == Direction::ascending),
-        first_(layer.find_lower_bound(range.begin)),
-        last_(range.end.empty() ? Position{pages_.size(), 0} : layer.find_lower_bound(range.end)) {}
+        first_(memtable.find_lower_bound(range.begin)),
+        last_(range.end.empty() ? Position{pages_.size(), 0} : memtable.find_lower_bound(range.end)) {}
 
   // Returns null at the end.
   const Record* get_record() const {
@@ -114,7 +114,7 @@ class Layer::Cursor {
   std::size_t advance_count_ = 0;
 };
 
-Layer::Hint Layer::put(std::string_view key, Value value, Hint hint) {
+Memtable::Hint Memtable::put(std::string_view key, Value value, Hint hint) {
   auto& pages = get_mutable_root().pages;
   byte_count_ += get_record_bytes(key, value);
   if (hint.generation == generation_) {
@@ -148,13 +148,13 @@ Layer::Hint Layer::put(std::string_view key, Value value, Hint hint) {
   return hint;
 }
 
-void Layer::prefetch_page(std::string_view key) const {
+void Memtable::prefetch_page(std::string_view key) const {
   if (!root_) return;
   const std::size_t index = find_page(key);
   if (index < root_->pages.size()) root_->pages[index].page->prefetch_slots();
 }
 
-void Layer::put_run(const std::shared_ptr<const SortedRun>& run) {
+void Memtable::put_run(const std::shared_ptr<const SortedRun>& run) {
   const KeyRange range = run->get_range();
   const auto overlaps_run = [&](const KeyRange& removed) {
     return removed.begin < range.end && range.begin < removed.end;
@@ -178,15 +178,15 @@ void Layer::put_run(const std::shared_ptr<const SortedRun>& run) {
   std::ranges::for_each(hidden_indexes, put_entry);
 }
 
-Layer Layer::take_content() {
-  Layer content = *this;
+Memtable Memtable::take_content() {
+  Memtable content = *this;
   root_.reset();
   byte_count_ = 0;
   ++generation_;
   return content;
 }
 
-void Layer::remove_range(const KeyRange& range) {
+void Memtable::remove_range(const KeyRange& range) {
   CHECK(!range.end.empty(), "a removed range requires an upper bound");
   if (range.is_empty()) return;
   Root& root = get_mutable_root();
@@ -213,7 +213,7 @@ void Layer::remove_range(const KeyRange& range) {
   add_removed_range(range);
 }
 
-std::optional<Value> Layer::find(std::string_view key) const {
+std::optional<Value> Memtable::find(std::string_view key) const {
   if (!root_) return std::nullopt;
   if (const std::size_t index = find_page(key); index < root_->pages.size()) {
     const Page& page = *root_->pages[index].page;
@@ -225,7 +225,7 @@ std::optional<Value> Layer::find(std::string_view key) const {
   return std::nullopt;
 }
 
-Status Layer::visit_merged(const KeyRange& range, Direction direction, const Source& older,
+Status Memtable::visit_merged(const KeyRange& range, Direction direction, const Source& older,
                            const Visitor& visitor) const {
   if (!root_) return older(range, visitor);
   if (root_->runs.empty()) return visit_above_runs(range, direction, older, visitor);
@@ -235,7 +235,7 @@ Status Layer::visit_merged(const KeyRange& range, Direction direction, const Sou
   return visit_above_runs(range, direction, std::cref(visit_older), visitor);
 }
 
-Status Layer::visit_above_runs(const KeyRange& range, Direction direction, const Source& older,
+Status Memtable::visit_above_runs(const KeyRange& range, Direction direction, const Source& older,
                                const Visitor& visitor) const {
   Cursor cursor(*this, range, direction);
   if (cursor.get_record() == nullptr && root_->removed_ranges.empty()) return older(range, visitor);
@@ -261,7 +261,7 @@ Status Layer::visit_above_runs(const KeyRange& range, Direction direction, const
   return {};
 }
 
-EngineBatch Layer::to_engine_batch(const WriteHints& hints) const {
+EngineBatch Memtable::to_engine_batch(const WriteHints& hints) const {
   EngineBatch batch{.hints = hints};
   if (!root_) return batch;
   batch.removed_ranges = root_->removed_ranges;
@@ -291,9 +291,9 @@ EngineBatch Layer::to_engine_batch(const WriteHints& hints) const {
   return batch;
 }
 
-void Layer::free_content(const WriteHints& hints) {
+void Memtable::free_content(const WriteHints& hints) {
   if (!root_) return;
-  // A copy of the layer may still read the root.
+  // A copy of the memtable may still read the root.
   std::vector<std::shared_ptr<Page>> pages = root_->removed_pages;
   for (const PageReference& reference : root_->pages) pages.push_back(reference.page);
   take_content();
@@ -304,18 +304,18 @@ void Layer::free_content(const WriteHints& hints) {
   }
 }
 
-void Layer::visit_runs(const Visitor& visitor) const {
+void Memtable::visit_runs(const Visitor& visitor) const {
   for (const KeyRange& part : subtract_removed_ranges({})) root_->runs.visit_entries(part, visitor);
 }
 
-Layer::Prefix Layer::make_prefix(std::string_view key) {
+Memtable::Prefix Memtable::make_prefix(std::string_view key) {
   Prefix prefix{};
   key.copy(reinterpret_cast<char*>(prefix.data()), sizeof(prefix));
   for (std::uint64_t& word : prefix) word = boost::endian::big_to_native(word);
   return prefix;
 }
 
-std::size_t Layer::find_page(std::string_view key) const {
+std::size_t Memtable::find_page(std::string_view key) const {
   const Prefix prefix = make_prefix(key);
   const auto is_below_key = [&](const PageReference& candidate) {
     const auto order = candidate.last_prefix <=> prefix;
@@ -336,19 +336,19 @@ std::size_t Layer::find_page(std::string_view key) const {
   return first;
 }
 
-Layer::Position Layer::find_lower_bound(std::string_view key) const {
+Memtable::Position Memtable::find_lower_bound(std::string_view key) const {
   const std::size_t index = find_page(key);
   if (index == root_->pages.size()) return {index, 0};
   return {index, root_->pages[index].page->find_lower_bound(key).offset};
 }
 
-bool Layer::is_in_removed_range(std::string_view key) const {
+bool Memtable::is_in_removed_range(std::string_view key) const {
   const auto range = std::ranges::partition_point(
       root_->removed_ranges, [key](const KeyRange& candidate) { return candidate.end <= key; });
   return range != root_->removed_ranges.end() && range->begin <= key;
 }
 
-std::vector<KeyRange> Layer::subtract_removed_ranges(const KeyRange& range) const {
+std::vector<KeyRange> Memtable::subtract_removed_ranges(const KeyRange& range) const {
   std::vector<KeyRange> parts;
   KeyRange rest = range;
   for (const KeyRange& removed : root_->removed_ranges) {
@@ -361,7 +361,7 @@ std::vector<KeyRange> Layer::subtract_removed_ranges(const KeyRange& range) cons
   return parts;
 }
 
-void Layer::add_removed_range(KeyRange range) {
+void Memtable::add_removed_range(KeyRange range) {
   auto& ranges = root_->removed_ranges;
   const auto first = std::ranges::partition_point(
       ranges, [&](const KeyRange& other) { return other.end < range.begin; });
@@ -374,7 +374,7 @@ void Layer::add_removed_range(KeyRange range) {
   ranges.insert(ranges.erase(first, last), std::move(range));
 }
 
-void Layer::split_page(std::size_t index) {
+void Memtable::split_page(std::size_t index) {
   auto& pages = root_->pages;
   Page& page = *pages[index].page;
   PageReference upper_half{pages[index].last_prefix, std::make_shared<Page>(page.extract_records(
@@ -383,7 +383,7 @@ void Layer::split_page(std::size_t index) {
   pages.insert(pages.begin() + std::ptrdiff_t(index + 1), std::move(upper_half));
 }
 
-Layer::Root& Layer::get_mutable_root() {
+Memtable::Root& Memtable::get_mutable_root() {
   if (!root_) {
     root_ = std::make_shared<Root>();
   } else if (root_.use_count() > 1) {
@@ -393,7 +393,7 @@ Layer::Root& Layer::get_mutable_root() {
   return *root_;
 }
 
-Layer::Page& Layer::get_mutable_page(std::size_t index) {
+Memtable::Page& Memtable::get_mutable_page(std::size_t index) {
   std::shared_ptr<Page>& page = root_->pages[index].page;
   if (page.use_count() > 1) page = std::make_shared<Page>(*page);
   return *page;

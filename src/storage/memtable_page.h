@@ -12,7 +12,7 @@
 
 namespace waybill::storage {
 
-struct LayerRecord {
+struct MemtableRecord {
   std::string_view get_key() const { return {key.data(), key.size()}; }
 
   absl::InlinedVector<char, 56> key;
@@ -22,9 +22,9 @@ struct LayerRecord {
 
 // Records in key order. A search reads nine adjacent cache lines, and only records whose first
 // bytes after the page's common prefix equal the key's. See journal/storage_cache.md.
-class LayerPage {
+class MemtablePage {
  public:
-  using RecordPointer = std::shared_ptr<LayerRecord>;
+  using RecordPointer = std::shared_ptr<MemtableRecord>;
   struct SearchResult {
     // Of the first record that is not below the key.
     std::size_t offset = 0;
@@ -34,8 +34,8 @@ class LayerPage {
 
   std::size_t size() const { return size_; }
   bool empty() const { return size_ == 0; }
-  const LayerRecord& operator[](std::size_t offset) const { return *get_pointer(offset); }
-  const LayerRecord& back() const { return (*this)[size_ - 1]; }
+  const MemtableRecord& operator[](std::size_t offset) const { return *get_pointer(offset); }
+  const MemtableRecord& back() const { return (*this)[size_ - 1]; }
 
   // Starts to load what find_lower_bound reads.
   void prefetch_slots() const;
@@ -48,7 +48,7 @@ class LayerPage {
     records_[slots_[offset] & index_mask] = std::move(record);
   }
   // Moves the records in [first, last) to a new page.
-  LayerPage extract_records(std::size_t first, std::size_t last);
+  MemtablePage extract_records(std::size_t first, std::size_t last);
 
  private:
   static constexpr std::uint64_t index_mask = 0xff;

@@ -1,4 +1,4 @@
-#include "storage/layer.h"
+#include "storage/memtable.h"
 
 #include <gtest/gtest.h>
 
@@ -16,25 +16,25 @@ std::string draw_key(std::mt19937_64& random) {
   return key;
 }
 
-TEST(LayerTest, MatchesAnOrderedMapWithManyPages) {
+TEST(MemtableTest, MatchesAnOrderedMapWithManyPages) {
   for (const std::size_t page_entries : {2, 7, 64}) {
     std::mt19937_64 random(page_entries);
-    Layer layer(page_entries);
+    Memtable memtable(page_entries);
     std::map<std::string, Value> expected;
     for (int step = 0; step < 20'000; ++step) {
       const std::string key = draw_key(random);
       const auto found = expected.find(key);
-      ASSERT_EQ(layer.find(key).value_or(nullptr),
+      ASSERT_EQ(memtable.find(key).value_or(nullptr),
                 found == expected.end() ? nullptr : found->second);
-      layer.put(key, expected[key] = make_value(std::to_string(step)), {});
+      memtable.put(key, expected[key] = make_value(std::to_string(step)), {});
       if (step % 1000 != 0) continue;
       const KeyRange range{key, key + "\xff"};
       std::erase_if(expected, [&](const auto& entry) { return range.contains(entry.first); });
-      layer.remove_range(range);
+      memtable.remove_range(range);
     }
-    const Layer copy = layer;
-    layer.free_content({});
-    EXPECT_TRUE(layer.to_engine_batch().entries.empty());
+    const Memtable copy = memtable;
+    memtable.free_content({});
+    EXPECT_TRUE(memtable.to_engine_batch().entries.empty());
     const EngineBatch batch = copy.to_engine_batch();
     EXPECT_TRUE(
         std::ranges::equal(batch.entries, expected, [](const auto& entry, const auto& pair) {

@@ -11,28 +11,28 @@
 #include <vector>
 
 #include "storage/engine.h"
-#include "storage/layer_page.h"
+#include "storage/memtable_page.h"
 #include "storage/run_stack.h"
 
 namespace waybill::storage {
 
 // An ordered set of mutations that overrides older data. It is a two-level copy-on-write tree:
 // copying takes constant time, and other threads may read a copy while the original changes.
-class Layer {
-  using Record = LayerRecord;
+class Memtable {
+  using Record = MemtableRecord;
 
  public:
   // Remembers where put() stored a key, so that the next put() of that key needs no search. It
-  // expires by itself when the layer is copied or emptied, or a range is removed.
+  // expires by itself when the memtable is copied or emptied, or a range is removed.
   struct Hint {
     Record* record = nullptr;
     std::uint64_t generation = 0;
   };
-  // Iterates over a range of the data beneath a layer.
+  // Iterates over a range of the data beneath a memtable.
   using Source = RunStack::Source;
 
-  // `page_entries` is from 2 to LayerPage::capacity.
-  explicit Layer(std::size_t page_entries = LayerPage::capacity) : page_entries_(page_entries) {}
+  // `page_entries` is from 2 to MemtablePage::capacity.
+  explicit Memtable(std::size_t page_entries = MemtablePage::capacity) : page_entries_(page_entries) {}
 
   // A null `value` removes the key. `hint` is empty or the result of the key's last put().
   Hint put(std::string_view key, Value value, Hint hint);
@@ -40,20 +40,20 @@ class Layer {
   void prefetch_page(std::string_view key) const;
   // Puts every entry of `run`, normally without copying any.
   void put_run(const std::shared_ptr<const SortedRun>& run);
-  // Returns the content as a layer that must not be changed, and leaves this one empty.
-  Layer take_content();
+  // Returns the content as a memtable that must not be changed, and leaves this one empty.
+  Memtable take_content();
   // Requires a non-empty range.end.
   void remove_range(const KeyRange& range);
 
-  // Returns nullopt if older data decides, and a null Value if the layer removes the key.
+  // Returns nullopt if older data decides, and a null Value if the memtable removes the key.
   std::optional<Value> find(std::string_view key) const;
-  // Visits `range` of the result of applying this layer to `older`, which iterates in the same
+  // Visits `range` of the result of applying this memtable to `older`, which iterates in the same
   // direction.
   Status visit_merged(const KeyRange& range, Direction direction, const Source& older,
                       const Visitor& visitor) const;
-  // The batch refers to this layer's memory.
+  // The batch refers to this memtable's memory.
   EngineBatch to_engine_batch(const WriteHints& hints = {}) const;
-  // Empties the layer, which takes milliseconds if no copy remains. For a background thread.
+  // Empties the memtable, which takes milliseconds if no copy remains. For a background thread.
   void free_content(const WriteHints& hints);
 
   // The number of put() calls so far that replaced the result of an earlier one.
@@ -66,7 +66,7 @@ class Layer {
   // contiguous memory, without a cache miss on the key itself.
   using Prefix = std::array<std::uint64_t, 6>;
   // Never empty.
-  using Page = LayerPage;
+  using Page = MemtablePage;
   struct alignas(64) PageReference {
     Prefix last_prefix;
     std::shared_ptr<Page> page;
@@ -78,7 +78,7 @@ class Layer {
     // Older than every removed range.
     RunStack runs;
     // Pages within removed ranges. Freeing them takes milliseconds, so they stay, and count as
-    // memory, until the layer is destroyed.
+    // memory, until the memtable is destroyed.
     std::vector<std::shared_ptr<Page>> removed_pages;
   };
   // A record's location. One past the last record is {pages.size(), 0}.
@@ -110,7 +110,7 @@ class Layer {
   Page& get_mutable_page(std::size_t index);
 
   std::size_t page_entries_;
-  // Null while the layer is empty.
+  // Null while the memtable is empty.
   std::shared_ptr<Root> root_;
   std::uint64_t byte_count_ = 0;
   std::uint64_t overwrite_count_ = 0;
