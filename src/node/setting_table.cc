@@ -30,8 +30,8 @@ std::vector<Setting> list_process_settings(Settings& settings) {
        "falls to an eighth while it delays requests; 0 is unlimited"},
       {"scrub_interval_ms", &settings.storage.scrub_interval,
        "A member reads and verifies all of its stored data once in this time", 1},
-      {"read_thread_count", &settings.read_thread_count, "Most reads that wait for the disk at once",
-       1, 256},
+      {"read_thread_count", &settings.read_thread_count,
+       "Most reads that wait for the disk at once", 1, 256},
   };
 }
 

@@ -58,7 +58,8 @@ Duration LocalMember::measure_stall() const {
   if (context_.damage || context_.is_rebuilding) return Duration::max();
   // A primary's entry waits for its batch first.
   const Duration sync_stall = measure_unsynced_age() - context_.options.group_commit_interval;
-  return std::max({sync_stall, applier_.measure_stall(), context_.store.get_read_stall()});
+  return std::max({sync_stall, applier_.measure_stall(), context_.store.get_read_stall(),
+                   context_.store.measure_write_back_hang()});
 }
 
 Duration LocalMember::measure_unsynced_age() const {

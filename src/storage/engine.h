@@ -41,6 +41,9 @@ class EngineSnapshot {
 struct WriteHints {
   // While this is set and true, the engine may write slowly, to leave CPU and disk to requests.
   const std::atomic<bool>* is_paced = nullptr;
+  // If set, the engine increments it whenever the disk has accepted more of the batch, and while it
+  // waits for a compaction.
+  std::atomic<std::uint64_t>* step_count = nullptr;
   // True if batches arrive so fast that compactions and deletions must run at full speed.
   bool is_bulk = false;
   // True if the entries are likely to be read from the engine, even though little has been so far.

@@ -36,7 +36,8 @@ class Memtable::Cursor {
       : pages_(memtable.root_->pages),
         is_ascending_(direction == Direction::ascending),
         first_(memtable.find_lower_bound(range.begin)),
-        last_(range.end.empty() ? Position{pages_.size(), 0} : memtable.find_lower_bound(range.end)) {}
+        last_(range.end.empty() ? Position{pages_.size(), 0}
+                                : memtable.find_lower_bound(range.end)) {}
 
   // Returns null at the end.
   const Record* get_record() const {
@@ -226,7 +227,7 @@ std::optional<Value> Memtable::find(std::string_view key) const {
 }
 
 Status Memtable::visit_merged(const KeyRange& range, Direction direction, const Source& older,
-                           const Visitor& visitor) const {
+                              const Visitor& visitor) const {
   if (!root_) return older(range, visitor);
   if (root_->runs.empty()) return visit_above_runs(range, direction, older, visitor);
   const auto visit_older = [&](const KeyRange& part, const Visitor& next) {
@@ -236,7 +237,7 @@ Status Memtable::visit_merged(const KeyRange& range, Direction direction, const 
 }
 
 Status Memtable::visit_above_runs(const KeyRange& range, Direction direction, const Source& older,
-                               const Visitor& visitor) const {
+                                  const Visitor& visitor) const {
   Cursor cursor(*this, range, direction);
   if (cursor.get_record() == nullptr && root_->removed_ranges.empty()) return older(range, visitor);
   bool is_continuing = true;

@@ -32,7 +32,8 @@ class Memtable {
   using Source = RunStack::Source;
 
   // `page_entries` is from 2 to MemtablePage::capacity.
-  explicit Memtable(std::size_t page_entries = MemtablePage::capacity) : page_entries_(page_entries) {}
+  explicit Memtable(std::size_t page_entries = MemtablePage::capacity)
+      : page_entries_(page_entries) {}
 
   // A null `value` removes the key. `hint` is empty or the result of the key's last put().
   Hint put(std::string_view key, Value value, Hint hint);

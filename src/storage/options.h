@@ -28,9 +28,9 @@ struct Options {
   double max_probe_failure_share = 0.5;
   // Entries per copy-on-write page of a memtable, from 2 to 64.
   std::uint32_t memtable_page_entries = 64;
-  // Above 1, a standby batch caches only a key that is written twice in one memtable, and one in this
-  // many others, and its table files bypass the page cache. 16 saves followers memory and a few
-  // percent of all CPU time, but a successor then starts with cold caches, which lengthens a
+  // Above 1, a standby batch caches only a key that is written twice in one memtable, and one in
+  // this many others, and its table files bypass the page cache. 16 saves followers memory and a
+  // few percent of all CPU time, but a successor then starts with cold caches, which lengthens a
   // failover. Raise it where that does not matter. See journal/storage_cache.md.
   std::uint32_t standby_cache_interval = 1;
   // Range removals that cached values are checked against; older values count as misses.

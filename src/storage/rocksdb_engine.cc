@@ -234,7 +234,8 @@ class RocksDbEngine final : public Engine {
     return {};
   }
 
-  // A batch is already sorted, so it becomes a table file without passing through RocksDB's memtable.
+  // A batch is already sorted, so it becomes a table file without passing through RocksDB's
+  // memtable.
   Status write(const EngineBatch& batch) override {
     const std::string path = fmt::format("{}/{}", database_->GetName(), batch_file_name);
     // A failed write of the manifest leaves the database read-only until this call.
@@ -252,7 +253,7 @@ class RocksDbEngine final : public Engine {
     }
     is_bulk_ = batch.hints.is_bulk;
     if (is_bulk_) policy_.compaction_weight = 0;
-    wait_for_compaction();
+    wait_for_compaction(batch.hints);
     Status ingested = ingest_file(path);
     has_failed_ingestion_ = !ingested.ok();
     resize_block_cache();
@@ -357,10 +358,11 @@ class RocksDbEngine final : public Engine {
   }
 
   // RocksDB's own write stalls do not apply to ingested files.
-  void wait_for_compaction() {
+  void wait_for_compaction(const WriteHints& hints) {
     while ((count_level0_files() > max_level0_file_count || has_oversized_upper_levels()) &&
            get_property(rocksdb::DB::Properties::kNumRunningCompactions) > 0) {
       policy_.compaction_weight = 0;
+      if (hints.step_count != nullptr) ++*hints.step_count;
       std::this_thread::sleep_for(10ms);
     }
   }

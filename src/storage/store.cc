@@ -11,8 +11,8 @@
 namespace waybill::storage {
 namespace {
 
-// Shares of cache_bytes: the engine takes a tenth, the allocator an eighth, the memtables up to twice
-// their limit, the scan cache up to a quarter, and the value cache whatever they leave. See
+// Shares of cache_bytes: the engine takes a tenth, the allocator an eighth, the memtables up to
+// twice their limit, the scan cache up to a quarter, and the value cache whatever they leave. See
 // journal/storage_cache.md.
 constexpr std::uint64_t memtables_per_limit = 2;
 constexpr std::uint64_t max_memtable_bytes = 128 * mebibyte;
@@ -27,8 +27,8 @@ std::uint64_t get_memtable_limit_bytes(const Options& options) {
   return std::clamp<std::uint64_t>(options.cache_bytes / 8, 1, max_memtable_bytes);
 }
 
-// Members apply the same entries, and evenly loaded shards similar ones. First memtables of different
-// sizes keep their write-backs apart from then on. See journal/tail_latency.md.
+// Members apply the same entries, and evenly loaded shards similar ones. First memtables of
+// different sizes keep their write-backs apart from then on. See journal/tail_latency.md.
 std::uint64_t choose_first_memtable_bytes(Runtime& runtime, std::uint64_t limit_bytes) {
   return limit_bytes - runtime.generate_random() % (limit_bytes - limit_bytes / 8);
 }
@@ -59,21 +59,6 @@ void prefetch_targets(ValueCache& cache, const Memtable& memtable,
     }
   }
   cache.run_prefetches();
-}
-
-struct WrittenMemtable {
-  ScanCache::Version version;
-  std::shared_ptr<const EngineSnapshot> base;
-};
-
-Result<WrittenMemtable> write_memtable(const std::shared_ptr<Engine>& engine, ScanCache& scan_cache,
-                                 const Memtable& memtable, const AppliedPosition& position,
-                                 const WriteHints& hints) {
-  EngineBatch batch = memtable.to_engine_batch(hints);
-  const std::string metadata = encode_metadata(position);
-  batch.entries.insert(batch.entries.begin(), {{}, metadata});
-  RETURN_IF_ERROR(engine->write(batch));
-  return WrittenMemtable{scan_cache.apply_batch(batch), create_owning_snapshot(engine)};
 }
 
 }  // namespace
@@ -223,6 +208,17 @@ Duration Store::get_write_back_stall() const {
 
 Task<> Store::wait_for_capacity() {
   while (is_overloaded()) co_await memtable_written_.wait();
+}
+
+Duration Store::measure_write_back_hang() {
+  if (!write_back_) return {};
+  const MonotonicTime now = runtime_.get_monotonic_time();
+  const WriteProgress& progress = *write_back_->progress;
+  const std::uint64_t step_count = progress.step_count;
+  if (std::exchange(write_back_->step_count, step_count) != step_count || progress.is_computing) {
+    write_back_->progress_time = now;
+  }
+  return has_headroom() ? Duration::zero() : now - write_back_->progress_time;
 }
 
 bool Store::has_headroom() const {
@@ -416,6 +412,23 @@ void Store::freeze_active_memtable() {
       {.is_paced = is_write_back_paced_.get(),
        .is_bulk = is_memtable_full && fill_duration < max_bulk_fill_duration,
        .is_read_expected = !is_standby_ && (was_opened_with_data_ || cache_.has_evicted())}};
+  write_back_->progress_time = now;
+}
+
+Result<Store::WrittenMemtable> Store::write_memtable(const std::shared_ptr<Engine>& engine,
+                                                     ScanCache& scan_cache,
+                                                     const Memtable& memtable,
+                                                     const WriteBack& write_back) {
+  WriteProgress& progress = *write_back.progress;
+  progress.is_computing = true;
+  EngineBatch batch = memtable.to_engine_batch(write_back.hints);
+  batch.hints.step_count = &progress.step_count;
+  const std::string metadata = encode_metadata(write_back.position);
+  batch.entries.insert(batch.entries.begin(), {{}, metadata});
+  progress.is_computing = false;
+  RETURN_IF_ERROR(engine->write(batch));
+  progress.is_computing = true;
+  return WrittenMemtable{scan_cache.apply_batch(batch), create_owning_snapshot(engine)};
 }
 
 // Repeats a failed write-back, and otherwise freezes the active memtable first.
@@ -431,7 +444,7 @@ Task<Status> Store::write_frozen_memtable() {
       runtime_, ThreadPool::storage,
       [engine = engine_, caches = caches_, memtable = state_.frozen_, write_back,
        is_paced = is_write_back_paced_] {
-        return write_memtable(engine, caches->scans, memtable, write_back.position, write_back.hints);
+        return write_memtable(engine, caches->scans, memtable, write_back);
       });
   if (!written.ok()) {
     WAYBILL_LOG(runtime_, error, "write_back_failed", "{}", written.error().to_string());
@@ -445,7 +458,7 @@ Task<Status> Store::write_frozen_memtable() {
   completed_flush_count_ = write_back.flush_number;
   written_bytes_.increment(state_.frozen_.get_byte_count());
   auto free_memtable = [memtable = state_.frozen_, base = state_.base_, write_back,
-                     is_paced = is_write_back_paced_]() mutable {
+                        is_paced = is_write_back_paced_]() mutable {
     memtable.free_content(write_back.hints);
     // Releasing a snapshot waits for RocksDB's mutex.
     base.reset();
@@ -456,7 +469,7 @@ Task<Status> Store::write_frozen_memtable() {
 }
 
 void Store::retire_frozen_memtable(std::shared_ptr<const EngineSnapshot> base,
-                                ScanCache::Version version) {
+                                   ScanCache::Version version) {
   for (auto& [key, pinned] : pinned_keys_) {
     if (auto value = state_.frozen_.find(key)) pinned.base_value = std::move(value);
   }

@@ -80,6 +80,9 @@ class Store {
   Task<> wait_for_headroom();
   // How long is_overloaded() has been true, because the write-back is slow, hangs or fails.
   Duration get_write_back_stall() const;
+  // While has_headroom() is false: how long the write-back has made no progress on the disk. Call
+  // it several times a second.
+  Duration measure_write_back_hang();
   // How long reads by key have been waiting for the disk without any of them ending.
   Duration get_read_stall() const { return pending_reads_.get_stall(); }
   // Fails with out_of_disk_space while only the disk's reserve is left. Call it before a change
@@ -110,8 +113,8 @@ class Store {
   Task<Result<Value>> get(Snapshot snapshot, std::string key);
   Task<Result<ScanResult>> scan(Snapshot snapshot, ScanRequest request);
   Task<Result<std::uint64_t>> compute_digest(Snapshot snapshot, KeyRange range);
-  // Gives the value cache the memory that the memtables and the scan cache do not use. Call it after a
-  // scan with CachePolicy::keep.
+  // Gives the value cache the memory that the memtables and the scan cache do not use. Call it
+  // after a scan with CachePolicy::keep.
   void resize_value_cache();
   // Records the damage, if any, that `error` from a direct read of `snapshot` shows.
   void report_read_error(const Snapshot& snapshot, Error& error);
@@ -141,10 +144,24 @@ class Store {
     // The key's value in the state beneath both memtables; nullopt until it is loaded.
     std::optional<Value> base_value;
   };
+  // Shared with the write-back's job.
+  struct WriteProgress {
+    std::atomic<std::uint64_t> step_count = 0;
+    // The job is in a phase that needs no disk.
+    std::atomic<bool> is_computing = false;
+  };
+  struct WrittenMemtable {
+    ScanCache::Version version;
+    std::shared_ptr<const EngineSnapshot> base;
+  };
   struct WriteBack {
     AppliedPosition position;
     std::uint64_t flush_number = 0;
     WriteHints hints;
+    std::shared_ptr<WriteProgress> progress = std::make_shared<WriteProgress>();
+    // When measure_write_back_hang last saw progress.
+    std::uint64_t step_count = 0;
+    MonotonicTime progress_time{};
   };
   using PinnedKeys = std::map<std::string, PinnedKey, std::less<>>;
   // Nullopt if the read failed.
@@ -170,7 +187,11 @@ class Store {
   std::uint64_t get_unwritten_bytes() const;
   void freeze_active_memtable();
   Task<Status> write_frozen_memtable();
-  void retire_frozen_memtable(std::shared_ptr<const EngineSnapshot> base, ScanCache::Version version);
+  static Result<WrittenMemtable> write_memtable(const std::shared_ptr<Engine>& engine,
+                                                ScanCache& scan_cache, const Memtable& memtable,
+                                                const WriteBack& write_back);
+  void retire_frozen_memtable(std::shared_ptr<const EngineSnapshot> base,
+                              ScanCache::Version version);
 
   Runtime& runtime_;
   std::shared_ptr<DataDirectory> directory_;

@@ -83,7 +83,10 @@ class Workload {
 class StoreDriver {
  public:
   StoreDriver(const std::string& directory, const EngineFactory& factory, std::uint64_t cache_bytes)
-      : store_(*Store::open(runtime_, directory, factory, {.cache_bytes = cache_bytes, .max_probe_failure_share = std::stod(get_variable("PROBE_FAILURE_SHARE", "0.5"))})) {}
+      : store_(*Store::open(
+            runtime_, directory, factory,
+            {.cache_bytes = cache_bytes,
+             .max_probe_failure_share = std::stod(get_variable("PROBE_FAILURE_SHARE", "0.5"))})) {}
 
   void run_operations(Workload& workload, std::uint64_t count, bool is_load) {
     TaskGroup clients(runtime_);
@@ -95,7 +98,9 @@ class StoreDriver {
   }
 
   std::uint64_t count_reads(std::string_view source) {
-    return runtime_.get_metrics().get_counter("waybill_storage_reads_total", "", fmt::format("source=\"{}\"", source)).get_value();
+    return runtime_.get_metrics()
+        .get_counter("waybill_storage_reads_total", "", fmt::format("source=\"{}\"", source))
+        .get_value();
   }
   void scan_documents() { CHECK(store_->get_snapshot().compute_digest().ok()); }
 
@@ -164,15 +169,18 @@ void measure_operations(benchmark::State& state) {
     const double start_loop_us = get_thread_cpu_us();
     const std::uint64_t start_read_count = driver.count_reads("background");
     std::atomic<bool> is_finished = false;
-    auto eviction_us = std::async(std::launch::async, evict_files, directory, std::cref(is_finished));
+    auto eviction_us =
+        std::async(std::launch::async, evict_files, directory, std::cref(is_finished));
     while (state.KeepRunning()) {
       driver.run_operations(workload, count, false);
       is_finished = true;
       wait_for_compactions();
     }
-    state.counters["cpu_us"] = (double(std::clock() - start_time) - eviction_us.get()) / double(count);
+    state.counters["cpu_us"] =
+        (double(std::clock() - start_time) - eviction_us.get()) / double(count);
     state.counters["loop_us"] = (get_thread_cpu_us() - start_loop_us) / double(count);
-    state.counters["thread_reads"] = double(driver.count_reads("background") - start_read_count) / double(count);
+    state.counters["thread_reads"] =
+        double(driver.count_reads("background") - start_read_count) / double(count);
     state.counters["written_bytes"] =
         double(read_process_counter("io", "wchar:") - start_bytes) / double(count);
     const std::clock_t scan_time = std::clock();

@@ -619,7 +619,8 @@ TEST_F(RocksDbStoreTest, AScanReportsACorruptBlockThatATombstoneOfItsFileCovers)
     std::this_thread::sleep_for(1ms);
   }
   const EngineFile table = engine->list_files().back();
-  const auto file = *get_file_system().open_file(directory_ + "/" + table.name, OpenMode::read_write);
+  const auto file =
+      *get_file_system().open_file(directory_ + "/" + table.name, OpenMode::read_write);
   ASSERT_TRUE(file->write_at(table.size / 2, "damage").ok());
 
   int key_count = 0;

@@ -46,6 +46,8 @@ Status write_batch(rocksdb::SstFileWriter& writer, const EngineBatch& batch) {
     }
     const auto& [key, value] = batch.entries[index];
     RETURN_IF_ERROR(convert_status(value ? writer.Put(key, *value) : writer.Delete(key)));
+    if (batch.hints.step_count != nullptr)
+      batch.hints.step_count->fetch_add(1, std::memory_order_relaxed);
     unpaced_bytes += get_entry_bytes(batch.entries[index]);
     if (unpaced_bytes >= paced_write_bytes && is_paced(batch)) {
       std::this_thread::sleep_for(paced_write_interval);

@@ -1,6 +1,7 @@
 // Damaged table files neither spread nor make a member discard its data.
 import assert from 'node:assert/strict';
 import { randomBytes } from 'node:crypto';
+import { existsSync } from 'node:fs';
 import { open, readdir, stat } from 'node:fs/promises';
 import path from 'node:path';
 import { test } from 'node:test';
@@ -77,10 +78,8 @@ const compareMembers = (cluster) =>
   runProcess(waybillBinary, ['compare-members', '--directory', cluster.directory]);
 
 const waitForRepair = (cluster, member) =>
-  waitUntil(
-    `${member.name} is repaired`,
-    () => cluster.sumMetric([member], 'waybill_snapshot_rebuilds_total'),
-    20_000,
+  waitUntil(`${member.name} is repaired`, () =>
+    cluster.sumMetric([member], 'waybill_snapshot_rebuilds_total'),
   );
 
 async function assertIntact(cluster, parcels) {
@@ -92,7 +91,7 @@ async function assertIntact(cluster, parcels) {
 test('followers that rebuild do not copy a damaged byte of the primary', async (context) => {
   const { cluster, database, parcels } = await startLoadedCluster(context);
   const primary = await cluster.waitForPrimary('shard0');
-  let isDamaged = false;
+  let damagedFile;
   for (const follower of await cluster.getMembers('shard0')) {
     if (follower.name === primary.name) continue;
     await cluster.killNodes(follower);
@@ -101,17 +100,17 @@ test('followers that rebuild do not copy a damaged byte of the primary', async (
       const padding = randomBytes(logWindowBytes / 8);
       await database.collection('padding').replaceOne({ _id: 0 }, { padding }, { upsert: true });
     }
-    if (!isDamaged) {
+    if (!damagedFile) {
       await waitUntilCompacted([primary]);
-      await invertByte(primary);
-      isDamaged = true;
+      damagedFile = await invertByte(primary);
     }
     await cluster.startNode(follower);
     await waitForRepair(cluster, follower);
     await cluster.waitUntilHealthy();
   }
+  // A repair deletes the file, and so does a compaction that has the intact block in its cache.
+  await waitUntil('the damaged file is gone', () => !existsSync(damagedFile));
   await assertIntact(cluster, parcels);
-  await waitForRepair(cluster, primary);
 });
 
 test('reads succeed and two damaged members are repaired from the third', async (context) => {
@@ -166,6 +165,7 @@ test('if every copy is damaged, only requests that touch the damage fail', async
   await parcels.insertOne({ _id: -1 });
   await assert.rejects(compareMembers(cluster), /damaged/);
   const table = await cluster.runCommand('status').catch((error) => error.message);
-  for (const { name } of members) assert.match(table, RegExp(`${name} .*damaged data: .*checksum mismatch`));
+  for (const { name } of members)
+    assert.match(table, RegExp(`${name} .*damaged data: .*checksum mismatch`));
   await Promise.all(files.map((file) => stat(file)));
 });

@@ -57,8 +57,6 @@ describe('a shard whose disks fill up', { skip: process.getuid() !== 0 }, () => 
     waitUntil('the disks have room', async () => {
       const members = await cluster.getMembers('shard0');
       if ((await cluster.sumMetric(members, 'waybill_storage_disk_full')) > 0) return false;
-      // The remaining documents take a few MiB on each member.
-      if ((await cluster.sumMetric(members, 'waybill_storage_file_bytes')) > 48 << 20) return false;
       return insertMebibyte('parcels').catch((error) => assert.equal(error.code, outOfDiskSpace));
     });
 
@@ -74,12 +72,19 @@ describe('a shard whose disks fill up', { skip: process.getuid() !== 0 }, () => 
     await restartMembers();
     assert.equal((await database.collection('parcels').findOne({ _id: 0 }))._id, 0);
     await database.collection('dropped').drop();
+    const members = await cluster.getMembers('shard0');
+    await waitUntil('the collection has left the disks', async () => {
+      const byteCount = await cluster.sumMetric(members, 'waybill_storage_file_bytes');
+      return byteCount > 0 && byteCount < 24 << 20;
+    });
     await waitUntilInsertsSucceed();
   });
 
   test('has room again after deletes', async () => {
     await insertUntilRefused('deleted');
-    assert.ok((await database.collection('deleted').deleteMany({})).deletedCount > 1000);
+    const documentCount = await database.collection('deleted').countDocuments();
+    assert.ok(documentCount > 0);
+    assert.equal((await database.collection('deleted').deleteMany({})).deletedCount, documentCount);
     await waitUntilInsertsSucceed();
   });
 

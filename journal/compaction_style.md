@@ -1,0 +1,40 @@
+# Leveled against universal compaction
+
+## Problem
+
+Universal compaction was chosen for its CPU cost ([storage_layout.md](storage_layout.md)). On a large shard its peak disk use was 2.1
+to 2.4 times the live data, and it could free a range that had moved out only by rewriting everything.
+
+## Method
+
+```sh
+DOCUMENTS=1000000 OPERATIONS=1000000 CACHE_MIB=32 ROCKSDB_OPTIONS='target_file_size_base=2097152;max_bytes_for_level_base=33554432' \
+  build/release/store_benchmark --benchmark_filter=follower:1
+```
+
+Memtables, files and the first level are a 32nd of their real sizes, so the final 1.3 million documents stand for 40 GB of files.
+They take about 1,290 MiB when fully compacted, calculated from a store of 200,000. `du` sampled the directory twice a second.
+The four ran at the same time, once each, on a host with a load average near 90.
+
+| Layout | µs per write | Bytes written per write | µs per loaded document | Peak MiB | Peak over live data |
+|---|---|---|---|---|---|
+| Universal, as before | 42.8 | 4,490 | 42 | 3,662 | 2.8 |
+| Universal, incremental, 25% size amplification | 45.2 | 4,570 | 51 | 3,671 | 2.8 |
+| Leveled, ratio 10 | 54.6 | 6,640 | 68 | 1,895 | 1.5 |
+| **Leveled, ratio 5** | 56.4 | 6,190 | 65 | 1,660 | 1.3 |
+
+Leveled compaction costs a third more per write: 14 µs, or 3 µs per operation of the main job. It is the only layout that bounds the
+disk use, and it compacts a removed range without the rest. `ROCKSDB_OPTIONS` still selects the others.
+
+## At real sizes
+
+With `DOCUMENTS=4000000 OPERATIONS=1500000 CACHE_MIB=1024` and no options, 4,400 MiB of live data peaked at 7,543 MiB. I guessed
+that merges within level 0 hid a growing backlog, and made write-backs wait for oversized upper levels. The peak stayed at 7,419 MiB,
+so at this size that was **a wrong guess**. The 3 GiB are probably the fixed part: up to 16 uncompressed files, and the inputs and outputs of
+two compactions. The limit stays, because nothing else bounds the backlog of a longer load. By calculation, the peak falls to 1.5 times
+at about 12 GiB of files.
+
+## What failed, and what is left
+
+- Incremental universal compaction did not lower the peak. Probably its merges by size ratio still include the last run.
+- Not built: files cut at range bounds, which would let a move delete whole files. `DeleteFilesInRange` ignores snapshots, which backups read.
