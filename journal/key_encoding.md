@@ -39,3 +39,17 @@ so there are no covered projections; counts need no values and do use index keys
 
 Validation is Waybill's own and not libbson's, so that one pass also enforces the nesting limit and, like MongoDB,
 accepts strings that are not UTF-8. libbson's was not timed.
+
+## Rounded decimals
+
+Format 1 gave a decimal that is a double rounded to 34 digits the key of that double. MongoDB tells the two apart, also as `_id`, so
+the decimal needs a key of its own, and stored keys must change.
+
+| Option | Assessment |
+|---|---|
+| Change the encoding, and tell operators how to find affected documents | Built first. On upgraded data, look-ups missed them and deletes left index entries behind. |
+| Keep the stored encoding, and test every match again | Not built. Both values could not be `_id`s, and an index could not order them. |
+| Convert in the background while serving | Not built. Answers would be wrong until the scan arrives. |
+| Convert before a collection is served | Chosen. It costs one sequential read of each shard at the upgrade. |
+
+The hash of such a decimal stays that of its double, because the new hash would place the document on another shard.

@@ -6,6 +6,7 @@
 #include "document/builder.h"
 #include "document/compare.h"
 #include "document/number_key.h"
+#include "document/rounded_decimals.h"
 
 // An encoding is the value's TypeRank followed by a payload:
 //   string, code        the bytes, with 00 as 01 01 and 01 as 01 02; then 00
@@ -210,6 +211,21 @@ std::string encode_key(ValueView value) {
   std::string key;
   append_key(key, value);
   return key;
+}
+
+std::int64_t hash_encoded_value(std::string_view key) {
+  // A rounded decimal keeps the hash of its double, which has placed stored documents on shards.
+  const auto rank = static_cast<TypeRank>(key.front());
+  if (key.size() > min_decimal_key_bytes &&
+      (rank == TypeRank::number || rank == TypeRank::document || rank == TypeRank::array)) {
+    std::string_view rest = key;
+    const Result<Value> value = consume_key(rest);
+    const std::string wrapped = Builder().append_value("", value.ok() ? value->view() : null_value).finish();
+    if (const std::optional<std::string> replaced = replace_rounded_decimals(DocumentView(wrapped))) {
+      return static_cast<std::int64_t>(compute_checksum(encode_key(DocumentView(*replaced).get(""))));
+    }
+  }
+  return static_cast<std::int64_t>(compute_checksum(key));
 }
 
 Result<Value> consume_key(std::string_view& key) {

@@ -30,9 +30,7 @@ void append_escaped_text(std::string& key, std::string_view text);
 Result<Value> consume_key(std::string_view& key);
 
 // The hash of hashed keys. Equal values have equal hashes. Stable across releases.
-inline std::int64_t hash_encoded_value(std::string_view key) {
-  return static_cast<std::int64_t>(compute_checksum(key));
-}
+std::int64_t hash_encoded_value(std::string_view key);
 inline std::int64_t hash_value(ValueView value) { return hash_encoded_value(encode_key(value)); }
 
 }  // namespace waybill::document

@@ -12,6 +12,9 @@
 
 namespace waybill::document {
 
+// The size of a payload that has a decimal form.
+inline constexpr std::size_t min_decimal_key_bytes = 27;
+
 void append_number_key(std::string& key, ValueView number);
 
 // Decodes and removes the payload at the start of `key`. Returns nothing if it is malformed.

@@ -3,6 +3,7 @@
 #include "base/scoped_count.h"
 #include "messages/shard_methods.h"
 #include "shard/administration/incarnations.h"
+#include "shard/administration/key_conversion.h"
 #include "shard/administration/schema_changes.h"
 #include "shard/administration/shard_claim.h"
 #include "shard/execution/document_expiry.h"
@@ -59,7 +60,7 @@ class ShardServer::Components final : StateMachine::Listener {
     register_router_methods(server);
     register_config_methods(server);
     server.register_handler(methods::begin_transfer,
-                            [this](auto&& request) { return donor_.begin_transfer(request); });
+                            [this](auto&& request) { return run_if_converted(donor_.begin_transfer(request)); });
     server.register_handler(methods::fetch_chunk,
                             [this](auto&& request) { return donor_.fetch_chunk(request); });
   }
@@ -131,15 +132,15 @@ class ShardServer::Components final : StateMachine::Listener {
     server.register_handler(methods::read_marks,
                             [this](auto&& request) { return read_marks(context_, request); });
     server.register_handler(methods::receive_range,
-                            [this](auto&& request) { return recipient_.receive_range(request); });
+                            [this](auto&& request) { return run_if_converted(recipient_.receive_range(request)); });
     server.register_handler(methods::finish_migration, [this](auto&& request) {
       return acknowledge(resolver_.finish_migration(request.decision()));
     });
     server.register_handler(methods::rekey_collection, [this](auto&& request) {
-      return schema_changes_.rekey_collection(request);
+      return run_if_converted(schema_changes_.rekey_collection(request));
     });
     server.register_handler(methods::set_indexes, [this](auto&& request) {
-      return schema_changes_.set_indexes(request);
+      return run_if_converted(schema_changes_.set_indexes(request));
     });
     server.register_handler(methods::get_statistics,
                             [this](auto&& /*request*/) { return statistics_.get_statistics(); });
@@ -149,12 +150,23 @@ class ShardServer::Components final : StateMachine::Listener {
 
   void start_primary_tasks() override {
     resolver_.start_tasks();
-    primary_tasks_.spawn(cleaner_.run_cleanup());
     primary_tasks_.spawn(document_writer_.run_cleanup(context_));
     primary_tasks_.spawn(donor_.run_release());
     primary_tasks_.spawn(statistics_.run_maintenance());
     primary_tasks_.spawn(run_session_expiry(context_));
+    primary_tasks_.spawn(start_document_tasks());
+  }
+
+  Task<> start_document_tasks() {
+    co_await convert_format_1_keys(context_);
+    primary_tasks_.spawn(cleaner_.run_cleanup());
     primary_tasks_.spawn(run_document_expiry(context_));
+  }
+
+  template <typename Reply>
+  Task<Result<Reply>> run_if_converted(Task<Result<Reply>> operation) {
+    CO_RETURN_IF_ERROR(check_keys_converted(catalog_));
+    co_return co_await operation;
   }
 
   void stop_primary_tasks() override {

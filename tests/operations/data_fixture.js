@@ -3,7 +3,7 @@
 import { mkdtemp, rm } from 'node:fs/promises';
 import os from 'node:os';
 import path from 'node:path';
-import { Long, UUID } from 'mongodb';
+import { Decimal128, Long, UUID } from 'mongodb';
 import { Cluster } from '../harness/cluster.js';
 import { runProcess } from '../harness/process.js';
 import { createShardedCollection } from '../harness/sharding.js';
@@ -15,6 +15,14 @@ export const shipments = Array.from({ length: 60 }, (_, index) => ({
   depot: `depot-${index % 5}`,
   scans: 0,
 }));
+
+/** Doubles rounded to 34 digits, whose keys were those of the doubles in format 1. */
+export const fees = [0.1, 0.3, 0.7, 1.1, 52.1, 99.9].map((double) => {
+  const fee = Decimal128.fromString(double.toPrecision(34));
+  return { _id: fee, fee, parts: [{ fee }] };
+});
+/** The shard key of each collection that holds `fees`. */
+export const feeShardKeys = { ranged_fees: { _id: 1 }, hashed_fees: { _id: 'hashed' } };
 
 /** The fixture holds the effect and the retry record of this write, so repeating it does nothing. */
 export const retryableWrite = {
@@ -54,6 +62,12 @@ async function writeFixture(name) {
     ]);
     await collection.createIndex({ depot: 1 });
     await collection.insertMany(/** @type {any[]} */ (shipments.filter(({ _id }) => _id % 2)));
+    for (const [name, key] of Object.entries(feeShardKeys)) {
+      await client.db('admin').command({ shardCollection: `tracking.${name}`, key });
+      const feeCollection = client.db('tracking').collection(name);
+      await feeCollection.createIndexes([{ key: { fee: 1 } }, { key: { parts: -1 } }]);
+      await feeCollection.insertMany(/** @type {any[]} */ (fees));
+    }
     // The stop writes these documents to the store. After the kill, the others are only in the log.
     await cluster.runCommand('stop');
     await cluster.start();

@@ -5,6 +5,8 @@ import { test } from 'node:test';
 import { runProcess } from '../harness/process.js';
 import { listRanges } from '../harness/sharding.js';
 import {
+  feeShardKeys,
+  fees,
   fixtureDirectory,
   makeFixtureCluster,
   runRetryableWrite,
@@ -32,6 +34,19 @@ for (const archive of await readdir(fixtureDirectory)) {
       ranges.map(({ shard }) => shard),
       ['shard0', 'shard1', 'shard0'],
     );
+    for (const name of Object.keys(feeShardKeys)) {
+      const feeCollection = client.db('tracking').collection(name);
+      for (const expectedFee of fees) {
+        for (const [path, value] of Object.entries(expectedFee)) {
+          const filter = { [path]: path === 'parts' ? value[0] : value };
+          assert.deepEqual(await feeCollection.find(filter).toArray(), [expectedFee]);
+        }
+        assert.equal(await feeCollection.countDocuments({ fee: Number(expectedFee.fee) }), 0);
+        assert.equal((await feeCollection.deleteOne({ _id: expectedFee._id })).deletedCount, 1);
+      }
+      assert.deepEqual(await feeCollection.find({ fee: { $gt: 0 } }).hint({ fee: 1 }).toArray(), []);
+      assert.deepEqual(await feeCollection.find().toArray(), []);
+    }
     // A member that had discarded its store as corrupt would have rebuilt it unnoticed.
     for (const member of (await cluster.getNodes()).filter(({ role }) => role !== 'router')) {
       assert.deepEqual(

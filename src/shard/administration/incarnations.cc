@@ -26,6 +26,7 @@ Task<Status> create_incarnation(LogContext& context,
     CollectionRecord record;
     *record.mutable_metadata() = request.metadata();
     record.set_shard_version(request.shard_version());
+    record.set_has_current_keys(true);
     stage_collection(write_batch, incarnation, record);
     stage_ownership(write_batch, incarnation,
                     {.inserted = decode_intervals(request.owned_intervals())});

@@ -89,6 +89,7 @@ Status Recipient::stage_join(WriteBatch& write_batch, const MigrationDescription
   if (collection == nullptr || collection->owned.empty()) {
     // A shard without ranges has no documents, and hears of no index change or re-keying.
     *record.mutable_metadata() = metadata;
+    record.set_has_current_keys(true);
     record.clear_building_index_ids();
     stage_collection(write_batch, incarnation, record);
   } else if (collection->owned.overlaps(interval) || !record.building_index_ids().empty() ||

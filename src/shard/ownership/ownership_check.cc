@@ -32,6 +32,7 @@ Verdict check_request(const Catalog& catalog, const messages::RequestHeader& hea
   const std::uint64_t shard_version = collection->record.shard_version();
   if (header.shard_version() < shard_version) return Verdict::stale;
 
+  if (!collection->record.has_current_keys()) return Verdict::fenced;
   const KeyInterval* fence = catalog.find_fence(incarnation, access.is_write);
   if (fence != nullptr && is_fenced(*fence, access)) return Verdict::fenced;
 
