@@ -220,9 +220,12 @@ std::int64_t hash_encoded_value(std::string_view key) {
       (rank == TypeRank::number || rank == TypeRank::document || rank == TypeRank::array)) {
     std::string_view rest = key;
     const Result<Value> value = consume_key(rest);
-    const std::string wrapped = Builder().append_value("", value.ok() ? value->view() : null_value).finish();
-    if (const std::optional<std::string> replaced = replace_rounded_decimals(DocumentView(wrapped))) {
-      return static_cast<std::int64_t>(compute_checksum(encode_key(DocumentView(*replaced).get(""))));
+    const std::string wrapped =
+        Builder().append_value("", value.ok() ? value->view() : null_value).finish();
+    if (const std::optional<std::string> replaced =
+            replace_rounded_decimals(DocumentView(wrapped))) {
+      return static_cast<std::int64_t>(
+          compute_checksum(encode_key(DocumentView(*replaced).get(""))));
     }
   }
   return static_cast<std::int64_t>(compute_checksum(key));

@@ -3,9 +3,11 @@
 #include <gtest/gtest.h>
 #include <rapidcheck/gtest.h>
 
+#include "document/builder.h"
 #include "document/compare.h"
 #include "document/decimal.h"
 #include "document/json.h"
+#include "document/rounded_decimals.h"
 
 namespace waybill::document {
 namespace {
@@ -47,7 +49,14 @@ void expect_order(ValueView left, ValueView right, int expected) {
   EXPECT_EQ(compare_values(left, right), expected);
   EXPECT_EQ(get_sign(encode_key(left) <=> encode_key(right)), expected);
   EXPECT_EQ(encode_key(left).starts_with(encode_key(right)), expected == 0);
-  EXPECT_EQ(hash_value(left) == hash_value(right), expected == 0);
+  // A rounded decimal has the hash of its double.
+  const auto get_format_1_key = [](ValueView value) {
+    const std::string wrapped = Builder().append_value("", value).finish();
+    return encode_key(
+        DocumentView(replace_rounded_decimals(DocumentView(wrapped)).value_or(wrapped)).get(""));
+  };
+  EXPECT_EQ(hash_value(left) == hash_value(right),
+            get_format_1_key(left) == get_format_1_key(right));
   std::string left_key;
   std::string right_key;
   append_key(left_key, left, Direction::descending);

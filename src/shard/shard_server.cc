@@ -59,8 +59,9 @@ class ShardServer::Components final : StateMachine::Listener {
         primary_tasks_(runtime, WorkClass::maintenance) {
     register_router_methods(server);
     register_config_methods(server);
-    server.register_handler(methods::begin_transfer,
-                            [this](auto&& request) { return run_if_converted(donor_.begin_transfer(request)); });
+    server.register_handler(methods::begin_transfer, [this](auto&& request) {
+      return run_if_converted(donor_.begin_transfer(request));
+    });
     server.register_handler(methods::fetch_chunk,
                             [this](auto&& request) { return donor_.fetch_chunk(request); });
   }
@@ -131,8 +132,9 @@ class ShardServer::Components final : StateMachine::Listener {
                             [this](auto&& request) { return claim_shard(context_, request); });
     server.register_handler(methods::read_marks,
                             [this](auto&& request) { return read_marks(context_, request); });
-    server.register_handler(methods::receive_range,
-                            [this](auto&& request) { return run_if_converted(recipient_.receive_range(request)); });
+    server.register_handler(methods::receive_range, [this](auto&& request) {
+      return run_if_converted(recipient_.receive_range(request));
+    });
     server.register_handler(methods::finish_migration, [this](auto&& request) {
       return acknowledge(resolver_.finish_migration(request.decision()));
     });

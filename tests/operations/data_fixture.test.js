@@ -44,7 +44,13 @@ for (const archive of await readdir(fixtureDirectory)) {
         assert.equal(await feeCollection.countDocuments({ fee: Number(expectedFee.fee) }), 0);
         assert.equal((await feeCollection.deleteOne({ _id: expectedFee._id })).deletedCount, 1);
       }
-      assert.deepEqual(await feeCollection.find({ fee: { $gt: 0 } }).hint({ fee: 1 }).toArray(), []);
+      assert.deepEqual(
+        await feeCollection
+          .find({ fee: { $gt: 0 } })
+          .hint({ fee: 1 })
+          .toArray(),
+        [],
+      );
       assert.deepEqual(await feeCollection.find().toArray(), []);
     }
     // A member that had discarded its store as corrupt would have rebuilt it unnoticed.

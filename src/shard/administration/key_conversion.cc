@@ -30,7 +30,8 @@ std::vector<AffectedDocument> select_affected(std::vector<storage::KeyValue> ent
                                               std::size_t prefix_size) {
   std::vector<AffectedDocument> affected;
   for (auto& [key, value] : entries) {
-    if (std::optional<std::string> former = document::replace_rounded_decimals(DocumentView(value))) {
+    if (std::optional<std::string> former =
+            document::replace_rounded_decimals(DocumentView(value))) {
       affected.push_back({key.substr(prefix_size), storage::make_value(std::move(value)),
                           storage::make_value(*std::move(former))});
     }
@@ -44,16 +45,20 @@ class KeyConversion {
       : context_(context), incarnation_(incarnation), write_batch_(context) {}
 
   Task<Status> run() {
-    const std::string prefix = context_.catalog.find_collection(incarnation_)->schema->document_prefix;
-    storage::RangeReader reader(context_.store, storage::make_prefix_range(prefix), SIZE_MAX, 8 * mebibyte);
+    const std::string prefix =
+        context_.catalog.find_collection(incarnation_)->schema->document_prefix;
+    storage::RangeReader reader(context_.store, storage::make_prefix_range(prefix), SIZE_MAX,
+                                8 * mebibyte);
     reader.avoid_loop_thread();
     while (!reader.is_complete()) {
       CO_ASSIGN_OR_RETURN(std::vector<storage::KeyValue> entries, co_await reader.read_chunk());
       const std::vector<AffectedDocument> affected = co_await run_in_background(
-          context_.runtime, ThreadPool::compute, [entries = std::move(entries), size = prefix.size()]() mutable {
+          context_.runtime, ThreadPool::compute,
+          [entries = std::move(entries), size = prefix.size()]() mutable {
             return select_affected(std::move(entries), size);
           });
-      for (const AffectedDocument& entry : affected) CO_RETURN_IF_ERROR(co_await convert_document(entry));
+      for (const AffectedDocument& entry : affected)
+        CO_RETURN_IF_ERROR(co_await convert_document(entry));
       CO_RETURN_IF_ERROR(co_await write_batch_.wait_for_commit());
     }
     co_return co_await write_batch_.commit_step([this]() -> Status {
@@ -75,17 +80,21 @@ class KeyConversion {
   // Each change may be repeated, and a moved document is stored before its former key is removed.
   Task<Status> convert_document(const AffectedDocument& entry) {
     CO_ASSIGN_OR_RETURN(const Collection* collection, find_collection());
-    CO_ASSIGN_OR_RETURN(std::string key, collection->schema->pattern.extract_document_key(DocumentView(*entry.document)));
+    CO_ASSIGN_OR_RETURN(std::string key, collection->schema->pattern.extract_document_key(
+                                             DocumentView(*entry.document)));
     if (collection->owned.contains(key) != collection->owned.contains(entry.key)) {
-      WAYBILL_LOG(context_.runtime, error, "key_not_converted", "collection={} key=0x{}: its new key is in another shard's range",
+      WAYBILL_LOG(context_.runtime, error, "key_not_converted",
+                  "collection={} key=0x{}: its new key is in another shard's range",
                   collection->schema->name, to_hex(entry.key));
       key = entry.key;
     }
     if (key == entry.key) {
       co_return co_await apply_change({key, entry.former_document, entry.document}, std::nullopt);
     }
-    CO_RETURN_IF_ERROR(co_await apply_change({key, nullptr, entry.document}, MutationKind::put_uncached));
-    co_return co_await apply_change({entry.key, entry.former_document, nullptr}, MutationKind::put_uncached);
+    CO_RETURN_IF_ERROR(
+        co_await apply_change({key, nullptr, entry.document}, MutationKind::put_uncached));
+    co_return co_await apply_change({entry.key, entry.former_document, nullptr},
+                                    MutationKind::put_uncached);
   }
 
   Task<Status> apply_change(DocumentChange change, std::optional<MutationKind> put_kind) {
@@ -110,12 +119,14 @@ Status check_keys_converted(const Catalog& catalog) {
 }
 
 Task<> convert_format_1_keys(ShardContext& context) {
-  while (const std::optional<IncarnationId> incarnation = find_unconverted_collection(context.catalog)) {
+  while (const std::optional<IncarnationId> incarnation =
+             find_unconverted_collection(context.catalog)) {
     WAYBILL_LOG(context.runtime, info, "key_conversion_started", "incarnation={}", *incarnation);
     KeyConversion conversion(context, *incarnation);
     const Status status = co_await conversion.run();
     if (status.ok()) continue;
-    WAYBILL_LOG(context.runtime, warning, "key_conversion_failed", "{}", status.error().to_string());
+    WAYBILL_LOG(context.runtime, warning, "key_conversion_failed", "{}",
+                status.error().to_string());
     co_await sleep_for(context.runtime, context.options.retry_delay);
   }
 }

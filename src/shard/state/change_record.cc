@@ -74,10 +74,20 @@ std::string build_update_description(DocumentView locations, std::string_view va
 
 void decode_record(DocumentView record, const MutationView& mutation, bool is_for_restore,
                    Change& change) {
-  change.set_kind(static_cast<Change::Kind>(record.get("o").as_int32()));
+  if (!mutation.value.empty()) {
+    change.set_kind(!record.get("u").is_missing()   ? Change::UPDATE
+                    : !record.get("r").is_missing() ? Change::REPLACE
+                                                    : Change::INSERT);
+  } else {
+    change.set_kind(Change::DELETE);
+  }
   change.mutable_name()->assign(record.get("n").as_string());
   change.set_incarnation(to_underlying(split_key(document_tag, mutation.key).incarnation));
   change.mutable_document_key()->assign(record.get("k").payload());
+  if (change.document_key().empty()) {
+    change.set_document_key(
+        document::Builder().append_value("_id", DocumentView(mutation.value).get("_id")).finish());
+  }
   const bool is_patch = mutation.kind == MutationKind::patch;
   if (change.kind() == Change::UPDATE && !is_for_restore) {
     change.set_update_description(build_update_description(
@@ -134,13 +144,15 @@ messages::ChangesReply decode_fragments(const std::vector<Fragment>& fragments,
 std::string encode_change_record(const Schema& schema, const Mutation& mutation,
                                  const storage::Value& old_document,
                                  const std::optional<FieldChanges>& fields) {
-  Change::Kind kind = fields ? Change::UPDATE : Change::REPLACE;
-  if (!old_document) kind = Change::INSERT;
-  if (!mutation.value) kind = Change::DELETE;
   document::Builder record;
-  record.append_int32("o", kind).append_string("n", schema.name);
-  append_document_key(record, schema,
-                      DocumentView(mutation.value ? *mutation.value : *old_document));
+  record.append_string("n", schema.name);
+  const auto key_fields = schema.pattern.get_fields();
+  if (mutation.kind != MutationKind::put || key_fields.size() > 1 ||
+      key_fields.front().path != "_id") {
+    append_document_key(record, schema,
+                        DocumentView(mutation.value ? *mutation.value : *old_document));
+  }
+  if (old_document && mutation.value && !fields) record.append_null("r");
   if (fields) append_fields(record, mutation, *fields);
   return record.finish();
 }

@@ -3,9 +3,9 @@
 // The logical record of one client write, which change streams read from the log. It follows the
 // mutation that writes the document, and repeats none of that mutation's bytes. It is BSON:
 //
-//   o  int32     messages::Change::Kind
 //   n  string    the collection's name
-//   k  document  the document's shard key fields and its _id
+//   k  document  the document's shard key fields and its _id, unless that is the _id of a put
+//   r  null      marks a replacement
 //   u  document  for an update, by path: null if removed, else an int64 that locates the new value
 //   v  binary    the values that `u` locates, if the mutation is a patch; otherwise they are in it
 
