@@ -1,5 +1,6 @@
 // Cases that tests/hostile found, reduced.
 import assert from 'node:assert/strict';
+import { readFileSync } from 'node:fs';
 import path from 'node:path';
 import { after, before, test } from 'node:test';
 import { BSON, MaxKey } from 'mongodb';
@@ -121,3 +122,15 @@ for (const [name, options] of Object.entries({
     assert.deepEqual(await copy.find().toArray(), await collection.find().toArray());
   });
 }
+
+test("a pipeline's memory does not grow with the number of its stages", async () => {
+  const collection = client.db('test').collection('stages');
+  await collection.insertOne({ text: 'x'.repeat(2 ** 21) });
+  const runStages = (stage) =>
+    collection.aggregate([{ $limit: 1 }, ...Array(300).fill(stage)]).toArray();
+  assert.equal((await runStages({ $group: { _id: '$$ROOT' } })).length, 1);
+  assert.equal((await runStages({ $match: { absent: null } })).length, 1);
+  await assert.rejects(runStages({ $set: { a: 1 } }), { code: 96 });
+  const status = readFileSync(`/proc/${(await cluster.getRouter(0)).pid}/status`, 'utf8');
+  assert.ok(Number(/VmHWM:\s+(\d+) kB/.exec(status)[1]) < 2 ** 20, status);
+});

@@ -17,8 +17,11 @@ const maxCollectionBytes = 40 * 2 ** 20;
 const maxDocumentCount = 2000;
 /** An attempt whose reply was lost can take effect until request_timeout_ms has passed. */
 const abandonedWriteMs = 10_000;
-/** An update of every document can write gigabytes, which would be taken for a hang. */
-const maxMultiUpdateMs = 5000;
+/**
+ * An update of every document can write gigabytes, and each statement without the shard key waits
+ * for two commits. Either would be taken for a hang.
+ */
+const maxBulkWriteMs = 5000;
 
 /**
  * Returns by how much a successful write changed the number of documents.
@@ -178,10 +181,13 @@ export class CollectionWorker {
     };
     // Only a retry tells the outcome of a write that timed out.
     if (isWrite && !isRetryable) delete command.maxTimeMS;
-    if (isMultiWrite && name === 'update') command.maxTimeMS = maxMultiUpdateMs;
+    const isBulk =
+      (isMultiWrite && name === 'update') ||
+      (fields.updates ?? fields.deletes)?.length > maxDocumentCount;
+    if (isBulk) command.maxTimeMS = maxBulkWriteMs;
     let reply = await client.runCommand(command);
     let wasRepeated = client.wasRepeated;
-    if (isRetryable && !reply?.ok && 'maxTimeMS' in command) {
+    if (isRetryable && !isBulk && !reply?.ok && 'maxTimeMS' in command) {
       delete command.maxTimeMS;
       [reply, wasRepeated] = [await client.runCommand(command), true];
     }
@@ -208,7 +214,7 @@ export class CollectionWorker {
     // A statement that failed or matched nothing had no effect, so its retry may have one.
     const statementCount = (command.documents ?? command.updates ?? command.deletes)?.length ?? 1;
     if (Number(firstReply.n ?? firstReply.lastErrorObject.n) < statementCount) {
-      await this.client.runCommand(command);
+      await this.client.runCommand({ ...command, maxTimeMS: undefined });
       this.#expectedCount = undefined;
       return;
     }

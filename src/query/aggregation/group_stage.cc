@@ -50,7 +50,11 @@ class GroupStage final : public Stage {
   }
 
   Status flush() override {
-    for (Group& group : groups_) {
+    // Each of a pipeline's stages may hold up to the limit, so a finished one must hold nothing.
+    group_indexes_ = decltype(group_indexes_)();
+    std::string().swap(encoded_key_);
+    memory_bytes_ = 0;
+    for (Group& group : std::exchange(groups_, {})) {
       document::Builder result;
       result.append_value("_id", group.key);
       for (std::size_t index = 0; index < group.accumulators.size(); ++index) {

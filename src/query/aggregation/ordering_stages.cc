@@ -22,7 +22,8 @@ class OrderingStage : public Stage {
 
   Status flush() override {
     std::ranges::sort(entries_, {}, &Entry::key);
-    for (Entry& entry : entries_) {
+    memory_bytes_ = 0;
+    for (Entry& entry : std::exchange(entries_, {})) {
       RETURN_IF_ERROR(emit_held(DocumentView(std::exchange(entry.document, {}))));
     }
     return {};
