@@ -108,3 +108,23 @@ files beside the log would save one write of their bytes, and was not built.
 A step that stages a chunk is repeated if a read misses the cache. I read every input first and then moved the documents
 out of the chunk, assuming that a key read once stays readable within the step. It does not, so the repeated step stored
 empty documents: data loss in about 1% of seeds. Staging is now idempotent and relies on no such assumption.
+
+## A stream instead of one request at a time
+
+One request per chunk moved 0.2 MB/s across a round trip of 80 ms. Requests are now pipelined within a window of 4 MiB and have no
+timeout, so the two sections above describe an earlier design of the chunks. A donor whose window is full answers with an empty
+chunk. Making it wait would deadlock, because acknowledgements travel in requests.
+
+With a limit of 24 MiB/s, a whole move of 256 MiB averaged 20.1 MiB/s in one run (`distant-move`, commit c9f008f). The stream then made
+up no lost time; it now makes up one second.
+
+## Moving only the sessions of a range
+
+Every move copied every high-water mark. A mark matters only where its session has written, so it now holds the lowest and the highest
+key that the session has targeted. An index of marks by key would avoid the scan, but would cost every write another put. A session
+that wrote without the shard key, or that a drop or an earlier release left behind, has no bounds and still moves with every range.
+
+A drop needs every mark, but only the successor uses them. So the drop is acknowledged with the tombstones, and the successor waits.
+
+With a million sessions on a busy host, `benchmarks/sessions.js` moved 10 documents in 509 and 541 ms, and dropped in 12 ms. The next
+collection of that name waited about 17 s.

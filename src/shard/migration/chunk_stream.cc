@@ -32,8 +32,8 @@ Task<> ChunkStream::run_requests() {
     const MonotonicTime now = runtime_.get_monotonic_time();
     if (fetches_.size() * chunk_bytes >= options_.migration_window_bytes) {
       co_await chunk_taken_.wait();
-      // Time that was lost to a full window is not made up by a burst.
-      next_request_time_ = std::max(next_request_time_, runtime_.get_monotonic_time());
+      // At most a second of a stall is made up, such as that of TCP's slow start.
+      next_request_time_ = std::max(next_request_time_, runtime_.get_monotonic_time() - 1s);
     } else if (now < next_request_time_) {
       co_await chunk_taken_.wait(next_request_time_);
     } else {
