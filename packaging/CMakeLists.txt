@@ -3,6 +3,11 @@
 include(GNUInstallDirs)
 install(TARGETS waybill)
 foreach(role config router shard)
+  # A stopping router finishes its running commands, however long an updateMany takes.
+  set(stop_timeout 30s)
+  if(role STREQUAL router)
+    set(stop_timeout 1h)
+  endif()
   configure_file(waybill.service.in waybill-${role}@.service)
   install(FILES "${CMAKE_CURRENT_BINARY_DIR}/waybill-${role}@.service"
     DESTINATION lib/systemd/system)

@@ -53,6 +53,11 @@ test('a write is logged with its index', async () => {
   const record = await getRecord('updated', 'update', (collection) =>
     collection.updateMany({ hub: 3 }, { $set: { note: 'secret' } }),
   );
-  assert.match(record, / plan=IXSCAN\(hub_1\) keys_examined=20 documents_examined=20 /);
+  const [, ...counts] = record.match(
+    / plan=IXSCAN\(hub_1\) keys_examined=(\d+) documents_examined=(\d+) .* call_count=(\d+) /,
+  );
+  // A busy shard ends a call early, and the next one examines the index entries again.
+  const callCount = counts.pop();
+  for (const count of counts) assert.ok(count >= 20 && count <= 20 * callCount, record);
   assert.ok(record.endsWith('shape={q: {hub: ?}, u: {$set: {note: ?}}}'), record);
 });

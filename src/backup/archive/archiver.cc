@@ -60,8 +60,9 @@ class Archiver {
     replication::ReplicaSetClient client;
     // False while the archive has yet to begin, at whatever time the log allows.
     bool has_begun;
-    // The archive is complete up to this time.
+    // The next frame starts at `position`, which is later than the last one's end after a gap.
     HybridTime position{};
+    HybridTime written_time{};
     std::uint64_t next_index = 0;
     // The set was a shard at this time, so earlier removals and losses concern its predecessors.
     HybridTime listed_time{};
@@ -112,7 +113,7 @@ class Archiver {
         runtime_, ThreadPool::read,
         [&file_system, directory] { return find_archive_end(file_system, directory); });
     if (!end.ok()) WAYBILL_LOG(runtime_, error, "archive_unreadable", "{}", end.error().message);
-    source.position = end.ok() ? *end : HybridTime{};
+    source.position = source.written_time = end.ok() ? *end : HybridTime{};
 
     while (!source.end_time || source.position < *source.end_time) {
       const MonotonicTime next_poll_time = runtime_.get_deadline_after(poll_interval);
@@ -130,7 +131,7 @@ class Archiver {
         WAYBILL_LOG(runtime_, warning, "archive_delayed", "replica_set={}: {}", name,
                     is_behind.error().message);
       }
-      complete_seconds.set_value(get_seconds(source.position));
+      complete_seconds.set_value(get_seconds(source.written_time));
       if (!is_behind.ok() || !*is_behind) co_await sleep_until(runtime_, next_poll_time);
     }
     complete_seconds.set_value(std::numeric_limits<double>::infinity());
@@ -164,7 +165,7 @@ class Archiver {
     CO_RETURN_IF_ERROR(co_await run_in_background(
         runtime_, ThreadPool::read,
         [writer, frame = std::move(frame)] { return writer->append_frame(frame); }));
-    source.position = HybridTime{reply.complete_time()};
+    source.position = source.written_time = HybridTime{reply.complete_time()};
     source.next_index = reply.next_index();
     source.has_begun = true;
     co_return reply.is_truncated();
