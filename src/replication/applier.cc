@@ -52,6 +52,11 @@ Duration Applier::measure_stall() const {
   return context_.runtime.get_monotonic_time() - progress_time_;
 }
 
+Duration Applier::measure_backlog_age() const {
+  if (context_.applied_position.index >= backlog_index_) return {};
+  return context_.runtime.get_monotonic_time() - backlog_time_;
+}
+
 WaitAwaiter Applier::wait_for_index(LogIndex index, MonotonicTime deadline) {
   return waiters_by_index_.try_emplace(waiters_by_index_.end(), index, context_.runtime)
       ->second.wait(deadline);
@@ -83,6 +88,10 @@ Task<> Applier::run_loop() {
       progress_time_ = no_deadline;
       co_await consensus_.get_commit_condition().wait();
       progress_time_ = context_.runtime.get_monotonic_time();
+    }
+    if (context_.applied_position.index >= backlog_index_) {
+      backlog_index_ = get_commit_index();
+      backlog_time_ = context_.runtime.get_scheduler().get_recent_time();
     }
     if (context_.store.is_overloaded()) co_await context_.store.wait_for_capacity();
     const Status applied = co_await apply_slice();

@@ -29,6 +29,8 @@ class Applier {
   const Error* find_failure() const { return failure_ ? &*failure_ : nullptr; }
   // For how long a committed entry has been waiting while none was applied.
   Duration measure_stall() const;
+  // For how long the oldest unapplied entry has been committed, as sampled between slices.
+  Duration measure_backlog_age() const;
   // No entry is applied while the lock lives.
   Task<Mutex::Lock> pause() { return mutex_.lock(); }
 
@@ -55,6 +57,9 @@ class Applier {
   StateMachine& state_machine_;
   // Of the last applied entry, or the end of the last wait for a commit. no_deadline in that wait.
   MonotonicTime progress_time_ = no_deadline;
+  // The commit index at backlog_time_. Both advance once that index is applied.
+  LogIndex backlog_index_ = 0;
+  MonotonicTime backlog_time_;
   std::optional<Error> failure_;
   SnapshotHolder snapshot_holder_;
   std::map<LogIndex, Condition> waiters_by_index_;

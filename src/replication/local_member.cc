@@ -24,7 +24,7 @@ LocalMember::LocalMember(Runtime& runtime, Options options, const rpc::Identity&
       unsynced_gauge_(runtime, "unsynced_entry", [this] { return measure_unsynced_age(); }),
       uncommitted_gauge_(runtime, "uncommitted_entry",
                          [this] { return measure_uncommitted_age(); }),
-      unapplied_gauge_(runtime, "unapplied_entry", [this] { return measure_unapplied_age(); }),
+      unapplied_gauge_(runtime, "unapplied_entry", [this] { return applier_.measure_backlog_age(); }),
       tasks_(runtime, WorkClass::point) {}
 
 LocalMember::~LocalMember() {
@@ -70,12 +70,6 @@ Duration LocalMember::measure_unsynced_age() const {
 Duration LocalMember::measure_uncommitted_age() const {
   if (!consensus_.is_primary()) return {};
   return logs_.get_active_log()->get_age_after(consensus_.get_core().get_commit_index());
-}
-
-Duration LocalMember::measure_unapplied_age() const {
-  const LogIndex applied_index = context_.applied_position.index;
-  if (applied_index >= consensus_.get_core().get_commit_index()) return {};
-  return std::max(logs_.get_active_log()->get_age_after(applied_index), applier_.measure_stall());
 }
 
 void LocalMember::handle_role_change() {

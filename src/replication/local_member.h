@@ -52,7 +52,6 @@ class LocalMember final : Consensus::Listener {
   Duration measure_stall() const;
   Duration measure_unsynced_age() const;
   Duration measure_uncommitted_age() const;
-  Duration measure_unapplied_age() const;
   const char* get_state_name() const;
   std::string describe_wait() const;
 
