@@ -73,7 +73,24 @@ made a killed primary cost 208 ms instead of 46.
 The first table overstates the price of a quorum exchange, because it started one for every turn and asked both followers. Now one
 exchange is in flight, it asks one follower, and while writers overlap it leaves with their batch.
 
-CONFIRM
+`benchmarks/replication.js --duration 4`, three alternating runs each, at a load average of 100:
+
+| The exchange on a busy shard | Members' CPU, µs per operation | Read p99, ms |
+|---|---|---|
+| Is the batch's pull reply and the next pull (the parent of 7863bcc) | 53.8, 59.6, 58.6 | 426, 47, 77 |
+| The same, and a heartbeat when it is late (not kept) | 57.6, 61.5, 58.8 | 35, 22, 24 |
+| **Is a heartbeat that leaves with the batch** | 60.5, 61.5, 60.8 | 15, 14, 15 |
+
+A pull waits for the follower's sync, so sharing it saves about 2 µs and puts reads behind a disk. At saturation the heartbeat costs
+nothing measurable. `benchmarks/compare.js --documents 100000 --duration 4`, median (range) of three rounds on the same host:
+
+| Commit | µs per operation | Read p99, ms | Write p99, ms |
+|---|---|---|---|
+| 8e007cf, the first without leases | 97 (85-108) | 30 (25-48) | 42 (33-96) |
+| The parent of 7863bcc | 100 (95-102) | 32 (21-34) | 40 (32-43) |
+| **7863bcc** | 90 (86-102) | 15 (15-18) | 64 (44-78) |
+
+These figures deserve a quiet host.
 
 The same pause stops a follower's measure of its lag. It now also compares the hybrid time of its last sample with the one that
 requests bring. A difference only makes it ask the primary, since an idle set's time legitimately falls behind the cluster's.

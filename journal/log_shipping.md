@@ -12,9 +12,15 @@ The reproduction gives one shard 12,500 operations/s, which need 44 Mbit/s per f
 | Design | Recovery after the links return | Longest write | Errors | Elections |
 |---|---|---|---|---|
 | Replies of 1 MiB, a window of 2, a timeout per reply (8e007cf, one run) | 19 s | 12.5 s | 14,863 | 1 |
-| **Fragments of 60 KiB, a window of 32, no timeout** | COLLAPSE
+| **Fragments of 60 KiB, a window of 32, no timeout** (before change records, two runs) | 4 s, 4 s | 1.1 s, 14.7 s | 0, 17,413 | 0, 0 |
 
-The deficit is 45 Mbit and the spare bandwidth 11 Mbit/s, so 4 s is the least possible.
+The deficit is 45 Mbit and the spare bandwidth 11 Mbit/s, so 4 s is the least possible. In the run with errors, writes
+were normal again from the fifth second, and reads and writes then stalled together for seconds while simulations loaded the host. Its logs
+were not kept, so I do not know the cause.
+
+Change records later made each write about 9% larger, which leaves too little spare bandwidth on those links: two runs at a load
+average near 150 had no election or error, and did not return to a p50 of 100 ms. With 60 and 38 Mbit/s, the same use as before, one
+run recovered in 4 s with a longest write of 1.2 s.
 
 ## Choices
 

@@ -24,7 +24,8 @@ LocalMember::LocalMember(Runtime& runtime, Options options, const rpc::Identity&
       unsynced_gauge_(runtime, "unsynced_entry", [this] { return measure_unsynced_age(); }),
       uncommitted_gauge_(runtime, "uncommitted_entry",
                          [this] { return measure_uncommitted_age(); }),
-      unapplied_gauge_(runtime, "unapplied_entry", [this] { return applier_.measure_backlog_age(); }),
+      unapplied_gauge_(runtime, "unapplied_entry",
+                       [this] { return applier_.measure_backlog_age(); }),
       tasks_(runtime, WorkClass::point) {}
 
 LocalMember::~LocalMember() {
