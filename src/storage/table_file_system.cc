@@ -19,6 +19,9 @@ using rocksdb::IOStatus;
 
 // RWF_DONTCACHE of Linux 6.14: the read leaves no new pages in the page cache.
 constexpr int uncached_read_flag = 0x80;
+// Two ordinary blocks. A larger one holds a large value, which takes milliseconds to verify and to
+// decompress, even from the page cache.
+constexpr std::size_t max_nonblocking_read_bytes = 32 * kibibyte;
 
 IOStatus make_would_block_status() {
   return rocksdb::status_to_io_status(rocksdb::Status::Incomplete());
@@ -47,6 +50,7 @@ class TableFile final : public rocksdb::FSRandomAccessFile {
                 rocksdb::IODebugContext* /*context*/) const override {
     *result = {};
     const bool is_nonblocking = NonblockingReadScope::is_set();
+    if (is_nonblocking && size > max_nonblocking_read_bytes) return make_would_block_status();
     bool is_direct = DirectReadScope::is_set();
     int flags = is_nonblocking ? RWF_NOWAIT : 0;
     // Only compactions have a priority. Their input files are deleted next.

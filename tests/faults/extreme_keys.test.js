@@ -134,3 +134,24 @@ test("a pipeline's memory does not grow with the number of its stages", async ()
   const status = readFileSync(`/proc/${(await cluster.getRouter(0)).pid}/status`, 'utf8');
   assert.ok(Number(/VmHWM:\s+(\d+) kB/.exec(status)[1]) < 2 ** 20, status);
 });
+
+test('a batch on one shard may take longer than request_timeout_ms', async (context) => {
+  const smallCluster = await startCluster({
+    shards: 1,
+    routers: 1,
+    settings: { request_timeout_ms: 3000 },
+  });
+  context.after(() => smallCluster.destroy());
+  const collection = (await smallCluster.connect({ retryWrites: false }))
+    .db('test')
+    .collection('slow');
+  await collection.insertOne({ _id: 0, n: 0, size: 200_000 });
+  const update = [{ $set: { n: { $add: ['$n', 1] }, sum: { $sum: { $range: [0, '$size'] } } } }];
+  const runBatch = (count) =>
+    collection.bulkWrite(Array(count).fill({ updateOne: { filter: { _id: 0 }, update } }));
+  const startMs = performance.now();
+  await runBatch(50);
+  const count = Math.ceil((50 * 6000) / (performance.now() - startMs));
+  assert.equal((await runBatch(count)).modifiedCount, count);
+  assert.equal((await collection.findOne()).n, 50 + count);
+});

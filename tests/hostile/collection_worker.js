@@ -202,7 +202,9 @@ export class CollectionWorker {
     } else if (this.#expectedCount !== undefined) {
       this.#expectedCount += getCountChange(name, reply);
     }
-    if (isRetryable && reply.ok && random.drawChance(15)) await this.#retryWrite(command, reply);
+    if (isBulk) await this.checkDocuments();
+    else if (isRetryable && reply.ok && random.drawChance(15))
+      await this.#retryWrite(command, reply);
   }
 
   /**

@@ -49,7 +49,12 @@ class StatementBatch {
 
   Task<Result<messages::WriteReply>> execute() {
     Status status = validate_request(request_);
+    // A reply that precedes the deadline shows the router progress, and it sends the rest again.
+    const MonotonicTime start_time = context_.runtime.get_monotonic_time();
+    const MonotonicTime reply_time =
+        start_time + (get_request_deadline(context_.runtime) - start_time) / 2;
     while (status.ok() && !is_finished()) {
+      if (!reply_.results().empty() && context_.runtime.get_monotonic_time() >= reply_time) break;
       if (get_statement().is_multi()) {
         status = co_await execute_multi();
       } else if (get_statement().key().empty()) {
