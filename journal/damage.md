@@ -27,8 +27,9 @@ three. An unreadable file made a crash loop, and an entry that failed to apply m
 - **Wrong guess: a router can tell "all copies are damaged" from 2 s of errors.** In the simulator, requests that had first waited
   for something else failed for good although a repair was 100 ms away. The primary now says so, once every peer has reported damage.
 - A store that did not open accepted only a checkpoint that its log continues. After a power cut no peer could apply that far
-  without an election, and the election needed this member: 1 seed in 4,000. It now takes an older state if a peer's log holds the
-  rest, and its own log is moved aside.
+  without an election, and the election needed this member: 1 seed in 4,000. **My first fix lost data:** it took any older state and moved the
+  log aside, and the simulator found a seed in which that log had the only copy of two acknowledged entries. The member now tells its
+  source that the log's base is committed, and keeps the log.
 - A follower rebuilt only from the primary. A damaged primary that needed this follower for its first commit could not hand over:
   1 seed in 1,500. A refused rebuild now tries another member.
 - Twice a test's damage vanished, because the block was still in the block cache. A compaction then even wrote the intact copy.

@@ -24,8 +24,8 @@ Result<EntryId> find_log_base(FileSystem& file_system, const std::string& direct
         first_index == 0) {
       continue;
     }
-    ASSIGN_OR_RETURN(const auto file,
-                     file_system.open_file(directory + "/" + name, OpenMode::read_only));
+    ASSIGN_OR_RETURN(const auto file, file_system.open_file(fmt::format("{}/{}", directory, name),
+                                                            OpenMode::read_only));
     ASSIGN_OR_RETURN(const std::string bytes, file->read_at(0, segment_header_bytes));
     const Result<SegmentHeader> header = decode_segment_header(bytes);
     const bool is_valid = header.ok() && header->previous.index == first_index - 1;

@@ -51,7 +51,7 @@ TEST_F(IoBudgetTest, JobsShareTheMaximumAndYieldWhileSyncsAreSlow) {
   for (int count = 0; count < 3; ++count) tasks_.spawn(run_job());
   EXPECT_NEAR(measure_rate(), max_rate, mebibyte);
   sync_duration_ = 3ms;
-  EXPECT_NEAR(measure_rate(), max_rate / 8, mebibyte);
+  EXPECT_NEAR(measure_rate(), double(max_rate) / 8, mebibyte);
   sync_duration_ = 1ms;
   EXPECT_NEAR(measure_rate(), max_rate, mebibyte);
 }
