@@ -39,6 +39,22 @@ are the main job's read p99 in ms, and in brackets the neighbour's operations pe
 | jemalloc 5.3 ignores `oversize_threshold` for its first arena, and purged every free extent of 8 MiB on the loop. | The threshold is set through `mallctl`, and large heaps purge on a background thread. |
 | The kernel waits for an RCU grace period when it doubles a threaded process's table of file descriptors. Not measured by itself. | The runtime reserves 65,536 entries at its start. |
 | The commands of a login were point work. | They are bulk work until the connection is authenticated. |
+| A mass disconnection woke a thread per closed TLS socket, which was 38% of the samples in the routers' turns above 3 ms. | A turn's unawaited jobs are queued together, and threads are woken by a semaphore. |
+
+The quantum and the first, second and fifth of these changes were made together. Read p99 in ms:
+
+| Neighbour | Before | After |
+|---|---|---|
+| 8 readers of 15 MiB | 33.8 | 8.1, 7.9 |
+| `$in` of 5,000 keys | 10.6, 11.4 | 6.3, 5.9 |
+| `$in` of 100,000 keys | 16.9 | 8.8 |
+| Batches of 100,000 updates | 9.7, 9.3 | 5.5 |
+| 2,000 writers on one document | 18.9 | 5.7 |
+| `$group` into 200,000 groups | 16.0 | 13.2 |
+| 10,000 TLS logins | 32.5 | 35.3 |
+
+Other commits lie between the two columns, among them the new replication, so the gains are not the scheduler's alone. Making logins
+bulk work showed no gain. The last change came after these runs.
 
 I considered two alternatives to the window. A small `SO_RCVBUF` cannot be raised again for a long link. A second connection for
 bulk work does not help the large reply to a point request.

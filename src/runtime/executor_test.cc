@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include <latch>
+#include <thread>
 
 #include "runtime/real/real_runtime.h"
 
@@ -53,6 +54,19 @@ TEST(RunInBackground, CancellationDetachesARunningJobAndSkipsAQueuedOne) {
   EXPECT_FALSE(running->has_resumed);
   EXPECT_EQ(running.use_count(), 1);
   EXPECT_FALSE(queued->started.try_wait());
+}
+
+TEST(DestroyInBackground, DestroysEveryValueOnAnotherThread) {
+  RealRuntime runtime;
+  std::atomic<int> destroyed_count = 0;
+  const auto count_destruction = [&, loop_thread = std::this_thread::get_id()](void* /*value*/) {
+    EXPECT_NE(std::this_thread::get_id(), loop_thread);
+    ++destroyed_count;
+  };
+  for (int index = 0; index < 100; ++index) {
+    destroy_in_background(runtime, std::shared_ptr<void>(nullptr, count_destruction));
+  }
+  while (destroyed_count < 100) runtime.run_task(return_from_pool(runtime, ThreadPool::read, 0));
 }
 
 TEST(RunInBackground, BlockedLookUpsDelayNeitherOthersNorTheRuntimesDestruction) {

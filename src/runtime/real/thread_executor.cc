@@ -1,11 +1,11 @@
 #include "runtime/real/thread_executor.h"
 
 #include <pthread.h>
+#include <semaphore.h>
 #include <sys/eventfd.h>
 
 #include <algorithm>
 #include <array>
-#include <condition_variable>
 #include <limits>
 #include <mutex>
 
@@ -17,6 +17,11 @@ namespace waybill {
 constexpr std::size_t max_computing_thread_count = 4;
 
 struct ThreadExecutor::Pool {
+  Pool() { ::sem_init(&wake_ups, 0, 0); }
+  Pool(const Pool&) = delete;
+  Pool& operator=(const Pool&) = delete;
+  ~Pool() { ::sem_destroy(&wake_ups); }
+
   std::optional<WorkClass> find_next_class() const {
     return shares.find_next_class([&](WorkClass each) { return !queues[each].empty(); });
   }
@@ -31,7 +36,11 @@ struct ThreadExecutor::Pool {
   // An ordered pool uses only that of class point.
   PerWorkClass<IntrusiveList<BackgroundJob>> queues;
   FairShares shares;
-  std::condition_variable has_work;
+  // Not a condition variable: glibc's can make the notifying thread wait until a thread that it
+  // woke earlier has been given a CPU.
+  sem_t wake_ups{};
+  // Threads that wait on wake_ups and have not been posted.
+  std::size_t sleeping_count = 0;
   std::size_t thread_count = 0;
   std::size_t running_count = 0;
 };
@@ -52,6 +61,7 @@ struct ThreadExecutor::State {
 
 ThreadExecutor::ThreadExecutor(Scheduler& scheduler, EventLoop& loop, std::size_t read_thread_count)
     : scheduler_(scheduler),
+      loop_(loop),
       read_thread_count_(read_thread_count),
       state_(std::make_shared<State>()) {
   // Edge-triggered, so the counter never has to be read.
@@ -63,13 +73,16 @@ ThreadExecutor::~ThreadExecutor() {
     const std::lock_guard lock(state_->mutex);
     state_->is_stopping = true;
   }
-  for (Pool& pool : state_->pools) pool.has_work.notify_all();
+  for (Pool& pool : state_->pools) {
+    for (std::size_t index = 0; index < pool.thread_count; ++index) ::sem_post(&pool.wake_ups);
+  }
   for (std::thread& thread : threads_) thread.join();
   // Only detached jobs remain.
   IntrusiveList<BackgroundJob> jobs;
   {
     const std::lock_guard lock(state_->mutex);
     jobs.swap(state_->completed_jobs);
+    jobs.splice(jobs.end(), deferred_jobs_);
     for (Pool& pool : state_->pools) {
       for (IntrusiveList<BackgroundJob>& queue : pool.queues) jobs.splice(jobs.end(), queue);
     }
@@ -84,19 +97,36 @@ std::size_t ThreadExecutor::get_max_thread_count(ThreadPool pool) const {
 }
 
 void ThreadExecutor::submit_job(BackgroundJob& job) {
+  if (!job.is_detached || is_ordered(job.pool)) return enqueue_job(job);
+  deferred_jobs_.push_back(job);
+  loop_.request_end_of_turn(*this, false);
+}
+
+void ThreadExecutor::handle_end_of_turn() {
+  while (!deferred_jobs_.empty()) {
+    BackgroundJob& job = deferred_jobs_.front();
+    job.unlink();
+    enqueue_job(job);
+  }
+}
+
+void ThreadExecutor::enqueue_job(BackgroundJob& job) {
   const ThreadPool pool_id = job.pool;
   Pool& pool = state_->pools[to_underlying(pool_id)];
   bool needs_thread = false;
+  bool needs_wake_up = false;
   {
     const std::lock_guard lock(state_->mutex);
     const std::size_t idle_count = pool.thread_count - pool.running_count;
     needs_thread = pool.thread_count < get_max_thread_count(pool_id) &&
                    pool.count_queued_jobs(idle_count) == idle_count;
     if (needs_thread) ++pool.thread_count;
+    needs_wake_up = pool.sleeping_count > 0;
+    if (needs_wake_up) --pool.sleeping_count;
     pool.queues[is_ordered(pool_id) ? WorkClass::point : job.waiter.context.work_class].push_back(
         job);
   }
-  pool.has_work.notify_one();
+  if (needs_wake_up) ::sem_post(&pool.wake_ups);
   if (!needs_thread) return;
   std::thread thread(run_worker, state_, pool_id);
   if (pool_id == ThreadPool::resolver) {
@@ -123,7 +153,12 @@ void ThreadExecutor::run_worker(const std::shared_ptr<State>& state, ThreadPool 
   Pool& pool = state->pools[to_underlying(pool_id)];
   std::unique_lock lock(state->mutex);
   while (true) {
-    pool.has_work.wait(lock, [&] { return state->is_stopping || pool.find_next_class(); });
+    while (!state->is_stopping && !pool.find_next_class()) {
+      ++pool.sleeping_count;
+      lock.unlock();
+      while (::sem_wait(&pool.wake_ups) != 0) CHECK(errno == EINTR);
+      lock.lock();
+    }
     if (state->is_stopping) return;
     const WorkClass work_class = *pool.find_next_class();
     pool.shares.begin_service(work_class);

@@ -27,11 +27,16 @@ class ThreadExecutor final : public Executor, Pollable {
 
   static void run_worker(const std::shared_ptr<State>& state, ThreadPool pool_id);
   std::size_t get_max_thread_count(ThreadPool pool) const;
+  void enqueue_job(BackgroundJob& job);
   void handle_events(std::uint32_t events) override;
+  void handle_end_of_turn() override;
 
   Scheduler& scheduler_;
+  EventLoop& loop_;
   std::size_t read_thread_count_;
   std::shared_ptr<State> state_;
+  // Nobody waits for these, so those of a turn share the wake-up of a thread.
+  IntrusiveList<BackgroundJob> deferred_jobs_;
   std::vector<std::thread> threads_;
 };
 
