@@ -217,15 +217,19 @@ export class Cluster extends TemporaryCluster {
     return this.runCommand('start-node', node.name);
   }
 
+  /** @param {NodeStatus} member */
+  async getMarkerPath({ name }) {
+    const { cluster_id: clusterId } = JSON.parse(await this.runCommand('status', '--json'));
+    const root = this.options.settings.marker_directory ?? `/dev/shm/waybill-${os.userInfo().uid}`;
+    return path.join(String(root), clusterId, name);
+  }
+
   /**
    * Deletes the restart markers of stopped members, as a reboot of their hosts does.
    * @param {NodeStatus[]} members
    */
   async removeMarkers(...members) {
-    const { cluster_id: clusterId } = JSON.parse(await this.runCommand('status', '--json'));
-    const root = this.options.settings.marker_directory ?? `/dev/shm/waybill-${os.userInfo().uid}`;
-    for (const { name } of members)
-      await rm(path.join(String(root), clusterId, name), { force: true });
+    for (const member of members) await rm(await this.getMarkerPath(member), { force: true });
   }
 
   /** @param {NodeStatus} node */

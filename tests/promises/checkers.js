@@ -1,6 +1,16 @@
 // One checker per promise of docs/guarantees.md, over a recorded history.
-import { expectedCounts, keyCounts, listVersions, overloadCode, pushesEvent } from './history.js';
+import {
+  expectedCounts,
+  historyLostCode,
+  isReportedAsNotApplied,
+  keyCounts,
+  listVersions,
+  overloadCode,
+  pushesEvent,
+} from './history.js';
 import { findUnexplainedOperation, ObservedVersions } from './linearizability.js';
+import { checkPointInTimeRestores } from './restore_checker.js';
+import { checkChangeStreams } from './stream_checker.js';
 
 /** @typedef {import('./history.js').History} History */
 /** @typedef {import('./history.js').Operation} Operation */
@@ -15,7 +25,7 @@ const requestTimeoutMs = 10_000;
 const retryableCodes = [6, 7, 89, 91, 134, 189, 262, 9001, 10107, 11600, 11602, 13435, 13436, 50];
 
 /** A history, indexed by key and by event. */
-class HistoryIndex {
+export class HistoryIndex {
   /** @type {Map<string, KeyHistory>} */
   keyHistories = new Map();
   /** @type {Map<number | undefined, Operation>} */
@@ -273,6 +283,7 @@ function isDocumentedError(index, operation, attempt) {
       collection === 'recreated' ||
       (/index/.test(attempt.error ?? '') && overlapsIndexDrop(index, operation))
     );
+  if (code === historyLostCode) return action === 'watch';
   if (code === 225) return duplicate;
   if (code === 11000) return action === 'upsert' || (duplicate && collection === 'recreated');
   if (code === 43) return overlapsRouterFailure(index, operation, attempt.router);
@@ -287,11 +298,8 @@ function isDocumentedError(index, operation, attempt) {
  */
 function* checkRefuseDontGuess(index) {
   for (const operation of index.operations) {
-    const { action, event, existed, outcome } = operation;
-    const isNotApplied =
-      outcome === 'refused' ||
-      (action === 'insert' ? existed : action === 'append' && existed === false);
-    if (pushesEvent(operation) && isNotApplied && index.eventKeys.has(event)) {
+    const { action, event } = operation;
+    if (pushesEvent(operation) && isReportedAsNotApplied(operation) && index.eventKeys.has(event)) {
       yield { message: `event ${event} was reported as not applied, but was read`, operation };
     }
     if (action === 'administer' || action === 'drop') continue;
@@ -364,6 +372,8 @@ const checkers = {
   refuse_dont_guess: checkRefuseDontGuess,
   consistent_backup: checkConsistentBackup,
   complete_indexes: checkCompleteIndexes,
+  change_streams: checkChangeStreams,
+  point_in_time_restore: checkPointInTimeRestores,
 };
 
 /**
@@ -389,7 +399,8 @@ export function summarizeHistory({ operations }) {
     counts[row] ??= {};
     counts[row][column] = (counts[row][column] ?? 0) + 1;
   };
-  for (const { action, command, follower, outcome, attempts } of operations) {
+  for (const { action, command, follower, outcome, attempts, changes = [] } of operations) {
+    for (const { type } of changes) increment('changes', type);
     increment('total', outcome);
     increment(
       action === 'administer' ? command : action + (follower ? ' on follower' : ''),

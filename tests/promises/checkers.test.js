@@ -45,6 +45,30 @@ const buildLongScan = (...versions) => ({
 });
 const ranges = { action: 'ranges', keys: [] };
 
+/** Times are single digits, which sort as formatted cluster times do. */
+const buildChange = (event, count, time, fields) => ({
+  ...{ type: count === 1 ? 'insert' : 'update', collection: 'churn', key: 0 },
+  ...{ event, count, time: String(time), ...fields },
+});
+/** The stream opens after buildInsert(1) and before every other operation. */
+const buildStream = (changes, fields) => ({
+  ...{ action: 'watch', collection: '', keys: [], session: 9, stream: 'a', start: 6, end: 7 },
+  ...{ changes, ...fields },
+});
+const [second, third] = [buildChange(2, 2, 2), buildChange(3, 3, 3)];
+const deletion = buildChange(undefined, undefined, 4, { type: 'delete' });
+const dropChange = { type: 'drop', collection: 'churn', time: '4' };
+/** Inserts of other keys by other sessions, and their changes at the times 2 to 5. */
+const otherInserts = [1, 2, 3, 4].map((key) =>
+  buildInsert(10 + key, { keys: [key], session: key }),
+);
+const buildOtherChanges = (keys) =>
+  keys.map((key, rank) => buildChange(10 + key, 1, 2 + rank, { key }));
+const buildCut = (before, ...documents) => ({
+  ...{ action: 'roll forward', collection: '', keys: [], session: 8 },
+  cut: { before: String(before), collections: { churn: documents } },
+});
+
 /** Per promise and case: a history that breaks it, and a legal one. Each follows buildInsert(1). */
 const cases = {
   saved_means_majority: {
@@ -180,6 +204,106 @@ const cases = {
         ...operation,
       })),
     ),
+  },
+  change_streams: {
+    'a repeated change': [[second, second], [second]].map((changes) => [
+      ...[buildAppend(2), buildStream(changes)],
+    ]),
+    'a change that a resume repeats': [[second, third], [third]].map((changes) => [
+      ...[buildAppend(2), buildAppend(3), buildStream([second])],
+      buildStream(changes, { start: 50, end: 55 }),
+    ]),
+    'a skipped change': [[third], [second, third]].map((changes) => [
+      ...[buildAppend(2, { operationTime: '2' }), buildAppend(3), buildStream(changes)],
+    ]),
+    'a skipped change of a write with an unknown outcome': [[], [third]].map((changes) => [
+      ...[buildAppend(2), buildAppend(3, unknown), buildAppend(4)],
+      buildStream([second, ...changes, buildChange(4, 4, 4)]),
+    ]),
+    'a change that was rolled back': [
+      [1, 2],
+      [1, 2, 3],
+    ].map((events) => [
+      ...[buildAppend(2), buildAppend(3, unknown), buildRead(events, { final: true })],
+      buildStream([second, third], { final: true }),
+    ]),
+    'a change that another write replaced': [3, 4].map((event) => [
+      ...[buildAppend(2), buildAppend(3, unknown), buildAppend(4), buildRead([1, 2, 4])],
+      buildStream([second, buildChange(event, 3, 3)]),
+    ]),
+    'a change of a refused write': [refused, unknown].map((outcome) => [
+      ...[buildAppend(2, outcome), buildStream([second])],
+    ]),
+    'a change from before the stream': [[buildChange(1, 1, 1)], []].map((changes) => [
+      ...[buildAppend(2), buildStream([...changes, second])],
+    ]),
+    'a damaged change': [true, false].map((isDamaged) => [
+      ...[buildAppend(2), buildStream([{ ...second, isDamaged }])],
+    ]),
+    "a migration's delete": [[deletion], []].map((changes) => [
+      ...[buildAppend(2), buildAppend(3)],
+      buildStream([second, ...changes, buildChange(3, 3, 5)]),
+    ]),
+    'a skipped delete': [[], [deletion]].map((changes) => [
+      ...[buildAppend(2), buildRead([1, 2]), removal, buildRead(null, { final: true })],
+      buildStream([second, ...changes], { final: true }),
+    ]),
+    'a write after the drop of its collection': [
+      [{ ...dropChange, time: '1' }, second],
+      [second, dropChange],
+    ].map((changes) => [buildAppend(2), { action: 'drop' }, buildStream(changes)]),
+    'a repeated drop': [[dropChange, dropChange], [dropChange]].map((changes) => [
+      ...[{ action: 'drop' }, buildStream(changes)],
+    ]),
+    'a time that goes backward': [1, 3].map((time) => [
+      ...[buildAppend(2), buildAppend(3), buildStream([second, buildChange(3, 3, time)])],
+    ]),
+    "a session's writes in another order": [1, 2].map((session) => [
+      ...[otherInserts[0], { ...otherInserts[1], session }, buildStream(buildOtherChanges([2, 1]))],
+    ]),
+    'a write before one that its session read': [true, false].map((causal) => [
+      otherInserts[0],
+      buildRead(null, { keys: [1], documents: [buildVersion([11], 1)], session: 2, causal }),
+      ...[otherInserts[1], buildStream(buildOtherChanges([2, 1]))],
+    ]),
+    'two streams with different orders': [
+      [1, 3, 2, 4],
+      [1, 2, 3, 4],
+    ].map((keys) => [
+      ...[...otherInserts, buildStream(buildOtherChanges([1, 2, 3, 4]))],
+      buildStream(buildOtherChanges(keys), { stream: 'b' }),
+    ]),
+  },
+  point_in_time_restore: {
+    'a missing write from before the time': [3, 2].map((before) => [
+      ...[buildAppend(2, { operationTime: '2' }), buildRead([1, 2])],
+      buildCut(before, buildVersion([1])),
+    ]),
+    'a write that was sent after the time': [2, 3].map((before) => [
+      ...[buildAppend(2, { operationTime: '2' }), buildAppend(3, { operationTime: '3' })],
+      buildCut(before, buildVersion([1, 2, 3])),
+    ]),
+    'a write whose change has the time itself': [2, 3].map((before) => [
+      ...[buildAppend(2), buildAppend(3), buildInsert(11, { keys: [1] })],
+      buildStream([buildChange(2, 2, 1), buildChange(3, 3, 2), buildChange(11, 1, 3, { key: 1 })]),
+      buildCut(before, buildVersion([1, 2, 3])),
+    ]),
+    'a deleted document': [[buildVersion([1])], []].map((documents) => [
+      ...[buildRead([1]), removal, otherInserts[0]],
+      buildStream([deletion, buildChange(11, 1, 5, { key: 1 })]),
+      buildCut(5, ...documents),
+    ]),
+    'a write without an earlier one of its session': [0, 1].map((session) => [
+      ...[buildAppend(2), buildRead([1, 2]), buildInsert(3, { keys: [1], session })],
+      buildCut(5, buildVersion([1]), buildVersion([3], 1)),
+    ]),
+    'a write that was replayed twice': [
+      [1, 2, 2],
+      [1, 2],
+    ].map((events) => [...[buildAppend(2), buildCut(5, buildVersion(events))]]),
+    'a failure without a gap': ['is damaged', 'has a gap'].map((output) => [
+      { action: 'roll forward', keys: [], outcome: 'refused', output },
+    ]),
   },
   complete_indexes: {
     'an index that lacks an entry': [9, 10].map((value) => [

@@ -7,10 +7,12 @@ import path from 'node:path';
 import { test } from 'node:test';
 import { setTimeout as sleep } from 'node:timers/promises';
 import { startCluster } from '../harness/cluster.js';
-import { waitUntil } from '../harness/process.js';
+import { FakeClock } from '../harness/fake_clock.js';
+import { startProcess, waitUntil, waybillBinary } from '../harness/process.js';
 import { listRanges, moveRange } from '../harness/sharding.js';
+import { invertByte } from '../harness/table_files.js';
 import { checkHistory, summarizeHistory } from './checkers.js';
-import { databaseName, readHistory } from './history.js';
+import { databaseName, historyLostCode, readHistory } from './history.js';
 import { Recorder } from './recorder.js';
 import { pickRandom } from './session.js';
 
@@ -49,8 +51,9 @@ async function checkUnderFaults(context, injectFaults, options = {}) {
     await recorder.close();
   }
   const history = await readHistory(historyFile);
-  context.diagnostic(JSON.stringify(summarizeHistory(history)));
-  assertViolations(checkHistory(history, maxFollowerLagMs));
+  const summary = summarizeHistory(history);
+  context.diagnostic(JSON.stringify(summary));
+  assertViolations(checkHistory(history, maxFollowerLagMs), summary);
   await rm(directory, { recursive: true });
 }
 
@@ -105,6 +108,56 @@ async function damageDisk(cluster, replicaSet, isRestoredFromCopy) {
   await cluster.startNode(current);
 }
 
+/**
+ * Moves a member to a host with no disk and no marker. It returns to its former disk and marker when
+ * it and one other member hold writes that the third lacks, and runs with only the third for a while.
+ */
+async function moveMemberAndBack(cluster, replicaSet) {
+  const moved = await cluster.waitForPrimary(replicaSet);
+  const hostPaths = [moved.data_directory, await cluster.getMarkerPath(moved)];
+  await restartNodes(cluster, [moved], () =>
+    Promise.all(hostPaths.map((hostPath) => rename(hostPath, `${hostPath}.former`))),
+  );
+  await cluster.waitUntilHealthy();
+  const members = await cluster.getMembers(replicaSet);
+  const [lagging, current] = members.filter(({ name }) => name !== moved.name);
+  await cluster.killNodes(lagging);
+  await sleep(outageMs);
+  await cluster.killNodes(...members.filter(({ name }) => name !== lagging.name));
+  for (const hostPath of hostPaths) {
+    await rm(hostPath, { recursive: true });
+    await rename(`${hostPath}.former`, hostPath);
+  }
+  await Promise.all([cluster.startNode(moved), cluster.startNode(lagging)]);
+  await sleep(outageMs);
+  await cluster.startNode(current);
+}
+
+/** Inverts a byte in a table file of the primary, and waits until no member has damage. */
+async function corruptTable(cluster, replicaSet) {
+  const victim = await cluster.waitForPrimary(replicaSet);
+  // A running member would serve the intact block from its cache.
+  await restartNodes(cluster, [victim], () => invertByte(victim, Math.random()));
+  await sleep(outageMs);
+  await waitUntil(`every block of ${victim.name} is readable`, async () => {
+    const argumentList = ['compare-members', '--directory', cluster.directory];
+    return (await startProcess(waybillBinary, argumentList).result).exitCode === 0;
+  });
+}
+
+/** Lets the wall clock of one member jump both ways while the primary changes. */
+async function jumpWallClock(cluster, replicaSet) {
+  const member = await cluster.waitForPrimary(replicaSet);
+  const clock = new FakeClock(cluster, member.name);
+  await clock.restartNodes(member);
+  for (const offsetDays of [400, -400, 1]) {
+    clock.setOffset(offsetDays * 24 * 3600);
+    await pauseNodes(cluster, [await cluster.waitForPrimary(replicaSet)]);
+    await cluster.waitUntilHealthy();
+  }
+  clock.setOffset(0);
+}
+
 const replicaSetFaults = [
   async (cluster, name) => restartNodes(cluster, [await cluster.waitForPrimary(name)]),
   async (cluster, name) => pauseNodes(cluster, [await cluster.waitForPrimary(name)]),
@@ -133,11 +186,48 @@ test('the promises hold while nodes are killed, paused, wiped and restored', (co
     }
   }));
 
+test('streams and the archive are complete while hosts, table files and clocks fail', (context) =>
+  checkUnderFaults(
+    context,
+    async (cluster, recorder) => {
+      recorder.startWorkload(16);
+      recorder.startAdministration();
+      await waitForCommands(recorder, 'backup');
+      for (let round = 0; round < roundCount; round++) {
+        const otherFault = pickRandom(replicaSetFaults);
+        for (const injectFault of [moveMemberAndBack, corruptTable, jumpWallClock, otherFault]) {
+          // The config service may have no table file yet.
+          const replicaSets = [...shardNames, ...(injectFault === corruptTable ? [] : ['config'])];
+          await recorder.waitUntilSent(pickRandom(['drop', 'moveRange']));
+          await injectFault(cluster, pickRandom(replicaSets));
+          await cluster.waitUntilHealthy();
+        }
+        await restartNodes(cluster, [await cluster.getRouter(pickRandom([0, 1, 2]))]);
+      }
+    },
+    {
+      // With the other tests' short logs, a stream may lose its history and an archive have a gap.
+      extraSettings: { log_window_bytes: '256MiB' },
+      assertViolations: (violations, summary) => {
+        assertNoViolations(violations);
+        assert.equal(summary.errors[historyLostCode], undefined);
+        assert.deepEqual(Object.keys(summary['roll forward']), ['completed']);
+        assert.deepEqual(Object.keys(summary.changes).sort(), [
+          'delete',
+          'drop',
+          'insert',
+          'update',
+        ]);
+      },
+    },
+  ));
+
 test('the promises hold while shards and members are replaced', (context) =>
   checkUnderFaults(context, async (cluster, recorder) => {
     const admin = (await cluster.connect()).db('admin');
     recorder.startWorkload(16);
-    recorder.startAdministration();
+    // An archiver needs the removed shard for longer than this test lets it run.
+    recorder.startAdministration({ hasArchive: false });
     await cluster.runCommand('add-shard');
     for (const replicaSet of ['shard1', 'config']) {
       await cluster.runCommand('step-down', replicaSet);

@@ -8,15 +8,25 @@ export const databaseName = 'promise_check';
 export const groupSize = 8;
 /** The error code with which a router refuses a command, such as one for a stalled shard. */
 export const overloadCode = 462;
+/** The error code for a change stream whose position is no longer in every log. */
+export const historyLostCode = 286;
 
 /**
  * `permanent` never loses a document, so its counts are known. `churn` has deletes and few keys.
  * `unique` has a new `_id` per insert, so only its unique index prevents two documents per key.
  * `recreated` is dropped and sharded again, alternately by range and by hash.
  * `large` holds 64 MB, more than the members' caches, and never loses a document with an even key.
+ * `bulky` has documents of 80 to 640 KB.
  * @type {Record<string, number>}
  */
-export const keyCounts = { permanent: 1024, churn: 64, unique: 32, recreated: 32, large: 16_384 };
+export const keyCounts = {
+  permanent: 1024,
+  churn: 64,
+  unique: 32,
+  recreated: 32,
+  large: 16_384,
+  bulky: 8,
+};
 /** @type {Record<string, number>} The only correct result of a count, per collection. */
 export const expectedCounts = { permanent: keyCounts.permanent, large: keyCounts.large / 2 };
 /** The field `residue` is the key modulo this number. It has no index. */
@@ -29,7 +39,18 @@ export const residueModulus = 512;
  * @property {number[]} events One unique number per write. `events[0]` identifies the document.
  * @property {number} count Incremented by each write.
  * @property {number} last Set to its event by each write.
- * @property {boolean} [isDamaged] Its field `first` or `padding` is not as inserted.
+ * @property {boolean} [isDamaged] Its field `first`, `padding` or `attachment` is not as inserted.
+ */
+
+/**
+ * @typedef {object} Change One element of a change stream.
+ * @property {string} type Its operationType.
+ * @property {string} time Its clusterTime, from formatClusterTime().
+ * @property {string} [collection]
+ * @property {number} [key]
+ * @property {number} [event] The event that an insert or an update pushed.
+ * @property {number} [count] The document's number of events afterwards.
+ * @property {boolean} [isDamaged] Its other fields are not those that were written.
  */
 
 /**
@@ -45,7 +66,7 @@ export const residueModulus = 512;
 /**
  * @typedef {object} Operation One statement, with all its attempts.
  * @property {string} action insert, upsert, append, remove, read, lookup, count, drop, duplicate,
- *   index count, ranges, compare or administer.
+ *   index count, ranges, compare, watch, roll forward or administer.
  * @property {string} command The form in which it was sent.
  * @property {string} collection
  * @property {number} session
@@ -66,6 +87,10 @@ export const residueModulus = 512;
  * @property {boolean} [causal]
  * @property {boolean} [final] Sent after the faults and the workload ended.
  * @property {string} [output] What a failed operator command printed.
+ * @property {string} [operationTime] Of a write's reply, from formatClusterTime().
+ * @property {string} [stream] Names the change stream that a cursor opened or resumed.
+ * @property {Change[]} [changes] What that cursor returned.
+ * @property {import('./restore_checker.js').Cut} [cut] The documents of a point-in-time restore.
  * @property {string[][]} [bounds] The minimum and maximum of each range in config.chunks.
  */
 
@@ -99,6 +124,22 @@ export function buildPadding(firstEvent) {
   return `${firstEvent} `.repeat(firstEvent % 8 === 0 ? 2500 : 200);
 }
 
+/**
+ * Returns the constant field of a document of `bulky`.
+ * @param {number} firstEvent
+ */
+export function buildAttachment(firstEvent) {
+  return `${firstEvent} `.repeat(10_000 * (1 + (firstEvent % 8)));
+}
+
+/**
+ * Returns `SECONDS:INCREMENT` with leading zeros, so that the strings sort as the times do.
+ * @param {{t: number, i: number}} timestamp
+ */
+export function formatClusterTime({ t, i }) {
+  return [t, i].map((part) => String(part).padStart(10, '0')).join(':');
+}
+
 /** @type {WeakMap<Operation, Map<number, Version[]>>} */
 const versionsByOperation = new WeakMap();
 
@@ -117,6 +158,12 @@ export function listVersions(operation, key) {
     versionsByOperation.set(operation, versions);
   }
   return versions.get(key) ?? [];
+}
+
+/** @param {Operation} write */
+export function isReportedAsNotApplied({ action, outcome, existed }) {
+  if (outcome === 'refused') return true;
+  return action === 'insert' ? existed === true : action === 'append' && existed === false;
 }
 
 /** @param {Operation} operation */

@@ -1,10 +1,11 @@
-// Backups taken during the faults, and the comparison of members after them.
+// Backups and an archive taken during the faults, and the comparison of members after them.
 import { mkdtemp, rm } from 'node:fs/promises';
 import os from 'node:os';
 import path from 'node:path';
-import { runProcess, startProcess, waybillBinary } from '../harness/process.js';
-import { databaseName, keyCounts } from './history.js';
-import { extractVersion } from './session.js';
+import { startProcess, waybillBinary } from '../harness/process.js';
+import { Archive, readBackup } from './archive.js';
+import { keyCounts } from './history.js';
+import { pickRandom } from './session.js';
 import { listKeys } from './workload.js';
 
 /** @typedef {import('./session.js').RecordingSession} RecordingSession */
@@ -17,6 +18,8 @@ const backupTimeoutMs = 15_000;
 export class OperatorCommands {
   /** @type {{directory: string, operation: Operation}[]} */
   #backups = [];
+  /** @type {Archive | undefined} */
+  #archive;
 
   /** @param {string[]} clusterArguments `--directory D` or `--settings FILE`. */
   constructor(clusterArguments) {
@@ -38,6 +41,12 @@ export class OperatorCommands {
     });
   }
 
+  /** Starts the archiver, or kills it and starts another. */
+  restartArchiver() {
+    this.#archive ??= new Archive(this.clusterArguments);
+    return this.#archive.restartArchiver();
+  }
+
   /** @param {RecordingSession} session */
   async takeBackup(session) {
     const directory = await mkdtemp(path.join(os.tmpdir(), 'waybill-backup-'));
@@ -56,18 +65,33 @@ export class OperatorCommands {
    * @param {RecordingSession} session
    */
   async restoreBackups(session) {
-    const restored = session.clients[0].db(databaseName).collection('restored');
     for (const { directory, operation } of this.#backups) {
       for (const collection of operation.outcome === 'completed' ? restoredCollections : []) {
-        await runProcess(waybillBinary, [
-          ...['restore', '--input', directory, ...this.clusterArguments],
-          ...['--collection', `${databaseName}.${collection}`, '--as', restored.namespace],
-        ]);
-        const documents = (await restored.find().toArray()).map(extractVersion);
-        await restored.drop();
+        const documents = await readBackup(
+          session.clients[0],
+          this.clusterArguments,
+          directory,
+          collection,
+        );
         const keys = listKeys(0, keyCounts[collection]);
         const command = 'restore';
         session.record({ ...operation, action: 'read', command, collection, keys, documents });
+      }
+    }
+  }
+
+  /**
+   * Rolls each successful backup forward to the operationTimes of two random later writes. The
+   * first is an early one, which a gap in the archive rarely precedes.
+   * @param {RecordingSession} session
+   * @param {{start: number, operationTime: string}[]} writes
+   */
+  async restorePointsInTime(session, writes) {
+    for (const { directory, operation } of this.#backups) {
+      const laterWrites = writes.filter(({ start }) => start > operation.end);
+      if (operation.outcome !== 'completed' || laterWrites.length === 0) continue;
+      for (const candidates of [laterWrites.slice(0, 500), laterWrites]) {
+        await this.#archive?.recordCut(session, directory, pickRandom(candidates).operationTime);
       }
     }
   }
@@ -78,6 +102,7 @@ export class OperatorCommands {
   }
 
   async deleteBackups() {
+    await this.#archive?.close();
     for (const { directory } of this.#backups.splice(0)) await rm(directory, { recursive: true });
   }
 }

@@ -17,6 +17,7 @@ import { databaseName, formatVersion, keyCounts, overloadCode, pushesEvent } fro
 import { IndexBuilds } from './index_builds.js';
 import { OperatorCommands } from './operator_commands.js';
 import { RecordingSession } from './session.js';
+import { StreamConsumer } from './stream_consumer.js';
 import { listKeys, Workload } from './workload.js';
 
 /** @typedef {import('./history.js').Operation} Operation */
@@ -45,6 +46,10 @@ export class Recorder {
   #isStopping = false;
   /** @type {Promise<void>[]} */
   #loops = [];
+  /** @type {{start: number, operationTime: string}[]} */
+  #acknowledgedWrites = [];
+  /** @type {{consumer: StreamConsumer, session: RecordingSession}[]} */
+  #streams = [];
   #output;
   #clients;
   #operatorCommands;
@@ -74,11 +79,12 @@ export class Recorder {
     const session = new RecordingSession(this.#sessionCount++, this.#clients, (operation) => {
       this.#output.write(`${JSON.stringify(operation)}\n`);
       this.#workload.observeOperation(operation);
-      const { command, outcome, attempts } = operation;
+      const { command, outcome, attempts, start, operationTime } = operation;
       if (pushesEvent(operation) && attempts.some(({ code }) => code === overloadCode)) {
         this.overloadedWriteCount++;
       }
       if (outcome !== 'completed') return;
+      if (operationTime) this.#acknowledgedWrites.push({ start, operationTime });
       this.completedCounts.set(command, (this.completedCounts.get(command) ?? 0) + 1);
     });
     session.onSend = (command) => this.#sentCommands.emit(command);
@@ -146,6 +152,11 @@ export class Recorder {
       this.#startLoop(100, (session) => this.#workload.runLongScan(session));
       this.#startLoop(20, (session) => this.#workload.runLargeCollectionOperation(session));
     }
+    this.#startLoop(50, (session) => this.#workload.runBulkyOperation(session));
+    for (const consumer of [new StreamConsumer(200), new StreamConsumer(5000)]) {
+      const session = this.#startLoop(10, (session) => consumer.readCursor(session));
+      this.#streams.push({ consumer, session });
+    }
     // Those sessions soon all wait for a failed node. These keep both sides of a partition busy.
     for (const router of this.#clients.keys()) {
       for (const isWrite of [true, false, false]) {
@@ -157,14 +168,16 @@ export class Recorder {
     }
   }
 
-  startAdministration() {
+  startAdministration({ hasArchive = true } = {}) {
     for (const collection of Object.keys(keyCounts)) {
-      const meanPauseMs = collection === 'large' ? 1000 : 150;
+      const meanPauseMs = ['large', 'bulky'].includes(collection) ? 1000 : 150;
       this.#startLoop(meanPauseMs, (session) => changeLayout(session, collection));
     }
     const operatorCommands = this.#operatorCommands;
-    if (operatorCommands)
+    if (operatorCommands) {
+      if (hasArchive) this.#startLoop(10_000, () => operatorCommands.restartArchiver());
       this.#startLoop(10_000, (session) => operatorCommands.takeBackup(session));
+    }
     this.#startLoop(1500, recreateCollection);
     this.#startLoop(3000, (session) =>
       runAdministration(session, '', randomInt(2) ? { balancerStart: 1 } : { balancerStop: 1 }),
@@ -188,22 +201,31 @@ export class Recorder {
    */
   async scanCollections(fields = {}) {
     const session = this.#startSession();
-    for (const [collection, keyCount] of Object.entries(keyCounts)) {
-      const selection = { keys: listKeys(0, keyCount), form: 'full scan', filter: {} };
+    for (const collection of Object.keys(keyCounts)) {
       for (const follower of [false, true, true, false]) {
         for (const router of this.#clients.keys()) {
-          const mode = { ...fields, follower, causal: true };
           session.fixedRouter = router;
-          await waitUntil(
-            `router ${router} scans ${collection}, follower=${follower}`,
-            async () => {
-              const scan = this.#workload.readDocuments(session, collection, selection, mode);
-              return (await scan).outcome === 'completed';
-            },
-          );
+          await this.#scanCollection(session, collection, { ...fields, follower });
         }
       }
     }
+  }
+
+  /**
+   * @param {RecordingSession} session
+   * @param {string} collection
+   * @param {Partial<Operation>} fields
+   */
+  #scanCollection(session, collection, fields) {
+    const selection = { keys: listKeys(0, keyCounts[collection]), form: 'full scan', filter: {} };
+    const mode = { ...fields, causal: true };
+    return waitUntil(
+      `router ${session.fixedRouter ?? 'any'} scans ${collection}, follower=${fields.follower}`,
+      async () => {
+        const scan = this.#workload.readDocuments(session, collection, selection, mode);
+        return (await scan).outcome === 'completed';
+      },
+    );
   }
 
   /** Appends to all of `permanent` through every router. Throws if one fails for a minute. */
@@ -219,14 +241,39 @@ export class Recorder {
     }
   }
 
+  /** Writes once more, and reads each stream that still has its history up to that write. */
+  async #drainStreams() {
+    const writeSession = this.#startSession();
+    // Only what a session has seen is ordered before its write.
+    for (const collection of Object.keys(keyCounts)) {
+      await this.#scanCollection(writeSession, collection, { follower: false });
+    }
+    const selection = { keys: [0], form: 'key', filter: { key: 0 } };
+    const event = await waitUntil('the last write completes', async () => {
+      const [operation] = await this.#workload.appendEvent(writeSession, 'permanent', selection);
+      return operation.outcome === 'completed' ? operation.event : undefined;
+    });
+    const drains = this.#streams.map(({ consumer, session }) =>
+      waitUntil(`the stream of session ${session.id} returns event ${event}`, async () => {
+        return !consumer.isOpen || (await consumer.readCursor(session, event));
+      }),
+    );
+    await Promise.all(drains);
+  }
+
   /** Ends the workload and records the final state. Call it after the faults have ended. */
   async recordFinalState() {
     this.#isStopping = true;
     await Promise.all(this.#loops);
     await this.writeToEveryShard();
+    await this.#drainStreams();
     await this.scanCollections({ final: true });
     await this.#operatorCommands?.compareMembers(this.#startSession());
     await this.#operatorCommands?.restoreBackups(this.#startSession());
+    await this.#operatorCommands?.restorePointsInTime(
+      this.#startSession(),
+      this.#acknowledgedWrites,
+    );
   }
 
   /**

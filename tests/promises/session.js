@@ -2,7 +2,13 @@
 import { randomInt } from 'node:crypto';
 import { setTimeout as sleep } from 'node:timers/promises';
 import { Long, MongoNetworkError, MongoServerError, MongoServerSelectionError } from 'mongodb';
-import { buildPadding, databaseName, overloadCode } from './history.js';
+import {
+  buildAttachment,
+  buildPadding,
+  databaseName,
+  formatClusterTime,
+  overloadCode,
+} from './history.js';
 
 /** @typedef {import('./history.js').Operation} Operation */
 /** @typedef {import('./history.js').Attempt} Attempt */
@@ -66,9 +72,11 @@ function isRefusal({ code, labels }) {
 }
 
 /** @param {Document} document */
-export function extractVersion({ _id, key, events, count, last, first, padding }) {
+export function extractVersion({ _id, key, events, count, last, first, padding, attachment }) {
   const isDamaged =
-    first !== events[0] || (padding !== undefined && padding !== buildPadding(first));
+    first !== events[0] ||
+    (padding !== undefined && padding !== buildPadding(first)) ||
+    (attachment !== undefined && attachment !== buildAttachment(first));
   return { _id, key, events, count, last, ...(isDamaged && { isDamaged }) };
 }
 
@@ -214,6 +222,7 @@ export class RecordingSession {
       ...request,
       ...{ session: this.id, start, end, attempts, retryable },
       outcome: isRefused ? 'refused' : 'unknown',
+      operationTime: reply?.operationTime && formatClusterTime(reply.operationTime),
       ...(reply && interpretReply(request, index, reply, requests.length)),
     }));
     const appliedCount = reply?.writeErrors ? 0 : (reply?.lastErrorObject ?? reply)?.n;

@@ -1,6 +1,13 @@
 // The reads and writes that the recorder sends.
 import { randomInt } from 'node:crypto';
-import { buildPadding, databaseName, groupSize, keyCounts, residueModulus } from './history.js';
+import {
+  buildAttachment,
+  buildPadding,
+  databaseName,
+  groupSize,
+  keyCounts,
+  residueModulus,
+} from './history.js';
 import { extractVersion, pickRandom } from './session.js';
 
 /** @typedef {import('./session.js').RecordingSession} RecordingSession */
@@ -10,7 +17,9 @@ import { extractVersion, pickRandom } from './session.js';
 
 /** @type {import('mongodb').ReadConcernLevel[]} A causal session permits only the first two. */
 const readConcerns = ['local', 'majority', 'available', 'linearizable'];
-const smallCollections = Object.keys(keyCounts).filter((name) => name !== 'large');
+const smallCollections = Object.keys(keyCounts).filter(
+  (name) => !['large', 'bulky'].includes(name),
+);
 
 /**
  * @param {number} first
@@ -97,6 +106,7 @@ function buildConstantFields(collection, key, event) {
     residue: key % residueModulus,
     first: event,
     padding: buildPadding(event),
+    ...(collection === 'bulky' && { attachment: buildAttachment(event) }),
   };
 }
 
@@ -325,6 +335,22 @@ export class Workload {
       [2, () => this.readDocuments(session, 'large', selection)],
       [1, () => this.readDocuments(session, 'large', selectGroup(key))],
       [1, () => this.lookUpEvent(session, 'large', key)],
+    ]);
+  }
+
+  /**
+   * Reads or changes a document that needs several messages between nodes.
+   * @param {RecordingSession} session
+   */
+  runBulkyOperation(session) {
+    const key = pickKey('bulky');
+    const selection = selectKey('bulky', key);
+    return runRandomChoice([
+      [2, () => this.insertDocuments(session, 'bulky', [key])],
+      [1, () => this.upsertDocuments(session, 'bulky', [key])],
+      [3, () => this.appendEvent(session, 'bulky', selection)],
+      [2, () => this.removeDocuments(session, 'bulky', selection)],
+      [4, () => this.readDocuments(session, 'bulky', selection)],
     ]);
   }
 

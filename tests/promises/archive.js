@@ -1,0 +1,99 @@
+// The archiver that runs during the faults, and the point-in-time restores after them.
+import { mkdtempSync } from 'node:fs';
+import { rm } from 'node:fs/promises';
+import os from 'node:os';
+import path from 'node:path';
+import { runProcess, startProcess, waitUntil, waybillBinary } from '../harness/process.js';
+import { databaseName, formatClusterTime } from './history.js';
+import { extractVersion } from './session.js';
+
+/** @typedef {import('./session.js').RecordingSession} RecordingSession */
+
+const restoredCollections = ['permanent', 'churn', 'unique', 'recreated', 'bulky'];
+
+/**
+ * Restores one collection of a backup beside the live one, and returns its documents.
+ * @param {import('mongodb').MongoClient} client
+ * @param {string[]} clusterArguments
+ * @param {string} directory
+ * @param {string} collection
+ */
+export async function readBackup(client, clusterArguments, directory, collection) {
+  const restored = client.db(databaseName).collection(`restored_${collection}`);
+  await runProcess(waybillBinary, [
+    ...['restore', '--input', directory, ...clusterArguments],
+    ...['--collection', `${databaseName}.${collection}`, '--as', restored.namespace],
+  ]);
+  const documents = (await restored.find().toArray()).map(extractVersion);
+  await restored.drop();
+  return documents;
+}
+
+export class Archive {
+  #directory = mkdtempSync(path.join(os.tmpdir(), 'waybill-archive-'));
+  #changes = path.join(this.#directory, 'changes');
+  /** @type {ReturnType<typeof startProcess> | undefined} */
+  #archiver;
+  /** The time that every replica set's files are known to reach. */
+  #endTime = '';
+
+  /** @param {string[]} clusterArguments `--directory D` or `--settings FILE`. */
+  constructor(clusterArguments) {
+    this.clusterArguments = clusterArguments;
+  }
+
+  async #killArchiver() {
+    this.#archiver?.child.kill('SIGKILL');
+    return this.#archiver?.result;
+  }
+
+  /** Throws if the previous archiver has exited by itself. */
+  async restartArchiver() {
+    const result = await this.#killArchiver();
+    if (typeof result?.exitCode === 'number') {
+      throw new Error(`waybill archive exited with code ${result.exitCode}: ${result.stderr}`);
+    }
+    const argumentList = ['archive', '--output', this.#changes, ...this.clusterArguments];
+    this.#archiver = startProcess(waybillBinary, argumentList);
+  }
+
+  /**
+   * Rolls a backup forward, restores it and records its documents.
+   * @param {RecordingSession} session
+   * @param {string} backupDirectory
+   * @param {string} before A time from formatClusterTime().
+   */
+  async recordCut(session, backupDirectory, before) {
+    const output = path.join(this.#directory, 'cut');
+    const request = { action: 'roll forward', command: 'roll-forward', collection: '', keys: [] };
+    const command = ['roll-forward', '--input', backupDirectory, '--archive', this.#changes];
+    await waitUntil(`the archive reaches ${before}`, async () => {
+      if (this.#endTime > before) return true;
+      const [, t, i] =
+        /ends at .*\((\d+):(\d+)\)/.exec(await runProcess(waybillBinary, command)) ?? [];
+      if (t) this.#endTime = formatClusterTime({ t: Number(t), i: Number(i) });
+    });
+    await rm(output, { recursive: true, force: true });
+    await session.run(request, async (client) => {
+      const argumentList = [...command, '--before', before, '--output', output];
+      const { exitCode, stderr } = await startProcess(waybillBinary, argumentList).result;
+      if (exitCode !== 0) return { outcome: 'refused', output: stderr };
+      const listing = await runProcess(waybillBinary, [
+        'restore',
+        '--input',
+        output,
+        '--verify-only',
+      ]);
+      const entries = restoredCollections.map(async (name) => {
+        const exists = listing.includes(`${databaseName}.${name}`);
+        return [name, exists ? await readBackup(client, this.clusterArguments, output, name) : []];
+      });
+      return { cut: { before, collections: Object.fromEntries(await Promise.all(entries)) } };
+    });
+  }
+
+  async close() {
+    await this.#killArchiver();
+    if (!process.env.WAYBILL_KEEP_DATA) await rm(this.#directory, { recursive: true });
+  }
+}
