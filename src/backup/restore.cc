@@ -201,7 +201,8 @@ Result<document::ShardKeyPattern> parse_shard_key(const CollectionBackup& backup
   return document::ShardKeyPattern::parse(document::DocumentView(backup.metadata().shard_key()));
 }
 
-// A user that exists keeps the current password and roles.
+}  // namespace
+
 Task<Status> restore_user(ClusterAccess cluster, const messages::UserRecord& user) {
   messages::ChangeUserRequest request;
   request.set_name(user.name());
@@ -211,8 +212,6 @@ Task<Status> restore_user(ClusterAccess cluster, const messages::UserRecord& use
       !created.ok() && created.error().code == ErrorCode::conflicting_operation_in_progress;
   co_return exists ? Status() : created;
 }
-
-}  // namespace
 
 Result<Manifest> select_collection(const Manifest& manifest, const std::string& name,
                                    const std::string& new_name) {

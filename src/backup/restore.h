@@ -11,6 +11,9 @@ namespace waybill::backup {
 Result<Manifest> select_collection(const Manifest& manifest, const std::string& name,
                                    const std::string& new_name);
 
+// A user that exists keeps the current password and roles.
+Task<Status> restore_user(ClusterAccess cluster, const messages::UserRecord& user);
+
 // When restored TTL indexes keep their expireAfterSeconds.
 enum class ExpiryPolicy : std::uint8_t { always, unless_documents_expired, never };
 

@@ -1,13 +1,18 @@
 // waybill cluster ...
 
+#include <absl/strings/str_split.h>
+
 #include <iostream>
 #include <memory>
 
+#include "backup/backup_files.h"
+#include "backup/config_recovery.h"
 #include "cli/cluster_target.h"
 #include "cli/commands.h"
 #include "cli/router_status.h"
 #include "cluster/status_table.h"
 #include "document/json.h"
+#include "messages/shard_record.h"
 #include "node/setting_parser.h"
 
 namespace waybill::cli {
@@ -23,6 +28,9 @@ struct Arguments {
   cluster::StartOptions start;
   std::string name;
   std::string replacement;
+  std::string backup_directory;
+  std::vector<std::string> shards;
+  std::vector<std::string> discarded_collections;
   bool is_json = false;
   bool is_confirmed = false;
   bool skips_registration = false;
@@ -171,6 +179,70 @@ Status reset_shard(const Arguments& arguments) {
       });
 }
 
+// Returns the shards of --shard, or else those of the local cluster, or else those of the backup.
+Result<messages::RecoverCatalogRequest> make_recovery_request(const Arguments& arguments,
+                                                              const backup::Manifest& manifest) {
+  messages::RecoverCatalogRequest request;
+  request.mutable_discarded_collections()->Assign(arguments.discarded_collections.begin(),
+                                                  arguments.discarded_collections.end());
+  for (const std::string& text : arguments.shards) {
+    const std::size_t slash = text.find('/');
+    if (slash == std::string::npos) {
+      return make_error(ErrorCode::invalid_options, "--shard must be NAME/HOST:PORT,..., got '{}'",
+                        text);
+    }
+    messages::AddShardRequest& shard = *request.add_shards();
+    shard.set_name(text.substr(0, slash));
+    const std::vector<std::string> addresses = absl::StrSplit(text.substr(slash + 1), ',');
+    shard.mutable_addresses()->Assign(addresses.begin(), addresses.end());
+  }
+  if (!request.shards().empty()) return request;
+  std::vector<replication::ReplicaSet> sets;
+  if (arguments.target.directory.empty()) {
+    std::ranges::transform(manifest.shards(), std::back_inserter(sets), messages::make_replica_set);
+  } else {
+    ASSIGN_OR_RETURN(const LocalCluster cluster, LocalCluster::open(arguments.target.directory));
+    sets = cluster.get_layout().get_replica_sets();
+  }
+  for (const replication::ReplicaSet& set : sets) {
+    if (set.name() == node::config_set_name) continue;
+    messages::AddShardRequest& shard = *request.add_shards();
+    shard.set_name(set.name());
+    for (const replication::Member& member : set.members()) shard.add_addresses(member.address());
+  }
+  if (!request.shards().empty()) return request;
+  return make_error(ErrorCode::invalid_options, "name every shard with --shard");
+}
+
+Status recover_config(const Arguments& arguments) {
+  return run_on_cluster(arguments.target, [&](Administrator& administrator) -> Status {
+    RealRuntime& runtime = administrator.get_runtime();
+    backup::Manifest manifest;
+    if (!arguments.backup_directory.empty()) {
+      ASSIGN_OR_RETURN(
+          manifest, backup::read_manifest(runtime.get_file_system(), arguments.backup_directory));
+    }
+    ASSIGN_OR_RETURN(const auto request, make_recovery_request(arguments, manifest));
+    std::vector<std::string> names;
+    for (const auto& shard : request.shards()) names.push_back(shard.name());
+    RETURN_IF_ERROR(confirm_action(
+        arguments,
+        fmt::format(
+            "The empty config service takes over these shards, which must be all: {}. "
+            "The former config disks can never be used again, and every router must restart.",
+            fmt::join(names, ", "))));
+    backup::Progress progress;
+    const backup::ClusterAccess cluster{runtime, administrator.get_client(),
+                                        administrator.get_observer().get_config_client()};
+    const Status status =
+        runtime.run_task(backup::recover_config_service(cluster, request, manifest, progress));
+    for (const std::string& notice : progress.notices) fmt::print("{}\n", notice);
+    if (status.ok())
+      fmt::print("Next, restart every router, run balancerStart, and take a backup.\n");
+    return status;
+  });
+}
+
 Status step_down(const Arguments& arguments) {
   return run_on_replica_set(arguments, &Administrator::step_down);
 }
@@ -269,6 +341,21 @@ class ClusterCommands {
         ->excludes(target.get_option("--directory"));
   }
 
+  void register_recovery_command() {
+    CLI::App& recover = add_command(
+        "recover-config", "Rebuild a lost config service from its shards", recover_config);
+    add_target_options(recover, arguments_->target);
+    recover
+        .add_option("--backup", arguments_->backup_directory,
+                    "A backup, for its users and its list of shards")
+        ->type_name("DIRECTORY");
+    recover.add_option("--shard", arguments_->shards, "Every shard, in place of that list")
+        ->type_name("NAME/HOST:PORT,...");
+    recover.add_option("--discard", arguments_->discarded_collections, "Drop this collection")
+        ->type_name("DATABASE.NAME");
+    add_yes_flag(recover);
+  }
+
  private:
   using Action = Status (*)(const Arguments&);
 
@@ -307,6 +394,7 @@ void register_cluster_commands(CLI::App& app, int& exit_code) {
   ClusterCommands commands(parent, exit_code);
   commands.register_local_commands();
   commands.register_remote_commands();
+  commands.register_recovery_command();
 }
 
 }  // namespace waybill::cli

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <vector>
 
+#include "config/catalog_recovery.h"
 #include "config/cluster_plans.h"
 #include "config/collection_plans.h"
 #include "config/index_plans.h"
@@ -53,6 +54,8 @@ CommandService::CommandService(const Context& context, rpc::Server& server,
   add_handler(server, methods::add_shard, &CommandService::add_shard);
   add_handler(server, methods::remove_shard, &CommandService::remove_shard);
   add_handler(server, methods::configure_balancer, &CommandService::configure_balancer);
+  server.register_handler(methods::recover_catalog,
+                          [this](auto&& request) { return recover_catalog(context_, request); });
   add_planner(server, methods::drop_collection, &plan_drop);
   add_planner(server, methods::drop_database, &plan_database_drop);
   add_planner(server, methods::enable_sharding, &plan_database_creation);

@@ -16,21 +16,27 @@ namespace waybill::config {
 class ShardConnections {
  public:
   ShardConnections(Runtime& runtime, const Options& options, rpc::Client& client,
-                   const Catalog& catalog)
-      : runtime_(runtime), options_(options), client_(client), catalog_(catalog) {}
+                   const Catalog& catalog, rpc::SetIdSource get_config_set_id)
+      : runtime_(runtime),
+        options_(options),
+        client_(client),
+        catalog_(catalog),
+        get_config_set_id_(std::move(get_config_set_id)) {}
 
-  // Sends an idempotent request, which must outlive the task. `shard_wait` is how long the shard
+  // Sends an idempotent request. `shard_wait` is how long the shard
   // may take beyond the ordinary timeout. Fails with shard_not_found if the shard was removed.
   template <typename Request, typename Reply>
   Task<Result<Reply>> call_shard(ShardId shard, rpc::Method<Request, Reply> method,
-                                 const std::type_identity_t<Request>& request,
-                                 Duration shard_wait = {}) {
+                                 std::type_identity_t<Request> request, Duration shard_wait = {}) {
+    if constexpr (requires { request.config_set_id(); })
+      request.set_config_set_id(get_config_set_id_());
     CO_ASSIGN_OR_RETURN(const auto connection, get_connection(shard));
     co_return co_await connection->call_primary_idempotent(
         method, request, runtime_.get_deadline_after(options_.shard_call_timeout + shard_wait));
   }
 
-  // Repeats call_shard until the shard answers or has been removed.
+  // Repeats call_shard until the shard answers or has been removed. `request` must outlive the
+  // task.
   template <typename Request, typename Reply>
   Task<Result<Reply>> call_until_answered(ShardId shard, rpc::Method<Request, Reply> method,
                                           const std::type_identity_t<Request>& request,
@@ -80,6 +86,7 @@ class ShardConnections {
   const Options& options_;
   rpc::Client& client_;
   const Catalog& catalog_;
+  rpc::SetIdSource get_config_set_id_;
   std::map<ShardId, Connection> connections_;
   // The version of the catalog's shards that connections_ reflects.
   std::uint64_t shards_version_ = 0;

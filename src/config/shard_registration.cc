@@ -29,19 +29,6 @@ messages::ClaimShardRequest make_claim(const Context& context, const messages::S
   return claim;
 }
 
-template <typename Request, typename Reply>
-Task<Result<Reply>> call_set(const Context& context, ReplicaSetClient& set,
-                             rpc::Method<Request, Reply> method, Request request) {
-  Result<Reply> reply = co_await set.call_primary_idempotent(
-      method, request, context.runtime.get_deadline_after(context.options.shard_call_timeout));
-  // A timeout would tell the caller that the registration is in progress.
-  if (!reply.ok() && is_internal_code(reply.error().code)) {
-    co_return make_error(ErrorCode::unavailable, "the primary of {} did not answer: {}",
-                         set.get_replica_set().name(), reply.error().message);
-  }
-  co_return reply;
-}
-
 // Gives `successor` the ownership and the tombstones that the lost shard had. They cannot change
 // meanwhile, because a migration needs the shard's answer, and the catalog still names the old set.
 Task<Status> recreate_collections(const Context& context, ShardId shard,

@@ -4,6 +4,20 @@
 
 namespace waybill::config {
 
+// Calls the primary of a set that the catalog does not name.
+template <typename Request, typename Reply>
+Task<Result<Reply>> call_set(const Context& context, replication::ReplicaSetClient& set,
+                             rpc::Method<Request, Reply> method, Request request) {
+  Result<Reply> reply = co_await set.call_primary_idempotent(
+      method, request, context.runtime.get_deadline_after(context.options.shard_call_timeout));
+  // A timeout would tell the caller that the registration is in progress.
+  if (!reply.ok() && is_internal_code(reply.error().code)) {
+    co_return make_error(ErrorCode::unavailable, "the primary of {} did not answer: {}",
+                         set.get_replica_set().name(), reply.error().message);
+  }
+  co_return reply;
+}
+
 // Serves an AddShardRequest: the shard records this config service's identifier, and then the
 // catalog records the shard's.
 Task<Result<messages::ShardRecord>> register_shard(const Context& context,

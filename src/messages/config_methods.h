@@ -34,5 +34,6 @@ inline constexpr rpc::Method<AddShardRequest, ShardRecord> add_shard{330};
 inline constexpr rpc::Method<RemoveShardRequest, RemoveShardReply> remove_shard{331};
 inline constexpr rpc::Method<ConfigureBalancerRequest, BalancerStatusReply> configure_balancer{332};
 inline constexpr rpc::Method<ChangeUserRequest, ConfigAcknowledgement> change_user{333};
+inline constexpr rpc::Method<RecoverCatalogRequest, RecoverCatalogReply> recover_catalog{334};
 
 }  // namespace waybill::messages::config_methods

@@ -34,6 +34,7 @@ inline constexpr rpc::Method<SetIndexesRequest, OperationProgress> set_indexes{2
 inline constexpr rpc::Method<StatisticsRequest, StatisticsReply> get_statistics{229};
 inline constexpr rpc::Method<SplitKeysRequest, SplitKeysReply> find_split_keys{230,
                                                                                WorkClass::bulk};
+inline constexpr rpc::Method<ReadCatalogRequest, ShardCatalog> read_catalog{237};
 inline constexpr rpc::Method<RenameIncarnationRequest, Acknowledgement> rename_incarnation{238};
 // Replies with the committed membership.
 inline constexpr rpc::Method<ClaimShardRequest, replication::ReplicaSet> claim_shard{239};

@@ -54,7 +54,12 @@ void ReplicaSetClient::update_replica_set(const ReplicaSet& replica_set) {
 }
 
 void ReplicaSetClient::expect_set_id(std::uint64_t set_id) {
-  if (replica_set_.id() != 0) return;
+  if (set_id == 0 || set_id == replica_set_.id()) return;
+  // The versions and terms of a former set say nothing about its successor's.
+  if (replica_set_.id() != 0) {
+    replica_set_.clear_version();
+    primary_term_ = Term{};
+  }
   replica_set_.set_id(set_id);
   for (const MemberPointer& member : members_) member->peer.set_id = set_id;
 }

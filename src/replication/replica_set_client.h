@@ -79,8 +79,7 @@ class ReplicaSetClient {
   const ReplicaSet& get_replica_set() const { return replica_set_; }
   // Adopts `replica_set` if its version is higher.
   void update_replica_set(const ReplicaSet& replica_set);
-  // From now on, only the set with this identifier answers. No effect if one is already expected,
-  // from an earlier call or from the constructor's ReplicaSet::id.
+  // From now on, only the set with this identifier answers. No effect if it is zero.
   void expect_set_id(std::uint64_t set_id);
 
  private:

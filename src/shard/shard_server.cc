@@ -117,12 +117,30 @@ class ShardServer::Components final : StateMachine::Listener {
     });
   }
 
+  template <typename Request, typename Reply>
+  Task<Result<Reply>> serve_config(const Request& request, Task<Result<Reply>> handler) {
+    if constexpr (requires { request.config_set_id(); }) {
+      CO_RETURN_IF_ERROR(check_config_set_id(context_, request.config_set_id()));
+    }
+    co_return co_await handler;
+  }
+
   void register_config_methods(rpc::Server& server) {
-    const auto register_command = [&](auto method, auto handler) {
+    const auto register_checked = [&](auto method, auto handler) {
       server.register_handler(method, [this, handler](auto&& request) {
+        return this->serve_config(request, handler(request));
+      });
+    };
+    const auto register_command = [&](auto method, auto handler) {
+      register_checked(method, [this, handler](auto&& request) {
         return acknowledge(handler(context_, request));
       });
     };
+    server.register_handler(methods::read_catalog, [this](auto&& request) {
+      const std::uint64_t id = request.new_config_set_id();
+      if (id != 0 && id != catalog_.get_config_set_id()) schema_changes_.stop_tasks();
+      return read_catalog(context_, request);
+    });
     register_command(methods::create_incarnation, create_incarnation);
     register_command(methods::inherit_marks, inherit_marks);
     register_command(methods::rename_incarnation, rename_incarnation);
@@ -132,16 +150,16 @@ class ShardServer::Components final : StateMachine::Listener {
                             [this](auto&& request) { return claim_shard(context_, request); });
     server.register_handler(methods::read_marks,
                             [this](auto&& request) { return read_marks(context_, request); });
-    server.register_handler(methods::receive_range, [this](auto&& request) {
+    register_checked(methods::receive_range, [this](auto&& request) {
       return run_if_converted(recipient_.receive_range(request));
     });
-    server.register_handler(methods::finish_migration, [this](auto&& request) {
+    register_checked(methods::finish_migration, [this](auto&& request) {
       return acknowledge(resolver_.finish_migration(request.decision()));
     });
-    server.register_handler(methods::rekey_collection, [this](auto&& request) {
+    register_checked(methods::rekey_collection, [this](auto&& request) {
       return run_if_converted(schema_changes_.rekey_collection(request));
     });
-    server.register_handler(methods::set_indexes, [this](auto&& request) {
+    register_checked(methods::set_indexes, [this](auto&& request) {
       return run_if_converted(schema_changes_.set_indexes(request));
     });
     server.register_handler(methods::get_statistics,

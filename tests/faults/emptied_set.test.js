@@ -1,6 +1,6 @@
 // All three members of a replica set restart with empty data directories.
 import assert from 'node:assert/strict';
-import { cp, readFile, rm } from 'node:fs/promises';
+import { cp, readFile, rename, rm } from 'node:fs/promises';
 import path from 'node:path';
 import { test } from 'node:test';
 import { startCluster } from '../harness/cluster.js';
@@ -39,6 +39,13 @@ const saveData = (member) =>
 async function restoreData(member) {
   await removeData(member);
   await cp(`${member.data_directory}.saved`, member.data_directory, { recursive: true });
+}
+
+/** Exchanges the member's data directory with the saved one. */
+async function swapData({ data_directory: directory }) {
+  await rename(directory, `${directory}.swapped`);
+  await rename(`${directory}.saved`, directory);
+  await rename(`${directory}.swapped`, `${directory}.saved`);
 }
 
 async function connectToRestartedRouter(cluster) {
@@ -130,6 +137,64 @@ test('an emptied config service gives errors, and cannot adopt the old shards', 
   await assert.rejects(runTool(cluster, 'backup', '--output', backup), lostSet);
   // A router that holds the collection's map goes on serving it.
   assert.equal(await shipments.countDocuments(), 100);
+});
+
+test('recover-config rebuilds the catalog with every write, and fences the former disks', async (context) => {
+  const { cluster, client, shipments } = await startLoadedCluster(context);
+  await client.db('tracking').command({ createUser: 'clerk', pwd: 'secret', roles: ['read'] });
+  await client.db('tracking').collection('dropped').insertOne({});
+  const backup = path.join(cluster.directory, 'backup');
+  await runTool(cluster, 'backup', '--output', backup);
+  // The backup knows none of this.
+  await client.db('tracking').dropCollection('dropped');
+  await client.db('admin').command({ moveRange: namespace, min: { _id: 25 }, toShard: 'shard1' });
+  await client.db('admin').command({ shardCollection: 'depots.scans', key: { _id: 'hashed' } });
+  await client
+    .db('depots')
+    .collection('scans')
+    .insertMany(Array.from({ length: 100 }, () => ({})));
+  await client.db('depots').collection('plain').createIndex({ code: 1 }, { unique: true });
+  await assert.rejects(cluster.runCommand('recover-config', '--yes'), /only an empty one/);
+  await shipments.countDocuments();
+  await restartSet(cluster, 'config', (member) => saveData(member).then(() => removeData(member)));
+  await shipments.insertOne({ _id: 100, depot: 0 });
+
+  const target = ['--settings', path.join(cluster.directory, 'run/router-0.toml')];
+  const recover = (...options) =>
+    runProcess(waybillBinary, ['cluster', 'recover-config', '--yes', ...target, ...options]);
+  const [{ port }] = await cluster.getMembers('shard0');
+  await assert.rejects(recover('--shard', `shard0/127.0.0.1:${port}`), /have a gap/);
+  assert.equal(await shipments.countDocuments(), 101);
+  const output = await recover('--backup', backup);
+  assert.match(output, /Recovered 3 collections from 2 shards, and 1 users/);
+  assert.match(output, /tracking.dropped is in the backup but on none/);
+
+  await assert.rejects(shipments.insertOne({ _id: 101 }), lostSet);
+  const fresh = await connectToRestartedRouter(cluster);
+  const recovered = fresh.db('tracking').collection('shipments');
+  const ranges = await listRanges(fresh, namespace);
+  assert.deepEqual(
+    ranges.map(({ shard }) => shard),
+    ['shard0', 'shard1'],
+  );
+  assert.equal(await recovered.countDocuments({}, { hint: { depot: 1 } }), 101);
+  assert.equal(await fresh.db('depots').collection('scans').countDocuments(), 100);
+  await assert.rejects(fresh.db('depots').collection('plain').insertMany([{}, {}]), {
+    code: 11000,
+  });
+  assert.equal((await fresh.db('tracking').command({ usersInfo: 'clerk' })).users.length, 1);
+  await moveRange(fresh, namespace, ranges[1], 'shard0');
+  await recovered.createIndex({ code: 1 });
+  await fresh.db('depots').dropDatabase();
+  await runTool(cluster, 'backup', '--output', `${backup}2`);
+  await cluster.runCommand('status');
+
+  await restartSet(cluster, 'config', swapData);
+  const former = await connectToRestartedRouter(cluster);
+  await assert.rejects(former.db('tracking').command({ drop: 'shipments', maxTimeMS: 1500 }));
+  await restartSet(cluster, 'config', swapData);
+  const last = await connectToRestartedRouter(cluster);
+  assert.equal(await last.db('tracking').collection('shipments').countDocuments(), 101);
 });
 
 test("a config service that was rolled back gives no new collection an old one's documents", async (context) => {

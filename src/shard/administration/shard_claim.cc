@@ -1,21 +1,63 @@
 #include "shard/administration/shard_claim.h"
 
+#include "messages/shard_record.h"
+#include "shard/conversions.h"
 #include "shard/ownership/catalog_changes.h"
 
 namespace waybill::shard {
 namespace {
 
-Status check_claim(const Catalog& catalog, const std::string& shard_name,
-                   const messages::ClaimShardRequest& request) {
-  const std::uint64_t config_set_id = catalog.get_config_set_id();
-  const bool is_foreign = config_set_id == 0
-                              ? request.is_new() && !catalog.get_collections().empty()
-                              : config_set_id != request.config_set_id();
-  if (is_foreign) {
-    return make_error(ErrorCode::illegal_operation,
-                      "{} belongs to the config service with id={:016x}, not to this one with "
-                      "id={:016x}; see 'A lost replica set' in operations.md",
-                      shard_name, config_set_id, request.config_set_id());
+Error make_foreign_config_error(const LogContext& context, std::uint64_t config_set_id) {
+  return make_error(ErrorCode::illegal_operation,
+                    "{} belongs to the config service with id={:016x}, not to this one with "
+                    "id={:016x}; see 'A lost replica set' in operations.md",
+                    context.replica.get_replica_set().name(), context.catalog.get_config_set_id(),
+                    config_set_id);
+}
+
+void stage_config_set_id(WriteBatch& write_batch, std::uint64_t config_set_id) {
+  if (write_batch.get_context().catalog.get_config_set_id() == config_set_id) return;
+  std::string value;
+  append_little_endian(value, config_set_id);
+  write_batch.put(std::string(config_set_id_key), std::move(value), MutationKind::put_uncached);
+}
+
+messages::ShardCatalog describe_catalog(const LogContext& context) {
+  const Catalog& catalog = context.catalog;
+  const MigrationRecord& migration = catalog.get_migration();
+  messages::ShardCatalog description;
+  *description.mutable_shard() = messages::make_shard_record(context.replica.get_replica_set());
+  description.set_config_set_id(catalog.get_config_set_id());
+  std::uint64_t last_operation_id = std::max(migration.id(), migration.last_finished_id());
+  for (const auto& [incarnation, collection] : catalog.get_collections()) {
+    messages::ShardCatalog::Collection& added = *description.add_collections();
+    *added.mutable_metadata() = collection.record.metadata();
+    added.set_shard_version(collection.record.shard_version());
+    *added.mutable_building_index_ids() = collection.record.building_index_ids();
+    for (const KeyInterval& interval : collection.owned.get_intervals()) {
+      *added.add_owned_intervals() = encode_interval(interval);
+    }
+    last_operation_id = std::max(last_operation_id, collection.record.failed_rekey_id());
+  }
+  description.set_last_operation_id(last_operation_id);
+  for (const IncarnationId incarnation : catalog.get_tombstones()) {
+    description.add_dropped_incarnations(to_underlying(incarnation));
+  }
+  if (migration.phase() == MigrationRecord::NONE) return description;
+  messages::ShardCatalog::Migration& undecided = *description.mutable_migration();
+  undecided.set_id(migration.id());
+  undecided.set_incarnation(migration.incarnation());
+  *undecided.mutable_interval() = migration.interval();
+  undecided.set_is_fenced(migration.phase() == MigrationRecord::FENCED);
+  undecided.set_is_prepared(migration.phase() == MigrationRecord::PREPARED);
+  return description;
+}
+
+Status check_claim(const LogContext& context, const messages::ClaimShardRequest& request) {
+  const Catalog& catalog = context.catalog;
+  RETURN_IF_ERROR(check_config_set_id(context, request.config_set_id()));
+  if (catalog.get_config_set_id() == 0 && request.is_new() && !catalog.get_collections().empty()) {
+    return make_foreign_config_error(context, request.config_set_id());
   }
   for (const std::uint64_t value : request.required_incarnations()) {
     const IncarnationId incarnation{value};
@@ -24,7 +66,7 @@ Status check_claim(const Catalog& catalog, const std::string& shard_name,
     return make_error(ErrorCode::illegal_operation,
                       "{} has lost its ranges of incarnation {}; see 'A lost replica set' in "
                       "operations.md",
-                      shard_name, incarnation);
+                      context.replica.get_replica_set().name(), incarnation);
   }
   return {};
 }
@@ -35,16 +77,36 @@ Task<Result<replication::ReplicaSet>> claim_shard(LogContext& context,
                                                   const messages::ClaimShardRequest& request) {
   WriteBatch write_batch(context);
   const WriteBatch::Step step = [&]() -> Status {
-    RETURN_IF_ERROR(
-        check_claim(context.catalog, context.replica.get_replica_set().name(), request));
-    if (context.catalog.get_config_set_id() != 0) return {};
-    std::string value;
-    append_little_endian(value, request.config_set_id());
-    write_batch.put(std::string(config_set_id_key), std::move(value), MutationKind::put_uncached);
+    RETURN_IF_ERROR(check_claim(context, request));
+    stage_config_set_id(write_batch, request.config_set_id());
     return {};
   };
   CO_RETURN_IF_ERROR(co_await write_batch.commit_step(step));
   co_return context.replica.get_replica_set();
+}
+
+Status check_config_set_id(const LogContext& context, std::uint64_t config_set_id) {
+  const std::uint64_t claimed_id = context.catalog.get_config_set_id();
+  if (config_set_id == 0 || claimed_id == 0 || config_set_id == claimed_id) return {};
+  return make_foreign_config_error(context, config_set_id);
+}
+
+Task<Result<messages::ShardCatalog>> read_catalog(LogContext& context,
+                                                  const messages::ReadCatalogRequest& request) {
+  WriteBatch write_batch(context);
+  const WriteBatch::Step claim = [&]() -> Status {
+    if (request.new_config_set_id() != 0)
+      stage_config_set_id(write_batch, request.new_config_set_id());
+    return {};
+  };
+  CO_RETURN_IF_ERROR(co_await write_batch.commit_step(claim));
+  messages::ShardCatalog description;
+  const WriteBatch::Step read = [&]() -> Status {
+    description = describe_catalog(context);
+    return {};
+  };
+  CO_RETURN_IF_ERROR(co_await write_batch.commit_step(read));
+  co_return description;
 }
 
 }  // namespace waybill::shard

@@ -8,4 +8,11 @@ namespace waybill::shard {
 Task<Result<replication::ReplicaSet>> claim_shard(LogContext& context,
                                                   const messages::ClaimShardRequest& request);
 
+// Fails if `config_set_id` is not zero, and another config service has claimed the shard.
+Status check_config_set_id(const LogContext& context, std::uint64_t config_set_id);
+
+// The caller stops the running schema changes if the request names a new config service.
+Task<Result<messages::ShardCatalog>> read_catalog(LogContext& context,
+                                                  const messages::ReadCatalogRequest& request);
+
 }  // namespace waybill::shard

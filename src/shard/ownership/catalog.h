@@ -37,6 +37,7 @@ class Catalog {
   const Collection* find_latest_collection(IncarnationId incarnation) const;
   const std::map<IncarnationId, Collection>& get_collections() const { return collections_; }
   bool is_dropped(IncarnationId incarnation) const { return tombstones_.contains(incarnation); }
+  const std::set<IncarnationId>& get_tombstones() const { return tombstones_; }
   const MigrationRecord& get_migration() const { return migration_; }
   // True if the shard has joined migration `id` and has not applied its decision.
   bool is_migration_active(std::uint64_t id) const {

@@ -1,0 +1,98 @@
+// All config disks are lost in the middle of an operation, and the catalog is rebuilt.
+
+#include "simulation/scenarios/scenario.h"
+
+namespace waybill::simulation {
+namespace {
+
+class ConfigRecoveryScenario : public Scenario {
+ protected:
+  // Also stops the routers, so that no command is repeated on the new config service.
+  void lose_config_service() {
+    recorder_.add_lost_set("config", SetLoss::emptied);
+    for (Process* router : cluster_.get_members("")) router->kill();
+    for (Process* member : cluster_.get_members("config")) {
+      member->lose_power();
+      member->wipe_disk();
+    }
+    for (Process* member : cluster_.get_members("config")) member->start();
+    wait_for_primary("config");
+  }
+
+  Result<messages::RecoverCatalogReply> recover_catalog(
+      const std::vector<std::string>& shard_names) {
+    messages::RecoverCatalogRequest request;
+    for (const std::string& name : shard_names) {
+      messages::AddShardRequest& shard = *request.add_shards();
+      shard.set_name(name);
+      for (Process* member : cluster_.get_members(name)) shard.add_addresses(member->get_address());
+    }
+    return send_request(config_methods::recover_catalog, request, "config");
+  }
+
+  void recover_and_check(const std::string& expected_owner) {
+    const auto reply = recover_catalog(cluster_.get_shard_names());
+    ASSERT_TRUE(reply.ok()) << reply.error().message;
+    for (Process* router : cluster_.get_members("")) router->start();
+    const auto layout = run_task(connect_client(0).administration.read_layout(collection));
+    ASSERT_TRUE(layout.has_value());
+    EXPECT_EQ(layout->ranges.at(layout->ranges.size() - 2).shard, expected_owner);
+    EXPECT_EQ(count_documents(run_task(scan_collection(connect_client(1)))), key_count);
+    const Operation write = save_event(1, moved_key);
+    ASSERT_TRUE(run_task(move_range(moved_min, "shard1")).is_ok);
+    EXPECT_EQ(count_applications(write), 1);
+  }
+
+  // Moves a range from shard0 to shard2, and loses the config service after its commit. The
+  // decision never reaches `uninformed_shards`.
+  void lose_during_move(const std::vector<std::string>& uninformed_shards) {
+    std::vector<MessageRule*> rules;
+    for (const std::string& shard : uninformed_shards) {
+      rules.push_back(
+          &intercept_requests(shard_methods::finish_migration.id, MessageAction::drop, "", shard));
+      rules.push_back(
+          &intercept_replies(config_methods::decide_migration.id, MessageAction::drop, "", shard));
+    }
+    start_task(move_range(moved_min, "shard2"));
+    wait_for_match(*rules.front());
+    world_.run_for(200ms);
+    lose_config_service();
+    for (MessageRule* rule : rules) rule->release();
+  }
+};
+
+TEST_F(ConfigRecoveryScenario, MoveThatNoShardLoggedIsAborted) {
+  lose_during_move({"shard0", "shard2"});
+  recover_and_check("shard0");
+}
+
+TEST_F(ConfigRecoveryScenario, MoveThatOnlyTheRecipientLoggedIsCommitted) {
+  lose_during_move({"shard0"});
+  recover_and_check("shard2");
+}
+
+TEST_F(ConfigRecoveryScenario, MoveThatOnlyTheDonorLoggedIsCommitted) {
+  lose_during_move({"shard2"});
+  recover_and_check("shard2");
+}
+
+TEST_F(ConfigRecoveryScenario, InterruptedRecoveryIsRepeated) {
+  lose_during_move({"shard2"});
+  MessageRule& rule =
+      intercept_requests(shard_methods::rename_incarnation.id, MessageAction::drop, "", "shard1");
+  EXPECT_FALSE(recover_catalog(cluster_.get_shard_names()).ok());
+  EXPECT_FALSE(rule.get_matches().empty());
+  for (Process* member : cluster_.get_members("config")) member->kill();
+  for (Process* member : cluster_.get_members("config")) member->start();
+  rule.release();
+  recover_and_check("shard2");
+}
+
+TEST_F(ConfigRecoveryScenario, MissingShardIsRefused) {
+  lose_config_service();
+  EXPECT_EQ(recover_catalog({"shard0", "shard2"}).error().code, ErrorCode::illegal_operation);
+  recover_and_check("shard0");
+}
+
+}  // namespace
+}  // namespace waybill::simulation
