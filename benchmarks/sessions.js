@@ -26,7 +26,11 @@ async function printDuration(name, operation) {
 
 const cluster = await startCluster({
   routers: 1,
-  settings: { max_session_count: 4 * sessionCount, request_timeout_ms: 60_000 },
+  settings: {
+    max_session_count: 4 * sessionCount,
+    request_timeout_ms: 60_000,
+    max_stalled_command_count: clientCount,
+  },
 });
 try {
   const client = await cluster.connect({ maxPoolSize: clientCount });

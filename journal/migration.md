@@ -126,5 +126,5 @@ that wrote without the shard key, or that a drop or an earlier release left behi
 
 A drop needs every mark, but only the successor uses them. So the drop is acknowledged with the tombstones, and the successor waits.
 
-With a million sessions on a busy host, `benchmarks/sessions.js` moved 10 documents in 509 and 541 ms, and dropped in 12 ms. The next
-collection of that name waited about 17 s.
+With a million sessions on a busy host, `benchmarks/sessions.js` moved 10 documents off their shard in 509 and 541 ms, and in 490 and
+470 ms once the scan reused one parsed record. The drop took 11 ms, and the first insert after it 16 s.
