@@ -26,7 +26,7 @@ Result<std::vector<std::string>> list_files(FileSystem& file_system, const std::
   if (!file_system.path_exists(directory)) return paths;
   ASSIGN_OR_RETURN(const std::vector<std::string> names, file_system.list_directory(directory));
   for (const std::string& name : names) {
-    if (name.ends_with(".changes")) paths.push_back(directory + "/" + name);
+    if (name.ends_with(".changes")) paths.push_back(fmt::format("{}/{}", directory, name));
   }
   return paths;
 }
