@@ -287,6 +287,17 @@ TEST(RouterReadTest, ClientCannotPushTheClockFarAhead) {
   EXPECT_LT(get_seconds(cluster.router_runtime.get_hybrid_clock().get_time()), 4'000'000'000U);
 }
 
+TEST(RouterReadTest, RouterWithAnUnconfirmedClockRefusesNoTimeAsTooFarAhead) {
+  ScriptedCluster cluster;
+  AgreedClock& clock = cluster.router_runtime.get_agreed_clock();
+  clock.require_agreement();
+  clock.record_round({0s, 400 * 24h});
+  const std::string find =
+      "{'find': 'parcels', '$readPreference': {'mode': 'secondary'}, "
+      "'readConcern': {'afterClusterTime': {'$timestamp': {'t': 4000000000, 'i': 1}}}}";
+  EXPECT_EQ(get_number(cluster.run_command(find), "code"), 262);
+}
+
 TEST(RouterCommandTest, RefusesUnsupportedFeaturesByName) {
   ScriptedCluster cluster;
   const std::vector<std::pair<std::string, std::string>> cases = {

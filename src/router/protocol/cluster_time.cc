@@ -93,7 +93,9 @@ Task<Status> verify_client_times(Context& context, const Command& command) {
     if (observe_read_time(context)) break;
     const std::uint32_t seconds = get_seconds(
         std::max(runtime.get_hybrid_clock().get_time(), make_hybrid_time(runtime.get_wall_time())));
-    if (get_seconds(after_time) * 1s > seconds * 1s + max_awaited_lead) {
+    // An unconfirmed wall clock may itself be more than max_awaited_lead behind.
+    if (runtime.get_agreed_clock().is_confirmed() &&
+        get_seconds(after_time) * 1s > seconds * 1s + max_awaited_lead) {
       co_return make_error(ErrorCode::cluster_time_fails_rate_limiter,
                            "afterClusterTime={} s is more than a year ahead of cluster time {} s",
                            get_seconds(after_time), seconds);
