@@ -17,10 +17,17 @@ SimulatedExecutor::~SimulatedExecutor() {
 void SimulatedExecutor::submit_job(BackgroundJob& job) {
   PoolState& state = get_state(job.pool);
   state.queued_jobs.push_back(job);
-  const SimulatedTime start_time =
-      !is_ordered(job.pool) ? events_.get_time() : std::max(events_.get_time(), state.idle_time);
-  state.idle_time = start_time + host_.job_latency.draw_latency(random_);
-  post_at(state.idle_time, &SimulatedExecutor::run_next_job, job.pool);
+  if (!is_ordered(job.pool) || ++state.pending_job_count == 1) start_job(job.pool);
+}
+
+// The latency is drawn at the start of a job, so a slow disk delays none that starts after it.
+void SimulatedExecutor::start_job(ThreadPool pool) {
+  const SimulatedTime end_time = events_.get_time() + host_.job_latency.draw_latency(random_);
+  post_at(end_time, &SimulatedExecutor::run_next_job, pool);
+  if (!is_ordered(pool)) return;
+  events_.schedule_at(end_time, [this, pool, mailbox = mailbox_] {
+    if (mailbox->is_open && --get_state(pool).pending_job_count > 0) start_job(pool);
+  });
 }
 
 void SimulatedExecutor::detach_job(std::unique_ptr<BackgroundJob> job) {

@@ -30,9 +30,11 @@ class SimulatedExecutor final : public Executor {
   struct PoolState {
     IntrusiveList<BackgroundJob> queued_jobs;
     IntrusiveList<BackgroundJob> finished_jobs;
-    SimulatedTime idle_time{};
+    // Of an ordered pool: the submitted jobs whose latency has not elapsed.
+    std::size_t pending_job_count = 0;
   };
 
+  void start_job(ThreadPool pool);
   void run_next_job(ThreadPool pool);
   void resume_next_job(ThreadPool pool);
   // Returns when the disk has transferred `byte_count` more bytes.

@@ -132,6 +132,22 @@ TEST(SimulatedExecutor, OrderedPoolKeepsOrderAndSkipsQueuedJobsThatAreCancelled)
   EXPECT_EQ(values, (std::vector{1, 2, 3}));
 }
 
+TEST(SimulatedExecutor, SlowDiskDelaysOnlyTheJobsThatStartWhileItIsSlow) {
+  World world;
+  SimulatedRuntime runtime(world, "host");
+  std::vector<int> values;
+  TaskGroup tasks(runtime);
+  runtime.get_host().job_latency = {400ms, 400ms};
+  for (int value = 0; value < 100; ++value) {
+    tasks.spawn_inline(append_in_background(runtime, values, value));
+  }
+  world.run_for(1s);
+  EXPECT_EQ(values.size(), 2U);
+  runtime.get_host().job_latency = {1ms, 1ms};
+  world.run_for(1s);
+  EXPECT_EQ(values.size(), 100U);
+}
+
 std::string read_or_missing(World& world, const std::string& path) {
   SimulatedRuntime runtime(world, "host");
   Result<std::string> content = read_file(runtime.get_file_system(), path);
