@@ -1,7 +1,8 @@
 // Records and checks histories on a local cluster while its processes and disks fail.
 // PROMISE_ROUNDS=10 repeats the faults. A failed test keeps its history and prints the path.
 import assert from 'node:assert/strict';
-import { cp, mkdtemp, rename, rm } from 'node:fs/promises';
+import { randomInt } from 'node:crypto';
+import { cp, mkdtemp, readdir, readFile, rename, rm } from 'node:fs/promises';
 import os from 'node:os';
 import path from 'node:path';
 import { test } from 'node:test';
@@ -22,6 +23,38 @@ const maxFollowerLagMs = 500;
 /** Longer than the lease and the follower lag bound. */
 const outageMs = 1000;
 
+/** The faults of the running test, by kind. */
+let faultCounts = {};
+
+function countFault(kind) {
+  faultCounts[kind] = (faultCounts[kind] ?? 0) + 1;
+}
+
+function describeNodes(nodes) {
+  return nodes.length > 1
+    ? 'a replica set'
+    : `a ${nodes[0].role === 'router' ? 'router' : nodes[0].state}`;
+}
+
+function shuffle(values) {
+  const remaining = [...values];
+  return values.map(() => remaining.splice(randomInt(remaining.length), 1)[0]);
+}
+
+/** Counts the elections, rebuilds and errors in the nodes' logs. */
+async function countLogEvents(cluster) {
+  const counts = {};
+  const directory = path.join(cluster.directory, 'logs');
+  for (const name of await readdir(directory)) {
+    const text = await readFile(path.join(directory, name), 'utf8');
+    for (const [, level, event] of text.matchAll(/"level":"(\w+)".*?"event":"(\w+)"/g)) {
+      if (level !== 'error' && !['election_won', 'rebuild_finished'].includes(event)) continue;
+      counts[event] = (counts[event] ?? 0) + 1;
+    }
+  }
+  return counts;
+}
+
 function assertNoViolations(violations) {
   assert.deepEqual(violations.slice(0, 5), []);
 }
@@ -41,18 +74,23 @@ async function checkUnderFaults(context, injectFaults, options = {}) {
   const directory = await mkdtemp(path.join(os.tmpdir(), 'waybill-history-'));
   const historyFile = path.join(directory, 'history.jsonl');
   context.diagnostic(`history: ${historyFile}`);
+  faultCounts = {};
   const recorder = new Recorder(cluster.uri, historyFile, ['--directory', cluster.directory]);
   try {
     await recorder.createCollections();
+    const start = performance.now();
     await injectFaults(cluster, recorder);
     await cluster.waitUntilHealthy();
+    faultCounts.seconds = Math.round((performance.now() - start) / 1000);
     await recorder.recordFinalState();
   } finally {
     await recorder.close();
   }
   const history = await readHistory(historyFile);
   const summary = summarizeHistory(history);
-  context.diagnostic(JSON.stringify(summary));
+  context.diagnostic(
+    JSON.stringify({ ...summary, faults: faultCounts, logs: await countLogEvents(cluster) }),
+  );
   assertViolations(checkHistory(history, maxFollowerLagMs), summary);
   await rm(directory, { recursive: true });
 }
@@ -67,12 +105,14 @@ async function waitForCommands(recorder, ...commands) {
 }
 
 async function restartNodes(cluster, nodes, runWhileDown = () => sleep(outageMs)) {
+  countFault(`kill of ${describeNodes(nodes)}`);
   await cluster.killNodes(...nodes);
   await runWhileDown();
   await Promise.all(nodes.map((node) => cluster.startNode(node)));
 }
 
 async function pauseNodes(cluster, nodes, runWhilePaused = () => sleep(outageMs)) {
+  countFault(`pause of ${describeNodes(nodes)}`);
   nodes.forEach((node) => cluster.pauseNode(node));
   await runWhilePaused().finally(() => nodes.forEach((node) => cluster.resumeNode(node)));
 }
@@ -89,6 +129,7 @@ async function findFollower(cluster, replicaSet) {
  */
 async function damageDisk(cluster, replicaSet, isRestoredFromCopy) {
   const victim = await cluster.waitForPrimary(replicaSet);
+  countFault(isRestoredFromCopy ? 'old disk' : 'empty disk');
   const copy = `${victim.data_directory}.old`;
   if (isRestoredFromCopy) {
     await cluster.killNodes(victim);
@@ -114,6 +155,7 @@ async function damageDisk(cluster, replicaSet, isRestoredFromCopy) {
  */
 async function moveMemberAndBack(cluster, replicaSet) {
   const moved = await cluster.waitForPrimary(replicaSet);
+  countFault('move to another host and back');
   const hostPaths = [moved.data_directory, await cluster.getMarkerPath(moved)];
   await restartNodes(cluster, [moved], () =>
     Promise.all(hostPaths.map((hostPath) => rename(hostPath, `${hostPath}.former`))),
@@ -133,15 +175,22 @@ async function moveMemberAndBack(cluster, replicaSet) {
   await cluster.startNode(current);
 }
 
-/** Inverts a byte in a table file of the primary, and waits until no member has damage. */
+/** Inverts a byte in a table file of the primary. */
 async function corruptTable(cluster, replicaSet) {
   const victim = await cluster.waitForPrimary(replicaSet);
+  countFault('corrupt table file');
   // A running member would serve the intact block from its cache.
   await restartNodes(cluster, [victim], () => invertByte(victim, Math.random()));
-  await sleep(outageMs);
-  await waitUntil(`every block of ${victim.name} is readable`, async () => {
+}
+
+/** Makes every member read all its blocks, until none finds damage. No other fault may run. */
+async function waitUntilRepaired(cluster) {
+  await waitUntil('compare-members succeeds', async () => {
+    await cluster.waitUntilHealthy();
     const argumentList = ['compare-members', '--directory', cluster.directory];
-    return (await startProcess(waybillBinary, argumentList).result).exitCode === 0;
+    const { exitCode, stdout, stderr } = await startProcess(waybillBinary, argumentList).result;
+    if (exitCode !== 0) console.log('COMPARE', stdout, stderr);
+    return exitCode === 0;
   });
 }
 
@@ -151,6 +200,7 @@ async function jumpWallClock(cluster, replicaSet) {
   const clock = new FakeClock(cluster, member.name);
   await clock.restartNodes(member);
   for (const offsetDays of [400, -400, 1]) {
+    countFault('wall clock jump');
     clock.setOffset(offsetDays * 24 * 3600);
     await pauseNodes(cluster, [await cluster.waitForPrimary(replicaSet)]);
     await cluster.waitUntilHealthy();
@@ -194,14 +244,17 @@ test('streams and the archive are complete while hosts, table files and clocks f
       recorder.startAdministration();
       await waitForCommands(recorder, 'backup');
       for (let round = 0; round < roundCount; round++) {
-        const otherFault = pickRandom(replicaSetFaults);
-        for (const injectFault of [moveMemberAndBack, corruptTable, jumpWallClock, otherFault]) {
-          // The config service may have no table file yet.
-          const replicaSets = [...shardNames, ...(injectFault === corruptTable ? [] : ['config'])];
-          await recorder.waitUntilSent(pickRandom(['drop', 'moveRange']));
-          await injectFault(cluster, pickRandom(replicaSets));
-          await cluster.waitUntilHealthy();
-        }
+        // Every replica set has another fault at once. The config service may have no table file.
+        const faults = [
+          corruptTable,
+          ...shuffle([moveMemberAndBack, jumpWallClock, pickRandom(replicaSetFaults)]),
+        ];
+        const replicaSets = [...shuffle(shardNames), 'config'];
+        await recorder.waitUntilSent(pickRandom(['drop', 'moveRange']));
+        await Promise.all(
+          faults.map((injectFault, index) => injectFault(cluster, replicaSets[index])),
+        );
+        await waitUntilRepaired(cluster);
         await restartNodes(cluster, [await cluster.getRouter(pickRandom([0, 1, 2]))]);
       }
     },
