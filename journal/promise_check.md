@@ -24,7 +24,7 @@ run RocksDB, epoll, TLS or a real driver. The check in `tests/promises` was writ
 | 676c23e | All of these, one at a time | 437,236 | 0 |
 | a3bb016 | Power loss, wiped and old disks, partitions, slow disks, one member per machine | 734,656 | 0 |
 | 8e213e7 | The same with three members per machine, stalled shards and long index builds | 654,080 | 0 |
-| 728e514 | The same schedule, with 2,042 moves that shards admit from their append (`docs/promise_check.md`) | 693,595 | 0 |
+| 728e514 | The same schedule, with 2,042 moves that shards admit from their append (details below) | 693,595 | 0 |
 
 No history held a wrong answer. Two things contradicted the manual:
 
@@ -62,6 +62,64 @@ A reading of every commit found two defects that neither this check nor the simu
 The machines use TLS, which copies large messages, so they do not run the `sendmsg` path. The local fault tests do. They passed on
 the `asan` build of 5cb3814 without a sanitizer report, with leak detection off.
 
+## Change streams and point-in-time restores
+
+| Option | Result |
+|---|---|
+| Feed each change into the search for a linearization, as a read | Rejected on paper: a stream may lag without bound, so the search could place a duplicate or a gap anywhere |
+| Replay each stream, and compare it with the writes, the versions that were read and the final scans | Chosen. An update's `count` gives its position in the document, so a gap shows even for a write with an unknown outcome. |
+| Decide "before `T`" by each reply's `operationTime` alone | Sound in one direction only: the manual defines a write's time as its change's `clusterTime`, and a retried or multi-document write replies with a later one |
+| Bound it by the replies, and decide the rest by a stream | Chosen. The bounds do not depend on the streams, which share the shards' change records with the archive. |
+
+With logs of 8 MiB, the moves of the 64 MB collection trim the log within seconds: one run had 14 errors 286, and four of its six
+roll-forwards met a gap. Those tests therefore check many short streams, and one test has logs of 256 MiB and accepts neither.
+
+The first runs found that an archive could end for good at the removal of a shard. The archiver gave up on a removed shard after
+one failed request, and reported it as complete. Three of four runs of the topology test, which stops that shard for a second, hit it.
+
+The test that destroys two disks began to time out when members learned to refuse an election that their markers contradict. The
+system was right: two markers named acknowledged entries that no disk held. The test now also deletes those markers, as the loss of
+the hosts would, and still requires the check to report the lost writes.
+
+## The run of 728e514 on separate machines
+
+Commit 728e514, the optimized build, with TLS and authentication, on virtual machines of four cores. `benchmarks/multi_host.sh`
+started five shards and the config service on six machines, three members on each, and six routers on three more. The recorder
+ran on a machine of its own, with `--seconds 455 --sessions 32 --settings FILE`. Settings were the defaults but for
+`cache_bytes=16MiB` (64MiB on three shards), `log_window_bytes=8MiB`, `migration_chunk_bytes=64KiB` and
+`balancer_primary_interval_ms=300`. For the check at peak load, see [multi_host.md](../docs/multi_host.md).
+
+| Recorded | Count |
+|---|---|
+| Operations, each statement of a batch counted | 693,595 |
+| Completed / refused / unknown outcome or failed read | 674,887 / 8,564 / 10,144 |
+| Attempts refused with code 462, counted likewise | 2,430 |
+| Completed moves / splits / merges / drops / index drops | 2,042 / 299 / 205 / 222 / 244 |
+| Completed index builds on 320,000 documents | 99 |
+| Backups restored and checked | 23 |
+| In the members' logs: elections / raised election timeouts / primaries moved by the balancer / rebuilds | 144 / 12 / 32 / 86 |
+| **Violations** | **0** |
+
+| Fault, on a fixed schedule | Count |
+|---|---|
+| Every primary killed / paused | 2 / 6 |
+| Power loss for 3 s, which discards unsynced writes and markers: one machine / a third of them / all | 2 / 1 / 3 |
+| One member of every set restarted with an empty / an old disk | 2 / 1 |
+| One member of every set paused for 30 s, after which every shard's member had to rebuild | 1 |
+| A shard stalled for 8 s: all members paused / two killed | 1 / 1 |
+| A third of the machines partitioned for 6 s: two-way / one-way | 2 / 3 |
+| Disks limited to 20 operations per second: one / a third of them / all | 1 / 1 / 1 |
+| The config service killed for 20 s, and the shards' primaries meanwhile | 1 |
+| Loss, delay, duplication and reordering of packets | 1 |
+
+Beside the recorder, `waybill bench --mix depot --rate 6000 --connections 1200` checked 2.8 million operations, with no violation
+and no failed request. Its longest request took 9.8 s, on a stalled shard. Around the power losses of all servers the longest
+took 9.1 s, and the recorder's writes paused for 3.7 to 4.1 s. Four pauses of the primaries within 10 s raised the
+[election timeout](../docs/replication.md#timing) to its maximum of 0.8 s, so the elections in the next three partitions
+ended after 0.9 to 1.0 s.
+
+This run had no corrupt or full disk and no jump of a wall clock.
+
 ## Wrong guesses
 
 - **Sessions that pick routers at random are enough.** Once one router or shard is cut off, every session soon waits for
@@ -81,3 +139,8 @@ the `asan` build of 5cb3814 without a sanitizer report, with leak detection off.
 - **728e514 recovers more slowly from a power loss of all servers.** The generator's longest request there rose from 6.8 s in the
   previous run to 9.1 s. That compared different machines. On one set of machines, without the recorder and alternating the servers'
   binary at each restart, 8e213e7 took 7.6, 7.5 and 7.6 s, and 728e514 took 6.8, 7.4 and 6.3 s.
+- **A write that starts after another has ended follows it in a stream.** The recorder ended each stream at a last write from a
+  new session, and the stream then lacked part of the preceding `updateMany`. The manual orders only one document's and one session's
+  writes, so that session now reads every collection first.
+- **`compare-members` can be polled while other sets restart.** Three runs of three timed out in that loop, and the members
+  were identical afterwards. The test now compares after each round of faults.

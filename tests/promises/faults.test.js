@@ -188,9 +188,7 @@ async function waitUntilRepaired(cluster) {
   await waitUntil('compare-members succeeds', async () => {
     await cluster.waitUntilHealthy();
     const argumentList = ['compare-members', '--directory', cluster.directory];
-    const { exitCode, stdout, stderr } = await startProcess(waybillBinary, argumentList).result;
-    if (exitCode !== 0) console.log('COMPARE', stdout, stderr);
-    return exitCode === 0;
+    return (await startProcess(waybillBinary, argumentList).result).exitCode === 0;
   });
 }
 
