@@ -215,6 +215,34 @@ TEST_F(RpcSchedulingTest, BulkFragmentsDoNotAccumulateAtASlowReceiver) {
   EXPECT_TRUE(results.back()->ok());
 }
 
+TEST_F(RpcSchedulingTest, ReplyBacklogDefersRequestsExceptThoseOfClassControl) {
+  // One reply exceeds the backlog limit of class bulk, and three exceed that of class point.
+  constexpr std::size_t reply_bytes = max_body_bytes * 3 / 4;
+  const auto count_starts = [&](TestMethod method, int call_count, std::size_t byte_count) {
+    start_count = 0;
+    for (int index = 0; index < call_count; ++index) {
+      calls.spawn(call_method(client, method, results.emplace_back(), byte_count));
+      world.run_for(10ms);
+    }
+    return start_count;
+  };
+  // Without the caller's credits, the replies stay queued.
+  std::vector<Segment> held_segments;
+  world.get_fabric().set_interceptor([&](Segment& segment) {
+    if (segment.destination_index != 0) return;
+    held_segments.push_back(segment);
+    segment.bytes.clear();
+  });
+  EXPECT_EQ(count_starts(bulk_method, 2, reply_bytes), 1);
+  EXPECT_EQ(count_starts(point_method, 3, reply_bytes), 2);
+  EXPECT_EQ(count_starts(control_method, 1, 0), 1);
+
+  world.get_fabric().set_interceptor({});
+  for (Segment& segment : held_segments) world.get_fabric().send_segment(std::move(segment));
+  wait_for_calls();
+  for (const auto& result : results) EXPECT_TRUE(result->ok());
+}
+
 TEST_F(RpcSchedulingTest, WindowGrowsOnALongLink) {
   world.get_fabric().get_conditions().latency = {40ms, 40ms};
   const MonotonicTime start_time = runtime.get_monotonic_time();

@@ -108,14 +108,19 @@ TEST_F(SchemaChangesTest, UniqueIndexBuildFindsDuplicatesInDifferentRuns) {
   EXPECT_EQ(add_index("{'key': {'n': 1}, 'name': 'n_1', 'unique': true}").error().code(), 11000);
 }
 
-TEST_F(SchemaChangesTest, UniqueIndexBuildCoversLongArrays) {
+TEST_F(SchemaChangesTest, UniqueIndexBuildOfLongArraysBoundsEachLogEntry) {
+  // The 300 index entries of one document exceed this.
+  options_.slice_bytes = 4 * kibibyte;
+  restart_shard(0);
   constexpr std::int32_t document_count = 10;
   for (std::int32_t id = 0; id < document_count; ++id) {
     const auto tags = std::views::iota(id * 1000, id * 1000 + 300);
     const std::string fields = fmt::format("'tags': [{}]", fmt::join(tags, ","));
     ASSERT_EQ(send_write(0, make_write(make_insert(id, fields)))->count(), 1);
   }
+  const std::uint64_t initial_index = shards_[0]->get_applied_index();
   ASSERT_FALSE(add_index("{'key': {'tags': 1}, 'name': 'tags_1', 'unique': true}").has_error());
+  EXPECT_GE(shards_[0]->get_applied_index() - initial_index, document_count);
   EXPECT_EQ(send_write(0, make_write(make_insert(10, "'tags': [-1, 9001, 500]")))->error().code(),
             11000);
 }
