@@ -95,7 +95,7 @@ afterwards, as that of a follower. At 3 shards with 10 routers, four such transf
 
 ## The run at 15 shards
 
-[The manual](../docs/multi_host.md) has the figures of commit 728e514. Shortly before, the small layout had given 296 to 403 ms in 15
+[release_measurements.md](release_measurements.md#separate-machines) has the figures of commit 728e514. Shortly before, the small layout had given 296 to 403 ms in 15
 of 16 pauses, and 620 ms in one. At 15 shards only 7 of 18 failures stayed within 500 ms, for three reasons.
 
 - **Busier hosts.** One router machine lost about half a core, and one of its generators saw 300 ms on every shard.
@@ -104,7 +104,7 @@ of 16 pauses, and 620 ms in one. At 15 shards only 7 of 18 failures stayed withi
 - **Hosts that withheld 1.8 of 4 cores.** A UDP echo to such a machine took 125 to 370 ms. Its primary is then rightly replaced, but
   only after 1 to 3 s, because some heartbeats still arrive.
 
-**One stall of 15 s in the steady run is unexplained.** The shard was receiving a range, its primary's machine had the most stolen
+**One stall of 15 s in the steady run was unexplained** until [the first guess below was reproduced](log_shipping.md). The shard was receiving a range, its primary's machine had the most stolen
 time of the five that I examined, and it had just finished a compaction. Reads took up to 1.1 s, writes timed out after 10 s, and one
 follower received no heartbeat for several seconds. No election was held, no log sync exceeded 262 ms, few reads went to the disk, and
 the TCP echo stayed below 63 ms. The generators' 20,000 connections filled, because timely reads kept the routers' gate open.
