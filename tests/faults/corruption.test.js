@@ -2,12 +2,12 @@
 import assert from 'node:assert/strict';
 import { randomBytes } from 'node:crypto';
 import { existsSync } from 'node:fs';
-import { open, readdir, stat } from 'node:fs/promises';
-import path from 'node:path';
+import { stat } from 'node:fs/promises';
 import { test } from 'node:test';
 import { setTimeout as sleep } from 'node:timers/promises';
 import { startCluster } from '../harness/cluster.js';
 import { runProcess, waitUntil, waybillBinary } from '../harness/process.js';
+import { findLargestTable, invertByte } from '../harness/table_files.js';
 
 const documentCount = 2000;
 const logWindowBytes = 8 << 20;
@@ -40,17 +40,6 @@ async function startLoadedCluster(context, { settings, damageFiles } = {}) {
   return { cluster, database, parcels, members };
 }
 
-async function findLargestTable(member) {
-  const store = path.join(member.data_directory, 'store');
-  const names = await readdir(store, { recursive: true });
-  const paths = names
-    .filter((name) => /^engine-.*\.sst$/.test(name))
-    .map((name) => path.join(store, name));
-  const sizes = await Promise.all(paths.map(async (file) => (await stat(file)).size));
-  const size = Math.max(...sizes);
-  return { file: paths[sizes.indexOf(size)], size };
-}
-
 /** A compaction would replace a damaged block with the intact one from its cache. */
 async function waitUntilCompacted(members) {
   const listTables = async () => JSON.stringify(await Promise.all(members.map(findLargestTable)));
@@ -59,17 +48,6 @@ async function waitUntilCompacted(members) {
     await sleep(2000);
     return tables === (await listTables());
   });
-}
-
-/** Inverts the byte at `fraction` of the member's largest table file, and returns the file's path. */
-async function invertByte(member, fraction = 0.5) {
-  const { file, size } = await findLargestTable(member);
-  const offset = Math.floor((size - 1) * fraction);
-  const handle = await open(file, 'r+');
-  const { buffer } = await handle.read(Buffer.alloc(1), 0, 1, offset);
-  await handle.write(Buffer.from([~buffer[0]]), 0, 1, offset);
-  await handle.close();
-  return file;
 }
 
 const countByScan = async (parcels) => (await parcels.find().toArray()).length;
