@@ -47,3 +47,6 @@ whole documents or exact patches in place of update descriptions, which do not d
 
 The merge hashes documents and changes by `_id` into partitions on disk. Within one, the latest whole document wins in any order, so
 a hot document costs the memory of one version. Only patches are sorted.
+
+The first archiver gave up on a removed shard after one failed call, and a restarted one never looked for such shards. The black-box
+check found archives that ended at a removal without an alert. It now retries for good, and reads the removals from its own files.

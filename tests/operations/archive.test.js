@@ -228,6 +228,27 @@ test('a destroyed shard is restored while the other keeps its later writes', asy
   assert.deepEqual(await findAll(shipments), expected);
 });
 
+test('a shard that was removed while the archiver was down is archived to its end', async (context) => {
+  const fixture = await startArchivedCluster(context);
+  const { cluster, client, shipments } = fixture;
+  await fixture.takeBackup();
+  await fixture.waitForArchive();
+  await fixture.killArchiver();
+  await waitUntil('shard1 is removed', async () => {
+    const reply = await client.db('admin').command({ removeShard: 'shard1' }).catch((error) => error);
+    return reply.state === 'completed' || reply.code === 70;
+  });
+  await shipments.insertMany([{ depot: 0 }, { depot: 7 }]);
+  const members = await cluster.getMembers('shard1');
+  await cluster.killNodes(...members);
+  fixture.startArchiver();
+  for (const member of members) await cluster.startNode(member);
+  await fixture.waitForArchive();
+
+  await fixture.restore(await fixture.rollForward([]), '--collection', namespace, '--as', 'ravelo.copy');
+  assert.deepEqual(await findAll(client.db('ravelo').collection('copy')), await findAll(shipments));
+});
+
 test('a gap or damage in the archive is an error, and a gap raises its metric', async (context) => {
   const fixture = await startArchivedCluster(context, { settings: { log_window_bytes: 8 << 20 } });
   const { shipments } = fixture;

@@ -150,6 +150,19 @@ Result<HybridTime> find_archive_end(FileSystem& file_system, const std::string& 
   return end_time;
 }
 
+Status visit_archive(FileSystem& file_system, const std::string& set_directory,
+                     absl::FunctionRef<void(const messages::Change& change)> visitor) {
+  ASSIGN_OR_RETURN(const std::vector<std::string> paths, list_files(file_system, set_directory));
+  for (const std::string& path : paths) {
+    Status status = visit_frames(file_system, path, [&](const ArchiveFrame& frame) {
+      std::ranges::for_each(frame.changes(), visitor);
+      return true;
+    });
+    if (!status.ok() && status.error().code != ErrorCode::corruption) return status;
+  }
+  return {};
+}
+
 Result<std::uint64_t> measure_archive(FileSystem& file_system, const std::string& set_directory,
                                       HybridTime after_time) {
   ASSIGN_OR_RETURN(const auto paths, list_files_after(file_system, set_directory, after_time));

@@ -50,6 +50,10 @@ class ArchiveWriter {
 // Returns the complete_time of the set's last frame, or zero if it has none.
 Result<HybridTime> find_archive_end(FileSystem& file_system, const std::string& set_directory);
 
+// Visits the changes of every intact frame, whatever gaps and overlaps there are.
+Status visit_archive(FileSystem& file_system, const std::string& set_directory,
+                     absl::FunctionRef<void(const messages::Change& change)> visitor);
+
 // Returns the size of the files that read_archive may read for `after_time`.
 Result<std::uint64_t> measure_archive(FileSystem& file_system, const std::string& set_directory,
                                       HybridTime after_time);

@@ -47,6 +47,10 @@ class Archiver {
       add_source(shard.id(), messages::make_replica_set(shard), is_new);
     }
     for (auto& [set_id, source] : sources_) source->listed_time = listed_time;
+    start_time_ = listed_time;
+    // A shard that has been removed is not listed, but may have changes left to archive.
+    CO_RETURN_IF_ERROR(visit_archive(file_system, config_directory,
+                                     [this](const Change& change) { observe_change(change); }));
     while (true) {
       co_await sleep_for(runtime_, poll_interval);
       const Result<HybridTime> time = co_await read_cluster_time(cluster_);
@@ -68,6 +72,7 @@ class Archiver {
     HybridTime listed_time{};
     // When the shard was removed, or replaced after a loss.
     std::optional<HybridTime> end_time;
+    bool is_lost = false;
   };
 
   void add_source(std::uint32_t shard_id, const replication::ReplicaSet& replica_set, bool is_new) {
@@ -92,6 +97,7 @@ class Archiver {
       if (source->shard_id == shard.id() && !is_successor && !source->end_time &&
           HybridTime{change.time()} > source->listed_time) {
         source->end_time = HybridTime{change.time()};
+        source->is_lost = change.kind() == Change::SHARD_LOSS;
       }
     }
   }
@@ -123,7 +129,7 @@ class Archiver {
           report_gap(source, is_behind.error(), gap_seconds);
         source.position = cluster_time_;
         source.next_index = 0;
-      } else if (!is_behind.ok() && source.end_time) {
+      } else if (!is_behind.ok() && is_abandoned(source)) {
         WAYBILL_LOG(runtime_, warning, "archive_source_gone", "replica_set={} complete_time={}",
                     name, format_time(source.position));
         break;
@@ -135,6 +141,12 @@ class Archiver {
       if (!is_behind.ok() || !*is_behind) co_await sleep_until(runtime_, next_poll_time);
     }
     complete_seconds.set_value(std::numeric_limits<double>::infinity());
+  }
+
+  // Any other source is retried for good, and its metric shows that it is behind.
+  bool is_abandoned(const Source& source) const {
+    return source.is_lost || (source.end_time && source.end_time <= start_time_ &&
+                              source.written_time == HybridTime{});
   }
 
   void report_gap(const Source& source, const Error& cause, Gauge& gap_seconds) {
@@ -174,6 +186,7 @@ class Archiver {
   ClusterAccess cluster_;
   Runtime& runtime_;
   std::string directory_;
+  HybridTime start_time_{};
   HybridTime cluster_time_{};
   // By the identifier of the replica set.
   std::map<std::uint64_t, std::unique_ptr<Source>> sources_;
