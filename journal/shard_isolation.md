@@ -70,3 +70,5 @@ unprotected, and the commands that filled the pool in them stayed for 10 s. And 
 - Third attempt: the count of overdue commands included timeouts, and a full count shortened the timeout of new requests to 1 ms
   so that they would not queue behind a fence. 64 slow scans that timed out then failed 15,500 point reads, whose quorum confirmation
   had that deadline too. Timeouts no longer count, and a flag skips only the queue.
+- Fourth attempt: only an answer within 350 ms counted as progress. With throttled follower links, writes were 0.3 to 1.4 s late but
+  kept committing, and the gate failed 1,610 to 21,500 of them where waiting would have succeeded. An answer within 2 s now counts.

@@ -235,7 +235,10 @@ test('a shard that was removed while the archiver was down is archived to its en
   await fixture.waitForArchive();
   await fixture.killArchiver();
   await waitUntil('shard1 is removed', async () => {
-    const reply = await client.db('admin').command({ removeShard: 'shard1' }).catch((error) => error);
+    const reply = await client
+      .db('admin')
+      .command({ removeShard: 'shard1' })
+      .catch((error) => error);
     return reply.state === 'completed' || reply.code === 70;
   });
   await shipments.insertMany([{ depot: 0 }, { depot: 7 }]);
@@ -245,7 +248,13 @@ test('a shard that was removed while the archiver was down is archived to its en
   for (const member of members) await cluster.startNode(member);
   await fixture.waitForArchive();
 
-  await fixture.restore(await fixture.rollForward([]), '--collection', namespace, '--as', 'ravelo.copy');
+  await fixture.restore(
+    await fixture.rollForward([]),
+    '--collection',
+    namespace,
+    '--as',
+    'ravelo.copy',
+  );
   assert.deepEqual(await findAll(client.db('ravelo').collection('copy')), await findAll(shipments));
 });
 

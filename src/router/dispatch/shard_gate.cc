@@ -18,9 +18,10 @@ std::string make_labels(std::string_view shard_name, RequestKind kind) {
 ShardGate::ShardGate(Runtime& runtime, const Options& options, std::string_view shard_name,
                      RequestKind kind)
     : kind_(kind),
-      stall_timeout_(options.shard_stall_timeout),
-      limit_(stall_timeout_ > Duration::zero() ? options.max_stalled_command_count
-                                               : std::numeric_limits<std::size_t>::max()),
+      max_answer_delay_(std::max(options.shard_stall_timeout, options.attempt_timeout)),
+      limit_(options.shard_stall_timeout > Duration::zero()
+                 ? options.max_stalled_command_count
+                 : std::numeric_limits<std::size_t>::max()),
       evicted_(runtime),
       durations_(runtime.get_metrics().get_histogram("waybill_shard_request_duration_seconds",
                                                      "Duration of this router's calls to a shard",
@@ -37,7 +38,7 @@ void ShardGate::record_call(MonotonicTime start_time, MonotonicTime now, bool is
   durations_.record_duration(now - start_time);
   if (!is_answered) {
     error_count_.increment();
-  } else if (now - start_time < stall_timeout_) {
+  } else if (now - start_time < max_answer_delay_) {
     is_failing_ = false;
     record_progress(now);
   }

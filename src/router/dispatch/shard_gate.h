@@ -68,7 +68,8 @@ class ShardGate {
 
  private:
   const RequestKind kind_;
-  const Duration stall_timeout_;
+  // A later answer is no progress: such a shard holds too many of the clients' connections.
+  const Duration max_answer_delay_;
   const std::size_t limit_;
   std::size_t waiting_count_ = 0;
   std::size_t overdue_count_ = 0;

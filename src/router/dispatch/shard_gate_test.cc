@@ -159,6 +159,18 @@ TEST_F(ShardGateTest, SlowRequestsOfAHealthyShardAreNotRefused) {
   EXPECT_EQ(reply_counts_[success_code], client_count);
 }
 
+TEST_F(ShardGateTest, ShardThatKeepsAnsweringLateIsNotStalled) {
+  stall_writes_of_first_shard();
+  cluster_.write_delay = 0s;
+  for (int round = 0; round < 20; ++round) {
+    start_clients(retryable_write);
+    cluster_.world.run_for(100ms);
+    cluster_.write_delay = std::min<Duration>(cluster_.write_delay + 100ms, 1s);
+  }
+  cluster_.world.run_for(2s);
+  EXPECT_EQ(reply_counts_[success_code], 20 * client_count);
+}
+
 TEST_F(ShardGateTest, ScansThatTimeOutCauseNoRefusal) {
   cluster_.scan_documents = [](const auto&) { return make_error(ErrorCode::timeout, "scripted"); };
   start_clients("{'find': 'parcels', 'filter': {'_id': {'$lt': 50}}, '$db': 'test'}");
