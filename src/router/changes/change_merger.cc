@@ -101,6 +101,7 @@ Task<Status> ChangeMerger::fetch_from_source(Context& context, std::uint32_t sou
   Backoff backoff(services.options.minimum_backoff, services.options.maximum_backoff);
   while (true) {
     Result<ChangesReply> reply = co_await call_source(services, source_id, request, deadline);
+    if (source.is_finished()) co_return Status();
     if (reply.ok()) {
       co_return accept_reply(source, *std::move(reply));
     }
@@ -126,7 +127,10 @@ Status ChangeMerger::accept_reply(Source& source, ChangesReply reply) {
     if (change.kind() == Change::SHARD) {
       sources_[change.shard().id()];
     } else if (time <= after_time_) {
-      if (change.kind() == Change::SHARD_REMOVAL) sources_.erase(change.shard().id());
+      // A concurrent fetch may refer to the source, so only fetch_changes erases it.
+      if (change.kind() == Change::SHARD_REMOVAL) {
+        sources_[change.shard().id()].removal_time = HybridTime{};
+      }
     } else if (change.kind() == Change::SHARD_REMOVAL) {
       sources_[change.shard().id()].removal_time = time;
     } else if (change.kind() == Change::SHARD_LOSS) {
