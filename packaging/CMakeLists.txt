@@ -15,8 +15,9 @@ endforeach()
 install(FILES waybill.sysusers DESTINATION lib/sysusers.d RENAME waybill.conf)
 install(FILES alerts.yml DESTINATION "${CMAKE_INSTALL_DATADIR}/waybill")
 install(DIRECTORY examples DESTINATION "${CMAKE_INSTALL_DATADIR}/waybill")
-install(DIRECTORY ../docs/ DESTINATION "${CMAKE_INSTALL_DOCDIR}")
-install(FILES ../CHANGELOG.md DESTINATION "${CMAKE_INSTALL_DOCDIR}")
+# In the layout of the repository, so that the pages' links hold.
+install(DIRECTORY ../docs ../journal DESTINATION "${CMAKE_INSTALL_DOCDIR}")
+install(FILES ../README.md ../CHANGELOG.md DESTINATION "${CMAKE_INSTALL_DOCDIR}")
 
 # The notices of the libraries that the binary contains, as their Debian packages state them.
 foreach(package libabsl-dev libboost1.81-dev libbson-dev libbz2-dev libcli11-dev libfmt-dev

@@ -20,7 +20,7 @@ import { pickRandom } from './session.js';
 const roundCount = Number(process.env.PROMISE_ROUNDS ?? 1);
 const shardNames = ['shard0', 'shard1', 'shard2'];
 const maxFollowerLagMs = 500;
-/** Longer than the lease and the follower lag bound. */
+/** Longer than the election timeout and the follower lag bound. */
 const outageMs = 1000;
 
 /** The faults of the running test, by kind. */
