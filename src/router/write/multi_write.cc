@@ -40,6 +40,8 @@ class MultiWrite {
   std::string window_filter_;
   std::vector<PendingPart> parts_;
   messages::StatementResult total_;
+  // A duplicate of a request that the shard ended early may go further, and change documents.
+  bool has_partial_batch_ = false;
 };
 
 Task<Status> MultiWrite::run_batches(CollectionView view) {
@@ -49,7 +51,7 @@ Task<Status> MultiWrite::run_batches(CollectionView view) {
   context_.profile.selects_all_keys |= windows_.has_all_keys();
   dispatcher_.record_progress();
   while (true) {
-    statement.is_in_doubt = total_.count() > 0 || has_doubt();
+    statement.is_in_doubt = total_.count() > 0 || has_partial_batch_ || has_doubt();
     CO_ASSIGN_OR_RETURN(CollectionView next_view, co_await dispatcher_.begin_attempt());
     if (!next_view.has_same_keys(view)) {
       if (!statement.is_in_doubt) co_return {};
@@ -130,6 +132,7 @@ Task<bool> MultiWrite::run_batch(const routing::RoutingTable& table, PendingPart
   total_.set_modified_count(total_.modified_count() + result.modified_count());
   if (result.has_error() && !total_.has_error()) *total_.mutable_error() = result.error();
   // The unanswered batch may have covered more keys than this one, so a doubt stays to the end.
+  has_partial_batch_ |= !result.resume_key().empty();
   IntervalSet remaining_keys;
   if (!result.resume_key().empty() && !result.has_error())
     remaining_keys.push_back({result.resume_key()});
