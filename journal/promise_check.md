@@ -71,6 +71,14 @@ the `asan` build of 5cb3814 without a sanitizer report, with leak detection off.
 | Decide "before `T`" by each reply's `operationTime` alone | Sound in one direction only: the manual defines a write's time as its change's `clusterTime`, and a retried or multi-document write replies with a later one |
 | Bound it by the replies, and decide the rest by a stream | Chosen. The bounds do not depend on the streams, which share the shards' change records with the archive. |
 
+One round of the test with long logs reported each of three deliberate bugs in the server:
+
+| Bug | Report |
+|---|---|
+| A stream releases a change before every log has passed its time | An update with `count` 4 follows one with 2 |
+| A migration's copies appear in streams | An insert of a document that exists |
+| `roll-forward` includes the time of `--before` itself | One document differs from the streams |
+
 With logs of 8 MiB, the moves of the 64 MB collection trim the log within seconds: one run had 14 errors 286, and four of its six
 roll-forwards met a gap. Those tests therefore check many short streams, and one test has logs of 256 MiB and accepts neither.
 

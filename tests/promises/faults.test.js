@@ -277,8 +277,7 @@ test('the promises hold while shards and members are replaced', (context) =>
   checkUnderFaults(context, async (cluster, recorder) => {
     const admin = (await cluster.connect()).db('admin');
     recorder.startWorkload(16);
-    // An archiver needs the removed shard for longer than this test lets it run.
-    recorder.startAdministration({ hasArchive: false });
+    recorder.startAdministration();
     await cluster.runCommand('add-shard');
     for (const replicaSet of ['shard1', 'config']) {
       await cluster.runCommand('step-down', replicaSet);

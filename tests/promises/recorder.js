@@ -168,14 +168,14 @@ export class Recorder {
     }
   }
 
-  startAdministration({ hasArchive = true } = {}) {
+  startAdministration() {
     for (const collection of Object.keys(keyCounts)) {
       const meanPauseMs = ['large', 'bulky'].includes(collection) ? 1000 : 150;
       this.#startLoop(meanPauseMs, (session) => changeLayout(session, collection));
     }
     const operatorCommands = this.#operatorCommands;
     if (operatorCommands) {
-      if (hasArchive) this.#startLoop(10_000, () => operatorCommands.restartArchiver());
+      this.#startLoop(10_000, () => operatorCommands.restartArchiver());
       this.#startLoop(10_000, (session) => operatorCommands.takeBackup(session));
     }
     this.#startLoop(1500, recreateCollection);
