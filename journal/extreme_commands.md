@@ -33,12 +33,20 @@ One round of about 60 aborted a primary with a log entry of 164 MB. These faults
 | 1,300 writes without the shard key never end | Each statement conflicted with the attempt numbers of the earlier ones, and backed off |
 | A count by a multikey index never ends | It derived all 100,000 keys of a document for each of its entries |
 | No driver can list the collections | A name with invalid UTF-8 was accepted |
+| A backup cannot be restored | Sharding the new collection added an index that conflicted with the backup's |
+| A router takes 25 GB | Each of 1,000 `$group` stages kept its groups after it had emitted them |
+| A batch of 981 slow updates never ends | One shard request outlasted each attempt's deadline, and a retry began again |
+| Valid text becomes invalid | `$replaceAll` of the empty string inserted between bytes, as MongoDB 7.0 does |
+| A donor loses its leadership at each attempt to move | The loop stalled for 1 to 2 s. A profile of the same round showed it reading a 15 MB block from the page cache; the stall itself did not recur. |
 | A node freezes (only after b21c06d) | jemalloc deadlocked on the new log thread's first `free`, after a line of 16 KB |
 
 ## Wrong guesses
 
 - The first "lost" and "changed" documents were writes that had timed out and took effect after the next read. A write with
   `maxTimeMS` is now repeated until its outcome is known.
+- Some "hangs" were making progress: 100,000 statements without the shard key wait for two commits each, and an update of
+  every document can write gigabytes. Such commands now have a `maxTimeMS` of 5 s, so a real hang in one would go unnoticed
+  unless it blocks later commands.
 - A logged error ended a round at once, so the most frequent finding hid all others. Logs are now checked last.
 - Collections that began empty never reached the log entry's limit, because inserts refuse what index builds accepted. They now
   begin with documents.

@@ -132,12 +132,15 @@ class CallGenerator {
           input: addString(),
           ...random.maybe(50, { chars: addString() }),
         }),
-      () =>
-        this.makeCall('$replaceOne $replaceAll', {
-          input: addString(),
-          find: addString(),
-          replacement: addString(),
-        }),
+      () => {
+        const fields = { input: addString(), find: addString(), replacement: addString() };
+        const [input, find] = [fields.input, fields.find].map(
+          (path) => this.operands[path.slice(1)],
+        );
+        // See the differences in docs/queries.md.
+        if (input.$literal === 'é' && find.$literal === '') input.$literal = 'e';
+        return this.makeCall('$replaceOne $replaceAll', fields);
+      },
       () => ({
         $regexMatch: {
           input: this.addOperand(random.choose([...strings, ...longStrings])),

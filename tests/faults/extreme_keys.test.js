@@ -155,3 +155,11 @@ test('a batch on one shard may take longer than request_timeout_ms', async (cont
   assert.equal((await runBatch(count)).modifiedCount, count);
   assert.equal((await collection.findOne()).n, 50 + count);
 });
+
+test('$replaceAll of the empty string splits no character', async () => {
+  const collection = client.db('test').collection('text');
+  await collection.insertOne({ text: 'é年' });
+  const result = { $replaceAll: { input: '$text', find: '', replacement: '-' } };
+  const documents = await collection.aggregate([{ $project: { _id: 0, result } }]).toArray();
+  assert.deepEqual(documents, [{ result: '-é-年-' }]);
+});

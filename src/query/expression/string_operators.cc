@@ -207,7 +207,10 @@ Result<Value> compute_replace(const Arguments& arguments) {
     result.append(text.substr(copied_size, match - copied_size)).append(arguments[2].as_string());
     RETURN_IF_ERROR(check_value_size(result.size()));
     copied_size = match + pattern.size();
-    match = replaces_all ? find_text(text, pattern, std::max(copied_size, match + 1)) : not_found;
+    std::size_t next = std::max(copied_size, match + 1);
+    // An empty pattern matches between characters, not between their bytes.
+    while (pattern.empty() && next < text.size() && is_continuation_byte(text[next])) ++next;
+    match = replaces_all ? find_text(text, pattern, next) : not_found;
   }
   return Value::make_string(result.append(text.substr(copied_size)));
 }
