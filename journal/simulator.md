@@ -172,3 +172,19 @@ Failed seeds of 50 on b21c06d:
 As a control, the follower's 150 ms reply deadline was raised to 5 s on that commit. In the same 200 mixed load seeds, the reports of
 slow links that never recovered fell from 27 to 8, so the simulator finds the mechanism that was seen on real links. `hung_store` and `hung_disk`
 first found nothing: the store never filled with a large cache, and a busy log revealed the disk at once. Seeds now draw a small cache and a light load.
+
+## What the new seeds found in the fixes
+
+| Rate | Fault | Fix |
+|---|---|---|
+| 1 in 1,500 | A follower rebuilt only from a damaged primary, which needed it for its first commit | A refused rebuild tries another member |
+| 1 in 4,000 | A member whose store did not open waited for a state that no peer could reach without its vote | See `damage.md` |
+| 1 in about 30,000 | That fix installed an empty store, and set aside a log with the only copy of two writes | The member announces its log's base as committed |
+| 9 of 40 paused primaries | Each call to the old primary waited out its own 100 ms discovery delay, so the stall passed 300 ms | The first call that leaves a former primary wakes the others |
+| 15 in 10,000 | Updates over 3.9 KB are bulk work and waited for the store before their append, so a hung store never stalled the applier and nobody took over | A write-back without progress counts as a stall |
+
+The simulator was wrong once. `slow_processors` failed 14 of 40 seeds because a CPU sized for 80% from a measurement at full speed ran at 87%.
+A resource is now measured a second time at its reduced capacity, with the same limits, and 60 of 60 seeds passed.
+
+With the small data sets of a seed, a task rarely used up its quantum, so `yield_if_needed` hardly ever suspended. Seeds now charge the scheduler's
+clock up to 300 µs for each unit of work. That found nothing in its first 4,000 seeds.
