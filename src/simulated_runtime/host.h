@@ -23,12 +23,16 @@ struct CpuCosts {
 // A machine: the state that outlives its processes.
 struct Host {
   void charge_cpu_time(Duration cost) {
+    if (is_in_turn) turn_cpu_time += cost;
+  }
+  // For work that is proportional to the amount of data.
+  void charge_data_cost(Duration cost) {
     if (!is_in_turn || cost == 0ns) return;
-    total_cpu_time += cost;
+    total_data_cost += cost;
     turn_cpu_time += std::chrono::round<Duration>(cost / cpu_speed);
   }
   void charge_for_bytes(std::size_t byte_count) {
-    charge_cpu_time(cpu_costs.per_kibibyte * byte_count / kibibyte);
+    charge_data_cost(cpu_costs.per_kibibyte * byte_count / kibibyte);
   }
 
   std::string name;
@@ -47,10 +51,11 @@ struct Host {
   // Without costs, only the scheduler's clock advances, by this for each unit of work. A large
   // value makes tasks yield wherever they may.
   Duration uncharged_unit_time = 1us;
-  // Divides the costs.
+  // Divides the data costs, so that one request can stand for many. Heartbeats and probes, whose
+  // rate does not grow with the load, keep their real cost.
   double cpu_speed = 1;
-  // The sum of the undivided costs.
-  Duration total_cpu_time{};
+  // The sum of the undivided data costs.
+  Duration total_data_cost{};
   bool is_in_turn = false;
   // What the running turn has been charged. The process's clocks and output are this much ahead of
   // the world's time. Zero between turns.

@@ -65,7 +65,8 @@ MonotonicTime SimulatedRuntime::measure_work(std::uint64_t resumed_task_count,
                                              std::uint64_t work_unit_count) {
   // On a host without costs, only the scheduler's clock advances, so that tasks still yield.
   if (host_.is_in_turn && host_.cpu_costs.per_resumption > 0ns) {
-    host_.charge_cpu_time(host_.cpu_costs.per_resumption * (resumed_task_count + work_unit_count));
+    host_.charge_cpu_time(host_.cpu_costs.per_resumption * resumed_task_count);
+    host_.charge_data_cost(host_.cpu_costs.per_resumption * work_unit_count);
   } else {
     uncharged_time_ += host_.uncharged_unit_time * (resumed_task_count + work_unit_count);
   }

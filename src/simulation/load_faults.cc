@@ -99,7 +99,7 @@ Task<StallLimits> LoadFaults::slow_disks() {
 
 // The capacity is a speed relative to the default costs, in which the usage is measured.
 Task<StallLimits> LoadFaults::slow_processors() {
-  return reduce_capacity([this] { return to_seconds(primary_->get_host().total_cpu_time); },
+  return reduce_capacity([this] { return to_seconds(primary_->get_host().total_data_cost); },
                          [this](double speed) {
                            for (Process* member : members_) member->get_host().cpu_speed = speed;
                          },
