@@ -153,7 +153,7 @@ the failures of the new behaviours on that commit's product code, each with `--e
 Closed-loop clients that stop with the faults cannot show a stall that sustains itself, and work that takes no time cannot overload anything.
 Two ways to afford an open loop were considered. The real rate, 12,500 requests a second for 15 s, would cost some 100 times a fault seed.
 Instead 250 requests a second carry 12 KiB each, and every resource is sized from its measured use, so the same queues fill. A load seed
-costs 0.4 CPU-seconds. The price is that CPU faults run at an unreal speed, hundreds of microseconds a task.
+costs 0.4 CPU-seconds. The price is that CPU faults run at an unreal speed, about a millisecond a write.
 
 A limited link serves its connections round robin in packets of 4 KiB, as TCP flows share one. A single queue would have made a separate
 heartbeat connection useless, which it is not.
@@ -183,8 +183,13 @@ first found nothing: the store never filled with a large cache, and a busy log r
 | 9 of 40 paused primaries | Each call to the old primary waited out its own 100 ms discovery delay, so the stall passed 300 ms | The first call that leaves a former primary wakes the others |
 | 15 in 10,000 | Updates over 3.9 KB are bulk work and waited for the store before their append, so a hung store never stalled the applier and nobody took over | A write-back without progress counts as a stall |
 
-The simulator was wrong once. `slow_processors` failed 14 of 40 seeds because a CPU sized for 80% from a measurement at full speed ran at 87%.
-A resource is now measured a second time at its reduced capacity, with the same limits, and 60 of 60 seeds passed.
+The model behind `slow_processors` was wrong three times. The limits never changed.
+
+| Failures | Cause | Change |
+|---|---|---|
+| 14 of 40 | A CPU sized for 80% from a measurement at full speed ran at 87% | A resource is measured again at its reduced capacity |
+| 1 in about 18,000 mixed seeds | No write was repeated, but probes, whose rate does not grow with the load, were also charged over 100 times their cost | Only bytes and work units are slowed. b21c06d now fails 30 of 50, not 13 |
+| 1 of 400 | After a handover the successor read the routers' whole backlog in one turn of 1.3 s, and lost its leadership | A turn reads at most 256 KiB per connection, the size of the real read buffer. 800 of 800 pass |
 
 With the small data sets of a seed, a task rarely used up its quantum, so `yield_if_needed` hardly ever suspended. Seeds now charge the scheduler's
 clock up to 300 µs for each unit of work. That found nothing in its first 4,000 seeds.

@@ -1,5 +1,7 @@
 #include "simulated_runtime/simulated_network.h"
 
+#include <list>
+
 namespace waybill::simulated_runtime {
 
 class SimulatedNetwork::SimulatedListener final : public Listener {
@@ -48,7 +50,43 @@ class SimulatedNetwork::SimulatedStream final : public Stream {
     if (send_output() && get_unsent_bytes() == 0) deliver_drain();
   }
 
+  // A loop that pays for its input reads a bounded amount of it per turn, as the real one does.
   void handle_segment(const Segment& segment) {
+    if (network_.host_.cpu_costs.per_kibibyte == 0ns) return deliver_segment(segment);
+    std::size_t offset = 0;
+    do {
+      unread_segments_.push_back({segment.connection, segment.destination_index, segment.kind,
+                                  segment.bytes.substr(offset, max_read_bytes)});
+      offset += max_read_bytes;
+    } while (offset < segment.bytes.size());
+    if (!is_read_scheduled_) read_segment();
+  }
+
+ private:
+  static constexpr std::size_t max_read_bytes = 256 * kibibyte;
+
+  void read_segment() {
+    const std::uint64_t turn_number = network_.flush_count_;
+    if (std::exchange(read_turn_number_, turn_number) != turn_number) turn_read_bytes_ = 0;
+    const std::size_t byte_count = unread_segments_.front().bytes.size();
+    const bool may_read = turn_read_bytes_ + byte_count <= max_read_bytes;
+    std::optional<Segment> segment;
+    if (may_read) {
+      turn_read_bytes_ += byte_count;
+      segment = std::move(unread_segments_.front());
+      unread_segments_.pop_front();
+    }
+    is_read_scheduled_ = !unread_segments_.empty();
+    if (is_read_scheduled_) {
+      network_.mailbox_.post([&network = network_, id = get_id()] {
+        if (SimulatedStream* stream = network.find_stream(id)) stream->read_segment();
+      });
+    }
+    // The handler may destroy this stream.
+    if (segment) deliver_segment(*segment);
+  }
+
+  void deliver_segment(const Segment& segment) {
     if (segment.kind == Segment::Kind::accept) {
       was_connected_ = true;
       request_flush();
@@ -64,7 +102,6 @@ class SimulatedNetwork::SimulatedStream final : public Stream {
     }
   }
 
- private:
   SocketId get_id() const { return {connection_->id, end_index_}; }
 
   void request_flush() override {
@@ -92,6 +129,10 @@ class SimulatedNetwork::SimulatedStream final : public Stream {
   std::size_t end_index_;
   bool was_connected_;
   bool is_flush_requested_ = false;
+  std::list<Segment> unread_segments_;
+  bool is_read_scheduled_ = false;
+  std::uint64_t read_turn_number_ = 0;
+  std::size_t turn_read_bytes_ = 0;
 };
 
 Result<std::unique_ptr<Listener>> SimulatedNetwork::listen(const std::string& address,
@@ -116,6 +157,7 @@ std::unique_ptr<Stream> SimulatedNetwork::connect(const std::string& address, Ch
 }
 
 void SimulatedNetwork::flush_streams() {
+  ++flush_count_;
   for (const SocketId& id : std::exchange(unflushed_sockets_, {})) {
     if (SimulatedStream* stream = find_stream(id)) stream->flush_output();
   }

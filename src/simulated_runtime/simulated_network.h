@@ -49,6 +49,8 @@ class SimulatedNetwork final : public Network, SegmentReceiver {
   std::map<std::string, AcceptHandler> accept_handlers_;
   std::map<SocketId, Socket> sockets_;
   std::vector<SocketId> unflushed_sockets_;
+  // Identifies the turn.
+  std::uint64_t flush_count_ = 0;
   bool is_halted_ = false;
 };
 
