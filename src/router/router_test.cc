@@ -103,6 +103,38 @@ TEST(RouterWriteTest, PartlyAppliedBatchIsNotLabelledAsNotPerformed) {
               ElementsAre("RetryableWriteError"));
 }
 
+TEST(RouterWriteTest, UnfinishedMultiWriteIsNotLabelledAsNotPerformed) {
+  ScriptedCluster cluster({.request_timeout = 200ms});
+  int request_count = 0;
+  cluster.write_documents = [&](const auto&) -> Result<messages::WriteReply> {
+    if (++request_count > 1) return make_shard_error(ErrorCode::shard_behind, false);
+    messages::WriteReply reply;
+    reply.add_results()->set_resume_key(document::encode_key(document::Value::make_int32(8)));
+    return reply;
+  };
+  const std::string reply = cluster.run_command(
+      "{'delete': 'parcels', 'deletes': [{'q': {'_id': {'$lt': 50}}, 'limit': 0}]}");
+  EXPECT_EQ(get_number(reply, "code"), 262);
+  EXPECT_THAT(get_labels(reply), ElementsAre());
+}
+
+TEST(RouterWriteTest, MultiWriteCountsWritesAboveAResumeKeyAfterAnErrorOnAnotherShard) {
+  ScriptedCluster cluster;
+  std::deque<messages::StatementResult> results(3);
+  results[0].mutable_error()->set_code(14);
+  results[1].set_resume_key(std::string(1, '\0'));
+  results[2].set_count(5);
+  cluster.write_documents = [&](const auto&) {
+    messages::WriteReply reply;
+    *reply.add_results() = results.at(0);
+    results.pop_front();
+    return reply;
+  };
+  const std::string reply =
+      cluster.run_command("{'delete': 'parcels', 'deletes': [{'q': {}, 'limit': 0}]}");
+  EXPECT_EQ(get_number(reply, "n"), 5);
+}
+
 TEST(RouterWriteTest, WriteWithoutTransactionNumberIsRepeatedUnderOneIdentity) {
   ScriptedCluster cluster;
   std::vector<std::string> attempts;

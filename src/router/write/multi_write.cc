@@ -11,7 +11,7 @@ namespace {
 // Keys that the statement has yet to cover.
 struct PendingPart {
   ShardPart part;
-  // A batch over these keys may have been applied without an answer.
+  // A batch over these keys may have been applied without an answer that counts it.
   bool is_in_doubt = false;
 };
 
@@ -40,8 +40,6 @@ class MultiWrite {
   std::string window_filter_;
   std::vector<PendingPart> parts_;
   messages::StatementResult total_;
-  // A duplicate of a request that the shard ended early may go further, and change documents.
-  bool has_partial_batch_ = false;
 };
 
 Task<Status> MultiWrite::run_batches(CollectionView view) {
@@ -51,7 +49,7 @@ Task<Status> MultiWrite::run_batches(CollectionView view) {
   context_.profile.selects_all_keys |= windows_.has_all_keys();
   dispatcher_.record_progress();
   while (true) {
-    statement.is_in_doubt = total_.count() > 0 || has_partial_batch_ || has_doubt();
+    statement.is_in_doubt = total_.count() > 0 || has_doubt();
     CO_ASSIGN_OR_RETURN(CollectionView next_view, co_await dispatcher_.begin_attempt());
     if (!next_view.has_same_keys(view)) {
       if (!statement.is_in_doubt) co_return {};
@@ -131,8 +129,9 @@ Task<bool> MultiWrite::run_batch(const routing::RoutingTable& table, PendingPart
   total_.set_count(total_.count() + result.count());
   total_.set_modified_count(total_.modified_count() + result.modified_count());
   if (result.has_error() && !total_.has_error()) *total_.mutable_error() = result.error();
-  // The unanswered batch may have covered more keys than this one, so a doubt stays to the end.
-  has_partial_batch_ |= !result.resume_key().empty();
+  // This request or a duplicate of it may have written above resume_key. An unanswered batch may
+  // also have covered more keys than this one, so a doubt stays to the end.
+  pending.is_in_doubt |= !result.resume_key().empty();
   IntervalSet remaining_keys;
   if (!result.resume_key().empty() && !result.has_error())
     remaining_keys.push_back({result.resume_key()});
