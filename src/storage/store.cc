@@ -149,6 +149,10 @@ void Store::apply(WriteBatch batch, const AppliedPosition& position) {
   }
   state_.position_ = position;
   disk_space_.record_write(replay_bytes_ - previous_replay_bytes);
+  handle_memtable_growth();
+}
+
+void Store::handle_memtable_growth() {
   resize_value_cache();
   if (*is_write_back_paced_ && state_.active_.get_byte_count() >= memtable_limit_bytes_ / 2) {
     *is_write_back_paced_ = false;

@@ -171,6 +171,8 @@ class Store {
         std::shared_ptr<RateLimiter> limiter);
 
   void apply_mutation(WriteBatch::KeyMutation& mutation);
+  // Must follow every change of the active memtable: nothing else wakes a write-back that is due.
+  void handle_memtable_growth();
   // Returns the values in `base` of the keys that are pinned when the task completes.
   Task<PinnedValues> read_pinned_keys(std::shared_ptr<const EngineSnapshot> base);
   void adopt_engine(OpenedEngine opened, const PinnedValues& pinned_values = {});

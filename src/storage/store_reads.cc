@@ -259,6 +259,7 @@ Task<> Store::collapse_tombstones() {
   if (range.end.empty()) co_return;
   WAYBILL_PROBE(runtime_, "tombstones_collapsed");
   state_.active_.remove_range(range);
+  handle_memtable_growth();
 }
 
 }  // namespace waybill::storage
