@@ -296,6 +296,32 @@ TEST(RouterReadTest, RequestThatALiveShardHasQueuedIsNotRepeated) {
   EXPECT_EQ(request_count, 1);
 }
 
+TEST(RouterReadTest, ShardTimeoutRevalidatesTheTableWhileAnotherShardReturnsDocuments) {
+  ScriptedCluster cluster;
+  cluster.run_command("{'find': 'parcels'}");
+  int revalidation_count = 0;
+  cluster.get_routing = [&, answer = cluster.get_routing](const routing::RoutingRequest& request) {
+    if (request.is_linearizable()) ++revalidation_count;
+    return answer(request);
+  };
+  cluster.answer_delay = 2 * Options().stall_threshold;
+  const auto run_find = [&] {
+    const std::string reply = cluster.run_command("{'find': 'parcels', 'limit': 1}");
+    cluster.world.run_for(Options().unreachable_refresh_interval);
+    return get_ids(reply, "cursor.firstBatch");
+  };
+  cluster.scan_documents = scan_unsorted;
+  EXPECT_EQ(run_find().size(), 1);
+  EXPECT_EQ(revalidation_count, 0);
+
+  cluster.scan_documents = [](const messages::ScanRequest& request) -> Result<messages::ScanReply> {
+    if (request.intervals(0).min().empty()) return scan_unsorted(request);
+    return make_shard_error(ErrorCode::timeout, false);
+  };
+  EXPECT_THAT(run_find(), ElementsAre(5));
+  EXPECT_EQ(revalidation_count, 1);
+}
+
 TEST(RouterReadTest, EndlessScanExceedsMaxTime) {
   ScriptedCluster cluster;
   cluster.scan_documents = [](const auto&) {

@@ -32,6 +32,11 @@ void Dispatcher::record_failure(Error error) {
   }
 }
 
+void Dispatcher::skip_retry() {
+  if (attempt_status_.ok() || !is_stalled()) return;
+  context_.services.shards.report_unreachable_shard(collection_name_);
+}
+
 Task<Result<CollectionView>> Dispatcher::begin_attempt() {
   Services& services = context_.services;
   if (!attempt_status_.ok()) {

@@ -38,6 +38,9 @@ class Dispatcher {
   void record_failure(Error error);
   // Part of the operation is done: restarts request_timeout and the back-off.
   void record_progress();
+  // The operation returns partial results without another attempt. If a shard has stalled it, the
+  // table is revalidated in the background, because that shard may have been removed.
+  void skip_retry();
 
   // `request` must stay valid until the task completes.
   template <typename Request, typename Reply>

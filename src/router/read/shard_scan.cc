@@ -42,6 +42,8 @@ Task<Status> ShardScan::fetch_documents(Context& context, std::size_t requested_
     CO_RETURN_IF_ERROR(co_await advance_streams(context, dispatcher, requested_count));
     if (is_ordered_) CO_RETURN_IF_ERROR(co_await sort_buffers(context));
   }
+  // An unordered scan returns the documents of one shard even if the call to another has failed.
+  dispatcher.skip_retry();
   move_documents(context.services.options.scan_round_bytes, output);
   co_return {};
 }
