@@ -53,7 +53,8 @@ TEST(RouterWriteTest, RefusedWriteIsLabelledAsNotPerformed) {
   EXPECT_THAT(get_labels(reply), ElementsAre("RetryableWriteError", "NoWritesPerformed"));
 }
 
-TEST(RouterWriteTest, DroppedShardKeyFromAConfigFollowerDoesNotRefuseAnInsert) {
+// `tags` is a value that the dropped collection's shard key `{tags: 1}` does not permit.
+void expect_insert_despite_dropped_shard_key(const std::string& tags) {
   ScriptedCluster cluster;
   int follower_reply_count = 0;
   cluster.get_routing =
@@ -74,9 +75,17 @@ TEST(RouterWriteTest, DroppedShardKeyFromAConfigFollowerDoesNotRefuseAnInsert) {
     return reply;
   };
   const std::string reply =
-      cluster.run_command("{'insert': 'parcels', 'documents': [{'_id': 1, 'tags': [1]}]}");
+      cluster.run_command("{'insert': 'parcels', 'documents': [{'_id': 1, 'tags': " + tags + "}]}");
   EXPECT_EQ(get_number(reply, "n"), 1);
   EXPECT_EQ(follower_reply_count, 2);
+}
+
+TEST(RouterWriteTest, DroppedShardKeyFromAConfigFollowerDoesNotRefuseAnInsert) {
+  expect_insert_despite_dropped_shard_key("[1]");
+}
+
+TEST(RouterWriteTest, KeyLimitUnderADroppedShardKeyDoesNotRefuseAnInsert) {
+  expect_insert_despite_dropped_shard_key("'" + std::string(20'000, 'x') + "'");
 }
 
 TEST(RouterWriteTest, UnknownOutcomeStaysUnknownAfterLaterRefusals) {

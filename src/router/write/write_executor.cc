@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "document/validation.h"
 #include "messages/write_error.h"
 #include "query/matcher.h"
 #include "query/projection.h"
@@ -144,9 +145,9 @@ Result<ShardBatches> WriteExecutor::plan_round(const CollectionView& view) {
       // The statement had a target earlier, so the shard key has changed.
       if (statement.is_in_doubt) return make_doubt_error();
       if (command_.is_ordered && !batches.empty()) break;
-      // The error may come from the shard key of a stale table, which no shard would check.
-      needs_revalidation_ = target.error().code == ErrorCode::shard_key_not_found &&
-                            !view.has_same_keys(revalidated_view_);
+      // A valid document fails only through the shard key, which may be that of a stale table.
+      needs_revalidation_ = !view.has_same_keys(revalidated_view_) &&
+                            document::validate_for_insert(statement.document).ok();
       if (needs_revalidation_) break;
       statement.result = messages::make_failed_result(target.error());
       if (command_.is_ordered) break;
