@@ -89,6 +89,18 @@ The test that destroys two disks began to time out when members learned to refus
 system was right: two markers named acknowledged entries that no disk held. The test now also deletes those markers, as the loss of
 the hosts would, and still requires the check to report the lost writes.
 
+## The local run of ac5e7d4
+
+`docs/promise_check.md` has its totals: 1,171,819 operations and no violation. c7729ad, which changes when the write-back wakes, then
+had two short runs with 120,360 operations and no violation.
+
+The stalled-shard test, run for 18 rounds, timed out in one pause of 60 s. None of the writes to `churn` was refused, so the paused
+shard owned none of its keys, and the shard blocked a drop of `recreated`. Requests for that collection failed with code 262 after their 2 s
+("timed out refreshing the routing table"), and so slowed the sessions that pick collections at random. No promise is broken, but the
+limit on commands that wait for a stalled shard does not cover those that wait for a drop behind it. Neither the system nor the test was
+changed. `check.js` reports 114 violations on that history: six collections without final scans, and 108 appends with a document that no
+later primary read returned.
+
 ## The run of 728e514 on separate machines
 
 Commit 728e514, the optimized build, with TLS and authentication, on virtual machines of four cores. `benchmarks/multi_host.sh`
