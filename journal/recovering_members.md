@@ -40,6 +40,7 @@ disk, and helped to elect a primary without that write.
 | The primary refuses an old epoch | The primary may be the member that is down | A recovery ends only when all other voters know the epoch. It needed their confirmation anyway. |
 | They know it by committing the entry | A follower that is rebuilding stores no entry, so a reboot of the other one stopped all writes until the rebuild ended. My first version did that. | Heartbeats carry the epochs too, and the marker keeps them. A member that loses its marker recovers the whole log. |
 | After a unanimous election, each member recovers with the first entry | A healthy voter that has not received it later votes with the old disk | Every recovery, also the winner's, waits until the trusted voters know that entry |
+| The winner of a unanimous election recovers once it has synced its first entry | If it moves before another member has that entry, the next election assigns the same epoch to the new host, and the former host's vote counts. My first version did that, and seed 25025128 lost a committed entry. | The winner recovers only when a quorum holds that entry |
 | Markers of the earlier release have epoch 0 | The former host's has too | They validate nothing, so the first election after the upgrade needs every member |
 
 ## Markers in a unanimous election

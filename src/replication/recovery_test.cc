@@ -206,6 +206,43 @@ TEST_F(RecoveryTest, UnanimousElectionEndsNoRecoveryBeforeTheTrustedVoterHasWitn
   EXPECT_TRUE(set_.check_commands().ok());
 }
 
+TEST_F(RecoveryTest, WinnerOfAUnanimousElectionUsesNoDiskEpochThatOnlyItsOwnLogHolds) {
+  for (const char* name : {"a", "b", "c"}) set_.cut_power(name);
+  for (const char* name : {"a", "b", "c"}) set_.start_member(name);
+  ASSERT_TRUE(get_world().run_until([&] {
+    for (const char* name : {"a", "b", "c"}) {
+      if (set_.get_member(name).get_counter("waybill_elections_total") == 1) holder_ = name;
+    }
+    return get_world().get_probe_count("recovered_by_unanimous_election") > 1;
+  }));
+  get_world().get_fabric().isolate_host(holder_);
+  get_world().run_for(100ms);
+  set_.kill_member(holder_);
+  const TestSet::HostImage former_host = set_.exchange_host(holder_, {});
+  get_world().get_fabric().heal_all();
+  // The next election assigns the same epoch to the new host.
+  set_.start_member(holder_);
+  primary_ = set_.wait_until_converged();
+  ASSERT_NE(primary_, holder_);
+  for (const std::string& name : set_.list_others(primary_)) {
+    if (name != holder_) laggard_ = name;
+  }
+  commit_without_laggard();
+  set_.exchange_host(holder_, former_host);
+  expect_wait_for_primary();
+}
+
+TEST(UnanimousElectionTest, RecoveringWinnerRebuildsBothFollowers) {
+  TestSet set(make_small_log_options());
+  set.write_commands(300, 1000);
+  const std::string primary = set.wait_until_converged();
+  for (const char* name : {"a", "b", "c"}) set.cut_power(name);
+  for (const std::string& name : set.list_others(primary)) set.exchange_host(name, {});
+  for (const char* name : {"a", "b", "c"}) set.start_member(name);
+  EXPECT_EQ(set.wait_until_converged(), primary);
+  EXPECT_TRUE(set.check_commands().ok());
+}
+
 TEST_F(RecoveryTest, SetThatLostAcknowledgedEntriesElectsNobodyUntilTrustDisk) {
   for (const char* name : {"a", "b", "c"}) {
     set_.kill_member(name);

@@ -703,7 +703,13 @@ void Core::advance_primary(Primary& primary) {
   if (std::min(local_.applied_index, local_.durable_index) < local_.last_entry.index) {
     record_activity(primary);
   }
-  if (is_recovering() && is_first_entry_witnessed(primary)) end_recovery();
+  // The first entry assigns this member's disk epoch. While no quorum holds that entry, a later
+  // election could assign the same epoch to another disk of this member.
+  if (is_recovering() && is_first_entry_witnessed(primary) &&
+      find_quorum_value(primary, local_.durable_index, &FollowerProgress::durable_index) >=
+          primary.first_index) {
+    end_recovery();
+  }
   const LogIndex own_index = is_recovering() ? 0 : local_.durable_index;
   const LogIndex index = find_quorum_value(primary, own_index, &FollowerProgress::durable_index);
   // An entry of an earlier term can be replaced even when a majority holds it.
