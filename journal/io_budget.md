@@ -22,6 +22,9 @@ table of pauses. Write-backs stay outside the budget, because requests may wait 
 
 - The 32 chunks of a copy's window all reserved their time at once, at the minimum rate. The budget then saw no use and never rose.
   Tasks now reserve one at a time.
+- A migration made one request for each chunk, and the budget serves requests in order of arrival. Beside an expiry scan that
+  saturated the budget, the copy advanced by one chunk for each batch of the scan: in the simulator, 4 chunks a second, and it had
+  not ended after 30 s. One request now covers all chunks that have arrived, and the same migration ends in 6.6 s.
 - A finished rebuild kept the source's log pinned until its session expired, which the tests of falling off the log noticed.
 
 ## The checkpoint stream

@@ -14,6 +14,14 @@ class MigrationTest : public ShardFixture {
                                   runtime_.get_deadline_after(30s));
   }
 
+  // Saturates the shard's I/O budget, as a long maintenance scan does.
+  Task<> acquire_scan_batches(int shard, int& batch_count) {
+    for (;; ++batch_count) {
+      co_await sleep_for(shards_.at(shard)->get_runtime(), 1ms);  // The read of the batch.
+      co_await shards_.at(shard)->get_io_budget().acquire_bytes(options_.scan_batch_bytes);
+    }
+  }
+
   const KeyInterval upper_half_{.min = make_id_key(5)};
 };
 
@@ -25,6 +33,23 @@ TEST_F(MigrationTest, MovesDocumentsAndDeletesDonorsCopy) {
   world_.run_for(1s);
   EXPECT_EQ(shards_[0]->count_keys("d"), 5);
   EXPECT_EQ(shards_[1]->count_keys("d"), 5);
+}
+
+TEST_F(MigrationTest, CopyAdvancesByManyChunksForEachBatchOfConcurrentScan) {
+  options_.migration_window_bytes = 32 * options_.migration_chunk_bytes;
+  // The copy suspends after each chunk.
+  options_.replication.max_pending_bytes = 1;
+  for (int shard = 0; shard < 2; ++shard) restart_shard(shard);
+  insert_documents(500);
+  int batch_count = 0;
+  TaskGroup tasks(shards_[1]->get_runtime());
+  tasks.spawn(acquire_scan_batches(1, batch_count));
+  ASSERT_EQ(prepare_move(0, upper_half_), OperationProgress::STATE_SUCCEEDED);
+  const std::uint64_t chunk_count =
+      shards_[1]->get_counter("waybill_migration_received_bytes_total") /
+      options_.migration_chunk_bytes;
+  EXPECT_GT(batch_count, 0);
+  EXPECT_LT(batch_count, chunk_count / 4);
 }
 
 TEST_F(MigrationTest, DonorRefusesOldVersion) {
