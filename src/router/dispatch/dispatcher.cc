@@ -213,6 +213,7 @@ Task<Status> Dispatcher::recover_from_failure(Error error) {
   co_await backoff_.wait(services.runtime, deadline_);
   if (services.runtime.get_monotonic_time() >= deadline_)
     co_return describe_expiry(std::move(error));
+  previous_failure_message_ = std::move(error.message);
   co_return {};
 }
 
@@ -227,6 +228,10 @@ Error Dispatcher::describe_expiry(Error last_failure) const {
     return make_error(ErrorCode::max_time_ms_expired, "operation exceeded time limit");
   }
   WAYBILL_PROBE(services.runtime, "router_request_deadline_expired");
+  // The deadline may have ended the last attempt before it could report the cause.
+  if (failure_count_ > 1 && previous_failure_message_ != last_failure.message) {
+    last_failure.message += "; previous failure: " + previous_failure_message_;
+  }
   last_failure.message = fmt::format("no shard served {} by the deadline; last failure: {}",
                                      collection_name_, last_failure.message);
   return last_failure;

@@ -152,6 +152,7 @@ class Dispatcher {
   Status attempt_status_;
   // Failures since the last progress, other than stale routing.
   int failure_count_ = 0;
+  std::string previous_failure_message_;
   // A gate refused a call of the current attempt, so the attempt is not repeated.
   bool is_refused_ = false;
   // A shard has answered a call, so a refusal could leave a write partly applied.
