@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <string>
 #include <variant>
 #include <vector>
@@ -87,6 +88,12 @@ struct Primary {
   bool is_idle = false;
   MonotonicTime heartbeat_time;
 };
+
+// Returns null if `primary` has no follower called `name`.
+auto* find_follower(auto& primary, const std::string& name) {
+  const auto found = std::ranges::find(primary.followers, name, &FollowerProgress::name);
+  return found == primary.followers.end() ? nullptr : &*found;
+}
 
 using Role = std::variant<Follower, Candidate, Primary>;
 

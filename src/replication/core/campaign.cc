@@ -1,0 +1,176 @@
+// Core's part in elections, as a voter and as a candidate.
+#include <algorithm>
+
+#include "replication/core/core.h"
+
+namespace waybill::replication {
+
+void Core::set_contact_deadline(MonotonicTime deadline) {
+  contact_deadline_ = deadline;
+  campaign_time_ = deadline + get_election_delay();
+}
+
+// The followers campaign in the order of the member list, so that votes are rarely split. One that
+// has recently been stalled goes after both.
+Duration Core::get_election_delay() const {
+  const Follower* follower = find_follower_role();
+  int rank = get_peak_stall() > configuration_.election_timeout ? 2 : 0;
+  for (const Member& member : members_.members()) {
+    if (member.name() == get_name()) break;
+    if (follower == nullptr || member.name() != follower->primary_name) ++rank;
+  }
+  return rank * (configuration_.election_timeout / 12) + election_jitter_;
+}
+
+bool Core::can_campaign() const {
+  // A halted member cannot serve, but it may have to pass its log to the others.
+  return is_voter(members_, get_name()) && !local_.is_installing &&
+         (!local_.is_halted || has_refused_outdated_log_);
+}
+
+VoteReply Core::make_vote_reply(Term term, const std::string& candidate_name) const {
+  VoteReply reply;
+  reply.set_is_new_term(term > get_term());
+  reply.set_is_recovering(is_recovering());
+  reply.set_process_id(configuration_.process_id);
+  reply.set_disk_epoch(disk_.epoch);
+  reply.set_candidate_disk_epoch(get_known_epoch(candidate_name));
+  *reply.mutable_marker() = disk_.marker;
+  reply.set_is_trusted_by_operator(disk_.is_trusted_by_operator);
+  return reply;
+}
+
+VoteReply Core::handle_vote_request(const VoteRequest& request) {
+  VoteReply reply = make_vote_reply(Term{request.term()}, request.candidate_name());
+  reply.set_is_granted(grant_vote(request));
+  reply.set_term(to_underlying(get_term()));
+  return reply;
+}
+
+bool Core::grant_vote(const VoteRequest& request) {
+  const Term term{request.term()};
+  if (!request.is_pre_vote()) observe_term(term);
+  if (Primary* primary = std::get_if<Primary>(&role_)) {
+    FollowerProgress* candidate = find_follower(*primary, request.candidate_name());
+    if (candidate != nullptr) send_heartbeat(*candidate);
+    return false;
+  }
+  const std::string& voted_name = hard_state_.voted_name;
+  if (request.is_pre_vote()) {
+    suspect_primary();
+    const bool is_voting = !voted_name.empty() && !is_hard_state_durable_;
+    if (term <= get_term() || local_.now < contact_deadline_ || is_voting) return false;
+  } else if (term < get_term() || (!voted_name.empty() && voted_name != request.candidate_name())) {
+    return false;
+  }
+  if (!is_log_current({request.last_index(), Term{request.last_term()}}, local_.last_entry)) {
+    if (!std::exchange(has_refused_outdated_log_, true) && request.is_pre_vote()) {
+      campaign_time_ = local_.now;
+    }
+    return false;
+  }
+  if (request.is_pre_vote()) return true;
+  if (voted_name.empty()) set_hard_state({term, request.candidate_name()});
+  pre_vote_.reset();
+  set_contact_deadline(local_.now + configuration_.election_timeout);
+  return true;
+}
+
+void Core::request_votes(Term term, bool is_pre_vote) {
+  VoteRequest request;
+  request.set_candidate_name(get_name());
+  request.set_term(to_underlying(term));
+  request.set_last_index(local_.last_entry.index);
+  request.set_last_term(to_underlying(local_.last_entry.term));
+  request.set_is_pre_vote(is_pre_vote);
+  for (const Member& member : members_.members()) {
+    if (member.name() == get_name() || member.is_learner()) continue;
+    effects_.messages.push_back({member.name(), member.address(), request});
+  }
+}
+
+void Core::request_pre_votes() {
+  const Duration timeout = configuration_.election_timeout;
+  if (Follower* follower = std::get_if<Follower>(&role_)) follower->is_primary_alive = false;
+  // The requests become rarer the longer they fail.
+  const Duration elapsed = pre_vote_ ? local_.now - pre_vote_->start_time : Duration::zero();
+  campaign_time_ =
+      local_.now + std::clamp(elapsed / 4, timeout / 12, timeout) + draw_duration(timeout / 12);
+  if (!can_campaign()) campaign_time_ = local_.now + timeout;
+  if (!can_campaign() || !is_hard_state_durable_) return;
+  if (!pre_vote_) pre_vote_ = {local_.now};
+  request_votes(get_successor(get_term()), true);
+  check_campaign();
+}
+
+void Core::handle_take_over(Term term) {
+  if (find_follower_of(term) != nullptr && can_campaign()) become_candidate();
+}
+
+void Core::become_candidate() {
+  set_hard_state({get_successor(get_term()), get_name()});
+  become_follower();
+  role_ = Candidate{local_.now};
+  set_contact_deadline(local_.now + configuration_.election_timeout);
+  // This member's vote is synced while the others sync theirs. It counts only afterwards.
+  request_votes(get_term(), false);
+}
+
+void Core::handle_vote_reply(const std::string& voter_name, const VoteRequest& request,
+                             std::optional<VoteReply> reply) {
+  const Term term{request.term()};
+  if (reply) observe_term(Term{reply->term()});
+  Candidate* candidate = std::get_if<Candidate>(&role_);
+  Votes* votes = nullptr;
+  if (request.is_pre_vote() && pre_vote_ && term == get_successor(get_term())) {
+    votes = &pre_vote_->votes;
+  } else if (!request.is_pre_vote() && candidate != nullptr && term == get_term()) {
+    votes = &candidate->votes;
+  }
+  if (votes == nullptr) return;
+  votes->erase(voter_name);
+  if (reply) {
+    observe_disk_epoch(reply->candidate_disk_epoch());
+    if (reply->disk_epoch() < get_known_epoch(voter_name)) reply->set_is_recovering(true);
+    votes->emplace(voter_name, *reply);
+  }
+  if (reply && !request.is_pre_vote() && !reply->is_granted() &&
+      !std::exchange(candidate->has_refusal, true)) {
+    // Candidates that start within a round trip of each other split the vote again.
+    set_contact_deadline(local_.now);
+    campaign_time_ += draw_duration(3 * (local_.now - candidate->start_time));
+  }
+  check_campaign();
+}
+
+Tally Core::count_votes(Votes votes) const {
+  VoteReply& own_vote = votes[get_name()] = make_vote_reply(get_successor(get_term()), get_name());
+  own_vote.set_is_granted(true);
+  return replication::count_votes(members_, get_name(), local_.last_entry, votes);
+}
+
+void Core::check_campaign() {
+  if (!is_hard_state_durable_ || local_.is_installing) return;
+  if (const Candidate* candidate = std::get_if<Candidate>(&role_)) {
+    const Tally tally = count_votes(candidate->votes);
+    if (tally.is_won) return become_primary(tally.is_unanimous ? Votes(candidate->votes) : Votes());
+  }
+  if (!pre_vote_) return;
+  const Tally tally = count_votes(pre_vote_->votes);
+  pre_vote_->lost_index = tally.lost_index;
+  if (tally.lost_index > 0) WAYBILL_PROBE(effects_, "marker_prevented_unanimous_election");
+  if (tally.is_won && can_campaign()) become_candidate();
+}
+
+std::vector<std::string> Core::list_silent_voters() const {
+  std::vector<std::string> names;
+  for (const Member& member : members_.members()) {
+    if (pre_vote_ && member.name() != get_name() && !member.is_learner() &&
+        !pre_vote_->votes.contains(member.name())) {
+      names.push_back(member.name());
+    }
+  }
+  return names;
+}
+
+}  // namespace waybill::replication

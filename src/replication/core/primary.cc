@@ -1,0 +1,331 @@
+// The primary role of Core.
+#include <algorithm>
+#include <array>
+
+#include "replication/core/core.h"
+
+namespace waybill::replication {
+namespace {
+
+// Returns the highest value that a majority of the voters has reached. The primary is a voter with
+// `own_value`; each voting follower has its `field`.
+template <typename Value>
+Value find_quorum_value(const Primary& primary, Value own_value, Value FollowerProgress::* field) {
+  std::array<Value, max_member_count> values{own_value};
+  std::size_t count = 1;
+  for (const FollowerProgress& follower : primary.followers) {
+    if (follower.is_voter) values.at(count++) = follower.*field;
+  }
+  const auto quorum = values.begin() + count / 2;
+  std::nth_element(values.begin(), quorum, values.begin() + count, std::greater<>());
+  return *quorum;
+}
+
+Admission make_admission(std::uint64_t process_id, std::uint64_t disk_epoch, LogIndex index) {
+  Admission admission;
+  admission.set_process_id(process_id);
+  admission.set_disk_epoch(disk_epoch);
+  admission.set_index(index);
+  return admission;
+}
+
+}  // namespace
+
+Primary& Core::get_primary_role() {
+  CHECK(find_primary_role() != nullptr, "{} is not the primary of term {}", get_name(), get_term());
+  return std::get<Primary>(role_);
+}
+
+const FollowerProgress* Core::find_progress(const std::string& member_name) const {
+  const Primary* primary = find_primary_role();
+  return primary == nullptr ? nullptr : find_follower(*primary, member_name);
+}
+
+bool Core::is_available(const FollowerProgress& follower) const {
+  return !follower.is_recovering &&
+         follower.silent_since > local_.now - configuration_.election_timeout / 2;
+}
+
+void Core::become_primary(const Votes& unanimous_votes) {
+  CHECK(hard_state_.voted_name == get_name() && local_.last_entry.term < get_term(),
+        "{} won term {} with vote='{}' and last_term={}", get_name(), get_term(),
+        hard_state_.voted_name, local_.last_entry.term);
+  write_log(LogLevel::info, "election_won", "term={} last_index={}", get_term(),
+            local_.last_entry.index);
+  if (is_recovering()) WAYBILL_PROBE(effects_, "recovered_by_unanimous_election");
+  ReplicaSet members = members_;
+  set_disk_epoch(members, get_name(), disk_.epoch + (is_recovering() ? 1 : 0));
+  for (const auto& [name, vote] : unanimous_votes) {
+    const std::uint64_t epoch = std::max(vote.disk_epoch(), get_disk_epoch(members, name));
+    set_disk_epoch(members, name, epoch + (vote.is_recovering() ? 1 : 0));
+  }
+  pre_vote_.reset();
+  campaign_time_ = no_deadline;
+  Primary& primary = role_.emplace<Primary>();
+  primary.first_index = local_.last_entry.index + 1;
+  primary.activity_time = primary.heartbeat_time = local_.now;
+  append_membership(std::move(members));
+  for (FollowerProgress& follower : primary.followers) {
+    const auto vote = unanimous_votes.find(follower.name);
+    if (vote == unanimous_votes.end()) continue;
+    follower.is_witness = !vote->second.is_recovering();
+    if (follower.is_witness) continue;
+    follower.admission = make_admission(
+        vote->second.process_id(), get_disk_epoch(members_, follower.name), primary.first_index);
+  }
+  tick_primary(primary);
+}
+
+void Core::step_down() {
+  get_primary_role();
+  become_follower();
+}
+
+void Core::append_membership(ReplicaSet members) {
+  local_.last_entry = {local_.last_entry.index + 1, get_term()};
+  effects_.memberships.push_back(members);
+  members_ = std::move(members);
+  membership_index_ = local_.last_entry.index;
+  observe_disk_epoch(get_disk_epoch(members_, get_name()));
+  update_followers(get_primary_role());
+}
+
+void Core::append_disk_epoch(const std::string& member_name, std::uint64_t epoch) {
+  ReplicaSet members = members_;
+  set_disk_epoch(members, member_name, epoch);
+  append_membership(std::move(members));
+}
+
+// A removed member never receives its removal, so its log cannot outrank those of the voters.
+void Core::update_followers(Primary& primary) {
+  std::erase_if(primary.followers, [this](const FollowerProgress& follower) {
+    return find_member(members_, follower.name) == nullptr;
+  });
+  for (const Member& member : members_.members()) {
+    if (member.name() == get_name()) continue;
+    FollowerProgress* follower = find_follower(primary, member.name());
+    if (follower == nullptr) {
+      follower = &primary.followers.emplace_back(member.name(), member.address());
+      primary.heartbeat_time = local_.now;
+    }
+    follower->is_voter = !member.is_learner();
+  }
+  primary.fastest_name.clear();
+  primary.confirmer_name.clear();
+}
+
+void Core::record_activity(Primary& primary) const {
+  primary.activity_time = local_.now;
+  if (std::exchange(primary.is_idle, false)) primary.heartbeat_time = local_.now;
+}
+
+void Core::handle_report(const FollowerReport& report) { record_report(report); }
+
+// Only a reply can start an admission. A request may come from a process that has long ended.
+void Core::handle_heartbeat_reply(const FollowerReport& report, MonotonicTime send_time) {
+  FollowerProgress* follower = record_report(report);
+  if (follower == nullptr) return;
+  follower->round_trip = std::min(local_.now - send_time, configuration_.election_timeout);
+  if (!follower->is_recovering) return;
+  const std::uint64_t epoch =
+      std::max(report.disk_epoch(), get_disk_epoch(members_, follower->name));
+  const Admission& admission = follower->admission;
+  if (admission.process_id() == report.process_id() && admission.disk_epoch() == epoch) return;
+  // No earlier process of the member counts from this entry on, so a quorum of witnesses
+  // consists of all other voters.
+  follower->admission = make_admission(report.process_id(), epoch + 1, local_.last_entry.index + 1);
+  follower->is_admission_granted = false;
+  append_disk_epoch(report.member_name(), epoch + 1);
+}
+
+// Returns null if the report is of no use to this member.
+FollowerProgress* Core::record_report(const FollowerReport& report) {
+  observe_term(Term{report.term()});
+  Primary* primary = std::get_if<Primary>(&role_);
+  if (primary == nullptr || Term{report.term()} != get_term()) return nullptr;
+  FollowerProgress* follower = find_follower(*primary, report.member_name());
+  if (follower == nullptr) return nullptr;
+  if (std::exchange(follower->process_id, report.process_id()) != report.process_id()) {
+    follower->durable_index = follower->witnessed_index = 0;
+  } else if (report.time_ns() < follower->report_time_ns) {
+    return nullptr;
+  }
+  const std::uint64_t epoch = get_disk_epoch(members_, follower->name);
+  follower->report_time_ns = report.time_ns();
+  follower->is_recovering = report.is_recovering() || report.disk_epoch() < epoch;
+  follower->peak_stall = Duration(report.peak_stall_ns());
+  follower->client_cut = Duration(report.client_cut_ns());
+  follower->silent_since = no_deadline;
+  if (follower->client_cut > Duration::zero()) record_activity(*primary);
+  // A member that recovers through a unanimous election needs only this primary to do so.
+  if (!follower->is_recovering || (follower->admission.index() == primary->first_index &&
+                                   follower->admission.process_id() == report.process_id())) {
+    follower->unsupportive_since = no_deadline;
+  }
+  if (follower->is_recovering) {
+    follower->is_witness = false;
+  } else {
+    // trust-disk has chosen this epoch.
+    if (report.disk_epoch() > epoch) append_disk_epoch(report.member_name(), report.disk_epoch());
+    record_acknowledgements(*primary, *follower, report);
+  }
+  advance_primary(*primary);
+  return follower;
+}
+
+void Core::record_acknowledgements(Primary& primary, FollowerProgress& follower,
+                                   const FollowerReport& report) {
+  const LogIndex index = std::min(report.durable_index(), local_.last_entry.index);
+  const std::uint64_t round = std::min(report.round(), primary.round);
+  const auto is_behind = [&](const FollowerProgress& other) { return other.durable_index < index; };
+  if (follower.is_voter && round > primary.confirmed_round) primary.confirmer_name = follower.name;
+  if (follower.is_voter && std::ranges::all_of(primary.followers, is_behind)) {
+    primary.fastest_name = primary.confirmer_name = follower.name;
+  }
+  follower.durable_index = std::max(follower.durable_index, index);
+  follower.witnessed_index = std::max({follower.witnessed_index, index, report.witnessed_index()});
+  follower.confirmed_round = std::max(follower.confirmed_round, round);
+}
+
+bool Core::is_first_entry_witnessed(const Primary& primary) const {
+  return local_.durable_index >= primary.first_index &&
+         std::ranges::none_of(primary.followers, [&](const FollowerProgress& follower) {
+           return follower.is_witness && follower.witnessed_index < primary.first_index;
+         });
+}
+
+void Core::advance_primary(Primary& primary) {
+  if (std::min(local_.applied_index, local_.durable_index) < local_.last_entry.index) {
+    record_activity(primary);
+  }
+  // The first entry assigns this member's disk epoch. While no quorum holds that entry, a later
+  // election could assign the same epoch to another disk of this member.
+  if (is_recovering() && is_first_entry_witnessed(primary) &&
+      find_quorum_value(primary, local_.durable_index, &FollowerProgress::durable_index) >=
+          primary.first_index) {
+    end_recovery();
+  }
+  const LogIndex own_index = is_recovering() ? 0 : local_.durable_index;
+  const LogIndex index = find_quorum_value(primary, own_index, &FollowerProgress::durable_index);
+  // An entry of an earlier term can be replaced even when a majority holds it.
+  if (index >= primary.first_index) raise_commit_index(index);
+  primary.confirmed_round =
+      std::max(primary.confirmed_round,
+               find_quorum_value(primary, primary.round, &FollowerProgress::confirmed_round));
+
+  for (FollowerProgress& follower : primary.followers) {
+    const LogIndex admission_index = follower.admission.index();
+    if (admission_index == 0 || follower.is_admission_granted) continue;
+    // A unanimous election compared this log with that of every voter, after its process started.
+    follower.is_admission_granted =
+        admission_index == primary.first_index
+            ? is_first_entry_witnessed(primary)
+            : find_quorum_value(primary, own_index, &FollowerProgress::witnessed_index) >=
+                  admission_index;
+    if (follower.is_admission_granted) send_heartbeat(follower);
+  }
+}
+
+void Core::start_round() {
+  Primary& primary = get_primary_role();
+  ++primary.round;
+  record_activity(primary);
+  advance_primary(primary);
+}
+
+void Core::request_confirmation(bool includes_all) {
+  Primary& primary = get_primary_role();
+  // With a third follower, as during a replacement, a quorum may need two of them.
+  includes_all |= primary.confirmer_name.empty() || primary.followers.size() != 2;
+  for (FollowerProgress& follower : primary.followers) {
+    if (follower.is_voter && (includes_all || follower.name == primary.confirmer_name)) {
+      send_heartbeat(follower);
+    }
+  }
+}
+
+PrimaryNotice Core::make_notice(const std::string& member_name) const {
+  const FollowerProgress* follower = find_progress(member_name);
+  CHECK(follower != nullptr, "{} is no follower of {}", member_name, get_name());
+  PrimaryNotice notice;
+  // A follower must not serve an entry that reads on this member do not see yet.
+  notice.set_commit_index(local_.applied_index);
+  notice.set_round(find_primary_role()->round);
+  notice.set_is_ready(local_.applied_index >= find_primary_role()->first_index);
+  // Every quorum of at most four voters includes this member or that follower.
+  if (follower->is_voter && !follower->is_recovering && membership_index_ <= local_.applied_index) {
+    notice.set_report_process_id(follower->process_id);
+    notice.set_report_time_ns(follower->report_time_ns);
+    notice.set_hybrid_time(to_underlying(local_.hybrid_time));
+  }
+  return notice;
+}
+
+Heartbeat Core::make_heartbeat(const std::string& member_name) const {
+  Heartbeat heartbeat;
+  *heartbeat.mutable_notice() = make_notice(member_name);
+  heartbeat.set_primary_name(get_name());
+  heartbeat.set_primary_address(find_member(members_, get_name())->address());
+  heartbeat.set_term(to_underlying(get_term()));
+  heartbeat.set_interval_ns((find_primary_role()->is_idle ? configuration_.idle_heartbeat_interval
+                                                          : configuration_.heartbeat_interval)
+                                .count());
+  heartbeat.set_last_index(local_.last_entry.index);
+  const FollowerProgress& follower = *find_progress(member_name);
+  if (follower.witnessed_index < membership_index_) {
+    *heartbeat.mutable_members() = members_;
+    heartbeat.set_membership_index(membership_index_);
+  }
+  heartbeat.set_round_trip_ns(follower.round_trip.count());
+  if (follower.is_recovering && follower.is_admission_granted) {
+    *heartbeat.mutable_admission() = follower.admission;
+  }
+  return heartbeat;
+}
+
+void Core::send_heartbeat(FollowerProgress& follower) {
+  const MonotonicTime answer_time = local_.now + follower.round_trip;
+  follower.silent_since = std::min(follower.silent_since, answer_time);
+  follower.unsupportive_since = std::min(follower.unsupportive_since, answer_time);
+  effects_.messages.push_back({follower.name, follower.address, make_heartbeat(follower.name)});
+}
+
+MonotonicTime Core::get_quorum_deadline(const Primary& primary) const {
+  const MonotonicTime since =
+      find_quorum_value(primary, no_deadline, &FollowerProgress::unsupportive_since);
+  return since == no_deadline ? no_deadline : since + 2 * configuration_.election_timeout;
+}
+
+void Core::tick_primary(Primary& primary) {
+  if (local_.now >= get_quorum_deadline(primary)) {
+    WAYBILL_PROBE(effects_, "primary_lost_quorum");
+    write_log(LogLevel::warning, "quorum_lost", "term={}", get_term());
+    return become_follower();
+  }
+  if (local_.now < primary.heartbeat_time) return;
+  const Duration idle_interval = configuration_.idle_heartbeat_interval;
+  primary.is_idle = local_.now - primary.activity_time > idle_interval &&
+                    idle_interval > configuration_.heartbeat_interval;
+  primary.heartbeat_time =
+      local_.now + (primary.is_idle ? idle_interval : configuration_.heartbeat_interval);
+  for (FollowerProgress& follower : primary.followers) send_heartbeat(follower);
+  apply_progress_rule(primary);
+}
+
+void Core::apply_progress_rule(const Primary& primary) {
+  const Duration stall = get_stall();
+  if (stall < configuration_.election_timeout) return;
+  const bool is_cut_off = stall > local_.stall;
+  const FollowerProgress* healthiest = nullptr;
+  for (const FollowerProgress& follower : primary.followers) {
+    const bool is_reachable = !is_cut_off || follower.client_cut > Duration::zero();
+    if (follower.is_voter && is_available(follower) && is_reachable &&
+        is_healthier(follower.peak_stall, stall) &&
+        (healthiest == nullptr || follower.peak_stall < healthiest->peak_stall)) {
+      healthiest = &follower;
+    }
+  }
+  if (healthiest != nullptr) effects_.healthier_name = healthiest->name;
+}
+
+}  // namespace waybill::replication
