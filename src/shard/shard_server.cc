@@ -40,19 +40,19 @@ class ShardServer::Components final : StateMachine::Listener {
       : options_(std::move(options)),
         catalog_(runtime),
         ownership_check_(runtime, options_, catalog_),
-        statistics_(runtime, context_),
+        statistics_(runtime, context_, ownership_check_),
         document_writer_(runtime, statistics_),
         state_machine_(runtime, context_, *this),
         replica_(runtime, options_.replication, server, store, state_machine_),
-        context_{{{runtime, options_, store, shard_key_cache_}, replica_, catalog_, overlay_},
-                 ownership_check_,
-                 statistics_,
-                 document_writer_},
-        resolver_(context_, client),
-        cleaner_(context_),
+        context_{{runtime, options_, store, shard_key_cache_}, replica_, catalog_, overlay_},
+        read_context_{context_, replica_, ownership_check_, statistics_},
+        write_context_{context_, ownership_check_, statistics_, document_writer_},
+        resolver_(context_, ownership_check_, client),
+        cleaner_(context_, document_writer_),
         donor_(context_, resolver_),
-        recipient_(context_, server.get_identity(), resolver_, cleaner_),
-        schema_changes_(context_),
+        recipient_(context_, document_writer_, statistics_, server.get_identity(), resolver_,
+                   cleaner_),
+        schema_changes_(context_, document_writer_),
         overload_refusals_(
             runtime.get_metrics().get_counter("waybill_shard_overload_refusals_total",
                                               "Requests refused at max_concurrent_requests.")),
@@ -70,11 +70,11 @@ class ShardServer::Components final : StateMachine::Listener {
 
  private:
   // `Request` is const unless the handler consumes it.
-  template <typename Request, typename Reply>
-  using Handler = Task<Result<Reply>> (*)(ShardContext&, Request&);
+  template <typename Context, typename Request, typename Reply>
+  using Handler = Task<Result<Reply>> (*)(Context&, Request&);
 
-  template <typename Request, typename Reply>
-  Task<Result<Reply>> serve_router(Handler<Request, Reply> handler,
+  template <typename Context, typename Request, typename Reply>
+  Task<Result<Reply>> serve_router(Handler<Context, Request, Reply> handler, Context& context,
                                    std::type_identity_t<Request>& request, Counter& request_total) {
     request_total.increment();
     if (request_count_ >= options_.max_concurrent_requests) {
@@ -83,17 +83,19 @@ class ShardServer::Components final : StateMachine::Listener {
     }
     const ScopedCount in_progress(request_count_);
     context_.store.run_prefetches();
-    co_return co_await handler(context_, request);
+    co_return co_await handler(context, request);
   }
 
-  template <typename Request, typename Reply, typename HandlerRequest, typename HandlerReply>
+  template <typename Request, typename Reply, typename Context, typename HandlerRequest,
+            typename HandlerReply>
   void register_router_method(rpc::Server& server, rpc::Method<Request, Reply> method,
                               std::string_view kind,
-                              Handler<HandlerRequest, HandlerReply> handler) {
+                              Handler<Context, HandlerRequest, HandlerReply> handler,
+                              Context& context) {
     Counter& request_total = context_.runtime.get_metrics().get_counter(
         "waybill_shard_requests_total", "Requests from routers.", fmt::format("kind=\"{}\"", kind));
-    const auto serve = [this, handler, &request_total](Request&& request) {
-      return serve_router(handler, request, request_total);
+    const auto serve = [this, handler, &context, &request_total](Request&& request) {
+      return serve_router(handler, context, request, request_total);
     };
     server.register_handler(method, serve, [&](const Request& request) {
       if constexpr (requires { queue_key_prefetches(context_, request); }) {
@@ -103,15 +105,18 @@ class ShardServer::Components final : StateMachine::Listener {
   }
 
   void register_router_methods(rpc::Server& server) {
-    register_router_method(server, methods::get_documents, "get", get_documents);
-    register_router_method(server, methods::scan_documents, "scan", scan_documents);
-    register_router_method(server, methods::write_documents, "write", write_documents);
-    register_router_method(server, methods::locate_document, "locate", locate_document);
+    register_router_method(server, methods::get_documents, "get", get_documents, read_context_);
+    register_router_method(server, methods::scan_documents, "scan", scan_documents, read_context_);
+    register_router_method(server, methods::write_documents, "write", write_documents,
+                           write_context_);
+    register_router_method(server, methods::locate_document, "locate", locate_document,
+                           write_context_);
     server.register_handler(messages::read_changes_method, [this](auto&& request) {
       return messages::read_changes({context_.runtime, replica_, request}, decode_changes);
     });
-    server.register_handler(methods::check_progress,
-                            [this](auto&& request) { return check_progress(context_, request); });
+    server.register_handler(methods::check_progress, [this](auto&& request) {
+      return check_progress(context_.runtime, replica_, request);
+    });
     server.register_handler(methods::get_collection_size, [this](auto&& request) {
       return statistics_.get_collection_size(request);
     });
@@ -178,9 +183,9 @@ class ShardServer::Components final : StateMachine::Listener {
   }
 
   Task<> start_document_tasks() {
-    co_await convert_format_1_keys(context_);
+    co_await convert_format_1_keys(context_, document_writer_);
     primary_tasks_.spawn(cleaner_.run_cleanup());
-    primary_tasks_.spawn(run_document_expiry(context_));
+    primary_tasks_.spawn(run_document_expiry(context_, document_writer_));
   }
 
   template <typename Reply>
@@ -211,7 +216,9 @@ class ShardServer::Components final : StateMachine::Listener {
   DocumentWriter document_writer_;
   StateMachine state_machine_;
   replication::Replica replica_;
-  ShardContext context_;
+  LogContext context_;
+  ReadContext read_context_;
+  WriteContext write_context_;
   MigrationResolver resolver_;
   OrphanCleaner cleaner_;
   Donor donor_;

@@ -97,8 +97,10 @@ class EntryCollector {
 
 class IndexBuild {
  public:
-  IndexBuild(ShardContext& context, const routing::CollectionMetadata& metadata)
+  IndexBuild(LogContext& context, DocumentWriter& document_writer,
+             const routing::CollectionMetadata& metadata)
       : context_(context),
+        document_writer_(document_writer),
         metadata_(metadata),
         incarnation_(IncarnationId{metadata.incarnation()}),
         write_batch_(context) {}
@@ -250,8 +252,8 @@ class IndexBuild {
     ChangeRules rules{.put_kind = std::nullopt};
     for (const Index& index : indexes) rules.index_ids.push_back(index.get_id());
     const auto stage_document = [&](const auto& match) {
-      return context_.document_writer.stage_change(write_batch_, *collection,
-                                                   {match.first, nullptr, match.second}, rules);
+      return document_writer_.stage_change(write_batch_, *collection,
+                                           {match.first, nullptr, match.second}, rules);
     };
     ASSIGN_OR_RETURN(const auto next,
                      write_batch_.stage_slice(documents.begin(), documents.end(), stage_document));
@@ -276,7 +278,8 @@ class IndexBuild {
     return {};
   }
 
-  ShardContext& context_;
+  LogContext& context_;
+  DocumentWriter& document_writer_;
   const routing::CollectionMetadata& metadata_;
   IncarnationId incarnation_;
   WriteBatch write_batch_;
@@ -286,8 +289,9 @@ class IndexBuild {
 
 }  // namespace
 
-Task<Status> build_indexes(ShardContext& context, routing::CollectionMetadata metadata) {
-  IndexBuild build(context, metadata);
+Task<Status> build_indexes(LogContext& context, DocumentWriter& document_writer,
+                           routing::CollectionMetadata metadata) {
+  IndexBuild build(context, document_writer, metadata);
   co_return co_await build.execute();
 }
 

@@ -41,8 +41,11 @@ std::vector<AffectedDocument> select_affected(std::vector<storage::KeyValue> ent
 
 class KeyConversion {
  public:
-  KeyConversion(ShardContext& context, IncarnationId incarnation)
-      : context_(context), incarnation_(incarnation), write_batch_(context) {}
+  KeyConversion(LogContext& context, DocumentWriter& document_writer, IncarnationId incarnation)
+      : context_(context),
+        document_writer_(document_writer),
+        incarnation_(incarnation),
+        write_batch_(context) {}
 
   Task<Status> run() {
     const std::string prefix =
@@ -100,13 +103,14 @@ class KeyConversion {
   Task<Status> apply_change(DocumentChange change, std::optional<MutationKind> put_kind) {
     const WriteBatch::Step step = [&]() -> Status {
       ASSIGN_OR_RETURN(const Collection* collection, find_collection());
-      return context_.document_writer.stage_change(write_batch_, *collection, change,
-                                                   {.is_checked = false, .put_kind = put_kind});
+      return document_writer_.stage_change(write_batch_, *collection, change,
+                                           {.is_checked = false, .put_kind = put_kind});
     };
     co_return co_await write_batch_.run_step(step, replication::Urgency::batched);
   }
 
-  ShardContext& context_;
+  LogContext& context_;
+  DocumentWriter& document_writer_;
   IncarnationId incarnation_;
   WriteBatch write_batch_;
 };
@@ -118,11 +122,11 @@ Status check_keys_converted(const Catalog& catalog) {
   return make_error(ErrorCode::unavailable, "the shard is converting the keys of format 1");
 }
 
-Task<> convert_format_1_keys(ShardContext& context) {
+Task<> convert_format_1_keys(LogContext& context, DocumentWriter& document_writer) {
   while (const std::optional<IncarnationId> incarnation =
              find_unconverted_collection(context.catalog)) {
     WAYBILL_LOG(context.runtime, info, "key_conversion_started", "incarnation={}", *incarnation);
-    KeyConversion conversion(context, *incarnation);
+    KeyConversion conversion(context, document_writer, *incarnation);
     const Status status = co_await conversion.run();
     if (status.ok()) continue;
     WAYBILL_LOG(context.runtime, warning, "key_conversion_failed", "{}",

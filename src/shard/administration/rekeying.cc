@@ -13,8 +13,10 @@ namespace {
 // Retry records stay as they are. Those of the old key_version accompany every migration.
 class Rekeying {
  public:
-  Rekeying(ShardContext& context, const messages::RekeyCollectionRequest& request)
+  Rekeying(LogContext& context, DocumentWriter& document_writer,
+           const messages::RekeyCollectionRequest& request)
       : context_(context),
+        document_writer_(document_writer),
         request_(request),
         incarnation_(IncarnationId{request.metadata().incarnation()}),
         write_batch_(context) {}
@@ -107,9 +109,9 @@ class Rekeying {
   Status stage_copy(const std::string& document, const Collection& rekeyed) {
     ASSIGN_OR_RETURN(const std::string key,
                      new_schema_->pattern.extract_document_key(document::DocumentView(document)));
-    return context_.document_writer.stage_change(write_batch_, rekeyed,
-                                                 {key, nullptr, storage::make_value(document)},
-                                                 {.put_kind = MutationKind::put_uncached});
+    return document_writer_.stage_change(write_batch_, rekeyed,
+                                         {key, nullptr, storage::make_value(document)},
+                                         {.put_kind = MutationKind::put_uncached});
   }
 
   Status stage_outcome(const Status& outcome) {
@@ -131,7 +133,8 @@ class Rekeying {
     return {};
   }
 
-  ShardContext& context_;
+  LogContext& context_;
+  DocumentWriter& document_writer_;
   const messages::RekeyCollectionRequest& request_;
   IncarnationId incarnation_;
   WriteBatch write_batch_;
@@ -142,8 +145,9 @@ class Rekeying {
 
 }  // namespace
 
-Task<Status> rekey_documents(ShardContext& context, messages::RekeyCollectionRequest request) {
-  Rekeying rekeying(context, request);
+Task<Status> rekey_documents(LogContext& context, DocumentWriter& document_writer,
+                             messages::RekeyCollectionRequest request) {
+  Rekeying rekeying(context, document_writer, request);
   co_return co_await rekeying.execute();
 }
 

@@ -11,14 +11,14 @@ Task<Result<OperationProgress>> SchemaChanges::set_indexes(
   const routing::CollectionMetadata& metadata = request.metadata();
   return poll_operation(index_builds_, IncarnationId{metadata.incarnation()},
                         metadata.index_version() + 1, request.wait_ms(),
-                        build_indexes(context_, metadata));
+                        build_indexes(context_, document_writer_, metadata));
 }
 
 Task<Result<OperationProgress>> SchemaChanges::rekey_collection(
     const messages::RekeyCollectionRequest& request) {
   return poll_operation(rekeyings_, IncarnationId{request.metadata().incarnation()},
                         request.operation_id(), request.wait_ms(),
-                        rekey_documents(context_, request));
+                        rekey_documents(context_, document_writer_, request));
 }
 
 Task<Result<OperationProgress>> SchemaChanges::poll_operation(Runners& runners,

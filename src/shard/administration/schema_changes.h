@@ -4,22 +4,27 @@
 #include <memory>
 
 #include "shard/administration/operation_runner.h"
-#include "shard/shard_context.h"
+#include "shard/state/contexts.h"
 
 namespace waybill::shard {
 
+class DocumentWriter;
+
 // Builds the indexes that `metadata` adds, under live writes, and drops those that it omits.
-Task<Status> build_indexes(ShardContext& context, routing::CollectionMetadata metadata);
+Task<Status> build_indexes(LogContext& context, DocumentWriter& document_writer,
+                           routing::CollectionMetadata metadata);
 
 // Copies the collection under its new shard key while writes wait, and switches in one entry.
 // Logs a failure before it returns it.
-Task<Status> rekey_documents(ShardContext& context, messages::RekeyCollectionRequest request);
+Task<Status> rekey_documents(LogContext& context, DocumentWriter& document_writer,
+                             messages::RekeyCollectionRequest request);
 
 // Runs index builds and re-keyings, one of each per incarnation. The contracts are in
 // messages/shard_administration.proto.
 class SchemaChanges {
  public:
-  explicit SchemaChanges(ShardContext& context) : context_(context) {}
+  SchemaChanges(LogContext& context, DocumentWriter& document_writer)
+      : context_(context), document_writer_(document_writer) {}
 
   Task<Result<messages::OperationProgress>> set_indexes(const messages::SetIndexesRequest& request);
   Task<Result<messages::OperationProgress>> rekey_collection(
@@ -36,7 +41,8 @@ class SchemaChanges {
                                                            std::uint64_t id, std::uint32_t wait_ms,
                                                            Task<Status> operation);
 
-  ShardContext& context_;
+  LogContext& context_;
+  DocumentWriter& document_writer_;
   Runners index_builds_;
   Runners rekeyings_;
 };

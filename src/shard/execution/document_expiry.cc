@@ -14,9 +14,10 @@ struct ExpiryPass {
 
 // Deletes the matches that are owned and not fenced; a later pass, here or on the recipient of a
 // migration, finds the others. Returns false if the slice was full before the last match.
-Result<bool> delete_matches(ShardContext& context, WriteBatch& write_batch, const ExpiryPass& pass,
-                            const MatchBatch& batch, std::uint64_t shard_version) {
-  const Catalog& catalog = context.catalog;
+Result<bool> delete_matches(DocumentWriter& document_writer, WriteBatch& write_batch,
+                            const ExpiryPass& pass, const MatchBatch& batch,
+                            std::uint64_t shard_version) {
+  const Catalog& catalog = write_batch.get_context().catalog;
   const Collection* collection = catalog.find_collection(pass.schema->incarnation);
   if (collection == nullptr || collection->schema != pass.schema ||
       collection->record.shard_version() != shard_version) {
@@ -28,15 +29,15 @@ Result<bool> delete_matches(ShardContext& context, WriteBatch& write_batch, cons
   const auto stage_removal = [&](const auto& match) -> Status {
     const auto& [key, document] = match;
     if (fence != nullptr && fence->contains(key)) return {};
-    return context.document_writer.stage_document_write(write_batch, *collection,
-                                                        {key, document, nullptr});
+    return document_writer.stage_document_write(write_batch, *collection, {key, document, nullptr});
   };
   ASSIGN_OR_RETURN(const auto next,
                    write_batch.stage_slice(matches.begin(), matches.end(), stage_removal));
   return next == matches.end();
 }
 
-Task<Status> run_pass(ShardContext& context, const ExpiryPass& pass) {
+Task<Status> run_pass(LogContext& context, DocumentWriter& document_writer,
+                      const ExpiryPass& pass) {
   const Collection* collection = context.catalog.find_collection(pass.schema->incarnation);
   if (collection == nullptr) co_return Status();
   const std::uint64_t shard_version = collection->record.shard_version();
@@ -52,7 +53,7 @@ Task<Status> run_pass(ShardContext& context, const ExpiryPass& pass) {
     bool is_batch_deleted = false;
     const WriteBatch::Step step = [&]() -> Status {
       ASSIGN_OR_RETURN(is_batch_deleted,
-                       delete_matches(context, write_batch, pass, batch, shard_version));
+                       delete_matches(document_writer, write_batch, pass, batch, shard_version));
       return {};
     };
     while (!is_batch_deleted) CO_RETURN_IF_ERROR(co_await write_batch.run_step(step));
@@ -61,7 +62,7 @@ Task<Status> run_pass(ShardContext& context, const ExpiryPass& pass) {
   co_return Status();
 }
 
-std::vector<ExpiryPass> plan_passes(ShardContext& context) {
+std::vector<ExpiryPass> plan_passes(const LogContext& context) {
   const std::int64_t now_ms = to_milliseconds(context.runtime.get_wall_time().time_since_epoch());
   std::vector<ExpiryPass> passes;
   for (const auto& [incarnation, collection] : context.catalog.get_collections()) {
@@ -76,13 +77,13 @@ std::vector<ExpiryPass> plan_passes(ShardContext& context) {
 
 }  // namespace
 
-Task<> run_document_expiry(ShardContext& context) {
+Task<> run_document_expiry(LogContext& context, DocumentWriter& document_writer) {
   while (true) {
     co_await sleep_for(context.runtime, context.options.document_expiry_interval);
     if (!context.runtime.get_agreed_clock().is_confirmed()) continue;
     const std::vector<ExpiryPass> passes = plan_passes(context);
     for (const ExpiryPass& pass : passes) {
-      const Status status = co_await run_pass(context, pass);
+      const Status status = co_await run_pass(context, document_writer, pass);
       if (!status.ok()) {
         WAYBILL_LOG(context.runtime, debug, "document_expiry_stopped", "{}",
                     status.error().to_string());

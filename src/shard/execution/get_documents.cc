@@ -86,7 +86,7 @@ class Selection {
   Documents documents_;
 };
 
-Task<Result<Documents>> select_documents(ShardContext& context, Selection selection) {
+Task<Result<Documents>> select_documents(ReadContext& context, Selection selection) {
   Runtime& runtime = context.runtime;
   if (!selection.is_large(context.options)) {
     const query::WorkBudget budget(Scheduler::get_quantum());
@@ -109,7 +109,7 @@ Task<Result<Documents>> select_documents(ShardContext& context, Selection select
 
 }  // namespace
 
-Task<Result<Reply>> get_documents(ShardContext& context, const messages::GetRequest& request) {
+Task<Result<Reply>> get_documents(ReadContext& context, const messages::GetRequest& request) {
   const MonotonicTime deadline = context.ownership_check.get_deadline(request.header());
   ReadAuthority authority(context.replica, request.options(), deadline);
   CO_RETURN_IF_ERROR(co_await authority.acquire());

@@ -5,7 +5,7 @@
 
 namespace waybill::shard {
 
-Task<Result<messages::LocateReply>> locate_document(ShardContext& context,
+Task<Result<messages::LocateReply>> locate_document(WriteContext& context,
                                                     const messages::LocateRequest& request) {
   WriteCommand command(context, request.header(), request.identity(), request.let_variables());
   const PlanRequest plan_request{.filter = document::DocumentView(request.filter()),

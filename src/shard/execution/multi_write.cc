@@ -152,7 +152,7 @@ class MultiWrite {
 
   WriteCommand& command_;
   WriteBatch& write_batch_;
-  ShardContext& context_;
+  WriteContext& context_;
   const messages::Statement& statement_;
   std::shared_ptr<CompiledStatement> compiled_;
   std::optional<DocumentCursor> cursor_;

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "messages/shard.pb.h"
-#include "shard/shard_context.h"
+#include "replication/replica.h"
 
 namespace waybill::shard {
 

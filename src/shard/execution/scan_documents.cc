@@ -94,7 +94,7 @@ struct Scan {
 };
 
 // Completes when the scan is planned for the state that has just passed the ownership check.
-Task<Status> admit_scan(ShardContext& context, const std::shared_ptr<Scan>& scan,
+Task<Status> admit_scan(ReadContext& context, const std::shared_ptr<Scan>& scan,
                         const KeyAccess& access, MonotonicTime deadline) {
   while (true) {
     CO_ASSIGN_OR_RETURN(
@@ -116,7 +116,7 @@ Task<Status> admit_scan(ShardContext& context, const std::shared_ptr<Scan>& scan
 
 }  // namespace
 
-Task<Result<ScanOutput::Reply>> scan_documents(ShardContext& context,
+Task<Result<ScanOutput::Reply>> scan_documents(ReadContext& context,
                                                messages::ScanRequest& request) {
   Runtime& runtime = context.runtime;
   const auto scan = std::make_shared<Scan>(std::move(request), context.options);

@@ -2,7 +2,7 @@
 
 namespace waybill::shard {
 
-WriteCommand::WriteCommand(ShardContext& context, const messages::RequestHeader& header,
+WriteCommand::WriteCommand(WriteContext& context, const messages::RequestHeader& header,
                            const messages::WriteIdentity& identity, std::string_view let_variables)
     : context_(context),
       header_(header),

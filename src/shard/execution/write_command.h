@@ -3,9 +3,9 @@
 #include <absl/functional/function_ref.h>
 
 #include "messages/query_context.h"
+#include "shard/execution/writes.h"
 #include "shard/ownership/ownership_check.h"
 #include "shard/sessions/write_session.h"
-#include "shard/shard_context.h"
 #include "shard/state/write_batch.h"
 
 namespace waybill::shard {
@@ -16,10 +16,10 @@ class WriteCommand {
   using Step = absl::FunctionRef<Status(const Collection&, WriteSession&)>;
 
   // The messages must outlive this object.
-  WriteCommand(ShardContext& context, const messages::RequestHeader& header,
+  WriteCommand(WriteContext& context, const messages::RequestHeader& header,
                const messages::WriteIdentity& identity, std::string_view let_variables);
 
-  ShardContext& get_context() const { return context_; }
+  WriteContext& get_context() const { return context_; }
   WriteBatch& get_write_batch() { return write_batch_; }
   MonotonicTime get_deadline() const { return get_request_deadline(context_.runtime); }
   const query::QueryContext& get_query_context() const { return query_context_; }
@@ -39,7 +39,7 @@ class WriteCommand {
  private:
   Status run_session_step(const Collection& collection, Step step);
 
-  ShardContext& context_;
+  WriteContext& context_;
   const messages::RequestHeader& header_;
   const messages::WriteIdentity& identity_;
   query::QueryContext query_context_;

@@ -40,7 +40,7 @@ Status validate_request(const messages::WriteRequest& request) {
 // Executes the statements of one request, in order, in as few log entries as their sizes allow.
 class StatementBatch {
  public:
-  StatementBatch(ShardContext& context, messages::WriteRequest& request)
+  StatementBatch(WriteContext& context, messages::WriteRequest& request)
       : context_(context),
         shared_request_(std::make_shared<messages::WriteRequest>(std::move(request))),
         request_(*shared_request_),
@@ -219,7 +219,7 @@ class StatementBatch {
     return {};
   }
 
-  ShardContext& context_;
+  WriteContext& context_;
   // Shared with background jobs.
   std::shared_ptr<messages::WriteRequest> shared_request_;
   messages::WriteRequest& request_;
@@ -232,7 +232,7 @@ class StatementBatch {
 
 }  // namespace
 
-Task<Result<messages::WriteReply>> write_documents(ShardContext& context,
+Task<Result<messages::WriteReply>> write_documents(WriteContext& context,
                                                    messages::WriteRequest& request) {
   StatementBatch batch(context, request);
   co_return co_await batch.execute();

@@ -3,15 +3,25 @@
 // The handlers of write requests. Their contracts are in messages/shard.proto.
 
 #include "messages/shard.pb.h"
-#include "shard/shard_context.h"
+#include "shard/state/contexts.h"
 
 namespace waybill::shard {
 
+class DocumentWriter;
+class OwnershipCheck;
+class Statistics;
+
+struct WriteContext : LogContext {
+  OwnershipCheck& ownership_check;
+  Statistics& statistics;
+  DocumentWriter& document_writer;
+};
+
 // Takes the content of `request`.
-Task<Result<messages::WriteReply>> write_documents(ShardContext& context,
+Task<Result<messages::WriteReply>> write_documents(WriteContext& context,
                                                    messages::WriteRequest& request);
 
-Task<Result<messages::LocateReply>> locate_document(ShardContext& context,
+Task<Result<messages::LocateReply>> locate_document(WriteContext& context,
                                                     const messages::LocateRequest& request);
 
 }  // namespace waybill::shard

@@ -6,8 +6,10 @@
 
 namespace waybill::shard {
 
-MigrationResolver::MigrationResolver(ShardContext& context, rpc::Client& client)
+MigrationResolver::MigrationResolver(LogContext& context, OwnershipCheck& ownership_check,
+                                     rpc::Client& client)
     : context_(context),
+      ownership_check_(ownership_check),
       config_(context.runtime, client, context.options.config_set, context.options.client),
       tasks_(context.runtime, WorkClass::point) {}
 
@@ -44,7 +46,7 @@ Status MigrationResolver::stage_decision(WriteBatch& write_batch,
     Collection moved{record, collection.schema, collection.owned};
     moved.owned.apply_edit(edit);
     context_.catalog.anticipate_move(std::move(moved));
-    if (!is_donor) context_.ownership_check.expedite_writes();
+    if (!is_donor) ownership_check_.expedite_writes();
   }
   stage_collection(write_batch, incarnation, record);
   stage_migration_end(write_batch, decision.id());

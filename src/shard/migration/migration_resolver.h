@@ -4,15 +4,16 @@
 
 #include "messages/config_records.pb.h"
 #include "replication/replica_set_client.h"
-#include "shard/shard_context.h"
 #include "shard/state/write_batch.h"
 
 namespace waybill::shard {
 
+class OwnershipCheck;
+
 // Ends this shard's part in a migration, always by the decision in the config log.
 class MigrationResolver {
  public:
-  MigrationResolver(ShardContext& context, rpc::Client& client);
+  MigrationResolver(LogContext& context, OwnershipCheck& ownership_check, rpc::Client& client);
 
   // Logs `decision`, also for a migration that the shard never joined, so that it never will.
   Task<Status> finish_migration(const messages::MigrationDecision& decision);
@@ -31,7 +32,8 @@ class MigrationResolver {
                            Duration delay);
   Status stage_decision(WriteBatch& write_batch, const messages::MigrationDecision& decision) const;
 
-  ShardContext& context_;
+  LogContext& context_;
+  OwnershipCheck& ownership_check_;
   replication::ReplicaSetClient config_;
   TaskGroup tasks_;
 };

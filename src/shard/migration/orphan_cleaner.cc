@@ -66,8 +66,8 @@ Task<Status> OrphanCleaner::remove_index_entries(IncarnationId incarnation,
       const auto stage_removal = [&](const storage::KeyValue& entry) {
         const DocumentChange removal{std::string_view(entry.key).substr(prefix.size()),
                                      storage::make_value(entry.value), nullptr};
-        return context_.document_writer.stage_change(write_batch, *collection, removal,
-                                                     {.put_kind = std::nullopt});
+        return document_writer_.stage_change(write_batch, *collection, removal,
+                                             {.put_kind = std::nullopt});
       };
       ASSIGN_OR_RETURN(next, write_batch.stage_slice(next, entries.end(), stage_removal));
       return {};

@@ -2,9 +2,11 @@
 
 #include "runtime/condition.h"
 #include "shard/conversions.h"
-#include "shard/shard_context.h"
+#include "shard/state/contexts.h"
 
 namespace waybill::shard {
+
+class DocumentWriter;
 
 // Deletes the documents and index entries of ranges that moved away or failed to arrive.
 //
@@ -13,7 +15,8 @@ namespace waybill::shard {
 // pending, so that still holds when any member applies the deletion.
 class OrphanCleaner {
  public:
-  explicit OrphanCleaner(ShardContext& context) : context_(context), mutex_(context.runtime) {}
+  OrphanCleaner(LogContext& context, DocumentWriter& document_writer)
+      : context_(context), document_writer_(document_writer), mutex_(context.runtime) {}
 
   // The primary's task. It never returns.
   Task<> run_cleanup();
@@ -24,7 +27,8 @@ class OrphanCleaner {
   Task<Status> remove_index_entries(IncarnationId incarnation, const KeyInterval& interval);
   Task<Status> remove_documents(IncarnationId incarnation, const KeyInterval& interval);
 
-  ShardContext& context_;
+  LogContext& context_;
+  DocumentWriter& document_writer_;
   // Held for a whole interval, which therefore cannot be received again in the meantime.
   Mutex mutex_;
 };

@@ -27,9 +27,12 @@ messages::BeginTransferRequest make_begin_request(const MigrationDescription& mi
 
 }  // namespace
 
-Recipient::Recipient(ShardContext& context, const rpc::Identity& identity,
-                     MigrationResolver& resolver, OrphanCleaner& cleaner)
+Recipient::Recipient(LogContext& context, DocumentWriter& document_writer, Statistics& statistics,
+                     const rpc::Identity& identity, MigrationResolver& resolver,
+                     OrphanCleaner& cleaner)
     : context_(context),
+      document_writer_(document_writer),
+      statistics_(statistics),
       resolver_(resolver),
       cleaner_(cleaner),
       bulk_client_(context.runtime, identity),
@@ -105,7 +108,7 @@ Status Recipient::stage_join(WriteBatch& write_batch, const MigrationDescription
   joined.set_incarnation(metadata.incarnation());
   *joined.mutable_interval() = get_interval(migration);
   stage_migration(write_batch, joined);
-  context_.statistics.discard_segments(incarnation, interval);
+  statistics_.discard_segments(incarnation, interval);
   return {};
 }
 
@@ -193,7 +196,7 @@ Task<Status> Recipient::append_chunk(WriteBatch& write_batch, std::uint64_t migr
                                      messages::FetchChunkReply& chunk, Urgency urgency) {
   const Catalog& catalog = context_.catalog;
   received_bytes_.increment(chunk.ByteSizeLong());
-  ChunkWriter writer(context_.document_writer, chunk);
+  ChunkWriter writer(document_writer_, chunk);
   const WriteBatch::Step step = [&]() -> Status {
     if (!catalog.is_migration_active(migration_id)) {
       return make_error(ErrorCode::migration_finished, "migration {} was aborted", migration_id);

@@ -8,11 +8,13 @@
 
 namespace waybill::shard {
 
+class Statistics;
+
 // Drives a migration from the recipient's primary: copy, catch up, have the donor fence, prepare.
 class Recipient {
  public:
-  Recipient(ShardContext& context, const rpc::Identity& identity, MigrationResolver& resolver,
-            OrphanCleaner& cleaner);
+  Recipient(LogContext& context, DocumentWriter& document_writer, Statistics& statistics,
+            const rpc::Identity& identity, MigrationResolver& resolver, OrphanCleaner& cleaner);
 
   // See messages::ReceiveRangeRequest.
   Task<Result<messages::OperationProgress>> receive_range(
@@ -31,7 +33,9 @@ class Recipient {
   Task<Status> append_chunk(WriteBatch& write_batch, std::uint64_t migration_id,
                             messages::FetchChunkReply& chunk, replication::Urgency urgency);
 
-  ShardContext& context_;
+  LogContext& context_;
+  DocumentWriter& document_writer_;
+  Statistics& statistics_;
   MigrationResolver& resolver_;
   OrphanCleaner& cleaner_;
   // Its own connections, so that chunks delay no other message.

@@ -7,11 +7,13 @@
 #include <vector>
 
 #include "shard/ownership/catalog.h"
-#include "shard/shard_context.h"
+#include "shard/state/contexts.h"
 #include "shard/statistics/load_sample.h"
 #include "shard/statistics/segment_map.h"
 
 namespace waybill::shard {
+
+class OwnershipCheck;
 
 // The primary's record of the size and load of its collections. Nothing that a client reads or
 // writes depends on it, so it lives in memory, and the log holds only checkpoints. A successor
@@ -20,8 +22,9 @@ namespace waybill::shard {
 class Statistics {
  public:
   // `context` is first used by run_maintenance.
-  Statistics(Runtime& runtime, ShardContext& context)
+  Statistics(Runtime& runtime, LogContext& context, OwnershipCheck& ownership_check)
       : context_(context),
+        ownership_check_(ownership_check),
         refresh_requested_(runtime),
         refreshed_(runtime),
         checkpoint_requested_(runtime) {}
@@ -88,7 +91,8 @@ class Statistics {
   Task<> wait_until_complete();
   messages::CollectionStatistics describe_collection(const Collection& collection);
 
-  ShardContext& context_;
+  LogContext& context_;
+  OwnershipCheck& ownership_check_;
   // Only run_measurements adds and erases elements.
   std::map<IncarnationId, CollectionUsage> usages_;
   std::optional<Measurement> measurement_;

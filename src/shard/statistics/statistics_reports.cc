@@ -65,13 +65,13 @@ Task<Result<messages::StatisticsReply>> Statistics::get_statistics() {
 
 Task<Result<messages::CollectionSizeReply>> Statistics::get_collection_size(
     const messages::CollectionSizeRequest& request) {
-  const MonotonicTime deadline = context_.ownership_check.get_deadline(request.header());
+  const MonotonicTime deadline = ownership_check_.get_deadline(request.header());
   ReadAuthority authority(context_.replica, messages::ReadOptions::default_instance(), deadline);
   CO_RETURN_IF_ERROR(co_await authority.acquire());
   co_await wait_until_complete();
   const KeyAccess access{.restrict_to_owned = true};
-  CO_ASSIGN_OR_RETURN(const Collection* collection, co_await context_.ownership_check.admit_request(
-                                                        request.header(), access, deadline));
+  CO_ASSIGN_OR_RETURN(const Collection* collection,
+                      co_await ownership_check_.admit_request(request.header(), access, deadline));
   const messages::CollectionStatistics statistics = describe_collection(*collection);
   CO_RETURN_IF_ERROR(co_await authority.confirm());
   messages::CollectionSizeReply reply;
