@@ -30,6 +30,10 @@ three. An unreadable file made a crash loop, and an entry that failed to apply m
   without an election, and the election needed this member: 1 seed in 4,000. **My first fix lost data:** it took any older state and moved the
   log aside, and the simulator found a seed in which that log had the only copy of two acknowledged entries. The member now tells its
   source that the log's base is committed, and keeps the log.
+- A store that was damaged before its set's first election blocked that election for good (1 seed in 100,000): with no log, the member
+  could not tell that its store had been empty, and it refused its peers' empty ones. An operator's step in the manual was the first answer.
+  An empty log segment as the evidence would have changed the log's recovery. Now an engine at index 0 has a marker file, which the
+  first write of a later index removes; a marked engine that does not open is created again.
 - A follower rebuilt only from the primary. A damaged primary that needed this follower for its first commit could not hand over:
   1 seed in 1,500. A refused rebuild now tries another member.
 - Twice a test's damage vanished, because the block was still in the block cache. A compaction then even wrote the intact copy.

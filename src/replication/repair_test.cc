@@ -123,6 +123,23 @@ TEST_F(RepairTest, StoreThatDoesNotOpenIsNotReplacedByAnEmptyOne) {
   EXPECT_EQ(set_.get_disk(primary_).capture_image(TestSet::data_directory), image);
 }
 
+TEST_F(RepairTest, StoreThatIsDamagedBeforeTheFirstElectionIsCreatedAgain) {
+  for (const char* name : member_names) {
+    set_.cut_power(name);
+    set_.wipe_disk(name);
+  }
+  set_.start_member(primary_);
+  set_.get_world().run_for(1s);
+  TestMember& member = set_.get_member(primary_);
+  ASSERT_TRUE(member.get_runtime().run_task(member.get_store().flush()).ok());
+  set_.cut_power(primary_);
+  set_.get_disk(primary_).corrupt_byte(table_path, metadata_offset);
+  for (const char* name : member_names) set_.start_member(name);
+  set_.get_world().run_for(30s);
+  EXPECT_NE(set_.find_primary(), "");
+  EXPECT_EQ(get_damage(primary_), "");
+}
+
 TEST_F(RepairTest, SetWhoseCopiesAreAllDamagedKeepsThemAndAcceptsWrites) {
   for (const char* name : member_names) damage_command(name);
   scrub_member(primary_);

@@ -50,12 +50,8 @@ class FaultSimulation {
     fault_injector_.start();
     world_.run_for(first_start_fault_duration_);
     fault_injector_.stop();
-    const auto register_shards = [&] {
-      return runtime.run_task(
-          cluster_.register_shards(runtime.get_deadline_after(recovery_timeout)));
-    };
-    Status started = register_shards();
-    if (!started.ok() && wipe_damaged_new_members()) started = register_shards();
+    const Status started =
+        runtime.run_task(cluster_.register_shards(runtime.get_deadline_after(recovery_timeout)));
     SimulationReport report;
     if (started.ok()) {
       runtime.run_task(administration_workload_.create_collections());
@@ -80,24 +76,6 @@ class FaultSimulation {
   }
 
  private:
-  // The operator's step for a store that is damaged before its set's first election, as in
-  // docs/operations.md. Returns false if there is no such member.
-  bool wipe_damaged_new_members() {
-    bool has_wiped_member = false;
-    for (Process& process : cluster_.get_processes()) {
-      if (!process.is_running() || process.get_set_name().empty()) continue;
-      const bool is_new_set = std::ranges::all_of(
-          cluster_.get_members(process.get_set_name()), [](const Process* member) {
-            return member->is_running() && member->get_status().last_index() == 0;
-          });
-      if (!is_new_set || process.get_status().damage().empty()) continue;
-      process.wipe_disk();
-      process.start();
-      has_wiped_member = true;
-    }
-    return has_wiped_member;
-  }
-
   std::vector<std::string> list_all_collections() const {
     std::vector<std::string> collections = collections_;
     if (index_workload_.is_enabled()) collections.push_back(label_collection);

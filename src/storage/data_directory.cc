@@ -100,15 +100,40 @@ Result<OpenedEngine> DataDirectory::open_current_engine() {
     generation_ = std::max(generation_, parse_generation(name).value_or(0));
   }
   RETURN_IF_ERROR(remove_obsolete_generations());
-  RETURN_IF_ERROR(file_system_.create_directories(get_engine_path(generation_)));
 
-  Result<OpenedEngine> opened = open_engine(get_engine_path(generation_));
+  Result<OpenedEngine> opened = open_generation();
   if (opened.ok() || !is_recoverable(opened.error())) return opened;
   const auto engine = std::make_shared<FailedEngine>(opened.error());
   return OpenedEngine{.engine = engine,
                       .snapshot = engine->create_snapshot(),
                       .generation = generation_,
                       .open_error = opened.error()};
+}
+
+Result<OpenedEngine> DataDirectory::open_generation() {
+  const std::string path = get_engine_path(generation_);
+  RETURN_IF_ERROR(file_system_.create_directories(path));
+  Result<OpenedEngine> opened = open_engine(path);
+  // Before the set's first election, no peer could show that an empty replacement loses nothing.
+  if (!opened.ok() && opened.error().code == ErrorCode::corruption &&
+      file_system_.path_exists(get_empty_marker_path())) {
+    RETURN_IF_ERROR(file_system_.remove_path(path));
+    RETURN_IF_ERROR(file_system_.create_directories(path));
+    opened = open_engine(path);
+  }
+  if (!opened.ok() || opened->position.index > 0) return opened;
+  is_empty_marker_removed_ = false;
+  RETURN_IF_ERROR(file_system_.open_file(get_empty_marker_path(), OpenMode::read_write));
+  RETURN_IF_ERROR(file_system_.sync_directory(path));
+  return opened;
+}
+
+Status DataDirectory::prepare_write(const AppliedPosition& position) {
+  if (is_empty_marker_removed_ || position.index == 0) return {};
+  RETURN_IF_ERROR(file_system_.remove_path(get_empty_marker_path()));
+  RETURN_IF_ERROR(file_system_.sync_directory(get_engine_path(generation_)));
+  is_empty_marker_removed_ = true;
+  return {};
 }
 
 Result<Checkpoint> DataDirectory::create_checkpoint(Engine& engine) {
@@ -148,7 +173,7 @@ Result<OpenedEngine> DataDirectory::install_verified_checkpoint() {
   ++generation_;
   RETURN_IF_ERROR(file_system_.rename_path(path_ + "/installing", get_engine_path(generation_)));
   RETURN_IF_ERROR(file_system_.sync_directory(path_));
-  return open_engine(get_engine_path(generation_));
+  return open_generation();
 }
 
 Status DataDirectory::remove_obsolete_generations() {
@@ -169,6 +194,10 @@ Status DataDirectory::set_damage_marker(std::uint64_t generation, bool is_damage
 
 std::string DataDirectory::get_engine_path(std::uint64_t generation) const {
   return fmt::format("{}/{}{}", path_, engine_prefix, generation);
+}
+
+std::string DataDirectory::get_empty_marker_path() const {
+  return get_engine_path(generation_) + "/EMPTY";
 }
 
 std::string DataDirectory::get_damage_marker_path(std::uint64_t generation) const {

@@ -43,6 +43,7 @@ std::shared_ptr<const EngineSnapshot> create_owning_snapshot(const std::shared_p
 // The files of a Store. Every method but the getters blocks; most may not run concurrently.
 //
 //   engine-<generation>/   the highest generation is current, so a rename installs a checkpoint
+//     EMPTY                marks an engine at index 0, which is created again if it does not open
 //   staging/               a checkpoint that is being received
 //   installing/            a received checkpoint that is being verified
 //   checkpoints/<number>/  checkpoints that are being sent
@@ -55,6 +56,8 @@ class DataDirectory {
 
   // Damage and a full disk are no failures: they set OpenedEngine::open_error.
   Result<OpenedEngine> open_current_engine();
+  // Must succeed before each Engine::write that brings the current engine to `position`.
+  Status prepare_write(const AppliedPosition& position);
   Result<Checkpoint> create_checkpoint(Engine& engine);
   std::string get_staging_path() const { return path_ + "/staging"; }
   std::string get_engine_path(std::uint64_t generation) const;
@@ -73,6 +76,8 @@ class DataDirectory {
 
  private:
   std::string get_damage_marker_path(std::uint64_t generation) const;
+  std::string get_empty_marker_path() const;
+  Result<OpenedEngine> open_generation();
   Result<OpenedEngine> open_engine(const std::string& path);
 
   FileSystem& file_system_;
@@ -81,6 +86,7 @@ class DataDirectory {
   EngineResources resources_;
   std::uint64_t generation_ = 1;
   std::uint64_t checkpoint_count_ = 0;
+  bool is_empty_marker_removed_ = false;
 };
 
 }  // namespace waybill::storage

@@ -446,8 +446,9 @@ Task<Status> Store::write_frozen_memtable() {
   // The jobs keep `is_paced` alive for the hints.
   Result<WrittenMemtable> written = co_await run_in_background(
       runtime_, ThreadPool::storage,
-      [engine = engine_, caches = caches_, memtable = state_.frozen_, write_back,
-       is_paced = is_write_back_paced_] {
+      [directory = directory_, engine = engine_, caches = caches_, memtable = state_.frozen_,
+       write_back, is_paced = is_write_back_paced_]() -> Result<WrittenMemtable> {
+        RETURN_IF_ERROR(directory->prepare_write(write_back.position));
         return write_memtable(engine, caches->scans, memtable, write_back);
       });
   if (!written.ok()) {
