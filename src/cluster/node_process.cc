@@ -9,6 +9,7 @@
 #include "cluster/process.h"
 #include "node/node.h"
 #include "runtime/file_system.h"
+#include "runtime/real/crash_report.h"
 #include "runtime/real/socket_address.h"
 #include "storage/rocksdb_engine.h"
 
@@ -115,6 +116,8 @@ Status check_node_settings(node::Settings settings) {
 }
 
 Status run_node(node::Settings settings) {
+  const SignalStack signal_stack;
+  install_crash_handler();
   RETURN_IF_ERROR(node::validate_settings(settings));
   FileDescriptor pid_file;
   if (!settings.pid_file.empty()) {

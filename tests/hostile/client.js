@@ -102,6 +102,8 @@ export class Client {
   history = [];
   /** Whether an attempt of the last command, before the one that was answered, may have applied. */
   wasRepeated = false;
+  /** @type {Record<string, Buffer>} The messages of a reply that was a finding, by file name. */
+  failedMessages = {};
 
   /**
    * @param {number[]} ports The routers.
@@ -151,7 +153,13 @@ export class Client {
         throw error.code ? error : new Finding('hang', error.message);
       },
     );
-    return bytes && checkReply(bytes, this.hasInvalidText);
+    if (!bytes) return null;
+    try {
+      return checkReply(bytes, this.hasInvalidText);
+    } catch (error) {
+      this.failedMessages = { 'request.bin': message, 'reply.bson': bytes };
+      throw error;
+    }
   }
 
   /**

@@ -29,7 +29,7 @@ async function startMonitoredCluster(seed) {
   const monitor = new NodeMonitor(
     await startCluster({ shards: shardCount, routers: routerCount, settings }),
   );
-  await monitor.addStartedNodes();
+  await monitor.adoptNodes();
   return monitor;
 }
 
@@ -47,6 +47,9 @@ async function saveFinding(round, finding, directory) {
   );
   for (const [index, { client }] of round.workers.entries()) {
     await writeFile(path.join(directory, `worker${index}.txt`), `${client.history.join('\n')}\n`);
+    for (const [name, bytes] of Object.entries(client.failedMessages)) {
+      await writeFile(path.join(directory, `worker${index}-${name}`), bytes);
+    }
   }
 }
 

@@ -6,6 +6,7 @@ import path from 'node:path';
 import { test } from 'node:test';
 import { Random } from '../differential/random.js';
 import { startCluster } from '../harness/cluster.js';
+import { waitUntil } from '../harness/process.js';
 import { checkReply } from './client.js';
 import { CollectionWorker } from './collection_worker.js';
 import { encodeValue } from './encoding.js';
@@ -54,12 +55,16 @@ test('lost, extra and changed documents, logged errors and exits are findings', 
   await assert.rejects(worker.checkDocuments(), /0 documents, expected 1/);
 
   const monitor = new NodeMonitor(cluster);
-  await monitor.addStartedNodes();
+  await monitor.adoptNodes();
   await monitor.checkProcesses();
   await monitor.checkLogs();
   const router = await cluster.getRouter(0);
   await appendFile(path.join(cluster.directory, 'logs', `${router.name}.log`), 'not JSON\n');
   await assert.rejects(monitor.checkLogs(), /logged error: router-0: not JSON/);
-  await cluster.killNodes(router);
-  await assert.rejects(monitor.checkProcesses(), /node exited: router-0/);
+  process.kill(router.pid, 'SIGSEGV');
+  const getFinding = () => monitor.checkProcesses().catch((error) => error.message);
+  assert.match(
+    await waitUntil('the router has exited', getFinding),
+    /^node exited: router-0: SIGSEGV, peak memory [1-9].*\nfatal signal SIGSEGV in thread/s,
+  );
 });

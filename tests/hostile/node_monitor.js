@@ -1,12 +1,16 @@
 // Restarts nodes on purpose, and notices every other exit and every error in the nodes' logs.
 import { isUtf8 } from 'node:buffer';
-import { open } from 'node:fs/promises';
+import { open, readFile } from 'node:fs/promises';
 import path from 'node:path';
 import { setTimeout as sleep } from 'node:timers/promises';
-import { isProcessRunning } from '../harness/process.js';
-import { Finding } from './client.js';
+import { waitUntil } from '../harness/process.js';
+import { connectSocket } from '../harness/wire.js';
+import { Finding, hangTimeoutMs } from './client.js';
+import { NodeProcess } from './node_process.js';
 
 /** @typedef {import('../harness/cluster.js').NodeStatus} NodeStatus */
+
+const logTailLineCount = 5;
 
 /** @param {Buffer} line */
 function isFailureLine(line) {
@@ -23,8 +27,8 @@ function isFailureLine(line) {
 }
 
 export class NodeMonitor {
-  /** @type {Map<string, NodeStatus>} The nodes that must be running. */
-  #nodes = new Map();
+  /** @type {Map<string, NodeProcess>} The nodes that must be running. */
+  #processes = new Map();
   /** @type {Map<string, number>} */
   #logOffsets = new Map();
 
@@ -33,11 +37,61 @@ export class NodeMonitor {
     this.cluster = cluster;
   }
 
-  /** Adds the nodes that have been started since the last call. */
-  async addStartedNodes() {
-    for (const node of await this.cluster.getNodes()) {
-      if (!this.#nodes.has(node.name)) this.#nodes.set(node.name, node);
-    }
+  /** Restarts every node as a child of this process. */
+  async adoptNodes() {
+    const nodes = await this.cluster.getNodes();
+    await this.cluster.runCommand('stop');
+    await Promise.all(nodes.map((node) => this.#startNode(node)));
+    await this.cluster.waitUntilHealthy();
+  }
+
+  /**
+   * Returns when `node` listens.
+   * @param {NodeStatus} node
+   */
+  async #startNode(node) {
+    const nodeProcess = new NodeProcess(this.cluster.directory, node);
+    this.#processes.set(node.name, nodeProcess);
+    const isListening = () =>
+      connectSocket(node.metrics_port).then(
+        (socket) => socket.destroy(),
+        () => nodeProcess.hasExited,
+      );
+    await waitUntil(`${node.name} listens`, isListening, hangTimeoutMs).catch((error) => {
+      throw new Finding('hang', error.message);
+    });
+    await this.checkProcesses();
+  }
+
+  /**
+   * @param {string} name
+   * @param {NodeProcess} nodeProcess
+   * @param {'SIGKILL' | 'SIGTERM'} signal
+   */
+  async #stopNode(name, nodeProcess, signal) {
+    const { child } = nodeProcess;
+    this.#processes.delete(name);
+    child.kill(signal);
+    const timer = setTimeout(() => child.kill('SIGABRT'), hangTimeoutMs);
+    await nodeProcess.exit.finally(() => clearTimeout(timer));
+    if (signal === 'SIGKILL' ? child.signalCode !== signal : child.exitCode !== 0)
+      throw await this.#explainExit(name, nodeProcess, `node failed to stop on ${signal}`);
+  }
+
+  /** @param {string} name */
+  #getLogPath(name) {
+    return path.join(this.cluster.directory, 'logs', `${name}.log`);
+  }
+
+  /**
+   * @param {string} name
+   * @param {NodeProcess} nodeProcess
+   */
+  async #explainExit(name, nodeProcess, kind = 'node exited') {
+    const log = await readFile(this.#getLogPath(name));
+    const lines = log.subarray(-(2 ** 16)).toString().trimEnd().split('\n');
+    const tail = lines.slice(-logTailLineCount).join('\n');
+    return new Finding(kind, `${name}: ${nodeProcess.describeExit()}; its log ends with:\n${tail}`);
   }
 
   /**
@@ -45,7 +99,7 @@ export class NodeMonitor {
    * @param {string} name
    */
   async #readFailureLines(name) {
-    const file = await open(path.join(this.cluster.directory, 'logs', `${name}.log`));
+    const file = await open(this.#getLogPath(name));
     const start = this.#logOffsets.get(name) ?? 0;
     const text = Buffer.concat(await file.createReadStream({ start }).toArray()).toString('latin1');
     this.#logOffsets.set(name, start + text.lastIndexOf('\n') + 1);
@@ -57,14 +111,14 @@ export class NodeMonitor {
   }
 
   async checkProcesses() {
-    const node = [...this.#nodes.values()].find(({ pid }) => !isProcessRunning(pid));
-    if (!node) return;
-    const line = (await this.#readFailureLines(node.name)).at(-1) ?? 'without a message';
-    throw new Finding('node exited', `${node.name}: ${line}`);
+    for (const [name, nodeProcess] of this.#processes) {
+      if (nodeProcess.hasExited) throw await this.#explainExit(name, nodeProcess);
+      nodeProcess.samplePeakMemory();
+    }
   }
 
   async checkLogs() {
-    for (const name of this.#nodes.keys()) {
+    for (const name of this.#processes.keys()) {
       const [line] = await this.#readFailureLines(name);
       if (line) throw new Finding('logged error', `${name}: ${line}`);
     }
@@ -81,25 +135,19 @@ export class NodeMonitor {
     const node = random.choose(primaries.length > 0 && random.drawChance(60) ? primaries : nodes);
     const action = random.choose(['step-down', 'pause', 'kill', 'kill', 'stop']);
     const durationMs = random.choose([0, 300, 1500]);
+    const nodeProcess = /** @type {NodeProcess} */ (this.#processes.get(node.name));
+    await this.checkProcesses();
     if (action === 'step-down') {
       // This may fail, since a follower may be behind or an election in progress.
       await cluster.stepDownPrimary(node.shard ?? 'config').catch(() => {});
-    } else if (!isProcessRunning(node.pid)) {
-      await this.checkProcesses();
     } else if (action === 'pause') {
-      cluster.pauseNode(node);
+      nodeProcess.child.kill('SIGSTOP');
       await sleep(durationMs);
-      cluster.resumeNode(node);
+      nodeProcess.child.kill('SIGCONT');
     } else {
-      this.#nodes.delete(node.name);
-      await (action === 'kill'
-        ? cluster.killNodes(node)
-        : cluster.runCommand('stop-node', node.name));
+      await this.#stopNode(node.name, nodeProcess, action === 'kill' ? 'SIGKILL' : 'SIGTERM');
       await sleep(durationMs);
-      await cluster.startNode(node).catch((error) => {
-        throw new Finding('node exited', `${node.name} did not start: ${error.message}`);
-      });
-      await this.addStartedNodes();
+      await this.#startNode(node);
     }
     return `${new Date().toISOString()} ${action} ${node.name}`;
   }

@@ -9,6 +9,7 @@
 #include <limits>
 #include <mutex>
 
+#include "runtime/real/crash_report.h"
 #include "runtime/real/thread_priority.h"
 
 namespace waybill {
@@ -150,6 +151,7 @@ void ThreadExecutor::run_worker(const std::shared_ptr<State>& state, ThreadPool 
       "log", "storage", "bulk", "read", "compute", "scan", "maintenance", "resolver"};
   ::pthread_setname_np(::pthread_self(), thread_names[to_underlying(pool_id)]);
   if (pool_id != ThreadPool::log && pool_id != ThreadPool::read) mark_thread_as_background();
+  const SignalStack signal_stack;
   Pool& pool = state->pools[to_underlying(pool_id)];
   std::unique_lock lock(state->mutex);
   while (true) {
