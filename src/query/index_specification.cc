@@ -1,12 +1,12 @@
 #include "query/index_specification.h"
 
 #include <algorithm>
-#include <boost/locale/encoding_utf.hpp>
 
 #include "document/builder.h"
 #include "document/compare.h"
 #include "document/json.h"
 #include "document/path.h"
+#include "document/text.h"
 #include "query/match/match_node.h"
 #include "query/path_values.h"
 
@@ -244,7 +244,7 @@ Result<bool> check_new_index(const IndexSpecification& index,
     return refuse_index("an index specification of {} bytes exceeds the limit of {}",
                         index.document.size(), max_index_specification_bytes);
   }
-  if (boost::locale::conv::utf_to_utf<char>(index.name) != index.name) {
+  if (!document::is_valid_utf8(index.name)) {
     return refuse_index("an index name must be valid UTF-8");
   }
   if (existing.size() < max_index_count) return true;

@@ -24,7 +24,8 @@ export class Finding extends Error {
 
 /** A command without a final reply after this time hangs, whatever the load of the host. */
 export const hangTimeoutMs = 120_000;
-const maxReplyBytes = maxDocumentBytes + 16 * 1024;
+/** MongoDB's limit on a reply, less the 21 bytes that precede its body. */
+const maxReplyBytes = maxDocumentBytes + 32 * 1024 - 21;
 const retryableCodes = [6, 7, 89, 91, 133, 189, 262, 462, 9001, 10107, 11600, 11602, 13435];
 /** InternalError, UnknownError, ProtocolError, and the codes that a router must translate. */
 const isInternalCode = (/** @type {number} */ code) =>

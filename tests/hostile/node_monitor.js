@@ -89,7 +89,11 @@ export class NodeMonitor {
    */
   async #explainExit(name, nodeProcess, kind = 'node exited') {
     const log = await readFile(this.#getLogPath(name));
-    const lines = log.subarray(-(2 ** 16)).toString().trimEnd().split('\n');
+    const lines = log
+      .subarray(-(2 ** 16))
+      .toString()
+      .trimEnd()
+      .split('\n');
     const tail = lines.slice(-logTailLineCount).join('\n');
     return new Finding(kind, `${name}: ${nodeProcess.describeExit()}; its log ends with:\n${tail}`);
   }

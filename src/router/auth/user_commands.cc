@@ -3,6 +3,7 @@
 
 #include "router/auth/auth.h"
 #include "router/dispatch/config_calls.h"
+#include "router/protocol/namespace_name.h"
 #include "runtime/executor.h"
 
 namespace waybill::router::auth {
@@ -84,8 +85,17 @@ Task<Result<CachedUser>> load_user(Context& context) {
   co_return *cached;
 }
 
+// Other clients read these names in usersInfo and currentOp.
+Status check_names(const security::User& user) {
+  for (const security::RoleGrant& grant : user.roles()) {
+    RETURN_IF_ERROR(check_name_is_utf8(grant.database()));
+  }
+  return check_name_is_utf8(make_user_key(user.database(), user.name()));
+}
+
 // Fails if the stored record has changed since `cached` was read.
 Task<Status> store_user(Context& context, const CachedUser& cached) {
+  if (!cached.is_dropped) CO_RETURN_IF_ERROR(check_names(cached.user));
   messages::ChangeUserRequest request;
   request.set_name(make_user_key(cached.user.database(), cached.user.name()));
   request.set_expected_version(cached.version);

@@ -122,7 +122,12 @@ Task<Status> explain_request(Context& context, bool includes_execution) {
   }
   append_query_planner(context, plan, scan.get_statistics());
   if (includes_execution) append_execution(context, plan, scan.get_statistics(), returned_count);
-  context.reply.append_document("command", context.request.body);
+  const DocumentView command = context.request.body;
+  if (context.reply.size() + command.bytes().size() <= document::max_document_bytes) {
+    context.reply.append_document("command", command);
+  } else {
+    context.reply.append_string("warning", "the command is omitted because of its size");
+  }
   co_return {};
 }
 

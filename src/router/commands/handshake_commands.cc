@@ -1,5 +1,6 @@
 #include <algorithm>
 
+#include "document/text.h"
 #include "document/value.h"
 #include "router/commands/handlers.h"
 #include "router/protocol/connection.h"
@@ -47,7 +48,8 @@ void record_client_metadata(Context& context) {
       compute_host_checksum(context.connection.peer_address) + compute_checksum(client.payload());
   const ValueView name = context.request.body.get_path("client.application.name");
   if (name.is_string()) {
-    context.connection.application_name = name.as_string().substr(0, max_application_name_bytes);
+    context.connection.application_name =
+        document::sanitize_text(name.as_string(), max_application_name_bytes);
   }
 }
 

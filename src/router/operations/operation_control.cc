@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <set>
 
+#include "document/text.h"
 #include "document/value.h"
 #include "router/commands/command_table.h"
 #include "router/protocol/connection.h"
@@ -78,17 +79,21 @@ void append_owner(document::Builder& entry, std::string_view user_name,
       .end_nested();
 }
 
+bool is_listable(ValueView value) {
+  return value.payload().size() <= max_listed_command_bytes && document::has_valid_text(value);
+}
+
 void append_command(document::Builder& entry, const Context& context) {
   const Request& request = context.request;
   const bool may_hold_credentials = context.command->privilege == security::Privilege::none ||
                                     context.command->privilege == security::Privilege::user_admin;
-  if (!may_hold_credentials && request.body.bytes().size() <= max_listed_command_bytes) {
+  if (!may_hold_credentials && is_listable(request.body.as_value())) {
     entry.append_document("command", request.body);
     return;
   }
   entry.begin_document("command").append_int32(request.name, 1).append_boolean("$truncated", true);
   const ValueView comment = request.body.get("comment");
-  if (comment.payload().size() <= max_listed_command_bytes) entry.append_value("comment", comment);
+  if (is_listable(comment)) entry.append_value("comment", comment);
   entry.end_nested();
 }
 
@@ -101,7 +106,7 @@ std::string describe_operation(const Context& context, MonotonicTime now) {
   entry.append_string("opid", format_operation_id(context))
       .append_boolean("active", true)
       .append_string("op", get_operation_type(*context.command))
-      .append_string("ns", request.get_namespace())
+      .append_string("ns", document::sanitize_text(request.get_namespace()))
       .append_int64("secs_running", elapsed / 1s)
       .append_int64("microsecs_running", elapsed.count())
       .append_integer("connectionId", connection.id)
@@ -119,7 +124,7 @@ std::string describe_operation(const Context& context, MonotonicTime now) {
 std::string describe_cursor(const Services& services, std::int64_t id, const CursorOwner& owner,
                             const Cursor& cursor) {
   document::Builder entry = begin_entry(services, "idleCursor");
-  entry.append_string("ns", owner.collection_name)
+  entry.append_string("ns", document::sanitize_text(owner.collection_name))
       .append_integer("connectionId", owner.connection_id)
       .append_string("queryShape", cursor.get_origin().shape);
   append_owner(entry, owner.user_name, owner.session_id);

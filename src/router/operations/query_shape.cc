@@ -2,7 +2,8 @@
 
 #include <algorithm>
 #include <array>
-#include <boost/locale/encoding_utf.hpp>
+
+#include "document/text.h"
 
 namespace waybill::router {
 namespace {
@@ -34,7 +35,7 @@ class ShapeWriter {
   std::string finish() {
     text_ += '}';
     if (is_full()) text_.replace(max_shape_bytes, std::string::npos, "...");
-    return boost::locale::conv::utf_to_utf<char>(text_);
+    return document::sanitize_text(text_);
   }
 
  private:

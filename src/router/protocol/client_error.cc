@@ -2,9 +2,9 @@
 
 #include <algorithm>
 #include <array>
-#include <boost/locale/encoding_utf.hpp>
 
 #include "base/identifiers.h"
+#include "document/text.h"
 
 namespace waybill::router {
 namespace {
@@ -49,9 +49,7 @@ std::vector<std::string_view> select_error_labels(const Error& error, bool is_wr
 }
 
 void append_error_message(document::Builder& reply, std::string_view message) {
-  message = message.substr(0, max_message_bytes);
-  reply.append_string("errmsg", boost::locale::conv::utf_to_utf<char>(
-                                    message.data(), message.data() + message.size()));
+  reply.append_string("errmsg", document::sanitize_text(message, max_message_bytes));
 }
 
 void append_error_fields(document::Builder& reply, ErrorCode code, std::string_view message) {

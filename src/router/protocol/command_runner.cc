@@ -16,6 +16,10 @@ namespace waybill::router {
 namespace {
 
 constexpr std::size_t initial_reply_bytes = 256;
+// MongoDB's limit on the message of a reply.
+constexpr std::size_t max_reply_bytes = document::max_document_bytes + 32 * kibibyte;
+// Room for the fields that follow a handler's: a writeConcernError, ok and the cluster times.
+constexpr std::size_t reply_trailer_bytes = 4 * kibibyte;
 
 Status resolve_target(const Command& command, Request& request) {
   if (command.has_trait(CommandTrait::admin_only) && request.database != "admin") {
@@ -179,6 +183,16 @@ Error make_interruption_error(const Context& context) {
   return error;
 }
 
+// The command has run, so a write must not be labelled NoWritesPerformed.
+Error make_reply_size_error(const Context& context) {
+  Error error = make_error(ErrorCode::bson_object_too_large,
+                           "{} was executed, but its reply of {} bytes exceeds the limit of {}",
+                           context.command->name, context.reply.size() + reply_trailer_bytes,
+                           max_reply_bytes);
+  error.outcome_unknown = true;
+  return error;
+}
+
 // Runs the part of `fault` that precedes the command.
 Task<Status> inject_fault(Runtime& runtime, const InjectedFault& fault) {
   if (fault.delay > 0ms) co_await sleep_for(runtime, fault.delay);
@@ -223,6 +237,9 @@ Task<CommandOutcome> run_command(Services& services, ConnectionState& connection
     std::optional<Status> result =
         co_await Interruptible(command->handler(context), context.interrupted.wait());
     status = result ? *std::move(result) : make_interruption_error(context);
+  }
+  if (status.ok() && context.reply.size() > max_reply_bytes - reply_trailer_bytes) {
+    status = make_reply_size_error(context);
   }
 
   services.monitor.record_command(command, context, status);

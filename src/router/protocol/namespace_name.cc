@@ -1,8 +1,8 @@
 #include "router/protocol/namespace_name.h"
 
 #include <algorithm>
-#include <boost/locale/utf.hpp>
 
+#include "document/text.h"
 #include "messages/collection_metadata.h"
 
 namespace waybill::router {
@@ -63,13 +63,8 @@ Result<std::string> parse_collection_name(document::ValueView name) {
 }
 
 Status check_name_is_utf8(std::string_view name) {
-  namespace utf = boost::locale::utf;
-  for (auto next = name.begin(); next != name.end();) {
-    if (!utf::is_valid_codepoint(utf::utf_traits<char>::decode(next, name.end()))) {
-      return make_error(ErrorCode::invalid_namespace, "the name '{}' is not valid UTF-8", name);
-    }
-  }
-  return {};
+  if (document::is_valid_utf8(name)) return {};
+  return make_error(ErrorCode::invalid_namespace, "the name '{}' is not valid UTF-8", name);
 }
 
 Status check_collection_is_writable(std::string_view name) {
