@@ -26,3 +26,5 @@ elections or migrations. Each kind of request needs the same loop: target, send,
 | A document with an array in the shard key is refused by the router | A stale router judged it by a dropped collection's key, and no shard checked | Review | The table is revalidated first |
 | A generated `_id` always holds the time | A retry through another router gets another `_id`, and so another shard | Reasoning | A retryable insert derives it from the session; an upsert keeps the time, because its look-up finds the record anywhere |
 | The shutdown error of `hello` has no label | A write that was opening a connection failed without a retry | A rolling restart | It has `RetryableWriteError` |
+| Only a missing or invalid shard key field revalidates the table | A key that was too long under a dropped collection's shard key was refused too | The generator of extreme commands | Every error that depends on the shard key revalidates |
+| At the deadline, the error names the last attempt's failure | The deadline often ends that attempt, so the message said "timeout" and hid a cause such as an emptied set | A test that failed 1 time in 8 on a loaded host | It also names the failure before |

@@ -105,3 +105,9 @@ my guess; a larger `log_window_bytes` or a mount without `discard` would test it
 - Gradual deletion introduced a crash: its thread outlived a stopped engine, and changed the old directory while a rebuild
   removed it. A stopped engine's file system now refuses to rename, reopen or delete.
 - Removing a checkpoint still unlinks whole files, which is slow if a compaction has dropped their other link.
+
+## A lost wake-up
+
+Only `apply` woke the write-back. Collapsing tombstones also adds to the memtable, so it could cross the limit with no write-back
+due, while writers waited for room and so never called `apply`. A storage test hung now and then on a loaded host. Every change of the
+active memtable now goes through one function that wakes it.
