@@ -53,6 +53,18 @@ TEST(RouterWriteTest, RefusedWriteIsLabelledAsNotPerformed) {
   EXPECT_THAT(get_labels(reply), ElementsAre("RetryableWriteError", "NoWritesPerformed"));
 }
 
+TEST(RouterWriteTest, DeadlineErrorNamesTheLastTwoFailures) {
+  ScriptedCluster cluster({.request_timeout = 200ms});
+  int attempt_count = 0;
+  cluster.write_documents = [&](const auto&) {
+    return make_error(ErrorCode::shard_behind, "cause {}", ++attempt_count);
+  };
+  const std::string reply = cluster.run_command(retryable_insert);
+  EXPECT_THAT(std::string(DocumentView(reply).get("errmsg").as_string()),
+              ::testing::HasSubstr(fmt::format("cause {}; previous failure: cause {}",
+                                               attempt_count, attempt_count - 1)));
+}
+
 // `tags` is a value that the dropped collection's shard key `{tags: 1}` does not permit.
 void expect_insert_despite_dropped_shard_key(const std::string& tags) {
   ScriptedCluster cluster;
