@@ -8,6 +8,7 @@
 #include <thread>
 
 #include "bench/cpu_meter.h"
+#include "bench/history_file.h"
 #include "bench/range_mover.h"
 #include "bench/worker.h"
 
@@ -62,6 +63,7 @@ class Benchmark {
   Task<> monitor_workload();
 
   RealRuntime& runtime_;
+  FileSystem& file_system_ = runtime_.get_file_system();
   const Options& options_;
   Workload workload_;
   Administrator administrator_;
@@ -132,6 +134,11 @@ Task<Status> Benchmark::run_phase(Phase phase, std::string_view name) {
 }
 
 Task<Status> Benchmark::prepare_collection() {
+  CO_ASSIGN_OR_RETURN(const bool has_history, read_history_file(file_system_, workload_));
+  // If this run is interrupted, the file will no longer describe the shipments.
+  if (!options_.history_path.empty()) {
+    CO_RETURN_IF_ERROR(file_system_.remove_path(options_.history_path));
+  }
   const bool is_sharded = options_.range_count > 0;
   const bool creates_collection = !options_.skips_setup && !options_.skips_load;
   // The balancer would merge the empty ranges before the load fills them.
@@ -147,7 +154,7 @@ Task<Status> Benchmark::prepare_collection() {
     status = co_await administrator_.create_collection();
   }
   if (status.ok() && options_.skips_load) {
-    status = co_await run_phase(Phase::import, "imported");
+    if (!has_history) status = co_await run_phase(Phase::import, "imported");
   } else if (status.ok() && !options_.is_setup_only) {
     status = co_await run_phase(Phase::load, "loaded");
   }
@@ -254,6 +261,7 @@ Task<Result<Report>> Benchmark::run_phases() {
   CO_RETURN_IF_ERROR(co_await prepare_collection());
   if (options_.is_setup_only) co_return report_;
   if (options_.duration_seconds > 0) CO_RETURN_IF_ERROR(co_await run_workload());
+  CO_RETURN_IF_ERROR(write_history_file(file_system_, workload_));
   if (!options_.skips_verification) {
     const Status status = co_await run_phase(Phase::verify, "verified");
     report_.totals["failed_verifications"] = status.ok() ? 0 : 1;

@@ -56,6 +56,9 @@ void add_data_options(OptionGroup group, Options& options) {
   CLI::Option* skip_load =
       group.add_flag("--skip-load", options.skips_load,
                      "Continue on the shipments of an earlier run with the same data options");
+  group.add_option("--history", options.history_path,
+                   "File that keeps the expected state between runs, so that --skip-load starts "
+                   "without reading every shipment");
   group.add_flag("--setup-only", options.is_setup_only, "Exit before the load")
       ->excludes(skip_setup, skip_load);
   group.add_flag("--skip-verification", options.skips_verification,

@@ -58,6 +58,7 @@ struct Options {
   bool is_setup_only = false;
   bool skips_setup = false;
   bool skips_load = false;
+  std::string history_path;
   bool skips_verification = false;
   bool stops_balancer = false;
 

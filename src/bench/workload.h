@@ -50,7 +50,8 @@ struct Workload {
   // The next index that the load, the import or the verification will process.
   std::atomic<std::uint64_t> next_phase_index = 0;
   std::atomic<std::uint64_t> processed_count = 0;
-  // Shipments plus scans that the import found. It seeds the traffic, so reruns differ.
+  // Shipments plus scans that the import found, or the history file's checksum. It seeds the
+  // traffic, so reruns differ.
   std::atomic<std::uint64_t> imported_count = 0;
   std::atomic<std::uint64_t> phase_failure_count = 0;
   // Retention deletes shipments in the order of their indexes.

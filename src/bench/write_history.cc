@@ -3,12 +3,36 @@
 #include <algorithm>
 #include <span>
 
+#include "base/bytes.h"
+
 namespace waybill::bench {
 namespace {
 
 constexpr std::size_t max_block_count = 1 << 16;
 // With more scans of unknown outcome on one shipment, only the count is checked.
 constexpr std::size_t max_subset_search_size = 20;
+
+// An encoded history is its index count, and then this for each shipment that is not simply present
+// and unscanned, followed by the tokens of its scans with unknown outcome.
+struct StoredRecord {
+  std::uint64_t index = 0;
+  std::int64_t acknowledged_checksum = 0;
+  std::uint32_t acknowledged_count = 0;
+  std::int32_t sent_count = 0;
+  std::uint32_t min_scan_count = 0;
+  std::uint32_t presence = 0;
+  std::uint64_t unknown_token_count = 0;
+};
+static_assert(std::has_unique_object_representations_v<StoredRecord>);
+
+// Removes `value` from the start of `bytes`. Returns false if `bytes` is too short.
+template <typename T>
+bool take_value(std::string_view& bytes, T& value) {
+  if (bytes.size() < sizeof(T)) return false;
+  value = load_little_endian<T>(bytes.data());
+  bytes.remove_prefix(sizeof(T));
+  return true;
+}
 
 bool has_subset(std::span<const std::int64_t> tokens, std::size_t size, std::int64_t sum) {
   if (size == 0) return sum == 0;
@@ -113,6 +137,49 @@ Status WriteHistory::check_final_state(std::uint64_t index, const ScanState& sta
                     "plus some of {} scans with unknown outcome",
                     state.count, state.checksum, acknowledged_count,
                     record.acknowledged_checksum.load(), unknown_tokens.size());
+}
+
+std::string WriteHistory::encode_records() {
+  std::string bytes;
+  append_little_endian(bytes, get_index_count());
+  for (std::uint64_t index = 0; index < get_index_count(); ++index) {
+    const Record& record = get_record(index);
+    if (record.presence == Presence::present && record.sent_count == 0) continue;
+    const auto tokens = unknown_tokens_by_index_.find(index);
+    const bool has_tokens = tokens != unknown_tokens_by_index_.end();
+    append_little_endian(
+        bytes, StoredRecord{index, record.acknowledged_checksum, record.acknowledged_count,
+                            record.sent_count, record.min_scan_count,
+                            std::uint32_t(record.presence.load()),
+                            has_tokens ? tokens->second.size() : 0});
+    if (!has_tokens) continue;
+    for (const std::int64_t token : tokens->second) append_little_endian(bytes, token);
+  }
+  return bytes;
+}
+
+bool WriteHistory::decode_records(std::string_view bytes) {
+  std::uint64_t index_count = 0;
+  if (!take_value(bytes, index_count) || index_count > max_block_count * records_per_block) {
+    return false;
+  }
+  index_count_ = index_count;
+  for (std::uint64_t index = 0; index < index_count; ++index) {
+    set_presence(index, Presence::present);
+  }
+  for (StoredRecord stored; take_value(bytes, stored);) {
+    if (stored.index >= index_count) return false;
+    Record& record = get_record(stored.index);
+    record.acknowledged_checksum = stored.acknowledged_checksum;
+    record.acknowledged_count = stored.acknowledged_count;
+    record.sent_count = stored.sent_count;
+    record.min_scan_count = stored.min_scan_count;
+    record.presence = Presence(stored.presence);
+    for (std::uint64_t token_index = 0; token_index < stored.unknown_token_count; ++token_index) {
+      if (!take_value(bytes, unknown_tokens_by_index_[stored.index].emplace_back())) return false;
+    }
+  }
+  return bytes.empty();
 }
 
 }  // namespace waybill::bench

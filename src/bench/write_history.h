@@ -53,6 +53,11 @@ class WriteHistory {
   // each scan of unknown outcome at most once.
   Status check_final_state(std::uint64_t index, const ScanState& state);
 
+  // Both require that no other thread uses the history. decode_records requires a new history, and
+  // returns false if `bytes` is not a result of encode_records.
+  std::string encode_records();
+  bool decode_records(std::string_view bytes);
+
  private:
   struct Record {
     std::atomic<std::int64_t> acknowledged_checksum;

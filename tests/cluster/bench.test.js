@@ -1,5 +1,6 @@
 // `waybill bench` accepts a correct server and rejects changes that it did not make.
 import assert from 'node:assert/strict';
+import { appendFile, readFile, writeFile } from 'node:fs/promises';
 import path from 'node:path';
 import { after, before, test } from 'node:test';
 import { startBench } from '../harness/bench.js';
@@ -80,3 +81,28 @@ for (const [description, changeShipment, expectedMessage] of [
     assert.match(stderr, expectedMessage);
   });
 }
+
+test('--history resumes without an import, and detects a write that was lost between runs', async () => {
+  const history = path.join(cluster.directory, 'history');
+  const resumeFlags = { history, 'skip-load': true };
+  await runCorrectBench({ history, mix: 'depot' });
+  const resumed = await startSmallBench({ ...resumeFlags, mix: 'depot' }).result;
+  assert.equal(resumed.exitCode, 0, resumed.stderr);
+  assert.doesNotMatch(resumed.stderr, /imported/);
+
+  await assert.rejects(startSmallBench({ ...resumeFlags, seed: 2 }).result, /--seed 1 .* --seed 2/);
+  await shipments.deleteOne({});
+  const { exitCode, stderr } = await startSmallBench({ ...resumeFlags, duration: 0 }).result;
+  assert.notEqual(exitCode, 0);
+  assert.match(stderr, /not found after its insert was acknowledged/);
+});
+
+test('--history refuses a damaged file, and keeps a file of another kind', async () => {
+  const history = path.join(cluster.directory, 'damaged_history');
+  await runCorrectBench({ history, duration: 0 });
+  await appendFile(history, 'x');
+  await assert.rejects(startSmallBench({ history, 'skip-load': true }).result, /is damaged/);
+  await writeFile(history, 'notes');
+  await assert.rejects(startSmallBench({ history }).result, /is not a history/);
+  assert.equal(await readFile(history, 'utf8'), 'notes');
+});
