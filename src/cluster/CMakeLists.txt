@@ -1,1 +1,2 @@
-waybill_library(cluster DEPENDS base runtime document rpc security replication wire messages node)
+waybill_library(cluster DEPENDS base runtime document rpc security replication wire messages node
+  LINKS external::absl)

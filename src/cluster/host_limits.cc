@@ -6,9 +6,10 @@
 
 #include <algorithm>
 #include <filesystem>
-#include <fstream>
 #include <limits>
 #include <optional>
+
+#include "cluster/control_groups.h"
 
 namespace waybill::cluster {
 namespace {
@@ -23,29 +24,6 @@ constexpr std::uint64_t node_file_count = 64;
 
 constexpr std::uint64_t min_cache_bytes = 4 * mebibyte;
 
-// Returns the number after the word `label`, or the first number if `label` is empty.
-std::optional<std::uint64_t> read_number(const std::string& path, std::string_view label = {}) {
-  std::ifstream file(path);
-  for (std::string word; word != label && file >> word;) {
-  }
-  std::uint64_t number = 0;
-  return file >> number ? std::optional(number) : std::nullopt;
-}
-
-// Returns the least value of `evaluate` over this process's control group (v2) and its ancestors.
-std::uint64_t minimize_over_control_groups(const auto& evaluate) {
-  std::ifstream file("/proc/self/cgroup");
-  std::string line;
-  while (std::getline(file, line) && !line.starts_with("0::/")) {
-  }
-  if (!line.starts_with("0::/")) return unlimited;
-  std::uint64_t minimum = unlimited;
-  for (std::filesystem::path group = line.substr(3);; group = group.parent_path()) {
-    minimum = std::min(minimum, evaluate("/sys/fs/cgroup" + group.string()));
-    if (!group.has_relative_path()) return minimum;
-  }
-}
-
 std::uint64_t subtract_usage(std::optional<std::uint64_t> limit,
                              std::optional<std::uint64_t> usage) {
   return limit ? *limit - std::min(*limit, usage.value_or(0)) : unlimited;
@@ -53,9 +31,7 @@ std::uint64_t subtract_usage(std::optional<std::uint64_t> limit,
 
 std::uint64_t get_memory_bytes() {
   const std::uint64_t host_bytes = std::uint64_t(get_phys_pages()) * getpagesize();
-  return std::min(host_bytes, minimize_over_control_groups([](const std::string& group) {
-                    return read_number(group + "/memory.max").value_or(unlimited);
-                  }));
+  return std::min(host_bytes, read_group_limits().memory_bytes);
 }
 
 std::uint64_t get_system_thread_count() {
@@ -92,19 +68,13 @@ std::vector<ResourceDemand> measure_demands(const std::string& directory,
   const std::uint64_t memory = starting_node_count * node_memory_bytes / mebibyte;
   const std::uint64_t threads = starting_node_count * node_thread_count;
   const std::uint64_t system_threads = get_system_thread_count();
-  const std::uint64_t group_memory_bytes = minimize_over_control_groups([](const auto& group) {
-    return subtract_usage(read_number(group + "/memory.max"),
-                          read_number(group + "/memory.stat", "anon"));
-  });
-  const std::uint64_t group_threads = minimize_over_control_groups([](const auto& group) {
-    return subtract_usage(read_number(group + "/pids.max"), read_number(group + "/pids.current"));
-  });
+  const GroupLimits group = read_group_limits();
   std::error_code ignored;
   return {
       {"available memory (MemAvailable)", "MiB", memory,
        read_number("/proc/meminfo", "MemAvailable:").value_or(unlimited) / kibibyte},
-      {"the control group's memory.max", "MiB", memory, group_memory_bytes / mebibyte},
-      {"the control group's pids.max", "threads", threads, group_threads},
+      {"the control group's memory.max", "MiB", memory, group.free_memory_bytes / mebibyte},
+      {"the control group's pids.max", "threads", threads, group.free_thread_count},
       {"the process limit (ulimit -u)", "threads", threads,
        geteuid() == 0 ? unlimited : get_resource_limit(RLIMIT_NPROC).rlim_cur},
       {"sysctl kernel.threads-max", "threads", threads,
