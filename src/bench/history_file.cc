@@ -39,11 +39,10 @@ Result<bool> read_history_file(FileSystem& file_system, Workload& workload) {
                       path, stored_options, options);
   }
   bytes.remove_prefix(std::min(bytes.size(), stored_options.size() + 1));
-  const bool is_intact =
-      bytes.size() >= 2 * number_bytes &&
-      load_little_endian<std::uint64_t>(bytes.data()) ==
-          compute_checksum(bytes.substr(number_bytes)) &&
-      workload.history.decode_records(bytes.substr(2 * number_bytes));
+  const bool is_intact = bytes.size() >= 2 * number_bytes &&
+                         load_little_endian<std::uint64_t>(bytes.data()) ==
+                             compute_checksum(bytes.substr(number_bytes)) &&
+                         workload.history.decode_records(bytes.substr(2 * number_bytes));
   if (!is_intact) {
     return make_error(ErrorCode::corruption,
                       "--history {} is damaged; delete it to read the shipments' state instead",
