@@ -1,10 +1,18 @@
 // Reserves consecutive TCP ports below the kernel's ephemeral range.
 import { randomInt } from 'node:crypto';
+import { readFileSync } from 'node:fs';
 import net from 'node:net';
 
-const firstPort = 27_136;
 const blockSize = 64;
 const blockCount = 88;
+const firstPort = chooseFirstPort();
+
+/** An outgoing connection can take a port of the ephemeral range while its node is down. */
+function chooseFirstPort() {
+  const range = readFileSync('/proc/sys/net/ipv4/ip_local_port_range', 'utf8');
+  const endPort = Math.min(Number.parseInt(range), 32_768);
+  return Math.max(endPort - blockSize * blockCount, 1024);
+}
 
 /**
  * @param {number} port
