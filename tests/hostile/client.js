@@ -1,5 +1,6 @@
 // Sends commands as a driver does, with retries, and checks what holds for every reply.
 import { isUtf8 } from 'node:buffer';
+import { randomUUID } from 'node:crypto';
 import { setTimeout as sleep } from 'node:timers/promises';
 import { BSON } from 'mongodb';
 import { splitElements } from '../differential/connection.js';
@@ -26,7 +27,7 @@ export class Finding extends Error {
 export const hangTimeoutMs = 120_000;
 /** MongoDB's limit on a reply, less the 21 bytes that precede its body. */
 const maxReplyBytes = maxDocumentBytes + 32 * 1024 - 21;
-const retryableCodes = [6, 7, 89, 91, 133, 189, 262, 462, 9001, 10107, 11600, 11602, 13435];
+export const retryableCodes = [6, 7, 89, 91, 133, 189, 262, 462, 9001, 10107, 11600, 11602, 13435];
 /** InternalError, UnknownError, ProtocolError, and the codes that a router must translate. */
 const isInternalCode = (/** @type {number} */ code) =>
   [1, 8, 17].includes(code) || (code > 9_000_000 && code < 9_001_000);
@@ -144,6 +145,27 @@ export class Client {
       if (!reply) this.port = this.ports[(this.ports.indexOf(this.port) + 1) % this.ports.length];
       await sleep(200);
     }
+  }
+
+  /**
+   * Runs `command`, while `killer` sends killOp for it whenever currentOp lists it.
+   * @param {Document} command
+   * @param {Client} killer
+   */
+  async runKilledCommand(command, killer) {
+    const comment = randomUUID();
+    let isFinished = false;
+    const killOperations = async () => {
+      while (!isFinished) {
+        const filter = { 'command.comment': comment, $db: 'admin' };
+        const { inprog } = await killer.requireCommand({ currentOp: 1, ...filter });
+        for (const { opid } of inprog) {
+          await killer.requireCommand({ killOp: 1, op: opid, $db: 'admin' });
+        }
+      }
+    };
+    const reply = this.runCommand({ ...command, comment }).finally(() => (isFinished = true));
+    return (await Promise.all([reply, killOperations()]))[0];
   }
 
   /** @param {Buffer} message */

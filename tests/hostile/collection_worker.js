@@ -2,6 +2,8 @@
 import { createHash } from 'node:crypto';
 import { setTimeout as sleep } from 'node:timers/promises';
 import { BSON } from 'mongodb';
+import { generateFilter } from '../differential/filters.js';
+import { ChangeReader, compareEvents } from './change_reader.js';
 import { Client, Finding, findPayload } from './client.js';
 import { CommandGenerator } from './commands.js';
 import { FieldList, RawValue } from './encoding.js';
@@ -22,6 +24,7 @@ const abandonedWriteMs = 10_000;
  * for two commits. Either would be taken for a hang.
  */
 const maxBulkWriteMs = 5000;
+const interruptedCode = 11601;
 
 /**
  * Returns by how much a successful write changed the number of documents.
@@ -74,9 +77,9 @@ export class CollectionWorker {
     this.values = new ExtremeValues(random, hasInvalidText);
     this.generator = new CommandGenerator(this.values);
     this.client = new Client(routerPorts, database, hasInvalidText, signal);
-    /** Moves ranges while `client` writes. */
-    this.moveClient = new Client(routerPorts, database, hasInvalidText, signal);
-    this.moveClient.history = this.client.history;
+    /** Moves ranges and kills operations while `client` writes. */
+    this.secondClient = new Client(routerPorts, database, hasInvalidText, signal);
+    this.secondClient.history = this.client.history;
     this.name = 'c';
     this.rangeChangePercent = random.choose([0, 6, 6, 15]);
     this.sessions = makeArray(3, () => this.#createSession());
@@ -185,17 +188,20 @@ export class CollectionWorker {
       (isMultiWrite && name === 'update') ||
       (fields.updates ?? fields.deletes)?.length > maxDocumentCount;
     if (isBulk) command.maxTimeMS = maxBulkWriteMs;
-    let reply = await client.runCommand(command);
+    const isKilled = (isRetryable || !isWrite || random.drawChance(20)) && random.drawChance(5);
+    let reply = await (isKilled
+      ? client.runKilledCommand(command, this.secondClient)
+      : client.runCommand(command));
     let wasRepeated = client.wasRepeated;
-    if (isRetryable && !isBulk && !reply?.ok && 'maxTimeMS' in command) {
+    if (isRetryable && !isBulk && !reply?.ok && (isKilled || 'maxTimeMS' in command)) {
       delete command.maxTimeMS;
       [reply, wasRepeated] = [await client.runCommand(command), true];
     }
     if (reply?.cursor?.id) this.#cursorIds.push(reply.cursor.id);
     if (!reply || !isWrite) return;
-    const hasTimedOut = [50, 262].includes(reply.code);
-    if (hasTimedOut || (wasRepeated && !(isRetryable && reply.ok))) {
-      if (hasTimedOut || client.wasRepeated) await sleep(abandonedWriteMs);
+    const wasAbandoned = [50, 262, interruptedCode].includes(reply.code);
+    if (wasAbandoned || (wasRepeated && !(isRetryable && reply.ok))) {
+      if (wasAbandoned || client.wasRepeated) await sleep(abandonedWriteMs);
       this.#expectedCount = undefined;
     } else if (!reply.ok) {
       if (!reply.errorLabels?.includes('NoWritesPerformed')) this.#expectedCount = undefined;
@@ -320,11 +326,7 @@ export class CollectionWorker {
       });
       return;
     }
-    if (this.generator.hasTtl && random.drawChance(10)) {
-      const index = { keyPattern: { t: 1 }, expireAfterSeconds: random.drawInteger(2) };
-      await client.runCommand({ collMod: this.name, ...values.mutateFields({ index }) });
-      return;
-    }
+    if (this.generator.hasTtl && random.drawChance(20)) return this.#changeExpiry();
     const { fields } = this.generator.generateIndexBuild(this.#shardKey);
     await client.runCommand({
       createIndexes: this.name,
@@ -332,27 +334,93 @@ export class CollectionWorker {
     });
   }
 
-  async #renameCollection() {
-    const { client } = this;
-    const name = this.#generateName();
-    const reply = await client.runCommand({
-      renameCollection: this.namespace,
-      to: `${client.database}.${name}`,
-      $db: 'admin',
-    });
-    // An attempt without a reply may have renamed it.
-    const isRenamed = reply?.ok || (client.wasRepeated && [26, 48].includes(reply?.code));
-    if (isRenamed) this.name = name;
+  /** Sends collMod for one of the indexes, and compares its reply with listIndexes. */
+  async #changeExpiry() {
+    const { random, values, client } = this;
+    await client.requireCommand({ create: this.name }, 48);
+    const listIndexes = () => client.readAll({ listIndexes: this.name }, (index) => index);
+    const index = random.choose(await listIndexes());
+    const [name, key] = ['name', 'key'].map(
+      (field) => /** @type {Buffer} */ (findPayload(index, field)),
+    );
+    const change = {
+      ...random.choose([{ name: new RawValue(2, name) }, { keyPattern: new RawValue(3, key) }]),
+      expireAfterSeconds: random.choose([0, 1, 2 ** 31 - 1]),
+    };
+    if (random.drawChance(30)) {
+      await client.runCommand({ collMod: this.name, ...values.mutateFields({ index: change }) });
+      return;
+    }
+    if (!(await client.runCommand({ collMod: this.name, index: change }))?.ok) return;
+    const changed = (await listIndexes()).find((each) => findPayload(each, 'name')?.equals(name));
+    const seconds = changed && findPayload(changed, 'expireAfterSeconds')?.readInt32LE();
+    if (seconds === change.expireAfterSeconds) return;
+    throw new Finding(
+      'wrong reply',
+      `collMod set ${change.expireAfterSeconds} s, not ${seconds} s`,
+    );
   }
 
-  /** Opens a change stream, and reads the events of a few commands. */
+  /** Renames the collection, sometimes to another database, over another one or during a move. */
+  async #renameCollection() {
+    const { random, client } = this;
+    const oldDatabase = client.database;
+    const $db = oldDatabase + random.choose(['', '', 'r']);
+    const name = this.#generateName();
+    if (name === this.name) return;
+    await client.requireCommand({ create: this.name }, 48);
+    if (random.drawChance(40)) await client.runCommand({ insert: name, documents: [{}], $db });
+    const move = { moveChunk: this.namespace, find: this.generator.generateKeyFields() };
+    const rename = { renameCollection: this.namespace, to: `${$db}.${name}` };
+    const [reply] = await Promise.all([
+      client.runCommand({ ...rename, dropTarget: random.drawChance(70), $db: 'admin' }),
+      random.drawChance(30) &&
+        this.secondClient.runCommand({ ...move, to: random.choose(this.shards), $db: 'admin' }),
+    ]);
+    // An attempt without a reply may have renamed it.
+    const isRenamed = reply?.ok || (client.wasRepeated && reply?.code === 26);
+    if (isRenamed) [client.database, this.name] = [$db, name];
+    if ($db !== oldDatabase) {
+      await client.runCommand({ dropDatabase: 1, $db: isRenamed ? oldDatabase : $db });
+    } else if (!isRenamed) {
+      await client.runCommand({ drop: name });
+    }
+  }
+
+  /**
+   * Requires that a change stream accounts for what `action` does to the documents.
+   * @param {() => Promise<unknown>} action
+   */
+  async checkEvents(action) {
+    const reader = new ChangeReader(this.client, this.name, this.random);
+    const oldDigests = await this.checkDocuments();
+    await reader.skipEvents();
+    await action();
+    const operationTypes = await reader.readEvents();
+    if (!operationTypes || this.generator.hasTtl) return;
+    compareEvents(oldDigests, await this.checkDocuments(), operationTypes);
+  }
+
+  async #writeDuringMove() {
+    const move = this.#moveRange(this.secondClient);
+    await Promise.all([move, this.runDataCommand().then(() => this.runDataCommand())]);
+  }
+
+  /** Opens a change stream with extreme options, and reads the events of a few commands. */
   async #watchChanges() {
     const { random, values, client } = this;
     const options = {
       ...random.maybe(60, { fullDocument: 'updateLookup' }),
       ...random.maybe(10, { resumeAfter: { _data: values.generateText() } }),
+      ...random.maybe(10, { startAtOperationTime: values.generateTypedValue() }),
     };
-    const fields = { pipeline: [{ $changeStream: options }], cursor: {} };
+    const stages = random.choose([
+      [],
+      [{ $match: generateFilter(random) }],
+      [{ $set: { e: ['$fullDocument', '$fullDocument'] } }],
+      [{ [random.choose(['$project', '$set'])]: { _id: 0 } }],
+    ]);
+    const fields = { pipeline: [{ $changeStream: options }, ...stages], cursor: {} };
     const opened = await client.runCommand({
       aggregate: this.name,
       ...(random.drawChance(20) ? values.mutateFields(fields) : fields),
@@ -391,7 +459,13 @@ export class CollectionWorker {
     if (random.drawChance(this.rangeChangePercent))
       return this.checkUnchanged('a change of ranges', () => this.#changeRanges());
     if (random.drawChance(3)) return this.#useCursor();
-    if (random.drawChance(2)) return this.#watchChanges();
+    if (random.drawChance(1)) return this.#watchChanges();
+    if (random.drawChance(2)) {
+      return this.checkEvents(async () => {
+        if (random.drawChance(30)) await this.#writeDuringMove();
+        for (let count = 0; count < 5; count++) await this.runDataCommand();
+      });
+    }
     if (random.drawChance(1))
       return this.checkUnchanged('a rename', () => this.#renameCollection());
     if (random.drawChance(6)) {
@@ -400,10 +474,7 @@ export class CollectionWorker {
       );
     }
     if (random.drawInteger(300) === 0) return this.dropCollection();
-    if (random.drawChance(3)) {
-      const move = this.#moveRange(this.moveClient);
-      return Promise.all([move, this.runDataCommand().then(() => this.runDataCommand())]);
-    }
+    if (random.drawChance(3)) return this.#writeDuringMove();
     await this.runDataCommand();
     if (random.drawChance(10)) await this.checkDocuments();
     if (this.#byteCount > maxCollectionBytes || (this.#expectedCount ?? 0) > maxDocumentCount) {

@@ -392,6 +392,8 @@ export class CommandGenerator {
       () => ({ find: 'absent', $db: text }),
       () => ({ find: 'absent', $readPreference: { mode: 'secondary', maxStalenessSeconds: 90 } }),
       () => ({ [`x${text}`]: 1 }),
+      () => ({ killOp: 1, op: `router-0:${text}:1`, $db: 'admin' }),
+      () => ({ killAllSessions: [{ user: text, db: 'admin' }], $db: 'admin' }),
       () => ({
         aggregate: 1,
         pipeline: [{ $currentOp: {} }, { $match: generateFilter(random) }],

@@ -65,6 +65,7 @@ export async function runGenerator({
     roundCount: 0,
     commandCount: 0,
     faultCount: 0,
+    peakMemoryBytes: 0,
     findings: /** @type {string[]} */ ([]),
   };
   const endMs = performance.now() + 1000 * durationSeconds;
@@ -89,6 +90,7 @@ export async function runGenerator({
         monitor = undefined;
       }
       for (const worker of round.workers) result.commandCount += worker.commandCount;
+      result.peakMemoryBytes = Math.max(result.peakMemoryBytes, round.monitor.peakMemoryBytes);
       result.faultCount += round.faultHistory.length;
     } while (performance.now() < endMs);
   } finally {

@@ -7,6 +7,7 @@ import { test } from 'node:test';
 import { Random } from '../differential/random.js';
 import { startCluster } from '../harness/cluster.js';
 import { waitUntil } from '../harness/process.js';
+import { compareEvents } from './change_reader.js';
 import { checkReply } from './client.js';
 import { CollectionWorker } from './collection_worker.js';
 import { encodeValue } from './encoding.js';
@@ -54,10 +55,21 @@ test('lost, extra and changed documents, logged errors and exits are findings', 
   await collection.deleteOne({});
   await assert.rejects(worker.checkDocuments(), /0 documents, expected 1/);
 
+  await worker.deleteDocuments();
+  const insertDocument = () =>
+    worker.runDataCommand({ name: 'insert', fields: { documents: [{ _id: 2 }] } });
+  await worker.checkEvents(insertDocument);
+  assert.throws(() => compareEvents(['a'], ['a', 'b'], []), /wrong events/);
+  assert.throws(() => compareEvents(['a'], ['a', 'b'], ['insert', 'insert']), /wrong events/);
+  assert.throws(() => compareEvents(['a', 'b'], ['c', 'd'], ['update']), /wrong events/);
+
   const monitor = new NodeMonitor(cluster);
   await monitor.adoptNodes();
   await monitor.checkProcesses();
   await monitor.checkLogs();
+  monitor.maxMemoryBytes = 2 ** 20;
+  await assert.rejects(monitor.checkProcesses(), /memory: router-0 has used/);
+  monitor.maxMemoryBytes = Infinity;
   const router = await cluster.getRouter(0);
   await appendFile(path.join(cluster.directory, 'logs', `${router.name}.log`), 'not JSON\n');
   await assert.rejects(monitor.checkLogs(), /logged error: router-0: not JSON/);

@@ -6,11 +6,13 @@ import { setTimeout as sleep } from 'node:timers/promises';
 import { waitUntil } from '../harness/process.js';
 import { connectSocket } from '../harness/wire.js';
 import { Finding, hangTimeoutMs } from './client.js';
-import { NodeProcess } from './node_process.js';
+import { formatBytes, NodeProcess } from './node_process.js';
 
 /** @typedef {import('../harness/cluster.js').NodeStatus} NodeStatus */
 
 const logTailLineCount = 5;
+/** More than the sum of a router's limits on queries, cursors and buffers, or a shard's cache. */
+const defaultMaxMemoryBytes = 4 * 2 ** 30;
 
 /** @param {Buffer} line */
 function isFailureLine(line) {
@@ -31,6 +33,9 @@ export class NodeMonitor {
   #processes = new Map();
   /** @type {Map<string, number>} */
   #logOffsets = new Map();
+  maxMemoryBytes = defaultMaxMemoryBytes;
+  /** Of any one node. */
+  peakMemoryBytes = 0;
 
   /** @param {import('../harness/cluster.js').Cluster} cluster */
   constructor(cluster) {
@@ -118,6 +123,9 @@ export class NodeMonitor {
     for (const [name, nodeProcess] of this.#processes) {
       if (nodeProcess.hasExited) throw await this.#explainExit(name, nodeProcess);
       nodeProcess.samplePeakMemory();
+      this.peakMemoryBytes = Math.max(this.peakMemoryBytes, nodeProcess.peakMemoryBytes);
+      if (nodeProcess.peakMemoryBytes > this.maxMemoryBytes)
+        throw new Finding('memory', `${name} has used ${formatBytes(nodeProcess.peakMemoryBytes)}`);
     }
   }
 

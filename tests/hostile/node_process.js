@@ -5,10 +5,11 @@ import os from 'node:os';
 import path from 'node:path';
 import { waybillBinary } from '../harness/process.js';
 
-const formatBytes = (/** @type {number} */ byteCount) => `${Math.round(byteCount / 2 ** 20)} MiB`;
+export const formatBytes = (/** @type {number} */ byteCount) =>
+  `${Math.round(byteCount / 2 ** 20)} MiB`;
 
 export class NodeProcess {
-  #peakMemoryBytes = 0;
+  peakMemoryBytes = 0;
 
   /**
    * Starts a stopped node with the settings file that `waybill cluster start` wrote.
@@ -36,7 +37,7 @@ export class NodeProcess {
     if (this.hasExited) return;
     const status = readFileSync(`/proc/${this.child.pid}/status`, 'utf8');
     const kibibytes = Number(/^VmHWM:\s+(\d+)/m.exec(status)?.[1] ?? 0);
-    this.#peakMemoryBytes = Math.max(this.#peakMemoryBytes, 1024 * kibibytes);
+    this.peakMemoryBytes = Math.max(this.peakMemoryBytes, 1024 * kibibytes);
   }
 
   /** A host without memory ends a node with SIGKILL, and a full disk loses its last message. */
@@ -44,7 +45,7 @@ export class NodeProcess {
     const { exitCode, signalCode } = this.child;
     const { bavail: blockCount, bsize: blockBytes } = statfsSync(this.directory);
     return (
-      `${signalCode ?? `exit code ${exitCode}`}, peak memory ${formatBytes(this.#peakMemoryBytes)}, ` +
+      `${signalCode ?? `exit code ${exitCode}`}, peak memory ${formatBytes(this.peakMemoryBytes)}, ` +
       `free memory ${formatBytes(os.freemem())}, free disk ${formatBytes(blockCount * blockBytes)}`
     );
   }

@@ -4,6 +4,7 @@ import os from 'node:os';
 import path from 'node:path';
 import { parseArgs } from 'node:util';
 import { runGenerator } from './generator.js';
+import { formatBytes } from './node_process.js';
 
 const { values: flags } = parseArgs({
   options: {
@@ -22,7 +23,7 @@ function parseCount(name) {
   return process.exit(2);
 }
 
-const { roundCount, commandCount, faultCount, findings } = await runGenerator({
+const { roundCount, commandCount, faultCount, peakMemoryBytes, findings } = await runGenerator({
   seed: parseCount('seed'),
   durationSeconds: parseCount('duration'),
   roundSeconds: parseCount('round-seconds'),
@@ -31,7 +32,7 @@ const { roundCount, commandCount, faultCount, findings } = await runGenerator({
 });
 console.log(
   `seed ${flags.seed}: ${Math.round(performance.now() / 1000)} s, ${roundCount} rounds, ${commandCount} commands, ` +
-    `${faultCount} node faults, ${findings.length} findings`,
+    `${faultCount} node faults, at most ${formatBytes(peakMemoryBytes)} in a node, ${findings.length} findings`,
 );
 // Commands of a round that ended early may still be waiting for their replies.
 process.exit(findings.length > 0 ? 1 : 0);
