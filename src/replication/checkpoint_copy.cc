@@ -230,7 +230,7 @@ Task<Status> CheckpointCopy::run_worker() {
 }
 
 Task<Status> CheckpointCopy::copy_chunk(ChunkRequest request) {
-  co_await budget_.acquire_bytes(request.size());
+  co_await budget_.acquire_bytes(storage::IoConsumer::checkpoint, request.size());
   CO_ASSIGN_OR_RETURN(
       request,
       co_await run_in_background(runtime_, ThreadPool::bulk, [destination = destination_, request] {

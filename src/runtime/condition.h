@@ -149,7 +149,8 @@ inline auto wait_for_end_of_turn(Runtime& runtime) {
   return TurnAwaiter<&Scheduler::wake_at_end_of_turn>(runtime.get_scheduler());
 }
 
-// Mutual exclusion across suspensions: `auto lock = co_await mutex.lock();`. Not fair.
+// Mutual exclusion across suspensions: `auto lock = co_await mutex.lock();`. Tasks get the lock in
+// the order of their calls.
 class Mutex {
  public:
   class [[nodiscard]] Lock {
@@ -159,24 +160,47 @@ class Mutex {
     ~Lock() {
       if (mutex_ == nullptr) return;
       mutex_->locked_ = false;
-      // A single woken waiter could be cancelled before it runs, and the others would never wake.
-      mutex_->unlocked_.notify_all();
+      mutex_->notify_first_ticket();
     }
 
    private:
     Mutex* mutex_;
   };
 
-  explicit Mutex(Runtime& runtime) : unlocked_(runtime) {}
+  explicit Mutex(Runtime& runtime) : runtime_(runtime) {}
 
   Task<Lock> lock() {
-    while (locked_) co_await unlocked_.wait();
+    if (!locked_ && tickets_.empty()) co_return Lock(*this);
+    Ticket ticket(*this);
+    while (locked_ || &tickets_.front() != &ticket) co_await ticket.granted.wait();
     co_return Lock(*this);
   }
   bool is_locked() const { return locked_; }
 
  private:
-  Condition unlocked_;
+  struct Ticket : ListHook<> {
+    explicit Ticket(Mutex& owner) : mutex(owner), granted(owner.runtime_) {
+      mutex.tickets_.push_back(*this);
+    }
+    Ticket(const Ticket&) = delete;
+    Ticket& operator=(const Ticket&) = delete;
+    // A task that is cancelled after its notification passes it on.
+    ~Ticket() {
+      if (!is_linked()) return;  // The mutex has been destroyed.
+      unlink();
+      mutex.notify_first_ticket();
+    }
+
+    Mutex& mutex;
+    Condition granted;
+  };
+
+  void notify_first_ticket() {
+    if (!locked_ && !tickets_.empty()) tickets_.front().granted.notify_one();
+  }
+
+  Runtime& runtime_;
+  IntrusiveList<Ticket> tickets_;
   bool locked_ = false;
 };
 

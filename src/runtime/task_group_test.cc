@@ -48,5 +48,40 @@ TEST(RunWithDeadline, CancellationRunsDestructorsAndWithdrawsTimers) {
   EXPECT_EQ(runtime.get_scheduler().get_next_deadline(), no_deadline);
 }
 
+Task<> append_under_lock(Runtime& runtime, Mutex& mutex, char name, std::string& order) {
+  for (int round = 0; round < 2; ++round) {
+    const Mutex::Lock lock = co_await mutex.lock();
+    order += name;
+    co_await yield(runtime);
+  }
+}
+
+TEST(Mutex, ATaskThatLocksAgainQueuesBehindTheWaiters) {
+  RealRuntime runtime;
+  Mutex mutex(runtime);
+  std::string order;
+  TaskGroup tasks(runtime);
+  for (const char name : {'a', 'b'})
+    tasks.spawn_inline(append_under_lock(runtime, mutex, name, order));
+  runtime.run_task(append_under_lock(runtime, mutex, 'c', order));
+  EXPECT_EQ(order, "abcabc");
+}
+
+TEST(Mutex, AWaiterThatIsCancelledAfterTheReleaseDoesNotBlockTheNext) {
+  RealRuntime runtime;
+  Mutex mutex(runtime);
+  std::string order;
+  TaskGroup cancelled_tasks(runtime);
+  TaskGroup tasks(runtime);
+  {
+    const Mutex::Lock lock = runtime.run_task(mutex.lock());
+    cancelled_tasks.spawn_inline(append_under_lock(runtime, mutex, 'a', order));
+    tasks.spawn_inline(append_under_lock(runtime, mutex, 'b', order));
+  }
+  cancelled_tasks.cancel_all();
+  runtime.run_task(append_under_lock(runtime, mutex, 'c', order));
+  EXPECT_EQ(order, "bcbc");
+}
+
 }  // namespace
 }  // namespace waybill

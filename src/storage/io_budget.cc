@@ -18,22 +18,27 @@ IoBudget::IoBudget(Runtime& runtime, std::shared_ptr<RateLimiter> limiter,
     : runtime_(runtime),
       limiter_(std::move(limiter)),
       max_bytes_per_second_(max_bytes_per_second),
-      queue_(runtime),
+      rate_changed_(runtime),
       rate_gauge_(runtime.get_metrics().get_gauge("waybill_maintenance_budget_bytes_per_second",
                                                   "The current rate of the I/O budget.")),
-      used_bytes_(runtime.get_metrics().get_counter("waybill_maintenance_bytes_total",
-                                                    "Bytes charged to the I/O budget.")),
       tasks_(runtime) {
+  consumers_.reserve(io_consumer_names.size());
+  for (const std::string_view name : io_consumer_names) {
+    consumers_.emplace_back(Mutex(runtime), runtime.get_metrics().get_counter(
+        "waybill_maintenance_bytes_total", "Bytes charged to the I/O budget.",
+        fmt::format("consumer=\"{}\"", name)));
+  }
   if (max_bytes_per_second == 0) return;
   set_rate(0);
   tasks_.spawn(adapt_rate());
 }
 
-Task<> IoBudget::acquire_bytes(std::uint64_t byte_count) {
-  const Mutex::Lock lock = co_await queue_.lock();
-  const MonotonicTime now = runtime_.get_monotonic_time();
-  const MonotonicTime start_time = limiter_->reserve_bytes(byte_count, now);
-  if (start_time > now) co_await sleep_until(runtime_, start_time);
+Task<> IoBudget::acquire_bytes(IoConsumer consumer, std::uint64_t byte_count) {
+  const Mutex::Lock lock = co_await consumers_[to_underlying(consumer)].queue.lock();
+  while (const std::optional<MonotonicTime> retry_time =
+             limiter_->try_reserve_bytes(consumer, byte_count, runtime_.get_monotonic_time())) {
+    co_await rate_changed_.wait(*retry_time);
+  }
 }
 
 bool IoBudget::Signal::update(bool had_maintenance) {
@@ -54,9 +59,12 @@ bool IoBudget::Signal::update(bool had_maintenance) {
 Task<> IoBudget::adapt_rate() {
   while (true) {
     co_await sleep_for(runtime_, adaptation_interval);
-    const std::uint64_t byte_count = limiter_->take_reserved_bytes();
-    used_bytes_.increment(byte_count);
-    const bool is_used = byte_count > 0 || !limiter_->is_idle(runtime_.get_monotonic_time());
+    bool is_used = !limiter_->is_idle(runtime_.get_monotonic_time());
+    const PerIoConsumer<std::uint64_t> byte_counts = limiter_->take_reserved_bytes();
+    for (std::size_t index = 0; index < byte_counts.size(); ++index) {
+      consumers_[index].used_bytes.increment(byte_counts[index]);
+      is_used |= byte_counts[index] > 0;
+    }
     bool is_congested = false;
     for (Signal& signal : signals_) is_congested |= signal.update(is_used);
     set_rate(is_congested || !is_used ? bytes_per_second_ / 2
@@ -69,6 +77,7 @@ void IoBudget::set_rate(std::uint64_t bytes_per_second) {
   bytes_per_second_ = std::clamp(bytes_per_second, minimum, max_bytes_per_second_);
   limiter_->set_bytes_per_second(bytes_per_second_);
   rate_gauge_.set_value(double(bytes_per_second_));
+  rate_changed_.notify_all();
 }
 
 }  // namespace waybill::storage

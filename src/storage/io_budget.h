@@ -10,7 +10,7 @@
 namespace waybill::storage {
 
 // Paces all of a member's maintenance: compactions, file deletions, scrubs, checkpoint copies,
-// migrations and index builds. See journal/io_budget.md.
+// migrations, index builds and backups. See journal/io_budget.md.
 //
 // The rate starts at an eighth of its maximum. It rises while the disk latencies that requests wait
 // for stay near their values without maintenance, and halves when they do not.
@@ -20,8 +20,8 @@ class IoBudget {
   IoBudget(Runtime& runtime, std::shared_ptr<RateLimiter> limiter,
            std::uint64_t max_bytes_per_second);
 
-  // Suspends until `byte_count` may be read or written.
-  Task<> acquire_bytes(std::uint64_t byte_count);
+  // Suspends until `byte_count` may be read or written. A task that is cancelled pays nothing.
+  Task<> acquire_bytes(IoConsumer consumer, std::uint64_t byte_count);
   // `durations` outlives the budget.
   void watch_latency(const Histogram& durations) { signals_.push_back({&durations}); }
 
@@ -37,6 +37,12 @@ class IoBudget {
     Duration baseline{};
   };
 
+  struct Consumer {
+    // Its tasks reserve in their order of arrival.
+    Mutex queue;
+    Counter& used_bytes;
+  };
+
   Task<> adapt_rate();
   void set_rate(std::uint64_t bytes_per_second);
 
@@ -45,10 +51,10 @@ class IoBudget {
   std::uint64_t max_bytes_per_second_;
   std::uint64_t bytes_per_second_ = 0;
   std::vector<Signal> signals_;
-  // Tasks reserve one at a time, so that a change of the rate applies to those that wait.
-  Mutex queue_;
+  // Indexed by IoConsumer.
+  std::vector<Consumer> consumers_;
+  Condition rate_changed_;
   Gauge& rate_gauge_;
-  Counter& used_bytes_;
   TaskGroup tasks_;
 };
 

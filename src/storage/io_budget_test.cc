@@ -26,8 +26,17 @@ class IoBudgetTest : public testing::Test {
 
   Task<> run_job() {
     while (true) {
-      co_await budget_.acquire_bytes(mebibyte);
+      co_await budget_.acquire_bytes(IoConsumer::scan, mebibyte);
       transferred_bytes_ += mebibyte;
+    }
+  }
+
+  // Each transfer takes 100 us, during which the consumer has no request waiting.
+  Task<> run_consumer(IoConsumer consumer, std::uint64_t transfer_bytes, std::uint64_t& total_bytes) {
+    while (true) {
+      co_await budget_.acquire_bytes(consumer, transfer_bytes);
+      total_bytes += transfer_bytes;
+      co_await sleep_for(runtime_, 100us);
     }
   }
 
@@ -54,6 +63,26 @@ TEST_F(IoBudgetTest, JobsShareTheMaximumAndYieldWhileSyncsAreSlow) {
   EXPECT_NEAR(measure_rate(), double(max_rate) / 8, mebibyte);
   sync_duration_ = 1ms;
   EXPECT_NEAR(measure_rate(), max_rate, mebibyte);
+}
+
+TEST_F(IoBudgetTest, ConsumersGetEqualBytesWhateverTheSizeAndNumberOfTheirTransfers) {
+  std::array<std::uint64_t, 3> totals{};
+  tasks_.spawn(run_consumer(IoConsumer::migration, 16 * kibibyte, totals[0]));
+  tasks_.spawn(run_consumer(IoConsumer::scan, 4 * mebibyte, totals[1]));
+  for (int count = 0; count < 32; ++count)
+    tasks_.spawn(run_consumer(IoConsumer::checkpoint, mebibyte, totals[2]));
+  world_.run_for(2s);
+  totals = {};
+  world_.run_for(9s);
+  for (const std::uint64_t total : totals) EXPECT_NEAR(total, 3 * max_rate, 5 * mebibyte);
+}
+
+TEST_F(IoBudgetTest, ASlowConsumerLeavesItsShareToTheOthers) {
+  std::uint64_t slow_bytes = 0;
+  tasks_.spawn(run_consumer(IoConsumer::scrub, 10, slow_bytes));
+  tasks_.spawn(run_job());
+  EXPECT_NEAR(measure_rate(), max_rate, mebibyte);
+  EXPECT_GT(slow_bytes, 500'000);
 }
 
 TEST_F(IoBudgetTest, SyncsThatAreSlowWithoutMaintenanceDoNotLowerTheRate) {

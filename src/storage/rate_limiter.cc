@@ -4,6 +4,7 @@
 #include <thread>
 #include <utility>
 
+#include "base/ids.h"
 #include "runtime/real/event_loop.h"
 
 namespace waybill::storage {
@@ -11,33 +12,61 @@ namespace waybill::storage {
 void RateLimiter::set_bytes_per_second(std::uint64_t bytes_per_second) {
   const std::scoped_lock lock(mutex_);
   bytes_per_second_ = bytes_per_second;
+  if (bytes_per_second == 0) backlogs_ = {};
 }
 
-MonotonicTime RateLimiter::reserve_bytes(std::uint64_t byte_count, MonotonicTime now) {
+void RateLimiter::drain_backlogs(MonotonicTime now) {
+  if (now <= drain_time_) return;
+  double available_bytes =
+      to_seconds(now - std::exchange(drain_time_, now)) * double(bytes_per_second_);
+  // What a small backlog leaves of its share goes to the larger ones.
+  PerIoConsumer<double> ascending = backlogs_;
+  std::ranges::sort(ascending);
+  double share_bytes = 0;
+  for (std::size_t index = 0; index < ascending.size(); ++index) {
+    share_bytes = available_bytes / double(ascending.size() - index);
+    if (ascending[index] > share_bytes) break;
+    available_bytes -= ascending[index];
+  }
+  for (double& backlog : backlogs_) backlog = std::max(0.0, backlog - share_bytes);
+}
+
+std::optional<MonotonicTime> RateLimiter::try_reserve_bytes(IoConsumer consumer,
+                                                            std::uint64_t byte_count,
+                                                            MonotonicTime now) {
   const std::scoped_lock lock(mutex_);
-  reserved_bytes_ += byte_count;
-  if (bytes_per_second_ == 0) return now;
-  const auto cost = std::chrono::duration_cast<Duration>(
-      std::chrono::duration<double>(double(byte_count) / double(bytes_per_second_)));
-  // Time that was lost to a stall is made up by at most one transfer.
-  const MonotonicTime start_time = std::max(next_time_, now - cost);
-  next_time_ = start_time + cost;
-  return std::max(start_time, now);
+  if (bytes_per_second_ > 0) {
+    drain_backlogs(now);
+    double& backlog = backlogs_[to_underlying(consumer)];
+    // A consumer may be one transfer ahead, so that it loses no share by waking late.
+    const double excess_bytes = backlog - double(byte_count);
+    if (excess_bytes >= 1) {
+      double total_bytes = 0;
+      for (const double each : backlogs_) total_bytes += std::min(each, excess_bytes);
+      return now + std::chrono::ceil<Duration>(
+                       std::chrono::duration<double>(total_bytes / double(bytes_per_second_)));
+    }
+    backlog += double(byte_count);
+  }
+  reserved_bytes_[to_underlying(consumer)] += byte_count;
+  return std::nullopt;
 }
 
-void RateLimiter::wait_for_bytes(std::uint64_t byte_count) {
-  const MonotonicTime now = read_boot_clock();
-  std::this_thread::sleep_for(reserve_bytes(byte_count, now) - now);
+void RateLimiter::wait_for_bytes(IoConsumer consumer, std::uint64_t byte_count) {
+  while (const auto retry_time = try_reserve_bytes(consumer, byte_count, read_boot_clock())) {
+    std::this_thread::sleep_for(*retry_time - read_boot_clock());
+  }
 }
 
 bool RateLimiter::is_idle(MonotonicTime now) {
   const std::scoped_lock lock(mutex_);
-  return next_time_ <= now;
+  drain_backlogs(now);
+  return std::ranges::max(backlogs_) == 0;
 }
 
-std::uint64_t RateLimiter::take_reserved_bytes() {
+PerIoConsumer<std::uint64_t> RateLimiter::take_reserved_bytes() {
   const std::scoped_lock lock(mutex_);
-  return std::exchange(reserved_bytes_, 0);
+  return std::exchange(reserved_bytes_, {});
 }
 
 }  // namespace waybill::storage

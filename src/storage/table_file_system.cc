@@ -29,7 +29,7 @@ IOStatus make_would_block_status() {
 
 void wait_for_compaction_budget(const TablePolicy& policy, std::uint64_t byte_count) {
   const double weight = policy.compaction_weight;
-  if (weight > 0) policy.limiter->wait_for_bytes(std::uint64_t(double(byte_count) * weight));
+  if (weight > 0) policy.limiter->wait_for_bytes(IoConsumer::compaction, std::uint64_t(double(byte_count) * weight));
 }
 
 bool is_table_path(std::string_view path) {
@@ -62,7 +62,7 @@ class TableFile final : public rocksdb::FSRandomAccessFile {
       // It writes about as much as it reads.
       wait_for_compaction_budget(policy_, 2 * size);
     } else if (PacedReadScope::is_set()) {
-      policy_.limiter->wait_for_bytes(size);
+      policy_.limiter->wait_for_bytes(IoConsumer::scrub, size);
     }
     std::size_t total =
         is_direct && size >= burst_bytes / 2 ? read_direct(offset, size, buffer) : 0;

@@ -64,14 +64,6 @@ Task<> ChunkStream::run_fetch(messages::FetchChunkRequest request, Fetch& fetch)
   fetch_finished_.notify_all();
 }
 
-std::size_t ChunkStream::count_buffered_bytes() const {
-  std::size_t byte_count = 0;
-  for (const Fetch& fetch : fetches_) {
-    if (fetch && fetch->ok()) byte_count += (*fetch)->ByteSizeLong();
-  }
-  return byte_count;
-}
-
 Task<Result<messages::FetchChunkReply>> ChunkStream::take_chunk() {
   if (!is_copying()) start_fetch(options_.migration_window_bytes);
   while (fetches_.empty() || !fetches_.front()) co_await fetch_finished_.wait();

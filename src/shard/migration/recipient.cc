@@ -139,20 +139,11 @@ Task<Status> Recipient::copy_range(WriteBatch& write_batch, std::uint64_t migrat
   // The log index and the size of each chunk that may be uncommitted.
   std::deque<std::pair<replication::LogIndex, std::size_t>> pending_chunks;
   std::size_t pending_bytes = 0;
-  // Acquired from the I/O budget for chunks that are not appended yet.
-  std::size_t acquired_bytes = 0;
   while (stream.is_copying()) {
     CO_ASSIGN_OR_RETURN(messages::FetchChunkReply chunk, co_await stream.take_chunk());
     const std::size_t chunk_bytes = chunk.ByteSizeLong();
     CO_RETURN_IF_ERROR(context_.store.check_free_space());
-    if (acquired_bytes < chunk_bytes) {
-      // The budget serves requests in order of arrival. With a request for each chunk, the copy
-      // would advance by one chunk for each batch of a concurrent scan, which is far larger.
-      const std::size_t received_bytes = chunk_bytes + stream.count_buffered_bytes();
-      co_await context_.store.get_io_budget().acquire_bytes(received_bytes - acquired_bytes);
-      acquired_bytes = received_bytes;
-    }
-    acquired_bytes -= chunk_bytes;
+    co_await context_.store.get_io_budget().acquire_bytes(storage::IoConsumer::migration, chunk_bytes);
     // A deferred follower would get 20 ms of chunks in one long turn.
     context_.replica.suspend_deferral();
     // The copy shares the clients' log syncs.

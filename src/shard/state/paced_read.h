@@ -13,7 +13,7 @@ inline Task<Result<std::vector<storage::KeyValue>>> read_paced_chunk(storage::St
   CO_ASSIGN_OR_RETURN(std::vector<storage::KeyValue> entries, co_await reader.read_chunk());
   std::size_t byte_count = 0;
   for (const auto& [key, value] : entries) byte_count += key.size() + value.size();
-  co_await store.get_io_budget().acquire_bytes(byte_count);
+  co_await store.get_io_budget().acquire_bytes(storage::IoConsumer::scan, byte_count);
   co_return entries;
 }
 
