@@ -19,10 +19,14 @@ struct BackupJob {
   ClusterSnapshot& snapshot;
   const std::string& directory;
   Progress& progress;
+  // A shard serves one file at a time, or many collections would queue in its I/O budget.
+  std::map<ShardId, Mutex>& shard_mutexes;
 };
 
 Task<Status> copy_ranges(BackupJob job, ShardId shard, std::vector<OwnedRange> ranges,
                          DocumentFile& file) {
+  const Mutex::Lock lock =
+      co_await job.shard_mutexes.try_emplace(shard, job.runtime).first->second.lock();
   FileSystem& file_system = job.runtime.get_file_system();
   CO_ASSIGN_OR_RETURN(DocumentWriter created,
                       co_await run_in_background(job.runtime, ThreadPool::read,
@@ -128,7 +132,8 @@ Task<Result<Manifest>> create_backup(ClusterAccess cluster, std::string director
       runtime, ThreadPool::read,
       [&file_system, directory] { return create_empty_directory(file_system, directory); }));
   ClusterSnapshot snapshot(cluster);
-  const BackupJob job{runtime, snapshot, directory, progress};
+  std::map<ShardId, Mutex> shard_mutexes;
+  const BackupJob job{runtime, snapshot, directory, progress, shard_mutexes};
   Result<Manifest> manifest = co_await copy_cluster(job);
   co_await snapshot.release();
   if (!manifest.ok()) co_return manifest;

@@ -10,7 +10,7 @@ namespace {
 constexpr std::uint64_t format_version = 1;
 constexpr std::size_t checksum_bytes = 8;
 constexpr std::size_t manifest_header_bytes = 16;
-constexpr std::size_t read_bytes = mebibyte;
+constexpr std::size_t transfer_bytes = mebibyte;
 constexpr std::size_t max_stored_document_bytes = 17 * mebibyte;
 
 std::string get_manifest_path(const std::string& directory) { return directory + "/manifest"; }
@@ -81,7 +81,14 @@ Status DocumentWriter::append_documents(const std::vector<std::string_view>& doc
     bytes.append(document);
     add_document(summary_, document);
   }
-  return file_->write_at(offset, bytes);
+  // One sync of the whole file would queue all of it on the disk, ahead of the log writes of any
+  // member that shares the disk.
+  for (std::size_t position = 0; position < bytes.size(); position += transfer_bytes) {
+    RETURN_IF_ERROR(file_->write_at(offset + position,
+                                    std::string_view(bytes).substr(position, transfer_bytes)));
+    RETURN_IF_ERROR(file_->sync());
+  }
+  return {};
 }
 
 Result<DocumentReader> DocumentReader::open(FileSystem& file_system, const std::string& directory,
@@ -96,7 +103,7 @@ Result<DocumentReader> DocumentReader::open(FileSystem& file_system, const std::
 }
 
 Result<std::vector<std::string>> DocumentReader::read_documents() {
-  ASSIGN_OR_RETURN(std::string bytes, file_->read_at(actual_.size(), read_bytes));
+  ASSIGN_OR_RETURN(std::string bytes, file_->read_at(actual_.size(), transfer_bytes));
   std::vector<std::string> documents;
   if (bytes.empty()) {
     if (actual_.size() != expected_.size()) return describe_damage("wrong size");

@@ -91,7 +91,8 @@ Task<Result<ChunkReply>> CheckpointServer::read_chunk(const ChunkRequest& reques
                          request.file_index(), request.size());
   }
   const std::string path = checkpoint.directory + "/" + checkpoint.files[request.file_index()].name;
-  co_await context_.store.get_io_budget().acquire_bytes(storage::IoConsumer::checkpoint, request.size());
+  co_await context_.store.get_io_budget().acquire_bytes(storage::IoConsumer::checkpoint,
+                                                        request.size());
   Result<ChunkReply> reply =
       co_await run_in_background(context_.runtime, ThreadPool::bulk,
                                  [&file_system = context_.runtime.get_file_system(), path,

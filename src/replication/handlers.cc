@@ -126,13 +126,18 @@ Task<Result<ScanSnapshotReply>> serve_scan(LocalMember& member,
   storage::ScanRequest scan;
   scan.range = {request.begin(), request.end()};
   scan.max_entries = max_scan_entries;
-  CO_ASSIGN_OR_RETURN(storage::ScanResult result,
-                      co_await member.get_context().store.scan(snapshot, scan));
+  scan.avoids_loop_thread = true;
+  storage::Store& store = member.get_context().store;
+  CO_ASSIGN_OR_RETURN(storage::ScanResult result, co_await store.scan(snapshot, scan));
   ScanSnapshotReply reply;
+  std::uint64_t byte_count = 0;
   for (storage::KeyValue& entry : result.entries) {
+    byte_count += entry.key.size() + entry.value.size();
     reply.add_keys(std::move(entry.key));
     reply.add_values(std::move(entry.value));
+    co_await yield_if_needed(member.get_context().runtime);
   }
+  co_await store.get_io_budget().acquire_bytes(storage::IoConsumer::backup, byte_count);
   if (!result.is_complete && !result.remaining_range.is_empty()) {
     reply.set_resume_key(std::move(result.remaining_range.begin));
   }

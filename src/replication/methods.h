@@ -11,7 +11,8 @@ inline constexpr rpc::Method<FindPrimaryRequest, FindPrimaryReply> find_primary_
 // Calls Replica::trust_disk.
 inline constexpr rpc::Method<Empty, Empty> trust_disk_method{102};
 inline constexpr rpc::Method<HoldSnapshotRequest, Empty> hold_snapshot_method{105};
-inline constexpr rpc::Method<ScanSnapshotRequest, ScanSnapshotReply> scan_snapshot_method{106};
+inline constexpr rpc::Method<ScanSnapshotRequest, ScanSnapshotReply> scan_snapshot_method{
+    106, WorkClass::maintenance, rpc::Cancellation::at_any_time};
 inline constexpr rpc::Method<DigestRequest, DigestReply> compute_digest_method{108};
 
 // Served by the primary; call them through a ReplicaSetClient.

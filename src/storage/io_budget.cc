@@ -24,9 +24,10 @@ IoBudget::IoBudget(Runtime& runtime, std::shared_ptr<RateLimiter> limiter,
       tasks_(runtime) {
   consumers_.reserve(io_consumer_names.size());
   for (const std::string_view name : io_consumer_names) {
-    consumers_.emplace_back(Mutex(runtime), runtime.get_metrics().get_counter(
-        "waybill_maintenance_bytes_total", "Bytes charged to the I/O budget.",
-        fmt::format("consumer=\"{}\"", name)));
+    consumers_.emplace_back(
+        Mutex(runtime), runtime.get_metrics().get_counter("waybill_maintenance_bytes_total",
+                                                          "Bytes charged to the I/O budget.",
+                                                          fmt::format("consumer=\"{}\"", name)));
   }
   if (max_bytes_per_second == 0) return;
   set_rate(0);

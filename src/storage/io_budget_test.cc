@@ -32,7 +32,8 @@ class IoBudgetTest : public testing::Test {
   }
 
   // Each transfer takes 100 us, during which the consumer has no request waiting.
-  Task<> run_consumer(IoConsumer consumer, std::uint64_t transfer_bytes, std::uint64_t& total_bytes) {
+  Task<> run_consumer(IoConsumer consumer, std::uint64_t transfer_bytes,
+                      std::uint64_t& total_bytes) {
     while (true) {
       co_await budget_.acquire_bytes(consumer, transfer_bytes);
       total_bytes += transfer_bytes;

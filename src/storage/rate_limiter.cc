@@ -4,7 +4,7 @@
 #include <thread>
 #include <utility>
 
-#include "base/ids.h"
+#include "base/identifiers.h"
 #include "runtime/real/event_loop.h"
 
 namespace waybill::storage {

@@ -29,7 +29,9 @@ IOStatus make_would_block_status() {
 
 void wait_for_compaction_budget(const TablePolicy& policy, std::uint64_t byte_count) {
   const double weight = policy.compaction_weight;
-  if (weight > 0) policy.limiter->wait_for_bytes(IoConsumer::compaction, std::uint64_t(double(byte_count) * weight));
+  if (weight > 0)
+    policy.limiter->wait_for_bytes(IoConsumer::compaction,
+                                   std::uint64_t(double(byte_count) * weight));
 }
 
 bool is_table_path(std::string_view path) {

@@ -87,7 +87,8 @@ Task<Status> DocumentCursor::read_batch(StoreContext& context, Visitor visitor,
   if (!status.ok()) context.store.report_read_error(batch.snapshot, status.error());
   if (get_work_class(runtime) == WorkClass::maintenance) {
     batch.snapshot = {};
-    co_await context.store.get_io_budget().acquire_bytes(storage::IoConsumer::scan, batch.byte_count);
+    co_await context.store.get_io_budget().acquire_bytes(storage::IoConsumer::scan,
+                                                         batch.byte_count);
   }
   co_return status;
 }

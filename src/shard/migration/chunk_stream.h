@@ -27,8 +27,6 @@ class ChunkStream {
   // Returns the next chunk, and acknowledges the earlier ones. After the copy, each call makes one
   // request, for as many changes as the window holds.
   Task<Result<messages::FetchChunkReply>> take_chunk();
-  // Returns the size of the chunks that have arrived and are not taken yet.
-  std::size_t count_buffered_bytes() const;
 
  private:
   using Fetch = std::optional<Result<messages::FetchChunkReply>>;

@@ -18,7 +18,8 @@ class MigrationTest : public ShardFixture {
   Task<> acquire_scan_batches(int shard, int& batch_count) {
     for (;; ++batch_count) {
       co_await sleep_for(shards_.at(shard)->get_runtime(), 1ms);  // The read of the batch.
-      co_await shards_.at(shard)->get_io_budget().acquire_bytes(storage::IoConsumer::scan, options_.scan_batch_bytes);
+      co_await shards_.at(shard)->get_io_budget().acquire_bytes(storage::IoConsumer::scan,
+                                                                options_.scan_batch_bytes);
     }
   }
 

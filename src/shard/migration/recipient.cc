@@ -143,7 +143,8 @@ Task<Status> Recipient::copy_range(WriteBatch& write_batch, std::uint64_t migrat
     CO_ASSIGN_OR_RETURN(messages::FetchChunkReply chunk, co_await stream.take_chunk());
     const std::size_t chunk_bytes = chunk.ByteSizeLong();
     CO_RETURN_IF_ERROR(context_.store.check_free_space());
-    co_await context_.store.get_io_budget().acquire_bytes(storage::IoConsumer::migration, chunk_bytes);
+    co_await context_.store.get_io_budget().acquire_bytes(storage::IoConsumer::migration,
+                                                          chunk_bytes);
     // A deferred follower would get 20 ms of chunks in one long turn.
     context_.replica.suspend_deferral();
     // The copy shares the clients' log syncs.

@@ -67,7 +67,8 @@ Task<Result<std::vector<MeasuredInterval>>> measure_interval(LogContext& context
     if (!has_more.ok()) context.store.report_read_error(scan->snapshot, has_more.error());
     CO_RETURN_IF_ERROR(has_more);
     if (*has_more) {
-      co_await context.store.get_io_budget().acquire_bytes(storage::IoConsumer::scan, context.options.scan_batch_bytes);
+      co_await context.store.get_io_budget().acquire_bytes(storage::IoConsumer::scan,
+                                                           context.options.scan_batch_bytes);
     }
   }
   std::vector<MeasuredInterval> pieces = std::move(scan->pieces);
