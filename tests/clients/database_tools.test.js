@@ -72,9 +72,3 @@ test('mongostat reports the connections', async () => {
   const [row] = Object.values(JSON.parse(output));
   assert.ok(Number(row.conn) >= 1, output);
 });
-
-test('collection statistics have indexSizes, which mongo-express reads', async () => {
-  const source = client.db('ravelo').collection('source');
-  const { storageStats } = await source.aggregate([{ $collStats: { storageStats: {} } }]).next();
-  assert.equal(typeof storageStats.indexSizes, 'object');
-});

@@ -1,5 +1,6 @@
 #include "router/catalog/statistics.h"
 
+#include "query/index_specification.h"
 #include "router/auth/auth.h"
 #include "router/catalog/catalog_documents.h"
 #include "router/dispatch/config_calls.h"
@@ -12,12 +13,13 @@ using Documents = std::vector<std::string>;
 
 // Returns nullopt, with the failure recorded in `dispatcher`, unless every owner answers.
 Task<std::optional<ShardSizes>> request_sizes(Context& context, Dispatcher& dispatcher,
-                                              const routing::RoutingTable& table) {
+                                              const routing::RoutingTable& table, bool includes_indexes) {
   const std::vector<ShardId> owners = table.get_owners();
   std::vector<messages::CollectionSizeRequest> requests(owners.size());
   std::vector<Task<Result<messages::CollectionSizeReply>>> calls;
   for (std::size_t index = 0; index < owners.size(); ++index) {
     dispatcher.fill_header(table, owners[index], *requests[index].mutable_header());
+    requests[index].set_includes_indexes(includes_indexes);
     calls.push_back(dispatcher.call_primary(messages::shard_methods::get_collection_size,
                                             owners[index], requests[index]));
   }
@@ -28,8 +30,12 @@ Task<std::optional<ShardSizes>> request_sizes(Context& context, Dispatcher& disp
       dispatcher.record_failure(std::move(replies[index]).error());
       continue;
     }
-    sizes[owners[index]] = {static_cast<std::int64_t>(replies[index]->document_count()),
-                            static_cast<std::int64_t>(replies[index]->document_bytes())};
+    DataSize& size = sizes[owners[index]];
+    size.count = static_cast<std::int64_t>(replies[index]->document_count());
+    size.bytes = static_cast<std::int64_t>(replies[index]->document_bytes());
+    for (const auto& index_size : replies[index]->indexes()) {
+      size.index_bytes[index_size.name()] = static_cast<std::int64_t>(index_size.entry_bytes());
+    }
   }
   if (sizes.size() < owners.size()) co_return std::nullopt;
   co_return sizes;
@@ -46,7 +52,7 @@ Task<Result<Documents>> run_collection_statistics_stage(Context& context, Docume
   CO_RETURN_IF_ERROR(arguments.finish());
   CO_ASSIGN_OR_RETURN(const auto catalog, co_await list_collections(context, "", name));
   if (catalog.collections().empty()) co_return make_namespace_not_found_error(name);
-  CO_ASSIGN_OR_RETURN(const ShardSizes sizes, co_await measure_collection(context, name));
+  CO_ASSIGN_OR_RETURN(const ShardSizes sizes, co_await measure_collection(context, name, !storage_options.is_missing()));
   Documents documents;
   for (const auto& [shard, size] : sizes) {
     document::Builder builder;
@@ -55,7 +61,7 @@ Task<Result<Documents>> run_collection_statistics_stage(Context& context, Docume
         .append_date("localTime", context.services.get_unix_ms());
     if (!storage_options.is_missing()) {
       append_storage_statistics(builder.begin_document("storageStats"), size,
-                                count_indexes(catalog.collections(0).metadata()), scale);
+                                &catalog.collections(0).metadata(), scale);
       builder.end_nested();
     }
     if (includes_count) builder.append_integer("count", size.count);
@@ -71,7 +77,7 @@ Task<Result<Documents>> run_data_distribution_stage(Context& context) {
   for (const messages::CollectionSummary& collection : catalog.collections()) {
     if (!collection.metadata().is_sharded()) continue;
     CO_ASSIGN_OR_RETURN(const ShardSizes sizes,
-                        co_await measure_collection(context, collection.metadata().name()));
+                        co_await measure_collection(context, collection.metadata().name(), /*includes_indexes=*/false));
     document::Builder builder;
     builder.append_string("ns", collection.metadata().name()).begin_array("shards");
     for (const auto& [shard, size] : sizes) {
@@ -90,12 +96,25 @@ Task<Result<Documents>> run_data_distribution_stage(Context& context) {
 
 }  // namespace
 
-Task<Result<ShardSizes>> measure_collection(Context& context, std::string_view name) {
+DataSize& DataSize::operator+=(const DataSize& other) {
+  count += other.count;
+  bytes += other.bytes;
+  for (const auto& [name, entry_bytes] : other.index_bytes) index_bytes[name] += entry_bytes;
+  return *this;
+}
+
+std::int64_t DataSize::sum_index_bytes() const {
+  std::int64_t total_bytes = 0;
+  for (const auto& [name, entry_bytes] : index_bytes) total_bytes += entry_bytes;
+  return total_bytes;
+}
+
+Task<Result<ShardSizes>> measure_collection(Context& context, std::string_view name, bool includes_indexes) {
   Dispatcher dispatcher(context, name);
   while (true) {
     CO_ASSIGN_OR_RETURN(const CollectionView view, co_await dispatcher.begin_attempt());
     if (!view.exists()) co_return ShardSizes();
-    std::optional<ShardSizes> sizes = co_await request_sizes(context, dispatcher, *view.table);
+    std::optional<ShardSizes> sizes = co_await request_sizes(context, dispatcher, *view.table, includes_indexes);
     if (sizes) co_return std::move(*sizes);
   }
 }
@@ -113,16 +132,26 @@ std::int64_t read_scale(Arguments& arguments) {
   return std::max<std::int64_t>(scale, 1);
 }
 
-void append_storage_statistics(document::Builder& builder, DataSize size, std::int64_t index_count,
-                               std::int64_t scale) {
+void append_storage_statistics(document::Builder& builder, const DataSize& size,
+                               const routing::CollectionMetadata* metadata, std::int64_t scale) {
   builder.append_integer("count", size.count)
       .append_integer("size", size.bytes / scale)
       .append_integer("avgObjSize", size.get_average_bytes())
       .append_integer("storageSize", size.bytes / scale)
-      .append_integer("totalSize", size.bytes / scale)
-      .append_integer("nindexes", index_count)
-      // Shards do not measure indexes, but tools require the field.
-      .append_document("indexSizes", {})
+      .append_integer("totalIndexSize", size.sum_index_bytes() / scale)
+      .append_integer("totalSize", (size.bytes + size.sum_index_bytes()) / scale)
+      .append_integer("nindexes", metadata == nullptr ? 0 : count_indexes(*metadata))
+      .begin_document("indexSizes");
+  // An index that the order of the documents serves has no entries.
+  const auto append_index = [&](const std::string& name) {
+    const auto found = size.index_bytes.find(name);
+    builder.append_integer(name, found == size.index_bytes.end() ? 0 : found->second / scale);
+  };
+  if (metadata != nullptr) {
+    append_index(query::make_id_index().name);
+    for (const routing::IndexDefinition& index : metadata->indexes()) append_index(index.name());
+  }
+  builder.end_nested()
       .append_int32("numOrphanDocs", 0)
       .append_boolean("capped", false)
       .append_integer("scaleFactor", scale);

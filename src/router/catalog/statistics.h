@@ -10,29 +10,28 @@
 
 namespace waybill::router {
 
-// A number of documents and their uncompressed bytes.
+// A number of documents, and the uncompressed bytes of them and of their index entries.
 struct DataSize {
   std::int64_t count = 0;
   std::int64_t bytes = 0;
+  // By index name. Empty unless requested.
+  std::map<std::string, std::int64_t> index_bytes;
 
-  DataSize& operator+=(const DataSize& other) {
-    count += other.count;
-    bytes += other.bytes;
-    return *this;
-  }
+  DataSize& operator+=(const DataSize& other);
+  std::int64_t sum_index_bytes() const;
   std::int64_t get_average_bytes() const { return count == 0 ? 0 : bytes / count; }
 };
 using ShardSizes = std::map<ShardId, DataSize>;
 
 // Asks every owner under one routing table. Empty if the collection does not exist.
-Task<Result<ShardSizes>> measure_collection(Context& context, std::string_view name);
+Task<Result<ShardSizes>> measure_collection(Context& context, std::string_view name, bool includes_indexes);
 DataSize sum_sizes(const ShardSizes& sizes);
 
 // Reads the argument `scale`, the divisor of reported sizes.
 std::int64_t read_scale(Arguments& arguments);
-// Appends the size fields of collStats.
-void append_storage_statistics(document::Builder& builder, DataSize size, std::int64_t index_count,
-                               std::int64_t scale);
+// Appends the size fields of collStats. `metadata` is null if the collection does not exist.
+void append_storage_statistics(document::Builder& builder, const DataSize& size,
+                               const routing::CollectionMetadata* metadata, std::int64_t scale);
 
 // Returns the documents of a leading pipeline stage that produces them ($collStats,
 // $shardedDataDistribution), or nullopt for any other stage.

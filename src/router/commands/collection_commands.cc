@@ -43,7 +43,7 @@ Task<Result<std::map<std::string, ShardSizes>>> measure_databases(
       continue;
     ShardSizes& database = databases[std::string(messages::get_database_part(name))];
     if (is_name_only) continue;
-    CO_ASSIGN_OR_RETURN(const ShardSizes sizes, co_await measure_collection(context, name));
+    CO_ASSIGN_OR_RETURN(const ShardSizes sizes, co_await measure_collection(context, name, /*includes_indexes=*/true));
     for (const auto& [shard, size] : sizes) database[shard] += size;
   }
   co_return databases;
@@ -54,11 +54,12 @@ std::string describe_database(const Services& services, std::string_view name,
   document::Builder builder;
   builder.append_string("name", name);
   if (is_name_only) return builder.finish();
-  builder.append_int64("sizeOnDisk", sum_sizes(sizes).bytes)
-      .append_boolean("empty", sum_sizes(sizes).count == 0)
+  const DataSize total = sum_sizes(sizes);
+  builder.append_int64("sizeOnDisk", total.bytes + total.sum_index_bytes())
+      .append_boolean("empty", total.count == 0)
       .begin_document("shards");
   for (const auto& [shard, size] : sizes)
-    builder.append_int64(services.shards.get_shard_name(shard), size.bytes);
+    builder.append_int64(services.shards.get_shard_name(shard), size.bytes + size.sum_index_bytes());
   return builder.end_nested().finish();
 }
 
@@ -166,20 +167,20 @@ Task<Status> run_collection_statistics(Context& context) {
   const std::int64_t scale = read_scale(context.request.arguments);
   CO_RETURN_IF_ERROR(context.request.arguments.finish());
   CO_ASSIGN_OR_RETURN(const auto catalog, co_await list_collections(context, "", name));
-  CO_ASSIGN_OR_RETURN(const ShardSizes sizes, co_await measure_collection(context, name));
+  CO_ASSIGN_OR_RETURN(const ShardSizes sizes, co_await measure_collection(context, name, /*includes_indexes=*/true));
   const bool exists = !catalog.collections().empty();
-  const std::int64_t index_count = exists ? count_indexes(catalog.collections(0).metadata()) : 0;
+  const routing::CollectionMetadata* metadata = exists ? &catalog.collections(0).metadata() : nullptr;
   document::Builder& reply = context.reply;
   reply.append_string("ns", name)
-      .append_boolean("sharded", exists && catalog.collections(0).metadata().is_sharded());
-  append_storage_statistics(reply, sum_sizes(sizes), index_count, scale);
+      .append_boolean("sharded", exists && metadata->is_sharded());
+  append_storage_statistics(reply, sum_sizes(sizes), metadata, scale);
   reply
       .append_integer("nchunks",
                       exists ? static_cast<std::int64_t>(catalog.collections(0).range_count()) : 0)
       .begin_document("shards");
   for (const auto& [shard, size] : sizes) {
     reply.begin_document(context.services.shards.get_shard_name(shard)).append_string("ns", name);
-    append_storage_statistics(reply, size, index_count, scale);
+    append_storage_statistics(reply, size, metadata, scale);
     reply.end_nested();
   }
   reply.end_nested();
@@ -205,7 +206,8 @@ Task<Status> run_database_statistics(Context& context) {
       .append_integer("dataSize", size.bytes / scale)
       .append_integer("storageSize", size.bytes / scale)
       .append_integer("indexes", index_count)
-      .append_integer("totalSize", size.bytes / scale)
+      .append_integer("indexSize", size.sum_index_bytes() / scale)
+      .append_integer("totalSize", (size.bytes + size.sum_index_bytes()) / scale)
       .append_integer("scaleFactor", scale);
   co_return {};
 }

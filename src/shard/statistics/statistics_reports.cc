@@ -4,6 +4,7 @@
 
 #include "shard/execution/read_authority.h"
 #include "shard/ownership/ownership_check.h"
+#include "shard/statistics/index_sizes.h"
 #include "shard/statistics/statistics.h"
 
 namespace waybill::shard {
@@ -73,8 +74,17 @@ Task<Result<messages::CollectionSizeReply>> Statistics::get_collection_size(
   CO_ASSIGN_OR_RETURN(const Collection* collection,
                       co_await ownership_check_.admit_request(request.header(), access, deadline));
   const messages::CollectionStatistics statistics = describe_collection(*collection);
-  CO_RETURN_IF_ERROR(co_await authority.confirm());
   messages::CollectionSizeReply reply;
+  if (request.includes_indexes()) {
+    CO_ASSIGN_OR_RETURN(const auto sizes,
+                        co_await estimate_index_sizes(context_, collection->schema, statistics));
+    for (const auto& [name, entry_bytes] : sizes) {
+      messages::CollectionSizeReply::IndexSize& index = *reply.add_indexes();
+      index.set_name(name);
+      index.set_entry_bytes(entry_bytes);
+    }
+  }
+  CO_RETURN_IF_ERROR(co_await authority.confirm());
   reply.set_document_count(statistics.document_count());
   reply.set_document_bytes(statistics.document_bytes());
   co_return reply;
