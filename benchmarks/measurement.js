@@ -158,10 +158,10 @@ export class FigureTable {
   }
 
   formatMarkdown() {
-    const columns = Object.keys(Object.values(this.#rows)[0]);
+    const columns = [...new Set(Object.values(this.#rows).flatMap(Object.keys))];
     const rows = Object.entries(this.#rows).map(([name, row]) => [
       name,
-      ...columns.map((column) => formatRange(row[column])),
+      ...columns.map((column) => formatRange(row[column] ?? [])),
     ]);
     return formatMarkdownTable(['Median (range)', ...columns], rows);
   }

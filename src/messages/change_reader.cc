@@ -43,9 +43,10 @@ Task<Result<LogIndex>> find_index_after(Replica& replica, HybridTime time) {
 
 Task<Result<ChangesReply>> read_reply(const ChangeSource& source, ChangeDecoder decode) {
   auto& [runtime, replica, request] = source;
+  HybridTime closed_time{};
   if (replica.is_primary()) {
-    CO_RETURN_IF_ERROR(co_await replica.commit_through_time(HybridTime{request.through_time()},
-                                                            get_request_deadline(runtime)));
+    closed_time = HybridTime{request.through_time()};
+    CO_RETURN_IF_ERROR(co_await replica.close_time(closed_time, get_request_deadline(runtime)));
   } else if (!replica.is_serving() || !request.allows_follower()) {
     co_return replica.check_primary().error();
   }
@@ -58,7 +59,7 @@ Task<Result<ChangesReply>> read_reply(const ChangeSource& source, ChangeDecoder 
                         co_await find_index_after(replica, HybridTime{request.after_time()}));
   }
   if (index > replica.get_applied_index()) {
-    reply.set_complete_time(to_underlying(replica.get_applied_time()));
+    reply.set_complete_time(to_underlying(std::max(replica.get_applied_time(), closed_time)));
     reply.set_next_index(index);
     co_return reply;
   }
@@ -83,9 +84,10 @@ Task<Result<ChangesReply>> read_reply(const ChangeSource& source, ChangeDecoder 
     if (reply_bytes > request.max_bytes()) break;
     co_await yield_if_needed(runtime, count_work_units(entry->payload.size()));
   }
-  reply.set_complete_time(to_underlying(last.time));
-  reply.set_next_index(last.index + 1);
   reply.set_is_truncated(last.index < applied_index);
+  reply.set_complete_time(
+      to_underlying(reply.is_truncated() ? last.time : std::max(last.time, closed_time)));
+  reply.set_next_index(last.index + 1);
   co_return reply;
 }
 

@@ -3,6 +3,16 @@
 #include <algorithm>
 
 namespace waybill::replication {
+namespace {
+
+// The ticks after an entry that only the primary of its term may use. See close_time.
+constexpr std::uint64_t reserved_tick_count = 1 << 15;
+
+HybridTime get_reservation_end(const LogPosition& position) {
+  return HybridTime{to_underlying(position.time) + reserved_tick_count};
+}
+
+}  // namespace
 
 Leadership::Leadership(MemberContext& context, Consensus& consensus, LogSet& logs, Applier& applier)
     : context_(context),
@@ -16,6 +26,7 @@ Leadership::Leadership(MemberContext& context, Consensus& consensus, LogSet& log
       tasks_(context.runtime, WorkClass::control) {
   CHECK(consensus.is_primary() && !logs.is_staging(), "term={} is_staging={}", term_,
         logs.is_staging());
+  context.runtime.get_hybrid_clock().observe_time(get_reservation_end(log_->get_last_position()));
   tasks_.spawn(group_commit_.run_loop());
   tasks_.spawn(confirmer_.run_loop());
 }
@@ -152,6 +163,19 @@ Task<Result<LogIndex>> Leadership::commit_through_time(HybridTime time, Monotoni
   const LogIndex applied_index = context_.applied_position.index;
   CO_RETURN_IF_ERROR(co_await confirm_leadership(deadline));
   co_return applied_index;
+}
+
+// Every successor holds this term's committed entries and starts after their reservations. So the
+// result is true even if this member has been deposed without knowing it.
+Task<Status> Leadership::close_time(HybridTime time, MonotonicTime deadline) {
+  if (!is_serving()) co_return make_inactive_error();
+  if (context_.applied_position.time >= time) co_return Status();
+  context_.runtime.get_hybrid_clock().observe_time(time);
+  if (time > get_reservation_end(log_->get_last_position())) {
+    WAYBILL_PROBE(context_.runtime, "time_reservation_renewed");
+    append_entry(EntryKind::no_op, {}, false);
+  }
+  co_return co_await wait_for_commit(get_last_index(), deadline);
 }
 
 }  // namespace waybill::replication

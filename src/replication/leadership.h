@@ -57,6 +57,9 @@ class Leadership {
   Task<Status> confirm_leadership(MonotonicTime deadline);
   // Returns the applied index, once it is known to be current and to reach the hybrid time `time`.
   Task<Result<LogIndex>> commit_through_time(HybridTime time, MonotonicTime deadline);
+  // Succeeds once every entry of at most `time` that will ever be committed has been applied. It
+  // sends no message if `time` is close to that of the last entry.
+  Task<Status> close_time(HybridTime time, MonotonicTime deadline);
 
  private:
   void handle_release();

@@ -168,12 +168,10 @@ Task<Result<std::vector<EntryPointer>>> Replica::read_applied_entries(LogIndex f
   co_return co_await log->read_entries(first_index, get_applied_index(), max_bytes);
 }
 
-Task<Status> Replica::commit_through_time(HybridTime time, MonotonicTime deadline) {
+Task<Status> Replica::close_time(HybridTime time, MonotonicTime deadline) {
   CO_ASSIGN_OR_RETURN(const Term term, check_primary());
-  if (get_applied_time() >= time) co_return Status();
   CO_ASSIGN_OR_RETURN(const auto leadership, find_role(*member_, term));
-  CO_RETURN_IF_ERROR(co_await leadership->commit_through_time(time, deadline));
-  co_return Status();
+  co_return co_await leadership->close_time(time, deadline);
 }
 
 Task<Status> Replica::transfer_leadership(MonotonicTime deadline) {

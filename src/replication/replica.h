@@ -96,9 +96,9 @@ class Replica {
   // about `max_bytes`. Fails with log_trimmed.
   Task<Result<std::vector<EntryPointer>>> read_applied_entries(LogIndex first_index,
                                                                std::size_t max_bytes);
-  // On the primary, suspends until get_applied_time() >= `time`, which some log has reached.
-  // Appends an empty entry if necessary.
-  Task<Status> commit_through_time(HybridTime time, MonotonicTime deadline);
+  // On the primary, suspends until every entry of at most `time` that will ever be committed has
+  // been applied. Some node's hybrid clock must have reached `time`.
+  Task<Status> close_time(HybridTime time, MonotonicTime deadline);
 
   // Completes pending writes, then hands leadership to a follower. Succeeds at once on a follower.
   // Fails with operation_failed, and stays primary, if no follower can take over.

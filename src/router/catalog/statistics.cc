@@ -13,7 +13,8 @@ using Documents = std::vector<std::string>;
 
 // Returns nullopt, with the failure recorded in `dispatcher`, unless every owner answers.
 Task<std::optional<ShardSizes>> request_sizes(Context& context, Dispatcher& dispatcher,
-                                              const routing::RoutingTable& table, bool includes_indexes) {
+                                              const routing::RoutingTable& table,
+                                              bool includes_indexes) {
   const std::vector<ShardId> owners = table.get_owners();
   std::vector<messages::CollectionSizeRequest> requests(owners.size());
   std::vector<Task<Result<messages::CollectionSizeReply>>> calls;
@@ -52,7 +53,8 @@ Task<Result<Documents>> run_collection_statistics_stage(Context& context, Docume
   CO_RETURN_IF_ERROR(arguments.finish());
   CO_ASSIGN_OR_RETURN(const auto catalog, co_await list_collections(context, "", name));
   if (catalog.collections().empty()) co_return make_namespace_not_found_error(name);
-  CO_ASSIGN_OR_RETURN(const ShardSizes sizes, co_await measure_collection(context, name, !storage_options.is_missing()));
+  CO_ASSIGN_OR_RETURN(const ShardSizes sizes,
+                      co_await measure_collection(context, name, !storage_options.is_missing()));
   Documents documents;
   for (const auto& [shard, size] : sizes) {
     document::Builder builder;
@@ -77,7 +79,8 @@ Task<Result<Documents>> run_data_distribution_stage(Context& context) {
   for (const messages::CollectionSummary& collection : catalog.collections()) {
     if (!collection.metadata().is_sharded()) continue;
     CO_ASSIGN_OR_RETURN(const ShardSizes sizes,
-                        co_await measure_collection(context, collection.metadata().name(), /*includes_indexes=*/false));
+                        co_await measure_collection(context, collection.metadata().name(),
+                                                    /*includes_indexes=*/false));
     document::Builder builder;
     builder.append_string("ns", collection.metadata().name()).begin_array("shards");
     for (const auto& [shard, size] : sizes) {
@@ -109,12 +112,14 @@ std::int64_t DataSize::sum_index_bytes() const {
   return total_bytes;
 }
 
-Task<Result<ShardSizes>> measure_collection(Context& context, std::string_view name, bool includes_indexes) {
+Task<Result<ShardSizes>> measure_collection(Context& context, std::string_view name,
+                                            bool includes_indexes) {
   Dispatcher dispatcher(context, name);
   while (true) {
     CO_ASSIGN_OR_RETURN(const CollectionView view, co_await dispatcher.begin_attempt());
     if (!view.exists()) co_return ShardSizes();
-    std::optional<ShardSizes> sizes = co_await request_sizes(context, dispatcher, *view.table, includes_indexes);
+    std::optional<ShardSizes> sizes =
+        co_await request_sizes(context, dispatcher, *view.table, includes_indexes);
     if (sizes) co_return std::move(*sizes);
   }
 }

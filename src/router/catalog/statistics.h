@@ -24,7 +24,8 @@ struct DataSize {
 using ShardSizes = std::map<ShardId, DataSize>;
 
 // Asks every owner under one routing table. Empty if the collection does not exist.
-Task<Result<ShardSizes>> measure_collection(Context& context, std::string_view name, bool includes_indexes);
+Task<Result<ShardSizes>> measure_collection(Context& context, std::string_view name,
+                                            bool includes_indexes);
 DataSize sum_sizes(const ShardSizes& sizes);
 
 // Reads the argument `scale`, the divisor of reported sizes.

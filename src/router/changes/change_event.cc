@@ -10,8 +10,12 @@ namespace {
 
 using messages::Change;
 
-document::Builder begin_event(const ResumeToken& token, std::string_view operation_type) {
-  document::Builder event;
+document::Builder begin_event(const ResumeToken& token, std::string_view operation_type,
+                              std::size_t variable_bytes = 0) {
+  constexpr std::size_t max_fixed_bytes = 256;
+  std::string buffer;
+  buffer.reserve(max_fixed_bytes + variable_bytes);
+  document::Builder event(std::move(buffer));
   event.append_document("_id", DocumentView(token.to_document()))
       .append_string("operationType", operation_type)
       .append_timestamp("clusterTime", to_underlying(token.time))
@@ -50,21 +54,18 @@ Task<Result<std::string>> look_up_document(Context& context, const Change& chang
 
 }  // namespace
 
-Task<Result<std::string>> build_change_event(Context& context, ChangeMerger::Item item,
-                                             bool looks_up_updates) {
+std::string build_change_event(const ChangeMerger::Item& item, ValueView current_document) {
   constexpr std::array operation_types{"insert", "update", "replace",
                                        "delete", "drop",   "dropDatabase"};
   const Change& change = item.change;
   const bool is_rename = change.kind() == Change::RENAME;
+  const ValueView document =
+      change.document().empty() ? current_document : DocumentView(change.document()).as_value();
   document::Builder event =
-      begin_event(item.token, is_rename ? "rename" : operation_types.at(change.kind()));
-  if (!change.document().empty()) {
-    event.append_document("fullDocument", DocumentView(change.document()));
-  } else if (change.kind() == Change::UPDATE && looks_up_updates) {
-    CO_ASSIGN_OR_RETURN(const std::string current, co_await look_up_document(context, change));
-    event.append_value("fullDocument",
-                       current.empty() ? document::null_value : DocumentView(current).as_value());
-  }
+      begin_event(item.token, is_rename ? "rename" : operation_types.at(change.kind()),
+                  document.payload().size() + change.name().size() + change.document_key().size() +
+                      change.update_description().size());
+  event.append_value("fullDocument", document);
   append_namespace(event, "ns", change.name());
   if (is_rename) append_namespace(event, "to", change.new_name());
   if (!change.document_key().empty()) {
@@ -73,7 +74,14 @@ Task<Result<std::string>> build_change_event(Context& context, ChangeMerger::Ite
   if (change.kind() == Change::UPDATE) {
     event.append_document("updateDescription", DocumentView(change.update_description()));
   }
-  co_return event.finish();
+  return event.finish();
+}
+
+Task<Result<std::string>> build_event_with_lookup(Context& context, ChangeMerger::Item item) {
+  if (item.change.kind() != Change::UPDATE) co_return build_change_event(item);
+  CO_ASSIGN_OR_RETURN(const std::string current, co_await look_up_document(context, item.change));
+  co_return build_change_event(
+      item, current.empty() ? document::null_value : DocumentView(current).as_value());
 }
 
 std::string build_invalidation_event(const ResumeToken& token) {

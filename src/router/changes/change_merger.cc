@@ -65,6 +65,9 @@ Task<Status> ChangeMerger::open(Context& context, std::optional<HybridTime> afte
 Task<Status> ChangeMerger::fetch_changes(Context& context, bool advances_idle_logs) {
   CO_RETURN_IF_ERROR(co_await fetch_from_all(
       context, advances_idle_logs ? latest_time_ : latest_change_time_, max_fetch_bytes));
+  // Releases those changes, by moving the other logs past them.
+  CO_RETURN_IF_ERROR(
+      co_await fetch_from_all(context, latest_change_time_, max_fetch_bytes, latest_change_time_));
   std::erase_if(sources_, [](const auto& entry) {
     return entry.second.is_finished() && entry.second.changes.empty();
   });
@@ -72,13 +75,15 @@ Task<Status> ChangeMerger::fetch_changes(Context& context, bool advances_idle_lo
 }
 
 Task<Status> ChangeMerger::fetch_from_all(Context& context, HybridTime through_time,
-                                          std::size_t max_bytes) {
+                                          std::size_t max_bytes,
+                                          std::optional<HybridTime> required_time) {
   std::vector<Task<Status>> calls;
   for (const auto& [id, source] : sources_) {
     // A source with a backlog waits until the others have caught up with its buffered changes.
     const bool is_full =
         !source.changes.empty() && buffered_bytes_ > 2 * max_bytes * sources_.size();
     if (is_full || source.is_finished()) continue;
+    if (required_time && (source.is_truncated || source.complete_time >= required_time)) continue;
     calls.push_back(fetch_from_source(context, id, through_time, max_bytes));
   }
   for (Status& status : co_await when_all(context.services.runtime, std::move(calls))) {

@@ -30,7 +30,7 @@ class ChangeMerger {
   // acknowledged before the call and those that begin after it.
   Task<Status> open(Context& context, std::optional<HybridTime> after_time);
 
-  // Reads once from each source whose changes may be needed next. With `advances_idle_logs`, also
+  // Reads from each source whose changes may be needed next. With `advances_idle_logs`, also
   // raises get_complete_time() when no change is waiting for that.
   Task<Status> fetch_changes(Context& context, bool advances_idle_logs);
   // Returns the next change if it has been released.
@@ -38,7 +38,6 @@ class ChangeMerger {
 
   // Every change up to this time has been fetched.
   HybridTime get_complete_time() const;
-  bool has_unreleased_change() const { return buffered_bytes_ > 0; }
   // True if a source had more changes than the last fetch returned.
   bool is_behind() const;
   std::size_t get_buffered_bytes() const { return buffered_bytes_; }
@@ -55,7 +54,9 @@ class ChangeMerger {
     std::deque<messages::Change> changes;
   };
 
-  Task<Status> fetch_from_all(Context& context, HybridTime through_time, std::size_t max_bytes);
+  // With `required_time`, skips the sources that have reached it and those with a backlog.
+  Task<Status> fetch_from_all(Context& context, HybridTime through_time, std::size_t max_bytes,
+                              std::optional<HybridTime> required_time = {});
   Task<Status> fetch_from_source(Context& context, std::uint32_t source_id, HybridTime through_time,
                                  std::size_t max_bytes);
   Status accept_reply(Source& source, messages::ChangesReply reply);

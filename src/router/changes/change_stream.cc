@@ -13,15 +13,16 @@ using messages::Change;
 
 // Events that are built together. Their look-ups overlap.
 constexpr std::size_t chunk_event_count = 64;
-// The pause between two fetches of a stream that has caught up, with and without recent changes.
-// An event needs two fetches: one that returns it, and one that moves the other logs past it.
-constexpr Duration active_poll_interval = 10ms;
-constexpr Duration idle_poll_interval = 40ms;
+// Between two fetches of a stream that has caught up. It is half of the target for the p99 delay.
+constexpr Duration poll_interval = 50ms;
 
 class ChangeStream final : public DocumentSource {
  public:
-  ChangeStream(ChangeStreamOptions options, QueryPlan plan)
-      : options_(std::move(options)), plan_(std::move(plan)), merger_(options_.scope) {}
+  ChangeStream(ChangeStreamOptions options, QueryPlan plan, bool has_stages)
+      : options_(std::move(options)),
+        plan_(std::move(plan)),
+        has_stages_(has_stages),
+        merger_(options_.scope) {}
 
   Task<Status> open(Context& context) {
     std::optional<HybridTime> after_time;
@@ -50,8 +51,7 @@ class ChangeStream final : public DocumentSource {
       const MonotonicTime fetch_time = runtime.get_monotonic_time();
       // The token of a quiet stream must advance too, or busy logs would be trimmed past it.
       CO_RETURN_IF_ERROR(co_await merger_.fetch_changes(context, is_first_fetch));
-      next_fetch_time_ = fetch_time + (merger_.has_unreleased_change() ? active_poll_interval
-                                                                       : idle_poll_interval);
+      next_fetch_time_ = fetch_time + poll_interval;
     }
     co_await sleep_until(runtime, await_deadline);
     co_return Status();
@@ -69,37 +69,53 @@ class ChangeStream final : public DocumentSource {
     std::size_t batch_bytes = 0;
     while (!is_invalidated_ && batch_bytes < context.services.options.default_batch_bytes &&
            (requested_count == 0 || output.size() < requested_count)) {
-      const ResumeToken previous_position = position_;
       CO_ASSIGN_OR_RETURN(std::vector<std::string> events, co_await build_next_events(context));
-      if (events.empty() && position_ == previous_position) break;
+      if (events.empty()) break;
       for (const std::string& event : events) batch_bytes += event.size();
-      CO_RETURN_IF_ERROR(co_await run_pipeline(context, std::move(events), output));
+      if (has_stages_) {
+        CO_RETURN_IF_ERROR(co_await run_pipeline(context, std::move(events), output));
+      } else {
+        append_documents(std::move(events), output);
+      }
     }
     co_return Status();
   }
 
-  Task<Result<std::vector<std::string>>> build_next_events(Context& context) {
-    std::vector<Task<Result<std::string>>> builds;
-    const std::size_t event_count = std::clamp<std::size_t>(
-        context.services.options.default_batch_bytes / largest_event_bytes_, 1, chunk_event_count);
-    while (builds.size() < event_count && !is_invalidated_) {
+  // Returns the next released change, and advances the position.
+  std::optional<ChangeMerger::Item> pop_next_change() {
+    while (!is_invalidated_) {
       std::optional<ChangeMerger::Item> item = merger_.pop_change();
       if (!item) {
         position_ = std::max(position_, ResumeToken::make_after(merger_.get_complete_time()));
         break;
       }
-      const ResumeToken token = item->token;
-      if (token < position_) continue;
+      if (item->token < position_) continue;
+      const bool is_new = item->token > position_;
       is_invalidated_ = invalidates_stream(item->change);
-      if (token > position_) {
-        builds.push_back(build_change_event(context, *std::move(item), options_.looks_up_updates));
-      }
-      position_ = token;
+      position_ = item->token;
       position_.is_invalidation = is_invalidated_;
+      if (is_new) return item;
     }
+    return std::nullopt;
+  }
+
+  Task<Result<std::vector<std::string>>> build_next_events(Context& context) {
+    Runtime& runtime = context.services.runtime;
+    const std::size_t event_count = std::clamp<std::size_t>(
+        context.services.options.default_batch_bytes / largest_event_bytes_, 1, chunk_event_count);
     std::vector<std::string> events;
-    for (Result<std::string>& event :
-         co_await when_all(context.services.runtime, std::move(builds))) {
+    std::vector<Task<Result<std::string>>> builds;
+    while (events.size() + builds.size() < event_count) {
+      std::optional<ChangeMerger::Item> item = pop_next_change();
+      if (!item) break;
+      if (options_.looks_up_updates) {
+        builds.push_back(build_event_with_lookup(context, *std::move(item)));
+      } else {
+        events.push_back(build_change_event(*item));
+        co_await yield_if_needed(runtime, count_work_units(events.back().size()));
+      }
+    }
+    for (Result<std::string>& event : co_await when_all(runtime, std::move(builds))) {
       CO_ASSIGN_OR_RETURN(events.emplace_back(), std::move(event));
     }
     if (!events.empty())
@@ -137,6 +153,7 @@ class ChangeStream final : public DocumentSource {
   const ChangeStreamOptions options_;
   // Holds the stages after $changeStream.
   const QueryPlan plan_;
+  const bool has_stages_;
   ChangeMerger merger_;
   // Every event up to this position has been returned or filtered out.
   ResumeToken position_;
@@ -155,7 +172,8 @@ Task<Result<std::unique_ptr<DocumentSource>>> open_change_stream(Context& contex
   CO_ASSIGN_OR_RETURN(ChangeStreamOptions stream_options,
                       read_change_stream_options(context, options, stages, has_collection));
   CO_ASSIGN_OR_RETURN(QueryPlan plan, co_await plan_aggregate(context, stages));
-  auto stream = std::make_unique<ChangeStream>(std::move(stream_options), std::move(plan));
+  auto stream =
+      std::make_unique<ChangeStream>(std::move(stream_options), std::move(plan), !stages.empty());
   CO_RETURN_IF_ERROR(co_await stream->open(context));
   co_return stream;
 }

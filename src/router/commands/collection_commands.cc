@@ -43,7 +43,8 @@ Task<Result<std::map<std::string, ShardSizes>>> measure_databases(
       continue;
     ShardSizes& database = databases[std::string(messages::get_database_part(name))];
     if (is_name_only) continue;
-    CO_ASSIGN_OR_RETURN(const ShardSizes sizes, co_await measure_collection(context, name, /*includes_indexes=*/true));
+    CO_ASSIGN_OR_RETURN(const ShardSizes sizes,
+                        co_await measure_collection(context, name, /*includes_indexes=*/true));
     for (const auto& [shard, size] : sizes) database[shard] += size;
   }
   co_return databases;
@@ -59,7 +60,8 @@ std::string describe_database(const Services& services, std::string_view name,
       .append_boolean("empty", total.count == 0)
       .begin_document("shards");
   for (const auto& [shard, size] : sizes)
-    builder.append_int64(services.shards.get_shard_name(shard), size.bytes + size.sum_index_bytes());
+    builder.append_int64(services.shards.get_shard_name(shard),
+                         size.bytes + size.sum_index_bytes());
   return builder.end_nested().finish();
 }
 
@@ -167,12 +169,13 @@ Task<Status> run_collection_statistics(Context& context) {
   const std::int64_t scale = read_scale(context.request.arguments);
   CO_RETURN_IF_ERROR(context.request.arguments.finish());
   CO_ASSIGN_OR_RETURN(const auto catalog, co_await list_collections(context, "", name));
-  CO_ASSIGN_OR_RETURN(const ShardSizes sizes, co_await measure_collection(context, name, /*includes_indexes=*/true));
+  CO_ASSIGN_OR_RETURN(const ShardSizes sizes,
+                      co_await measure_collection(context, name, /*includes_indexes=*/true));
   const bool exists = !catalog.collections().empty();
-  const routing::CollectionMetadata* metadata = exists ? &catalog.collections(0).metadata() : nullptr;
+  const routing::CollectionMetadata* metadata =
+      exists ? &catalog.collections(0).metadata() : nullptr;
   document::Builder& reply = context.reply;
-  reply.append_string("ns", name)
-      .append_boolean("sharded", exists && metadata->is_sharded());
+  reply.append_string("ns", name).append_boolean("sharded", exists && metadata->is_sharded());
   append_storage_statistics(reply, sum_sizes(sizes), metadata, scale);
   reply
       .append_integer("nchunks",

@@ -46,8 +46,9 @@ Task<Result<std::int64_t>> count_documents(Context& context, const QueryPlan& pl
   if (DocumentView(plan.scan.filter()).empty() && plan.scan.hint().empty() &&
       plan.read.preference == ReadPreference::primary &&
       !is_config_collection(plan.collection_name)) {
-    CO_ASSIGN_OR_RETURN(const ShardSizes sizes,
-                        co_await measure_collection(context, plan.collection_name, /*includes_indexes=*/false));
+    CO_ASSIGN_OR_RETURN(
+        const ShardSizes sizes,
+        co_await measure_collection(context, plan.collection_name, /*includes_indexes=*/false));
     const std::int64_t estimate = sum_sizes(sizes).count;
     if (estimate >= context.services.options.min_estimated_count) co_return estimate;
   }

@@ -1,0 +1,62 @@
+#include <gtest/gtest.h>
+
+#include "replication/testing/test_set.h"
+
+namespace waybill::replication::testing {
+namespace {
+
+class ClosedTimeTest : public ::testing::Test {
+ protected:
+  ClosedTimeTest() {
+    set_.write_commands(3);
+    primary_ = set_.wait_until_converged();
+    last_ = set_.get_replica(primary_).get_last_position();
+  }
+
+  Status close_time(HybridTime time) {
+    simulated_runtime::SimulatedRuntime& runtime = set_.get_member(primary_).get_runtime();
+    return runtime.run_task(
+        set_.get_replica(primary_).close_time(time, runtime.get_deadline_after(100ms)));
+  }
+
+  // Returns the time of the entry after last_, once a command has followed it.
+  HybridTime read_next_time() {
+    set_.write_commands(1);
+    const std::string primary = set_.find_primary();
+    const auto entries = set_.get_member(primary).get_runtime().run_task(
+        set_.get_replica(primary).read_applied_entries(last_.index + 1, 1));
+    return entries.value().front()->position.time;
+  }
+
+  HybridTime add_ticks(std::uint64_t tick_count) const {
+    return HybridTime{to_underlying(last_.time) + tick_count};
+  }
+
+  TestSet set_;
+  std::string primary_;
+  LogPosition last_;
+};
+
+TEST_F(ClosedTimeTest, NearbyTimeNeedsNoEntry) {
+  ASSERT_TRUE(close_time(add_ticks(1000)).ok());
+  EXPECT_EQ(set_.get_replica(primary_).get_last_position().index, last_.index);
+  EXPECT_GT(read_next_time(), add_ticks(1000));
+}
+
+TEST_F(ClosedTimeTest, SuccessorOfIsolatedPrimaryStartsAfterItsClosedTime) {
+  // No wall clock reaches this time, so only the log can order the successor after it.
+  const HybridTime future_time{to_underlying(last_.time) + (std::uint64_t{3600} << 32)};
+  ASSERT_TRUE(close_time(future_time).ok());
+  last_ = set_.get_replica(primary_).get_last_position();
+  set_.get_world().get_fabric().isolate_host(primary_);
+  ASSERT_TRUE(close_time(add_ticks(1000)).ok());
+  EXPECT_GT(read_next_time(), add_ticks(1000));
+}
+
+TEST_F(ClosedTimeTest, IsolatedPrimaryCannotCloseDistantTime) {
+  set_.get_world().get_fabric().isolate_host(primary_);
+  EXPECT_FALSE(close_time(add_ticks(1'000'000)).ok());
+}
+
+}  // namespace
+}  // namespace waybill::replication::testing
