@@ -9,17 +9,27 @@
  * @returns {Record<string, Flags>}
  */
 export function getVariants(documents, manyConnections) {
+  const increasingKey = { increasing: true };
+  const otherKey = { 'shard-key': 'tracking_number' };
+  const orderedUpdates = { mix: 'update_batch=1', ordered: true, connections: 32 };
+  const mixedBatches = { mix: 'read=80,insert_batch=10,delete_batch=10' };
   return {
     projected_reads: { mix: 'projected_read=1' },
     unknown_keys: { mix: 'unknown_read=1' },
     in_lookups: { mix: 'multi_read=1' },
-    other_shard_key: { 'shard-key': 'tracking_number' },
+    other_shard_key: otherKey,
     hashed_keys: { hashed: true, increasing: true },
-    increasing_keys: { increasing: true },
+    increasing_keys: increasingKey,
     batched_inserts: { mix: 'insert_batch=1', connections: 32 },
     batched_updates: { mix: 'update_batch=1', connections: 32 },
     // Deletes alone would empty the collection within the run.
     batched_deletes: { mix: 'delete_batch=1,insert_batch=1', connections: 32 },
+    ordered_updates: orderedUpdates,
+    ordered_updates_increasing: { ...orderedUpdates, ...increasingKey },
+    ordered_updates_other_key: { ...orderedUpdates, ...otherKey },
+    mixed_batches: mixedBatches,
+    mixed_batches_increasing: { ...mixedBatches, ...increasingKey },
+    mixed_batches_other_key: { ...mixedBatches, ...otherKey },
     find_and_modify: { mix: 'find_and_modify=1' },
     follower_reads: { mix: 'follower_read=80,update=16,insert=4' },
     hot_document: { 'hot-key-share': 1, mix: 'read=80,update=20' },

@@ -81,6 +81,8 @@ void add_traffic_options(OptionGroup group, Options& options) {
                    "Share of the loaded keys in that interval");
   group.add_number("--batch-size", options.batch_size, 1, 1000,
                    "Statements per batch, and most keys per multi_read");
+  group.add_flag("--ordered", options.has_ordered_batches,
+                 "Send the workload's batches with ordered: true, the drivers' default");
   group.add_number("--scan-limit", options.scan_limit, 1, 1'000'000, "Shipments per range_scan");
   group.add_number("--move-interval-ms", options.move_interval_ms, 0, 86'400'000,
                    "Move a random range this often; 0 moves none");

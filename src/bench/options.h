@@ -70,6 +70,7 @@ struct Options {
   double hot_interval_share = 0;
   double hot_interval_width = 0.02;
   std::size_t batch_size = 30;
+  bool has_ordered_batches = false;
   std::size_t scan_limit = 100;
 
   std::size_t thread_count = 4;

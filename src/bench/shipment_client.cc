@@ -24,6 +24,7 @@ Task<Status> ShipmentClient::open_connection() {
 
 Task<Status> ShipmentClient::run_operation(Operation& operation) {
   targets_.clear();
+  is_batch_ordered_ = options_.has_ordered_batches;
   switch (operation) {
     case Operation::read:
       choose_targets(1, false);

@@ -77,6 +77,8 @@ class ShipmentClient {
   Session session_;
   Random random_;
   std::vector<Target> targets_;
+  // False during the load.
+  bool is_batch_ordered_ = false;
   // A direct-mapped cache by index, so an eviction only weakens the check.
   std::array<Expectation, 64> session_expectations_{};
   std::string statements_;

@@ -11,7 +11,7 @@ Task<Result<DocumentView>> ShipmentClient::run_write(std::string_view command_na
                                                      std::string_view sequence_name) {
   session_.begin_command()
       .append_string(command_name, options_.collection)
-      .append_boolean("ordered", targets_.size() == 1);
+      .append_boolean("ordered", is_batch_ordered_ || targets_.size() == 1);
   return session_.run_command(Session::Kind::write, options_.database,
                               {sequence_name, statements_});
 }
