@@ -99,6 +99,10 @@ class Store {
   // Returns the value that is current when the task completes. Suspends only if get_cached would
   // fail. `key` must be valid when the task starts.
   Task<Result<Value>> get(std::string_view key);
+  // True if the key has changed since the last write-back began.
+  bool is_in_active_memtable(std::string_view key) const {
+    return state_.active_.find(key).has_value();
+  }
   // Load the cached values of a batch of keys into the CPU's cache. See ValueCache.
   void queue_prefetch(std::string_view key, PrefetchTarget target = PrefetchTarget::value) {
     cache_.queue_prefetch(key, target);

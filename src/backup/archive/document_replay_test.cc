@@ -25,8 +25,9 @@ Change make_change(std::uint64_t time, std::string document, std::string patch =
 }
 
 Change make_patch(int version) {
-  return make_change(version, "",
-                     *shard::compute_patch(make_version(version - 1), make_version(version), 500));
+  const std::string successor = make_version(version);
+  const shard::PatchLayout layout(successor, {{.size = 500}});
+  return make_change(version, "", layout.encode_patch(make_version(version - 1)));
 }
 
 TEST(DocumentReplayTest, EveryOrderOfChangesGivesTheLastVersion) {

@@ -15,12 +15,6 @@ using Keys = std::vector<std::string>;
 
 std::size_t get_size(const storage::Value& document) { return document ? document->size() : 0; }
 
-std::size_t sum_value_bytes(const FieldChanges& fields) {
-  std::size_t byte_count = 0;
-  for (const FieldChange& field : fields) byte_count += field.value.payload().size();
-  return byte_count;
-}
-
 // Removes the keys that both sorted lists have.
 void remove_common_keys(Keys& old_keys, Keys& new_keys) {
   if (old_keys.empty() || new_keys.empty()) return;
@@ -40,7 +34,7 @@ class ChangePlanner {
 
   Result<std::optional<ChangePlan>> make_plan() && {
     if (rules_.put_kind) changed_bytes_ = get_size(change_.new_document);
-    if (limits_.is_on_loop && (is_patched() || exceeds_slice())) return std::nullopt;
+    if (limits_.is_on_loop && (is_large_update() || exceeds_slice())) return std::nullopt;
     for (const Index& index : schema_.indexes.get_indexes()) {
       if (limits_.is_on_loop && has_many_keys(index)) return std::nullopt;
       RETURN_IF_ERROR(compare_keys(index));
@@ -58,7 +52,7 @@ class ChangePlanner {
     Keys added_keys;
   };
 
-  bool is_patched() const {
+  bool is_large_update() const {
     return rules_.put_kind && change_.old_document && change_.new_document &&
            change_.old_document->size() >= limits_.large_document_bytes;
   }
@@ -166,21 +160,25 @@ class ChangePlanner {
     Mutation mutation{document ? *rules_.put_kind : MutationKind::remove,
                       schema_.make_document_key(change_.key), document};
     const bool is_client_write = rules_.put_kind == MutationKind::put;
-    std::optional<FieldChanges> fields;
-    if (is_client_write && document && change_.old_document && !change_.is_replacement) {
-      fields = describe_update(DocumentView(*change_.old_document), DocumentView(*document));
-    }
     // The log must hold the whole document of a replacement.
-    if (is_patched() &&
-        (!is_client_write || (fields && sum_value_bytes(*fields) < document->size() / 2))) {
-      if (auto patch = compute_patch(*change_.old_document, *document, document->size() / 2)) {
-        mutation.kind = MutationKind::patch;
-        mutation.operand = *std::move(patch);
-      }
+    std::optional<UpdateDescription> update;
+    if (document && change_.old_document && !change_.is_replacement &&
+        (is_client_write || is_large_update())) {
+      update = describe_update(DocumentView(*change_.old_document), DocumentView(*document));
+    }
+    std::optional<PatchLayout> patch;
+    if (update && (change_.is_recently_written || is_large_update())) {
+      patch.emplace(*document, std::move(update->common_spans));
+      if (patch->get_patch_size() > document->size() / 2) patch.reset();
+    }
+    if (patch) {
+      mutation.kind = MutationKind::patch;
+      mutation.operand = patch->encode_patch(*change_.old_document);
     }
     if (is_client_write) {
       mutation.change_record =
-          encode_change_record(schema_, mutation, change_.old_document, fields);
+          encode_change_record(schema_, mutation, change_.old_document,
+                               update ? &update->fields : nullptr, patch ? &*patch : nullptr);
     }
     plan_.mutations.push_back(std::move(mutation));
   }

@@ -20,6 +20,8 @@ struct DocumentChange {
   storage::Value new_document;
   // The client replaced the document, so change streams report all of it.
   bool is_replacement = false;
+  // The followers probably hold old_document in memory, so a patch costs them no disk read.
+  bool is_recently_written = false;
 };
 
 // The defaults are those of a client's write.
@@ -58,7 +60,8 @@ struct PlanLimits {
   std::size_t large_document_bytes;
   std::size_t slice_documents;
   std::size_t slice_bytes;
-  // Gives up on a change that needs a patch, fragments or more than slice_documents index keys.
+  // Gives up on a change that compares a large document, or needs fragments or more than
+  // slice_documents index keys.
   bool is_on_loop = true;
 };
 

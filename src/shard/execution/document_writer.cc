@@ -24,8 +24,8 @@ struct WriteInput {
 struct PreparedWrite {
   DocumentChange get_change(const WriteInput& input) const {
     if (!effect.upserted_key.empty()) return {effect.upserted_key, nullptr, effect.new_document};
-    return {input.change.key, input.change.old_document, effect.new_document,
-            effect.is_replacement};
+    return {input.change.key, input.change.old_document, effect.new_document, effect.is_replacement,
+            input.change.is_recently_written};
   }
 
   CompiledStatement::Effect effect;
@@ -311,8 +311,15 @@ Task<Status> compile_statement(LogContext& context, std::shared_ptr<CompiledStat
 Result<StatementResult> DocumentWriter::stage_statement(
     WriteBatch& write_batch, const Collection& collection,
     std::shared_ptr<CompiledStatement> statement, std::string_view key, storage::Value document) {
+  DocumentChange change{key, std::move(document)};
+  // So each memtable's first version of a document is logged whole, which also bounds the patches
+  // that a restore holds.
+  change.is_recently_written =
+      change.old_document && statement->get_statement().kind() == messages::STATEMENT_KIND_UPDATE &&
+      write_batch.get_context().store.is_in_active_memtable(
+          collection.schema->make_document_key(key));
   return stage_write(state_, write_batch, collection,
-                     {collection.schema, {key, std::move(document)}, std::move(statement)});
+                     {collection.schema, std::move(change), std::move(statement)});
 }
 
 Status DocumentWriter::stage_insert(WriteBatch& write_batch, const Collection& collection,

@@ -38,24 +38,19 @@ void append_document_key(document::Builder& record, const Schema& schema, Docume
   record.end_nested();
 }
 
-void append_fields(document::Builder& record, const Mutation& mutation,
-                   const FieldChanges& fields) {
-  const bool is_patch = mutation.kind == MutationKind::patch;
-  std::string values;
+void append_fields(document::Builder& record, std::string_view document, const FieldChanges& fields,
+                   const PatchLayout* patch) {
   record.begin_document("u");
   for (const auto& [path, value] : fields) {
     if (value.is_missing()) {
       record.append_null(path);
-    } else if (is_patch) {
-      record.append_int64(path, encode_location(value, values.size()));
-      values.append(value.payload());
-    } else {
-      record.append_int64(path,
-                          encode_location(value, value.payload().data() - mutation.value->data()));
+      continue;
     }
+    const std::size_t offset = patch != nullptr ? patch->find_literal(value.payload())
+                                                : value.payload().data() - document.data();
+    record.append_int64(path, encode_location(value, offset));
   }
   record.end_nested();
-  if (is_patch) record.append_binary("v", values);
 }
 
 std::string build_update_description(DocumentView locations, std::string_view values) {
@@ -90,8 +85,8 @@ void decode_record(DocumentView record, const MutationView& mutation, bool is_fo
   }
   const bool is_patch = mutation.kind == MutationKind::patch;
   if (change.kind() == Change::UPDATE && !is_for_restore) {
-    change.set_update_description(build_update_description(
-        record.get("u").as_document(), is_patch ? record.get("v").as_binary() : mutation.value));
+    change.set_update_description(
+        build_update_description(record.get("u").as_document(), mutation.value));
   } else if (change.kind() != Change::DELETE) {
     (is_patch ? change.mutable_patch() : change.mutable_document())->assign(mutation.value);
   }
@@ -142,8 +137,8 @@ messages::ChangesReply decode_fragments(const std::vector<Fragment>& fragments,
 }  // namespace
 
 std::string encode_change_record(const Schema& schema, const Mutation& mutation,
-                                 const storage::Value& old_document,
-                                 const std::optional<FieldChanges>& fields) {
+                                 const storage::Value& old_document, const FieldChanges* fields,
+                                 const PatchLayout* patch) {
   document::Builder record;
   record.append_string("n", schema.name);
   const auto key_fields = schema.pattern.get_fields();
@@ -152,8 +147,8 @@ std::string encode_change_record(const Schema& schema, const Mutation& mutation,
     append_document_key(record, schema,
                         DocumentView(mutation.value ? *mutation.value : *old_document));
   }
-  if (old_document && mutation.value && !fields) record.append_null("r");
-  if (fields) append_fields(record, mutation, *fields);
+  if (old_document && mutation.value && fields == nullptr) record.append_null("r");
+  if (fields != nullptr) append_fields(record, *mutation.value, *fields, patch);
   return record.finish();
 }
 

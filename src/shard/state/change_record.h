@@ -7,7 +7,7 @@
 //   k  document  the document's shard key fields and its _id, unless that is the _id of a put
 //   r  null      marks a replacement
 //   u  document  for an update, by path: null if removed, else an int64 that locates the new value
-//   v  binary    the values that `u` locates, if the mutation is a patch; otherwise they are in it
+//                in the mutation's bytes, which are the document or its patch
 
 #include "messages/change_reader.h"
 #include "shard/ownership/schema.h"
@@ -16,11 +16,12 @@
 
 namespace waybill::shard {
 
-// `fields` describes an update, and points into mutation.value. Without it, a mutation that has an
-// `old_document` and a value is a replacement, and must not be a patch.
+// `fields` describes an update, and points into mutation.value. If it is null, a mutation that has
+// an `old_document` and a value is a replacement. `patch` is null unless the mutation is a patch,
+// which requires `fields`.
 std::string encode_change_record(const Schema& schema, const Mutation& mutation,
-                                 const storage::Value& old_document,
-                                 const std::optional<FieldChanges>& fields);
+                                 const storage::Value& old_document, const FieldChanges* fields,
+                                 const PatchLayout* patch);
 
 // A messages::ChangeDecoder for a shard's log entries.
 Task<Status> decode_changes(const messages::ChangeSource& source, std::string_view payload,

@@ -7,7 +7,9 @@
 //
 // An instruction appends its literal, and then copy_size bytes of the predecessor.
 
-#include <optional>
+#include <absl/container/inlined_vector.h>
+
+#include <span>
 #include <string>
 #include <string_view>
 
@@ -15,9 +17,30 @@
 
 namespace waybill::shard {
 
-// Takes time linear in the sizes. Returns nullopt if the patch would exceed `max_bytes`.
-std::optional<std::string> compute_patch(std::string_view predecessor, std::string_view successor,
-                                         std::size_t max_bytes);
+// Bytes that the successor and the predecessor both have.
+struct CommonSpan {
+  std::size_t predecessor_offset = 0;
+  std::size_t successor_offset = 0;
+  std::size_t size = 0;
+};
+using CommonSpans = absl::InlinedVector<CommonSpan, 4>;
+
+// The patch of `successor` that copies common spans. All other bytes are its literals.
+class PatchLayout {
+ public:
+  // `spans` may have any order, and must not overlap in the successor.
+  PatchLayout(std::string_view successor, CommonSpans spans);
+
+  std::size_t get_patch_size() const;
+  // Returns the offset in the patch of `part`, a view into the successor that overlaps no span.
+  std::size_t find_literal(std::string_view part) const;
+  std::string encode_patch(std::string_view predecessor) const;
+
+ private:
+  std::string_view successor_;
+  // In the successor's order.
+  CommonSpans copies_;
+};
 
 // Fails with corruption if `patch` is malformed or names another predecessor.
 Result<std::string> apply_patch(std::string_view predecessor, std::string_view patch);

@@ -1,7 +1,8 @@
 #include "shard/state/state_machine.h"
 
+#include <absl/container/flat_hash_map.h>
+
 #include <algorithm>
-#include <map>
 
 #include "runtime/executor.h"
 #include "shard/ownership/catalog.h"
@@ -49,35 +50,33 @@ Task<> load_into_cache(storage::Store& store, std::string key) {
 
 bool is_patch(const Mutation& mutation) { return mutation.kind == MutationKind::patch; }
 
-Task<Result<std::string>> compute_successor(LogContext& context, storage::Value predecessor,
-                                            std::string patch) {
-  const bool is_large = predecessor && predecessor->size() > context.options.slice_bytes;
-  auto apply = [predecessor = std::move(predecessor), patch = std::move(patch)] {
-    return apply_patch(predecessor ? std::string_view(*predecessor) : "", patch);
-  };
-  if (!is_large) co_return apply();
-  co_return co_await run_in_background(context.runtime, ThreadPool::compute, std::move(apply));
-}
-
 // Computes the values of the patches among the mutations of the next entry.
 Task<Status> resolve_patches(LogContext& context, std::span<Mutation> mutations) {
-  std::map<std::string_view, storage::Value> values;
+  // Of the first `indexed_count` mutations, so an entry that begins with its only patch adds none.
+  absl::flat_hash_map<std::string_view, const Mutation*> last_mutations;
+  std::size_t indexed_count = 0;
   for (Mutation& mutation : mutations) {
-    if (is_patch(mutation)) {
-      const auto earlier = values.find(mutation.key);
-      storage::Value predecessor;
-      if (earlier != values.end()) {
-        predecessor = earlier->second;
-      } else {
-        CO_ASSIGN_OR_RETURN(predecessor, co_await context.store.get(mutation.key));
-      }
-      WAYBILL_PROBE(context.runtime, "shard_patch_applied");
-      CO_ASSIGN_OR_RETURN(
-          std::string value,
-          co_await compute_successor(context, std::move(predecessor), std::move(mutation.operand)));
-      mutation.value = storage::make_value(std::move(value));
+    if (!is_patch(mutation)) continue;
+    for (; &mutations[indexed_count] != &mutation; ++indexed_count) {
+      last_mutations[mutations[indexed_count].key] = &mutations[indexed_count];
     }
-    values[mutation.key] = mutation.value;
+    const auto earlier = last_mutations.find(mutation.key);
+    std::optional<storage::Value> predecessor = earlier != last_mutations.end()
+                                                    ? earlier->second->value
+                                                    : context.store.get_cached(mutation.key);
+    if (!predecessor) {
+      CO_ASSIGN_OR_RETURN(predecessor, co_await context.store.get(mutation.key));
+    }
+    WAYBILL_PROBE(context.runtime, "shard_patch_applied");
+    const bool is_large = *predecessor && (*predecessor)->size() > context.options.slice_bytes;
+    auto apply = [value = *std::move(predecessor), patch = std::move(mutation.operand)] {
+      return apply_patch(value ? std::string_view(*value) : "", patch);
+    };
+    CO_ASSIGN_OR_RETURN(std::string successor,
+                        is_large ? co_await run_in_background(context.runtime, ThreadPool::compute,
+                                                              std::move(apply))
+                                 : apply());
+    mutation.value = storage::make_value(std::move(successor));
   }
   co_return Status();
 }

@@ -17,60 +17,80 @@ constexpr std::size_t max_path_bytes = 1024;
 // Each function returns false if its container must be reported whole.
 class Comparison {
  public:
+  Comparison(DocumentView old_document, DocumentView new_document)
+      : old_begin_(old_document.bytes().data()), new_begin_(new_document.bytes().data()) {}
+
   bool compare_documents(DocumentView old_document, DocumentView new_document) {
-    auto old_field = old_document.begin();
     auto new_field = new_document.begin();
     std::vector<std::string_view> removed_names;
     // Updates keep the order of the fields that remain, and append the new ones.
-    for (; old_field != old_document.end(); ++old_field) {
-      const bool is_kept = new_field != new_document.end() && new_field->name == old_field->name;
-      if (!compare_field(old_field->name, old_field->value,
-                         is_kept ? new_field->value : ValueView())) {
+    for (const Field& old_field : old_document) {
+      if (new_field == new_document.end() || new_field->name != old_field.name) {
+        if (!add_change(old_field.name, old_field.value, {})) return false;
+        removed_names.push_back(old_field.name);
+        continue;
+      }
+      if (old_field.value.is_identical(new_field->value)) {
+        add_common_span(old_field, *new_field);
+      } else if (!add_change(old_field.name, old_field.value, new_field->value)) {
         return false;
       }
-      if (is_kept) {
-        ++new_field;
-      } else {
-        removed_names.push_back(old_field->name);
-      }
+      ++new_field;
     }
     for (; new_field != new_document.end(); ++new_field) {
       if (std::ranges::count(removed_names, new_field->name) > 0) return false;
-      if (!compare_field(new_field->name, {}, new_field->value)) return false;
+      if (!add_change(new_field->name, {}, new_field->value)) return false;
     }
     return true;
   }
 
-  FieldChanges take_changes() { return std::move(changes_); }
+  UpdateDescription take_description() { return {std::move(changes_), std::move(spans_)}; }
 
  private:
   // Describes appended elements and a change of one element. Any other change shifts elements.
   bool compare_arrays(DocumentView old_array, DocumentView new_array) {
     std::optional<std::pair<ValueView, Field>> changed;
     auto new_element = new_array.begin();
-    for (const auto& [index, old_value] : old_array) {
+    for (const Field& old_element : old_array) {
       if (new_element == new_array.end()) return false;
-      if (!old_value.is_identical(new_element->value)) {
+      if (!old_element.value.is_identical(new_element->value)) {
         if (changed) return false;
-        changed.emplace(old_value, *new_element);
+        changed.emplace(old_element.value, *new_element);
+      } else if (old_element.name == new_element->name) {
+        add_common_span(old_element, *new_element);
       }
       ++new_element;
     }
-    if (changed && !compare_field(changed->second.name, changed->first, changed->second.value)) {
+    if (changed && !add_change(changed->second.name, changed->first, changed->second.value)) {
       return false;
     }
     for (; new_element != new_array.end(); ++new_element) {
-      if (!compare_field(new_element->name, {}, new_element->value)) return false;
+      if (!add_change(new_element->name, {}, new_element->value)) return false;
     }
     return true;
   }
 
-  bool compare_field(std::string_view name, ValueView old_value, ValueView new_value) {
-    if (old_value.is_identical(new_value)) return true;
+  // A container's header separates its spans from all earlier ones, so those stay unchanged.
+  void add_common_span(const Field& old_field, const Field& new_field) {
+    const CommonSpan span{static_cast<std::size_t>(old_field.get_bytes().data() - old_begin_),
+                          static_cast<std::size_t>(new_field.get_bytes().data() - new_begin_),
+                          new_field.get_bytes().size()};
+    CommonSpan* last = spans_.empty() ? nullptr : &spans_.back();
+    if (last != nullptr && last->predecessor_offset + last->size == span.predecessor_offset &&
+        last->successor_offset + last->size == span.successor_offset) {
+      last->size += span.size;
+    } else {
+      spans_.push_back(span);
+    }
+  }
+
+  // Requires values that are not identical.
+  bool add_change(std::string_view name, ValueView old_value, ValueView new_value) {
     const bool is_ambiguous = name.empty() || name.find('.') != std::string_view::npos;
     if (is_ambiguous || path_.size() + name.size() > max_path_bytes) return false;
     const std::size_t parent_size = path_.size();
     const std::size_t change_count = changes_.size();
+    const std::size_t span_count = spans_.size();
     path_.append(name).push_back('.');
     const bool is_described =
         old_value.type() == new_value.type() &&
@@ -80,23 +100,28 @@ class Comparison {
                    compare_arrays(old_value.as_document(), new_value.as_document()));
     if (!is_described) {
       changes_.resize(change_count);
+      spans_.resize(span_count);
       changes_.push_back({path_.substr(0, path_.size() - 1), new_value});
     }
     path_.resize(parent_size);
     return changes_.size() <= max_change_count;
   }
 
+  const char* old_begin_;
+  const char* new_begin_;
   // Of the container that is being compared, with a trailing dot.
   std::string path_;
   FieldChanges changes_;
+  CommonSpans spans_;
 };
 
 }  // namespace
 
-std::optional<FieldChanges> describe_update(DocumentView old_document, DocumentView new_document) {
-  Comparison comparison;
+std::optional<UpdateDescription> describe_update(DocumentView old_document,
+                                                 DocumentView new_document) {
+  Comparison comparison(old_document, new_document);
   if (!comparison.compare_documents(old_document, new_document)) return std::nullopt;
-  return comparison.take_changes();
+  return comparison.take_description();
 }
 
 }  // namespace waybill::shard

@@ -6,6 +6,7 @@
 #include <string>
 
 #include "document/bson.h"
+#include "shard/state/patch.h"
 
 namespace waybill::shard {
 
@@ -15,11 +16,18 @@ struct FieldChange {
   // A view into the new document. Missing if the field was removed.
   document::ValueView value;
 };
-using FieldChanges = absl::InlinedVector<FieldChange, 4>;
+using FieldChanges = absl::InlinedVector<FieldChange, 8>;
 
-// Returns changes that turn `old_document` into `new_document`. Returns nullopt if top-level fields
-// were reordered or cannot be named by a path, or if the changes are too many to be a summary.
-std::optional<FieldChanges> describe_update(document::DocumentView old_document,
-                                            document::DocumentView new_document);
+struct UpdateDescription {
+  // The changes that turn the old document into the new one.
+  FieldChanges fields;
+  // The elements that did not change. None overlaps a value in `fields`.
+  CommonSpans common_spans;
+};
+
+// Returns nullopt if top-level fields were reordered or cannot be named by a path, or if the
+// changes are too many to be a summary.
+std::optional<UpdateDescription> describe_update(document::DocumentView old_document,
+                                                 document::DocumentView new_document);
 
 }  // namespace waybill::shard

@@ -10,11 +10,13 @@ namespace {
 std::string describe(const char* old_json, const char* new_json) {
   const std::string old_document = document::make_document(old_json);
   const std::string new_document = document::make_document(new_json);
-  const std::optional<FieldChanges> changes =
+  const std::optional<UpdateDescription> update =
       describe_update(document::DocumentView(old_document), document::DocumentView(new_document));
-  if (!changes) return "replacement";
+  if (!update) return "replacement";
   std::string text;
-  for (const auto& [path, value] : *changes) text += (value.is_missing() ? "-" : "+") + path;
+  for (const auto& [path, value] : update->fields) {
+    text += (value.is_missing() ? "-" : "+") + path;
+  }
   return text;
 }
 
