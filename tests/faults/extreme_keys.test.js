@@ -8,7 +8,7 @@ import { startCluster } from '../harness/cluster.js';
 import { runProcess, waybillBinary } from '../harness/process.js';
 import { createShardedCollection, listRanges, moveRange } from '../harness/sharding.js';
 import { encodeMessage, sendRawMessage } from '../harness/wire.js';
-import { encodeValue } from '../hostile/encoding.js';
+import { encodeValue, RawValue } from '../hostile/encoding.js';
 
 let cluster;
 let client;
@@ -162,4 +162,16 @@ test('$replaceAll of the empty string splits no character', async () => {
   const result = { $replaceAll: { input: '$text', find: '', replacement: '-' } };
   const documents = await collection.aggregate([{ $project: { _id: 0, result } }]).toArray();
   assert.deepEqual(documents, [{ result: '-é-年-' }]);
+});
+
+test('a change stream looks up a document whose shard key is undefined', async (context) => {
+  const collection = await createShardedCollection(client, 'test.lookups', { depot: 1 });
+  const documents = [{ _id: 1, depot: new RawValue(6, Buffer.alloc(0)) }];
+  const insert = encodeValue({ insert: 'lookups', documents, $db: 'test' });
+  await sendRawMessage(cluster.basePort, encodeMessage(insert));
+  const stream = collection.watch([], { fullDocument: 'updateLookup', maxAwaitTimeMS: 50 });
+  context.after(() => stream.close());
+  assert.equal(await stream.tryNext(), null);
+  await collection.updateOne({ _id: 1 }, { $set: { status: 'sent' } });
+  assert.equal((await stream.next()).fullDocument.status, 'sent');
 });

@@ -21,7 +21,7 @@ std::string DocumentReplay::make_identity(const Change& change, bool is_rekeyed)
     const ValueView value = change.document_key().empty()
                                 ? DocumentView(change.document()).get_path(field.path)
                                 : DocumentView(change.document_key()).get(field.path);
-    document::append_key(identity, value.is_missing() ? document::null_value : value);
+    document::append_key(identity, value.is_nullish() ? document::null_value : value);
   }
   return identity;
 }

@@ -34,7 +34,9 @@ void append_namespace(document::Builder& event, std::string_view field, std::str
 Task<Result<std::string>> look_up_document(Context& context, const Change& change) {
   document::Builder filter;
   for (const auto& [path, value] : DocumentView(change.document_key())) {
-    filter.begin_document(path).append_value("$eq", value).end_nested();
+    // A filter cannot hold undefined, which null matches too.
+    const ValueView operand = value.is_nullish() ? document::null_value : value;
+    filter.begin_document(path).append_value("$eq", operand).end_nested();
   }
   QueryPlan plan{change.name()};
   plan.scan.set_filter(filter.finish());
