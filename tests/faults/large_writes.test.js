@@ -1,7 +1,7 @@
 // Documents whose index entries or changes exceed one log entry.
 import assert from 'node:assert/strict';
 import path from 'node:path';
-import { after, before, test } from 'node:test';
+import { afterEach, beforeEach, test } from 'node:test';
 import { startCluster } from '../harness/cluster.js';
 import { runProcess, waybillBinary } from '../harness/process.js';
 import { createShardedCollection, listRanges, moveRange } from '../harness/sharding.js';
@@ -9,11 +9,12 @@ import { createShardedCollection, listRanges, moveRange } from '../harness/shard
 let cluster;
 let client;
 
-before(async () => {
+// A test that aborts a shard must not leave the next one's index build waiting for it.
+beforeEach(async () => {
   cluster = await startCluster({ routers: 1, settings: { election_timeout_ms: 2000 } });
   client = await cluster.connect();
 });
-after(() => cluster?.destroy());
+afterEach(() => cluster?.destroy());
 
 const makeNumbers = (count, first = 0) =>
   Array.from({ length: count }, (_, index) => first + index);

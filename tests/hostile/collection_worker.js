@@ -64,6 +64,8 @@ export class CollectionWorker {
   /** @type {bigint[]} */
   #cursorIds = [];
   #byteCount = 0;
+  /** @type {Promise<void> | undefined} */
+  #concurrentMove;
   commandCount = 0;
 
   /**
@@ -227,7 +229,11 @@ export class CollectionWorker {
       return;
     }
     await this.checkUnchanged(`a retried ${name}`, async () => {
-      if (this.random.drawChance(30)) await this.#moveRange(this.client);
+      if (this.random.drawChance(30)) {
+        // Of two opposite moves of one range, one rightly fails.
+        await this.#concurrentMove;
+        await this.#moveRange(this.client);
+      }
       this.client.port = this.random.choose(this.client.ports);
       const reply = await this.client.requireCommand({ ...command, maxTimeMS: undefined });
       if (getCountChange(name, reply) === getCountChange(name, firstReply)) return;
@@ -402,8 +408,9 @@ export class CollectionWorker {
   }
 
   async #writeDuringMove() {
-    const move = this.#moveRange(this.secondClient);
-    await Promise.all([move, this.runDataCommand().then(() => this.runDataCommand())]);
+    this.#concurrentMove = this.#moveRange(this.secondClient);
+    const writes = this.runDataCommand().then(() => this.runDataCommand());
+    await Promise.all([this.#concurrentMove, writes]);
   }
 
   /** Opens a change stream with extreme options, and reads the events of a few commands. */

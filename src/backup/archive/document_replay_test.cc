@@ -46,13 +46,15 @@ TEST(DocumentReplayTest, EveryOrderOfChangesGivesTheLastVersion) {
 
 TEST(DocumentReplayTest, UndefinedAndNullShardKeysNameOneDocument) {
   const auto make_keyed_change = [](std::uint64_t time, std::string_view depot, bool is_delete) {
-    const std::string key = document::make_document(fmt::format("{{'_id': 1, 'depot': {}}}", depot));
+    const std::string key =
+        document::make_document(fmt::format("{{'_id': 1, 'depot': {}}}", depot));
     Change change = make_change(time, is_delete ? "" : key);
     change.set_document_key(key);
     return change;
   };
   const std::string pattern = document::make_document("{'depot': 1}");
-  DocumentReplay replay(document::ShardKeyPattern::parse(document::DocumentView(pattern)).value(), {});
+  DocumentReplay replay(document::ShardKeyPattern::parse(document::DocumentView(pattern)).value(),
+                        {});
   replay.add_change(make_keyed_change(1, "{'$undefined': true}", false));
   replay.add_change(make_keyed_change(2, "null", false));
   replay.add_change(make_keyed_change(3, "null", true));
