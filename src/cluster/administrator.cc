@@ -103,7 +103,14 @@ Result<replication::ReplicaSet> Administrator::find_replica_set(const std::strin
 }
 
 Status Administrator::register_shard(const replication::ReplicaSet& shard, bool accepts_data_loss) {
+  messages::ListShardsRequest list_request;
+  list_request.set_is_linearizable(true);
+  ASSIGN_OR_RETURN(const messages::ListShardsReply list,
+                   runtime_.run_task(observer_.get_config_client().call_primary_idempotent(
+                       messages::config_methods::list_shards, list_request,
+                       runtime_.get_deadline_after(operation_timeout))));
   messages::AddShardRequest request;
+  request.set_min_shard_id(messages::get_min_shard_id(list, shard.name()));
   request.set_accepts_data_loss(accepts_data_loss);
   request.set_name(shard.name());
   for (const auto& member : shard.members()) request.add_addresses(member.address());

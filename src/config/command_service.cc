@@ -232,8 +232,14 @@ Task<Result<messages::ShardRecord>> CommandService::add_shard(
 Task<Result<messages::RemoveShardReply>> CommandService::remove_shard(
     const messages::RemoveShardRequest& request) {
   messages::RemoveShardReply reply;
-  CO_RETURN_IF_ERROR(co_await context_.log.commit_plan(
-      get_request_deadline(), [&] { return plan_shard_removal(catalog_, request.name(), reply); }));
+  CO_RETURN_IF_ERROR(co_await context_.log.commit_plan(get_request_deadline(), [&]() -> Plan {
+    ASSIGN_OR_RETURN(const messages::ShardRecord* shard, catalog_.resolve_shard(request.name()));
+    if (shard->id() > request.max_shard_id()) {
+      return make_error(ErrorCode::shard_not_found,
+                        "shard '{}' was added after this removeShard began", request.name());
+    }
+    return plan_shard_removal(catalog_, request.name(), reply);
+  }));
   co_return reply;
 }
 

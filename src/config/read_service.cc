@@ -121,6 +121,7 @@ Task<Result<messages::ListShardsReply>> ReadService::list_shards(
   CO_RETURN_IF_ERROR(co_await prepare_read(request.is_linearizable()));
   messages::ListShardsReply reply;
   reply.set_version(context_.catalog.cluster.shards_version());
+  reply.set_last_shard_id(context_.catalog.cluster.last_shard_id());
   reply.set_config_set_id(context_.log.get_replica().get_replica_set().id());
   for (const auto& [id, shard] : context_.catalog.shards) *reply.add_shards() = shard;
   co_return std::move(reply);

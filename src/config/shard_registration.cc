@@ -73,9 +73,9 @@ Task<Status> replace_lost_shard(const Context& context, const ReplicaSet& replic
       no_deadline, [&] { return plan_shard_replacement(catalog, replica_set); });
 }
 
-// Whether a shard whose identifier is above `last_shard_id` has been registered and then removed.
-bool has_removed_shard_above(const Catalog& catalog, std::uint32_t last_shard_id) {
-  for (std::uint32_t id = catalog.cluster.last_shard_id(); id > last_shard_id; --id) {
+// Whether a shard with at least this identifier has been registered and then removed.
+bool has_removed_shard(const Catalog& catalog, std::uint32_t min_shard_id) {
+  for (std::uint32_t id = catalog.cluster.last_shard_id(); id > 0 && id >= min_shard_id; --id) {
     if (!catalog.shards.contains(ShardId{id})) return true;
   }
   return false;
@@ -87,8 +87,6 @@ Task<Result<messages::ShardRecord>> register_shard(const Context& context,
                                                    const messages::AddShardRequest& request) {
   const Catalog& catalog = context.catalog;
   CO_RETURN_IF_ERROR(context.log.get_replica().check_primary());
-  const bool was_registered = catalog.resolve_shard(request.name()).ok();
-  const std::uint32_t last_shard_id = catalog.cluster.last_shard_id();
   CO_ASSIGN_OR_RETURN(ReplicaSet discovered, co_await context.shards.discover_replica_set(request));
   // The member that answered may have reported an identifier that is not committed.
   discovered.clear_id();
@@ -105,10 +103,9 @@ Task<Result<messages::ShardRecord>> register_shard(const Context& context,
   messages::ShardRecord shard;
   const MonotonicTime deadline = context.runtime.get_deadline_after(context.options.request_wait);
   CO_RETURN_IF_ERROR(co_await context.log.reach_goal(deadline, [&]() -> Plan {
-    // An attempt can outlive its successful retry and a later removeShard. It must not undo that
-    // removal, after which the operator stops the members and deletes their data.
+    // After a removal, the operator stops the members and deletes their data.
     if (!catalog.resolve_shard(request.name()).ok() &&
-        (was_registered || has_removed_shard_above(catalog, last_shard_id))) {
+        has_removed_shard(catalog, request.min_shard_id())) {
       return make_error(ErrorCode::conflicting_operation_in_progress,
                         "a removeShard completed while shard '{}' was being added; run addShard "
                         "again to add it",

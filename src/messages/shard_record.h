@@ -1,6 +1,8 @@
 #pragma once
 
-#include "messages/config_records.pb.h"
+#include <string_view>
+
+#include "messages/config.pb.h"
 #include "replication/replica_set.pb.h"
 
 namespace waybill::messages {
@@ -30,6 +32,14 @@ inline replication::ReplicaSet make_replica_set(const ShardRecord& shard) {
     added.set_address(member.address());
   }
   return replica_set;
+}
+
+// Returns AddShardRequest.min_shard_id. `list` is from a linearizable read.
+inline std::uint32_t get_min_shard_id(const ListShardsReply& list, std::string_view name) {
+  for (const ShardRecord& shard : list.shards()) {
+    if (shard.name() == name) return shard.id();
+  }
+  return list.last_shard_id() + 1;
 }
 
 }  // namespace waybill::messages

@@ -1,5 +1,6 @@
 #include <absl/strings/str_split.h>
 
+#include "messages/shard_record.h"
 #include "router/auth/auth.h"
 #include "router/catalog/catalog_documents.h"
 #include "router/commands/handlers.h"
@@ -57,13 +58,15 @@ Task<Status> run_list_shards(Context& context) {
 Task<Status> run_add_shard(Context& context) {
   const std::string_view name = context.request.arguments.get_string("name");
   CO_RETURN_IF_ERROR(context.request.arguments.finish());
-  CO_ASSIGN_OR_RETURN(const messages::AddShardRequest request,
+  CO_ASSIGN_OR_RETURN(messages::AddShardRequest request,
                       parse_connection_string(context.request.target));
   if (!name.empty() && name != request.name()) {
     co_return make_error(ErrorCode::invalid_options,
                          "addShard.name='{}' must equal the replica set's name '{}'", name,
                          request.name());
   }
+  CO_ASSIGN_OR_RETURN(const messages::ListShardsReply list, co_await list_shards(context));
+  request.set_min_shard_id(messages::get_min_shard_id(list, request.name()));
   CO_ASSIGN_OR_RETURN(const messages::ShardRecord shard,
                       co_await call_config(context, methods::add_shard, request));
   context.services.shards.start_loading();
@@ -77,6 +80,8 @@ Task<Status> run_remove_shard(Context& context) {
   CO_RETURN_IF_ERROR(context.request.arguments.finish());
   messages::RemoveShardRequest request;
   request.mutable_name()->assign(name.as_string());
+  CO_ASSIGN_OR_RETURN(const messages::ListShardsReply list, co_await list_shards(context));
+  request.set_max_shard_id(list.last_shard_id());
   CO_ASSIGN_OR_RETURN(const auto progress,
                       co_await call_config(context, methods::remove_shard, request));
   document::Builder& reply = context.reply.append_string("shard", request.name());

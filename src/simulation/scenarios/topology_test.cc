@@ -1,5 +1,6 @@
 // Interleavings of addShard and removeShard.
 
+#include "messages/shard_record.h"
 #include "simulation/scenarios/scenario.h"
 
 namespace waybill::simulation {
@@ -7,20 +8,38 @@ namespace {
 
 class TopologyScenario : public Scenario {
  protected:
+  messages::ListShardsReply list_shards() {
+    messages::ListShardsRequest request;
+    request.set_is_linearizable(true);
+    return send_request(config_methods::list_shards, request, "config").value();
+  }
+
+  bool is_registered(const std::string& name) {
+    return std::ranges::count(list_shards().shards(), name, &messages::ShardRecord::name) > 0;
+  }
+
+  CommandResult run_command(const std::string& command) {
+    return run_task(connect_client(0).administration.run_command("admin", command));
+  }
+
+  void add_shard(const std::string& name) {
+    const CommandResult result = run_command(fmt::format(
+        "{{'addShard': '{}/{}'}}", name, fmt::join(make_add_request(name).addresses(), ",")));
+    ASSERT_TRUE(result.is_ok);
+  }
+
   messages::AddShardRequest make_add_request(const std::string& name) {
     messages::AddShardRequest request;
+    request.set_min_shard_id(messages::get_min_shard_id(list_shards(), name));
     request.set_name(name);
     for (Process* member : cluster_.get_members(name)) request.add_addresses(member->get_address());
     return request;
   }
 
   void remove_empty_shard(const std::string& name) {
-    messages::RemoveShardRequest request;
-    request.set_name(name);
-    ASSERT_TRUE(send_request(config_methods::remove_shard, request, "config").ok());
-    const auto reply = send_request(config_methods::remove_shard, request, "config");
-    ASSERT_TRUE(reply.ok()) << reply.error().message;
-    ASSERT_EQ(reply->state(), messages::RemoveShardReply::COMPLETED);
+    const std::string command = fmt::format("{{'removeShard': '{}'}}", name);
+    ASSERT_TRUE(run_command(command).is_ok);
+    ASSERT_EQ(run_command(command).get_reply().get("state").as_string(), "completed");
   }
 
   // Delays the shard's reply to one addShard until a second addShard and a removal have completed.
@@ -42,13 +61,9 @@ class TopologyScenario : public Scenario {
     const auto reply = finish_task(delayed_addition);
     ASSERT_FALSE(reply.ok());
     EXPECT_EQ(reply.error().code, ErrorCode::conflicting_operation_in_progress);
-    messages::ListShardsRequest list_request;
-    list_request.set_is_linearizable(true);
-    const auto list = send_request(config_methods::list_shards, list_request, "config");
-    ASSERT_TRUE(list.ok());
-    for (const messages::ShardRecord& shard : list->shards()) EXPECT_NE(shard.name(), name);
+    EXPECT_FALSE(is_registered(name));
     // An addShard that starts after the removal still succeeds.
-    EXPECT_TRUE(send_request(config_methods::add_shard, request, "config").ok());
+    add_shard(name);
   }
 };
 
@@ -58,6 +73,27 @@ TEST_F(TopologyScenario, DelayedAdditionOfNewShardDoesNotUndoRemoval) {
 
 TEST_F(TopologyScenario, DelayedAdditionOfRegisteredShardDoesNotUndoRemoval) {
   check_delayed_addition("shard2");
+}
+
+TEST_F(TopologyScenario, AdditionThatArrivesAfterRemovalIsRefused) {
+  const std::string name = cluster_.start_shard();
+  wait_for_primary(name);
+  const MessageRule& requests =
+      intercept_requests(config_methods::add_shard.id, MessageAction::observe);
+  add_shard(name);
+  remove_empty_shard(name);
+  EXPECT_FALSE(repeat_request(config_methods::add_shard, requests, "config").ok());
+  EXPECT_FALSE(is_registered(name));
+}
+
+TEST_F(TopologyScenario, RemovalThatArrivesAfterAdditionIsRefused) {
+  const MessageRule& requests =
+      intercept_requests(config_methods::remove_shard.id, MessageAction::observe);
+  remove_empty_shard("shard2");
+  add_shard("shard2");
+  EXPECT_FALSE(repeat_request(config_methods::remove_shard, requests, "config").ok());
+  const messages::ListShardsReply list = list_shards();
+  EXPECT_TRUE(std::ranges::none_of(list.shards(), &messages::ShardRecord::is_draining));
 }
 
 }  // namespace
