@@ -7,7 +7,7 @@ import { test } from 'node:test';
 import { setTimeout as sleep } from 'node:timers/promises';
 import { startCluster } from '../harness/cluster.js';
 import { runProcess, waitUntil, waybillBinary } from '../harness/process.js';
-import { findLargestTable, invertByte } from '../harness/table_files.js';
+import { findLargestTable, invertByte, invertStoredBytes } from '../harness/table_files.js';
 
 const documentCount = 2000;
 const logWindowBytes = 8 << 20;
@@ -20,21 +20,21 @@ async function startLoadedCluster(context, { settings, damageFiles } = {}) {
   const cluster = await startCluster({
     shards: 1,
     routers: 1,
-    settings: { log_window_bytes: logWindowBytes, ...settings },
+    // A stopping member gives up its last write-back at the shutdown timeout.
+    settings: { log_window_bytes: logWindowBytes, shutdown_timeout_ms: 10_000, ...settings },
   });
   context.after(() => cluster.destroy());
   const database = (await cluster.connect()).db('test');
   const parcels = database.collection('parcels');
-  await parcels.insertMany(
-    Array.from({ length: documentCount }, (_, _id) => ({ _id, label: randomBytes(2000) })),
-  );
+  const labels = Array.from({ length: documentCount }, () => randomBytes(2000));
+  await parcels.insertMany(labels.map((label, _id) => ({ _id, label })));
   await waitUntil('every member has applied the documents', async () => {
     const members = await cluster.getMembers('shard0');
     return new Set(members.map((member) => member.applied_index)).size === 1;
   });
   const members = await cluster.getMembers('shard0');
   await cluster.runCommand('stop');
-  await damageFiles?.(members);
+  await damageFiles?.(members, labels);
   await cluster.start();
   if (!damageFiles) await cluster.waitUntilHealthy();
   return { cluster, database, parcels, members };
@@ -127,8 +127,10 @@ test('a store that does not open is replaced', async (context) => {
 test('if every copy is damaged, only requests that touch the damage fail', async (context) => {
   let files = [];
   const { cluster, parcels, members } = await startLoadedCluster(context, {
-    damageFiles: async (members) => {
-      files = await Promise.all(members.map((member) => invertByte(member)));
+    // The same document on each member: a scan can pass different ones by changing the primary.
+    damageFiles: async (members, labels) => {
+      const bytes = labels[documentCount / 2].subarray(1000, 1016);
+      files = (await Promise.all(members.map((member) => invertStoredBytes(member, bytes)))).flat();
     },
   });
   await assert.rejects(countByScan(parcels), { code: 96, message: /test.parcels is damaged/ });

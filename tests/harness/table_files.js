@@ -1,14 +1,19 @@
 // Finds and damages the table files of a member.
-import { open, readdir, stat } from 'node:fs/promises';
+import { open, readFile, readdir, stat } from 'node:fs/promises';
 import path from 'node:path';
 
 /** @param {import('./cluster.js').NodeStatus} member */
-export async function findLargestTable(member) {
+async function listTables(member) {
   const store = path.join(member.data_directory, 'store');
   const names = await readdir(store, { recursive: true });
-  const paths = names
+  return names
     .filter((name) => /^engine-.*\.sst$/.test(name))
     .map((name) => path.join(store, name));
+}
+
+/** @param {import('./cluster.js').NodeStatus} member */
+export async function findLargestTable(member) {
+  const paths = await listTables(member);
   const sizes = await Promise.all(paths.map(async (file) => (await stat(file)).size));
   const size = Math.max(...sizes);
   return { file: paths[sizes.indexOf(size)], size };
@@ -20,10 +25,34 @@ export async function findLargestTable(member) {
  */
 export async function invertByte(member, fraction = 0.5) {
   const { file, size } = await findLargestTable(member);
-  const offset = Math.floor((size - 1) * fraction);
+  await invertByteAt(file, Math.floor((size - 1) * fraction));
+  return file;
+}
+
+/**
+ * Inverts the first byte of `bytes` in each table file that holds them, and returns those files.
+ * @param {import('./cluster.js').NodeStatus} member
+ * @param {Buffer} bytes
+ */
+export async function invertStoredBytes(member, bytes) {
+  const files = [];
+  for (const file of await listTables(member)) {
+    const offset = (await readFile(file)).indexOf(bytes);
+    if (offset < 0) continue;
+    await invertByteAt(file, offset);
+    files.push(file);
+  }
+  if (files.length === 0) throw new Error(`no table file of ${member.name} holds the bytes`);
+  return files;
+}
+
+/**
+ * @param {string} file
+ * @param {number} offset
+ */
+async function invertByteAt(file, offset) {
   const handle = await open(file, 'r+');
   const { buffer } = await handle.read(Buffer.alloc(1), 0, 1, offset);
   await handle.write(Buffer.from([~buffer[0]]), 0, 1, offset);
   await handle.close();
-  return file;
 }
