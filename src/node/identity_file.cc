@@ -36,7 +36,12 @@ Status claim_data_directory(FileSystem& file_system, const std::string& director
   }
   if (content == expected) return {};
   // The log and the store check their own formats, so damage to this file alone loses nothing.
-  if (!is_intact(content)) return replace_file(file_system, path, expected);
+  if (!is_intact(content)) {
+    const Status written = replace_file(file_system, path, expected);
+    if (written.ok()) return {};
+    return make_error(written.error().code, "cannot initialize data_directory {}: {}", directory,
+                      written.error().message);
+  }
   if (!content.starts_with(format_line)) {
     return make_error(ErrorCode::unsupported_format, "{} is a '{}', but this release reads '{}'",
                       directory, get_first_line(content), get_first_line(format_line));

@@ -87,7 +87,19 @@ std::shared_ptr<EntrySender> Leadership::get_sender(const std::string& follower_
   return sender;
 }
 
+// Returns null until the progress rule has had time to find a follower whose disk has room.
+const Error* Leadership::find_space_error() const {
+  const Duration hand_over_duration = 4 * context_.options.election_timeout;
+  if (const Error* error = log_->find_space_error()) {
+    if (log_->get_age_after(log_->get_durable_index()) > hand_over_duration) return error;
+  }
+  const Error* error = context_.store.find_space_error();
+  return error != nullptr && context_.store.get_write_back_stall() > hand_over_duration ? error
+                                                                                        : nullptr;
+}
+
 bool Leadership::has_capacity() const {
+  if (find_space_error() != nullptr) return false;
   const LogIndex settled_index =
       std::min(context_.applied_position.index, log_->get_durable_index());
   return log_->get_cache().get_bytes_after(settled_index) < context_.options.max_pending_bytes;
@@ -95,6 +107,10 @@ bool Leadership::has_capacity() const {
 
 Task<Status> Leadership::wait_for_capacity(MonotonicTime deadline) {
   while (is_active_ && !has_capacity()) {
+    if (const Error* error = find_space_error()) {
+      co_return make_error(error->code, "{} has no disk space left: {}", context_.name,
+                           error->message);
+    }
     const LogIndex applied_index = context_.applied_position.index;
     bool is_notified = false;
     if (applied_index < log_->get_durable_index()) {

@@ -62,6 +62,7 @@ class Leadership {
   Task<Status> close_time(HybridTime time, MonotonicTime deadline);
 
  private:
+  const Error* find_space_error() const;
   void handle_release();
 
   MemberContext& context_;

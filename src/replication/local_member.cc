@@ -12,7 +12,7 @@ LocalMember::LocalMember(Runtime& runtime, Options options, const rpc::Identity&
                          storage::Store& store, StateMachine& state_machine)
     : context_{runtime, std::move(options), identity.member_name, store},
       state_machine_(state_machine),
-      logs_(runtime, context_.options, [this] { consensus_.run_step(); }),
+      logs_(runtime, context_.options, store.get_ballast(), [this] { consensus_.run_step(); }),
       consensus_(context_, identity, logs_, *this),
       applier_(context_, consensus_, logs_, state_machine),
       lag_tracker_(context_, consensus_, applier_),

@@ -13,7 +13,7 @@ bool is_flush_due(const MemberContext& context, const LogSet& logs) {
       logs.get_active_log()->get_file_bytes_after(context.store.get_durable_index());
   const std::uint64_t unapplied_bytes =
       logs.get_active_log()->get_file_bytes_after(context.store.get_applied_index());
-  return unflushed_bytes > std::max(unapplied_bytes, context.options.log_window_bytes / 2);
+  return unflushed_bytes > std::max(unapplied_bytes, logs.get_active_log()->get_window_bytes() / 2);
 }
 
 // A pin or unapplied entries can hold the log above its window without a new segment.

@@ -12,7 +12,8 @@ namespace waybill {
 
 // Every call blocks and is thread-safe. Call from background jobs or during start-up; the loop
 // thread may write only to memory-backed files. A missing path gives ErrorCode::not_found, a full
-// disk out_of_disk_space, and any other failure io_error.
+// disk out_of_disk_space, and any other failure io_error, as does a sync on a full disk. A write
+// that fails may have written a prefix.
 
 inline constexpr std::size_t direct_io_alignment = 4096;
 

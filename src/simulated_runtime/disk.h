@@ -46,7 +46,8 @@ inline constexpr std::string_view sync_failure_message = "simulated sync failure
 inline constexpr std::string_view read_failure_message = "simulated read failure";
 
 struct DiskFaults {
-  // Writes that extend a file fail with out_of_disk_space.
+  // No byte is free: a write that extends a file fails with out_of_disk_space at the end of the
+  // file's last block.
   bool is_full = false;
   // The number of following syncs that fail with io_error.
   int sync_failure_count = 0;

@@ -22,8 +22,13 @@ class SimulatedFileSystem::OpenFile final : public File {
     CHECK(!is_direct || (offset | bytes.size() | address) % direct_io_alignment == 0,
           "unaligned direct write: offset={} size={}", offset, bytes.size());
     RETURN_IF_ERROR(begin_modification());
+    const std::uint64_t allocated_bytes = (inode_->content.size() + direct_io_alignment - 1) /
+                                          direct_io_alignment * direct_io_alignment;
     if (get_faults().is_full && !inode_->is_memory_backed &&
-        offset + bytes.size() > inode_->content.size()) {
+        offset + bytes.size() > allocated_bytes) {
+      if (offset < allocated_bytes) {
+        inode_->apply_change({offset, std::string(bytes.substr(0, allocated_bytes - offset))});
+      }
       return make_error(ErrorCode::out_of_disk_space, "{}", full_disk_message);
     }
     if (!inode_->is_memory_backed) owner_.disk_.add_written_bytes(bytes.size());

@@ -7,7 +7,8 @@ bool is_caused_by_disk_fault(std::string_view reason, bool was_log_corrupted) {
     return reason.find(text) != std::string_view::npos;
   };
   const bool is_installing = mentions("cannot finish a rebuild") || mentions("checkpoint install");
-  return mentions(simulated_runtime::full_disk_message) ||
+  // Only a member without data refuses to start on a full disk.
+  return (mentions(simulated_runtime::full_disk_message) && mentions("cannot initialize")) ||
          mentions(simulated_runtime::sync_failure_message) ||
          (mentions(simulated_runtime::read_failure_message) && is_installing) ||
          (was_log_corrupted && mentions(get_code_name(ErrorCode::corruption)));
@@ -37,9 +38,19 @@ Task<> FaultInjector::hang_jobs(Process& target) {
 }
 
 Task<> FaultInjector::fill_disk(Process& target) {
+  recorder_.permit_error(ErrorCode::out_of_disk_space);
   target.get_host().disk.get_faults().is_full = true;
   co_await wait_for_fault_duration();
   target.get_host().disk.get_faults().is_full = false;
+}
+
+Task<> FaultInjector::fill_disks_of_replica_set(Process& target) {
+  TaskGroup faults(runtime_);
+  for (Process* member : cluster_.get_members(target.get_set_name())) {
+    faults.spawn_inline(fill_disk(*member));
+    if (random_.draw_boolean(0.3)) faults.spawn_inline(crash_process(*member));
+  }
+  co_await faults.wait_until_empty();
 }
 
 Task<> FaultInjector::fail_sync(Process& target) {

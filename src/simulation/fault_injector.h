@@ -87,6 +87,7 @@ class FaultInjector {
   Task<> slow_down_disk(Process& target);
   Task<> hang_jobs(Process& target);
   Task<> fill_disk(Process& target);
+  Task<> fill_disks_of_replica_set(Process& target);
   Task<> fail_sync(Process& target);
   Task<> wipe_disk(Process& target);
   Task<> restore_old_disk(Process& target);

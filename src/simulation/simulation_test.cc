@@ -21,6 +21,7 @@ TEST(Simulation, SeedDeterminesTrace) {
 TEST(Simulation, DiskFaultExcusesOnlyTheErrorsThatItCauses) {
   const std::string corruption = make_error(ErrorCode::corruption, "checksum mismatch").to_string();
   EXPECT_TRUE(is_caused_by_disk_fault("cannot write the log: simulated sync failure", false));
+  EXPECT_FALSE(is_caused_by_disk_fault("cannot write the log: the simulated disk is full", false));
   EXPECT_TRUE(is_caused_by_disk_fault("storage failed: " + corruption, true));
   EXPECT_FALSE(is_caused_by_disk_fault("storage failed: " + corruption, false));
   EXPECT_FALSE(is_caused_by_disk_fault("cannot apply an entry: simulated read failure", false));

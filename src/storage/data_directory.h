@@ -47,7 +47,7 @@ std::shared_ptr<const EngineSnapshot> create_owning_snapshot(const std::shared_p
 //   staging/               a checkpoint that is being received
 //   installing/            a received checkpoint that is being verified
 //   checkpoints/<number>/  checkpoints that are being sent
-//   ballast                see DiskSpace
+//   ballast                see Ballast
 //   damaged-<generation>   marks a generation that must be verified before it is trusted
 class DataDirectory {
  public:

@@ -1,7 +1,6 @@
 #include "storage/disk_space.h"
 
 #include <algorithm>
-#include <bit>
 #include <utility>
 
 #include "base/bytes.h"
@@ -15,48 +14,50 @@ constexpr std::uint64_t max_reserve_bytes = 4 * gibibyte;
 constexpr std::uint64_t max_ballast_bytes = max_reserve_bytes / 8;
 constexpr Duration measurement_interval = 1s;
 
-std::string get_ballast_path(const std::string& directory) { return directory + "/ballast"; }
-
 // A compaction of a small store rewrites all of it.
 std::uint64_t choose_reserve_bytes(std::uint64_t store_bytes) {
   return std::min(store_bytes + 2 * min_free_bytes, max_reserve_bytes);
 }
 
+// Room for a write-back or a compaction of a small store. The steps keep resizing rare.
 std::uint64_t choose_ballast_bytes(std::uint64_t store_bytes) {
-  return std::clamp<std::uint64_t>(std::bit_floor(store_bytes), mebibyte, max_ballast_bytes);
+  const std::uint64_t step_count = (store_bytes + Ballast::min_bytes / 2) / Ballast::min_bytes + 1;
+  return std::min(step_count * Ballast::min_bytes, max_ballast_bytes);
 }
 
-// Returns the free bytes afterwards. A `ballast_bytes` of zero creates no ballast.
-Result<std::uint64_t> adjust_ballast(FileSystem& file_system, const std::string& directory,
-                                     std::uint64_t reserve_bytes, std::uint64_t ballast_bytes) {
+struct Measurement {
+  std::uint64_t free_bytes = 0;
+  std::uint64_t ballast_bytes = 0;
+};
+
+Result<Measurement> measure_disk(FileSystem& file_system, const std::string& directory,
+                                 Ballast& ballast, std::uint64_t store_bytes) {
+  ballast.restore_released_bytes();
+  // The least ballast matters more than the reserve.
+  if (ballast.measure_file() < Ballast::min_bytes) ballast.resize_file(Ballast::min_bytes, 0);
+  ballast.resize_file(choose_ballast_bytes(store_bytes), choose_reserve_bytes(store_bytes));
   ASSIGN_OR_RETURN(const std::uint64_t free_bytes, file_system.get_free_bytes(directory));
-  const std::string path = get_ballast_path(directory);
-  if (free_bytes < 2 * min_free_bytes) {
-    RETURN_IF_ERROR(file_system.remove_path(path));
-  } else if (ballast_bytes > 0 && free_bytes > reserve_bytes + ballast_bytes) {
-    // Some file systems cannot preallocate.
-    std::ignore = file_system.allocate_file(path, ballast_bytes);
-  }
-  return file_system.get_free_bytes(directory);
+  return Measurement{free_bytes, ballast.measure_file()};
 }
 
 }  // namespace
 
-void DiskSpace::prepare_directory(FileSystem& file_system, const std::string& directory) {
-  // A new store has no directory yet.
-  std::ignore = adjust_ballast(file_system, directory, 0, 0);
-}
-
-DiskSpace::DiskSpace(Runtime& runtime, std::string directory, SizeSource get_store_bytes,
-                     std::function<void()> handle_full)
+DiskSpace::DiskSpace(Runtime& runtime, std::string directory, std::shared_ptr<Ballast> ballast,
+                     SizeSource get_store_bytes, std::function<void()> handle_full)
     : runtime_(runtime),
       directory_(std::move(directory)),
+      ballast_(std::move(ballast)),
       get_store_bytes_(std::move(get_store_bytes)),
       handle_full_(std::move(handle_full)),
       reserve_bytes_(choose_reserve_bytes(0)),
       measurement_due_(runtime),
       free_gauge_(runtime.get_metrics().get_gauge("waybill_storage_free_bytes",
                                                   "Free space on the data directory's disk.")),
+      reserve_gauge_(runtime.get_metrics().get_gauge(
+          "waybill_storage_reserve_bytes", "The free space below which the disk counts as full.")),
+      ballast_gauge_(runtime.get_metrics().get_gauge(
+          "waybill_storage_ballast_bytes",
+          "Preallocated room for writes on a disk without free space.")),
       full_gauge_(runtime.get_metrics().get_gauge(
           "waybill_storage_disk_full", "1 while writes other than deletes are refused.")),
       tasks_(runtime, WorkClass::maintenance) {
@@ -80,18 +81,17 @@ Task<> DiskSpace::run_measurements() {
   while (true) {
     written_bytes_ = 0;
     const std::uint64_t store_bytes = get_store_bytes_();
-    const std::uint64_t reserve_bytes = choose_reserve_bytes(store_bytes);
-    const Result<std::uint64_t> free_bytes = co_await run_in_background(
+    const Result<Measurement> measurement = co_await run_in_background(
         runtime_, ThreadPool::maintenance,
-        [&file_system = runtime_.get_file_system(), directory = directory_, reserve_bytes,
-         ballast_bytes = choose_ballast_bytes(store_bytes)] {
-          return adjust_ballast(file_system, directory, reserve_bytes, ballast_bytes);
-        });
-    if (free_bytes.ok()) {
+        [&file_system = runtime_.get_file_system(), directory = directory_, ballast = ballast_,
+         store_bytes] { return measure_disk(file_system, directory, *ballast, store_bytes); });
+    if (measurement.ok()) {
       const bool was_full = is_full();
-      free_bytes_ = *free_bytes;
-      reserve_bytes_ = reserve_bytes;
-      free_gauge_.set_value(double(*free_bytes));
+      free_bytes_ = measurement->free_bytes;
+      reserve_bytes_ = choose_reserve_bytes(store_bytes);
+      free_gauge_.set_value(double(measurement->free_bytes));
+      reserve_gauge_.set_value(double(reserve_bytes_));
+      ballast_gauge_.set_value(double(measurement->ballast_bytes));
       full_gauge_.set_value(is_full() ? 1 : 0);
       if (is_full() && !was_full) {
         WAYBILL_LOG(runtime_, error, "disk_full", "{}", check_free_space().error().message);

@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "base/result.h"
+#include "storage/ballast.h"
 #include "storage/rate_limiter.h"
 #include "storage/types.h"
 
@@ -104,6 +105,8 @@ struct EngineResources {
   std::uint64_t cache_bytes = 0;
   // Paces the engine's background work.
   std::shared_ptr<RateLimiter> limiter = std::make_shared<RateLimiter>();
+  // If set, it makes room for the engine's writes on a disk without free space.
+  std::shared_ptr<Ballast> ballast;
 };
 
 struct EngineFactory {

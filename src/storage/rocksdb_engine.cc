@@ -20,6 +20,7 @@
 #include "storage/background_error_listener.h"
 #include "storage/block_cache.h"
 #include "storage/block_read_monitor.h"
+#include "storage/info_log.h"
 #include "storage/removed_range_collector.h"
 #include "storage/rocksdb_status.h"
 #include "storage/space_reclaimer.h"
@@ -102,7 +103,6 @@ rocksdb::Options make_options(rocksdb::Env& environment,
   options.stats_dump_period_sec = 0;
   options.stats_persist_period_sec = 0;
   options.info_log_level = rocksdb::WARN_LEVEL;
-  options.keep_log_file_num = 2;
   options.max_manifest_file_size = 16 * mebibyte;
   return options;
 }
@@ -217,6 +217,7 @@ class RocksDbEngine final : public Engine {
   Status open(const std::string& directory, const EngineResources& resources,
               const std::string& option_overrides) {
     policy_.limiter = resources.limiter;
+    policy_.ballast = resources.ballast;
     cache_bytes_ = std::max(resources.cache_bytes, min_block_cache_bytes);
     block_cache_ = make_block_cache(cache_bytes_);
     rocksdb::Options options;
@@ -224,12 +225,13 @@ class RocksDbEngine final : public Engine {
         make_options(*environment_, block_cache_), option_overrides, &options)));
     options.table_properties_collector_factories = {make_yielding_collector(policy_),
                                                     make_removed_range_collector()};
+    options.info_log = make_info_log(directory);
     options.listeners.push_back(error_listener_);
     RETURN_IF_ERROR(check_current_file(directory));
     rocksdb::DB* database = nullptr;
     RETURN_IF_ERROR(convert_status(rocksdb::DB::Open(options, directory, &database)));
     database_.reset(database);
-    reclaimer_.emplace(*database);
+    reclaimer_.emplace(*database, policy_.is_reclaiming);
     resize_block_cache();
     return {};
   }
@@ -249,6 +251,7 @@ class RocksDbEngine final : public Engine {
     if (Status written = write_table_file(database_->GetOptions(), batch, path); !written.ok()) {
       // The partial file may have taken the last free bytes.
       unlink(path.c_str());
+      if (policy_.ballast) policy_.ballast->restore_released_bytes();
       return written;
     }
     is_bulk_ = batch.hints.is_bulk;
@@ -333,7 +336,7 @@ class RocksDbEngine final : public Engine {
                                  int(statistics.pending_compaction_bytes / step_bytes));
     if (backlog >= max_level0_file_count - compaction_trigger_file_count - 2) return 0;
     const double weight = std::ldexp(relaxed_compaction_weight, -backlog);
-    return reclaimer_->is_running() ? std::min(weight, 1.0) : weight;
+    return policy_.is_reclaiming ? std::min(weight, 1.0) : weight;
   }
 
   std::uint64_t get_property(const std::string& name) const {

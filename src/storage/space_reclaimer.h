@@ -16,13 +16,14 @@ namespace waybill::storage {
 // files, so a restart or a rebuild forgets nothing.
 class SpaceReclaimer {
  public:
-  explicit SpaceReclaimer(rocksdb::DB& database) : database_(database) {}
+  // Sets `is_running` for the duration of each compaction.
+  SpaceReclaimer(rocksdb::DB& database, std::atomic<bool>& is_running)
+      : database_(database), is_running_(is_running) {}
   ~SpaceReclaimer() { stop(); }
 
   // Starts a compaction if enough would be freed and none is running. Call it repeatedly, from one
   // thread. With `is_disk_full`, much less is enough.
   void reclaim_space(bool is_disk_full);
-  bool is_running() const { return is_running_; }
   // Cancels a running compaction and waits for it.
   void stop();
 
@@ -32,7 +33,7 @@ class SpaceReclaimer {
   void compact_ranges(const std::vector<KeyRange>& ranges);
 
   rocksdb::DB& database_;
-  std::atomic<bool> is_running_ = false;
+  std::atomic<bool>& is_running_;
   std::atomic<bool> is_cancelled_ = false;
   std::thread thread_;
 };

@@ -65,13 +65,14 @@ void prefetch_targets(ValueCache& cache, const Memtable& memtable,
 
 Result<std::unique_ptr<Store>> Store::open(Runtime& runtime, const std::string& directory,
                                            EngineFactory engine_factory, Options options) {
-  DiskSpace::prepare_directory(runtime.get_file_system(), directory);
-  const EngineResources resources{get_engine_cache_bytes(options)};
+  const EngineResources resources{
+      .cache_bytes = get_engine_cache_bytes(options),
+      .ballast = std::make_shared<Ballast>(runtime.get_file_system(), directory)};
   DataDirectory data_directory(runtime.get_file_system(), directory, std::move(engine_factory),
                                resources);
   ASSIGN_OR_RETURN(OpenedEngine opened, data_directory.open_current_engine());
-  std::unique_ptr<Store> store(
-      new Store(runtime, std::move(data_directory), options, resources.limiter));
+  std::unique_ptr<Store> store(new Store(runtime, std::move(data_directory), options, resources));
+  for (const EngineFile& file : opened.engine->list_files()) store->file_bytes_ += file.size;
   store->adopt_engine(std::move(opened));
   store->tasks_.spawn(store->run_write_back());
   store->tasks_.spawn(store->run_maintenance(), WorkClass::maintenance);
@@ -80,7 +81,7 @@ Result<std::unique_ptr<Store>> Store::open(Runtime& runtime, const std::string& 
 }
 
 Store::Store(Runtime& runtime, DataDirectory directory, const Options& options,
-             std::shared_ptr<RateLimiter> limiter)
+             const EngineResources& resources)
     : runtime_(runtime),
       directory_(std::make_shared<DataDirectory>(std::move(directory))),
       options_(options),
@@ -102,12 +103,14 @@ Store::Store(Runtime& runtime, DataDirectory directory, const Options& options,
                                                     "Memory that the value cache uses.")),
       scan_cache_bytes_(runtime.get_metrics().get_gauge("waybill_storage_scan_cache_bytes",
                                                         "Memory that the scan cache uses.")),
-      io_budget_(runtime, std::move(limiter), options.maintenance_bytes_per_second),
+      io_budget_(runtime, resources.limiter, options.maintenance_bytes_per_second),
       disk_space_(
-          runtime, directory_->get_path(), [this] { return file_bytes_ + get_unwritten_bytes(); },
+          runtime, directory_->get_path(), resources.ballast,
+          [this] { return file_bytes_ + get_unwritten_bytes(); },
           // Deletes free no space until they are written back.
           [this] {
-            if (state_.active_.get_byte_count() > 0) schedule_write_back();
+            if (state_.active_.get_byte_count() > 0)
+              schedule_write_back(options_.range_removal_delay);
           }),
       tasks_(runtime) {
   io_budget_.watch_latency(pending_reads_.get_durations());
@@ -133,7 +136,7 @@ void Store::apply(WriteBatch batch, const AppliedPosition& position) {
     if (auto* range = std::get_if<KeyRange>(&mutation)) {
       state_.active_.remove_range(*range);
       cache_.invalidate_range(std::move(*range));
-      schedule_write_back();
+      schedule_write_back(disk_space_.is_full() ? Duration::zero() : options_.range_removal_delay);
       continue;
     }
     if (const auto* run = std::get_if<std::shared_ptr<const SortedRun>>(&mutation)) {
@@ -191,9 +194,8 @@ void Store::resize_value_cache() {
   scan_cache_bytes_.set_value(double(scan_bytes));
 }
 
-void Store::schedule_write_back() {
-  write_back_deadline_ =
-      std::min(write_back_deadline_, runtime_.get_deadline_after(options_.range_removal_delay));
+void Store::schedule_write_back(Duration delay) {
+  write_back_deadline_ = std::min(write_back_deadline_, runtime_.get_deadline_after(delay));
   write_back_due_.notify_all();
 }
 
@@ -346,6 +348,7 @@ bool Store::is_write_back_due() const {
 Task<> Store::retry_open() {
   Backoff backoff = make_damage_backoff();
   while (true) {
+    if (open_error_ && open_error_->code == ErrorCode::out_of_disk_space) backoff.reset();
     co_await backoff.wait(runtime_);
     const Mutex::Lock lock = co_await engine_mutex_.lock();
     if (is_open()) co_return;
@@ -391,6 +394,7 @@ Task<> Store::run_write_back() {
     if (status.ok()) {
       backoff.reset();
     } else if (is_recoverable(status.error())) {
+      if (status.error().code == ErrorCode::out_of_disk_space) backoff.reset();
       co_await backoff.wait(runtime_);
     } else {
       co_return runtime_.stop_on_fatal_error("storage failed: " + status.error().to_string());
@@ -452,7 +456,9 @@ Task<Status> Store::write_frozen_memtable() {
         return write_memtable(engine, caches->scans, memtable, write_back);
       });
   if (!written.ok()) {
-    WAYBILL_LOG(runtime_, error, "write_back_failed", "{}", written.error().to_string());
+    if (find_space_error() == nullptr) {
+      WAYBILL_LOG(runtime_, error, "write_back_failed", "{}", written.error().to_string());
+    }
     write_back_error_ = written.error();
     damage_changed_.notify_all();
     co_return std::move(written).error();
@@ -484,6 +490,11 @@ void Store::retire_frozen_memtable(std::shared_ptr<const EngineSnapshot> base,
   state_.base_version_ = version;
   resize_value_cache();
   memtable_written_.notify_all();
+}
+
+const Error* Store::find_space_error() const {
+  const bool is_full = write_back_error_ && write_back_error_->code == ErrorCode::out_of_disk_space;
+  return is_full ? &*write_back_error_ : nullptr;
 }
 
 const Error* Store::find_damage() const {

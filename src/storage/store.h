@@ -88,6 +88,9 @@ class Store {
   // Fails with out_of_disk_space while only the disk's reserve is left. Call it before a change
   // that does not serve to free space.
   Status check_free_space() const { return disk_space_.check_free_space(); }
+  // Returns null unless the last write-back found no disk space, even in the ballast.
+  const Error* find_space_error() const;
+  const std::shared_ptr<Ballast>& get_ballast() const { return disk_space_.get_ballast(); }
   // As of about a second ago.
   std::uint64_t get_file_bytes() const { return file_bytes_; }
   IoBudget& get_io_budget() { return io_budget_; }
@@ -172,7 +175,7 @@ class Store {
   using PinnedValues = std::map<std::string, std::optional<Value>>;
 
   Store(Runtime& runtime, DataDirectory directory, const Options& options,
-        std::shared_ptr<RateLimiter> limiter);
+        const EngineResources& resources);
 
   void apply_mutation(WriteBatch::KeyMutation& mutation);
   // Must follow every change of the active memtable: nothing else wakes a write-back that is due.
@@ -189,7 +192,7 @@ class Store {
   Task<> run_write_back();
   Task<> retry_open();
   Task<> run_maintenance();
-  void schedule_write_back();
+  void schedule_write_back(Duration delay);
   std::uint64_t get_unwritten_bytes() const;
   void freeze_active_memtable();
   Task<Status> write_frozen_memtable();

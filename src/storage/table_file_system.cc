@@ -9,7 +9,6 @@
 
 #include "runtime/real/posix.h"
 #include "runtime/real/thread_priority.h"
-#include "storage/disk_space.h"
 #include "storage/table_tail.h"
 
 namespace waybill::storage {
@@ -93,6 +92,7 @@ class TableFile final : public rocksdb::FSRandomAccessFile {
 
  private:
   bool has_room_for_compaction() const {
+    if (policy_.is_reclaiming) return true;
     struct statvfs disk{};
     return fstatvfs(file_.get(), &disk) != 0 || disk.f_bavail * disk.f_frsize >= min_free_bytes;
   }
@@ -107,6 +107,33 @@ class TableFile final : public rocksdb::FSRandomAccessFile {
   FileDescriptor file_;
   std::string path_;
   const TablePolicy& policy_;
+};
+
+// A failed append cannot be repeated, so the ballast makes room before each one.
+class BallastedFile final : public rocksdb::FSWritableFileOwnerWrapper {
+ public:
+  BallastedFile(std::unique_ptr<rocksdb::FSWritableFile> file, Ballast& ballast,
+                Ballast::Priority priority)
+      : FSWritableFileOwnerWrapper(std::move(file)), ballast_(ballast), priority_(priority) {}
+
+  using FSWritableFileOwnerWrapper::Append;
+  using FSWritableFileOwnerWrapper::PositionedAppend;
+
+  IOStatus Append(const rocksdb::Slice& bytes, const rocksdb::IOOptions& options,
+                  rocksdb::IODebugContext* context) override {
+    const auto lock = ballast_.prepare_write(bytes.size(), priority_);
+    return FSWritableFileOwnerWrapper::Append(bytes, options, context);
+  }
+  IOStatus PositionedAppend(const rocksdb::Slice& bytes, std::uint64_t offset,
+                            const rocksdb::IOOptions& options,
+                            rocksdb::IODebugContext* context) override {
+    const auto lock = ballast_.prepare_write(bytes.size(), priority_);
+    return FSWritableFileOwnerWrapper::PositionedAppend(bytes, offset, options, context);
+  }
+
+ private:
+  Ballast& ballast_;
+  Ballast::Priority priority_;
 };
 
 class TableFileSystem final : public rocksdb::FileSystemWrapper {
@@ -138,14 +165,13 @@ class TableFileSystem final : public rocksdb::FileSystemWrapper {
   IOStatus NewWritableFile(const std::string& path, const rocksdb::FileOptions& options,
                            std::unique_ptr<rocksdb::FSWritableFile>* result,
                            rocksdb::IODebugContext* context) override {
-    if (policy_.bypasses_page_cache && is_table_path(path)) {
-      rocksdb::FileOptions direct_options = options;
-      direct_options.use_direct_writes = true;
-      // This fails on a file system without direct I/O. Any other error recurs below.
-      if (target()->NewWritableFile(path, direct_options, result, context).ok())
-        return IOStatus::OK();
+    IOStatus status = create_file(path, options, result, context);
+    if (status.ok() && policy_.ballast) {
+      *result = std::make_unique<BallastedFile>(
+          std::move(*result), *policy_.ballast,
+          is_table_path(path) ? Ballast::Priority::table_file : Ballast::Priority::availability);
     }
-    return target()->NewWritableFile(path, options, result, context);
+    return status;
   }
 
   // A gradual deletion renames the file, reopens it for each truncation, and unlinks it.
@@ -169,10 +195,26 @@ class TableFileSystem final : public rocksdb::FileSystemWrapper {
   }
 
  private:
+  IOStatus create_file(const std::string& path, const rocksdb::FileOptions& options,
+                       std::unique_ptr<rocksdb::FSWritableFile>* result,
+                       rocksdb::IODebugContext* context) {
+    if (policy_.bypasses_page_cache && is_table_path(path)) {
+      rocksdb::FileOptions direct_options = options;
+      direct_options.use_direct_writes = true;
+      // This fails on a file system without direct I/O. Any other error recurs below.
+      if (target()->NewWritableFile(path, direct_options, result, context).ok())
+        return IOStatus::OK();
+    }
+    return target()->NewWritableFile(path, options, result, context);
+  }
+
   template <typename Function>
   IOStatus run_unless_stopped(Function function) {
     const std::scoped_lock lock(policy_.deletion_mutex);
-    return policy_.is_deletion_stopped ? IOStatus::IOError("the engine is stopped") : function();
+    if (policy_.is_deletion_stopped) return IOStatus::IOError("the engine is stopped");
+    IOStatus status = function();
+    if (policy_.ballast) policy_.ballast->restore_released_bytes();
+    return status;
   }
 
   TablePolicy& policy_;

@@ -8,6 +8,7 @@
 #include <string_view>
 
 #include "base/bytes.h"
+#include "storage/ballast.h"
 #include "storage/rate_limiter.h"
 #include "storage/scoped_flag.h"
 
@@ -28,8 +29,11 @@ struct TablePolicy {
   // The multiple of its bytes for which a compaction or a deletion waits in `limiter`. It falls as
   // they become urgent, and zero lets them run at full speed.
   std::atomic<double> compaction_weight = 1;
-  // Constant.
+  // While a compaction frees removed data, it may take the last free bytes and the ballast.
+  std::atomic<bool> is_reclaiming = false;
+  // Both are constant, and `ballast` may be null.
   std::shared_ptr<RateLimiter> limiter;
+  std::shared_ptr<Ballast> ballast;
 
   // Held to use is_deletion_stopped, and during each step of a deletion.
   std::mutex deletion_mutex;

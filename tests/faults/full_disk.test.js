@@ -1,18 +1,17 @@
 // Members on small file systems. Mounting them needs root, so the test is skipped without it.
 import assert from 'node:assert/strict';
 import { randomBytes } from 'node:crypto';
-import { cp, open, rm } from 'node:fs/promises';
-import path from 'node:path';
 import { after, before, describe, test } from 'node:test';
 import { startCluster } from '../harness/cluster.js';
-import { runProcess, waitUntil } from '../harness/process.js';
+import { waitUntil } from '../harness/process.js';
+import { canMount, DiskFiller, mountSmallDisks } from '../harness/small_disks.js';
 
 const outOfDiskSpace = 14031;
 
-describe('a shard whose disks fill up', { skip: process.getuid() !== 0 }, () => {
+describe('a shard whose disks fill up', { skip: !canMount }, () => {
   let cluster;
   let database;
-  const directories = [];
+  let unmountDisks;
   let nextId = 0;
 
   before(async () => {
@@ -22,20 +21,11 @@ describe('a shard whose disks fill up', { skip: process.getuid() !== 0 }, () => 
       cache_bytes: '64MiB',
     };
     cluster = await startCluster({ shards: 1, routers: 1, settings });
-    const members = await cluster.getMembers('shard0');
-    await cluster.runCommand('stop');
-    for (const { data_directory: directory } of members) {
-      await cp(directory, `${directory}.copy`, { recursive: true });
-      await runProcess('mount', ['-t', 'tmpfs', '-o', 'size=256m,mode=700', 'tmpfs', directory]);
-      directories.push(directory);
-      await cp(`${directory}.copy`, directory, { recursive: true });
-    }
-    await cluster.start();
+    unmountDisks = await mountSmallDisks(cluster, await cluster.getMembers('shard0'));
     database = (await cluster.connect()).db('test');
   });
   after(async () => {
-    await cluster?.runCommand('stop');
-    for (const directory of directories) await runProcess('umount', [directory]);
+    await unmountDisks?.();
     await cluster?.destroy();
   });
 
@@ -90,17 +80,13 @@ describe('a shard whose disks fill up', { skip: process.getuid() !== 0 }, () => 
 
   test('restarts, reads and deletes after another file has taken every free byte', async () => {
     await cluster.killNodes(...(await cluster.getMembers('shard0')));
-    const fillers = directories.map((directory) => path.join(directory, 'filler'));
-    for (const filler of fillers) {
-      const handle = await open(filler, 'w');
-      await assert.rejects(handle.writeFile(Buffer.alloc(256 << 20)), { code: 'ENOSPC' });
-      await handle.close();
-    }
+    const filler = new DiskFiller(await cluster.getMembers('shard0'));
+    filler.stopGrowing();
     await restartMembers();
     await assert.rejects(insertMebibyte('parcels'), { code: outOfDiskSpace });
     assert.equal((await database.collection('parcels').deleteOne({ _id: 0 })).deletedCount, 1);
     assert.equal((await database.collection('parcels').findOne({ _id: 1 }))._id, 1);
-    for (const filler of fillers) await rm(filler);
+    filler.removeFiles();
     await waitUntilInsertsSucceed();
   });
 });

@@ -23,7 +23,7 @@ Consensus::Consensus(MemberContext& context, const rpc::Identity& identity, LogS
       listener_(listener),
       committed_members_(context.options.initial_set),
       core_(make_configuration(context), committed_members_),
-      hard_state_file_(context.runtime, context.options),
+      hard_state_file_(context.runtime, context.options, context.store.get_ballast()),
       marker_(context.runtime),
       client_(context.runtime, identity),
       tick_due_(context.runtime),

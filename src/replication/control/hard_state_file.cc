@@ -1,5 +1,6 @@
 #include "replication/control/hard_state_file.h"
 
+#include "runtime/condition.h"
 #include "runtime/executor.h"
 
 namespace waybill::replication {
@@ -48,15 +49,22 @@ Task<Status> HardStateFile::open() {
 }
 
 Task<Status> HardStateFile::write_state(HardState state) {
-  auto write = [file = contents_.file, offset = contents_.next_slot * slot_bytes, state] {
+  const auto write = [ballast = ballast_, file = contents_.file,
+                      offset = contents_.next_slot * slot_bytes, state] {
     std::string body;
     append_little_endian(body, state.term);
     body.append(state.voted_name).resize(slot_bytes - sealed_header_bytes);
     AlignedBuffer buffer;
     buffer.reset(slot_bytes).append(seal_bytes(body));
-    return file->write_at(offset, buffer.get_bytes());
+    return ballast->run_write(slot_bytes, storage::Ballast::Priority::availability,
+                              [&] { return file->write_at(offset, buffer.get_bytes()); });
   };
-  CO_RETURN_IF_ERROR(co_await run_in_background(runtime_, ThreadPool::log, std::move(write)));
+  Status status = co_await run_in_background(runtime_, ThreadPool::log, write);
+  while (!status.ok() && status.error().code == ErrorCode::out_of_disk_space) {
+    co_await sleep_for(runtime_, options_.get_heartbeat_interval());
+    status = co_await run_in_background(runtime_, ThreadPool::log, write);
+  }
+  CO_RETURN_IF_ERROR(status);
   contents_.state = std::move(state);
   contents_.next_slot = (contents_.next_slot + 1) % slot_count;
   co_return Status();

@@ -7,6 +7,7 @@
 #include "replication/log/segment.h"
 #include "replication/options.h"
 #include "runtime/runtime.h"
+#include "storage/ballast.h"
 
 namespace waybill::replication {
 
@@ -14,12 +15,13 @@ namespace waybill::replication {
 // leaves the previous state and a sync changes no file system metadata.
 class HardStateFile {
  public:
-  HardStateFile(Runtime& runtime, const Options& options) : runtime_(runtime), options_(options) {}
+  HardStateFile(Runtime& runtime, const Options& options, std::shared_ptr<storage::Ballast> ballast)
+      : runtime_(runtime), options_(options), ballast_(std::move(ballast)) {}
 
   // Creates the file if it is missing.
   Task<Status> open();
   const HardState& get_durable_state() const { return contents_.state; }
-  // Calls must not overlap.
+  // Waits while the disk is full. Calls must not overlap.
   Task<Status> write_state(HardState state);
 
  private:
@@ -34,6 +36,7 @@ class HardStateFile {
 
   Runtime& runtime_;
   const Options& options_;
+  std::shared_ptr<storage::Ballast> ballast_;
   Contents contents_;
 };
 

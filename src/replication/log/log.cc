@@ -11,6 +11,12 @@ namespace {
 constexpr std::uint64_t max_batch_bytes = 2 * mebibyte;
 constexpr std::uint64_t segments_per_window = 8;
 
+struct NewFile {
+  SynchronousFile file;
+  // A further segment might take the room that compactions need.
+  bool is_disk_exhausted = false;
+};
+
 }  // namespace
 
 // What one write needs. A job that has been detached keeps it.
@@ -37,6 +43,7 @@ Histogram& get_sync_histogram(Runtime& runtime) {
 }
 
 Task<Result<std::shared_ptr<Log>>> Log::open(Runtime& runtime, const Options& options,
+                                             std::shared_ptr<storage::Ballast> ballast,
                                              std::string directory, LogPosition anchor,
                                              SyncHandler handle_sync) {
   FileSystem& file_system = runtime.get_file_system();
@@ -50,14 +57,15 @@ Task<Result<std::shared_ptr<Log>>> Log::open(Runtime& runtime, const Options& op
                 "discarded {} entries that do not continue from index {}",
                 recovered.discarded_entry_count, recovered.last_position.index);
   }
-  co_return std::make_shared<Log>(runtime, options, std::move(directory), std::move(recovered),
-                                  std::move(handle_sync));
+  co_return std::make_shared<Log>(runtime, options, std::move(ballast), std::move(directory),
+                                  std::move(recovered), std::move(handle_sync));
 }
 
-Log::Log(Runtime& runtime, const Options& options, std::string directory, RecoveredLog recovered,
-         SyncHandler handle_sync)
+Log::Log(Runtime& runtime, const Options& options, std::shared_ptr<storage::Ballast> ballast,
+         std::string directory, RecoveredLog recovered, SyncHandler handle_sync)
     : runtime_(runtime),
       options_(options),
+      ballast_(std::move(ballast)),
       directory_(std::move(directory)),
       handle_sync_(std::move(handle_sync)),
       term_index_(std::move(recovered.term_index)),
@@ -153,7 +161,7 @@ void Log::evict_entries() {
   }
 }
 
-void Log::start_maintenance() { pool_.emplace(runtime_, options_, directory_); }
+void Log::start_maintenance() { pool_.emplace(runtime_, options_, ballast_, directory_); }
 
 std::uint64_t Log::get_file_bytes_after(LogIndex index) const {
   std::uint64_t total_bytes = 0;
@@ -165,7 +173,7 @@ std::uint64_t Log::get_file_bytes_after(LogIndex index) const {
 
 std::uint64_t Log::get_max_segment_bytes() const {
   const std::uint64_t size =
-      std::min(options_.max_segment_bytes, options_.log_window_bytes / segments_per_window);
+      std::min(options_.max_segment_bytes, window_bytes_ / segments_per_window);
   return align_to_block(std::max<std::uint64_t>(size, 1));
 }
 
@@ -176,8 +184,17 @@ std::uint64_t Log::get_next_segment_bytes() const {
 
 bool Log::exceeds_window() const {
   // The spare file counts toward the window.
-  return segments_.size() > 1 &&
-         get_file_bytes_after(0) + get_max_segment_bytes() > options_.log_window_bytes;
+  return segments_.size() > 1 && get_file_bytes_after(0) + get_max_segment_bytes() > window_bytes_;
+}
+
+// Further entries then take the place of the oldest ones.
+void Log::limit_window(std::uint64_t byte_count) {
+  const std::uint64_t min_bytes = segments_per_window * options_.min_segment_bytes;
+  window_bytes_ = std::min(window_bytes_, std::max(byte_count, min_bytes));
+  // The open segment cannot be trimmed, so it must not outgrow its share of the window.
+  const std::uint64_t open_bytes = segments_.empty() ? 0 : segments_.back().file_bytes;
+  open_capacity_bytes_ =
+      std::min(open_capacity_bytes_, std::max(align_to_block(open_bytes), get_max_segment_bytes()));
 }
 
 void Log::trim_to_window(LogIndex index) {
@@ -213,6 +230,31 @@ Task<Status> Log::move_directory(std::string directory) {
 void Log::stop() {
   tasks_.cancel_all();
   pool_.reset();
+}
+
+// Runs `job`, which writes about `byte_count` bytes, until it does not fail for lack of space.
+template <typename Job>
+Task<std::invoke_result_t<Job>> Log::run_until_written(std::uint64_t byte_count, Job job) {
+  while (true) {
+    const bool starts_term = last_position_.term != get_durable_id().term;
+    const auto priority =
+        starts_term ? storage::Ballast::Priority::availability : storage::Ballast::Priority::log;
+    auto result = co_await run_in_background(runtime_, ThreadPool::log,
+                                             [ballast = ballast_, byte_count, priority, job] {
+                                               return ballast->run_write(byte_count, priority, job);
+                                             });
+    if (result.ok() || result.error().code != ErrorCode::out_of_disk_space) {
+      space_error_.reset();
+      co_return result;
+    }
+    if (!std::exchange(space_error_, result.error())) {
+      WAYBILL_PROBE(runtime_, "log_waited_for_space");
+      WAYBILL_LOG(runtime_, error, "log_disk_full", "{}", result.error().message);
+    }
+    limit_window(get_file_bytes_after(0));
+    handle_sync_(true);
+    co_await sleep_for(runtime_, options_.get_heartbeat_interval());
+  }
 }
 
 Task<> Log::run_writer() {
@@ -264,17 +306,25 @@ Task<Status> Log::open_segment() {
 
   FileSystem& file_system = runtime_.get_file_system();
   const auto create_file = [&file_system, spare, path, directory = directory_,
-                            use_direct_io = options_.use_direct_io]() -> Result<SynchronousFile> {
-    if (spare) RETURN_IF_ERROR(file_system.rename_path(spare->path, path));
+                            use_direct_io = options_.use_direct_io]() -> Result<NewFile> {
+    // An earlier attempt may have renamed it.
+    if (spare && file_system.path_exists(spare->path)) {
+      RETURN_IF_ERROR(file_system.rename_path(spare->path, path));
+    }
     ASSIGN_OR_RETURN(auto file, SynchronousFile::open(file_system, path, use_direct_io));
     RETURN_IF_ERROR(file_system.sync_directory(directory));
-    return file;
+    const Result<std::uint64_t> free_bytes = file_system.get_free_bytes(directory);
+    return NewFile{std::move(file), free_bytes.ok() && *free_bytes < 2 * storage::min_free_bytes};
   };
-  CO_ASSIGN_OR_RETURN(SynchronousFile file,
-                      co_await run_in_background(runtime_, ThreadPool::log, create_file));
-  open_file_ = std::make_shared<SynchronousFile>(std::move(file));
+  CO_ASSIGN_OR_RETURN(NewFile created, co_await run_until_written(0, create_file));
+  open_file_ = std::make_shared<SynchronousFile>(std::move(created.file));
   segments_.push_back(std::move(segment));
   write_offset_ = 0;
+  if (!created.is_disk_exhausted) {
+    window_bytes_ = options_.log_window_bytes;
+  } else if (window_bytes_ == options_.log_window_bytes) {
+    limit_window(get_file_bytes_after(0));
+  }
   co_return Status();
 }
 
@@ -307,9 +357,8 @@ Task<Status> Log::write_batch() {
   if (!is_large) batch_->encode();
 
   const MonotonicTime start_time = runtime_.get_monotonic_time();
-  CO_RETURN_IF_ERROR(co_await run_in_background(
-      runtime_, ThreadPool::log,
-      [file = open_file_, batch = batch_, offset = write_offset_, is_large] {
+  CO_RETURN_IF_ERROR(co_await run_until_written(
+      batch_bytes, [file = open_file_, batch = batch_, offset = write_offset_, is_large] {
         if (is_large) batch->encode();
         return file->write_at(offset, batch->buffer.get_bytes());
       }));

@@ -9,13 +9,15 @@
 #include "replication/log/entry_cache.h"
 #include "replication/log/recovery.h"
 #include "replication/log/segment_pool.h"
+#include "storage/ballast.h"
 
 namespace waybill::replication {
 
 Histogram& get_sync_histogram(Runtime& runtime);
 
 // The operation log: segment files, with the newest entries also in memory. Appends change memory
-// at once; a background writer makes them durable in batches. A failed write stops the node.
+// at once; a background writer makes them durable in batches. A write that finds the disk full
+// is repeated until it succeeds. Any other failure, and every failed sync, stops the node.
 //
 // Invariant: base index <= durable index <= last index, and every entry after the durable index is
 // in the cache.
@@ -24,12 +26,13 @@ class Log {
   using SyncHandler = std::function<void(bool has_new_segment)>;
 
   // Recovers `directory` (see recover_log). `options` outlives the log. `handle_sync` runs after
-  // each batch, with true if the batch started a segment.
+  // each batch, with true if the batch started a segment, and with true when the window shrinks.
   static Task<Result<std::shared_ptr<Log>>> open(Runtime& runtime, const Options& options,
+                                                 std::shared_ptr<storage::Ballast> ballast,
                                                  std::string directory, LogPosition anchor,
                                                  SyncHandler handle_sync);
-  Log(Runtime& runtime, const Options& options, std::string directory, RecoveredLog recovered,
-      SyncHandler handle_sync);
+  Log(Runtime& runtime, const Options& options, std::shared_ptr<storage::Ballast> ballast,
+      std::string directory, RecoveredLog recovered, SyncHandler handle_sync);
 
   const TermIndex& get_term_index() const { return term_index_; }
   const LogPosition& get_last_position() const { return last_position_; }
@@ -45,6 +48,8 @@ class Log {
 
   // Requires an index in (base index, last index + 1]. Replaces the entries from that index on.
   void append_entry(Entry entry);
+  // Returns null unless the writer waits for disk space.
+  const Error* find_space_error() const { return space_error_ ? &*space_error_ : nullptr; }
   // Starts making all entries so far durable.
   void request_sync();
 
@@ -60,6 +65,8 @@ class Log {
   void start_maintenance();
   // The size of the segments that hold any entry after `index`.
   std::uint64_t get_file_bytes_after(LogIndex index) const;
+  // Options::log_window_bytes, or less while the disk has no room for the log to grow.
+  std::uint64_t get_window_bytes() const { return window_bytes_; }
   bool exceeds_window() const;
   // Deletes the oldest segments, while the log exceeds its window, up to entry `index`.
   void trim_to_window(LogIndex index);
@@ -77,6 +84,9 @@ class Log {
   void truncate_from(LogIndex index);
   void evict_entries();
   void trim_first_segment();
+  void limit_window(std::uint64_t byte_count);
+  template <typename Job>
+  Task<std::invoke_result_t<Job>> run_until_written(std::uint64_t byte_count, Job job);
   Task<> run_writer();
   Task<Status> truncate_files();
   Task<Status> write_batch();
@@ -84,6 +94,7 @@ class Log {
 
   Runtime& runtime_;
   const Options& options_;
+  std::shared_ptr<storage::Ballast> ballast_;
   std::string directory_;
   SyncHandler handle_sync_;
   TermIndex term_index_;
@@ -94,6 +105,9 @@ class Log {
   LogIndex applied_index_ = 0;
   // The files still hold replaced entries from this index on.
   std::optional<LogIndex> truncation_index_;
+
+  std::optional<Error> space_error_;
+  std::uint64_t window_bytes_ = options_.log_window_bytes;
 
   std::deque<Segment> segments_;
   // The last segment, unless it was recovered or truncated: those are never written again.

@@ -4,9 +4,11 @@
 
 namespace waybill::replication {
 
-LogSet::LogSet(Runtime& runtime, const Options& options, std::function<void()> handle_sync)
+LogSet::LogSet(Runtime& runtime, const Options& options, std::shared_ptr<storage::Ballast> ballast,
+               std::function<void()> handle_sync)
     : runtime_(runtime),
       options_(options),
+      ballast_(std::move(ballast)),
       handle_sync_(std::move(handle_sync)),
       synced_(runtime),
       grown_(runtime),
@@ -26,11 +28,12 @@ Task<Status> LogSet::remove_staging_directory() {
 }
 
 Task<Result<std::shared_ptr<Log>>> LogSet::open_log(std::string directory, LogPosition anchor) {
-  return Log::open(runtime_, options_, std::move(directory), anchor, [this](bool has_new_segment) {
-    if (has_new_segment) grown_.notify_all();
-    synced_.notify_all();
-    handle_sync_();
-  });
+  return Log::open(runtime_, options_, ballast_, std::move(directory), anchor,
+                   [this](bool has_new_segment) {
+                     if (has_new_segment) grown_.notify_all();
+                     synced_.notify_all();
+                     handle_sync_();
+                   });
 }
 
 Task<Status> LogSet::open_active_log(LogPosition anchor) {

@@ -12,7 +12,8 @@ namespace waybill::replication {
 class LogSet {
  public:
   // `handle_sync` runs after a log's durable index has risen, before any waiter.
-  LogSet(Runtime& runtime, const Options& options, std::function<void()> handle_sync);
+  LogSet(Runtime& runtime, const Options& options, std::shared_ptr<storage::Ballast> ballast,
+         std::function<void()> handle_sync);
   ~LogSet();
 
   std::string get_active_directory() const { return options_.directory + "/log"; }
@@ -43,6 +44,7 @@ class LogSet {
 
   Runtime& runtime_;
   const Options& options_;
+  std::shared_ptr<storage::Ballast> ballast_;
   std::function<void()> handle_sync_;
   std::shared_ptr<Log> active_log_;
   std::shared_ptr<Log> staging_log_;

@@ -29,8 +29,10 @@ class LogTest : public ::testing::TestWithParam<bool> {
     if (runtime_) runtime_->lose_power();
     log_.reset();
     runtime_.emplace(world_, "host");
-    ASSIGN_OR_RETURN(
-        log_, runtime_->run_task(Log::open(*runtime_, options_, directory, anchor, [](bool) {})));
+    ASSIGN_OR_RETURN(log_, runtime_->run_task(Log::open(*runtime_, options_,
+                                                        std::make_shared<storage::Ballast>(
+                                                            runtime_->get_file_system(), "/data"),
+                                                        directory, anchor, [](bool) {})));
     log_->start_maintenance();
     return {};
   }
@@ -166,6 +168,39 @@ TEST_P(LogTest, ZeroFillingFollowsTheLogAndEndsBeforeTheSegmentIsFull) {
   EXPECT_LT(append_and_measure_spare(300), mebibyte / 4) << "a large batch causes no zero-filling";
   append_and_measure_spare(410);
   EXPECT_EQ(append_and_measure_spare(520), mebibyte);
+}
+
+TEST_P(LogTest, WaitsForDiskSpaceAndLosesNoEntry) {
+  options_.prewrite_segments = false;
+  ASSERT_TRUE(restart().ok());
+  append_entries(1, 3, 1);
+  wait_for_sync();
+  get_disk().get_faults().is_full = true;
+  append_entries(4, 40, 1);
+  world_.run_for(10s);
+  EXPECT_FALSE(runtime_->get_fatal_error());
+  EXPECT_EQ(log_->get_durable_index(), 3);
+  EXPECT_NE(log_->find_space_error(), nullptr);
+
+  // A new primary replaces entries of the batch that is waiting.
+  append_entries(5, 50, 2);
+  get_disk().get_faults().is_full = false;
+  wait_for_sync();
+  EXPECT_EQ(log_->find_space_error(), nullptr);
+  ASSERT_TRUE(restart().ok());
+  EXPECT_EQ(log_->get_last_position(), make_entry(50, 2).position);
+  expect_intact_entries();
+}
+
+TEST_P(LogTest, AFailedSyncOnAFullDiskStopsTheNode) {
+  ASSERT_TRUE(restart().ok());
+  get_disk().get_faults() = {.is_full = true, .sync_failure_count = 1};
+  append_entries(1, 3, 1);
+  world_.run_for(1s);
+  get_disk().get_faults().is_full = false;
+  wait_for_sync();
+  EXPECT_TRUE(runtime_->get_fatal_error());
+  EXPECT_EQ(log_->get_durable_index(), 0);
 }
 
 TEST_P(LogTest, DamageKeepsTheRunThatContinuesTheStore) {

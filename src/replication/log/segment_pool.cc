@@ -44,9 +44,11 @@ Result<std::unique_ptr<File>> write_zeros(FileSystem& file_system, ZeroFill fill
 
 }  // namespace
 
-SegmentPool::SegmentPool(Runtime& runtime, const Options& options, const std::string& directory)
+SegmentPool::SegmentPool(Runtime& runtime, const Options& options,
+                         std::shared_ptr<storage::Ballast> ballast, const std::string& directory)
     : runtime_(runtime),
       options_(options),
+      ballast_(std::move(ballast)),
       spare_path_(directory + "/spare"),
       work_added_(runtime),
       tasks_(runtime, WorkClass::point) {
@@ -99,7 +101,10 @@ Task<> SegmentPool::run_maintenance() {
       co_await remove_obsolete_file();
     }
     if (!status.ok()) {
-      WAYBILL_LOG(runtime_, warning, "segment_prewrite_failed", "{}", status.error().message);
+      // The store reports a full disk.
+      if (status.error().code != ErrorCode::out_of_disk_space) {
+        WAYBILL_LOG(runtime_, warning, "segment_prewrite_failed", "{}", status.error().message);
+      }
       request_.reset();
     } else if (request_ && request_->filled_bytes == request_->size) {
       spare_ = SpareFile{spare_path_, request_->size};
@@ -146,7 +151,11 @@ Task<> SegmentPool::remove_obsolete_file() {
   obsolete_files_.pop_front();
   const Status removed = co_await run_in_background(
       runtime_, ThreadPool::bulk,
-      [&file_system = runtime_.get_file_system(), path] { return file_system.remove_path(path); });
+      [&file_system = runtime_.get_file_system(), ballast = ballast_, path] {
+        Status status = file_system.remove_path(path);
+        ballast->restore_released_bytes();
+        return status;
+      });
   if (!removed.ok()) {
     WAYBILL_LOG(runtime_, warning, "segment_removal_failed", "{}", removed.error().message);
   }

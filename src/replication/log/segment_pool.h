@@ -8,6 +8,7 @@
 #include "replication/options.h"
 #include "runtime/file_system.h"
 #include "runtime/task_group.h"
+#include "storage/ballast.h"
 
 namespace waybill::replication {
 
@@ -23,7 +24,8 @@ class SegmentPool {
     std::uint64_t size = 0;
   };
 
-  SegmentPool(Runtime& runtime, const Options& options, const std::string& directory);
+  SegmentPool(Runtime& runtime, const Options& options, std::shared_ptr<storage::Ballast> ballast,
+              const std::string& directory);
 
   // Returns nullopt if no file is ready. The caller renames the file before its next request_spare.
   std::optional<SpareFile> take_spare() { return std::exchange(spare_, std::nullopt); }
@@ -54,6 +56,7 @@ class SegmentPool {
 
   Runtime& runtime_;
   const Options& options_;
+  std::shared_ptr<storage::Ballast> ballast_;
   std::string spare_path_;
   std::optional<SpareFile> spare_;
   std::optional<Request> request_;

@@ -12,6 +12,14 @@
 namespace waybill {
 namespace {
 
+// The kernel may have dropped the dirty pages, so a sync that failed for lack of space must not be
+// repeated like a write.
+Error make_sync_error(std::string_view operation, std::string_view target) {
+  Error error = make_system_error(operation, target);
+  if (error.code == ErrorCode::out_of_disk_space) error.code = ErrorCode::io_error;
+  return error;
+}
+
 class PosixFile final : public File {
  public:
   PosixFile(FileDescriptor descriptor, std::string path)
@@ -43,7 +51,7 @@ class PosixFile final : public File {
   }
 
   Status sync() override {
-    if (::fdatasync(descriptor_.get()) != 0) return make_system_error("sync", path_);
+    if (::fdatasync(descriptor_.get()) != 0) return make_sync_error("sync", path_);
     return {};
   }
 
@@ -111,7 +119,7 @@ Status PosixFileSystem::remove_path(const std::string& path) {
 Status PosixFileSystem::sync_directory(const std::string& path) {
   const FileDescriptor directory(::open(path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
   if (directory.is_open() && ::fsync(directory.get()) == 0) return {};
-  return make_system_error("sync directory", path);
+  return make_sync_error("sync directory", path);
 }
 
 bool PosixFileSystem::path_exists(const std::string& path) {

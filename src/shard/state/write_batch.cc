@@ -177,7 +177,12 @@ bool WriteBatch::lacks_capacity() const {
 
 Task<Status> WriteBatch::wait_for_capacity() {
   Runtime& runtime = context_.runtime;
-  if (get_work_class(runtime) != WorkClass::point) co_await context_.store.wait_for_headroom();
+  if (get_work_class(runtime) != WorkClass::point && !context_.store.has_headroom()) {
+    if (const Error* error = context_.store.find_space_error()) {
+      co_return make_error(error->code, "the primary has no disk space left: {}", error->message);
+    }
+    co_await context_.store.wait_for_headroom();
+  }
   co_return co_await context_.replica.wait_for_capacity(get_request_deadline(runtime));
 }
 
