@@ -53,9 +53,16 @@ std::optional<MonotonicTime> RateLimiter::try_reserve_bytes(IoConsumer consumer,
 }
 
 void RateLimiter::wait_for_bytes(IoConsumer consumer, std::uint64_t byte_count) {
+  ThreadQueue& queue = thread_queues_[to_underlying(consumer)];
+  const std::uint32_t ticket = queue.next_ticket++;
+  for (std::uint32_t served = 0; (served = queue.served_ticket) != ticket;) {
+    queue.served_ticket.wait(served);
+  }
   while (const auto retry_time = try_reserve_bytes(consumer, byte_count, read_boot_clock())) {
     std::this_thread::sleep_for(*retry_time - read_boot_clock());
   }
+  ++queue.served_ticket;
+  queue.served_ticket.notify_all();
 }
 
 bool RateLimiter::is_idle(MonotonicTime now) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <atomic>
 #include <cstdint>
 #include <mutex>
 #include <optional>
@@ -36,8 +37,16 @@ class RateLimiter {
   bool is_idle(MonotonicTime now);
 
  private:
+  // A consumer's threads reserve in their order of arrival. Its large transfers would otherwise
+  // keep its backlog above the size of a small one for ever.
+  struct ThreadQueue {
+    std::atomic<std::uint32_t> next_ticket = 0;
+    std::atomic<std::uint32_t> served_ticket = 0;
+  };
+
   void drain_backlogs(MonotonicTime now);
 
+  PerIoConsumer<ThreadQueue> thread_queues_;
   // Guards the members below.
   std::mutex mutex_;
   std::uint64_t bytes_per_second_ = 0;

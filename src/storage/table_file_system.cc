@@ -184,8 +184,9 @@ class TableFileSystem final : public rocksdb::FileSystemWrapper {
   IOStatus ReopenWritableFile(const std::string& path, const rocksdb::FileOptions& options,
                               std::unique_ptr<rocksdb::FSWritableFile>* result,
                               rocksdb::IODebugContext* context) override {
-    // Deletions must be several times as fast as the compactions whose inputs they free.
-    wait_for_compaction_budget(policy_, deletion_step_bytes / 4);
+    // Deletions must be several times as fast as the compactions whose inputs they free. An
+    // ingestion reopens its file too, and requests may wait for that.
+    if (path.ends_with(".trash")) wait_for_compaction_budget(policy_, deletion_step_bytes / 4);
     return run_unless_stopped(
         [&] { return target()->ReopenWritableFile(path, options, result, context); });
   }
