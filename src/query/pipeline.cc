@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include <algorithm>
+
 #include "query/aggregation/stage.h"
 #include "query/aggregation/stage_list.h"
 #include "query/expression/expression.h"
@@ -94,8 +96,24 @@ Status Pipeline::push(DocumentView document, std::vector<std::string>& output) {
 
 Status Pipeline::finish(std::vector<std::string>& output) {
   static_cast<OutputStage&>(*stages_.back()).begin_call(output);
-  for (const StagePointer& stage : stages_) RETURN_IF_ERROR(stage->flush());
+  while (holds_documents()) RETURN_IF_ERROR(flush_first_holder());
   return {};
+}
+
+Status Pipeline::flush_document(std::vector<std::string>& output) {
+  static_cast<OutputStage&>(*stages_.back()).begin_call(output);
+  return flush_first_holder();
+}
+
+Status Pipeline::flush_first_holder() {
+  const WorkBudget budget;
+  const auto stage = std::ranges::find_if(stages_, &Stage::holds_documents);
+  CHECK(stage != stages_.end(), "none of {} stages holds a document", stages_.size());
+  return (*stage)->flush_document();
+}
+
+bool Pipeline::holds_documents() const {
+  return std::ranges::any_of(stages_, &Stage::holds_documents);
 }
 
 bool Pipeline::is_saturated() const { return stages_.front()->is_saturated(); }

@@ -30,6 +30,10 @@ class Pipeline {
   Status push(DocumentView document, std::vector<std::string>& output);
   // Ends the input and flushes the blocking stages ($group, $sort, $count, $sample). Call it once.
   Status finish(std::vector<std::string>& output);
+  // The steps of finish(), for a caller that must be able to stop between them. No push may follow.
+  // Each passes one held document on, with its own WorkBudget. Requires holds_documents().
+  Status flush_document(std::vector<std::string>& output);
+  bool holds_documents() const;
   // True if a $limit is reached, so that further input cannot change the result.
   bool is_saturated() const;
   // False if the stages only count their input, so that any documents give the same result.
@@ -39,6 +43,7 @@ class Pipeline {
 
  private:
   explicit Pipeline(std::vector<std::unique_ptr<Stage>> stages);
+  Status flush_first_holder();
 
   std::vector<std::unique_ptr<Stage>> stages_;
 };

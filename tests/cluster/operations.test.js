@@ -64,6 +64,36 @@ test('a write stops when its client has gone', async () => {
   await assertUpdateStopped('abandoned');
 });
 
+test('killOp frees the threads of stages that follow a $group or a $sort', async () => {
+  const router = await cluster.getRouter(0);
+  const value = { $reduce: { input: { $range: [0, 100_000] }, initialValue: '$_id', in: 1 } };
+  const connections = [];
+  // As many as the router has compute threads. Each would run for minutes.
+  for (const stage of [{ $group: { _id: '$_id' } }, { $sort: { copy: 1 } }].flatMap((x) => [x, x])) {
+    const connection = await openCommandConnection(cluster.basePort);
+    const slowStages = Array(5).fill([{ $set: { value } }, { $skip: 1 }]).flat();
+    const pipeline = [{ $skip: 1 }, stage, ...slowStages, { $count: 'n' }];
+    const reply = connection.runCommand({ aggregate: 'parcels', pipeline, cursor: {} });
+    connections.push({ connection, reply });
+  }
+  const filter = { host: router.name, docsExamined: documentCount, secs_running: { $gte: 1 } };
+  const operations = await waitUntil('every aggregation has read its input', async () => {
+    const { inprog } = await admin.command({ currentOp: 1, ...filter });
+    return inprog.length === connections.length && inprog;
+  });
+  for (const { opid, shards } of operations) {
+    assert.deepEqual(shards, ['shard0']);
+    await admin.command({ killOp: 1, op: opid });
+  }
+  for (const { connection, reply } of connections) {
+    assert.equal((await reply).code, 11601);
+    connection.socket.destroy();
+  }
+  const client = await cluster.connect({ router: 0, socketTimeoutMS: 10_000 });
+  const counts = client.db('test').collection('parcels').aggregate([{ $count: 'n' }]);
+  assert.deepEqual(await counts.toArray(), [{ n: documentCount }]);
+});
+
 test('$currentOp lists idle cursors, and a router that does not answer', async () => {
   const list = (options, filter) =>
     admin.aggregate([{ $currentOp: options }, { $match: filter }]).toArray();

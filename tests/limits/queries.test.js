@@ -118,7 +118,9 @@ test("slow stages on the router end at the command's maxTimeMS", async () => {
     { $skip: 1 },
     { $match: { $expr: makeSlowExpression(900) } },
   ];
-  await assert.rejects(parcels.aggregate(stages, { maxTimeMS: 1000 }).next(), { code: 50 });
+  for (const pipeline of [stages, [{ $group: { _id: '$_id' } }, ...stages]]) {
+    await assert.rejects(parcels.aggregate(pipeline, { maxTimeMS: 1000 }).next(), { code: 50 });
+  }
 });
 
 test('results that are much larger than their documents are streamed or refused', async () => {

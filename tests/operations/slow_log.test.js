@@ -15,18 +15,22 @@ before(async () => {
 });
 after(() => cluster.destroy());
 
+async function findRecord(name, command) {
+  const logPath = path.join(cluster.directory, 'logs', `${(await cluster.getRouter(0)).name}.log`);
+  const log = await readFile(logPath, 'utf8');
+  assert.doesNotMatch(log, /secret/);
+  const line = log.split('\n').find((text) => text.includes(`${command} namespace=test.${name}`));
+  return line && JSON.parse(line).message;
+}
+
 /** Repeats `run` on a new collection until the throttled log has a record of `command`. */
 async function getRecord(name, command, run) {
   const collection = database.collection(name);
   await collection.createIndex({ hub: 1 });
   await collection.insertMany(Array.from({ length: 200 }, (_, _id) => ({ _id, hub: _id % 10 })));
-  const logPath = path.join(cluster.directory, 'logs', `${(await cluster.getRouter(0)).name}.log`);
   return waitUntil(`the log has a record of ${command}`, async () => {
     await run(collection);
-    const log = await readFile(logPath, 'utf8');
-    assert.doesNotMatch(log, /secret/);
-    const line = log.split('\n').find((text) => text.includes(`${command} namespace=test.${name}`));
-    return line && JSON.parse(line).message;
+    return findRecord(name, command);
   });
 }
 
@@ -60,4 +64,26 @@ test('a write is logged with its index', async () => {
   const callCount = counts.pop();
   for (const count of counts) assert.ok(count >= 20 && count <= 20 * callCount, record);
   assert.ok(record.endsWith('shape={q: {hub: ?}, u: {$set: {note: ?}}}'), record);
+});
+
+test('a killed command is logged with its shard, although faster ones fill the log', async () => {
+  const collection = database.collection('killed');
+  await collection.insertMany(
+    Array.from({ length: 50_000 }, (_, _id) => ({ _id, text: `${'a'.repeat(14)}!b` })),
+  );
+  const admin = database.client.db('admin');
+  const update = collection
+    .updateOne({ text: /^(a|a?)+b/ }, { $set: { note: 'secret' } })
+    .catch((error) => error);
+  const { opid } = await waitUntil('the update has run for 2 s', async () => {
+    const filter = { op: 'update', secs_running: { $gte: 2 } };
+    return (await admin.command({ currentOp: 1, ...filter })).inprog[0];
+  });
+  await Promise.all(Array.from({ length: 50 }, () => admin.command({ ping: 1 })));
+  await admin.command({ killOp: 1, op: opid });
+  assert.equal((await update).code, 11601);
+  const record = await waitUntil('the log has the update', () => findRecord('killed', 'update'));
+  assert.match(record, / result=Interrupted .* plan=COLLSCAN .* slowest_shard=shard0 /);
+  const [, shardMs, routerMs] = record.match(/ shard_ms=(\d+) .* router_ms=(\d+) /);
+  assert.ok(Number(shardMs) > Number(routerMs), record);
 });

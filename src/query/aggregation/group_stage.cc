@@ -49,23 +49,28 @@ class GroupStage final : public Stage {
                                                 : make_memory_error("$group", memory_limit_bytes_);
   }
 
-  Status flush() override {
-    // Each of a pipeline's stages may hold up to the limit, so a finished one must hold nothing.
-    group_indexes_ = decltype(group_indexes_)();
-    std::string().swap(encoded_key_);
-    memory_bytes_ = 0;
-    for (Group& group : std::exchange(groups_, {})) {
-      document::Builder result;
-      result.append_value("_id", group.key);
-      for (std::size_t index = 0; index < group.accumulators.size(); ++index) {
-        const std::unique_ptr<Accumulator> accumulator = std::move(group.accumulators[index]);
-        result.append_value(specification_.fields[index].name, specification_.emits_states
-                                                                   ? accumulator->get_state()
-                                                                   : accumulator->get_result());
-      }
-      RETURN_IF_ERROR(emit_held(DocumentView(result.finish())));
+  bool holds_documents() const override { return !groups_.empty(); }
+
+  Status flush_document() override {
+    if (flushed_count_ == 0) {
+      group_indexes_ = decltype(group_indexes_)();
+      std::string().swap(encoded_key_);
     }
-    return {};
+    const Group group = std::move(groups_[flushed_count_++]);
+    if (flushed_count_ == groups_.size()) {
+      // Each of a pipeline's stages may hold up to the limit, so a finished one must hold nothing.
+      groups_ = decltype(groups_)();
+      memory_bytes_ = 0;
+    }
+    document::Builder result;
+    result.append_value("_id", group.key);
+    for (std::size_t index = 0; index < group.accumulators.size(); ++index) {
+      Accumulator& accumulator = *group.accumulators[index];
+      result.append_value(specification_.fields[index].name, specification_.emits_states
+                                                                 ? accumulator.get_state()
+                                                                 : accumulator.get_result());
+    }
+    return emit(DocumentView(result.finish()));
   }
 
   bool is_saturated() const override { return false; }
@@ -101,6 +106,7 @@ class GroupStage final : public Stage {
   GroupSpecification specification_;
   std::size_t memory_limit_bytes_;
   std::vector<Group> groups_;
+  std::size_t flushed_count_ = 0;
   absl::flat_hash_map<std::string, std::size_t> group_indexes_;
   std::string encoded_key_;
   std::size_t memory_bytes_ = 0;

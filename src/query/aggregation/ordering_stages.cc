@@ -20,13 +20,15 @@ class OrderingStage : public Stage {
             needed_count.value_or(std::numeric_limits<std::int64_t>::max()))),
         memory_limit_bytes_(memory_limit_bytes) {}
 
-  Status flush() override {
-    std::ranges::sort(entries_, {}, &Entry::key);
-    memory_bytes_ = 0;
-    for (Entry& entry : std::exchange(entries_, {})) {
-      RETURN_IF_ERROR(emit_held(DocumentView(std::exchange(entry.document, {}))));
-    }
-    return {};
+  bool holds_documents() const override { return !entries_.empty(); }
+
+  Status flush_document() override {
+    if (!std::exchange(is_flushing_, true)) std::ranges::sort(entries_, std::greater(), &Entry::key);
+    const Entry entry = std::move(entries_.back());
+    entries_.pop_back();
+    if (entries_.empty()) entries_.shrink_to_fit();
+    memory_bytes_ -= entry.get_size();
+    return emit(DocumentView(entry.document));
   }
   bool is_saturated() const override { return false; }
   std::size_t get_memory_bytes() const override { return memory_bytes_; }
@@ -66,6 +68,8 @@ class OrderingStage : public Stage {
   std::vector<Entry> entries_;
   std::size_t memory_bytes_ = 0;
   std::uint64_t input_count_ = 0;
+  // entries_ is in descending order.
+  bool is_flushing_ = false;
 };
 
 class SortStage final : public OrderingStage {

@@ -29,8 +29,10 @@ class Stage {
   void set_next(Stage* next) { next_ = next; }
 
   virtual Status push(DocumentView document) = 0;
-  // Ends the input: emits what the stage has held back.
-  virtual Status flush() { return {}; }
+  virtual bool holds_documents() const { return false; }
+  // Emits the next document that the stage has held back. No push may follow. Requires
+  // holds_documents().
+  virtual Status flush_document() { return {}; }
   // True if further input cannot change the pipeline's result.
   virtual bool is_saturated() const { return next_ != nullptr && next_->is_saturated(); }
   virtual bool reads_fields() const { return true; }
@@ -43,11 +45,6 @@ class Stage {
  protected:
   Status emit(DocumentView document) {
     return next_->is_saturated() ? Status() : next_->push(document);
-  }
-  // For flush(): each document that a stage has held back gets its own work limits.
-  Status emit_held(DocumentView document) {
-    const WorkBudget budget;
-    return emit(document);
   }
   Stage& get_next() const { return *next_; }
 

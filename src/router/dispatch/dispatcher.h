@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/cleanup/cleanup.h>
+
 #include <optional>
 #include <string_view>
 #include <vector>
@@ -104,12 +106,17 @@ class Dispatcher {
   template <typename Reply>
   Task<Result<Reply>> call_through_gate(ShardId shard, ShardGate& gate, Task<Result<Reply>> call) {
     CO_ASSIGN_OR_RETURN(Wait wait, enter_gate(shard, gate));
+    context_.profile.begin_call(shard);
+    absl::Cleanup record_interruption = [this, shard] {
+      context_.profile.record_call(shard, attempt_start_time_, context_.services.runtime.get_monotonic_time());
+    };
     std::optional<Result<Reply>> reply;
     if (is_driver_retryable(gate)) {
       reply = co_await Interruptible(std::move(call), gate.wait_for_eviction());
     } else {
       reply = co_await call;
     }
+    std::move(record_interruption).Cancel();
     if (!reply)
       reply = make_refusal(shard, /*outcome_unknown=*/gate.get_kind() == RequestKind::write);
     if (reply->ok()) context_.profile.record_reply(**reply);

@@ -116,6 +116,11 @@ std::string describe_operation(const Context& context, MonotonicTime now) {
       .append_string("planSummary", context.profile.format_plan())
       .append_int64("docsExamined",
                     static_cast<std::int64_t>(context.profile.examined_document_count));
+  entry.begin_array("shards");
+  for (const ShardId shard : context.profile.shards) {
+    entry.append_string("", context.services.shards.get_shard_name(shard));
+  }
+  entry.end_nested();
   append_owner(entry, connection.user_name, request.session_id);
   append_command(entry, context);
   return entry.finish();

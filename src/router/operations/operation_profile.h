@@ -13,12 +13,15 @@ namespace waybill::router {
 
 // What a command has done so far and where its time went, for the slow log and currentOp.
 struct OperationProfile {
+  void begin_call(ShardId shard) {
+    ++call_count;
+    if (std::ranges::count(shards, shard) == 0) shards.push_back(shard);
+  }
+
   // `end_time` must not be earlier than that of any recorded call.
   void record_call(ShardId shard, MonotonicTime start_time, MonotonicTime end_time) {
-    ++call_count;
     shard_time += end_time - std::max(start_time, last_call_end_time);
     last_call_end_time = end_time;
-    if (std::ranges::count(shards, shard) == 0) shards.push_back(shard);
     if (end_time - start_time < slowest_call_time) return;
     slowest_call_time = end_time - start_time;
     slowest_shard = shard;

@@ -63,7 +63,11 @@ void CommandMonitor::record_command(const Command* command, const Context& conte
   histogram->record_duration(duration);
   if (duration < slow_operation_threshold_) return;
   slow_operation_count_.increment();
-  if (!slow_operation_throttle_.admit_record(context.start_time + duration)) return;
+  // The commands that a long one has delayed must not keep it out of the log.
+  const MonotonicTime now = context.start_time + duration;
+  if (now >= slow_operation_throttle_.window_end) max_logged_duration_ = {};
+  if (!slow_operation_throttle_.admit_record(now) && duration <= 2 * max_logged_duration_) return;
+  max_logged_duration_ = std::max(max_logged_duration_, duration);
   WAYBILL_LOG(runtime_, info, "slow_operation",
               "command={} namespace={} duration_ms={} result={} client={} application={} user={} "
               "{} shape={}",

@@ -52,6 +52,8 @@ class CommandMonitor {
   Counter& failed_login_count_;
   Gauge& connection_count_;
   LogThrottle slow_operation_throttle_;
+  // Of the records in the current window of that throttle.
+  Duration max_logged_duration_{};
   LogThrottle closed_connection_throttle_;
   LogThrottle failed_login_throttle_;
 };

@@ -38,7 +38,7 @@ Task<Status> PipelineSource::fetch_documents(Context& context, std::size_t reque
                                              std::vector<std::string>& output) {
   CHECK(!is_exhausted(), "the pipeline has finished");
   State& state = *state_;
-  if (state.pending.empty()) {
+  if (!state.has_work()) {
     // Stages may discard or absorb documents, so only the first fetch is kept small.
     const std::size_t input_count = std::exchange(is_first_fetch_, false) ? requested_count : 0;
     std::vector<std::string> documents;
@@ -59,31 +59,37 @@ Task<Status> PipelineSource::fetch_documents(Context& context, std::size_t reque
       }));
   append_documents(std::exchange(state.output, {}), output);
   state_bytes_ = std::max(state_bytes_, state.pending_bytes + state.pipeline.get_memory_bytes());
-  if (state.is_input_exhausted && state.pending.empty()) input_.reset();
+  if (state.is_input_exhausted && !state.has_work()) input_.reset();
   co_return context.query_memory.raise_charge(get_buffered_bytes());
 }
 
 Status PipelineSource::State::process_documents(std::size_t max_bytes) {
   std::size_t output_bytes = 0;
   std::int64_t step_count = 0;
-  while (!pending.empty() && !pipeline.is_saturated() && output_bytes < max_bytes &&
-         step_count < query::WorkBudget::max_expression_steps / steps_per_budget) {
+  while (true) {
+    if (pipeline.is_saturated()) {
+      is_input_exhausted = true;
+      pending.clear();
+      pending_bytes = 0;
+    }
+    if (!has_work() || output_bytes >= max_bytes ||
+        step_count >= query::WorkBudget::max_expression_steps / steps_per_budget) {
+      return {};
+    }
     const std::size_t first_index = output.size();
     const query::WorkBudget budget;
-    RETURN_IF_ERROR(pipeline.push(DocumentView(pending.front()), output));
+    if (pending.empty()) {
+      RETURN_IF_ERROR(pipeline.flush_document(output));
+    } else {
+      RETURN_IF_ERROR(pipeline.push(DocumentView(pending.front()), output));
+      pending_bytes -= pending.front().size();
+      pending.pop_front();
+    }
     step_count += count_used_steps();
-    pending_bytes -= pending.front().size();
-    pending.pop_front();
     for (const std::string& result : std::span(output).subspan(first_index)) {
       output_bytes += result.size();
     }
   }
-  if (pipeline.is_saturated()) {
-    is_input_exhausted = true;
-    pending.clear();
-    pending_bytes = 0;
-  }
-  return is_input_exhausted && pending.empty() ? pipeline.finish(output) : Status();
 }
 
 std::size_t PipelineSource::get_buffered_bytes() const {

@@ -24,9 +24,12 @@ class PipelineSource final : public DocumentSource {
  private:
   // Shared with the job of a step, which outlives this object if the command is cancelled.
   struct State {
-    // Pushes pending documents for a bounded amount of work, or until `output` has `max_bytes`.
-    // Finishes the pipeline after the last.
+    // Pushes pending documents, and after the last one flushes the pipeline. Returns after a
+    // bounded amount of work, or when `output` has `max_bytes`.
     Status process_documents(std::size_t max_bytes);
+    bool has_work() const {
+      return !pending.empty() || (is_input_exhausted && pipeline.holds_documents());
+    }
 
     query::Pipeline pipeline;
     // Fetched from the input and not yet pushed.
