@@ -178,6 +178,7 @@ rpc::Client::PendingCall& ReplicaSetClient::start_attempt(Call& call, MemberPoin
   attempt.member = std::move(member);
   attempt.term = primary_term_;
   attempt.start_time = runtime_.get_monotonic_time();
+  attempt.pending.may_borrow_request = true;
   client_.start_call(attempt.pending, call.method, attempt.member->peer, call.request,
                      call.deadline);
   if (--attempts_until_connect_ == 0) connect_next_follower();

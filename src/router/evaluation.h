@@ -9,6 +9,7 @@
 #include "query/work_budget.h"
 #include "runtime/condition.h"
 #include "runtime/executor.h"
+#include "runtime/prefault.h"
 
 // Keeps work whose size a client chooses from holding up the event loop.
 namespace waybill::router {
@@ -34,9 +35,9 @@ Task<std::invoke_result_t<Function&>> run_query_step(Runtime& runtime, std::size
   co_return co_await run_in_background(runtime, ThreadPool::compute, std::move(function));
 }
 
-inline Task<std::string> copy_in_slices(Runtime& runtime, std::string_view bytes) {
-  std::string copy;
-  copy.reserve(bytes.size());
+// The copy has room for `spare_bytes` more.
+inline Task<std::string> copy_in_slices(Runtime& runtime, std::string_view bytes, std::size_t spare_bytes = 0) {
+  std::string copy = co_await allocate_resident_string(runtime, bytes.size() + spare_bytes);
   while (copy.size() < bytes.size()) {
     copy.append(bytes.substr(copy.size(), max_inline_bytes));
     co_await yield_if_needed(runtime, count_work_units(max_inline_bytes));

@@ -49,6 +49,10 @@ class Client {
     MonotonicTime deadline = no_deadline;
     enum class ReplyStage : std::uint8_t { awaited, arriving, parsing };
     ReplyStage reply_stage = ReplyStage::awaited;
+    // Set it before start_call if the request stays unchanged until this call finishes or is
+    // destroyed. Its large fields are then copied only as they are sent.
+    bool may_borrow_request = false;
+    bool is_request_borrowed = false;
     bool is_finished = false;
     Status status;
   };
@@ -91,7 +95,8 @@ class Client {
   // For a client that calls only its own replica set: supplies the set_id of peers that have none.
   void bind_set_id(SetIdSource source) { get_default_set_id_ = std::move(source); }
 
-  // The steps of call(), for a caller that waits for other events too. `request` is not used later.
+  // The steps of call(), for a caller that waits for other events too. `request` is not used later,
+  // except under PendingCall::may_borrow_request.
   void start_call(PendingCall& pending, const MethodDescriptor& method, const Peer& peer,
                   const google::protobuf::MessageLite& request, MonotonicTime deadline);
 

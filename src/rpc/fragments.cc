@@ -18,20 +18,27 @@ bool is_bulk_channel(std::uint16_t channel) {
 
 }  // namespace
 
-void FrameWriter::write_frame(const OutgoingFrame& frame, WorkClass work_class) {
+bool FrameWriter::write_frame(const OutgoingFrame& frame, WorkClass work_class, bool may_borrow) {
   const bool is_small = frame.get_body_bytes() <= fragment_bytes;
   if (is_urgent(frame, work_class) || (frame.get_body_bytes() < Stream::min_shared_output_bytes &&
                                        stream_.get_unsent_bytes() < fragment_bytes)) {
-    return frame.write_to(stream_);
+    frame.write_to(stream_);
+    return false;
   }
-  QueuedFrame queued{frame.get_header().call_id, frame.encode_parts()};
-  for (const SharedBytes& part : queued.parts) queued.remaining_bytes += part->size();
+  QueuedFrame queued{frame.get_header().call_id, frame.encode_parts(may_borrow)};
+  std::size_t borrowed_bytes = 0;
+  for (const FramePart& part : queued.parts) {
+    queued.remaining_bytes += part.bytes.size();
+    if (!part.owner) borrowed_bytes += part.bytes.size();
+  }
+  borrowed_bytes_ += borrowed_bytes;
   queued_bytes_ += queued.remaining_bytes;
   if (!queues_) queues_ = std::make_unique<PerWorkClass<ClassQueues>>();
   const bool is_long = work_class == WorkClass::point && frame.get_body_bytes() > mebibyte;
   ClassQueues& queues = (*queues_)[is_long ? WorkClass::bulk : work_class];
   (is_small ? queues.small_frames : queues.large_frames).push_back(std::move(queued));
   write_fragments();
+  return borrowed_bytes > 0;
 }
 
 bool FrameWriter::can_write(WorkClass work_class) const {
@@ -75,27 +82,35 @@ void FrameWriter::write_fragments() {
   }
 }
 
+void FrameWriter::write_fragment_header(std::uint16_t channel, std::uint64_t call_id, std::size_t byte_count) {
+  append_frame_header(stream_.get_output_buffer(),
+                      {FrameKind::fragment, channel, call_id, HybridTime{fragment_count_++}}, byte_count);
+}
+
 void FrameWriter::write_fragment(std::deque<QueuedFrame>& queue, std::uint16_t channel) {
   QueuedFrame& frame = queue.front();
   std::size_t byte_count = channel >= first_small_channel
                                ? frame.remaining_bytes
                                : std::min(frame.remaining_bytes, fragment_bytes);
-  append_frame_header(stream_.get_output_buffer(),
-                      {FrameKind::fragment, channel, frame.call_id, HybridTime{fragment_count_++}},
-                      byte_count);
+  write_fragment_header(channel, frame.call_id, byte_count);
+  frame.is_started = true;
   frame.remaining_bytes -= byte_count;
   queued_bytes_ -= byte_count;
   if (is_bulk_channel(channel)) written_bytes_ += byte_count;
   while (byte_count > 0) {
-    SharedBytes& part = frame.parts[frame.part_index];
-    const std::string_view bytes = std::string_view(*part).substr(frame.part_offset, byte_count);
-    stream_.write_shared(part, bytes);
+    FramePart& part = frame.parts[frame.part_index];
+    const std::string_view bytes = part.bytes.substr(0, byte_count);
+    if (part.owner) {
+      stream_.write_shared(part.owner, bytes);
+    } else {
+      stream_.write(bytes);
+      borrowed_bytes_ -= bytes.size();
+    }
     byte_count -= bytes.size();
-    frame.part_offset += bytes.size();
-    if (frame.part_offset == part->size()) {
-      part.reset();
+    part.bytes.remove_prefix(bytes.size());
+    if (part.bytes.empty()) {
+      part.owner.reset();
       ++frame.part_index;
-      frame.part_offset = 0;
     }
   }
   if (frame.remaining_bytes == 0) queue.pop_front();
@@ -103,11 +118,16 @@ void FrameWriter::write_fragment(std::deque<QueuedFrame>& queue, std::uint16_t c
 
 bool FrameWriter::withdraw_frame(std::uint64_t call_id) {
   if (queued_bytes_ == 0) return false;
-  for (ClassQueues& queues : *queues_) {
+  for (const WorkClass work_class : work_classes) {
+    ClassQueues& queues = (*queues_)[work_class];
     for (std::deque<QueuedFrame>* queue : {&queues.small_frames, &queues.large_frames}) {
       const auto frame = std::ranges::find(*queue, call_id, &QueuedFrame::call_id);
       if (frame == queue->end()) continue;
-      if (frame->part_index > 0 || frame->part_offset > 0) return false;
+      // Only a large frame takes several fragments.
+      if (frame->is_started) write_fragment_header(to_underlying(work_class), call_id, 0);
+      for (const FramePart& part : frame->parts) {
+        if (!part.owner) borrowed_bytes_ -= part.bytes.size();
+      }
       queued_bytes_ -= frame->remaining_bytes;
       queue->erase(frame);
       return true;
@@ -149,6 +169,10 @@ Result<std::optional<AssembledFrame>> FrameAssembler::add_fragment(const Frame& 
   if (is_bulk_channel(channel)) received_bytes_ += fragment.body.size();
   partial_frames_.resize(channel_count);
   InputBuffer& buffer = partial_frames_[channel];
+  if (fragment.body.empty()) {
+    buffer = {};
+    return std::nullopt;
+  }
   const std::size_t frame_bytes =
       get_frame_size(buffer.empty() ? fragment.body : buffer.get_bytes());
   if (frame_bytes > frame_header_bytes + max_body_bytes ||

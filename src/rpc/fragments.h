@@ -31,28 +31,32 @@ class FrameWriter {
     return work_class <= WorkClass::point && frame.get_body_bytes() <= fragment_bytes;
   }
 
-  void write_frame(const OutgoingFrame& frame, WorkClass work_class);
+  // With `may_borrow`, it returns true if it refers to the frame's message until it has written the
+  // frame, or until withdraw_frame.
+  bool write_frame(const OutgoingFrame& frame, WorkClass work_class, bool may_borrow = false);
   // Call it when the stream has drained.
   void write_fragments();
   void handle_credit(const FrameHeader& credit);
   // Call it on a ping or a pong, which show that a call is late: a credit may have been lost.
   void reopen_window();
-  // Removes the call's frame if none of it has been written, and returns whether it did.
+  // Removes the call's frame unless all of it has been written, and returns whether it did.
   bool withdraw_frame(std::uint64_t call_id);
 
   // Each covers the frames that have not been written completely.
   std::size_t get_queued_bytes() const { return queued_bytes_; }
+  // The memory that they hold, which excludes borrowed bytes.
+  std::size_t get_owned_bytes() const { return queued_bytes_ - borrowed_bytes_; }
   std::size_t get_queued_count() const;
   std::optional<std::uint64_t> find_lowest_call_id() const;
 
  private:
   struct QueuedFrame {
     std::uint64_t call_id = 0;
-    std::vector<SharedBytes> parts;
+    std::vector<FramePart> parts;
     std::size_t remaining_bytes = 0;
-    // The position of the next byte to write.
+    // The next part to write. Written bytes are removed from the parts.
     std::size_t part_index = 0;
-    std::size_t part_offset = 0;
+    bool is_started = false;
   };
   // A frame of one fragment has its own queue, so that it does not wait for a larger one.
   struct ClassQueues {
@@ -61,6 +65,7 @@ class FrameWriter {
   };
 
   bool can_write(WorkClass work_class) const;
+  void write_fragment_header(std::uint16_t channel, std::uint64_t call_id, std::size_t byte_count);
   void write_fragment(std::deque<QueuedFrame>& queue, std::uint16_t channel);
 
   Stream& stream_;
@@ -68,6 +73,7 @@ class FrameWriter {
   std::unique_ptr<PerWorkClass<ClassQueues>> queues_;
   FairShares shares_;
   std::size_t queued_bytes_ = 0;
+  std::size_t borrowed_bytes_ = 0;
   std::uint64_t fragment_count_ = 0;
   // Of class bulk.
   std::uint64_t written_bytes_ = 0;

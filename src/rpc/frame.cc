@@ -42,26 +42,47 @@ class PartStream final : public google::protobuf::io::ZeroCopyOutputStream {
  public:
   static constexpr std::size_t part_bytes = 256 * kibibyte;
 
-  PartStream(std::vector<SharedBytes>& parts, std::size_t total_bytes)
+  PartStream(std::vector<FramePart>& parts, std::size_t total_bytes)
       : parts_(parts), total_bytes_(total_bytes) {}
 
   bool Next(void** data, int* size) override {
     if (offered_bytes_ == total_bytes_) return false;
-    auto part =
-        std::make_shared<std::string>(std::min(part_bytes, total_bytes_ - offered_bytes_), '\0');
-    *data = part->data();
-    *size = static_cast<int>(part->size());
-    offered_bytes_ += part->size();
-    parts_.push_back(std::move(part));
+    if (spare_bytes_ == 0) {
+      spare_bytes_ = std::min(part_bytes, total_bytes_ - offered_bytes_);
+      buffer_ = std::make_shared<std::string>(spare_bytes_, '\0');
+    }
+    char* begin = buffer_->data() + buffer_->size() - spare_bytes_;
+    const std::size_t byte_count =
+        std::min(std::exchange(spare_bytes_, 0), total_bytes_ - offered_bytes_);
+    *data = begin;
+    *size = static_cast<int>(byte_count);
+    offered_bytes_ += byte_count;
+    parts_.push_back({{begin, byte_count}, buffer_});
     return true;
   }
-  void BackUp(int count) override { CHECK(count == 0, "the message is {} bytes short", count); }
+  void BackUp(int count) override {
+    if (count == 0) return;
+    offered_bytes_ -= count;
+    spare_bytes_ = buffer_->data() + buffer_->size() - (parts_.back().bytes.end() - count);
+    parts_.back().bytes.remove_suffix(count);
+    if (parts_.back().bytes.empty()) parts_.pop_back();
+  }
   std::int64_t ByteCount() const override { return static_cast<std::int64_t>(offered_bytes_); }
 
+  bool AllowsAliasing() const override { return true; }
+  bool WriteAliasedRaw(const void* data, int size) override {
+    if (size > 0) parts_.push_back({{static_cast<const char*>(data), std::size_t(size)}, nullptr});
+    offered_bytes_ += size;
+    return true;
+  }
+
  private:
-  std::vector<SharedBytes>& parts_;
+  std::vector<FramePart>& parts_;
   std::size_t total_bytes_;
   std::size_t offered_bytes_ = 0;
+  std::shared_ptr<std::string> buffer_;
+  // The unused end of buffer_.
+  std::size_t spare_bytes_ = 0;
 };
 
 Status check_body_size(std::size_t body_bytes, std::size_t limit_bytes) {
@@ -166,11 +187,13 @@ void OutgoingFrame::write_to(Stream& stream) const {
   }
 }
 
-std::vector<SharedBytes> OutgoingFrame::encode_parts() const {
-  std::vector<SharedBytes> parts;
+std::vector<FramePart> OutgoingFrame::encode_parts(bool may_borrow) const {
+  std::vector<FramePart> parts;
   std::string copied;
   const auto finish_copied_part = [&] {
-    if (!copied.empty()) parts.push_back(std::make_shared<std::string>(std::exchange(copied, {})));
+    if (copied.empty()) return;
+    const SharedBytes owner = std::make_shared<std::string>(std::exchange(copied, {}));
+    parts.push_back({*owner, owner});
   };
   if (message_bytes_ <= PartStream::part_bytes) {
     append_message(copied);
@@ -179,7 +202,11 @@ std::vector<SharedBytes> OutgoingFrame::encode_parts() const {
     finish_copied_part();
     PartStream stream(parts, message_bytes_);
     CodedOutputStream output(&stream);
+    output.EnableAliasing(may_borrow);
     body_->SerializeWithCachedSizes(&output);
+    output.Trim();
+    CHECK(std::cmp_equal(stream.ByteCount(), message_bytes_), "serialized {} of message_bytes={}",
+          stream.ByteCount(), message_bytes_);
   }
   for (const SharedField& field : shared_fields_) {
     copied.append(FieldPrefix(field).get_bytes());
@@ -188,7 +215,7 @@ std::vector<SharedBytes> OutgoingFrame::encode_parts() const {
         copied.append(*part);
       } else {
         finish_copied_part();
-        parts.push_back(part);
+        parts.push_back({*part, part});
       }
     }
   }

@@ -33,7 +33,7 @@ enum class FrameKind : std::uint16_t {
   cancel = 9,      // Client; no body. The caller has given up.
   // Both. The body is the next part of another frame, whose channel is in the method field and
   // whose call is in the call field. The time field counts the connection's fragments in this
-  // direction.
+  // direction. An empty body withdraws the frame.
   fragment = 10,
   // Both; no body. The call field is the number of bytes received in fragments of class bulk. The
   // method field is 1 if input has accumulated in the receiver's socket.
@@ -67,6 +67,13 @@ Result<std::optional<Frame>> parse_frame(std::string_view data, std::size_t body
 // Appends the header of a frame whose body has `body_bytes`.
 void append_frame_header(std::string& output, const FrameHeader& header, std::size_t body_bytes);
 
+// Some bytes of an encoded frame.
+struct FramePart {
+  std::string_view bytes;
+  // Null if the bytes are borrowed from the frame's message.
+  SharedBytes owner;
+};
+
 // A frame before it is encoded. It refers to the arguments of create().
 class OutgoingFrame {
  public:
@@ -78,8 +85,9 @@ class OutgoingFrame {
   const FrameHeader& get_header() const { return *header_; }
   std::size_t get_body_bytes() const { return body_bytes_; }
   void write_to(Stream& stream) const;
-  // The frame is the concatenation of the result, none of which is empty.
-  std::vector<SharedBytes> encode_parts() const;
+  // The frame is the concatenation of the result, none of which is empty. With `may_borrow`, the
+  // message's large fields are not copied, and must not change while the result is in use.
+  std::vector<FramePart> encode_parts(bool may_borrow) const;
 
  private:
   OutgoingFrame() = default;

@@ -182,6 +182,57 @@ TEST_F(RpcSchedulingTest, CarriesMessagesAroundEveryBoundary) {
   }
 }
 
+class RpcBorrowingTest : public RpcSchedulingTest {
+ protected:
+  static constexpr TestMethod echo_method{6, WorkClass::bulk};
+
+  struct Call {
+    Call(RpcBorrowingTest& test, std::size_t message_bytes, std::size_t detail_bytes)
+        : pending(test.runtime, reply) {
+      request.mutable_message()->resize(message_bytes, 'm');
+      request.mutable_detail()->resize(detail_bytes, 'd');
+      pending.may_borrow_request = true;
+      test.client.start_call(pending, echo_method, test.peer, request, no_deadline);
+    }
+    bool is_echoed() const {
+      return pending.is_finished && reply.SerializeAsString() == request.SerializeAsString();
+    }
+
+    ErrorBody request;
+    ErrorBody reply;
+    Client::PendingCall pending;
+  };
+
+  RpcBorrowingTest() {
+    server.register_handler(echo_method, [this](ErrorBody&& request) { return echo(request); });
+  }
+  Task<Result<ErrorBody>> echo(const ErrorBody& request) {
+    ++start_count;
+    co_return request;
+  }
+};
+
+TEST_F(RpcBorrowingTest, CarriesBorrowedAndCopiedFieldsAroundEveryBoundary) {
+  for (std::size_t size = 4 * fragment_bytes - 40; size < 4 * fragment_bytes + 24; ++size) {
+    for (const std::size_t other_size : {std::size_t{0}, std::size_t{3}, std::size_t{200}, size}) {
+      const Call first(*this, size, other_size);
+      const Call second(*this, other_size, size);
+      world.run_for(1s);
+      ASSERT_TRUE(first.is_echoed() && second.is_echoed()) << size << " " << other_size;
+    }
+  }
+}
+
+TEST_F(RpcBorrowingTest, BorrowedRequestsAreNotRefusedAndAnAbandonedOneIsWithdrawn) {
+  std::deque<Call> borrowing_calls;
+  for (int count = 0; count < 7; ++count) borrowing_calls.emplace_back(*this, 15 * mebibyte, 0);
+  // Its first fragment has been written.
+  borrowing_calls.pop_front();
+  world.run_for(10s);
+  EXPECT_EQ(start_count, 6);
+  for (const Call& call : borrowing_calls) EXPECT_TRUE(call.is_echoed());
+}
+
 TEST_F(RpcSchedulingTest, TimeoutDoesNotDiscardAReplyThatIsArriving) {
   std::deque<Segment> held_segments;
   world.get_fabric().set_interceptor([&](Segment& segment) {

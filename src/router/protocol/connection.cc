@@ -57,6 +57,10 @@ Connection::~Connection() {
 
 Task<> Connection::serve() {
   while (has_request_ || !is_finished()) {
+    if (required_capacity_ > 0) {
+      co_await grow_frame();
+      continue;
+    }
     if (!has_request_) {
       const bool is_notified = co_await state_.changed.wait(get_request_deadline());
       if (!is_notified && !has_request_) close_connection("timeout while waiting for a request");
@@ -92,6 +96,13 @@ Task<> Connection::serve() {
     finish_request();
     if (state_.is_over_limit) break;
   }
+}
+
+Task<> Connection::grow_frame() {
+  set_work_class(services_.runtime, WorkClass::bulk);
+  frame_ = co_await copy_in_slices(services_.runtime, frame_, required_capacity_ - frame_.size());
+  required_capacity_ = 0;
+  resume_stream();
 }
 
 Task<> Connection::prepare_large_request() {
@@ -151,7 +162,18 @@ void Connection::finish_request() {
   frame_size_ = 0;
   has_request_ = false;
   state_.large_request.reset();
+  resume_stream();
+}
+
+void Connection::resume_stream() {
   if (std::exchange(has_paused_stream_, false) && !state_.is_closed) stream_->resume_reading();
+}
+
+std::size_t Connection::select_frame_capacity(std::size_t received_bytes) const {
+  // The steps lead to frame_size_, so that the last copy is of a small part.
+  std::size_t capacity = frame_size_;
+  while (capacity / max_reservation_factor >= received_bytes) capacity /= max_reservation_factor;
+  return capacity;
 }
 
 std::size_t Connection::receive_frame(std::string_view data) {
@@ -171,9 +193,11 @@ std::size_t Connection::receive_frame(std::string_view data) {
   data = data.substr(0, frame_size_ - frame_.size());
   const std::size_t received_bytes = frame_.size() + data.size();
   if (received_bytes > frame_.capacity()) {
-    // The steps lead to frame_size_, so that the last copy is of a small part.
-    std::size_t capacity = frame_size_;
-    while (capacity / max_reservation_factor >= received_bytes) capacity /= max_reservation_factor;
+    const std::size_t capacity = select_frame_capacity(received_bytes);
+    if (capacity >= min_prefaulted_bytes) {
+      required_capacity_ = capacity;
+      return 0;
+    }
     frame_.reserve(capacity);
   }
   frame_.append(data);
@@ -187,16 +211,17 @@ std::size_t Connection::receive_frame(std::string_view data) {
 std::size_t Connection::handle_data(std::string_view data) {
   if (data.empty()) return 0;
   std::size_t consumed_bytes = 0;
-  if (!has_request_) {
+  const auto is_busy = [this] { return has_request_ || required_capacity_ > 0; };
+  if (!is_busy()) {
     consumed_bytes = receive_frame(data);
-    if (has_request_ || !partial_request_time_) state_.changed.notify_one();
+    if (is_busy() || !partial_request_time_) state_.changed.notify_one();
     if (has_request_) {
       partial_request_time_.reset();
     } else if (!partial_request_time_) {
       partial_request_time_ = services_.runtime.get_monotonic_time();
     }
   }
-  if (has_request_ && consumed_bytes < data.size() && !state_.is_closed) {
+  if (is_busy() && consumed_bytes < data.size() && !state_.is_closed) {
     has_paused_stream_ = true;
     stream_->pause_reading();
   }

@@ -38,6 +38,10 @@ class Connection final : public ListHook<>,
 
   // Adds the bytes of `data` that belong to the next request, and returns their count.
   std::size_t receive_frame(std::string_view data);
+  // The next capacity of frame_, if it must hold `received_bytes`.
+  std::size_t select_frame_capacity(std::size_t received_bytes) const;
+  Task<> grow_frame();
+  void resume_stream();
   Task<> prepare_large_request();
   void close_connection(std::string_view reason);
   bool is_finished() const;
@@ -57,6 +61,8 @@ class Connection final : public ListHook<>,
   std::size_t frame_size_ = 0;
   // The whole request has arrived.
   bool has_request_ = false;
+  // Unless zero, the input waits until serve() has given frame_ this capacity.
+  std::size_t required_capacity_ = 0;
   // When the first bytes of an incomplete request arrived.
   std::optional<MonotonicTime> partial_request_time_;
   // When the last request arrived, or else the connection was accepted.
