@@ -1,12 +1,13 @@
 #!/usr/bin/env bash
 # Installs third-party programs for tests and benchmarks into build/peers (or $WAYBILL_PEERS).
 #
-# Usage: scripts/install_peers.sh [mongodb] [clients] [mongosh] [python_tools]
+# Usage: scripts/install_peers.sh [mongodb] [clients] [mongosh] [promtool] [python_tools]
 #   mongodb       MongoDB 7.0.34, a release build, from conda-forge (requires micromamba)
 #   clients       PyMongo and the database tools, from conda-forge (requires micromamba)
 #   mongosh       the MongoDB shell, from npm
+#   promtool      Prometheus's rule checker, from Debian's package, without installing its service
 #   python_tools  Ruff and mypy, from conda-forge (requires micromamba)
-# The default is the first three, which the tests need.
+# The default is the first four, which the tests need.
 set -euo pipefail
 
 peers_directory=${WAYBILL_PEERS:-$(cd "$(dirname "$0")/.." && pwd)/build/peers}
@@ -34,15 +35,27 @@ install_mongosh() {
     mongosh@2.14.4
 }
 
-(($# > 0)) || set -- mongodb clients mongosh
+install_promtool() {
+  local prefix=$peers_directory/promtool
+  [[ -x $prefix/bin/promtool ]] && return
+  echo "installing promtool into $prefix"
+  mkdir -p "$prefix/bin"
+  (cd "$prefix" && apt-get download -qq prometheus)
+  dpkg-deb --fsys-tarfile "$prefix"/prometheus_*.deb |
+    tar --extract --directory "$prefix/bin" --strip-components 3 ./usr/bin/promtool
+  rm "$prefix"/prometheus_*.deb
+}
+
+(($# > 0)) || set -- mongodb clients mongosh promtool
 for peer in "$@"; do
   case $peer in
     mongodb) install_conda_peer mongodb mongos mongodb=7.0.34 ;;
     clients) install_conda_peer clients mongodump 'pymongo>=4.10' mongo-tools ;;
     mongosh) install_mongosh ;;
+    promtool) install_promtool ;;
     python_tools) install_conda_peer python_tools mypy ruff mypy 'pymongo>=4.10' ;;
     *)
-      echo "unknown peer '$peer'; expected mongodb, clients, mongosh or python_tools" >&2
+      echo "unknown peer '$peer'; expected mongodb, clients, mongosh, promtool or python_tools" >&2
       exit 2
       ;;
   esac

@@ -110,6 +110,21 @@ const makeReplacement = (name, mebibytes, clientCount) => ({
   ),
 });
 
+/** @type {(name: string, deletesOutput: boolean) => Neighbour} */
+const makeBackup = (name, deletesOutput) => ({
+  name,
+  description: `A backup of 400 MB to the same disk${deletesOutput ? ', which is then deleted' : ''}`,
+  clientCount: 1,
+  prepare: loadDocuments(30_000, 10_000),
+  createOperation:
+    ({ directory }) =>
+    async () => {
+      const output = await mkdtemp(path.join(directory, 'backup-'));
+      await runProcess(waybillBinary, ['backup', '--directory', directory, '--output', output]);
+      if (deletesOutput) await rm(output, { recursive: true });
+    },
+});
+
 /**
  * Logs in `count` new connections at once, and closes them.
  * @param {string} uri
@@ -284,19 +299,8 @@ export const neighbours = [
       async () =>
         collection.dropIndex(await collection.createIndex({ text: 1 })),
   },
-  {
-    name: 'backup',
-    description: 'A backup of 400 MB to the same disk',
-    clientCount: 1,
-    prepare: loadDocuments(30_000, 10_000),
-    createOperation:
-      ({ directory }) =>
-      async () => {
-        const output = await mkdtemp(path.join(directory, 'backup-'));
-        await runProcess(waybillBinary, ['backup', '--directory', directory, '--output', output]);
-        await rm(output, { recursive: true });
-      },
-  },
+  makeBackup('backup', true),
+  makeBackup('backup-retained', false),
   {
     name: 'range-moves',
     description: 'A range of 32 MiB moves back and forth',

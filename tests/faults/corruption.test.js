@@ -5,6 +5,7 @@ import { existsSync } from 'node:fs';
 import { stat } from 'node:fs/promises';
 import { test } from 'node:test';
 import { setTimeout as sleep } from 'node:timers/promises';
+import { assertCriticalAlerts } from '../harness/alerts.js';
 import { startCluster } from '../harness/cluster.js';
 import { runProcess, waitUntil, waybillBinary } from '../harness/process.js';
 import { findLargestTable, invertByte, invertStoredBytes } from '../harness/table_files.js';
@@ -138,6 +139,8 @@ test('if every copy is damaged, only requests that touch the damage fail', async
     'every member reports damage',
     async () => (await cluster.sumMetric(members, 'waybill_member_damaged')) === 3,
   );
+  await assertCriticalAlerts(cluster, ['WaybillDataDamaged']);
+  await assert.rejects(cluster.runCommand('status'), /has damaged data/);
   await cluster.killNodes(...(await cluster.getMembers('shard0')));
   await cluster.start();
 

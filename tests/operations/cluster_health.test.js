@@ -4,6 +4,7 @@ import { readFile, readdir, rm, writeFile } from 'node:fs/promises';
 import path from 'node:path';
 import { test } from 'node:test';
 import { MongoClient } from 'mongodb';
+import { assertCriticalAlerts } from '../harness/alerts.js';
 import { startCluster } from '../harness/cluster.js';
 import { FakeClock } from '../harness/fake_clock.js';
 import { reservePorts } from '../harness/ports.js';
@@ -53,6 +54,7 @@ test('a dead shard, and then an emptied one, fails the status and has a metric',
   const members = await cluster.getMembers('shard0');
   await cluster.killNodes(members.find(({ state }) => state === 'follower'));
   assert.match(await cluster.runCommand('status'), /^warning: shard0-\d is unreachable/m);
+  await assertCriticalAlerts(cluster, []);
 
   await cluster.killNodes(...members);
   await assertCritical(cluster, /shard0 has no primary/);
@@ -61,6 +63,7 @@ test('a dead shard, and then an emptied one, fails the status and has a metric',
     const metrics = await (await fetch(`http://127.0.0.1:${metrics_port}/metrics`)).text();
     return metrics.includes('waybill_shard_available{replica_set="shard0"} 0');
   });
+  await assertCriticalAlerts(cluster, ['WaybillShardUnavailable']);
 
   for (const member of members) await rm(member.data_directory, { recursive: true });
   await cluster.removeMarkers(...members);
@@ -72,9 +75,11 @@ test('a dead shard, and then an emptied one, fails the status and has a metric',
 test('a certificate that expires within 30 days fails the status', async (context) => {
   const cluster = await startTestCluster(context, { isSecure: true });
   await cluster.runCommand('status');
+  await assertCriticalAlerts(cluster, []);
   await regenerateCredentials(cluster, -3640 * day);
   await cluster.start();
   await assertCritical(cluster, /a certificate of \S+ expires in 12 days/);
+  await assertCriticalAlerts(cluster, ['WaybillCertificateExpiring']);
 });
 
 test('a certificate that is not yet valid is named', async (context) => {
