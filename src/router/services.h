@@ -16,6 +16,7 @@
 #include "router/protocol/connection_limiter.h"
 #include "router/protocol/fail_point.h"
 #include "router/read/cursor_registry.h"
+#include "router/write/large_statement.h"
 #include "router/write/session_limiter.h"
 #include "router/write/session_pool.h"
 #include "routing/routing_cache.h"
@@ -62,6 +63,7 @@ struct Services {
   PatternCache patterns;
   SessionPool sessions;
   SessionLimiter session_limiter;
+  LargeStatementQueues large_statements{runtime, shards};
   CursorRegistry cursors;
   auth::UserCache users;
   FailPoint fail_point;

@@ -94,3 +94,28 @@ test('concurrent updates of a large document each apply once through a failover'
   );
   await assertMembersAgree();
 });
+
+test('concurrent large writes reach a shard one at a time, and all take effect', async () => {
+  const collection = client.db('ravelo').collection('scans');
+  await collection.insertOne({ _id: -1 });
+  const text = 'x'.repeat(5 << 20);
+  const ids = makeNumbers(12);
+  // The router moves each `_id` to the front.
+  let isWriting = true;
+  const writes = Promise.all(ids.map((_id) => collection.insertOne({ text, _id })))
+    .then(() => Promise.all(ids.map((_id) => collection.replaceOne({ _id }, { text, n: _id }))))
+    .finally(() => (isWriting = false));
+  const sentCounts = [];
+  while (isWriting) {
+    const filter = { op: { $in: ['insert', 'update'] }, shards: { $ne: [] } };
+    sentCounts.push((await client.db('admin').command({ currentOp: 1, ...filter })).inprog.length);
+  }
+  await writes;
+  assert.equal(Math.max(...sentCounts), 1);
+  const stored = await collection.find({ _id: { $gte: 0 } }, { sort: { _id: 1 } }).toArray();
+  assert.ok(stored.every((document) => document.text === text));
+  assert.deepEqual(
+    stored.map(({ n }) => n),
+    ids,
+  );
+});

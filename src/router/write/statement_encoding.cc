@@ -85,7 +85,7 @@ Result<ShardKeyOrigin> encode_insert(WriteCommand& command, std::size_t index,
   message.set_index(index);
   std::string& document = *message.mutable_document();
   bool is_changed = !document::has_leading_id(original);
-  if (is_changed) {
+  if (is_changed && command.statements[index].document_copy.empty()) {
     document = document::move_id_first(
         original, document::Value::make_object_id(generated_values.get_object_id(index)));
   } else {

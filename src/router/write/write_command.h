@@ -27,7 +27,7 @@ struct WriteStatement {
   bool is_upsert = false;
   bool is_multi = false;
 
-  // For a large `document`: a copy that was made in slices, which the next encoding takes.
+  // For a large `document`: the result of copy_large_document, which the next encoding takes.
   std::string document_copy;
   // An attempt may have been applied, and no later one has been answered.
   bool is_in_doubt = false;

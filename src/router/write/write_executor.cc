@@ -62,6 +62,7 @@ class WriteExecutor {
   bool is_large(const WriteStatement& statement) const {
     return statement.document.bytes().size() >= context_.services.options.write_round_bytes;
   }
+  Task<Status> prepare_large_statement(const CollectionView& view);
   // Moves first_pending_index_ past finished statements. Returns false if none remains to run.
   bool advance_to_pending();
   Result<ShardBatches> plan_round(const CollectionView& view);
@@ -84,6 +85,8 @@ class WriteExecutor {
   WriteCommand& command_;
   Dispatcher dispatcher_;
   std::size_t first_pending_index_ = 0;
+  // Set once the first pending statement, if it is large, has waited for its turn.
+  std::optional<LargeStatementQueues::Permit> large_permit_;
   bool needs_revalidation_ = false;
   // The result of the last revalidation. After one that found no collection, a config follower may
   // still supply the dropped incarnation's table.
@@ -92,13 +95,14 @@ class WriteExecutor {
 
 Task<Status> WriteExecutor::run_rounds() {
   while (advance_to_pending()) {
-    if (WriteStatement& first = command_.statements[first_pending_index_]; is_large(first)) {
-      first.document_copy =
-          co_await copy_in_slices(context_.services.runtime, first.document.bytes());
-    }
     CO_ASSIGN_OR_RETURN(const CollectionView view, co_await dispatcher_.begin_attempt());
     if (!view.exists()) {
       CO_RETURN_IF_ERROR(co_await handle_absent_collection());
+      continue;
+    }
+    if (const WriteStatement& first = command_.statements[first_pending_index_];
+        is_large(first) && first.document_copy.empty()) {
+      CO_RETURN_IF_ERROR(co_await prepare_large_statement(view));
       continue;
     }
     CO_ASSIGN_OR_RETURN(ShardBatches batches, plan_round(view));
@@ -119,10 +123,24 @@ Task<Status> WriteExecutor::run_rounds() {
   co_return {};
 }
 
+Task<Status> WriteExecutor::prepare_large_statement(const CollectionView& view) {
+  Services& services = context_.services;
+  if (!large_permit_) {
+    CO_ASSIGN_OR_RETURN(LargeStatementQueues::Permit permit,
+                        co_await services.large_statements.acquire_permit(
+                            command_.statements[first_pending_index_], view, context_.get_deadline()));
+    large_permit_.emplace(std::move(permit));
+    dispatcher_.record_progress();
+  }
+  co_await copy_large_document(services.runtime, command_, first_pending_index_);
+  co_return {};
+}
+
 bool WriteExecutor::advance_to_pending() {
   for (; first_pending_index_ < command_.statements.size(); ++first_pending_index_) {
     const WriteStatement& statement = command_.statements[first_pending_index_];
     if (!statement.result) return true;
+    large_permit_.reset();
     if (command_.is_ordered && statement.result->has_error()) return false;
   }
   return false;
