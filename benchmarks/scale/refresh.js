@@ -1,4 +1,4 @@
-// What one migration costs the config service and the clients, for each way to refresh a map.
+// What one migration costs the config service and the clients.
 import { setTimeout as sleep } from 'node:timers/promises';
 import { readCpuMs } from '../measurement.js';
 import { printResult, summarizeReport } from './scale_cluster.js';
@@ -6,11 +6,6 @@ import { printResult, summarizeReport } from './scale_cluster.js';
 /** @typedef {import('./scale_cluster.js').ScaleCluster} ScaleCluster */
 
 const warmupSeconds = 4;
-const modes = {
-  carried_delta: { use_carried_deltas: true, use_incremental_refresh: true },
-  config_delta: { use_carried_deltas: false, use_incremental_refresh: true },
-  full_map: { use_carried_deltas: false, use_incremental_refresh: false },
-};
 
 /**
  * @param {ScaleCluster} cluster
@@ -48,11 +43,6 @@ export async function measureRefresh(cluster) {
   await cluster.create();
   await cluster.loadShipments();
   for (let round = 1; round <= cluster.parameters.rounds; round++) {
-    for (const [mode, settings] of Object.entries(modes)) {
-      await cluster.killNodes(...(await cluster.getNodesByRole('router')));
-      cluster.options.settings = settings;
-      await cluster.start();
-      printResult({ round, mode, ...(await measureMigrations(cluster)) });
-    }
+    printResult({ round, ...(await measureMigrations(cluster)) });
   }
 }

@@ -126,10 +126,6 @@ std::vector<Setting> list_router_settings(router::Options& options) {
        "Slower commands are logged"},
       {"quiesce_period_ms", &options.quiesce_period,
        "How long a stopping router serves after telling drivers to use other routers"},
-      {"use_carried_deltas", &options.routing.use_carried_deltas,
-       "Install the routing changes that shards' refusals carry"},
-      {"use_incremental_refresh", &options.routing.use_incremental_refresh,
-       "Ask the config service for routing changes instead of whole maps"},
       {"enable_test_commands", &options.enable_test_commands,
        "Accept configureFailPoint; never enable it in production"},
   };

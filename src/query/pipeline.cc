@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include <algorithm>
-
 #include "query/aggregation/stage.h"
 #include "query/aggregation/stage_list.h"
 #include "query/expression/expression.h"

@@ -11,7 +11,6 @@ namespace {
 
 constexpr Duration max_discovery_wait = 1s;
 constexpr Duration snapshot_timeout = 5s;
-constexpr std::size_t max_scan_entries = 16384;
 
 Status check_started(LocalMember& member) {
   if (member.get_context().is_started) return {};
@@ -125,7 +124,7 @@ Task<Result<ScanSnapshotReply>> serve_scan(LocalMember& member,
                       co_await wait_for_snapshot(member, HybridTime{request.time()}));
   storage::ScanRequest scan;
   scan.range = {request.begin(), request.end()};
-  scan.max_entries = max_scan_entries;
+  scan.max_entries = SIZE_MAX;
   scan.avoids_loop_thread = true;
   storage::Store& store = member.get_context().store;
   CO_ASSIGN_OR_RETURN(storage::ScanResult result, co_await store.scan(snapshot, scan));

@@ -36,7 +36,8 @@ Task<std::invoke_result_t<Function&>> run_query_step(Runtime& runtime, std::size
 }
 
 // The copy has room for `spare_bytes` more.
-inline Task<std::string> copy_in_slices(Runtime& runtime, std::string_view bytes, std::size_t spare_bytes = 0) {
+inline Task<std::string> copy_in_slices(Runtime& runtime, std::string_view bytes,
+                                        std::size_t spare_bytes = 0) {
   std::string copy = co_await allocate_resident_string(runtime, bytes.size() + spare_bytes);
   while (copy.size() < bytes.size()) {
     copy.append(bytes.substr(copy.size(), max_inline_bytes));

@@ -181,10 +181,8 @@ Task<> RoutingCache::run_refreshes(std::shared_ptr<Entry> entry) {
 RoutingRequest RoutingCache::make_request(const Entry& entry, bool must_ask_primary) const {
   RoutingRequest request;
   request.set_name(entry.name);
-  if (options_.use_incremental_refresh) {
-    request.set_known_incarnation(to_underlying(entry.get_position().incarnation));
-    request.set_known_version(to_underlying(entry.get_position().version));
-  }
+  request.set_known_incarnation(to_underlying(entry.get_position().incarnation));
+  request.set_known_version(to_underlying(entry.get_position().version));
   RoutingPosition minimum;
   bool can_follower_help = false;
   for (const Demand& demand : entry.demands) {

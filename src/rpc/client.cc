@@ -45,14 +45,15 @@ class Client::Connection final : StreamHandler {
                             : std::max(call.method.work_class, get_work_class(runtime_));
     ASSIGN_OR_RETURN(const OutgoingFrame frame, OutgoingFrame::create(header, &request));
     const bool is_urgent = FrameWriter::is_urgent(frame, header.work_class);
-    if ((is_urgent ? stream_->get_unsent_bytes() : writer_->get_owned_bytes()) >
-        max_unsent_bytes) {
+    if ((is_urgent ? stream_->get_unsent_bytes() : writer_->get_owned_bytes()) > max_unsent_bytes) {
       send_ping();
       return make_error(ErrorCode::overloaded, "more than {} bytes are queued for {}",
                         max_unsent_bytes, peer_.address);
     }
     // abandon_call does not withdraw a control request.
-    call.is_request_borrowed = writer_->write_frame(frame, header.work_class, call.may_borrow_request && header.work_class != WorkClass::control);
+    call.is_request_borrowed =
+        writer_->write_frame(frame, header.work_class,
+                             call.may_borrow_request && header.work_class != WorkClass::control);
     call.id = ++last_call_id_;
     call.connection = this;
     calls_.push_back(call);

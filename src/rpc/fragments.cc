@@ -82,9 +82,11 @@ void FrameWriter::write_fragments() {
   }
 }
 
-void FrameWriter::write_fragment_header(std::uint16_t channel, std::uint64_t call_id, std::size_t byte_count) {
+void FrameWriter::write_fragment_header(std::uint16_t channel, std::uint64_t call_id,
+                                        std::size_t byte_count) {
   append_frame_header(stream_.get_output_buffer(),
-                      {FrameKind::fragment, channel, call_id, HybridTime{fragment_count_++}}, byte_count);
+                      {FrameKind::fragment, channel, call_id, HybridTime{fragment_count_++}},
+                      byte_count);
 }
 
 void FrameWriter::write_fragment(std::deque<QueuedFrame>& queue, std::uint16_t channel) {

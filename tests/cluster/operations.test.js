@@ -69,9 +69,14 @@ test('killOp frees the threads of stages that follow a $group or a $sort', async
   const value = { $reduce: { input: { $range: [0, 100_000] }, initialValue: '$_id', in: 1 } };
   const connections = [];
   // As many as the router has compute threads. Each would run for minutes.
-  for (const stage of [{ $group: { _id: '$_id' } }, { $sort: { copy: 1 } }].flatMap((x) => [x, x])) {
+  for (const stage of [{ $group: { _id: '$_id' } }, { $sort: { copy: 1 } }].flatMap((x) => [
+    x,
+    x,
+  ])) {
     const connection = await openCommandConnection(cluster.basePort);
-    const slowStages = Array(5).fill([{ $set: { value } }, { $skip: 1 }]).flat();
+    const slowStages = Array(5)
+      .fill([{ $set: { value } }, { $skip: 1 }])
+      .flat();
     const pipeline = [{ $skip: 1 }, stage, ...slowStages, { $count: 'n' }];
     const reply = connection.runCommand({ aggregate: 'parcels', pipeline, cursor: {} });
     connections.push({ connection, reply });
@@ -90,7 +95,10 @@ test('killOp frees the threads of stages that follow a $group or a $sort', async
     connection.socket.destroy();
   }
   const client = await cluster.connect({ router: 0, socketTimeoutMS: 10_000 });
-  const counts = client.db('test').collection('parcels').aggregate([{ $count: 'n' }]);
+  const counts = client
+    .db('test')
+    .collection('parcels')
+    .aggregate([{ $count: 'n' }]);
   assert.deepEqual(await counts.toArray(), [{ n: documentCount }]);
 });
 

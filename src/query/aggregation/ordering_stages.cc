@@ -23,7 +23,8 @@ class OrderingStage : public Stage {
   bool holds_documents() const override { return !entries_.empty(); }
 
   Status flush_document() override {
-    if (!std::exchange(is_flushing_, true)) std::ranges::sort(entries_, std::greater(), &Entry::key);
+    if (!std::exchange(is_flushing_, true))
+      std::ranges::sort(entries_, std::greater(), &Entry::key);
     const Entry entry = std::move(entries_.back());
     entries_.pop_back();
     if (entries_.empty()) entries_.shrink_to_fit();

@@ -108,7 +108,8 @@ class Dispatcher {
     CO_ASSIGN_OR_RETURN(Wait wait, enter_gate(shard, gate));
     context_.profile.begin_call(shard);
     absl::Cleanup record_interruption = [this, shard] {
-      context_.profile.record_call(shard, attempt_start_time_, context_.services.runtime.get_monotonic_time());
+      context_.profile.record_call(shard, attempt_start_time_,
+                                   context_.services.runtime.get_monotonic_time());
     };
     std::optional<Result<Reply>> reply;
     if (is_driver_retryable(gate)) {

@@ -18,10 +18,11 @@ class LargeStatementQueues {
  public:
   using Permit = std::optional<Mutex::Lock>;
 
-  LargeStatementQueues(Runtime& runtime, ShardDirectory& shards) : runtime_(runtime), shards_(shards) {}
+  LargeStatementQueues(Runtime& runtime, ShardDirectory& shards)
+      : runtime_(runtime), shards_(shards) {}
 
-  // Returns an empty permit at once if the statement names no single key, or if its shard is stalled
-  // and the ShardGate limits the wait. Fails with `overloaded` at `deadline`.
+  // Returns an empty permit at once if the statement names no single key, or if its shard is
+  // stalled and the ShardGate limits the wait. Fails with `overloaded` at `deadline`.
   Task<Result<Permit>> acquire_permit(const WriteStatement& statement, const CollectionView& view,
                                       MonotonicTime deadline);
 

@@ -126,9 +126,10 @@ Task<Status> WriteExecutor::run_rounds() {
 Task<Status> WriteExecutor::prepare_large_statement(const CollectionView& view) {
   Services& services = context_.services;
   if (!large_permit_) {
-    CO_ASSIGN_OR_RETURN(LargeStatementQueues::Permit permit,
-                        co_await services.large_statements.acquire_permit(
-                            command_.statements[first_pending_index_], view, context_.get_deadline()));
+    CO_ASSIGN_OR_RETURN(
+        LargeStatementQueues::Permit permit,
+        co_await services.large_statements.acquire_permit(command_.statements[first_pending_index_],
+                                                          view, context_.get_deadline()));
     large_permit_.emplace(std::move(permit));
     dispatcher_.record_progress();
   }

@@ -17,7 +17,6 @@ namespace waybill::shard {
 namespace {
 
 constexpr std::size_t max_prefetch_count = 256;
-constexpr std::size_t catalog_chunk_entries = 4096;
 
 void add_to_batch(storage::WriteBatch& batch, Mutation mutation) {
   if (mutation.kind == MutationKind::remove_range) {
@@ -84,7 +83,7 @@ Task<Status> resolve_patches(LogContext& context, std::span<Mutation> mutations)
 Task<Status> load_catalog(LogContext& context) {
   std::vector<Mutation> content;
   storage::RangeReader reader(context.store, storage::make_prefix_range(catalog_tag),
-                              catalog_chunk_entries);
+                              context.options.slice_documents);
   while (!reader.is_complete()) {
     CO_ASSIGN_OR_RETURN(std::vector<storage::KeyValue> entries, co_await reader.read_chunk());
     for (auto& [key, value] : entries) {
