@@ -1,6 +1,6 @@
-// Measures the least CPU time of the workloads with large requests or replies: the same bytes, hops,
-// syncs and three stored copies as a cluster's, with none of its logic. Nothing is parsed, indexed,
-// checksummed or compacted. Each node is one thread.
+// Measures the least CPU time of the workloads with large requests or replies: the same bytes,
+// hops, syncs and three stored copies as a cluster's, with none of its logic. Nothing is parsed,
+// indexed, checksummed or compacted. Each node is one thread.
 
 #include <fcntl.h>
 #include <sys/epoll.h>
@@ -143,7 +143,9 @@ class Node {
 
  protected:
   virtual void handle_message(Connection& connection, Message message) = 0;
-  virtual void finish_turn() { std::erase_if(unflushed_, [&](auto* each) { return flush(*each); }); }
+  virtual void finish_turn() {
+    std::erase_if(unflushed_, [&](auto* each) { return flush(*each); });
+  }
 
   // Without `bytes`, it sends those that were received last, which are in the CPU's cache.
   void send_message(Connection& connection, Message message, char* bytes = nullptr) {
@@ -184,7 +186,8 @@ class Node {
   bool flush(Connection& connection) {
     std::vector<iovec>& output = connection.output;
     const msghdr header{.msg_iov = output.data(), .msg_iovlen = output.size()};
-    std::size_t sent_bytes = std::max<ssize_t>(sendmsg(connection.socket, &header, MSG_DONTWAIT), 0);
+    std::size_t sent_bytes =
+        std::max<ssize_t>(sendmsg(connection.socket, &header, MSG_DONTWAIT), 0);
     auto unsent = output.begin();
     for (; unsent != output.end() && unsent->iov_len <= sent_bytes; ++unsent) {
       sent_bytes -= unsent->iov_len;
@@ -460,8 +463,9 @@ int main(int argument_count, char** arguments) {
   waybill::bench::Options& data = settings.data;
   std::string workload;
   CLI::App app("Measures the least CPU time per request of a workload, and prints JSON");
-  app.add_option("--workload", workload)->required()->transform(
-      CLI::IsMember(list_workloads(data)));
+  app.add_option("--workload", workload)
+      ->required()
+      ->transform(CLI::IsMember(list_workloads(data)));
   app.add_option("--directory", settings.host.directory, "Empty directory for temporary files")
       ->required()
       ->check(CLI::ExistingDirectory);

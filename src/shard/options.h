@@ -23,8 +23,9 @@ struct Options {
   // Requests from routers that may be in progress; more are refused as overloaded.
   std::uint32_t max_concurrent_requests = 32768;
 
-  // A document or statement of at least this size is evaluated in the background, and its update is
-  // logged as an exact patch even if the followers may have to read the disk for it.
+  // A statement of at least this size is evaluated in the background, as is one on a document of
+  // four times this size. An update of a document of this size is logged as an exact patch even if
+  // the followers may have to read the disk for it.
   std::uint64_t large_document_bytes = 16 * kibibyte;
 
   // At least 1. A used slot takes about 100 bytes; see ShardKeyCache.

@@ -34,7 +34,8 @@ class ChangePlanner {
 
   Result<std::optional<ChangePlan>> make_plan() && {
     if (rules_.put_kind) changed_bytes_ = get_size(change_.new_document);
-    if (limits_.is_on_loop && (is_large_update() || exceeds_slice())) return std::nullopt;
+    const bool is_slow = is_large_update() && !limits_.is_updated_on_loop(change_.old_document);
+    if (limits_.is_on_loop && (is_slow || exceeds_slice())) return std::nullopt;
     for (const Index& index : schema_.indexes.get_indexes()) {
       if (limits_.is_on_loop && has_many_keys(index)) return std::nullopt;
       RETURN_IF_ERROR(compare_keys(index));

@@ -57,6 +57,12 @@ struct PlanLimits {
         slice_documents(options.slice_documents),
         slice_bytes(options.slice_bytes) {}
 
+  // An update mostly copies and compares its document. Per byte, that costs a fraction of compiling
+  // a statement or of computing index keys.
+  bool is_updated_on_loop(const storage::Value& document) const {
+    return !document || document->size() < 4 * large_document_bytes;
+  }
+
   std::size_t large_document_bytes;
   std::size_t slice_documents;
   std::size_t slice_bytes;

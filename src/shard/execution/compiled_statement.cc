@@ -46,7 +46,7 @@ Result<CompiledStatement::Effect> CompiledStatement::evaluate(const Schema& sche
                                                               const storage::Value& document) {
   RETURN_IF_ERROR(compile());
   if (document) {
-    if (statement_->key().empty()) return apply_to_match(schema, document);
+    if (input_ == Input::match) return apply_to_match(schema, document);
     ASSIGN_OR_RETURN(const bool is_match, matcher_.matches(DocumentView(*document)));
     if (is_match) return apply_to_match(schema, document);
   }

@@ -24,12 +24,16 @@ class CompiledStatement {
     bool is_replacement = false;
   };
 
+  // What `evaluate` receives: the only document that can match, or one that a search has matched.
+  enum class Input : std::uint8_t { candidate, match };
+
   // `context` must view only memory that `statement` keeps alive.
   CompiledStatement(std::shared_ptr<const messages::Statement> statement,
-                    const query::QueryContext& context)
-      : statement_(std::move(statement)), context_(context) {}
+                    const query::QueryContext& context, Input input)
+      : statement_(std::move(statement)), context_(context), input_(input) {}
 
   const messages::Statement& get_statement() const { return *statement_; }
+  Input get_input() const { return input_; }
   // Of the BSON that `compile` reads.
   std::size_t get_byte_count() const;
   PlanRequest make_plan_request() const;
@@ -40,8 +44,7 @@ class CompiledStatement {
   // Requires a successful `compile`.
   const query::Matcher& get_matcher() const { return matcher_; }
 
-  // `document` is the one under the statement's key or, without a key, a match. It is null if there
-  // is none. Compiles first.
+  // `document` is null if there is none. Compiles first.
   Result<Effect> evaluate(const Schema& schema, const storage::Value& document);
 
  private:
@@ -51,6 +54,7 @@ class CompiledStatement {
 
   std::shared_ptr<const messages::Statement> statement_;
   query::QueryContext context_;
+  Input input_;
   bool is_compiled_ = false;
   query::Matcher matcher_;
   query::Projection projection_;

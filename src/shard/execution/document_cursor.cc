@@ -3,8 +3,8 @@
 #include <algorithm>
 
 #include "query/work_budget.h"
+#include "shard/execution/sole_document.h"
 #include "shard/index/index_entry.h"
-#include "shard/state/shard_key_cache.h"
 
 namespace waybill::shard {
 
@@ -70,6 +70,13 @@ Task<Status> DocumentCursor::read_batch(StoreContext& context, Visitor visitor,
   Status status;
   if (!avoids_loop_thread_ && is_prefix_lookup()) status = read_single_document(context, batch);
   if (!avoids_loop_thread_ && status.ok() && !is_complete_) status = read_entries(batch);
+  // A yield costs less than two changes of thread.
+  while (status.ok() && can_copy_more(batch, options)) {
+    co_await yield_if_needed(runtime);
+    batch.max_entries = options.inline_scan_entries;
+    batch.end_time = runtime.get_deadline_after(Scheduler::get_quantum());
+    status = read_entries(batch);
+  }
   batch.mode = is_streaming_ ? storage::ReadMode::streaming : storage::ReadMode::blocking;
   if (!status.ok() && status.error().code == ErrorCode::unavailable) {
     status = co_await read_in_background(context, ThreadPool::read, batch);
@@ -91,6 +98,13 @@ Task<Status> DocumentCursor::read_batch(StoreContext& context, Visitor visitor,
                                                          batch.byte_count);
   }
   co_return status;
+}
+
+// An index scan reads the store's current values, so it cannot suspend and stay on the loop.
+bool DocumentCursor::can_copy_more(const Batch& batch, const Options& options) const {
+  return has_fast_visits_ && plan_.index == nullptr && !avoids_loop_thread_ && !is_complete_ &&
+         !batch.is_ended && batch.entry_count < options.inline_scan_entries &&
+         batch.byte_count < batch.max_inline_bytes && plan_.branches.empty();
 }
 
 // The job owns the cursor and the batch while it runs.
@@ -124,40 +138,24 @@ bool DocumentCursor::Batch::count_entry(bool is_fast) {
 }
 
 bool DocumentCursor::is_prefix_lookup() const {
-  if (plan_.index != nullptr || intervals_.size() != 1 || schema_->pattern.includes_ranged_id())
-    return false;
-  const KeyInterval& interval = intervals_.front();
-  return !interval.min.empty() && remaining_.contains(interval) &&
-         interval == document::make_prefix_interval(interval.min);
+  return plan_.index == nullptr && intervals_.size() == 1 &&
+         is_prefix_interval(intervals_.front().min, intervals_.front().max) &&
+         remaining_.contains(intervals_.front());
 }
 
 // Completes the cursor if memory shows that the prefix holds at most one document. Otherwise, or if
 // a read fails, it visits nothing and leaves the work to the scan.
 Status DocumentCursor::read_single_document(StoreContext& context, Batch& batch) {
-  const storage::KeyRange range = get_document_range();
-  std::string key;
-  if (const std::string* cached_key = context.shard_key_cache.find_document_key(range.begin)) {
-    key = *cached_key;
-  } else {
-    std::size_t key_count = 0;
-    const storage::Visitor note_key = [&](std::string_view found_key, std::string_view /*value*/) {
-      key = found_key;
-      return ++key_count < 2;
-    };
-    const Status status =
-        batch.snapshot.visit_range(range, storage::Direction::ascending, note_key, batch.mode);
-    if (!status.ok() || key_count > 1) return {};
-    is_complete_ = key_count == 0;
-    if (is_complete_ || schema_->get_shard_key_prefix(key) != range.begin) return {};
-    context.shard_key_cache.insert_entry(range.begin, key);
-  }
-  const std::optional<storage::Value> document = context.store.get_cached(key);
+  const std::optional<std::string> key =
+      find_sole_applied_key(context, *schema_, get_document_range());
+  if (!key) return {};
+  const std::optional<storage::Value> document =
+      key->empty() ? storage::Value() : context.store.get_cached(*key);
   if (!document) return {};
   if (*document) {
-    WAYBILL_PROBE(context.runtime, "shard_key_cache_used");
     ++examined_key_count_;
     RETURN_IF_ERROR(
-        visit_document(batch, std::string_view(key).substr(prefix_.size()), **document));
+        visit_document(batch, std::string_view(*key).substr(prefix_.size()), **document));
   }
   is_complete_ = true;
   return {};

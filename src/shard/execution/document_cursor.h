@@ -105,6 +105,7 @@ class DocumentCursor {
   bool is_ascending() const { return plan_.direction == document::Direction::ascending; }
   std::string get_index_names() const;
   bool is_prefix_lookup() const;
+  bool can_copy_more(const Batch& batch, const Options& options) const;
   Task<Status> read_in_background(StoreContext& context, ThreadPool pool, Batch& batch);
   Status read_single_document(StoreContext& context, Batch& batch);
   Status read_entries(Batch& batch);

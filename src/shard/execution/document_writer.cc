@@ -76,10 +76,13 @@ Result<std::optional<PreparedWrite>> prepare_write(const WriteInput& input,
 
 Result<std::optional<PreparedWrite>> prepare_on_loop(const WriteInput& input,
                                                      const Options& options) {
-  if (input.statement && get_input_bytes(input) >= options.large_document_bytes)
+  const PlanLimits limits(options);
+  if (input.statement && (input.statement->get_byte_count() >= limits.large_document_bytes ||
+                          !limits.is_updated_on_loop(input.change.old_document))) {
     return std::nullopt;
+  }
   const query::WorkBudget budget(Scheduler::get_quantum());
-  Result<std::optional<PreparedWrite>> write = prepare_write(input, PlanLimits(options));
+  Result<std::optional<PreparedWrite>> write = prepare_write(input, limits);
   if (!query::WorkBudget::is_exhausted()) return write;
   if (input.statement) input.statement->discard_compilation();
   return std::nullopt;

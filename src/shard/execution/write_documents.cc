@@ -2,6 +2,7 @@
 #include "shard/execution/document_writer.h"
 #include "shard/execution/first_match_search.h"
 #include "shard/execution/multi_write.h"
+#include "shard/execution/sole_document.h"
 #include "shard/execution/writes.h"
 #include "shard/statistics/statistics.h"
 
@@ -10,6 +11,7 @@ namespace {
 
 using messages::Statement;
 using messages::StatementResult;
+using Input = CompiledStatement::Input;
 
 Status validate_request(const messages::WriteRequest& request) {
   if (request.statements().empty()) {
@@ -57,10 +59,10 @@ class StatementBatch {
       if (!reply_.results().empty() && context_.runtime.get_monotonic_time() >= reply_time) break;
       if (get_statement().is_multi()) {
         status = co_await execute_multi();
-      } else if (get_statement().key().empty()) {
+      } else if (needs_search(reply_.results_size())) {
         status = co_await execute_search();
       } else {
-        status = co_await execute_keyed_slice();
+        status = co_await execute_slice();
       }
     }
     if (reply_.results().empty()) {
@@ -80,13 +82,23 @@ class StatementBatch {
  private:
   const Statement& get_statement() const { return request_.statements(reply_.results_size()); }
 
-  const std::shared_ptr<CompiledStatement>& get_compiled_statement() {
-    if (!compiled_ || &compiled_->get_statement() != &get_statement()) {
+  const std::shared_ptr<CompiledStatement>& get_compiled_statement(Input input) {
+    if (!compiled_ || &compiled_->get_statement() != &get_statement() ||
+        compiled_->get_input() != input) {
       compiled_ = std::make_shared<CompiledStatement>(
           std::shared_ptr<const Statement>(shared_request_, &get_statement()),
-          command_.get_query_context());
+          command_.get_query_context(), input);
     }
     return compiled_;
+  }
+
+  // False if the statement at `position` has a key, or its interval may hold only one document.
+  bool needs_search(int position) const {
+    const Statement& statement = request_.statements(position);
+    return statement.key().empty() &&
+           (position == search_position_ || statement.intervals_size() != 1 ||
+            !is_prefix_interval(statement.intervals(0).min(), statement.intervals(0).max()) ||
+            !statement.sort().empty() || !statement.hint().empty());
   }
 
   bool is_finished() const {
@@ -97,30 +109,79 @@ class StatementBatch {
   }
 
   Task<Status> execute_multi() {
-    CO_ASSIGN_OR_RETURN(StatementResult result,
-                        co_await execute_multi_write(command_, get_compiled_statement(), reply_));
+    CO_ASSIGN_OR_RETURN(
+        StatementResult result,
+        co_await execute_multi_write(command_, get_compiled_statement(Input::match), reply_));
     *reply_.add_results() = std::move(result);
     co_return Status();
   }
 
-  // Executes consecutive statements that have keys.
-  Task<Status> execute_keyed_slice() {
+  // Executes consecutive statements that need no search.
+  Task<Status> execute_slice() {
     KeyAccess access{.is_write = true};
-    int end = reply_.results_size();
-    for (; end < request_.statements_size() && !request_.statements(end).key().empty() &&
-           access.keys.size() < context_.options.max_loaded_documents;
+    std::vector<KeyInterval> intervals;
+    const int first = reply_.results_size();
+    int end = first;
+    for (; end < request_.statements_size() && !needs_search(end) &&
+           std::cmp_less(end - first, context_.options.max_loaded_documents);
          ++end) {
-      access.keys.push_back(request_.statements(end).key());
+      const Statement& statement = request_.statements(end);
+      if (statement.key().empty()) {
+        intervals.push_back(decode_interval(statement.intervals(0)));
+      } else {
+        access.keys.push_back(statement.key());
+      }
     }
+    access.intervals = intervals;
+    auto next_interval = intervals.begin();
     const auto step = [&](const Collection& collection, WriteSession& session) -> Status {
       while (true) {
-        RETURN_IF_ERROR(execute_keyed(collection, session));
+        if (get_statement().key().empty()) {
+          RETURN_IF_ERROR(execute_lookup(collection, session, *next_interval));
+          ++next_interval;
+        } else {
+          RETURN_IF_ERROR(execute_keyed(collection, session));
+        }
         write_batch_.finish_change();
-        if (reply_.results_size() == end || is_finished() || write_batch_.is_slice_full()) break;
+        const int position = reply_.results_size();
+        if (position == end || position == search_position_ || is_finished() ||
+            write_batch_.is_slice_full()) {
+          return {};
+        }
       }
-      return {};
     };
     co_return co_await command_.run_step(access, step);
+  }
+
+  // Executes a statement by shard key, or else sets search_position_.
+  Status execute_lookup(const Collection& collection, WriteSession& session,
+                        const KeyInterval& interval) {
+    ASSIGN_OR_RETURN(const bool is_repeat, answer_from_record(session));
+    if (is_repeat) return {};
+    const Schema& schema = *collection.schema;
+    const std::optional<std::string> storage_key = find_sole_latest_key(
+        context_, schema, make_interval_range(schema.document_prefix, interval));
+    if (!storage_key) {
+      search_position_ = reply_.results_size();
+      return {};
+    }
+    WAYBILL_PROBE(context_.runtime, "shard_write_by_shard_key");
+    storage::Value document;
+    if (!storage_key->empty()) {
+      ASSIGN_OR_RETURN(document, write_batch_.read(*storage_key));
+    }
+    const std::string_view key =
+        document ? std::string_view(*storage_key).substr(schema.document_prefix.size()) : "";
+    RETURN_IF_ERROR(finish_statement(
+        session,
+        context_.document_writer.stage_statement(
+            write_batch_, collection, get_compiled_statement(Input::candidate), key, document),
+        interval.min, interval.max));
+    if (!document) return {};
+    context_.statistics.record_operation(schema.incarnation, key);
+    reply_.set_examined_keys(reply_.examined_keys() + 1);
+    reply_.set_examined_documents(reply_.examined_documents() + 1);
+    return {};
   }
 
   Status execute_keyed(const Collection& collection, WriteSession& session) {
@@ -155,8 +216,9 @@ class StatementBatch {
     } else if (statement.kind() != messages::STATEMENT_KIND_NO_MATCH) {
       ASSIGN_OR_RETURN(storage::Value document,
                        write_batch_.read(collection.schema->make_document_key(key)));
-      return context_.document_writer.stage_statement(
-          write_batch_, collection, get_compiled_statement(), key, std::move(document));
+      return context_.document_writer.stage_statement(write_batch_, collection,
+                                                      get_compiled_statement(Input::candidate), key,
+                                                      std::move(document));
     }
     return result;
   }
@@ -168,7 +230,7 @@ class StatementBatch {
     const std::vector<KeyInterval> intervals = decode_intervals(statement.intervals());
     const KeyInterval hull = get_hull(intervals);
     const KeyAccess access{.intervals = intervals, .is_write = true};
-    const std::shared_ptr<CompiledStatement> compiled = get_compiled_statement();
+    const std::shared_ptr<CompiledStatement> compiled = get_compiled_statement(Input::match);
     const Status syntax = co_await compile_statement(context_, compiled);
     FirstMatchSearch search(compiled->get_matcher(), compiled->make_plan_request());
 
@@ -228,6 +290,8 @@ class StatementBatch {
   messages::WriteReply reply_;
   storage::Value inserted_document_;
   std::shared_ptr<CompiledStatement> compiled_;
+  // Of the last statement that execute_lookup left to a search.
+  int search_position_ = -1;
 };
 
 }  // namespace
