@@ -18,6 +18,7 @@
 #include "base/bytes.h"
 #include "runtime/real/posix.h"
 #include "storage/background_error_listener.h"
+#include "storage/block_boundaries.h"
 #include "storage/block_cache.h"
 #include "storage/block_read_monitor.h"
 #include "storage/info_log.h"
@@ -62,6 +63,7 @@ rocksdb::Options make_options(rocksdb::Env& environment,
   rocksdb::BlockBasedTableOptions table;
   table.block_cache = std::move(block_cache);
   table.block_size = block_bytes;
+  table.flush_block_policy_factory = make_block_boundary_policy();
   table.filter_policy.reset(rocksdb::NewBloomFilterPolicy(10));
   table.cache_index_and_filter_blocks = true;
   // Every lookup consults a filter of each sorted run, so filters are whole and stay in the cache.
