@@ -105,7 +105,8 @@ export function readCpuMs(pids) {
 }
 
 /**
- * Returns the name and the CPU time of each thread of `pids`, which is precise to a microsecond.
+ * Returns the name, the wake-ups, the context switches and the CPU time of each thread of `pids`. The
+ * time is precise to a microsecond.
  * @param {number[]} pids
  */
 export function readThreads(pids) {
@@ -114,8 +115,13 @@ export function readThreads(pids) {
   );
   return paths.flatMap((threadPath) => {
     try {
-      const cpuMs = parseInt(readFileSync(`${threadPath}/schedstat`, 'utf8')) / 1e6;
-      return [{ path: threadPath, cpuMs, name: readFileSync(`${threadPath}/comm`, 'utf8').trim() }];
+      const [cpuNs, , switchCount] = readFileSync(`${threadPath}/schedstat`, 'utf8')
+        .split(' ')
+        .map(Number);
+      const status = readFileSync(`${threadPath}/status`, 'utf8');
+      const name = /^Name:\t(.*)/.exec(status)?.[1] ?? '';
+      const wakeUpCount = Number(/^voluntary_ctxt_switches:\s+(\d+)/m.exec(status)?.[1]);
+      return [{ path: threadPath, name, cpuMs: cpuNs / 1e6, wakeUpCount, switchCount }];
     } catch {
       // The thread has ended.
       return [];

@@ -14,11 +14,25 @@ struct Options {
   double duration_seconds = 3;
   // The CPUs of the simulated clients. Everything else keeps the process's affinity.
   std::vector<int> client_cpus;
+  std::size_t router_count = 2;
+  std::size_t shard_count = 3;
+  std::size_t connection_count = 256;
+  // Requests per second of an open loop, whose reads a follower confirms. Zero is a closed loop.
+  double rate = 0;
+  // Proxies and servers poll only this often. Zero is at once.
+  double period_ms = 0;
+};
+
+struct Usage {
+  double cpu_us = 0;
+  double system_call_count = 0;
+  double wake_up_count = 0;
+  double switch_count = 0;
 };
 
 struct NetworkFloor {
-  double proxy_us = 0;
-  double server_us = 0;
+  Usage proxies;
+  Usage servers;
 };
 
 struct StorageFloor {
@@ -28,7 +42,7 @@ struct StorageFloor {
   double update_us = 0;
 };
 
-// Per request, from 256 connections through 2 epoll proxies to 3 epoll servers.
+// Per request, from clients through epoll proxies to epoll servers.
 NetworkFloor measure_network(const Options& options);
 // Per write of 16 KiB and fdatasync in a prewritten file.
 double measure_sync_us(const Options& options);
