@@ -61,7 +61,9 @@ Defaults:`);
 function readCounters(nodes, cpuCount) {
   const counters = { timeMs: performance.now(), idleMs: 0, stolenMs: 0, wakeUps: 0, switches: 0 };
   const msPerClockTick = 10;
-  for (const line of readFileSync('/proc/stat', 'utf8').split('\n').slice(1, cpuCount + 1)) {
+  for (const line of readFileSync('/proc/stat', 'utf8')
+    .split('\n')
+    .slice(1, cpuCount + 1)) {
     const [, , , , idle, ioWait, , , stolen] = line.split(' ').map(Number);
     counters.idleMs += (idle + ioWait) * msPerClockTick;
     counters.stolenMs += stolen * msPerClockTick;
@@ -69,7 +71,8 @@ function readCounters(nodes, cpuCount) {
   /** @type {Record<string, number>} */
   const cpuMsByPart = { routers: 0, primaries: 0, followers: 0, 'log threads': 0, others: 0 };
   for (const { pid, role, state } of nodes) {
-    const loopPart = role === 'router' ? 'routers' : state === 'primary' ? 'primaries' : 'followers';
+    const loopPart =
+      role === 'router' ? 'routers' : state === 'primary' ? 'primaries' : 'followers';
     for (const thread of readThreads([pid])) {
       counters.wakeUps += thread.wakeUpCount;
       counters.switches += thread.switchCount;
@@ -158,7 +161,10 @@ function meetsTargets(figures) {
 async function measureLoneClient(cluster, round) {
   const loneFlags = { connections: 1, threads: 1, warmup: 1, duration: 3, 'skip-load': true };
   const { latencies } = await getReport(startJob(cluster, round, loneFlags));
-  return { 'Lone read µs': latencies.all_reads.p50_us, 'Lone write µs': latencies.all_writes.p50_us };
+  return {
+    'Lone read µs': latencies.all_reads.p50_us,
+    'Lone write µs': latencies.all_writes.p50_us,
+  };
 }
 
 async function findFewestCpus() {

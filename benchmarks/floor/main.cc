@@ -38,8 +38,8 @@ int main(int argument_count, char** arguments) {
              R"("storage_update_us":{:.1f},"total_us":{:.1f},"system_calls":{:.2f},)"
              R"("wake_ups":{:.2f},"context_switches":{:.2f}}})"
              "\n",
-             proxies.cpu_us, servers.cpu_us, sync_us, storage.mix_us, storage.update_us,
-             total_us, proxies.system_call_count + servers.system_call_count,
+             proxies.cpu_us, servers.cpu_us, sync_us, storage.mix_us, storage.update_us, total_us,
+             proxies.system_call_count + servers.system_call_count,
              proxies.wake_up_count + servers.wake_up_count,
              proxies.switch_count + servers.switch_count);
 }

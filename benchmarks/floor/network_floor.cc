@@ -213,7 +213,8 @@ NetworkFloor measure_network(const Options& options) {
   std::deque<Loop> proxies;
   std::deque<Loop> members;
   const double period_us = options.period_ms * 1e3;
-  while (clients.size() < client_count) clients.emplace_back(Role::client, options.rate / client_count);
+  while (clients.size() < client_count)
+    clients.emplace_back(Role::client, options.rate / client_count);
   while (proxies.size() < options.router_count) proxies.emplace_back(Role::proxy, 0, period_us);
   for (std::size_t index = 0; index < options.shard_count; ++index) {
     Loop& server = members.emplace_back(Role::server, 0, period_us);

@@ -7,6 +7,10 @@ using Bytes = Setting::Bytes;
 
 std::vector<Setting> list_process_settings(Settings& settings) {
   return {
+      {"pacing_period_ms", &settings.pacing_period,
+       "Under steady load, a node reads requests this often, which saves CPU time and adds up to "
+       "twice this to a read; 0 reads them at once; should be equal on all nodes",
+       0, 20},
       {"log_level", &settings.log_level, "debug, info, warning, error or off"},
       {"failure_domain", &settings.failure_domain,
        "The rack or zone that fails together with this member; by default its address's host"},

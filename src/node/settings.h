@@ -50,6 +50,7 @@ struct Settings {
   std::string pid_file;
   LogLevel log_level = LogLevel::info;
   std::uint32_t read_thread_count = 32;
+  Duration pacing_period = 3ms;
 
   // The longest that a stopping member spends on handing over leadership, and then on a flush.
   Duration shutdown_timeout = 2s;

@@ -43,6 +43,7 @@ class Client::Connection final : StreamHandler {
     header.work_class = call.method.work_class == WorkClass::control
                             ? WorkClass::control
                             : std::max(call.method.work_class, get_work_class(runtime_));
+    header.is_paced = runtime_.get_pacer().is_pacing_clients();
     ASSIGN_OR_RETURN(const OutgoingFrame frame, OutgoingFrame::create(header, &request));
     const bool is_urgent = FrameWriter::is_urgent(frame, header.work_class);
     if ((is_urgent ? stream_->get_unsent_bytes() : writer_->get_owned_bytes()) > max_unsent_bytes) {
@@ -150,6 +151,7 @@ class Client::Connection final : StreamHandler {
 
   void handle_answer(const Frame& frame) {
     runtime_.get_hybrid_clock().observe_time(frame.header.time);
+    if (frame.header.method_id != 0) runtime_.get_pacer().record_busy_reply();
     PendingCall* call = find_call(frame.header.call_id);
     if (call == nullptr) return;
     if (frame.header.kind == FrameKind::error)

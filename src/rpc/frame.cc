@@ -106,13 +106,14 @@ Status parse_request_header(Frame& frame) {
   constexpr std::size_t extension_bytes = request_header_bytes - frame_header_bytes;
   const char* fields = frame.body.data();
   if (frame.body.size() < extension_bytes ||
-      load_little_endian<std::uint16_t>(fields + 6) >= work_classes.size()) {
+      load_little_endian<std::uint8_t>(fields + 6) >= work_classes.size()) {
     return make_error(ErrorCode::protocol_error, "malformed request header");
   }
   const auto timeout_ms = load_little_endian<std::uint32_t>(fields);
   if (timeout_ms != no_timeout) frame.header.timeout = 1ms * timeout_ms;
   frame.header.version = load_little_endian<std::uint16_t>(fields + 4);
   frame.header.work_class = load_little_endian<WorkClass>(fields + 6);
+  frame.header.is_paced = fields[7] != 0;
   frame.body.remove_prefix(extension_bytes);
   return {};
 }
@@ -150,7 +151,8 @@ void append_frame_header(std::string& output, const FrameHeader& header, std::si
   store_little_endian(&bytes[16], header.time);
   store_little_endian(&bytes[24], encode_timeout(header.timeout));
   store_little_endian(&bytes[28], header.version);
-  store_little_endian(&bytes[30], static_cast<std::uint16_t>(header.work_class));
+  store_little_endian(&bytes[30], header.work_class);
+  bytes[31] = static_cast<char>(header.is_paced);
   output.append(bytes.data(), header_bytes);
 }
 

@@ -18,14 +18,14 @@
 namespace waybill::rpc {
 
 // Layout, little-endian: size of the rest (4 bytes), kind (2), method (2), call (8), hybrid time
-// (8). A request continues with: timeout in milliseconds (4), version (2), class (2).
+// (8). A request continues with: timeout in milliseconds (4), version (2), class (1), paced (1).
 inline constexpr std::size_t frame_header_bytes = 24;
 
 enum class FrameKind : std::uint16_t {
   hello = 1,       // Client; the body is a Hello.
   request = 2,     // Client.
   ping = 3,        // Client; no body. Every call up to this one has been sent.
-  reply = 4,       // Server.
+  reply = 4,       // Server. The method field is 1 if its Pacer finds it busy.
   error = 5,       // Server; the body is an ErrorBody.
   refusal = 6,     // Server; the body is an ErrorBody. No request on the connection was executed.
   pong = 7,        // Server; the call is the ping's, and the body is a Pong.
@@ -49,6 +49,8 @@ struct FrameHeader {
   std::optional<Duration> timeout;
   std::uint16_t version = 0;
   WorkClass work_class = WorkClass::point;
+  // The caller's clients can wait for a tick. See Pacer.
+  bool is_paced = false;
 };
 
 struct Frame {

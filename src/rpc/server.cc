@@ -81,7 +81,8 @@ class Server::Connection final : StreamHandler {
 
   Status send_answer(FrameKind kind, Caller caller, const google::protobuf::MessageLite& body,
                      std::span<const SharedField> shared_fields) {
-    const FrameHeader header = make_header(kind, caller.call_id);
+    FrameHeader header = make_header(kind, caller.call_id);
+    header.method_id = runtime_.get_pacer().is_busy() ? 1 : 0;
     ASSIGN_OR_RETURN(const OutgoingFrame frame,
                      OutgoingFrame::create(header, &body, shared_fields));
     writer_.write_frame(frame, caller.work_class);
@@ -184,6 +185,10 @@ class Server::Connection final : StreamHandler {
   void receive_request(const Frame& frame, AssembledFrame* assembled) {
     runtime_.get_hybrid_clock().observe_time(frame.header.time);
     ++unanswered_count_;
+    if (frame.header.is_paced) stream_->allow_pacing();
+    if (frame.header.work_class == WorkClass::point) {
+      runtime_.get_pacer().record_request(frame.header.is_paced);
+    }
     const Status status = enqueue_request(frame, assembled);
     if (!status.ok()) send_error({id_, frame.header.call_id, WorkClass::point}, status.error());
   }

@@ -75,6 +75,9 @@ class Stream {
   // Not for use inside handle_data.
   std::string_view get_unconsumed_input() const { return input_.get_bytes(); }
 
+  // From now on, this connection to another node does not wake a paced loop between ticks.
+  virtual void allow_pacing() {}
+
   virtual std::size_t get_unsent_bytes() const = 0;
   // "host:port"
   virtual const std::string& get_peer_address() const = 0;

@@ -10,6 +10,7 @@
 #include "base/probe.h"
 #include "base/time.h"
 #include "runtime/delay_gauge.h"
+#include "runtime/pacer.h"
 #include "runtime/scheduler.h"
 #include "runtime/task.h"
 
@@ -61,6 +62,7 @@ class Runtime : public WorkClock {
 
   AgreedClock& get_agreed_clock() { return agreed_clock_; }
   Scheduler& get_scheduler() { return scheduler_; }
+  Pacer& get_pacer() { return pacer_; }
   HybridClock& get_hybrid_clock() { return hybrid_clock_; }
   MetricsRegistry& get_metrics() { return metrics_; }
   IntrusiveList<DelayGauge>& get_delay_gauges() { return delay_gauges_; }
@@ -74,6 +76,7 @@ class Runtime : public WorkClock {
 
  private:
   Scheduler scheduler_{*this};
+  Pacer pacer_;
   IntrusiveList<DelayGauge> delay_gauges_;
   AgreedClock agreed_clock_;
   HybridClock hybrid_clock_;

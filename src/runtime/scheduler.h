@@ -97,6 +97,7 @@ class Scheduler {
   // Whether new work of `work_class` has to wait: it would overtake earlier work of its class,
   // exceed its share, or extend a turn that has used its budget.
   bool should_queue(WorkClass work_class) const;
+  bool has_ready_task(WorkClass work_class) const;
   // How long the first ready task of `work_class` has been waiting.
   Duration get_queue_delay(WorkClass work_class) const;
   // Adds the wait of work that was queued elsewhere to the statistics.
@@ -128,7 +129,6 @@ class Scheduler {
   using TimerHook =
       boost::intrusive::member_hook<Waiter, decltype(Waiter::timer_hook), &Waiter::timer_hook>;
 
-  bool has_ready_task(WorkClass work_class) const;
   bool has_ready_task() const;
   bool is_turn_exhausted() const;
   void run_ready_tasks(WorkClass first_class, WorkClass last_class, MonotonicTime deadline);

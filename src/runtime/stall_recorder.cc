@@ -100,6 +100,9 @@ void StallRecorder::finish_second() {
 }
 
 void StallRecorder::publish_metrics() {
+  runtime_.get_metrics()
+      .get_gauge("waybill_loop_paced", "1 while the event loop reads requests only at ticks.")
+      .set_value(runtime_.get_pacer().is_paced() ? 1 : 0);
   for (const auto& [name, source] : sources_) {
     for (const std::size_t seconds :
          {preceding_seconds, seconds_per_minute, history_minutes * seconds_per_minute}) {

@@ -32,7 +32,9 @@ Task<> ReadConfirmer::run_loop() {
   while (true) {
     while (requested_round_ == started_round_) co_await round_requested_.wait();
     const MonotonicTime release_time = group_commit_.get_next_release_time();
-    if (runtime.get_monotonic_time() < release_time) co_await sleep_until(runtime, release_time);
+    if (!runtime.get_pacer().is_paced() && runtime.get_monotonic_time() < release_time) {
+      co_await sleep_until(runtime, release_time);
+    }
     co_await wait_for_end_of_turn(runtime);
     if (is_stopped_) co_return;
     const std::uint64_t round = ++started_round_;

@@ -10,7 +10,8 @@ namespace waybill::replication {
 // Starts a primary's quorum exchanges, one at a time for all waiting reads.
 //
 // While writers overlap, an exchange leaves with their next batch, which wakes the same follower.
-// Otherwise it starts at once. It involves one follower, unless the answer is late.
+// Otherwise it starts at once, as it does on a paced loop, whose reads have waited for a tick.
+// It involves one follower, unless the answer is late.
 class ReadConfirmer {
  public:
   ReadConfirmer(MemberContext& context, Consensus& consensus, const GroupCommit& group_commit);

@@ -59,7 +59,12 @@ bool GroupCommit::should_defer() const {
 
 MonotonicTime GroupCommit::get_next_release_time() const {
   if (remaining_delayed_batches_ == 0) return MonotonicTime::min();
-  return released_.time + context_.options.group_commit_interval;
+  return released_.time + get_interval();
+}
+
+Duration GroupCommit::get_interval() const {
+  return std::max(context_.options.group_commit_interval,
+                  context_.runtime.get_pacer().get_commit_interval());
 }
 
 Duration GroupCommit::get_late_delay() const {
@@ -93,7 +98,7 @@ MonotonicTime GroupCommit::get_deferral_deadline() const {
   const Options& options = context_.options;
   const MonotonicTime deadline =
       std::max(deferred_.time + options.deferred_follower_interval, released_.time) +
-      options.group_commit_interval;
+      get_interval();
   if (core_.get_commit_index() >= watched_commit_.index) return deadline;
   return std::min(deadline, get_late_time(watched_commit_));
 }
@@ -122,7 +127,7 @@ void GroupCommit::release_batch() {
 Task<> GroupCommit::run_loop() {
   Runtime& runtime = context_.runtime;
   while (true) {
-    const MonotonicTime due_time = released_.time + context_.options.group_commit_interval;
+    const MonotonicTime due_time = released_.time + get_interval();
     while (!is_stopped_ && count_waiting_entries() == 0) co_await wait_for_change(no_deadline);
     while (!is_stopped_ && !is_batch_complete() && runtime.get_monotonic_time() < due_time) {
       co_await wait_for_change(due_time);

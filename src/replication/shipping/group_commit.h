@@ -11,11 +11,11 @@ namespace waybill::replication {
 // Decides when a primary's appended entries are released to its disk and to its followers.
 //
 // A batch costs a sync on each member and two messages per follower, whatever its size. So while
-// writers overlap, batches are spaced by group_commit_interval; a lone writer never waits. A commit
-// needs only one follower, so meanwhile the slower one is deferred: it gets several batches at
-// once. A batch is late after one interval and twice the median commit latency. While a commit or
-// the primary's own sync is late, nothing is deferred, so the two fastest members decide the
-// latency.
+// writers overlap, batches are spaced by group_commit_interval, or by the longer interval of a
+// paced loop; a lone writer never waits. A commit needs only one follower, so meanwhile the slower
+// one is deferred: it gets several batches at once. A batch is late after one interval and twice
+// the median commit latency. While a commit or the primary's own sync is late, nothing is deferred,
+// so the two fastest members decide the latency.
 class GroupCommit {
  public:
   // `handle_release` runs after either index has risen.
@@ -46,6 +46,7 @@ class GroupCommit {
   };
 
   LogIndex count_waiting_entries() const { return log_.get_last_index() - released_.index; }
+  Duration get_interval() const;
   bool is_batch_complete() const;
   bool should_defer() const;
   MonotonicTime get_late_time(const Release& batch) const;

@@ -80,6 +80,7 @@ Task<> Connection::serve() {
       break;
     }
     request_time_ = services_.runtime.get_scheduler().get_recent_time();
+    services_.runtime.get_pacer().record_client_request(history_, request_time_);
     CommandOutcome outcome;
     do {
       const std::int32_t reply_id = allocate_reply_id();
@@ -156,6 +157,7 @@ Task<> Connection::wait_until_sent() {
 
 void Connection::finish_request() {
   end_request(services_.runtime);
+  history_.reply_time = services_.runtime.get_scheduler().get_recent_time();
   services_.buffer_budget.set_charge(*this, 0);
   frame_.clear();
   frame_.shrink_to_fit();

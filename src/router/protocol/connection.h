@@ -67,6 +67,7 @@ class Connection final : public ListHook<>,
   std::optional<MonotonicTime> partial_request_time_;
   // When the last request arrived, or else the connection was accepted.
   MonotonicTime request_time_;
+  Pacer::ClientHistory history_;
   std::int32_t last_reply_id_ = 0;
   bool has_paused_stream_ = false;
   bool is_awaiting_drain_ = false;

@@ -24,39 +24,52 @@ timespec to_timespec(MonotonicTime time) {
   return {since_boot / 1s, (since_boot % 1s).count()};
 }
 
-}  // namespace
-
-MonotonicTime read_boot_clock() {
+Duration read_clock(clockid_t clock) {
   timespec time{};
-  ::clock_gettime(CLOCK_BOOTTIME, &time);
-  return MonotonicTime(std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec));
+  ::clock_gettime(clock, &time);
+  return std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec);
 }
 
-EventLoop::EventLoop(Scheduler& scheduler)
-    : scheduler_(scheduler),
-      epoll_(::epoll_create1(EPOLL_CLOEXEC)),
-      timer_(::timerfd_create(CLOCK_BOOTTIME, TFD_CLOEXEC | TFD_NONBLOCK)) {
-  // Edge-triggered, so the expiration count never has to be read.
-  control_descriptor(EPOLL_CTL_ADD, timer_.get(), EPOLLIN | EPOLLET, nullptr);
-}
-
-void EventLoop::control_descriptor(int operation, int descriptor, std::uint32_t events,
-                                   Pollable* owner) {
+void control_descriptor(const FileDescriptor& epoll, int operation, int descriptor,
+                        std::uint32_t events, Pollable* owner) {
   epoll_event event{.events = events, .data = {.ptr = owner}};
-  const int result = ::epoll_ctl(epoll_.get(), operation, descriptor, &event);
+  const int result = ::epoll_ctl(epoll.get(), operation, descriptor, &event);
   CHECK(result == 0, "{}", make_system_error("epoll_ctl", std::to_string(descriptor)).message);
 }
 
+}  // namespace
+
+MonotonicTime read_boot_clock() { return MonotonicTime(read_clock(CLOCK_BOOTTIME)); }
+
+EventLoop::EventLoop(Scheduler& scheduler, Pacer& pacer)
+    : scheduler_(scheduler),
+      pacer_(pacer),
+      epoll_(::epoll_create1(EPOLL_CLOEXEC)),
+      urgent_epoll_(::epoll_create1(EPOLL_CLOEXEC)),
+      timer_(::timerfd_create(CLOCK_BOOTTIME, TFD_CLOEXEC | TFD_NONBLOCK)) {
+  // Edge-triggered, so the expiration count never has to be read.
+  control_descriptor(epoll_, EPOLL_CTL_ADD, timer_.get(), EPOLLIN | EPOLLET, nullptr);
+  control_descriptor(urgent_epoll_, EPOLL_CTL_ADD, timer_.get(), EPOLLIN | EPOLLET, nullptr);
+}
+
+void EventLoop::add_urgent_descriptor(int descriptor, std::uint32_t events, Pollable& owner) {
+  control_descriptor(urgent_epoll_, EPOLL_CTL_ADD, descriptor, events, &owner);
+}
+
+void EventLoop::remove_urgent_descriptor(int descriptor) {
+  control_descriptor(urgent_epoll_, EPOLL_CTL_DEL, descriptor, 0, nullptr);
+}
+
 void EventLoop::add_descriptor(int descriptor, std::uint32_t events, Pollable& owner) {
-  control_descriptor(EPOLL_CTL_ADD, descriptor, events, &owner);
+  control_descriptor(epoll_, EPOLL_CTL_ADD, descriptor, events, &owner);
 }
 
 void EventLoop::modify_descriptor(int descriptor, std::uint32_t events, Pollable& owner) {
-  control_descriptor(EPOLL_CTL_MOD, descriptor, events, &owner);
+  control_descriptor(epoll_, EPOLL_CTL_MOD, descriptor, events, &owner);
 }
 
 void EventLoop::remove_descriptor(int descriptor, Pollable& owner) {
-  control_descriptor(EPOLL_CTL_DEL, descriptor, 0, nullptr);
+  control_descriptor(epoll_, EPOLL_CTL_DEL, descriptor, 0, nullptr);
   priority_owners_.erase(descriptor);
   for (epoll_event& event : pending_events_) {
     if (event.data.ptr == &owner) event.data.ptr = nullptr;
@@ -74,17 +87,45 @@ void EventLoop::arm_timer(MonotonicTime deadline, MonotonicTime now) {
   timer_deadline_ = deadline;
 }
 
-void EventLoop::poll_events() {
-  const MonotonicTime deadline =
-      end_of_turn_.empty() ? scheduler_.get_next_deadline() : MonotonicTime::min();
-  const MonotonicTime now = scheduler_.get_recent_time();
+void EventLoop::wait_for_events(const FileDescriptor& epoll, MonotonicTime deadline,
+                                MonotonicTime now) {
   const bool should_block = now < deadline;
   if (should_block) arm_timer(deadline, now);
   const auto max_count = static_cast<int>(is_saturated_ ? saturated_event_count : events_.size());
   const int event_count =
-      std::max(::epoll_wait(epoll_.get(), events_.data(), max_count, should_block ? -1 : 0), 0);
+      std::max(::epoll_wait(epoll.get(), events_.data(), max_count, should_block ? -1 : 0), 0);
   is_saturated_ = event_count == max_count;
   pending_events_ = std::span(events_).first(event_count);
+}
+
+bool EventLoop::poll_before_tick(MonotonicTime deadline) {
+  const MonotonicTime tick = full_poll_time_ + pacer_.get_period();
+  const MonotonicTime now = scheduler_.get_recent_time();
+  if (now >= tick) return false;
+  // Timers that are not yet due wait for the tick too.
+  wait_for_events(urgent_epoll_, deadline <= now ? now : tick, now);
+  return read_boot_clock() < tick;
+}
+
+void EventLoop::poll_events() {
+  const MonotonicTime deadline =
+      end_of_turn_.empty() ? scheduler_.get_next_deadline() : MonotonicTime::min();
+  const MonotonicTime now = scheduler_.get_recent_time();
+  const bool is_paced = !is_saturated_ && pacer_.should_wait_for_tick(now);
+  const bool is_full_poll = !is_paced || !poll_before_tick(deadline);
+  // This also reports the urgent events that have just been polled.
+  if (is_full_poll) wait_for_events(epoll_, is_paced ? now : deadline, now);
+  scheduler_.begin_turn();
+  if (is_full_poll) full_poll_time_ = scheduler_.get_recent_time();
+}
+
+void EventLoop::update_pacer() {
+  const MonotonicTime now = scheduler_.get_recent_time();
+  if (transfer_time_ > Duration() || scheduler_.has_ready_task(WorkClass::bulk)) {
+    pacer_.record_bulk_turn(now);
+  }
+  if (now >= pacer_.get_window_end())
+    pacer_.evaluate_window(now, read_clock(CLOCK_THREAD_CPUTIME_ID));
 }
 
 void EventLoop::read_priority_descriptors() {
@@ -107,7 +148,6 @@ void EventLoop::read_priority_descriptors() {
 
 void EventLoop::run_turn() {
   poll_events();
-  scheduler_.begin_turn();
   while (!pending_events_.empty()) {
     const epoll_event event = pending_events_.front();
     pending_events_ = pending_events_.subspan(1);
@@ -128,6 +168,7 @@ void EventLoop::run_turn() {
   send_output();
   is_transfer_phase_ = false;
   scheduler_.end_turn();
+  update_pacer();
 }
 
 void EventLoop::send_output() {

@@ -7,6 +7,7 @@
 #include <map>
 #include <span>
 
+#include "runtime/pacer.h"
 #include "runtime/real/posix.h"
 #include "runtime/scheduler.h"
 
@@ -29,7 +30,7 @@ class Pollable : public ListHook<> {
 // Drives a Scheduler from epoll.
 class EventLoop {
  public:
-  explicit EventLoop(Scheduler& scheduler);
+  EventLoop(Scheduler& scheduler, Pacer& pacer);
 
   void add_descriptor(int descriptor, std::uint32_t events, Pollable& owner);
   void modify_descriptor(int descriptor, std::uint32_t events, Pollable& owner);
@@ -39,6 +40,10 @@ class EventLoop {
   void prioritize_descriptor(int descriptor, Pollable& owner) {
     priority_owners_[descriptor] = &owner;
   }
+  // Between the ticks of a paced loop, only the input of urgent descriptors starts a turn. A
+  // descriptor must have been added, and must no longer be urgent when it is removed.
+  void add_urgent_descriptor(int descriptor, std::uint32_t events, Pollable& owner);
+  void remove_urgent_descriptor(int descriptor);
   // Also discards the owner's events that were polled but not yet dispatched.
   void remove_descriptor(int descriptor, Pollable& owner);
   // Owners with priority go first, so that other nodes work while this one sends its replies.
@@ -58,17 +63,24 @@ class EventLoop {
   void run_turn();
 
  private:
-  void control_descriptor(int operation, int descriptor, std::uint32_t events, Pollable* owner);
   void arm_timer(MonotonicTime deadline, MonotonicTime now);
-  // Waits for events or for the scheduler's next deadline, and fills pending_events_.
+  // Waits for events or for the scheduler's next deadline, fills pending_events_ and begins a turn.
   void poll_events();
+  // Returns false once the tick is due. Otherwise pending_events_ has urgent events, if any.
+  bool poll_before_tick(MonotonicTime deadline);
+  void wait_for_events(const FileDescriptor& epoll, MonotonicTime deadline, MonotonicTime now);
+  void update_pacer();
   void read_priority_descriptors();
   void send_output();
 
   Scheduler& scheduler_;
+  Pacer& pacer_;
   FileDescriptor epoll_;
+  FileDescriptor urgent_epoll_;
   FileDescriptor timer_;
   MonotonicTime timer_deadline_ = no_deadline;
+  // When all descriptors were last polled.
+  MonotonicTime full_poll_time_{};
   std::array<epoll_event, 256> events_{};
   std::span<epoll_event> pending_events_;
   // True if the last poll returned as many events as it asked for.

@@ -58,7 +58,7 @@ void reserve_descriptor_table() {
 struct RealRuntime::Components {
   Components(Runtime& runtime, const RealRuntimeOptions& options)
       : log(STDERR_FILENO, options.node_name, runtime.get_metrics()),
-        loop(runtime.get_scheduler()),
+        loop(runtime.get_scheduler(), runtime.get_pacer()),
         executor(runtime.get_scheduler(), loop, options.read_thread_count),
         network(runtime, loop) {
     if (options.handles_termination_signals) signal_watcher.emplace(runtime, loop);

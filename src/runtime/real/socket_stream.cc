@@ -16,6 +16,8 @@ constexpr int client_keep_alive_seconds = 5;
 constexpr int max_kernel_unsent_bytes = 128 * kibibyte;
 // A client's larger message is transferred in steps of this size.
 constexpr std::size_t large_transfer_bytes = 128 * kibibyte;
+// Edge-triggered, because a paused stream leaves its input unread.
+constexpr std::uint32_t urgent_events = EPOLLIN | EPOLLOUT | EPOLLET;
 // A drained output buffer keeps at most this capacity.
 constexpr std::size_t max_idle_buffer_bytes = 256 * kibibyte;
 
@@ -125,12 +127,20 @@ void SocketStream::attach_socket(FileDescriptor socket) {
   was_connected_ = true;
   interest_ = EPOLLIN;
   environment_.loop.add_descriptor(socket_.get(), interest_, *this);
+  if (is_urgent_) environment_.loop.add_urgent_descriptor(socket_.get(), urgent_events, *this);
   if (has_priority_) environment_.loop.prioritize_descriptor(socket_.get(), *this);
   if (get_unsent_bytes() > 0) request_flush();
 }
 
+void SocketStream::allow_pacing() {
+  if (std::exchange(is_urgent_, false) && socket_.is_open()) {
+    environment_.loop.remove_urgent_descriptor(socket_.get());
+  }
+}
+
 void SocketStream::detach_socket() {
   if (!socket_.is_open()) return;
+  allow_pacing();
   environment_.loop.remove_descriptor(socket_.get(), *this);
   TlsSocket closed{std::exchange(socket_, FileDescriptor()), std::exchange(tls_, {})};
   // Thousands of clients may disconnect at once.
@@ -224,7 +234,13 @@ bool SocketStream::receive_some_input() {
     if (is_paused() || (*count != reserved.size() && !has_buffered_input())) return true;
   }
   if (has_buffered_input()) request_delivery();
+  record_large_transfer();
   return true;
+}
+
+void SocketStream::record_large_transfer() {
+  Runtime& runtime = environment_.runtime;
+  if (!is_urgent_) runtime.get_pacer().record_bulk_turn(runtime.get_scheduler().get_recent_time());
 }
 
 Status SocketStream::send_large_output() {
@@ -287,6 +303,7 @@ void SocketStream::handle_end_of_turn() {
     Status status = is_large ? send_large_output() : send_output();
     if (!status.ok()) return fail_stream(std::move(status).error());
     update_interest();
+    if (get_unsent_bytes() > 0) record_large_transfer();
     if (!had_output || get_unsent_bytes() > 0 || !deliver_drain()) return;
     if (get_unsent_bytes() == 0 || !environment_.loop.is_transfer_phase()) return;
     const MonotonicTime now = read_boot_clock();

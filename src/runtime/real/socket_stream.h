@@ -37,6 +37,7 @@ class SocketStream final : Pollable, public Stream {
   std::size_t get_unsent_bytes() const override { return get_pending_bytes() - sent_bytes_; }
   const std::string& get_peer_address() const override { return peer_address_; }
   bool was_connected() const override { return was_connected_; }
+  void allow_pacing() override;
 
  private:
   void request_flush() override { environment_.loop.request_end_of_turn(*this, has_priority_); }
@@ -67,6 +68,8 @@ class SocketStream final : Pollable, public Stream {
   // Stops after about `max_bytes`.
   Status send_output(std::size_t max_bytes = std::string::npos);
   Status send_large_output();
+  // Call it when a transfer is unfinished at the end of its step.
+  void record_large_transfer();
 
   const SocketEnvironment& environment_;
   std::string peer_address_;
@@ -81,6 +84,8 @@ class SocketStream final : Pollable, public Stream {
   bool is_internal_;
   // An outgoing connection to another node, whose input finishes work that is in progress.
   bool has_priority_ = false;
+  // Its input starts a turn between the ticks of a paced loop.
+  bool is_urgent_ = is_internal_;
   // Input arrived while paused, so the socket is not polled for more.
   bool is_input_blocked_ = false;
   // The last input was large, so the next one probably continues a large message.

@@ -67,6 +67,7 @@ ThreadExecutor::ThreadExecutor(Scheduler& scheduler, EventLoop& loop, std::size_
       state_(std::make_shared<State>()) {
   // Edge-triggered, so the counter never has to be read.
   loop.add_descriptor(state_->completion_event.get(), EPOLLIN | EPOLLET, *this);
+  loop.add_urgent_descriptor(state_->completion_event.get(), EPOLLIN | EPOLLET, *this);
 }
 
 ThreadExecutor::~ThreadExecutor() {

@@ -1,0 +1,66 @@
+#include "runtime/pacer.h"
+
+#include <utility>
+
+#include "runtime/scheduler.h"
+
+namespace waybill {
+namespace {
+
+// journal/pacing.md has the measurements behind these values.
+constexpr Duration window_duration = 100ms;
+// With fewer requests per tick, pacing saves little.
+constexpr int min_requests_per_tick = 3;
+// A connection with this many immediate requests in a row belongs to a closed loop, whose
+// throughput is inverse to its latency. One of a pool is idle now and then, because a pool has
+// connections for its peak.
+constexpr std::uint32_t closed_loop_request_count = 64;
+constexpr int max_urgent_percent = 20;
+// A loop is busy above these shares of its time in all work, and in bulk work.
+constexpr int max_cpu_percent = 70;
+constexpr int max_bulk_percent = 5;
+// A write's latency target is two and a half times a read's.
+constexpr int ticks_per_commit = 3;
+
+}  // namespace
+
+void Pacer::record_client_request(ClientHistory& history, MonotonicTime now) {
+  has_clients_ = true;
+  if (std::exchange(history.request_time, now) < window_.start_time) ++window_.active_client_count;
+  // A paced loop sees an immediate request up to one period after the reply.
+  const bool is_immediate = now - history.reply_time < period_ * 3 / 2;
+  history.immediate_request_count = is_immediate ? history.immediate_request_count + 1 : 0;
+  record_request(history.immediate_request_count < closed_loop_request_count);
+}
+
+void Pacer::record_bulk_turn(MonotonicTime now) {
+  ++window_.bulk_turn_count;
+  bulk_end_time_ = now + period_;
+}
+
+MonotonicTime Pacer::get_window_end() const {
+  return period_ == Duration() ? no_deadline : window_.start_time + window_duration;
+}
+
+void Pacer::evaluate_window(MonotonicTime now, Duration loop_cpu_time) {
+  const Duration elapsed = now - window_.start_time;
+  is_busy_ = loop_cpu_time - window_.start_cpu_time > elapsed / 100 * max_cpu_percent ||
+             window_.bulk_turn_count * Scheduler::get_quantum() > elapsed / 100 * max_bulk_percent;
+  const std::int64_t request_count = window_.delayable_request_count + window_.urgent_request_count;
+  const bool is_suitable =
+      !is_busy_ && !window_.has_busy_peer &&
+      (!has_clients_ || window_.active_client_count > min_requests_per_tick) &&
+      window_.delayable_request_count * period_ >= elapsed * min_requests_per_tick &&
+      window_.urgent_request_count * 100 <= request_count * max_urgent_percent;
+  (suitable_windows_ <<= 1).set(0, is_suitable);
+  // A cluster that is sized for paced loops is overloaded without them, so one outlier is ignored.
+  is_paced_ = suitable_windows_.count() + 1 >= suitable_windows_.size();
+  window_ = {now, loop_cpu_time};
+}
+
+// A timer waits for the next tick, which rounds this up.
+Duration Pacer::get_commit_interval() const {
+  return is_paced_ ? ticks_per_commit * period_ - period_ / 2 : Duration();
+}
+
+}  // namespace waybill
