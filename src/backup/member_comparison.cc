@@ -46,7 +46,9 @@ Status check_member_digests(const std::vector<MemberDigest>& digests) {
   const MemberDigest* previous = nullptr;
   for (const MemberDigest& member : digests) {
     if (!member.reply.ok()) {
-      status = make_error(ErrorCode::unavailable, "{} could not be compared", member.member_name);
+      const bool is_damaged = member.reply.error().code == ErrorCode::corruption;
+      status = make_error(ErrorCode::unavailable, "{} could not be compared{}", member.member_name,
+                          is_damaged ? ", because its data is damaged" : "");
       continue;
     }
     if (previous != nullptr && previous->set_name == member.set_name &&
