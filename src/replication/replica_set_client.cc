@@ -64,6 +64,16 @@ void ReplicaSetClient::expect_set_id(std::uint64_t set_id) {
   for (const MemberPointer& member : members_) member->peer.set_id = set_id;
 }
 
+bool ReplicaSetClient::is_failing_over() const {
+  // A member delays its answer by up to discovery_delay.
+  const MonotonicTime since = runtime_.get_monotonic_time() - 2 * options_.discovery_delay;
+  const auto is_answering = [since](const MemberPointer& member) {
+    return member->discovery_answer_time >= since;
+  };
+  return 2 * std::ranges::count_if(members_, is_answering) > std::ssize(members_) &&
+         !(primary_ && is_answering(primary_));
+}
+
 Task<Status> ReplicaSetClient::dispatch_call(Call& call, MonotonicTime deadline, Policy policy) {
   if (policy == Policy::follower || policy == Policy::any_member || policy == Policy::nearest) {
     return call_each_member(call, deadline, policy);
@@ -287,6 +297,7 @@ Task<> ReplicaSetClient::probe_member(MemberPointer member) {
                               start_time + options_.discovery_delay + options_.probe_timeout);
     if (reply.ok()) {
       member->silent_since = no_deadline;
+      member->discovery_answer_time = runtime_.get_monotonic_time();
       member->unreachable_time.reset();
       observe_reply(*member, *reply);
       co_await yield(runtime_);

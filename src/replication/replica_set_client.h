@@ -75,6 +75,10 @@ class ReplicaSetClient {
     return run_call(method, request, deadline, Policy::nearest);
   }
 
+  // True while a majority of the members answers this client's discovery requests, and no primary
+  // does. Those members then elect another primary, or the silent one hands over to them.
+  bool is_failing_over() const;
+
   // The newest membership that this client has learned.
   const ReplicaSet& get_replica_set() const { return replica_set_; }
   // Adopts `replica_set` if its version is higher.
@@ -98,6 +102,8 @@ class ReplicaSetClient {
     Error failure;
     // When the first discovery request since its last answer to one was sent.
     MonotonicTime silent_since = no_deadline;
+    // When it last answered a discovery request.
+    MonotonicTime discovery_answer_time = MonotonicTime::min();
     // When it last answered a call that was older than discovery_delay.
     MonotonicTime late_answer_time = MonotonicTime::min();
     // Follower reads try other members first until then.

@@ -36,8 +36,8 @@ struct Options {
   // MaxTimeMSExpired.
   Duration stall_threshold = 100ms;
   // A shard that answers neither a call nor a probe within this time is stalled. Only this many
-  // commands then wait for it, and the others are refused as overload. The timeout must exceed a
-  // failover; zero disables the limit and the detection of an isolated router.
+  // commands then wait for it, and the others are refused as overload. Zero
+  // disables the limit and the detection of an isolated router.
   Duration shard_stall_timeout = 350ms;
   std::size_t max_stalled_command_count = 32;
   // Least time between two refreshes that unreachable shards cause.
@@ -92,6 +92,11 @@ struct Options {
   routing::Options routing;
   replication::ClientOptions replica_set_client;
   rpc::ClientOptions rpc;
+
+  // A probe then starts within half of shard_stall_timeout, and has the other half for its answer.
+  Duration get_stall_check_interval() const { return shard_stall_timeout / 4; }
+  // Replaces shard_stall_timeout while a replica set is evidently replacing its primary.
+  Duration get_failover_timeout() const { return 3 * shard_stall_timeout; }
 };
 
 }  // namespace waybill::router

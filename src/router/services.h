@@ -5,6 +5,7 @@
 #include "document/bson.h"
 #include "replication/replica_set_client.h"
 #include "router/auth/user_cache.h"
+#include "router/dispatch/catalog_gate.h"
 #include "router/dispatch/collection_view.h"
 #include "router/dispatch/shard_directory.h"
 #include "router/dispatch/shard_partitioner.h"
@@ -59,6 +60,7 @@ struct Services {
   routing::RoutingCache routing_cache;
   ShardDirectory shards;
   StallDetector stalls;
+  CatalogGate catalog_gate;
   ShardPartitioner partitioner;
   PatternCache patterns;
   SessionPool sessions;

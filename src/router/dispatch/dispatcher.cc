@@ -53,7 +53,8 @@ Task<Result<CollectionView>> Dispatcher::begin_attempt() {
   Result<routing::TablePointer> table = services.routing_cache.find_table(collection_name_);
   if (*table == nullptr) {
     std::string name(collection_name_);
-    table = co_await services.routing_cache.get_table(std::move(name), deadline_);
+    table = co_await wait_for_catalog(CatalogWait::load,
+                                      services.routing_cache.get_table(std::move(name), deadline_));
     const MonotonicTime now = services.runtime.get_monotonic_time();
     context_.profile.config_time += now - std::exchange(attempt_start_time_, now);
     if (!table.ok() && is_internal_code(table.error().code)) {
@@ -91,6 +92,27 @@ bool Dispatcher::is_driver_retryable(const ShardGate& gate) const {
                                                : request.name != "getMore";
 }
 
+bool Dispatcher::is_shard_failing(ShardId shard, const ReadSettings& settings) const {
+  ShardState* state = context_.services.shards.find_shard(shard);
+  return state != nullptr && state->get_gate(get_read_kind(settings)).is_failing();
+}
+
+bool Dispatcher::is_refusable_by_catalog() const {
+  const Request& request = context_.request;
+  return request.name != "getMore" && (request.transaction_number || is_unstarted());
+}
+
+Error Dispatcher::make_catalog_refusal() {
+  Services& services = context_.services;
+  is_refused_ = true;
+  WAYBILL_PROBE(services.runtime, "router_refused_for_stalled_catalog");
+  services.monitor.record_overload_refusal();
+  return make_error(ErrorCode::overloaded,
+                    "the routing table of {} waits for a stalled shard or for the config service, "
+                    "and so do max_stalled_command_count={} commands",
+                    collection_name_, services.options.max_stalled_command_count);
+}
+
 Result<Dispatcher::Wait> Dispatcher::enter_gate(ShardId shard, ShardGate& gate) {
   Services& services = context_.services;
   Wait wait{&gate};
@@ -105,7 +127,7 @@ Result<Dispatcher::Wait> Dispatcher::enter_gate(ShardId shard, ShardGate& gate) 
   const bool is_refused = is_full && services.shards.has_unaffected_traffic(shard);
   // A write that the driver cannot retry is refused only before it has sent anything.
   const bool is_unstarted_write =
-      gate.get_kind() == RequestKind::write && !has_answer_ && failure_count_ == 0;
+      gate.get_kind() == RequestKind::write && is_unstarted();
   if (is_driver_retryable(gate) ? is_refused || services.stalls.is_isolated()
                                 : is_refused && is_unstarted_write) {
     gate.record_call(attempt_start_time_, attempt_start_time_, /*is_answered=*/false);
@@ -124,7 +146,7 @@ void Dispatcher::leave_gate(ShardId shard, Wait wait, const Error* error) {
   gate.record_call(attempt_start_time_, now, is_answered);
   context_.profile.record_call(shard, attempt_start_time_, now);
   if (is_answered) {
-    has_answer_ = true;
+    has_answer_ |= error == nullptr || error->code != ErrorCode::stale_routing || error->outcome_unknown;
     services.stalls.record_answer(now);
     return;
   }
@@ -191,8 +213,8 @@ Task<Status> Dispatcher::recover_from_failure(Error error) {
   if (error.code == ErrorCode::stale_routing) {
     WAYBILL_PROBE(services.runtime, "router_retried_after_stale_routing");
     std::string name(collection_name_);
-    Result<routing::TablePointer> table = co_await services.routing_cache.handle_stale_routing(
-        std::move(name), attempt_position_, std::move(error.detail), deadline_);
+    Result<routing::TablePointer> table = co_await wait_for_catalog(CatalogWait::refresh, services.routing_cache.handle_stale_routing(
+        std::move(name), attempt_position_, std::move(error.detail), deadline_));
     if (table.ok() || table.error().code == ErrorCode::namespace_not_found) co_return {};
     co_return describe_expiry(std::move(table).error());
   }
@@ -224,6 +246,7 @@ bool Dispatcher::is_stalled() const {
 
 Error Dispatcher::describe_expiry(Error last_failure) const {
   const Services& services = context_.services;
+  if (is_refused_) return last_failure;
   if (context_.request.max_time && last_failure.code == ErrorCode::timeout && !is_stalled()) {
     return make_error(ErrorCode::max_time_ms_expired, "operation exceeded time limit");
   }

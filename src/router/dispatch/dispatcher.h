@@ -44,6 +44,18 @@ class Dispatcher {
   // table is revalidated in the background, because that shard may have been removed.
   void skip_retry();
 
+  // True if the calls to `shard` that a read with `settings` would make have been failing.
+  bool is_shard_failing(ShardId shard, const ReadSettings& settings) const;
+
+  // Awaits `task`, which needs the config service, unless the CatalogGate refuses the command.
+  template <typename T>
+  Task<Result<T>> wait_for_catalog(CatalogWait wait, Task<Result<T>> task) {
+    std::optional<Result<T>> result = co_await context_.services.catalog_gate.run_task(
+        collection_name_, wait, is_refusable_by_catalog(), std::move(task));
+    if (!result) co_return make_catalog_refusal();
+    co_return *std::move(result);
+  }
+
   // `request` must stay valid until the task completes.
   template <typename Request, typename Reply>
   Task<Result<Reply>> call_primary(rpc::Method<Request, Reply> method, ShardId shard,
@@ -63,9 +75,8 @@ class Dispatcher {
                                     Request& request, const ReadSettings& settings) {
     ShardState* state = context_.services.shards.find_shard(shard);
     if (state == nullptr) return load_unknown_shard<Reply>(shard);
-    const bool requires_primary = settings.preference == ReadPreference::primary;
     return call_through_gate(
-        shard, state->get_gate(requires_primary ? RequestKind::read : RequestKind::follower_read),
+        shard, state->get_gate(get_read_kind(settings)),
         make_read_call(*state->client, method, request, settings));
   }
 
@@ -133,6 +144,13 @@ class Dispatcher {
   }
 
   static bool is_answer(const Error& error);
+  static RequestKind get_read_kind(const ReadSettings& settings) {
+    return settings.preference == ReadPreference::primary ? RequestKind::read
+                                                          : RequestKind::follower_read;
+  }
+  bool is_unstarted() const { return !has_answer_ && failure_count_ == 0; }
+  bool is_refusable_by_catalog() const;
+  Error make_catalog_refusal();
   bool is_driver_retryable(const ShardGate& gate) const;
   Result<Wait> enter_gate(ShardId shard, ShardGate& gate);
   // `error` is null if the call succeeded.
@@ -163,7 +181,7 @@ class Dispatcher {
   std::string previous_failure_message_;
   // A gate refused a call of the current attempt, so the attempt is not repeated.
   bool is_refused_ = false;
-  // A shard has answered a call, so a refusal could leave a write partly applied.
+  // A shard has executed a call, so a refusal could leave a write partly applied.
   bool has_answer_ = false;
   // Those of failed calls. The command still waits for those shards while it backs off.
   std::vector<Wait> retained_waits_;

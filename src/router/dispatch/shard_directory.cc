@@ -58,7 +58,7 @@ void ShardDirectory::install_shards(const messages::ListShardsReply& reply) {
   }
 }
 
-bool ShardDirectory::has_unaffected_traffic(ShardId shard) {
+bool ShardDirectory::has_unaffected_traffic(std::optional<ShardId> shard) {
   return std::ranges::any_of(shards_, [shard](auto& entry) {
     auto& [other_shard, state] = entry;
     return other_shard != shard && !state.get_gate(RequestKind::read).is_failing() &&

@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <map>
 #include <memory>
+#include <optional>
 #include <set>
 #include <string>
 #include <vector>
@@ -62,8 +63,9 @@ class ShardDirectory {
     return found == shards_.end() ? nullptr : &found->second;
   }
   std::map<ShardId, ShardState>& get_shards() { return shards_; }
-  // False if refusing one shard's commands would free connections for no other shard.
-  bool has_unaffected_traffic(ShardId shard);
+  // False if refusing the commands for `shard`, or else those for the config service, would free
+  // connections for no other shard.
+  bool has_unaffected_traffic(std::optional<ShardId> shard);
   // Returns the number as text if the shard is unknown.
   std::string get_shard_name(ShardId shard) const;
 

@@ -178,6 +178,56 @@ TEST_F(ShardGateTest, ScansThatTimeOutCauseNoRefusal) {
   EXPECT_EQ(reply_counts_[time_limit_code], client_count);
 }
 
+TEST_F(ShardGateTest, CommandsBehindADropAreLimitedOnlyWhileAShardIsStalled) {
+  cluster_.run_command("{'find': 'parcels', 'filter': {'_id': 200}}");
+  cluster_.get_documents = [](const auto&) {
+    routing::StaleRoutingDetail detail;
+    detail.set_is_dropped(true);
+    Error error = make_error(ErrorCode::stale_routing, "scripted");
+    error.detail = detail.SerializeAsString();
+    return error;
+  };
+  start_clients(second_shard_read);
+  cluster_.world.run_for(3s);
+  EXPECT_TRUE(reply_counts_.empty());
+
+  stall_writes_of_first_shard();
+  cluster_.world.run_for(700ms);
+  EXPECT_EQ(reply_counts_[overload_code], client_count - limit);
+  start_clients(second_shard_read);
+  cluster_.world.run_for(50ms);
+  EXPECT_EQ(reply_counts_[overload_code], 2 * client_count - limit);
+}
+
+TEST_F(ShardGateTest, CommandsWithoutATableAreLimitedWhileTheConfigServiceIsDown) {
+  cluster_.world.run_for(100ms);
+  cluster_.servers.front().stop();
+  start_clients(first_shard_read);
+  cluster_.world.run_for(1500ms);
+  EXPECT_EQ(reply_counts_[overload_code], client_count - limit);
+}
+
+TEST_F(ShardGateTest, UnsortedScanLeavesAFailingShardForLast) {
+  constexpr int batch_count = 20;
+  int served_count = 0;
+  int failed_count = 0;
+  const std::string bound = document::encode_key(document::Value::make_int32(100));
+  cluster_.scan_documents = [&](const messages::ScanRequest& request) -> Result<messages::ScanReply> {
+    if (request.intervals(0).min() < bound) {
+      ++failed_count;
+      return make_error(ErrorCode::timeout, "scripted");
+    }
+    ++served_count;
+    messages::ScanReply reply;
+    reply.add_documents(document::make_document("{'_id': 200}"));
+    reply.mutable_next_position();
+    return reply;
+  };
+  cluster_.run_command(fmt::format("{{'find': 'parcels', 'batchSize': {}}}", batch_count));
+  EXPECT_GE(served_count, batch_count);
+  EXPECT_EQ(failed_count, 1);
+}
+
 TEST_F(ShardGateTest, IsolatedRouterFailsHelloAndItsCommandsUntilAShardAnswers) {
   const auto get_status = cluster_.get_status;
   make_shards_unreachable();

@@ -11,8 +11,8 @@ StallDetector::StallDetector(Runtime& runtime, const Options& options, rpc::Clie
                              std::function<void()> handle_isolation_change)
     : runtime_(runtime),
       timeout_(options.shard_stall_timeout),
-      // A probe then starts within half of the timeout, and has the other half for its answer.
-      check_interval_(timeout_ / 4),
+      failover_timeout_(options.get_failover_timeout()),
+      check_interval_(options.get_stall_check_interval()),
       rpc_client_(rpc_client),
       config_client_(config_client),
       shards_(shards),
@@ -64,8 +64,27 @@ bool StallDetector::check_gates() {
 Task<> StallDetector::probe_gate(ShardId shard, ShardState& state, ShardGate& gate) {
   const MonotonicTime progress_time = gate.get_progress_time();
   // If this router has been paused, the probe still gets its half of the timeout.
-  const MonotonicTime deadline =
+  MonotonicTime deadline =
       std::max(progress_time + timeout_, runtime_.get_deadline_after(timeout_ / 2));
+  bool was_failing_over = false;
+  while (!co_await wait_for_progress(state, gate, deadline)) {
+    const bool is_failing_over = state.client->is_failing_over() &&
+                                 runtime_.get_monotonic_time() < progress_time + failover_timeout_;
+    // A new primary also gets half of the timeout for its first answer.
+    if (!std::exchange(was_failing_over, is_failing_over) && !is_failing_over) {
+      gate.record_stall();
+      if (shards_.has_unaffected_traffic(shard)) gate.evict_excess_calls();
+      break;
+    }
+    WAYBILL_PROBE(runtime_, "router_waited_for_failover");
+    deadline = runtime_.get_deadline_after(timeout_ / 2);
+  }
+  probed_gates_.erase({shard, gate.get_kind()});
+}
+
+Task<bool> StallDetector::wait_for_progress(ShardState& state, ShardGate& gate,
+                                            MonotonicTime deadline) {
+  const MonotonicTime progress_time = gate.get_progress_time();
   while (gate.get_progress_time() == progress_time && runtime_.get_monotonic_time() < deadline) {
     const MonotonicTime retry_time = runtime_.get_deadline_after(check_interval_);
     if (co_await send_probe(state, gate.get_kind(), deadline)) {
@@ -76,11 +95,7 @@ Task<> StallDetector::probe_gate(ShardId shard, ShardState& state, ShardGate& ga
       co_await sleep_until(runtime_, std::min(deadline, retry_time));
     }
   }
-  if (gate.get_progress_time() == progress_time) {
-    gate.record_stall();
-    if (shards_.has_unaffected_traffic(shard)) gate.evict_excess_calls();
-  }
-  probed_gates_.erase({shard, gate.get_kind()});
+  co_return gate.get_progress_time() != progress_time;
 }
 
 Task<bool> StallDetector::send_probe(ShardState& state, RequestKind kind, MonotonicTime deadline) {

@@ -11,7 +11,9 @@ namespace waybill::router {
 // sends nothing while calls are answered in time or no command waits.
 //
 // A gate is stalled once neither a call nor a probe has been answered for shard_stall_timeout. A
-// probe costs the shard nothing, but waits for what any request of the gate's kind waits for.
+// probe costs the shard nothing, but waits for what any request of the gate's kind waits for. A
+// shard whose followers answer while its primary does not is about to have another primary, and
+// gets Options::get_failover_timeout instead.
 //
 // The router is isolated if it reaches no member of any shard, unless the config service answers
 // and cannot reach the stalled shard either. Drivers are then sent to other routers.
@@ -32,6 +34,8 @@ class StallDetector {
   // Returns false if nothing remains to watch.
   bool check_gates();
   Task<> probe_gate(ShardId shard, ShardState& state, ShardGate& gate);
+  // Returns false if the gate has made no progress by `deadline`.
+  Task<bool> wait_for_progress(ShardState& state, ShardGate& gate, MonotonicTime deadline);
   Task<bool> send_probe(ShardState& state, RequestKind kind, MonotonicTime deadline);
   Task<> check_isolation(ShardId stalled_shard);
   Task<bool> is_cut_off(ShardId stalled_shard);
@@ -39,6 +43,7 @@ class StallDetector {
 
   Runtime& runtime_;
   const Duration timeout_;
+  const Duration failover_timeout_;
   const Duration check_interval_;
   rpc::Client& rpc_client_;
   replication::ReplicaSetClient& config_client_;

@@ -51,6 +51,8 @@ struct ScanStream {
   bool is_complete = false;
   // The shard's order is not the requested one, so the buffer is sorted once it is complete.
   bool needs_sort = false;
+  // Its last call failed.
+  bool has_failed = false;
   ScanBuffer buffer;
 
   // True if the stream's next document cannot be known without another batch.

@@ -152,6 +152,19 @@ void ShardScan::repartition_streams(ShardPartitioner& partitioner) {
   }
 }
 
+// A round ends with its slowest call, so a scan without an order leaves failing shards for last.
+std::vector<ScanStream*> ShardScan::select_streams(const Dispatcher& dispatcher) {
+  std::vector<ScanStream*> streams;
+  for (ScanStream& stream : streams_) {
+    if (stream.needs_batch()) streams.push_back(&stream);
+  }
+  const auto is_failing = [&](const ScanStream* stream) {
+    return stream->has_failed || dispatcher.is_shard_failing(stream->part.shard, read_);
+  };
+  if (!is_ordered_ && !std::ranges::all_of(streams, is_failing)) std::erase_if(streams, is_failing);
+  return streams;
+}
+
 Task<Status> ShardScan::run_round(Context& context, Dispatcher& dispatcher,
                                   std::size_t requested_count) {
   const auto stream_count =
@@ -161,15 +174,18 @@ Task<Status> ShardScan::run_round(Context& context, Dispatcher& dispatcher,
       static_cast<std::uint32_t>(
           std::min<std::size_t>(requested_count, std::numeric_limits<std::uint32_t>::max())),
       static_cast<std::uint32_t>(context.services.options.scan_round_bytes / stream_count + 1)};
+  const std::vector<ScanStream*> streams = select_streams(dispatcher);
   std::vector<Task<Status>> calls;
-  for (ScanStream& stream : streams_) {
-    if (!stream.needs_batch()) continue;
-    calls.push_back(reads_by_key_ ? get_batch(dispatcher, stream)
-                                  : scan_batch(dispatcher, stream, limits));
+  calls.reserve(streams.size());
+  for (ScanStream* stream : streams) {
+    calls.push_back(reads_by_key_ ? get_batch(dispatcher, *stream)
+                                  : scan_batch(dispatcher, *stream, limits));
   }
   std::vector<Status> results = co_await await_calls(context.services.runtime, std::move(calls));
   bool has_failure = false;
-  for (Status& result : results) {
+  for (std::size_t index = 0; index < results.size(); ++index) {
+    Status& result = results[index];
+    streams[index]->has_failed = !result.ok() && result.error().code != ErrorCode::stale_routing;
     if (result.ok()) continue;
     if (!is_internal_code(result.error().code)) co_return result;
     has_failure = true;

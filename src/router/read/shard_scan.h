@@ -54,6 +54,7 @@ class ShardScan final : public DocumentSource {
   Task<Status> plan_windows(Context& context);
   void open_window(ShardPartitioner& partitioner);
   void repartition_streams(ShardPartitioner& partitioner);
+  std::vector<ScanStream*> select_streams(const Dispatcher& dispatcher);
   Task<Status> run_round(Context& context, Dispatcher& dispatcher, std::size_t requested_count);
   Task<Status> scan_batch(Dispatcher& dispatcher, ScanStream& stream, BatchLimits limits);
   Task<Status> get_batch(Dispatcher& dispatcher, ScanStream& stream);

@@ -31,6 +31,7 @@ class ScriptedCluster {
     register_script(config, messages::config_methods::list_shards, list_shards);
     register_script(config, messages::config_methods::get_routing, get_routing);
     register_script(config, messages::config_methods::reach_shard, reach_shard);
+    register_script(config, replication::get_status_method, get_status);
     for (const char* name : {"shard1", "shard2"}) {
       rpc::Server& shard = add_server(name);
       register_script(shard, messages::shard_methods::get_documents, get_documents);
