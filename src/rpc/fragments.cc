@@ -23,6 +23,9 @@ bool FrameWriter::write_frame(const OutgoingFrame& frame, WorkClass work_class, 
   if (is_urgent(frame, work_class) || (frame.get_body_bytes() < Stream::min_shared_output_bytes &&
                                        stream_.get_unsent_bytes() < fragment_bytes)) {
     frame.write_to(stream_);
+    if (queued_bytes_ == 0) return false;
+    overtaking_bytes_ += frame_header_bytes + frame.get_body_bytes();
+    if (overtaking_bytes_ >= min_window_bytes) write_next_fragments();
     return false;
   }
   QueuedFrame queued{frame.get_header().call_id, frame.encode_parts(may_borrow)};
@@ -65,10 +68,16 @@ void FrameWriter::reopen_window() {
 
 void FrameWriter::write_fragments() {
   while (queued_bytes_ > 0 && stream_.get_unsent_bytes() < fragment_bytes) {
+    if (!write_next_fragments()) return;
+  }
+}
+
+bool FrameWriter::write_next_fragments() {
     const std::optional<WorkClass> next_class =
         shares_.find_next_class([&](WorkClass each) { return can_write(each); });
-    if (!next_class) return;
+    if (!next_class) return false;
     const WorkClass work_class = *next_class;
+    overtaking_bytes_ = 0;
     shares_.begin_service(work_class);
     const std::size_t previous_bytes = queued_bytes_;
     ClassQueues& queues = (*queues_)[work_class];
@@ -79,7 +88,7 @@ void FrameWriter::write_fragments() {
     if (!queues.large_frames.empty())
       write_fragment(queues.large_frames, to_underlying(work_class));
     shares_.charge_cost(work_class, previous_bytes - queued_bytes_);
-  }
+  return true;
 }
 
 void FrameWriter::write_fragment_header(std::uint16_t channel, std::uint64_t call_id,

@@ -17,7 +17,8 @@ inline constexpr std::size_t min_window_bytes = 4 * fragment_bytes;
 
 // Orders the output of one connection. A small frame of class control or point goes to the stream
 // at once. The others follow as fragments when the stream has drained, so that such a frame waits
-// for one fragment at most.
+// for one fragment at most. A stream that such frames keep from draining still carries a fragment
+// after every min_window_bytes of them.
 //
 // A receiver that reads more slowly than the sender writes would queue megabytes in its socket,
 // ahead of the small frames. So fragments of class bulk also have a window, which grows until the
@@ -66,6 +67,8 @@ class FrameWriter {
 
   bool can_write(WorkClass work_class) const;
   void write_fragment_header(std::uint16_t channel, std::uint64_t call_id, std::size_t byte_count);
+  // Writes for the class whose turn it is. Returns false if no class can write.
+  bool write_next_fragments();
   void write_fragment(std::deque<QueuedFrame>& queue, std::uint16_t channel);
 
   Stream& stream_;
@@ -74,6 +77,8 @@ class FrameWriter {
   FairShares shares_;
   std::size_t queued_bytes_ = 0;
   std::size_t borrowed_bytes_ = 0;
+  // Of the frames that have overtaken queued ones since the last fragment.
+  std::size_t overtaking_bytes_ = 0;
   std::uint64_t fragment_count_ = 0;
   // Of class bulk.
   std::uint64_t written_bytes_ = 0;

@@ -171,6 +171,23 @@ TEST_F(RpcSchedulingTest, SmallMessagesOvertakeLargeOnesInBothDirections) {
   for (const auto& result : results) EXPECT_TRUE(result->ok());
 }
 
+TEST_F(RpcSchedulingTest, SmallRepliesOnACongestedLinkDoNotStarveABulkReply) {
+  constexpr std::size_t reply_bytes = 20 * kibibyte;
+  world.get_fabric().get_link_shaper().set_bandwidth("server", "client", 80 * reply_bytes);
+  const auto send_small_calls = [&](int count) {
+    for (int index = 0; index < count; ++index) {
+      calls.spawn(call_method(client, point_method, results.emplace_back(), reply_bytes));
+      world.run_for(10ms);
+    }
+  };
+  send_small_calls(200);
+  auto& bulk_result = results.emplace_back();
+  calls.spawn(call_method(client, bulk_method, bulk_result, 100));
+  send_small_calls(200);
+  EXPECT_TRUE(bulk_result.has_value());
+  wait_for_calls();
+}
+
 TEST_F(RpcSchedulingTest, CarriesMessagesAroundEveryBoundary) {
   for (const std::size_t boundary :
        {fragment_bytes, 4 * fragment_bytes, 8 * fragment_bytes, mebibyte}) {
