@@ -1,4 +1,6 @@
 // One run of one case: a new cluster, the checked main job, and the figures that all cases share.
+import { readdirSync, readFileSync, statSync } from 'node:fs';
+import path from 'node:path';
 import { setTimeout as sleep } from 'node:timers/promises';
 import { startBench } from '../../tests/harness/bench.js';
 import { Cluster } from '../../tests/harness/cluster.js';
@@ -113,7 +115,10 @@ export class Trial {
     await endFault?.();
     const { report, stderr } = await this.#mainJob.result;
     this.report = report;
-    if (this.options.printsTimeline) console.error(this.#formatTimeline(), report.errors_by_code);
+    if (this.options.printsTimeline) {
+      console.error(this.#formatTimeline(), report.errors_by_code);
+      console.error(this.#listElectionRecords().join('\n'));
+    }
     if (report.totals.violations > 0) throw new Error(`the main job got a wrong answer\n${stderr}`);
     this.electionCount = (await this.#sumTerms()) - this.#initialTermSum;
   }
@@ -141,6 +146,23 @@ export class Trial {
     ]);
     const header = columns.map(({ name, statistic }) => `${name} ${statistic}`);
     return formatMarkdownTable(['second', ...header], rows);
+  }
+
+  /** Returns the nodes' log records that explain the elections since the warm-up. */
+  #listElectionRecords() {
+    const events = ['election_won', 'primary_silent', 'primary_stalled', 'quorum_lost'];
+    const directory = path.join(this.cluster.directory, 'logs');
+    const startMs = performance.timeOrigin + this.#measurementStartMs;
+    return readdirSync(directory)
+      .map((name) => path.join(directory, name))
+      .filter((file) => statSync(file).isFile())
+      .flatMap((file) => readFileSync(file, 'utf8').split('\n'))
+      .filter((line) => events.some((event) => line.includes(`"event":"${event}"`)))
+      .map((line) => JSON.parse(line))
+      .map((record) => ({ ...record, second: (Date.parse(record.time) - startMs) / 1000 }))
+      .filter(({ second }) => second >= -warmupMs / 1000)
+      .sort((left, right) => left.second - right.second)
+      .map(({ second, node, event, message }) => `${second.toFixed(3)} ${node} ${event} ${message}`);
   }
 
   /**

@@ -1,1 +1,2 @@
-waybill_library(replication DEPENDS base runtime rpc storage TEST_DEPENDS simulated_runtime)
+waybill_library(replication DEPENDS base runtime rpc storage LINKS external::zstd
+  TEST_DEPENDS simulated_runtime)

@@ -201,8 +201,13 @@ Task<Result<CheckpointManifest>> serve_checkpoint(CheckpointServer& checkpoints,
   return checkpoints.create_checkpoint(request);
 }
 
-Task<Result<ChunkReply>> serve_chunk(CheckpointServer& checkpoints, const ChunkRequest& request) {
-  return checkpoints.read_chunk(request);
+Task<Result<ChunkReply>> serve_chunk(LocalMember& member, const ChunkRequest& request) {
+  if (const auto leadership = member.find_active_leadership(); leadership.ok()) {
+    MaintenancePacer& pacer = (*leadership)->get_maintenance_pacer();
+    co_await pacer.wait_for_turn(/*is_rebuild=*/true);
+    if ((*leadership)->is_active()) pacer.record_bytes(request.size());
+  }
+  co_return co_await member.get_checkpoint_server().read_chunk(request);
 }
 
 Task<Result<CheckpointUpdateReply>> serve_update(CheckpointServer& checkpoints,
@@ -240,7 +245,7 @@ void register_handlers(rpc::Server& server, Replica& replica, LocalMember& membe
   bind_handler(server, announce_commit_method, member, serve_commit_announcement);
   CheckpointServer& checkpoints = member.get_checkpoint_server();
   bind_handler(server, create_checkpoint_method, checkpoints, serve_checkpoint);
-  bind_handler(server, read_chunk_method, checkpoints, serve_chunk);
+  bind_handler(server, read_chunk_method, member, serve_chunk);
   bind_handler(server, update_checkpoint_method, checkpoints, serve_update);
 }
 

@@ -23,6 +23,7 @@ Leadership::Leadership(MemberContext& context, Consensus& consensus, LogSet& log
       term_(consensus.get_core().get_term()),
       group_commit_(context, consensus.get_core(), *log_, [this] { handle_release(); }),
       confirmer_(context, consensus, group_commit_),
+      maintenance_pacer_(context, *log_),
       tasks_(context.runtime, WorkClass::control) {
   CHECK(consensus.is_primary() && !logs.is_staging(), "term={} is_staging={}", term_,
         logs.is_staging());
@@ -39,6 +40,7 @@ void Leadership::handle_release() {
 void Leadership::observe_progress() {
   group_commit_.observe_progress();
   confirmer_.observe_progress();
+  maintenance_pacer_.observe_commit_index(consensus_.get_core().get_commit_index());
 }
 
 void Leadership::begin_transfer() {
@@ -50,6 +52,7 @@ void Leadership::deactivate() {
   is_active_ = false;
   group_commit_.stop();
   confirmer_.stop();
+  maintenance_pacer_.stop();
   for (const auto& [name, sender] : senders_) sender->close(make_inactive_error());
   senders_.clear();
   applier_.wake_waiters();

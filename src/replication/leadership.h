@@ -7,6 +7,7 @@
 #include "replication/applier.h"
 #include "replication/control/read_confirmer.h"
 #include "replication/shipping/entry_sender.h"
+#include "replication/shipping/maintenance_pacer.h"
 
 namespace waybill::replication {
 
@@ -47,6 +48,8 @@ class Leadership {
   // Also requires `follower_name` to be another member.
   std::shared_ptr<EntrySender> get_sender(const std::string& follower_name);
 
+  MaintenancePacer& get_maintenance_pacer() { return maintenance_pacer_; }
+
   bool has_capacity() const;
   Task<Status> wait_for_capacity(MonotonicTime deadline);
   // Fails with not_primary or timeout, both with outcome_unknown.
@@ -76,6 +79,7 @@ class Leadership {
   bool is_transferring_ = false;
   GroupCommit group_commit_;
   ReadConfirmer confirmer_;
+  MaintenancePacer maintenance_pacer_;
   std::map<std::string, std::shared_ptr<EntrySender>> senders_;
   TaskGroup tasks_;
 };

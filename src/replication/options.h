@@ -52,12 +52,17 @@ struct Options {
   std::uint64_t fragment_bytes = 60 * kibibyte;
   // A follower's window, in fragments: those that are in transit or not yet durable.
   std::uint32_t pull_window = 32;
+  // Fragments are compressed while they and their pulls take this long on the network. One window
+  // per such round trip bounds the CPU time. See journal/congested_links.md.
+  Duration compression_round_trip = 50ms;
 
   std::uint64_t rebuild_chunk_bytes = 256 * kibibyte;
   // A checkpoint that no follower reads for this long is deleted.
   Duration checkpoint_timeout = 10s;
 
   Duration get_heartbeat_interval() const { return election_timeout / 4; }
+  // How much maintenance may add to the latency of a commit. See MaintenancePacer.
+  Duration get_max_maintenance_delay() const { return election_timeout / 16; }
 };
 
 struct ClientOptions {

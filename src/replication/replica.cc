@@ -30,6 +30,11 @@ Status check_follower(const Consensus& consensus) {
   return consensus.make_refusal(ErrorCode::follower_lagging, "is the primary, not a follower");
 }
 
+bool is_primary_maintenance(LocalMember& member) {
+  return member.get_consensus().is_serving_primary() &&
+         get_work_class(member.get_context().runtime) == WorkClass::maintenance;
+}
+
 }  // namespace
 
 Replica::Replica(Runtime& runtime, Options options, rpc::Server& server, storage::Store& store,
@@ -89,6 +94,17 @@ Task<Status> Replica::wait_for_capacity(MonotonicTime deadline) {
   CO_RETURN_IF_ERROR(check_primary());
   const std::shared_ptr<Leadership> leadership = member_->get_leadership();
   co_return co_await leadership->wait_for_capacity(deadline);
+}
+
+Task<> Replica::wait_for_maintenance_turn() {
+  if (!is_primary_maintenance(*member_)) co_return;
+  const std::shared_ptr<Leadership> leadership = member_->get_leadership();
+  co_await leadership->get_maintenance_pacer().wait_for_turn(/*is_rebuild=*/false);
+}
+
+void Replica::record_maintenance_bytes(std::uint64_t byte_count) {
+  if (!is_primary_maintenance(*member_)) return;
+  member_->get_leadership()->get_maintenance_pacer().record_bytes(byte_count);
 }
 
 Task<Status> Replica::confirm_primary(Term term, MonotonicTime deadline) {

@@ -67,6 +67,11 @@ class Replica {
   // Fails with `overloaded` at `deadline`, or with not_primary.
   Task<Status> wait_for_capacity(MonotonicTime deadline);
 
+  // For work of class maintenance that appends entries or sends data; they do nothing for another
+  // class or on a follower. See MaintenancePacer.
+  Task<> wait_for_maintenance_turn();
+  void record_maintenance_bytes(std::uint64_t byte_count);
+
   // Succeeds once it is known that, at the time of the call, no later term had a primary.
   // Concurrent callers share one quorum exchange. Relies on no clock.
   Task<Status> confirm_primary(Term term, MonotonicTime deadline);

@@ -30,6 +30,7 @@ void draw_replication_options(ParameterSource& source, node::Settings& settings)
   DRAW_PARAMETER(source, settings, replication.deferred_follower_interval, 0ms, 20ms, 200ms);
   DRAW_PARAMETER(source, settings, replication.fragment_bytes, 200, 2 * kibibyte, 60 * kibibyte);
   DRAW_PARAMETER(source, settings, replication.pull_window, 1, 4, 32);
+  DRAW_PARAMETER(source, settings, replication.compression_round_trip, 0ms, 50ms, 50ms, 50ms);
   DRAW_PARAMETER(source, settings, replication.rebuild_chunk_bytes, kibibyte, mebibyte);
   DRAW_PARAMETER(source, settings, storage.maintenance_bytes_per_second, 0, 800 * kibibyte);
   DRAW_PARAMETER(source, settings, replication.checkpoint_timeout, 1s, 10s);

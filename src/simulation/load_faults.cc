@@ -7,19 +7,26 @@ namespace {
 
 constexpr Duration measurement_duration = 500ms;
 constexpr double ample_bytes_per_second = 1e10;
+constexpr const char* moved_collection = "moving";
+constexpr const char* first_key = "{'_id': {'$minKey': 1}}";
+// The spare bandwidth of a slow link needs about 20 s for these.
+constexpr int moved_document_count = 600;
+constexpr std::size_t moved_document_bytes = 12 * kibibyte;
 
 const std::set<ThreadPool> disk_pools = {ThreadPool::log, ThreadPool::storage, ThreadPool::read,
                                          ThreadPool::bulk};
 
 }  // namespace
 
-LoadFaults::LoadFaults(Cluster& cluster, ParameterSource& source)
+LoadFaults::LoadFaults(Cluster& cluster, Recorder& recorder, ParameterSource& source)
     : cluster_(cluster),
       runtime_(cluster.get_client_runtime()),
       fabric_(cluster.get_world().get_fabric()),
       random_(cluster.get_world().get_random().fork()),
       faults_(source, {{"slow_follower_links", 4, &LoadFaults::slow_follower_links},
                        {"slow_primary_link", 3, &LoadFaults::slow_primary_link},
+                       {"slow_recipient_links", 2, &LoadFaults::slow_follower_links_during_move},
+                       {"slow_donor_link", 2, &LoadFaults::slow_primary_link_during_move},
                        {"slow_disks", 2, &LoadFaults::slow_disks},
                        {"slow_processors", 2, &LoadFaults::slow_processors},
                        {"killed_primary", 1, &LoadFaults::kill_primary},
@@ -33,7 +40,9 @@ LoadFaults::LoadFaults(Cluster& cluster, ParameterSource& source)
                        {"read_only_shard", 1, &LoadFaults::hang_every_log},
                        {"unreachable_primary", 1, &LoadFaults::cut_primary_from_routers},
                        {"disconnected_router", 1, &LoadFaults::cut_router_from_shards}}),
-      fault_(faults_.choose_entry(random_)) {
+      fault_(faults_.choose_entry(random_)),
+      client_(cluster, recorder),
+      tasks_(runtime_) {
   source.draw_value("fault_duration", fault_duration_, {2s, 3s, 5s});
   source.draw_value("utilization", utilization_, {0.6, 0.8});
   source.draw_value("capacity_fraction", capacity_fraction_, {0.5, 0.64});
@@ -84,6 +93,33 @@ Task<StallLimits> LoadFaults::slow_primary_link() {
       ample_bytes_per_second);
   limits.allows_election = false;
   co_return limits;
+}
+
+Task<StallLimits> LoadFaults::slow_follower_links_during_move() {
+  co_await prepare_move("shard1", "shard0");
+  co_return co_await slow_follower_links();
+}
+
+Task<StallLimits> LoadFaults::slow_primary_link_during_move() {
+  co_await prepare_move("shard0", "shard1");
+  co_return co_await slow_primary_link();
+}
+
+Task<> LoadFaults::prepare_move(std::string donor, std::string recipient) {
+  co_await client_.administration.shard_collection(moved_collection, "{'_id': 1}");
+  co_await client_.administration.move_range(moved_collection, first_key, donor);
+  for (int key = 0; key < moved_document_count; ++key) {
+    std::string payload;
+    while (payload.size() < moved_document_bytes) payload += fmt::format("{:x}", random_.generate());
+    co_await client_.administration.run_command(
+        database_name, fmt::format("{{'insert': '{}', 'documents': [{{'_id': {}, 'payload': '{}'}}]}}",
+                                   moved_collection, key, payload));
+  }
+  recipient_name_ = std::move(recipient);
+}
+
+Task<> LoadFaults::run_move() {
+  co_await client_.administration.move_range(moved_collection, first_key, recipient_name_);
 }
 
 Task<StallLimits> LoadFaults::slow_disks() {
@@ -219,6 +255,7 @@ WaitAwaiter LoadFaults::wait_for_fault_duration() {
   start_time_ = cluster_.get_world().get_time();
   WAYBILL_LOG(runtime_, warning, "fault_started", "{} primary={}", fault_->name,
               primary_->get_name());
+  if (!recipient_name_.empty()) tasks_.spawn(run_move());
   return sleep_for(runtime_, fault_duration_);
 }
 

@@ -2,6 +2,7 @@
 
 #include <optional>
 
+#include "simulation/client.h"
 #include "simulation/cluster.h"
 #include "simulation/parameter_source.h"
 
@@ -22,7 +23,7 @@ struct StallLimits {
 // One slow or half-broken machine, or one resource that is briefly too small for the load.
 class LoadFaults {
  public:
-  LoadFaults(Cluster& cluster, ParameterSource& source);
+  LoadFaults(Cluster& cluster, Recorder& recorder, ParameterSource& source);
 
   // Requires a running load. Returns once the fault has ended.
   Task<StallLimits> inject_fault();
@@ -39,6 +40,11 @@ class LoadFaults {
 
   Task<StallLimits> slow_follower_links();
   Task<StallLimits> slow_primary_link();
+  Task<StallLimits> slow_follower_links_during_move();
+  Task<StallLimits> slow_primary_link_during_move();
+  // Fills another collection on `donor`. It starts to move when the fault does.
+  Task<> prepare_move(std::string donor, std::string recipient);
+  Task<> run_move();
   Task<StallLimits> slow_disks();
   Task<StallLimits> slow_processors();
   // Measures the demand, which `read_usage` accumulates, and sizes the resource for the drawn
@@ -78,6 +84,10 @@ class LoadFaults {
   // Of shard 0, before the fault.
   Process* primary_ = nullptr;
   std::vector<Process*> members_;
+  Client client_;
+  // Empty unless a move is prepared.
+  std::string recipient_name_;
+  TaskGroup tasks_;
 };
 
 }  // namespace waybill::simulation

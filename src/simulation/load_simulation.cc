@@ -23,6 +23,8 @@ ClusterOptions draw_load_options(ParameterSource& source) {
   options.settings.storage.max_replay_bytes = 2 * mebibyte;
   // With the small cache, a store that cannot write soon stops accepting entries.
   DRAW_PARAMETER(source, options.settings, storage.cache_bytes, mebibyte, gibibyte);
+  // The payloads compress so well that a slow link would never build a backlog.
+  DRAW_PARAMETER(source, options.settings, replication.compression_round_trip, 50ms, 1min, 1min);
   return options;
 }
 
@@ -40,7 +42,7 @@ LoadSimulation::LoadSimulation(simulated_runtime::World& world, ParameterSource&
       cluster_(world, draw_load_options(source)),
       monitor_(cluster_, recorder_),
       generator_(cluster_, recorder_, draw_pool_size(source)),
-      faults_(cluster_, source) {
+      faults_(cluster_, recorder_, source) {
   for (Process& process : cluster_.get_processes()) process.get_host().cpu_costs = cpu_costs;
 }
 

@@ -73,6 +73,26 @@ TEST_P(LivenessTest, LongRoundTripsWithSpikesCauseFewElections) {
   EXPECT_LE(count_elections(), 5);
 }
 
+TEST_P(LivenessTest, QueueThatEmptiesAndRefillsCausesNoElection) {
+  auto& latency = get_world().get_fabric().get_conditions().latency;
+  const auto normal_latency = latency;
+  for (Duration delay = 25ms; delay <= 250ms; delay += 25ms) {
+    latency = {delay, delay + 1ms};
+    get_world().run_for(200ms);
+  }
+  for (int round = 0; round < 10; ++round) {
+    latency = normal_latency;
+    get_world().run_for(500ms);
+    latency = {250ms, 251ms};
+    get_world().run_for(1s);
+  }
+  EXPECT_EQ(count_elections(), 0);
+
+  latency = normal_latency;
+  get_world().run_for(5s);
+  EXPECT_LT(measure_failover_of_isolated_primary(), 300ms);
+}
+
 TEST_P(LivenessTest, SetElectsAPrimaryWhenTheRoundTripExceedsTheTimeout) {
   get_world().get_fabric().get_conditions().latency = {150ms, 160ms};
   const std::string primary = set_.wait_for_primary();

@@ -91,7 +91,12 @@ void Core::request_votes(Term term, bool is_pre_vote) {
 
 void Core::request_pre_votes() {
   const Duration timeout = configuration_.election_timeout;
-  if (Follower* follower = std::get_if<Follower>(&role_)) follower->is_primary_alive = false;
+  Follower* follower = std::get_if<Follower>(&role_);
+  if (follower != nullptr && std::exchange(follower->is_primary_alive, false)) {
+    write_log(LogLevel::info, "primary_silent", "primary={} silence_ms={} timeout_ms={}",
+              follower->primary_name, to_milliseconds(local_.now - follower->contact_time),
+              to_milliseconds(follower->timeout));
+  }
   // The requests become rarer the longer they fail.
   const Duration elapsed = pre_vote_ ? local_.now - pre_vote_->start_time : Duration::zero();
   campaign_time_ =

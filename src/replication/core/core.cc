@@ -34,7 +34,7 @@ void Core::observe_local_state(const LocalState& local) {
   raise_commit_index(local.applied_index);
   // Damage is not remembered after its repair.
   const Duration stall = get_stall();
-  stall_history_.record_stall(local.now, stall == Duration::max() ? Duration::zero() : stall);
+  peak_stall_.record_sample(local.now, stall == Duration::max() ? Duration::zero() : stall);
   advance_role();
 }
 
@@ -163,7 +163,7 @@ Duration Core::get_stall() const {
   return stall;
 }
 
-Duration Core::get_peak_stall() const { return std::max(stall_history_.get_peak(), local_.stall); }
+Duration Core::get_peak_stall() const { return std::max(peak_stall_.get_value(), local_.stall); }
 
 void Core::handle_discovery(bool is_primary_silent) {
   if (Primary* primary = std::get_if<Primary>(&role_)) record_activity(*primary);

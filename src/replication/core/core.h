@@ -5,6 +5,7 @@
 
 #include "base/split_mix.h"
 #include "replication/core/progress_rule.h"
+#include "replication/core/recent_extreme.h"
 #include "replication/core/roles.h"
 
 namespace waybill::replication {
@@ -175,7 +176,7 @@ class Core {
   LogIndex membership_index_ = 0;
   LogIndex commit_index_ = 0;
   Role role_;
-  StallHistory stall_history_;
+  RecentExtreme<std::greater<>> peak_stall_{Duration::zero()};
 
   // Until then, a primary or the candidate that has this member's vote counts as alive.
   MonotonicTime contact_deadline_;

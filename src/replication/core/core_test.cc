@@ -107,13 +107,13 @@ TEST_F(CoreTest, StalledPrimaryChoosesOnlyAFollowerWithLessThanHalfItsStall) {
   EXPECT_EQ(advance_time(timeout / 4).healthier_name, "b");
 }
 
-TEST(StallHistoryTest, RemembersAStallForOneToTwoPeriods) {
-  StallHistory history;
-  history.record_stall({}, 1s);
-  history.record_stall(MonotonicTime(StallHistory::period), {});
-  EXPECT_EQ(history.get_peak(), 1s);
-  history.record_stall(MonotonicTime(2 * StallHistory::period), {});
-  EXPECT_EQ(history.get_peak(), 0s);
+TEST(RecentExtremeTest, RemembersASampleForOneToTwoPeriods) {
+  RecentExtreme<std::greater<>> peak(0s);
+  peak.record_sample({}, 1s);
+  peak.record_sample(MonotonicTime(peak.period), {});
+  EXPECT_EQ(peak.get_value(), 1s);
+  peak.record_sample(MonotonicTime(2 * peak.period), {});
+  EXPECT_EQ(peak.get_value(), 0s);
 }
 
 }  // namespace

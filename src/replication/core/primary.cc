@@ -7,6 +7,9 @@
 namespace waybill::replication {
 namespace {
 
+// A long round trip is forgotten after this multiple of its length.
+constexpr int round_trip_decay_divisor = 8;
+
 // Returns the highest value that a majority of the voters has reached. The primary is a voter with
 // `own_value`; each voting follower has its `field`.
 template <typename Value>
@@ -125,7 +128,10 @@ void Core::handle_report(const FollowerReport& report) { record_report(report); 
 void Core::handle_heartbeat_reply(const FollowerReport& report, MonotonicTime send_time) {
   FollowerProgress* follower = record_report(report);
   if (follower == nullptr) return;
-  follower->round_trip = std::min(local_.now - send_time, configuration_.election_timeout);
+  // On a congested link, one short round trip is no sign that the next will be short.
+  const Duration decay =
+      (local_.now - std::exchange(follower->round_trip_time, local_.now)) / round_trip_decay_divisor;
+  follower->round_trip = std::max(std::min(local_.now - send_time, 3 * configuration_.election_timeout), follower->round_trip - decay);
   if (!follower->is_recovering) return;
   const std::uint64_t epoch =
       std::max(report.disk_epoch(), get_disk_epoch(members_, follower->name));

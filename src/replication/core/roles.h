@@ -60,8 +60,9 @@ struct FollowerProgress {
   bool is_recovering = true;
   Duration peak_stall{};
   Duration client_cut{};
-  // Of the last answered heartbeat, and at most the election timeout.
+  // The longest round trip of the recent heartbeats, which decays from round_trip_time on.
   Duration round_trip{};
+  MonotonicTime round_trip_time;
   // These do not advance while the member is recovering.
   LogIndex durable_index = 0;
   // Its log or its marker holds the disk epochs of the entries through this index.

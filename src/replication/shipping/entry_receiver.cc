@@ -60,9 +60,12 @@ void EntryReceiver::end_session() {
 }
 
 Task<> EntryReceiver::run_pulls(TaskGroup& session_tasks, bool is_first) {
+  // From this member's clock to the primary's, less the last fragment's time in transit.
+  std::optional<std::int64_t> clock_offset_ns;
   while (is_session_current()) {
-    const PullRequest request = make_request(is_first);
-    const Result<PullReply> reply =
+    PullRequest request = make_request(is_first);
+    if (clock_offset_ns) request.set_echoed_time_ns(request.report().time_ns() + *clock_offset_ns);
+    Result<PullReply> reply =
         co_await client_->call(pull_method, primary_, request, no_deadline);
     if (!is_session_current()) co_return;
     if (!reply.ok()) {
@@ -72,6 +75,7 @@ Task<> EntryReceiver::run_pulls(TaskGroup& session_tasks, bool is_first) {
       co_return consensus_.handle_primary_error(term_, reply.error());
     }
     has_received_fragment_ = true;
+    clock_offset_ns = reply->send_time_ns() - context_.runtime.get_monotonic_time().time_since_epoch().count();
     if (reply->is_log_trimmed()) {
       rebuild_.start(primary_);
       co_return;
@@ -123,7 +127,12 @@ PullRequest EntryReceiver::make_request(bool starts_session) {
   return request;
 }
 
-std::optional<LogIndex> EntryReceiver::accept_fragment(const PullReply& reply) {
+std::optional<LogIndex> EntryReceiver::accept_fragment(PullReply& reply) {
+  if (reply.is_compressed()) {
+    std::optional<std::string> records = decompressor_.decompress_records(reply.records());
+    if (!records) return std::nullopt;
+    reply.set_records(*std::move(records));
+  }
   const TermIndex& term_index = logs_.get_pull_log().get_term_index();
   const EntryId previous{reply.previous_index(), Term{reply.previous_term()}};
   // Entries before the base are committed, so they equal the primary's.

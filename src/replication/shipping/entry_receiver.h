@@ -5,6 +5,7 @@
 
 #include "replication/control/consensus.h"
 #include "replication/rebuild.h"
+#include "replication/shipping/fragment_compression.h"
 
 namespace waybill::replication {
 
@@ -35,7 +36,7 @@ class EntryReceiver {
   PullRequest make_request(bool starts_session);
   // Each returns the last index at which the log now equals the primary's, or nullopt if the
   // fragment does not continue the log.
-  std::optional<LogIndex> accept_fragment(const PullReply& reply);
+  std::optional<LogIndex> accept_fragment(PullReply& reply);
   std::optional<LogIndex> append_records(LogIndex previous_index, std::string_view records);
   Task<> wait_for_sync(LogIndex index);
 
@@ -51,6 +52,7 @@ class EntryReceiver {
   std::uint64_t log_generation_ = 0;
   bool is_session_open_ = false;
   PartialRecord partial_;
+  FragmentDecompressor decompressor_;
   // Since the last heartbeat.
   bool has_received_fragment_ = false;
   // From a failed pull until the next heartbeat.

@@ -14,6 +14,10 @@ EntrySender::EntrySender(MemberContext& context, Consensus& consensus, std::shar
 Task<Result<rpc::SharedReply<PullReply>>> EntrySender::serve_pull(const PullRequest& request) {
   CO_RETURN_IF_ERROR(join_session(request));
   const Session session = session_;
+  if (request.has_echoed_time_ns()) {
+    round_trip_ = context_.runtime.get_monotonic_time().time_since_epoch() -
+                  Duration(request.echoed_time_ns());
+  }
   while (!is_reply_due()) {
     co_await reply_due_.wait();
     CO_RETURN_IF_ERROR(check_session(session));
@@ -143,11 +147,23 @@ void EntrySender::add_records(rpc::SharedReply<PullReply>& reply) {
   sent_record_bytes_ = 0;
 }
 
+void EntrySender::compress_records(rpc::SharedReply<PullReply>& reply) {
+  std::string records;
+  for (const SharedBytes& part : reply.fields.front().parts) records += *part;
+  std::optional<std::string> frame = compressor_.compress_records(records);
+  if (!frame) return;
+  WAYBILL_PROBE(context_.runtime, "fragment_compressed");
+  reply.fields.clear();
+  reply.message.set_records(*std::move(frame));
+  reply.message.set_is_compressed(true);
+}
+
 rpc::SharedReply<PullReply> EntrySender::build_reply() {
   rpc::SharedReply<PullReply> reply;
   is_position_due_ = false;
   *reply.message.mutable_notice() =
       consensus_.run_step([this](Core& core) { return core.make_notice(follower_name_); });
+  reply.message.set_send_time_ns(context_.runtime.get_monotonic_time().time_since_epoch().count());
   reply.message.set_is_log_trimmed(!sent_entry_);
   if (!sent_entry_) return reply;
   reply.message.set_previous_index(sent_entry_->index);
@@ -158,6 +174,7 @@ rpc::SharedReply<PullReply> EntrySender::build_reply() {
   } else {
     add_records(reply);
   }
+  if (round_trip_ >= context_.options.compression_round_trip) compress_records(reply);
   return reply;
 }
 

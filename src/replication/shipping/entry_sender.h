@@ -6,6 +6,7 @@
 #include <string>
 
 #include "replication/control/consensus.h"
+#include "replication/shipping/fragment_compression.h"
 #include "replication/shipping/group_commit.h"
 #include "rpc/shared_reply.h"
 
@@ -40,6 +41,7 @@ class EntrySender {
   Task<> read_entries();
   void add_slice(rpc::SharedReply<PullReply>& reply);
   void add_records(rpc::SharedReply<PullReply>& reply);
+  void compress_records(rpc::SharedReply<PullReply>& reply);
   rpc::SharedReply<PullReply> build_reply();
 
   MemberContext& context_;
@@ -59,6 +61,9 @@ class EntrySender {
   // The entries after sent_entry_ that have been read.
   std::deque<EntryPointer> entries_;
   bool is_reading_ = false;
+  // Between the last acknowledged fragment and its pull, on the network alone.
+  Duration round_trip_{};
+  FragmentCompressor compressor_;
   Condition reply_due_;
 };
 

@@ -1,5 +1,6 @@
 #include <gtest/gtest.h>
 
+#include "replication/shipping/fragment_compression.h"
 #include "replication/testing/test_set.h"
 
 namespace waybill::replication::testing {
@@ -9,7 +10,8 @@ constexpr std::uint64_t link_bytes_per_second = 500'000;
 
 class StreamTest : public ::testing::Test {
  protected:
-  StreamTest() {
+  explicit StreamTest(Options options = {.compression_round_trip = Duration::max()})
+      : set_(std::move(options)) {
     set_.write_commands(1);
     primary_ = set_.wait_until_converged();
     follower_ = set_.list_others(primary_).front();
@@ -41,6 +43,38 @@ class StreamTest : public ::testing::Test {
   std::string primary_;
   std::string follower_;
 };
+
+class CompressedStreamTest : public StreamTest {
+ protected:
+  CompressedStreamTest() : StreamTest(Options()) {}
+};
+
+// A window leaves uncompressed at the start, and whenever the compressed ones have emptied the link.
+TEST_F(CompressedStreamTest, BacklogOnASlowLinkIsCompressed) {
+  EXPECT_LT(measure_commit(10'000, 1000), 3'000'000);
+  EXPECT_LT(measure_commit(1, 10'000'000), 5'000'000);
+}
+
+TEST_F(CompressedStreamTest, SlowDiskCausesNoCompression) {
+  get_shaper().set_bandwidth(primary_, follower_, 1000 * link_bytes_per_second);
+  set_.get_world().get_host(follower_).job_latency = {100ms, 101ms};
+  EXPECT_GT(measure_commit(10'000, 1000), 10'000'000);
+}
+
+TEST(FragmentCompressionTest, RefusesTruncatedAndOversizedFrames) {
+  const std::string records(1000, 'x');
+  const std::string frame = *FragmentCompressor().compress_records(records);
+  FragmentDecompressor decompressor;
+  EXPECT_EQ(decompressor.decompress_records(frame), records);
+  EXPECT_FALSE(decompressor.decompress_records(frame.substr(0, frame.size() - 1)));
+  EXPECT_FALSE(decompressor.decompress_records(records));
+
+  const std::string large_records(mebibyte, 'x');
+  std::string large_frame(kibibyte, '\0');
+  large_frame.resize(ZSTD_compress(large_frame.data(), large_frame.size(), large_records.data(),
+                                   large_records.size(), 1));
+  EXPECT_FALSE(decompressor.decompress_records(large_frame));
+}
 
 TEST_F(StreamTest, BacklogOnASlowLinkIsSentOnce) {
   EXPECT_LT(measure_commit(4000, 1000), 4'400'000);

@@ -106,6 +106,7 @@ Task<Status> Donor::produce_chunk(const std::shared_ptr<Transfer>& transfer,
   if (request.requires_fence() && !transfer->is_fenced) {
     CO_RETURN_IF_ERROR(co_await commit_fence(transfer));
   }
+  co_await context_.replica.wait_for_maintenance_turn();
   MigrationSource::Chunk chunk;
   if (transfer->retained_bytes < context_.options.migration_window_bytes) {
     CO_ASSIGN_OR_RETURN(chunk, co_await transfer->source.take_chunk(request.chunk_bytes()));
@@ -114,6 +115,7 @@ Task<Status> Donor::produce_chunk(const std::shared_ptr<Transfer>& transfer,
   messages::FetchChunkReply& message = chunk.reply.message;
   message.set_is_final(transfer->is_fenced && message.is_caught_up());
   message.set_logged_time_ms(context_.catalog.get_logged_time_ms());
+  context_.replica.record_maintenance_bytes(chunk.byte_count);
   transfer->retained_bytes += chunk.byte_count;
   transfer->retained_chunks.emplace(++transfer->last_sequence, std::move(chunk));
   co_return Status();

@@ -157,6 +157,7 @@ bool WriteBatch::is_slice_full() {
 void WriteBatch::append_staged(replication::Urgency urgency) {
   slice_end_time_ = no_deadline;
   if (get_staged_bytes() == 0) return;
+  context_.replica.record_maintenance_bytes(get_staged_bytes());
   const Result<replication::LogPosition> position =
       context_.replica.append_entry(context_.overlay.encode_staged(), urgency);
   // The step began with check_primary, and a change above slice_bytes is logged in fragments.
@@ -193,6 +194,7 @@ Task<Status> WriteBatch::run_step(const Step& step, replication::Urgency urgency
     if (get_work_class(context_.runtime) != WorkClass::point && lacks_capacity()) {
       CO_RETURN_IF_ERROR(co_await wait_for_capacity());
     }
+    co_await context_.replica.wait_for_maintenance_turn();
     CO_RETURN_IF_ERROR(check_primary());
     if (context_.catalog.has_pending_change()) {
       co_await context_.catalog.wait_for_change();
