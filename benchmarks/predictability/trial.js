@@ -162,7 +162,9 @@ export class Trial {
       .map((record) => ({ ...record, second: (Date.parse(record.time) - startMs) / 1000 }))
       .filter(({ second }) => second >= -warmupMs / 1000)
       .sort((left, right) => left.second - right.second)
-      .map(({ second, node, event, message }) => `${second.toFixed(3)} ${node} ${event} ${message}`);
+      .map(
+        ({ second, node, event, message }) => `${second.toFixed(3)} ${node} ${event} ${message}`,
+      );
   }
 
   /**

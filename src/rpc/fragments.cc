@@ -73,21 +73,20 @@ void FrameWriter::write_fragments() {
 }
 
 bool FrameWriter::write_next_fragments() {
-    const std::optional<WorkClass> next_class =
-        shares_.find_next_class([&](WorkClass each) { return can_write(each); });
-    if (!next_class) return false;
-    const WorkClass work_class = *next_class;
-    overtaking_bytes_ = 0;
-    shares_.begin_service(work_class);
-    const std::size_t previous_bytes = queued_bytes_;
-    ClassQueues& queues = (*queues_)[work_class];
-    // The two kinds alternate, by about a fragment each.
-    while (!queues.small_frames.empty() && previous_bytes - queued_bytes_ < fragment_bytes) {
-      write_fragment(queues.small_frames, first_small_channel + to_underlying(work_class));
-    }
-    if (!queues.large_frames.empty())
-      write_fragment(queues.large_frames, to_underlying(work_class));
-    shares_.charge_cost(work_class, previous_bytes - queued_bytes_);
+  const std::optional<WorkClass> next_class =
+      shares_.find_next_class([&](WorkClass each) { return can_write(each); });
+  if (!next_class) return false;
+  const WorkClass work_class = *next_class;
+  overtaking_bytes_ = 0;
+  shares_.begin_service(work_class);
+  const std::size_t previous_bytes = queued_bytes_;
+  ClassQueues& queues = (*queues_)[work_class];
+  // The two kinds alternate, by about a fragment each.
+  while (!queues.small_frames.empty() && previous_bytes - queued_bytes_ < fragment_bytes) {
+    write_fragment(queues.small_frames, first_small_channel + to_underlying(work_class));
+  }
+  if (!queues.large_frames.empty()) write_fragment(queues.large_frames, to_underlying(work_class));
+  shares_.charge_cost(work_class, previous_bytes - queued_bytes_);
   return true;
 }
 

@@ -110,10 +110,12 @@ Task<> LoadFaults::prepare_move(std::string donor, std::string recipient) {
   co_await client_.administration.move_range(moved_collection, first_key, donor);
   for (int key = 0; key < moved_document_count; ++key) {
     std::string payload;
-    while (payload.size() < moved_document_bytes) payload += fmt::format("{:x}", random_.generate());
+    while (payload.size() < moved_document_bytes)
+      payload += fmt::format("{:x}", random_.generate());
     co_await client_.administration.run_command(
-        database_name, fmt::format("{{'insert': '{}', 'documents': [{{'_id': {}, 'payload': '{}'}}]}}",
-                                   moved_collection, key, payload));
+        database_name,
+        fmt::format("{{'insert': '{}', 'documents': [{{'_id': {}, 'payload': '{}'}}]}}",
+                    moved_collection, key, payload));
   }
   recipient_name_ = std::move(recipient);
 }

@@ -23,17 +23,17 @@ const roundTripMs = 80;
 const connections = 16_000;
 
 /**
- * Creates one range of `mebibytes` on shard1, and returns the function that moves it to shard0.
+ * Creates one range of `mebibytes` on `donor`, and returns the function that moves it.
  * @param {Trial} trial
  * @param {number} mebibytes
  */
-async function createMovableRange(trial, mebibytes) {
+async function createMovableRange(trial, mebibytes, donor = 'shard1', recipient = 'shard0') {
   const client = await trial.cluster.connect();
   const collection = await createShardedCollection(client, 'other.moving', { _id: 1 });
   const [range] = await listRanges(client, collection.namespace);
-  await moveRange(client, collection.namespace, range, 'shard1');
+  await moveRange(client, collection.namespace, range, donor);
   await insertDocuments(collection, mebibytes * 512, (_id) => ({ _id, text: makeText(2048 - 25) }));
-  return () => moveRange(client, collection.namespace, range, 'shard0');
+  return () => moveRange(client, collection.namespace, range, recipient);
 }
 
 /**
@@ -56,12 +56,12 @@ async function measureRecovery(trial) {
 }
 
 /**
- * Limits the links so that the main job uses 80% of each, and then takes a third away for 5 s.
+ * Limits the links so that the main job uses 80% of each, and then reduces them for 5 s.
  * @param {Trial} trial
  * @param {string[][]} matches
- * @param {() => void} [startOtherWork]
+ * @param {{startMove?: () => Promise<unknown>, remainingShare?: number}} [options]
  */
-async function reduceBandwidth(trial, matches, startOtherWork) {
+async function reduceBandwidth(trial, matches, { startMove, remainingShare = 2 / 3 } = {}) {
   const links = new LimitedLinks(matches);
   await links.create();
   await trial.startMainJob({ connections });
@@ -72,8 +72,9 @@ async function reduceBandwidth(trial, matches, startOtherWork) {
     (1000 * ((await links.readBitCount()) - initialBits)) / (performance.now() - startMs);
   await links.setRate(usedRate / linkUse);
   await trial.waitUntilSecond(faultStart);
-  startOtherWork?.();
-  await links.setRate(((2 / 3) * usedRate) / linkUse);
+  // The move may outlast the trial.
+  startMove?.().catch(() => {});
+  await links.setRate((remainingShare * usedRate) / linkUse);
   await trial.waitUntilSecond(faultEnd);
   await links.setRate(usedRate / linkUse);
   return [
@@ -140,9 +141,26 @@ const cases = [
     name: 'follower-links-move',
     description: 'The same on the follower links, while a range of 64 MiB moves to the shard',
     async run(trial) {
-      const move = await createMovableRange(trial, 64);
-      // The move may outlast the trial.
-      return reduceBandwidth(trial, await matchFollowerLinks(trial), () => move().catch(() => {}));
+      const startMove = await createMovableRange(trial, 64);
+      return reduceBandwidth(trial, await matchFollowerLinks(trial), { startMove });
+    },
+  },
+  {
+    name: 'primary-link-move',
+    description: "The same on the primary's whole link, while a range of 64 MiB leaves the shard",
+    async run(trial) {
+      const startMove = await createMovableRange(trial, 64, 'shard0', 'shard1');
+      const { primary } = await trial.getMembers();
+      return reduceBandwidth(trial, [matchPackets([primary])], { startMove });
+    },
+  },
+  {
+    name: 'follower-links-quarter',
+    description: 'As follower-links-move, but a quarter remains, which compression cannot offset',
+    async run(trial) {
+      const startMove = await createMovableRange(trial, 64);
+      const matches = await matchFollowerLinks(trial);
+      return reduceBandwidth(trial, matches, { startMove, remainingShare: 1 / 4 });
     },
   },
   {

@@ -129,9 +129,11 @@ void Core::handle_heartbeat_reply(const FollowerReport& report, MonotonicTime se
   FollowerProgress* follower = record_report(report);
   if (follower == nullptr) return;
   // On a congested link, one short round trip is no sign that the next will be short.
-  const Duration decay =
-      (local_.now - std::exchange(follower->round_trip_time, local_.now)) / round_trip_decay_divisor;
-  follower->round_trip = std::max(std::min(local_.now - send_time, 3 * configuration_.election_timeout), follower->round_trip - decay);
+  const Duration decay = (local_.now - std::exchange(follower->round_trip_time, local_.now)) /
+                         round_trip_decay_divisor;
+  follower->round_trip =
+      std::max(std::min(local_.now - send_time, 3 * configuration_.election_timeout),
+               follower->round_trip - decay);
   if (!follower->is_recovering) return;
   const std::uint64_t epoch =
       std::max(report.disk_epoch(), get_disk_epoch(members_, follower->name));

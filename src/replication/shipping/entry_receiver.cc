@@ -65,8 +65,7 @@ Task<> EntryReceiver::run_pulls(TaskGroup& session_tasks, bool is_first) {
   while (is_session_current()) {
     PullRequest request = make_request(is_first);
     if (clock_offset_ns) request.set_echoed_time_ns(request.report().time_ns() + *clock_offset_ns);
-    Result<PullReply> reply =
-        co_await client_->call(pull_method, primary_, request, no_deadline);
+    Result<PullReply> reply = co_await client_->call(pull_method, primary_, request, no_deadline);
     if (!is_session_current()) co_return;
     if (!reply.ok()) {
       WAYBILL_LOG(context_.runtime, debug, "pull_failed", "{}", reply.error().to_string());
@@ -75,7 +74,8 @@ Task<> EntryReceiver::run_pulls(TaskGroup& session_tasks, bool is_first) {
       co_return consensus_.handle_primary_error(term_, reply.error());
     }
     has_received_fragment_ = true;
-    clock_offset_ns = reply->send_time_ns() - context_.runtime.get_monotonic_time().time_since_epoch().count();
+    clock_offset_ns =
+        reply->send_time_ns() - context_.runtime.get_monotonic_time().time_since_epoch().count();
     if (reply->is_log_trimmed()) {
       rebuild_.start(primary_);
       co_return;

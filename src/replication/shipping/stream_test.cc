@@ -49,7 +49,8 @@ class CompressedStreamTest : public StreamTest {
   CompressedStreamTest() : StreamTest(Options()) {}
 };
 
-// A window leaves uncompressed at the start, and whenever the compressed ones have emptied the link.
+// A window leaves uncompressed at the start, and whenever the compressed ones have emptied the
+// link.
 TEST_F(CompressedStreamTest, BacklogOnASlowLinkIsCompressed) {
   EXPECT_LT(measure_commit(10'000, 1000), 3'000'000);
   EXPECT_LT(measure_commit(1, 10'000'000), 5'000'000);

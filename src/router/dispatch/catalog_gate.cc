@@ -52,7 +52,8 @@ Task<> CatalogGate::watch_queue(Queue& queue) {
                                   .ok();
     queue.is_stalled = is_blocked && shards_.has_unaffected_traffic(std::nullopt);
     if (queue.is_stalled) {
-      for (auto count = count_excess_commands(queue); count > 0; --count) queue.evicted.notify_one();
+      for (auto count = count_excess_commands(queue); count > 0; --count)
+        queue.evicted.notify_one();
     }
     co_await sleep_until(runtime_, next_time);
   }

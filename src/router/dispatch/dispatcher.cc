@@ -126,8 +126,7 @@ Result<Dispatcher::Wait> Dispatcher::enter_gate(ShardId shard, ShardGate& gate) 
       gate.is_full() || (is_retry && !wait.overdue_permit && gate.is_full_for_retries());
   const bool is_refused = is_full && services.shards.has_unaffected_traffic(shard);
   // A write that the driver cannot retry is refused only before it has sent anything.
-  const bool is_unstarted_write =
-      gate.get_kind() == RequestKind::write && is_unstarted();
+  const bool is_unstarted_write = gate.get_kind() == RequestKind::write && is_unstarted();
   if (is_driver_retryable(gate) ? is_refused || services.stalls.is_isolated()
                                 : is_refused && is_unstarted_write) {
     gate.record_call(attempt_start_time_, attempt_start_time_, /*is_answered=*/false);
@@ -146,7 +145,8 @@ void Dispatcher::leave_gate(ShardId shard, Wait wait, const Error* error) {
   gate.record_call(attempt_start_time_, now, is_answered);
   context_.profile.record_call(shard, attempt_start_time_, now);
   if (is_answered) {
-    has_answer_ |= error == nullptr || error->code != ErrorCode::stale_routing || error->outcome_unknown;
+    has_answer_ |=
+        error == nullptr || error->code != ErrorCode::stale_routing || error->outcome_unknown;
     services.stalls.record_answer(now);
     return;
   }
@@ -213,8 +213,10 @@ Task<Status> Dispatcher::recover_from_failure(Error error) {
   if (error.code == ErrorCode::stale_routing) {
     WAYBILL_PROBE(services.runtime, "router_retried_after_stale_routing");
     std::string name(collection_name_);
-    Result<routing::TablePointer> table = co_await wait_for_catalog(CatalogWait::refresh, services.routing_cache.handle_stale_routing(
-        std::move(name), attempt_position_, std::move(error.detail), deadline_));
+    Result<routing::TablePointer> table = co_await wait_for_catalog(
+        CatalogWait::refresh,
+        services.routing_cache.handle_stale_routing(std::move(name), attempt_position_,
+                                                    std::move(error.detail), deadline_));
     if (table.ok() || table.error().code == ErrorCode::namespace_not_found) co_return {};
     co_return describe_expiry(std::move(table).error());
   }

@@ -75,9 +75,8 @@ class Dispatcher {
                                     Request& request, const ReadSettings& settings) {
     ShardState* state = context_.services.shards.find_shard(shard);
     if (state == nullptr) return load_unknown_shard<Reply>(shard);
-    return call_through_gate(
-        shard, state->get_gate(get_read_kind(settings)),
-        make_read_call(*state->client, method, request, settings));
+    return call_through_gate(shard, state->get_gate(get_read_kind(settings)),
+                             make_read_call(*state->client, method, request, settings));
   }
 
  private:

@@ -212,7 +212,8 @@ TEST_F(ShardGateTest, UnsortedScanLeavesAFailingShardForLast) {
   int served_count = 0;
   int failed_count = 0;
   const std::string bound = document::encode_key(document::Value::make_int32(100));
-  cluster_.scan_documents = [&](const messages::ScanRequest& request) -> Result<messages::ScanReply> {
+  cluster_.scan_documents =
+      [&](const messages::ScanRequest& request) -> Result<messages::ScanReply> {
     if (request.intervals(0).min() < bound) {
       ++failed_count;
       return make_error(ErrorCode::timeout, "scripted");

@@ -114,7 +114,10 @@ Task<Status> WriteExecutor::run_rounds() {
     } else if (!batches.empty()) {
       co_await send_batches(batches);
     } else if (needs_revalidation_) {
-      CO_ASSIGN_OR_RETURN(revalidated_view_, co_await dispatcher_.wait_for_catalog(CatalogWait::load, revalidate_collection(context_, context_.request.collection_name)));
+      CO_ASSIGN_OR_RETURN(revalidated_view_,
+                          co_await dispatcher_.wait_for_catalog(
+                              CatalogWait::load,
+                              revalidate_collection(context_, context_.request.collection_name)));
     } else if (!command_.statements[first_pending_index_].result) {
       CO_RETURN_IF_ERROR(co_await run_alone(view));
     }
@@ -326,7 +329,8 @@ Task<Status> WriteExecutor::handle_absent_collection() {
                (statement.kind == messages::STATEMENT_KIND_INSERT || statement.is_upsert);
       });
   if (can_insert) {
-    CO_RETURN_IF_ERROR(co_await dispatcher_.wait_for_catalog(CatalogWait::creation, create_collection(context_, context_.request.collection_name)));
+    CO_RETURN_IF_ERROR(co_await dispatcher_.wait_for_catalog(
+        CatalogWait::creation, create_collection(context_, context_.request.collection_name)));
     co_return {};
   }
   if (context_.request.transaction_number) {
