@@ -21,6 +21,17 @@ void copy_document(WriteStatement& statement, std::string& target) {
   }
 }
 
+// `original` is the client's document, or null if that equals the message's.
+Result<ShardKeyOrigin> set_document_key(const document::ShardKeyPattern& pattern,
+                                        const DocumentView* original, messages::Statement& message) {
+  ASSIGN_OR_RETURN(*message.mutable_key(),
+                   pattern.extract_document_key(DocumentView(message.document())));
+  if (original == nullptr) return ShardKeyOrigin::client;
+  ASSIGN_OR_RETURN(const std::string original_key, pattern.extract_shard_key(*original));
+  return original_key == pattern.get_shard_key(message.key()) ? ShardKeyOrigin::client
+                                                              : ShardKeyOrigin::generated;
+}
+
 }  // namespace
 
 void fill_identity(const WriteIdentity& identity, messages::WriteIdentity& message) {
@@ -77,7 +88,7 @@ void encode_statement(WriteCommand& command, std::size_t index, messages::Statem
   }
 }
 
-Result<ShardKeyOrigin> encode_insert(WriteCommand& command, std::size_t index,
+InsertEncoding encode_insert(WriteCommand& command, std::size_t index,
                                      const document::ShardKeyPattern& pattern,
                                      messages::Statement& message) {
   const DocumentView original = command.statements[index].document;
@@ -91,15 +102,15 @@ Result<ShardKeyOrigin> encode_insert(WriteCommand& command, std::size_t index,
   } else {
     copy_document(command.statements[index], document);
   }
-  RETURN_IF_ERROR(document::validate_for_insert(DocumentView(document)));
+  if (Status status = document::validate_for_insert(DocumentView(document)); !status.ok()) {
+    return {std::move(status).error()};
+  }
   if (command.replaces_empty_timestamps) {
     is_changed |= generated_values.replace_empty_timestamps(index, document);
   }
-  ASSIGN_OR_RETURN(*message.mutable_key(), pattern.extract_document_key(DocumentView(document)));
-  if (!is_changed) return ShardKeyOrigin::client;
-  ASSIGN_OR_RETURN(const std::string original_key, pattern.extract_shard_key(original));
-  return original_key == pattern.get_shard_key(message.key()) ? ShardKeyOrigin::client
-                                                              : ShardKeyOrigin::generated;
+  Result<ShardKeyOrigin> origin = set_document_key(pattern, is_changed ? &original : nullptr, message);
+  const bool is_shard_key_error = !origin.ok();
+  return {std::move(origin), is_shard_key_error};
 }
 
 void encode_base_proposal(WriteCommand& command, const document::ShardKeyPattern& pattern,

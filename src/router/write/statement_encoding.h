@@ -21,10 +21,16 @@ void encode_statement(WriteCommand& command, std::size_t index, messages::Statem
 
 enum class ShardKeyOrigin : std::uint8_t { client, generated };
 
-// Sets the fields of insert statement `index`, including its key. Fails if the document is invalid.
-Result<ShardKeyOrigin> encode_insert(WriteCommand& command, std::size_t index,
-                                     const document::ShardKeyPattern& pattern,
-                                     messages::Statement& message);
+struct InsertEncoding {
+  Result<ShardKeyOrigin> origin;
+  // The document is valid, but the pattern cannot extract its key.
+  bool is_shard_key_error = false;
+};
+
+// Sets the fields of insert statement `index`, including its key.
+InsertEncoding encode_insert(WriteCommand& command, std::size_t index,
+                             const document::ShardKeyPattern& pattern,
+                             messages::Statement& message);
 
 // Sets the statement that proposes this router's GeneratedValues for the command. Its result holds
 // those of the first router that proposed any.

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "document/validation.h"
 #include "messages/write_error.h"
 #include "query/matcher.h"
 #include "query/projection.h"
@@ -66,7 +65,8 @@ class WriteExecutor {
   // Moves first_pending_index_ past finished statements. Returns false if none remains to run.
   bool advance_to_pending();
   Result<ShardBatches> plan_round(const CollectionView& view);
-  // Returns the statement's owner, or nullopt if it needs a protocol across shards.
+  // Returns the statement's owner, or nullopt if it needs a protocol across shards. Sets
+  // needs_revalidation_ if it fails with an error that a current table may not give.
   Result<std::optional<ShardId>> target_statement(const CollectionView& view, std::size_t index,
                                                   messages::Statement& message);
   Task<> send_batches(ShardBatches& batches);
@@ -166,9 +166,6 @@ Result<ShardBatches> WriteExecutor::plan_round(const CollectionView& view) {
       // The statement had a target earlier, so the shard key has changed.
       if (statement.is_in_doubt) return make_doubt_error();
       if (command_.is_ordered && !batches.empty()) break;
-      // A valid document fails only through the shard key, which may be that of a stale table.
-      needs_revalidation_ = !view.has_same_keys(revalidated_view_) &&
-                            document::validate_for_insert(statement.document).ok();
       if (needs_revalidation_) break;
       statement.result = messages::make_failed_result(target.error());
       if (command_.is_ordered) break;
@@ -197,8 +194,10 @@ Result<std::optional<ShardId>> WriteExecutor::target_statement(const CollectionV
                                                                messages::Statement& message) {
   const WriteStatement& statement = command_.statements[index];
   if (statement.kind == messages::STATEMENT_KIND_INSERT) {
-    ASSIGN_OR_RETURN(const ShardKeyOrigin origin,
-                     encode_insert(command_, index, *view.pattern, message));
+    InsertEncoding encoding = encode_insert(command_, index, *view.pattern, message);
+    // The shard key may be that of a stale table.
+    needs_revalidation_ = encoding.is_shard_key_error && !view.has_same_keys(revalidated_view_);
+    ASSIGN_OR_RETURN(const ShardKeyOrigin origin, std::move(encoding.origin));
     // A driver may retry through another router, which must reach the shard with the retry record.
     if (origin == ShardKeyOrigin::generated && context_.request.transaction_number &&
         !command_.generated_values->has_adopted_bases()) {
