@@ -8,9 +8,9 @@ import { parseArgs } from 'node:util';
 import { startBench } from '../tests/harness/bench.js';
 import { repositoryRoot, runProcess } from '../tests/harness/process.js';
 import { drawLatencyPlot } from './latency_plot.js';
-import { startMeasuredCluster } from './measurement.js';
+import { parseSettings, startMeasuredCluster } from './measurement.js';
 import { formatRange, formatTable } from './results.js';
-import { getVariants, singleRouterVariants } from './workloads.js';
+import { floorFlagNames, floorVariants, getVariants, singleRouterVariants } from './workloads.js';
 
 const cpuCount = os.availableParallelism();
 const serverCpuCount = Math.max(1, Math.min(12, Math.floor(cpuCount * 0.75)));
@@ -36,11 +36,14 @@ const flags = /** @type {const} */ ({
     default: `${serverCpuCount % cpuCount}-${Math.min(cpuCount, serverCpuCount + 4) - 1}`,
   },
   'output-directory': { type: 'string', default: path.join(repositoryRoot, 'build/comparison') },
+  'bench-flags': { type: 'string', default: '' },
   'skip-floor': { type: 'boolean', default: false },
   help: { type: 'boolean', default: false },
 });
 const options = parseArgs({ options: flags }).values;
 const variants = getVariants(Number(options.documents), Number(options['many-connections']));
+const cacheBytes = Number(options['cache-gib']) * 2 ** 30;
+const extraFlags = parseSettings(options['bench-flags'].split(',').filter(Boolean));
 const generatorCpus = options['generator-cpus'].split(',').flatMap((interval) => {
   const [first, last = first] = interval.split('-').map(Number);
   return Array.from({ length: last - first + 1 }, (_, offset) => first + offset);
@@ -54,6 +57,7 @@ function printUsage() {
 git revisions, and absolute paths of binaries. A Waybill system may end in +SETTING=VALUE, repeated.
 --workloads lists main, latency (main, then open loop at --load-shares of its throughput), wide (every
 variant) and variants: ${Object.keys(variants).join(', ')}.
+--bench-flags lists NAME=VALUE flags of \`waybill bench\` for every workload, such as document-bytes=3000.
 
 Defaults:`);
   for (const [name, flag] of Object.entries(flags)) {
@@ -115,7 +119,7 @@ function startSystem(system, binary) {
   const [name, ...assignments] = system.split('+');
   return startMeasuredCluster(
     { ...options, system: binary ? 'waybill' : 'mongodb', set: assignments },
-    { cache_bytes: String(Number(options['cache-gib']) * 2 ** 30) },
+    { cache_bytes: String(cacheBytes) },
     { binary, isSecure: name === 'secure' },
   );
 }
@@ -142,6 +146,7 @@ async function* runWorkloads(cluster, workloads, round) {
       'move-interval-ms': options['move-interval-ms'],
       'server-pids': (await cluster.getPids()).join(','),
       ...workloadFlags,
+      ...extraFlags,
     };
     try {
       const bench = startBench(benchFlags, { cpus: options['generator-cpus'] });
@@ -170,17 +175,38 @@ async function* runWorkloads(cluster, workloads, round) {
   }
 }
 
-/** @param {string} program */
-async function measureFloor(program) {
+/**
+ * @param {string} program
+ * @param {import('./workloads.js').Flags} programFlags
+ */
+async function runFloorProgram(program, programFlags) {
   const directory = await mkdtemp(path.join(os.tmpdir(), 'waybill-floor-'));
-  const documents = Math.ceil(Number(options.documents) / Number(options.shards));
+  const allFlags = { ...programFlags, directory, 'client-cpus': generatorCpus.join(',') };
+  const argumentList = Object.entries(allFlags).map(([name, value]) => `--${name}=${value}`);
   try {
-    const argumentList = ['--directory', directory, '--documents', documents];
-    argumentList.push('--client-cpus', generatorCpus.join(','));
     return JSON.parse(await runProcess(program, argumentList, { cpus: options['server-cpus'] }));
   } finally {
     await rm(directory, { recursive: true });
   }
+}
+
+/**
+ * Returns the floor of a variant as the run of a system called "floor".
+ * @param {string} program
+ * @param {string} workload
+ * @param {number} round
+ */
+async function measureWorkloadFloor(program, workload, round) {
+  const { documents, connections, duration } = options;
+  const benchFlags = { documents, connections, ...variants[workload], ...extraFlags };
+  const figures = await runFloorProgram(program, {
+    ...Object.fromEntries(
+      Object.entries(benchFlags).filter(([name]) => floorFlagNames.includes(name)),
+    ),
+    ...{ workload, duration, 'cache-bytes': cacheBytes },
+  });
+  const report = { ...figures, correct: true, latencies: {}, totals: { errors: 0 } };
+  return { round, system: 'floor', workload, report };
 }
 
 /**
@@ -216,8 +242,13 @@ async function compareSystems() {
     }
   }
   if (!process.env.WAYBILL_BINARY) await buildTarget(repositoryRoot, 'waybill');
+  const flooredWorkloads = options['skip-floor'] ? [] : workloads;
   const floorProgram =
-    !options['skip-floor'] && (await buildTarget(repositoryRoot, 'waybill_floor'));
+    flooredWorkloads.some((name) => !(name in variants)) &&
+    (await buildTarget(repositoryRoot, 'waybill_floor'));
+  const flooredVariants = flooredWorkloads.filter((name) => floorVariants.includes(name));
+  const workloadFloorProgram =
+    flooredVariants.length > 0 ? await buildTarget(repositoryRoot, 'waybill_workload_floor') : '';
   /** @type {Map<string, string | undefined>} */
   const binaries = new Map();
   for (const system of options.systems.split(','))
@@ -227,7 +258,11 @@ async function compareSystems() {
   const runs = [];
   const floors = [];
   for (let round = 0; round < Number(options.rounds); round++) {
-    if (floorProgram) floors.push(await measureFloor(floorProgram));
+    const documents = Math.ceil(Number(options.documents) / Number(options.shards));
+    if (floorProgram) floors.push(await runFloorProgram(floorProgram, { documents }));
+    for (const workload of flooredVariants) {
+      runs.push(await measureWorkloadFloor(workloadFloorProgram, workload, round));
+    }
     for (const [system, binary] of binaries) {
       const cluster = await startSystem(system, binary);
       for await (const result of runWorkloads(cluster, workloads, round)) {

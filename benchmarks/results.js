@@ -81,6 +81,7 @@ export function formatTable(runs) {
       const runCount = runs.filter(
         (run) => run.system === system && run.workload === workload,
       ).length;
+      if (runCount === 0) continue;
       const ratio = getMedianCpu('mongodb') / getMedianCpu(system);
       rows.push([
         ...[workload, system, `${reports.length} of ${runCount}`],

@@ -43,3 +43,19 @@ export function getVariants(documents, manyConnections) {
 
 /** Variants whose connections all go to one router. */
 export const singleRouterVariants = ['many_connections'];
+
+/** The variants that waybill_workload_floor models, and the flags that it shares with them. */
+export const floorVariants = [
+  'batched_inserts',
+  'range_scans',
+  'large_documents',
+  'ordered_updates',
+  'mixed_batches',
+];
+export const floorFlagNames = [
+  'documents',
+  'document-bytes',
+  'connections',
+  'batch-size',
+  'scan-limit',
+];

@@ -1,6 +1,3 @@
-#include <netinet/in.h>
-#include <netinet/tcp.h>
-#include <sched.h>
 #include <sys/epoll.h>
 #include <sys/resource.h>
 #include <sys/socket.h>
@@ -14,6 +11,7 @@
 
 #include "base/check.h"
 #include "floor.h"
+#include "loopback.h"
 
 namespace waybill::floor {
 namespace {
@@ -52,8 +50,6 @@ class Loop {
   }
 
   void add_connection(int socket, bool receives_replies) {
-    const int enabled = 1;
-    CHECK(setsockopt(socket, IPPROTO_TCP, TCP_NODELAY, &enabled, sizeof(enabled)) == 0);
     Connection& connection = connections_.emplace_back(Connection{socket, receives_replies});
     if (receives_replies) responders_.push_back(&connection);
     if (role_ == Role::server && receives_replies) return;
@@ -173,25 +169,9 @@ class Loop {
 
 // Joins two loops with a loopback TCP connection.
 void connect_loops(Loop& requester, Loop& responder) {
-  sockaddr_in address{AF_INET, 0, {htonl(INADDR_LOOPBACK)}};
-  auto* generic_address = reinterpret_cast<sockaddr*>(&address);
-  socklen_t length = sizeof(address);
-  const int listener = socket(AF_INET, SOCK_STREAM, 0);
-  const int outgoing = socket(AF_INET, SOCK_STREAM, 0);
-  CHECK(listener >= 0 && outgoing >= 0);
-  CHECK(bind(listener, generic_address, length) == 0 && listen(listener, 1) == 0 &&
-        getsockname(listener, generic_address, &length) == 0 &&
-        connect(outgoing, generic_address, length) == 0);
+  const auto [outgoing, incoming] = connect_sockets();
   requester.add_connection(outgoing, true);
-  responder.add_connection(accept(listener, nullptr, nullptr), false);
-  close(listener);
-}
-
-void set_thread_affinity(const std::vector<int>& cpus) {
-  if (cpus.empty()) return;
-  cpu_set_t set{};
-  for (const int cpu : cpus) CPU_SET(cpu, &set);
-  CHECK(sched_setaffinity(0, sizeof(set), &set) == 0, "--client-cpus has no usable CPU");
+  responder.add_connection(incoming, false);
 }
 
 Usage get_usage_per_request(const std::deque<Loop>& loops, double request_count) {

@@ -415,8 +415,8 @@ double sum_cpu_us(std::vector<std::jthread>& threads) {
   return cpu_us;
 }
 
-// Returns the CPU time of the proxies and members per command.
-double measure_workload(Settings& settings) {
+// Prints the fields of a report of `waybill bench` that the floor has.
+void measure_workload(Settings& settings) {
   const bench::ShipmentCodec codec(settings.data);
   const bench::KeyDistribution keys(settings.data, codec);
   std::array clients{Client(settings), Client(settings)};
@@ -449,9 +449,11 @@ double measure_workload(Settings& settings) {
   const std::uint64_t start_count = settings.completed_count;
   std::this_thread::sleep_for(std::chrono::duration<double>(settings.host.duration_seconds));
   const double cpu_us = sum_cpu_us(server_threads) - start_cpu_us;
-  const std::uint64_t command_count = settings.completed_count - start_count;
+  const auto command_count = static_cast<double>(settings.completed_count - start_count);
   settings.is_running = false;
-  return cpu_us / static_cast<double>(command_count);
+  fmt::print(R"({{"operations_per_second":{:.0f},"server_cpu_us_per_operation":{:.1f}}})"
+             "\n",
+             command_count / settings.host.duration_seconds, cpu_us / command_count);
 }
 
 }  // namespace
@@ -470,7 +472,7 @@ int main(int argument_count, char** arguments) {
       ->required()
       ->check(CLI::ExistingDirectory);
   app.add_option("--documents", data.document_count, "Documents in all shards")
-      ->check(CLI::Range(1000, 100'000'000));
+      ->check(CLI::Range(100, 100'000'000));
   app.add_option("--document-bytes", data.document_bytes)->check(CLI::Range(200, 100'000));
   app.add_option("--batch-size", data.batch_size)->check(CLI::Range(1, 100));
   app.add_option("--scan-limit", data.scan_limit)->check(CLI::Range(1, 300));
@@ -483,5 +485,5 @@ int main(int argument_count, char** arguments) {
 
   data.document_count /= shard_count;
   settings.commands = list_workloads(data).at(workload);
-  fmt::print("{{\"total_us\":{:.1f}}}\n", measure_workload(settings));
+  measure_workload(settings);
 }

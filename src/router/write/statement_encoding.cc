@@ -23,7 +23,8 @@ void copy_document(WriteStatement& statement, std::string& target) {
 
 // `original` is the client's document, or null if that equals the message's.
 Result<ShardKeyOrigin> set_document_key(const document::ShardKeyPattern& pattern,
-                                        const DocumentView* original, messages::Statement& message) {
+                                        const DocumentView* original,
+                                        messages::Statement& message) {
   ASSIGN_OR_RETURN(*message.mutable_key(),
                    pattern.extract_document_key(DocumentView(message.document())));
   if (original == nullptr) return ShardKeyOrigin::client;
@@ -89,8 +90,8 @@ void encode_statement(WriteCommand& command, std::size_t index, messages::Statem
 }
 
 InsertEncoding encode_insert(WriteCommand& command, std::size_t index,
-                                     const document::ShardKeyPattern& pattern,
-                                     messages::Statement& message) {
+                             const document::ShardKeyPattern& pattern,
+                             messages::Statement& message) {
   const DocumentView original = command.statements[index].document;
   GeneratedValues& generated_values = *command.generated_values;
   message.set_index(index);
@@ -108,7 +109,8 @@ InsertEncoding encode_insert(WriteCommand& command, std::size_t index,
   if (command.replaces_empty_timestamps) {
     is_changed |= generated_values.replace_empty_timestamps(index, document);
   }
-  Result<ShardKeyOrigin> origin = set_document_key(pattern, is_changed ? &original : nullptr, message);
+  Result<ShardKeyOrigin> origin =
+      set_document_key(pattern, is_changed ? &original : nullptr, message);
   const bool is_shard_key_error = !origin.ok();
   return {std::move(origin), is_shard_key_error};
 }
