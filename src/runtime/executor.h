@@ -15,7 +15,7 @@ namespace waybill {
 enum class ThreadPool : std::uint8_t {
   log,          // One thread, in submission order: log writes and syncs.
   storage,      // One thread, in submission order: storage writes, flushes and checkpoints.
-  bulk,         // One thread, in submission order: file copies.
+  bulk,         // One thread, in submission order: file copies, and prefaulting.
   read,         // Several threads, shared by class: cache misses.
   compute,      // Several threads, shared by class: large documents, sorts, cryptography. No disk.
   scan,         // Several threads, shared by class: long scans.

@@ -44,8 +44,9 @@ Status Snapshot::visit_inline(const KeyRange& range, Direction direction, const 
     span.range = direction == Direction::ascending ? KeyRange{key + '\0', range.end}
                                                    : KeyRange{range.begin, key};
   }
-  store_->report_tombstones(std::move(span));
-  return Error{ErrorCode::unavailable};
+  Error error{ErrorCode::unavailable};
+  if (store_->report_tombstones(std::move(span))) error.detail = pending_collapse_detail;
+  return error;
 }
 
 Status Snapshot::visit_merged(const KeyRange& range, Direction direction, const Visitor& visitor,

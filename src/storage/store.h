@@ -96,6 +96,9 @@ class Store {
   IoBudget& get_io_budget() { return io_budget_; }
   // Makes everything applied before the call durable.
   Task<Status> flush(FlushSpeed speed = FlushSpeed::full);
+  // Call it at once after an error with pending_collapse_detail. Returns true if a scan of a new
+  // snapshot now skips those tombstones.
+  Task<bool> wait_for_collapse();
 
   // Returns the current value (null if the key is absent), or nullopt if that requires disk I/O.
   std::optional<Value> get_cached(std::string_view key);
@@ -186,7 +189,8 @@ class Store {
   std::optional<Value> find_in_memtables(std::string_view key) const;
   PinnedKeys::value_type& add_pinned_key(Pin& pin, std::string key);
   Task<Status> load_pinned_keys(const Pin& pin);
-  void report_tombstones(TombstoneSpan span);
+  // Returns true if a collapse that starts at the same key is already running.
+  bool report_tombstones(TombstoneSpan span);
   Task<> collapse_tombstones();
   bool is_write_back_due() const;
   Task<> run_write_back();
@@ -221,6 +225,8 @@ class Store {
   PendingReads pending_reads_;
   // While collapse_tombstones runs. It excludes every key that has been put since then.
   std::optional<TombstoneSpan> tombstone_span_;
+  Condition collapse_ended_{runtime_};
+  std::uint64_t collapse_count_ = 0;
   // Set while is_overloaded().
   std::optional<MonotonicTime> overload_time_;
   bool is_last_copy_ = false;

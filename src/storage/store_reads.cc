@@ -231,16 +231,24 @@ void Store::report_read_error(const Snapshot& snapshot, Error& error) {
   if (is_last_copy_) error.detail = "last copy";
 }
 
-void Store::report_tombstones(TombstoneSpan span) {
-  if (tombstone_span_) return;
+bool Store::report_tombstones(TombstoneSpan span) {
+  if (tombstone_span_) return tombstone_span_->has_same_start(span);
   tombstone_span_ = std::move(span);
   tasks_.spawn(collapse_tombstones(), WorkClass::maintenance);
+  return false;
+}
+
+Task<bool> Store::wait_for_collapse() {
+  CHECK(tombstone_span_.has_value(), "no collapse has begun since number {}", collapse_count_);
+  const std::uint64_t previous_count = collapse_count_;
+  co_await collapse_ended_.wait();
+  co_return collapse_count_ > previous_count;
 }
 
 Task<> Store::collapse_tombstones() {
   const std::uint64_t generation = state_.generation_;
   Result<TombstoneSpan> absent = co_await run_in_background(
-      runtime_, ThreadPool::maintenance,
+      runtime_, ThreadPool::scan,
       [snapshot = get_snapshot(), span = *tombstone_span_]() -> Result<TombstoneSpan> {
         TombstoneSpan result = span;
         RETURN_IF_ERROR(snapshot.visit_range(span.range, span.direction,
@@ -251,6 +259,7 @@ Task<> Store::collapse_tombstones() {
         return result;
       });
   KeyRange range = std::exchange(tombstone_span_, std::nullopt)->range;
+  collapse_ended_.notify_all();
   if (!absent.ok() || generation != state_.generation_) co_return;
   range.begin = std::max(range.begin, absent->range.begin);
   if (!absent->range.end.empty() && range.is_below_end(absent->range.end)) {
@@ -258,6 +267,7 @@ Task<> Store::collapse_tombstones() {
   }
   if (range.end.empty()) co_return;
   WAYBILL_PROBE(runtime_, "tombstones_collapsed");
+  ++collapse_count_;
   state_.active_.remove_range(range);
   handle_memtable_growth();
 }

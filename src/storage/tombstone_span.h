@@ -19,8 +19,18 @@ struct TombstoneSpan {
     }
   }
 
+  bool has_same_start(const TombstoneSpan& other) const {
+    return direction == other.direction &&
+           (direction == Direction::ascending ? range.begin == other.range.begin
+                                              : range.end == other.range.end);
+  }
+
   KeyRange range;
   Direction direction = Direction::ascending;
 };
+
+// The detail of a scan's `unavailable` error if it ended at tombstones that are already being
+// collapsed. See Store::wait_for_collapse.
+inline constexpr std::string_view pending_collapse_detail = "collapse";
 
 }  // namespace waybill::storage

@@ -77,6 +77,12 @@ Task<Status> DocumentCursor::read_batch(StoreContext& context, Visitor visitor,
     batch.end_time = runtime.get_deadline_after(Scheduler::get_quantum());
     status = read_entries(batch);
   }
+  if (!status.ok() && allows_empty_batches_ &&
+      status.error().detail == storage::pending_collapse_detail &&
+      co_await context.store.wait_for_collapse()) {
+    WAYBILL_PROBE(runtime, "shard_scan_awaited_collapse");
+    co_return Status();
+  }
   batch.mode = is_streaming_ ? storage::ReadMode::streaming : storage::ReadMode::blocking;
   if (!status.ok() && status.error().code == ErrorCode::unavailable) {
     status = co_await read_in_background(context, ThreadPool::read, batch);

@@ -48,6 +48,9 @@ class DocumentCursor {
   // less often.
   void expect_fast_visits() { has_fast_visits_ = true; }
 
+  // A batch may then end without progress, once another scan has skipped the same removed keys.
+  void allow_empty_batches() { allows_empty_batches_ = true; }
+
   // Reads one batch from the state that is applied when the task starts. A small batch of cached
   // data is read without suspending. A large one makes a request bulk work, and maintenance
   // pays the I/O budget. `visitor_state` owns all
@@ -129,6 +132,7 @@ class DocumentCursor {
   ScanPlan plan_;
   bool needs_documents_ = true;
   bool has_fast_visits_ = false;
+  bool allows_empty_batches_ = false;
   bool is_streaming_ = false;
   bool avoids_loop_thread_ = false;
   // Of the storage keys that are scanned: those of documents, or of the index's entries.

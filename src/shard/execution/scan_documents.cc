@@ -57,6 +57,7 @@ struct Scan {
     if (request.has_position()) cursor->set_position(request.position().key());
     ASSIGN_OR_RETURN(output, ScanOutput::compile(request, query_context, max_bytes,
                                                  cursor->get_plan().is_sorted));
+    cursor->allow_empty_batches();
     if (!output->needs_documents()) cursor->omit_documents();
     if (output->copies_documents() && filter.empty()) cursor->expect_fast_visits();
     if (is_slow || has_unwind_stage(DocumentView(request.stages()))) cursor->avoid_loop_thread();

@@ -24,7 +24,10 @@ Task<Status> WriteCommand::run_step(const KeyAccess& access, Step step) {
   while (true) {
     co_await yield_if_needed(context_.runtime);
     CO_RETURN_IF_ERROR(write_batch_.check_primary());
-    if (write_batch_.lacks_capacity())
+    // A preemption alone can make one small write bulk work, which must not wait for a write-back.
+    const bool is_small = access.keys.size() == 1 && !write_batch_.has_appended() &&
+                          write_batch_.get_preparation() == nullptr;
+    if (is_small ? !context_.replica.has_capacity() : write_batch_.lacks_capacity())
       CO_RETURN_IF_ERROR(co_await write_batch_.wait_for_capacity());
     CO_ASSIGN_OR_RETURN(const Collection* collection,
                         co_await context_.ownership_check.admit_request(
