@@ -1,4 +1,5 @@
 // Reads a change stream through faults, and compares its events with the collection's documents.
+import { waitUntil } from '../harness/process.js';
 import { Finding, hangTimeoutMs, retryableCodes } from './client.js';
 
 /** @typedef {import('mongodb').Document} Document */
@@ -73,8 +74,13 @@ export class ChangeReader {
 
   /** Returns a token that follows every acknowledged write. */
   async #readCurrentToken() {
-    const { cursor, code } = await this.#openStream({});
-    if (!cursor) throw new Finding('refusal', `a stream without a start: code ${code}`);
+    // Large writes can fill a small log window even while a stream opens.
+    const openCursor = async () => (await this.#openStream({})).cursor;
+    const cursor = await waitUntil('a change stream opens', openCursor, hangTimeoutMs).catch(
+      (error) => {
+        throw error instanceof Finding ? error : new Finding('hang', error.message);
+      },
+    );
     await this.#closeCursor(cursor.id);
     return cursor.postBatchResumeToken._data;
   }
