@@ -202,6 +202,26 @@ test('follows a creation, a re-keying and deletes, and stops before a mistaken u
   await assert.rejects(fixture.rollForward(['--before', 'yesterday']), /expected whole seconds/);
 });
 
+test('a rename keeps apart the documents of different shards that have one _id', async (context) => {
+  const fixture = await startArchivedCluster(context);
+  const { client, shipments } = fixture;
+  await fixture.takeBackup();
+  await shipments.insertMany([1, 5].map((depot) => ({ _id: 1, depot })));
+  await shipments.insertMany([1, 5].map((depot) => ({ _id: 2, depot })));
+  await shipments.deleteOne({ _id: 2, depot: 5 });
+  await shipments.rename('archived');
+  await fixture.waitForArchive();
+
+  const names = ['--collection', 'ravelo.archived', '--as', 'ravelo.copy'];
+  await fixture.restore(await fixture.rollForward([]), ...names);
+  const copy = client.db('ravelo').collection('copy');
+  assert.deepEqual(await copy.find().sort({ depot: 1, _id: 1 }).toArray(), [
+    { _id: 1, depot: 1 },
+    { _id: 2, depot: 1 },
+    { _id: 1, depot: 5 },
+  ]);
+});
+
 test('a destroyed shard is restored while the other keeps its later writes', async (context) => {
   const fixture = await startArchivedCluster(context);
   const { cluster, client, shipments } = fixture;

@@ -59,12 +59,14 @@ Status CatalogReplay::apply_collection(const config::CollectionChange& change, H
   });
   Collection& collection = collections_[incarnation];
   CollectionBackup& backup = collection.backup;
-  const bool is_rekeyed =
-      is_known && backup.metadata().key_version() != record.metadata().key_version();
-  if (is_rekeyed) collection.rekey_time = time;
+  // A rename raises key_version too, but the documents keep their keys.
+  const bool has_new_map = backup.metadata().key_version() != record.metadata().key_version();
+  if (is_known && backup.metadata().shard_key() != record.metadata().shard_key()) {
+    collection.rekey_time = time;
+  }
   *backup.mutable_metadata() = config::get_built_metadata(record);
   backup.set_is_balancing_disabled(record.is_balancing_disabled());
-  if (is_known && !is_rekeyed) return {};
+  if (is_known && !has_new_map) return {};
   backup.clear_ranges();
   if (!change.delta().has_metadata()) {
     backup.add_ranges();
