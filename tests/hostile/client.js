@@ -25,6 +25,8 @@ export class Finding extends Error {
 
 /** A command without a final reply after this time hangs, whatever the load of the host. */
 export const hangTimeoutMs = 120_000;
+/** What each update of a batch adds to that time, since one of a long indexed array takes 200 ms. */
+const updateTimeoutMs = 500;
 /** MongoDB's limit on a reply, less the 21 bytes that precede its body. */
 const maxReplyBytes = maxDocumentBytes + 32 * 1024 - 21;
 export const retryableCodes = [6, 7, 89, 91, 133, 189, 262, 462, 9001, 10107, 11600, 11602, 13435];
@@ -130,10 +132,13 @@ export class Client {
     const message = encodeCommand({ ...command, $db: command.$db ?? this.database });
     if (!message) return null;
     const startMs = performance.now();
+    const updateCount =
+      Array.isArray(command.updates) && !command.maxTimeMS ? command.updates.length : 0;
+    const timeoutMs = hangTimeoutMs + updateTimeoutMs * updateCount;
     this.history.push(`${new Date().toISOString()} ${describeValue(command).slice(0, 3000)}`);
     for (this.wasRepeated = false; ; this.wasRepeated = true) {
       this.signal.throwIfAborted();
-      const reply = await this.#sendMessage(message);
+      const reply = await this.#sendMessage(message, timeoutMs);
       /** @type {Document} */
       const { bytes, cursor, ...summary } = reply ?? { bytes: null, errmsg: 'connection closed' };
       const elapsedMs = Math.round(performance.now() - startMs);
@@ -141,7 +146,7 @@ export class Client {
       this.history.push(`  ${elapsedMs} ms, ${bytes?.length} bytes: ${outcome.slice(0, 600)}`);
       if (reply && !retryableCodes.includes(reply.code)) return reply;
       if (reply && 'maxTimeMS' in command) return reply;
-      if (elapsedMs > hangTimeoutMs) throw new Finding('hang', `after ${elapsedMs} ms: ${outcome}`);
+      if (elapsedMs > timeoutMs) throw new Finding('hang', `after ${elapsedMs} ms: ${outcome}`);
       if (!reply) this.port = this.ports[(this.ports.indexOf(this.port) + 1) % this.ports.length];
       await sleep(200);
     }
@@ -168,14 +173,15 @@ export class Client {
     return (await Promise.all([reply, killOperations()]))[0];
   }
 
-  /** @param {Buffer} message */
-  async #sendMessage(message) {
-    const bytes = await sendRawMessage(this.port, message, { timeoutMs: hangTimeoutMs }).catch(
-      (error) => {
-        if (error.code === 'ECONNREFUSED' || error.code === 'ECONNRESET') return null;
-        throw error.code ? error : new Finding('hang', error.message);
-      },
-    );
+  /**
+   * @param {Buffer} message
+   * @param {number} timeoutMs
+   */
+  async #sendMessage(message, timeoutMs) {
+    const bytes = await sendRawMessage(this.port, message, { timeoutMs }).catch((error) => {
+      if (error.code === 'ECONNREFUSED' || error.code === 'ECONNRESET') return null;
+      throw error.code ? error : new Finding('hang', error.message);
+    });
     if (!bytes) return null;
     try {
       return checkReply(bytes, this.hasInvalidText);

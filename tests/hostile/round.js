@@ -3,7 +3,9 @@ import { rm } from 'node:fs/promises';
 import path from 'node:path';
 import { setTimeout as sleep } from 'node:timers/promises';
 import { Random } from '../differential/random.js';
+import { reservePorts } from '../harness/ports.js';
 import { startProcess, waybillBinary } from '../harness/process.js';
+import { Archiver } from './archiver.js';
 import { Finding, hangTimeoutMs } from './client.js';
 import { CollectionWorker, compareDigests } from './collection_worker.js';
 import { makeArray } from './values.js';
@@ -14,6 +16,8 @@ const workerCount = 4;
 
 export class Round {
   #controller = new AbortController();
+  /** @type {Archiver | undefined} */
+  #archiver;
   /** @type {string[]} */
   faultHistory = [];
 
@@ -54,10 +58,10 @@ export class Round {
 
   /** @param {string[]} argumentList */
   async #runOperatorCommand(...argumentList) {
+    const isOffline = argumentList[0] === 'roll-forward';
     const { child, result } = startProcess(waybillBinary, [
       ...argumentList,
-      '--directory',
-      this.monitor.cluster.directory,
+      ...(isOffline ? [] : ['--directory', this.monitor.cluster.directory]),
     ]);
     const timer = setTimeout(() => child.kill('SIGKILL'), hangTimeoutMs).unref();
     const { exitCode, stdout, stderr } = await result.finally(() => clearTimeout(timer));
@@ -68,12 +72,36 @@ export class Round {
     );
   }
 
+  /** @param {'archive' | 'base' | 'backup'} name */
+  #getPath(name) {
+    return path.join(this.monitor.cluster.directory, name);
+  }
+
+  async #startArchive() {
+    const { directory } = this.monitor.cluster;
+    this.#archiver = new Archiver(directory, this.#getPath('archive'), await reservePorts(1));
+    await this.#archiver.waitUntilCurrent(shardCount + 1);
+    await this.#runOperatorCommand('backup', '--output', this.#getPath('base'));
+  }
+
+  /** Rolls the round's first backup forward if it can, and otherwise takes a new one. */
+  async #writeBackup() {
+    const output = ['--output', this.#getPath('backup')];
+    await this.#archiver?.waitUntilCurrent(shardCount + 1);
+    await this.#archiver?.stop();
+    if (!this.#archiver || this.#archiver.hasGap) {
+      return this.#runOperatorCommand('backup', ...output);
+    }
+    const input = ['--input', this.#getPath('base'), '--archive', this.#getPath('archive')];
+    return this.#runOperatorCommand('roll-forward', ...input, ...output);
+  }
+
   /** Backs up the cluster, and compares one collection with its restored copy. */
   async #checkBackup() {
-    const directory = path.join(this.monitor.cluster.directory, 'backup');
+    const directory = this.#getPath('backup');
     const worker = this.random.choose(this.workers);
     const digests = await worker.checkDocuments();
-    await this.#runOperatorCommand('backup', '--output', directory);
+    await this.#writeBackup();
     // A program's arguments cannot hold invalid text.
     if (worker.namespace.isWellFormed()) {
       const copy = `${worker.client.database}.copy`;
@@ -93,7 +121,9 @@ export class Round {
         worker.generator.hasTtl,
       );
     }
-    await rm(directory, { recursive: true });
+    for (const name of /** @type {const} */ (['archive', 'base', 'backup'])) {
+      await rm(this.#getPath(name), { recursive: true, force: true });
+    }
   }
 
   /** @param {() => boolean} isFinished */
@@ -107,6 +137,7 @@ export class Round {
 
   /** @param {number} durationMs */
   async #runPhases(durationMs) {
+    if (this.random.drawChance(40)) await this.#startArchive();
     const endMs = performance.now() + durationMs;
     const isFinished = () => performance.now() > endMs || this.#controller.signal.aborted;
     this.faults = this.#injectFaults(isFinished);
@@ -137,7 +168,7 @@ export class Round {
       await Promise.race([this.#runPhases(durationMs), watcher]);
     } finally {
       this.#controller.abort();
-      await Promise.allSettled([this.faults]);
+      await Promise.allSettled([this.faults, this.#archiver?.stop()]);
       // An exit explains a failed command better than the command's error does.
       await watcher;
     }
