@@ -26,11 +26,14 @@ const options = parseArgs({
     },
     rounds: { type: 'string', default: '3' },
     duration: { type: 'string', default: '120' },
+    warmup: { type: 'string', default: '60' },
     rate: { type: 'string', default: '12500' },
     // Separate disks. A member whose files are on tmpfs has no memory limit.
     'member-directories': { type: 'string', default: '' },
     // With 2, the third member runs only in the case `rebuild`, which saves its disk space.
     members: { type: 'string', default: '3' },
+    // Of the cloud volume: for how long it saves up unused capacity.
+    'volume-burst-ms': { type: 'string', default: '0' },
     'base-port': { type: 'string', default: '9000' },
     'skip-verification': { type: 'boolean', default: false },
     set: { type: 'string', multiple: true, default: [] },
@@ -41,8 +44,8 @@ if (!directory) throw new Error('--directory is required');
 const mebibyte = 2 ** 20;
 const documentBytes = 2048;
 // In the last level, with its key and its share of the index and the filter.
-const compactedDocumentBytes = 1040;
-const cachedDocumentCount = 500_000;
+const compactedDocumentBytes = 960;
+const cachedDocumentCount = 200_000;
 const memoryBytes = (Number(options.documents) * documentBytes) / 4;
 const reportIntervalSeconds = 30;
 const volumeSwitchPath = path.resolve(directory, 'volume_is_limited');
@@ -83,19 +86,23 @@ async function buildVolumeLibrary() {
   return library;
 }
 
+/** @type {Case} */
+const rebuildCase = {
+  prepare: (shard) => shard.eraseLastMember(),
+  run: (shard) => shard.rebuildLastMember(),
+};
 /** @type {Record<string, Case>} */
 const cases = {
   cached: { isCached: true },
   'zipf_0.99': {},
   'zipf_0.7': { zipf: 0.7 },
-  full_compaction: { run: waitForFullCompaction },
+  'zipf_0.99_compaction': { run: waitForFullCompaction },
+  'zipf_0.7_compaction': { zipf: 0.7, run: waitForFullCompaction },
   cloud_volume: { hasCloudVolume: true },
-  cloud_volume_full_compaction: { hasCloudVolume: true, run: waitForFullCompaction },
+  cloud_volume_compaction: { hasCloudVolume: true, run: waitForFullCompaction },
   primary_change: { prepare: (shard) => shard.stepDownPrimary('shard0') },
-  rebuild: {
-    prepare: (shard) => shard.eraseLastMember(),
-    run: (shard) => shard.rebuildLastMember(),
-  },
+  rebuild: rebuildCase,
+  cloud_volume_rebuild: { ...rebuildCase, hasCloudVolume: true },
 };
 
 /**
@@ -128,10 +135,15 @@ async function useShard(measuredCase, use) {
     memberCount: Number(options.members),
     memoryBytes: isCached ? 8 * 2 ** 30 : memoryBytes,
     memberDirectories: memberDirectories.map((name) => name && name + (isCached ? '.cached' : '')),
-    settings: { balancer_primary_interval_ms: 0, ...parseSettings(options.set) },
+    settings: {
+      balancer_primary_interval_ms: 0,
+      ...parseSettings(options.set),
+      ...(isCached && { cache_bytes: '3GiB' }),
+    },
     memberEnvironment: hasCloudVolume
       ? {
           LD_PRELOAD: await buildVolumeLibrary(),
+          WAYBILL_VOLUME_BURST_MS: options['volume-burst-ms'],
           WAYBILL_VOLUME_SWITCH: volumeSwitchPath,
         }
       : {},
@@ -140,7 +152,8 @@ async function useShard(measuredCase, use) {
     await rm(volumeSwitchPath, { force: true });
     await shard.create();
     const loadedPath = path.join(shardDirectory, 'is_loaded');
-    if (!existsSync(loadedPath)) {
+    // Inserts would let a kept data set outgrow the cache.
+    if (isCached || !existsSync(loadedPath)) {
       await getReport(startTraffic(shard, measuredCase, { 'skip-load': false, duration: 0 }));
       await writeFile(loadedPath, '');
     }
@@ -238,9 +251,8 @@ for (const name of options.cases.split(',').filter(Boolean)) {
   if (!measuredCase) throw new Error(`--cases has "${name}"; expected ${Object.keys(cases)}`);
   await useShard(measuredCase, async (shard) => {
     // Reads alone fill the caches, and leave no compaction behind.
-    await getReport(
-      startTraffic(shard, measuredCase, { mix: 'read=50,multi_read=50', duration: 30 }),
-    );
+    const warmUpFlags = { mix: 'read=50,multi_read=50', duration: options.warmup };
+    if (!measuredCase.isCached) await getReport(startTraffic(shard, measuredCase, warmUpFlags));
     if (measuredCase.hasCloudVolume) await writeFile(volumeSwitchPath, '');
     for (let round = 0; round < Number(options.rounds); round++) {
       table.addFigures(name, await measureRound(shard, measuredCase));

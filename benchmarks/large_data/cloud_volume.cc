@@ -1,19 +1,25 @@
 // Preloaded into a member, this delays its file I/O as a network volume would: 3,000 requests and
-// 125 MiB per second for reads and writes together, in order of arrival and without burst credit,
-// plus 1 ms per request. It is active while the file $WAYBILL_VOLUME_SWITCH exists.
+// 125 MiB per second for reads and writes together, in order of arrival, plus 1 ms per request.
+// It saves up unused capacity for $WAYBILL_VOLUME_BURST_MS, as a token bucket does. It is active
+// while the file $WAYBILL_VOLUME_SWITCH exists.
 #include <dlfcn.h>
 #include <fcntl.h>
+#include <linux/aio_abi.h>
 #include <sys/resource.h>
 #include <sys/stat.h>
+#include <sys/syscall.h>
 #include <sys/uio.h>
 #include <unistd.h>
 
 #include <algorithm>
+#include <array>
 #include <cerrno>
 #include <chrono>
+#include <cstdarg>
 #include <cstdlib>
 #include <map>
 #include <mutex>
+#include <span>
 #include <thread>
 #include <utility>
 
@@ -40,6 +46,7 @@ struct BufferedWrites {
 };
 
 struct Volume {
+  const Clock::duration burst_duration = 1ms * std::atoi(std::getenv("WAYBILL_VOLUME_BURST_MS"));
   std::mutex mutex;
   Clock::time_point next_request_time;
   Clock::time_point next_byte_time;
@@ -52,12 +59,12 @@ struct Volume {
     const Clock::time_point now = Clock::now();
     if (byte_count <= 0) return now;
     const std::int64_t request_count = (byte_count + max_request_bytes - 1) / max_request_bytes;
-    const Clock::time_point start_time = std::max({now, next_request_time, next_byte_time});
     const Clock::duration second = 1s;
-    next_request_time =
-        std::max(now, next_request_time) + second * request_count / requests_per_second;
-    next_byte_time = std::max(now, next_byte_time) + second * byte_count / bytes_per_second;
-    return std::max(start_time, next_byte_time) + request_latency;
+    const Clock::time_point request_time = std::max(now - burst_duration, next_request_time);
+    next_request_time = request_time + second * request_count / requests_per_second;
+    next_byte_time =
+        std::max(now - burst_duration, next_byte_time) + second * byte_count / bytes_per_second;
+    return std::max({now, request_time, next_byte_time}) + request_latency;
   }
 };
 
@@ -131,6 +138,17 @@ int run_sync(int descriptor, int (*sync)(int)) {
   return sync(descriptor);
 }
 
+// The caller of io_submit waits for all of its requests next.
+void wait_for_requests(std::span<iocb* const> requests) {
+  Clock::time_point completion_time;
+  for (const iocb* request : requests) {
+    if (!is_limited(int(request->aio_fildes))) continue;
+    const std::scoped_lock lock(volume.mutex);
+    completion_time = volume.queue_transfer(std::int64_t(request->aio_nbytes));
+  }
+  std::this_thread::sleep_until(completion_time);
+}
+
 }  // namespace
 
 extern "C" {
@@ -157,6 +175,20 @@ ssize_t write(int descriptor, const void* bytes, size_t size) {
 ssize_t pwrite(int descriptor, const void* bytes, size_t size, off_t offset) {
   return run_write(descriptor, size,
                    [&] { return GET_ORIGINAL(pwrite)(descriptor, bytes, size, offset); });
+}
+
+long syscall(long number, ...) noexcept {
+  std::array<long, 6> values{};
+  va_list arguments;
+  va_start(arguments, number);
+  for (long& value : values) value = va_arg(arguments, long);
+  va_end(arguments);
+  const long result = GET_ORIGINAL(syscall)(number, values[0], values[1], values[2], values[3],
+                                            values[4], values[5]);
+  if (number == SYS_io_submit && result > 0) {
+    wait_for_requests({reinterpret_cast<iocb**>(values[2]), std::size_t(result)});
+  }
+  return result;
 }
 
 int fsync(int descriptor) { return run_sync(descriptor, GET_ORIGINAL(fsync)); }

@@ -52,6 +52,12 @@ export class LargeShard extends Cluster {
 
   /** Starts the cluster on its existing data, if any. The first member becomes the primary. */
   async create() {
+    const layoutPath = path.join(this.directory, 'cluster.toml');
+    if (existsSync(layoutPath)) {
+      // It would keep the settings of an earlier run.
+      const layout = await readFile(layoutPath, 'utf8');
+      await writeFile(layoutPath, layout.replace(/^\[settings\][^[]*/m, '[settings]\n'));
+    }
     await this.start();
     for (const name of memberNames.toReversed()) await this.runCommand('stop-node', name);
     for (const [index, name] of memberNames.entries()) {
@@ -93,7 +99,7 @@ export class LargeShard extends Cluster {
     const { memoryBytes, settings, memberEnvironment } = this.shardOptions;
     const group = this.#groups.get(name);
     const settingsPath = path.join(this.directory, 'run', `${name}.toml`);
-    if (!settings.cache_bytes) {
+    if (!group || !settings.cache_bytes) {
       // A member on tmpfs has no limit to derive it from, and little use for a cache.
       const line = group ? '' : `cache_bytes = ${memoryBytes / 4}`;
       const text = await readFile(settingsPath, 'utf8');
