@@ -15,10 +15,11 @@ constexpr std::size_t entry_overhead_bytes = 224;
 // Bounds the work of one eviction when nearly every entry was referenced.
 constexpr std::size_t max_second_chances = 64;
 constexpr std::size_t entries_checked_per_insert = 2;
-constexpr std::uint8_t max_use_count = 3;
+// An entry that reaches it between two passes through a queue is not compressed.
+constexpr std::uint8_t max_use_count = 15;
 // Entries on probation are evicted first while they take more than this part of the capacity.
 constexpr std::uint64_t probation_divisor = 10;
-constexpr std::uint64_t cache_bytes_per_eviction_record = 2 * kibibyte;
+constexpr std::uint64_t cache_bytes_per_eviction_record = kibibyte;
 
 // The CPU's own prefetcher continues from here.
 constexpr std::size_t max_prefetched_value_bytes = 2560;
@@ -51,7 +52,7 @@ std::optional<Value> ValueCache::View::find(std::string_view key) const {
   if (entry == nullptr || entry->put_number > put_count_ || invalidations_->cover_entry(*entry)) {
     return std::nullopt;
   }
-  return entry->value;
+  return cache_->get_value(*entry);
 }
 
 ValueCache::View ValueCache::create_view() const {
@@ -67,7 +68,12 @@ std::optional<Value> ValueCache::find(std::string_view key) {
   Entry* entry = get_table(hash).find_entry({key, hash});
   if (entry == nullptr || !revalidate_entry(*entry)) return std::nullopt;
   record_use(entry->use_count);
-  return entry->value;
+  return get_value(*entry);
+}
+
+Value ValueCache::get_value(const Entry& entry) const {
+  if (entry.original_size == 0) return entry.value;
+  return compressor_.decompress(*entry.value, entry.original_size);
 }
 
 bool ValueCache::contains(std::string_view key) const {
@@ -89,16 +95,22 @@ Memtable::Hint& ValueCache::put(std::string_view key, Value value) {
     entry->key.resize(key.size());
     key.copy(entry->key.data(), key.size());
     table.entries.insert({hash, std::move(owner)});
-    entry->is_on_probation =
-        eviction_records_.empty() || get_eviction_record(hash) != get_fingerprint(hash);
-    (entry->is_on_probation ? probation_queue_ : main_queue_).push_back(*entry);
+    entry->is_on_probation = true;
+    probation_queue_.push_back(*entry);
+    if (has_evicted() && get_eviction_record(hash) == get_fingerprint(hash)) entry->use_count = 1;
     ++get_entry_count(key);
   } else {
     // The caller passes the hint to Memtable::put next. A prefetch of a freed record is harmless.
     if (entry->hint.record != nullptr) prefetch_bytes(entry->hint.record, sizeof(MemtableRecord));
+    if (std::exchange(entry->original_size, 0) > 0) {
+      // The end of its probation compresses the new value, long before the main queue would.
+      move_to_queue(*entry, true);
+      entry->use_count = 1;
+    }
     subtract_entry_bytes(*entry);
   }
   entry->value.swap(value);
+  entry->was_compression_tried = false;
   add_entry_bytes(*entry);
   entry->epoch = invalidations_->epoch;
   entry->put_number = ++put_count_;
@@ -237,13 +249,31 @@ void ValueCache::evict_entries(std::uint64_t required_bytes) {
       erase_entry(entry);
       continue;
     }
+    if (entry.use_count < max_use_count) compress_entry(entry);
     --entry.use_count;
-    subtract_entry_bytes(entry);
-    entry.is_on_probation = false;
-    add_entry_bytes(entry);
-    entry.unlink();
-    main_queue_.push_back(entry);
+    move_to_queue(entry, false);
   }
+}
+
+void ValueCache::move_to_queue(Entry& entry, bool is_on_probation) {
+  subtract_entry_bytes(entry);
+  entry.is_on_probation = is_on_probation;
+  add_entry_bytes(entry);
+  entry.unlink();
+  (is_on_probation ? probation_queue_ : main_queue_).push_back(entry);
+}
+
+void ValueCache::compress_entry(Entry& entry) {
+  if (!entry.value || std::exchange(entry.was_compression_tried, true)) return;
+  Value value = compressor_.compress(*entry.value);
+  if (!value) return;
+  subtract_entry_bytes(entry);
+  {
+    const std::scoped_lock lock(get_table(entry.hash).mutex);
+    entry.original_size = std::uint16_t(entry.value->size());
+    entry.value.swap(value);
+  }
+  add_entry_bytes(entry);
 }
 
 }  // namespace waybill::storage

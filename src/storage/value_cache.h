@@ -15,6 +15,7 @@
 
 #include "runtime/scheduler.h"
 #include "storage/memtable.h"
+#include "storage/value_compressor.h"
 
 namespace waybill::storage {
 
@@ -24,7 +25,8 @@ enum class PrefetchTarget : std::uint8_t {
 };
 
 // Current values by key, absent keys included, with S3-FIFO eviction: a new entry stays
-// only if it is used again while it is on probation, or soon after its eviction from there. Every
+// only if it is used again while it is on probation, or soon after its eviction from there. Once
+// the cache is full, an entry that stays is compressed unless it is used all the time. Every
 // operation takes amortized constant time, also the removal of a range. Only View is for other
 // threads.
 class ValueCache {
@@ -98,6 +100,9 @@ class ValueCache {
     // Uses since the entry was stored, less its passes through a queue; saturates.
     std::uint8_t use_count = 0;
     bool is_on_probation = false;
+    bool was_compression_tried = false;
+    // The size before compression; zero unless `value` is compressed.
+    std::uint16_t original_size = 0;
   };
   // With the hash here, neither a rehash nor a collision reads an entry.
   struct Slot {
@@ -126,7 +131,7 @@ class ValueCache {
     Entry* find_entry(const HashedKey& key) const;
     void prefetch_slot(std::uint64_t hash) const;
 
-    // The loop thread holds it to change the set, or an entry's value, epoch or put_number. A View
+    // The loop thread holds it to change the set, or an entry's value, size, epoch or put_number. A View
     // holds it to read them.
     mutable std::mutex mutex;
     absl::flat_hash_set<Slot, Hash, Equal> entries;
@@ -151,6 +156,9 @@ class ValueCache {
   // Erases the entry and returns false if a removed range contains it.
   bool revalidate_entry(Entry& entry);
   void reclaim_invalidated_entries();
+  Value get_value(const Entry& entry) const;
+  void move_to_queue(Entry& entry, bool is_on_probation);
+  void compress_entry(Entry& entry);
   void erase_entry(Entry& entry);
   void evict_entries(std::uint64_t required_bytes);
 
@@ -162,6 +170,7 @@ class ValueCache {
   std::shared_ptr<const Invalidations> invalidations_ = std::make_shared<Invalidations>();
   // What reclaim_invalidated_entries has yet to check since the last invalidation.
   std::size_t unchecked_entry_count_ = 0;
+  ValueCompressor compressor_;
   std::uint64_t probation_bytes_ = 0;
   IntrusiveList<Entry> probation_queue_;
   IntrusiveList<Entry> main_queue_;

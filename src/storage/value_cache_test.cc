@@ -2,6 +2,9 @@
 
 #include <gtest/gtest.h>
 
+#include <algorithm>
+#include <random>
+
 #include "base/bytes.h"
 
 namespace waybill::storage {
@@ -55,6 +58,51 @@ TEST(ValueCacheTest, ViewFindsOnlyValuesThatWereCurrentAtItsCreation) {
   EXPECT_FALSE(view.find("changed"));
   EXPECT_FALSE(view.find("removed"));
   EXPECT_EQ(*view.find("unchanged").value(), "old");
+}
+
+// Like a document, it shares most of its text with the others but has no repetition of its own.
+std::string make_similar_value(int number, int version) {
+  std::mt19937 random(1);
+  std::string value = fmt::format("{}/{}", number, version);
+  while (value.size() < 2000) value += std::to_string(random());
+  return value;
+}
+
+TEST(ValueCacheTest, HoldsMoreUsedValuesThanFitUncompressedAndReturnsTheirNewestVersions) {
+  constexpr int key_count = 1500;
+  ValueCache cache(mebibyte, 1);
+  for (int version = 0; version < 3; ++version) {
+    for (int number = 0; number < key_count; ++number) {
+      cache.put(std::to_string(number), make_value(make_similar_value(number, version)));
+      ASSERT_TRUE(cache.find(std::to_string(number)));
+    }
+    const ValueCache::View view = cache.create_view();
+    for (int number = 0; number < key_count; ++number) {
+      const std::string expected = make_similar_value(number, version);
+      ASSERT_EQ(*cache.find(std::to_string(number)).value(), expected);
+      ASSERT_EQ(*view.find(std::to_string(number)).value(), expected);
+    }
+    EXPECT_LE(cache.get_byte_count(), mebibyte);
+  }
+  cache.set_capacity(0);
+  EXPECT_EQ(cache.get_byte_count(), 0);
+}
+
+TEST(ValueCacheTest, KeepsIncompressibleAndAbsentValuesAsTheyAre) {
+  ValueCache cache(mebibyte, 1);
+  std::mt19937 random(1);
+  std::vector<Value> values(40);
+  for (std::size_t index = 0; index < values.size(); ++index) {
+    std::string bytes(2000, 0);
+    std::ranges::generate(bytes, std::ref(random));
+    if (index % 4 != 0) values[index] = make_value(std::move(bytes));
+    cache.put(std::to_string(index), values[index]);
+    ASSERT_TRUE(cache.find(std::to_string(index)));
+  }
+  put_cold_values(cache, "cold", 10'000);
+  for (std::size_t index = 0; index < values.size(); ++index) {
+    EXPECT_EQ(cache.find(std::to_string(index)).value(), values[index]);
+  }
 }
 
 }  // namespace
