@@ -23,6 +23,8 @@ constexpr std::uint64_t node_thread_count = 10;
 constexpr std::uint64_t node_file_count = 64;
 
 constexpr std::uint64_t min_cache_bytes = 4 * mebibyte;
+// Beside the caches, for large documents and index builds.
+constexpr std::uint64_t transient_memory_bytes = 512 * mebibyte;
 
 std::uint64_t subtract_usage(std::optional<std::uint64_t> limit,
                              std::optional<std::uint64_t> usage) {
@@ -30,8 +32,9 @@ std::uint64_t subtract_usage(std::optional<std::uint64_t> limit,
 }
 
 std::uint64_t get_memory_bytes() {
-  const std::uint64_t host_bytes = std::uint64_t(get_phys_pages()) * getpagesize();
-  return std::min(host_bytes, read_group_limits().memory_bytes);
+  static const std::uint64_t memory_bytes =
+      std::min(std::uint64_t(get_phys_pages()) * getpagesize(), read_group_limits().memory_bytes);
+  return memory_bytes;
 }
 
 std::uint64_t get_system_thread_count() {
@@ -51,14 +54,22 @@ rlimit get_resource_limit(int resource) {
 node::Settings make_default_settings(node::Role role) {
   node::Settings settings{.role = role};
   settings.marker_directory = fmt::format("/dev/shm/waybill-{}", geteuid());
+  settings.storage.memory_bytes = get_memory_bytes();
   // A shard member has its machine or container to itself. The catalog is small.
-  settings.storage.cache_bytes = choose_cache_bytes(role == node::Role::shard ? 1 : 16);
+  settings.storage.cache_bytes = role == node::Role::shard
+                                     ? choose_dedicated_cache_bytes(get_memory_bytes())
+                                     : choose_cache_bytes(16);
   return settings;
 }
 
+std::uint64_t choose_dedicated_cache_bytes(std::uint64_t memory_bytes) {
+  const std::uint64_t spare_bytes = memory_bytes - std::min(memory_bytes, transient_memory_bytes);
+  const std::uint64_t cache_bytes = std::max(spare_bytes / 4 * 3, memory_bytes / 4);
+  return std::max(cache_bytes / mebibyte * mebibyte, min_cache_bytes);
+}
+
 std::uint64_t choose_cache_bytes(std::size_t member_count) {
-  static const std::uint64_t memory_bytes = get_memory_bytes();
-  const std::uint64_t share_bytes = memory_bytes / 4 / std::max<std::size_t>(member_count, 1);
+  const std::uint64_t share_bytes = get_memory_bytes() / 4 / std::max<std::size_t>(member_count, 1);
   return std::max(share_bytes / mebibyte * mebibyte, min_cache_bytes);
 }
 

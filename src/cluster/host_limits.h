@@ -11,6 +11,10 @@ namespace waybill::cluster {
 // Returns the defaults of a node on this host.
 node::Settings make_default_settings(node::Role role);
 
+// For a member that has `memory_bytes` to itself. Its resident memory can exceed the result by a
+// quarter. The value cache serves more reads than the same memory as page cache would.
+std::uint64_t choose_dedicated_cache_bytes(std::uint64_t memory_bytes);
+
 // Divides a quarter of the host's memory, or of the control group's limit, among `member_count`
 // members. The rest is left to the page cache and to other programs.
 std::uint64_t choose_cache_bytes(std::size_t member_count);

@@ -5,6 +5,7 @@
 #include <functional>
 #include <memory>
 #include <optional>
+#include <span>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -27,12 +28,18 @@ enum class ReadMode : std::uint8_t {
   streaming,
 };
 
+// Nullopt stands for a value that was not read.
+using OptionalValues = std::vector<std::optional<Value>>;
+
 // An unchanging state of an Engine, which must outlive it.
 class EngineSnapshot {
  public:
   virtual ~EngineSnapshot() = default;
   // CachePolicy::bypass is for a caller that caches the value itself.
   virtual Result<Value> get(std::string_view key, ReadMode mode, CachePolicy policy) const = 0;
+  // Blocks, with the disk reads side by side, for a caller that caches the values. It leaves to
+  // get() a key that fails, and may leave one that is large or needs a second disk read.
+  virtual OptionalValues get_many(std::span<const std::string> keys) const;
   // On failure, the keys visited so far are a prefix of the complete sequence.
   virtual Status visit_range(const KeyRange& range, Direction direction, ReadMode mode,
                              const Visitor& visitor) const = 0;
@@ -42,6 +49,8 @@ class EngineSnapshot {
 struct WriteHints {
   // While this is set and true, the engine may write slowly, to leave CPU and disk to requests.
   const std::atomic<bool>* is_paced = nullptr;
+  // The time in which the batch's changes arrived. A slower writer gets a slower pace.
+  Duration fill_duration{};
   // If set, the engine increments it whenever the disk has accepted more of the batch, and while it
   // waits for a compaction.
   std::atomic<std::uint64_t>* step_count = nullptr;
@@ -103,6 +112,8 @@ class Engine {
 struct EngineResources {
   // Bounds the engine's own caches.
   std::uint64_t cache_bytes = 0;
+  // The memory that the page cache can have at most.
+  std::uint64_t page_cache_bytes = UINT64_MAX;
   // Paces the engine's background work.
   std::shared_ptr<RateLimiter> limiter = std::make_shared<RateLimiter>();
   // If set, it makes room for the engine's writes on a disk without free space.

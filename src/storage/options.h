@@ -11,6 +11,8 @@ struct Options {
   // The value cache, the scan cache, the memtables and the engine's caches together. Any
   // value works.
   std::uint64_t cache_bytes = 256 * mebibyte;
+  // Of the machine or the container. What `cache_bytes` leaves of it is the page cache's.
+  std::uint64_t memory_bytes = UINT64_MAX;
   // The store writes back after applying this much, overwrites included, which bounds replay at
   // restart.
   std::uint64_t max_replay_bytes = 512 * mebibyte;

@@ -20,6 +20,7 @@
 #include "storage/background_error_listener.h"
 #include "storage/block_boundaries.h"
 #include "storage/block_cache.h"
+#include "storage/block_read_batch.h"
 #include "storage/block_read_monitor.h"
 #include "storage/info_log.h"
 #include "storage/removed_range_collector.h"
@@ -54,6 +55,9 @@ constexpr int level_size_ratio = 5;
 // New files go through the page cache if the engine has served this part of a batch's size since
 // the previous batch.
 constexpr std::uint64_t cached_file_read_divisor = 4;
+// Reads by key bypass a page cache that can hold less than this part of the files. Its few hits
+// would save less than filling it costs. See journal/miss_path.md.
+constexpr std::uint64_t useful_page_cache_divisor = 4;
 constexpr std::uint64_t min_block_cache_bytes = 512 * kibibyte;
 constexpr std::size_t block_bytes = 16 * kibibyte;
 constexpr std::string_view current_file_name = "CURRENT";
@@ -145,20 +149,40 @@ Status verify_file(const std::string& directory, const std::string& name,
 
 class RocksDbSnapshot final : public EngineSnapshot {
  public:
-  RocksDbSnapshot(rocksdb::DB& database, std::atomic<std::uint64_t>& read_bytes)
-      : database_(database), snapshot_(database.GetSnapshot()), read_bytes_(read_bytes) {}
+  RocksDbSnapshot(rocksdb::DB& database, const TablePolicy& policy,
+                  std::atomic<std::uint64_t>& read_bytes)
+      : database_(database),
+        snapshot_(database.GetSnapshot()),
+        policy_(policy),
+        read_bytes_(read_bytes) {}
   ~RocksDbSnapshot() override { database_.ReleaseSnapshot(snapshot_); }
 
   Result<Value> get(std::string_view key, ReadMode mode, CachePolicy policy) const override {
-    const TransientBlockScope block_scope(policy == CachePolicy::bypass);
-    const NonblockingReadScope scope(mode == ReadMode::memory_only);
-    rocksdb::PinnableSlice value;
-    const rocksdb::Status status =
-        database_.Get(make_read_options(), database_.DefaultColumnFamily(), key, &value);
-    if (status.IsNotFound()) return Value();
-    RETURN_IF_ERROR(convert_status(status));
-    read_bytes_ += std::max(value.size(), block_bytes);
-    return make_value(value.ToString());
+    const DirectLookupScope direct_scope(policy == CachePolicy::bypass &&
+                                         policy_.has_direct_lookups);
+    return look_up_key(key, mode, policy);
+  }
+
+  OptionalValues get_many(std::span<const std::string> keys) const override {
+    const bool is_direct = policy_.has_direct_lookups;
+    const DirectLookupScope direct_scope(is_direct);
+    OptionalValues values(keys.size());
+    for (std::size_t begin = 0; begin < keys.size(); begin += BlockReadBatch::max_block_count) {
+      const std::size_t end = std::min(keys.size(), begin + BlockReadBatch::max_block_count);
+      const auto look_up_missing_keys = [&] {
+        for (std::size_t index = begin; index < end; ++index) {
+          if (values[index]) continue;
+          Result<Value> value =
+              look_up_key(keys[index], ReadMode::memory_only, CachePolicy::bypass);
+          if (value.ok()) values[index] = *std::move(value);
+        }
+      };
+      BlockReadBatch batch;
+      look_up_missing_keys();
+      batch.read_blocks(is_direct);
+      look_up_missing_keys();
+    }
+    return values;
   }
 
   Status visit_range(const KeyRange& range, Direction direction, ReadMode mode,
@@ -203,6 +227,18 @@ class RocksDbSnapshot final : public EngineSnapshot {
   }
 
  private:
+  Result<Value> look_up_key(std::string_view key, ReadMode mode, CachePolicy policy) const {
+    const TransientBlockScope block_scope(policy == CachePolicy::bypass);
+    const NonblockingReadScope scope(mode == ReadMode::memory_only);
+    rocksdb::PinnableSlice value;
+    const rocksdb::Status status =
+        database_.Get(make_read_options(), database_.DefaultColumnFamily(), key, &value);
+    if (status.IsNotFound()) return Value();
+    RETURN_IF_ERROR(convert_status(status));
+    read_bytes_ += std::max(value.size(), block_bytes);
+    return make_value(value.ToString());
+  }
+
   rocksdb::ReadOptions make_read_options() const {
     rocksdb::ReadOptions options;
     options.snapshot = snapshot_;
@@ -211,6 +247,7 @@ class RocksDbSnapshot final : public EngineSnapshot {
 
   rocksdb::DB& database_;
   const rocksdb::Snapshot* snapshot_;
+  const TablePolicy& policy_;
   std::atomic<std::uint64_t>& read_bytes_;
 };
 
@@ -234,6 +271,8 @@ class RocksDbEngine final : public Engine {
     RETURN_IF_ERROR(convert_status(rocksdb::DB::Open(options, directory, &database)));
     database_.reset(database);
     reclaimer_.emplace(*database, policy_.is_reclaiming);
+    page_cache_bytes_ = resources.page_cache_bytes;
+    choose_lookup_mode();
     resize_block_cache();
     return {};
   }
@@ -249,7 +288,8 @@ class RocksDbEngine final : public Engine {
     const std::uint64_t min_bypassing_bytes =
         std::max(burst_bytes, read_bytes_.exchange(0) * cached_file_read_divisor);
     policy_.bypasses_page_cache =
-        !batch.hints.is_read_expected && exceeds_size(batch, min_bypassing_bytes);
+        policy_.has_direct_lookups ||
+        (!batch.hints.is_read_expected && exceeds_size(batch, min_bypassing_bytes));
     if (Status written = write_table_file(database_->GetOptions(), batch, path); !written.ok()) {
       // The partial file may have taken the last free bytes.
       unlink(path.c_str());
@@ -266,7 +306,7 @@ class RocksDbEngine final : public Engine {
   }
 
   std::unique_ptr<EngineSnapshot> create_snapshot() override {
-    return std::make_unique<RocksDbSnapshot>(*database_, read_bytes_);
+    return std::make_unique<RocksDbSnapshot>(*database_, policy_, read_bytes_);
   }
 
   Status create_checkpoint(const std::string& directory) override {
@@ -290,6 +330,7 @@ class RocksDbEngine final : public Engine {
                                       std::uint64_t(count_level0_files()),
                                       get_property(Properties::kEstimatePendingCompactionBytes)};
     reclaimer_->reclaim_space(is_disk_full);
+    choose_lookup_mode();
     is_bulk_ = is_bulk_ && statistics.pending_compaction_bytes > 0;
     policy_.compaction_weight = is_bulk_ || is_disk_full ? 0 : choose_compaction_weight(statistics);
     resize_block_cache();
@@ -321,6 +362,12 @@ class RocksDbEngine final : public Engine {
     CHECK(database_->GetLatestSequenceNumber() > previous_number,
           "an ingested file got no sequence number above {}", previous_number);
     return {};
+  }
+
+  void choose_lookup_mode() {
+    const std::uint64_t file_bytes = get_property(rocksdb::DB::Properties::kLiveSstFilesSize);
+    policy_.has_direct_lookups = page_cache_bytes_ < file_bytes / useful_page_cache_divisor;
+    if (policy_.has_direct_lookups) policy_.bypasses_page_cache = true;
   }
 
   // Keeps half of cache_bytes_ for index and data blocks, however large the pinned filters are.
@@ -378,7 +425,8 @@ class RocksDbEngine final : public Engine {
   std::shared_ptr<BackgroundErrorListener> error_listener_ =
       std::make_shared<BackgroundErrorListener>();
   std::atomic<std::uint64_t> excess_cache_bytes_ = 0;
-  // These four are set by open.
+  // These five are set by open.
+  std::uint64_t page_cache_bytes_ = 0;
   std::uint64_t cache_bytes_ = 0;
   std::shared_ptr<rocksdb::Cache> block_cache_;
   std::unique_ptr<rocksdb::DB> database_;

@@ -67,6 +67,8 @@ Result<std::unique_ptr<Store>> Store::open(Runtime& runtime, const std::string& 
                                            EngineFactory engine_factory, Options options) {
   const EngineResources resources{
       .cache_bytes = get_engine_cache_bytes(options),
+      .page_cache_bytes =
+          options.memory_bytes - std::min(options.memory_bytes, options.cache_bytes),
       .ballast = std::make_shared<Ballast>(runtime.get_file_system(), directory)};
   DataDirectory data_directory(runtime.get_file_system(), directory, std::move(engine_factory),
                                resources);
@@ -418,6 +420,7 @@ void Store::freeze_active_memtable() {
       state_.position_,
       requested_flush_count_,
       {.is_paced = is_write_back_paced_.get(),
+       .fill_duration = fill_duration,
        .is_bulk = is_memtable_full && fill_duration < max_bulk_fill_duration,
        .is_read_expected = !is_standby_ && (was_opened_with_data_ || cache_.has_evicted())}};
   write_back_->progress_time = now;

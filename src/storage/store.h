@@ -17,6 +17,7 @@
 #include "storage/options.h"
 #include "storage/pending_reads.h"
 #include "storage/probe_policy.h"
+#include "storage/read_batcher.h"
 #include "storage/scrubber.h"
 #include "storage/snapshot.h"
 #include "storage/tombstone_span.h"
@@ -223,6 +224,7 @@ class Store {
   std::string uncached_key_;
   ProbePolicy probe_policy_{options_.max_probe_failure_share};
   PendingReads pending_reads_;
+  ReadBatcher read_batcher_{runtime_};
   // While collapse_tombstones runs. It excludes every key that has been put since then.
   std::optional<TombstoneSpan> tombstone_span_;
   Condition collapse_ended_{runtime_};

@@ -62,13 +62,14 @@ class ScanCollector {
   std::size_t byte_count_ = 0;
 };
 
-Result<std::vector<Value>> read_values(const EngineSnapshot& snapshot,
-                                       const std::vector<std::string>& keys) {
-  std::vector<Value> values;
-  values.reserve(keys.size());
-  for (const std::string_view key : keys) {
-    ASSIGN_OR_RETURN(values.emplace_back(),
-                     snapshot.get(key, ReadMode::blocking, CachePolicy::bypass));
+// Completes `values`, which is empty or a result of get_many.
+Result<OptionalValues> read_values(const EngineSnapshot& snapshot,
+                                   const std::vector<std::string>& keys, OptionalValues values) {
+  if (values.empty()) values = snapshot.get_many(keys);
+  for (std::size_t index = 0; index < keys.size(); ++index) {
+    if (values[index]) continue;
+    ASSIGN_OR_RETURN(values[index],
+                     snapshot.get(keys[index], ReadMode::blocking, CachePolicy::bypass));
   }
   return values;
 }
@@ -139,7 +140,10 @@ Task<Status> Store::load_pinned_keys(const Pin& pin) {
   std::vector<std::string> keys;
   std::vector<PinnedKey*> targets;
   for (const auto& pinned : pin.keys_) {
-    if (pinned->second.base_value) continue;
+    // A step of a write may ask for one key twice in a row.
+    if (pinned->second.base_value || (!targets.empty() && targets.back() == &pinned->second)) {
+      continue;
+    }
     keys.push_back(pinned->first);
     targets.push_back(&pinned->second);
   }
@@ -151,9 +155,18 @@ Task<Status> Store::load_pinned_keys(const Pin& pin) {
   // It only names the generation: with the memtables, the next apply() would copy their pages.
   Snapshot snapshot;
   snapshot.generation_ = state_.generation_;
-  Result<std::vector<Value>> values = co_await run_in_background(
-      runtime_, ThreadPool::read,
-      [base = state_.base_, keys = std::move(keys)] { return read_values(*base, keys); });
+  Result<OptionalValues> values = OptionalValues();
+  if (keys.size() < ReadBatcher::full_key_count &&
+      runtime_.get_scheduler().get_context().work_class == WorkClass::point) {
+    values = co_await read_batcher_.read_keys(state_.base_, keys);
+  }
+  if (values->empty() || !std::ranges::all_of(*values, &std::optional<Value>::has_value)) {
+    values = co_await run_in_background(
+        runtime_, ThreadPool::read,
+        [base = state_.base_, keys = std::move(keys), partial = *std::move(values)]() mutable {
+          return read_values(*base, keys, std::move(partial));
+        });
+  }
   if (!values.ok()) {
     report_read_error(snapshot, values.error());
     co_return std::move(values).error();

@@ -22,7 +22,8 @@ constexpr std::size_t prefetch_distance = 2;
 constexpr std::size_t max_prefetched_bytes = 4 * kibibyte;
 // A paced write-back delays log syncs less with small bursts. See journal/migration_stalls.md.
 constexpr std::size_t paced_write_bytes = 128 * kibibyte;
-constexpr Duration paced_write_interval = 1500us;
+constexpr Duration min_paced_write_interval = 1500us;
+constexpr Duration max_paced_write_interval = 4 * min_paced_write_interval;
 
 bool is_paced(const EngineBatch& batch) {
   return batch.hints.is_paced != nullptr && *batch.hints.is_paced;
@@ -32,11 +33,21 @@ std::size_t get_entry_bytes(const EngineBatch::Entry& entry) {
   return entry.key.size() + (entry.value ? entry.value->size() : 0);
 }
 
+// Spreads the batch over a quarter of the time in which it arrived, which leaves the disk to reads.
+Duration choose_write_interval(const EngineBatch& batch) {
+  std::size_t byte_count = 0;
+  for (const EngineBatch::Entry& entry : batch.entries) byte_count += get_entry_bytes(entry);
+  const auto write_count = std::int64_t(1 + byte_count / paced_write_bytes);
+  return std::clamp(batch.hints.fill_duration / 4 / write_count, min_paced_write_interval,
+                    max_paced_write_interval);
+}
+
 Status write_batch(rocksdb::SstFileWriter& writer, const EngineBatch& batch) {
   // A range tombstone does not cover the keys of its own file.
   for (const KeyRange& range : batch.removed_ranges) {
     RETURN_IF_ERROR(convert_status(writer.DeleteRange(range.begin, range.end)));
   }
+  const Duration write_interval = choose_write_interval(batch);
   std::size_t unpaced_bytes = 0;
   for (std::size_t index = 0; index < batch.entries.size(); ++index) {
     if (index + prefetch_distance < batch.entries.size()) {
@@ -50,7 +61,7 @@ Status write_batch(rocksdb::SstFileWriter& writer, const EngineBatch& batch) {
       batch.hints.step_count->fetch_add(1, std::memory_order_relaxed);
     unpaced_bytes += get_entry_bytes(batch.entries[index]);
     if (unpaced_bytes >= paced_write_bytes && is_paced(batch)) {
-      std::this_thread::sleep_for(paced_write_interval);
+      std::this_thread::sleep_for(write_interval);
       unpaced_bytes = 0;
     }
   }

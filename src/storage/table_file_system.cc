@@ -9,6 +9,7 @@
 
 #include "runtime/real/posix.h"
 #include "runtime/real/thread_priority.h"
+#include "storage/block_read_batch.h"
 #include "storage/table_tail.h"
 
 namespace waybill::storage {
@@ -40,20 +41,25 @@ bool is_table_path(std::string_view path) {
 class TableFile final : public rocksdb::FSRandomAccessFile {
  public:
   TableFile(FileDescriptor file, std::string path, const TablePolicy& policy)
-      : file_(std::move(file)), path_(std::move(path)), policy_(policy) {
+      : file_(std::make_shared<ReadableFile>(std::move(file))),
+        path_(std::move(path)),
+        policy_(policy) {
     // RocksDB gives no such hint for a file that it is ingesting. The kernel's readahead would then
     // mark a page, and each read of a marked page starts the next 8 MiB, even on the loop thread.
-    posix_fadvise(file_.get(), 0, 0, POSIX_FADV_RANDOM);
+    posix_fadvise(file_->get_descriptor(), 0, 0, POSIX_FADV_RANDOM);
   }
 
   IOStatus Read(std::uint64_t offset, std::size_t size, const rocksdb::IOOptions& options,
                 rocksdb::Slice* result, char* buffer,
                 rocksdb::IODebugContext* /*context*/) const override {
     *result = {};
-    const bool is_nonblocking = NonblockingReadScope::is_set();
-    if (is_nonblocking && size > max_nonblocking_read_bytes) return make_would_block_status();
+    if (NonblockingReadScope::is_set()) {
+      if (!read_without_blocking(offset, size, buffer)) return make_would_block_status();
+      *result = {buffer, size};
+      return IOStatus::OK();
+    }
     bool is_direct = DirectReadScope::is_set();
-    int flags = is_nonblocking ? RWF_NOWAIT : 0;
+    int flags = 0;
     // Only compactions have a priority. Their input files are deleted next.
     if (options.rate_limiter_priority != rocksdb::Env::IO_TOTAL) {
       mark_thread_as_background();
@@ -69,9 +75,8 @@ class TableFile final : public rocksdb::FSRandomAccessFile {
         is_direct && size >= burst_bytes / 2 ? read_direct(offset, size, buffer) : 0;
     while (total < size) {
       const iovec rest{buffer + total, size - total};
-      const ssize_t count = preadv2(file_.get(), &rest, 1, off_t(offset + total), flags);
-      // This includes file systems without RWF_NOWAIT; the blocking read reports real errors.
-      if (count <= 0 && is_nonblocking) return make_would_block_status();
+      const ssize_t count =
+          preadv2(file_->get_descriptor(), &rest, 1, off_t(offset + total), flags);
       if (count == 0) break;
       if (count < 0 && errno == EOPNOTSUPP && flags != 0) {
         flags = 0;
@@ -86,25 +91,42 @@ class TableFile final : public rocksdb::FSRandomAccessFile {
 
   IOStatus Prefetch(std::uint64_t offset, std::size_t size, const rocksdb::IOOptions& /*options*/,
                     rocksdb::IODebugContext* /*context*/) override {
-    if (!NonblockingReadScope::is_set()) readahead(file_.get(), off_t(offset), size);
+    if (!NonblockingReadScope::is_set()) readahead(file_->get_descriptor(), off_t(offset), size);
     return IOStatus::OK();
   }
 
  private:
+  bool read_without_blocking(std::uint64_t offset, std::size_t size, char* buffer) const {
+    if (size > max_nonblocking_read_bytes) return false;
+    BlockReadBatch* const batch = BlockReadBatch::find_current();
+    if (batch != nullptr) {
+      const std::optional<std::string_view> block = batch->find_block(*file_, offset, size);
+      if (block) return block->copy(buffer, size) == size;
+    }
+    // The blocking read reports real errors, and serves file systems without RWF_NOWAIT.
+    const iovec target{buffer, size};
+    if (!DirectLookupScope::is_set() &&
+        preadv2(file_->get_descriptor(), &target, 1, off_t(offset), RWF_NOWAIT) == ssize_t(size)) {
+      return true;
+    }
+    if (batch != nullptr) batch->add_block(file_, offset, size);
+    return false;
+  }
+
   bool has_room_for_compaction() const {
     if (policy_.is_reclaiming) return true;
     struct statvfs disk{};
-    return fstatvfs(file_.get(), &disk) != 0 || disk.f_bavail * disk.f_frsize >= min_free_bytes;
+    return fstatvfs(file_->get_descriptor(), &disk) != 0 ||
+           disk.f_bavail * disk.f_frsize >= min_free_bytes;
   }
 
   // Returns the number of bytes read: zero if the arguments are not aligned, or on any error.
   std::size_t read_direct(std::uint64_t offset, std::size_t size, char* buffer) const {
-    const FileDescriptor file(open(path_.c_str(), O_RDONLY | O_CLOEXEC | O_DIRECT));
-    if (!file.is_open()) return 0;
-    return std::size_t(std::max<ssize_t>(pread(file.get(), buffer, size, off_t(offset)), 0));
+    const ssize_t count = pread(file_->get_direct_descriptor(), buffer, size, off_t(offset));
+    return std::size_t(std::max<ssize_t>(count, 0));
   }
 
-  FileDescriptor file_;
+  std::shared_ptr<const ReadableFile> file_;
   std::string path_;
   const TablePolicy& policy_;
 };

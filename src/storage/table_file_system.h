@@ -15,10 +15,11 @@
 // How RocksDB's table files use the disk, which they share with the log. See journal/write_back.md.
 namespace waybill::storage {
 
-// The most that a write-back or a compaction has queued on the device. A log write waits behind it.
-inline constexpr std::size_t burst_bytes = 512 * kibibyte;
+// The most that a write-back or a compaction has queued on the device. A log write or a read waits
+// behind it. Cloud volumes count up to this much as one request.
+inline constexpr std::size_t burst_bytes = 256 * kibibyte;
 // Files are deleted in steps, because freeing a gibibyte at once can block a disk for 200 ms.
-inline constexpr std::uint64_t deletion_step_bytes = 2 * burst_bytes;
+inline constexpr std::uint64_t deletion_step_bytes = mebibyte;
 // A table file that is not ingested yet.
 inline constexpr std::string_view batch_file_name = "batch.tmp";
 
@@ -26,6 +27,8 @@ inline constexpr std::string_view batch_file_name = "batch.tmp";
 struct TablePolicy {
   // Write-backs and compactions use direct I/O, if the file system has it.
   std::atomic<bool> bypasses_page_cache = false;
+  // The page cache is too small to serve reads by key, so they and all writes use direct I/O.
+  std::atomic<bool> has_direct_lookups = false;
   // The multiple of its bytes for which a compaction or a deletion waits in `limiter`. It falls as
   // they become urgent, and zero lets them run at full speed.
   std::atomic<double> compaction_weight = 1;
@@ -46,6 +49,10 @@ struct TablePolicy {
 // the page cache holds their bytes. That saves the two thread wake-ups of a background read, which
 // cost several times as much as the read itself.
 using NonblockingReadScope = ScopedFlag<struct NonblockingReadTag>;
+
+// While this flag and the one above are set, reads do not consult the page cache either, because
+// that starts a buffered read of a missing page.
+using DirectLookupScope = ScopedFlag<struct DirectLookupTag>;
 
 // While this flag is set, the calling thread's large, aligned table file reads use direct I/O. They
 // then take a quarter of the CPU time of reads that fill the page cache, and evict nothing from it.

@@ -131,8 +131,8 @@ class ValueCache {
     Entry* find_entry(const HashedKey& key) const;
     void prefetch_slot(std::uint64_t hash) const;
 
-    // The loop thread holds it to change the set, or an entry's value, size, epoch or put_number. A View
-    // holds it to read them.
+    // The loop thread holds it to change the set, or an entry's value, size, epoch or put_number. A
+    // View holds it to read them.
     mutable std::mutex mutex;
     absl::flat_hash_set<Slot, Hash, Equal> entries;
   };

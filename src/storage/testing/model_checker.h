@@ -16,6 +16,7 @@ class ModelChecker {
 
   Options draw_options() {
     return {.cache_bytes = 1ULL << (8 + random_() % 12),
+            .memory_bytes = random_() % 2 == 0 ? 0 : UINT64_MAX,
             .max_replay_bytes = 1ULL << (10 + random_() % 10),
             .max_inline_tombstones = std::uint32_t(1 + random_() % 6),
             .memtable_page_entries = std::uint32_t(2 + random_() % 8),
