@@ -71,7 +71,8 @@ const cases = {
   large_updates: async (collection) => {
     await insertLargeDocuments(collection);
     await runClients(async (_id) => {
-      for (let round = 1; round <= 3; round++) await collection.updateOne({ _id }, { $inc: { round } });
+      for (let round = 1; round <= 3; round++)
+        await collection.updateOne({ _id }, { $inc: { round } });
     });
   },
   large_reads: async (collection) => {
@@ -84,7 +85,9 @@ const cases = {
 
 /** @param {number} pid */
 const readPeakMib = (pid) =>
-  Math.round(Number(/VmHWM:\s+(\d+)/.exec(readFileSync(`/proc/${pid}/status`, 'utf8'))?.[1]) / 1024);
+  Math.round(
+    Number(/VmHWM:\s+(\d+)/.exec(readFileSync(`/proc/${pid}/status`, 'utf8'))?.[1]) / 1024,
+  );
 
 console.log(`cache_bytes: ${cacheMib} MiB; bound: ${boundMib} MiB`);
 for (const name of flags.case ?? Object.keys(cases)) {

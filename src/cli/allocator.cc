@@ -3,10 +3,12 @@
 #include <jemalloc/jemalloc.h>
 #include <pthread.h>
 #include <sys/mman.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <atomic>
 #include <condition_variable>
+#include <fstream>
 #include <limits>
 #include <mutex>
 #include <thread>
@@ -40,6 +42,35 @@ constexpr std::size_t max_prefault_batch_bytes = 64 * mebibyte;
 // Much longer than a write-back cycle, whose memory would otherwise be purged and faulted again.
 constexpr ssize_t large_heap_decay_ms = 600'000;
 
+// Three of the largest documents may be copied to new pages between two measurements.
+constexpr std::uint64_t purge_margin_bytes = 48 * mebibyte;
+// Faster than threads fault pages in.
+constexpr std::uint64_t max_growth_bytes_per_ms = 12 * mebibyte;
+
+// How much the process could grow, when it was last measured, before freed pages are purged.
+std::atomic<std::uint64_t> headroom_bytes = UINT64_MAX;
+
+std::uint64_t measure_anonymous_bytes() {
+  std::uint64_t size = 0;
+  std::uint64_t resident_pages = 0;
+  std::uint64_t file_pages = 0;
+  std::ifstream("/proc/self/statm") >> size >> resident_pages >> file_pages;
+  return (resident_pages - file_pages) * std::uint64_t(::getpagesize());
+}
+
+// Never returns.
+void run_purges() {
+  ::pthread_setname_np(::pthread_self(), "purge");
+  while (true) {
+    const std::uint64_t limit_bytes = max_resident_bytes;
+    headroom_bytes =
+        limit_bytes - std::min(limit_bytes, measure_anonymous_bytes() + purge_margin_bytes);
+    if (headroom_bytes == 0) CHECK(mallctl("arena.0.purge", nullptr, nullptr, nullptr, 0) == 0);
+    std::this_thread::sleep_for(
+        std::chrono::milliseconds((headroom_bytes + purge_margin_bytes) / max_growth_bytes_per_ms));
+  }
+}
+
 // Touches the huge pages just beyond the used part of the newest mapping. One such fault takes up
 // to 10 ms in a virtual machine, which the event loop must not spend. See
 // journal/migration_stalls.md.
@@ -57,8 +88,10 @@ class Prefaulter {
     const std::lock_guard lock(mutex_);
     if (std::less()(used_end, begin_) || std::less()(end_, used_end)) return;
     if (used_end < target_ && std::size_t(target_ - used_end) >= prefault_distance_bytes) return;
+    // Pages that were never used cannot be purged.
     const std::size_t batch_bytes =
-        std::min<std::size_t>((end_ - begin_) / batches_per_mapping, max_prefault_batch_bytes);
+        std::min<std::size_t>({std::size_t(end_ - begin_) / batches_per_mapping,
+                               max_prefault_batch_bytes, headroom_bytes / 4});
     target_ =
         used_end + std::min<std::size_t>(prefault_distance_bytes + batch_bytes, end_ - used_end);
     if (next_ < target_) target_raised_.notify_one();
@@ -115,7 +148,10 @@ void* allocate_extent(extent_hooks_t* /*hooks*/, void* address, std::size_t size
   char* begin = static_cast<char*>(extent);
   ::madvise(begin + small_page_prefix_bytes, size - small_page_prefix_bytes, MADV_HUGEPAGE);
   if (prefaulter->set_mapping(begin, begin + size)) {
-    deferred_call = [] { std::thread(&Prefaulter::run_loop, prefaulter).detach(); };
+    deferred_call = [] {
+      std::thread(&Prefaulter::run_loop, prefaulter).detach();
+      if (max_resident_bytes != UINT64_MAX) std::thread(run_purges).detach();
+    };
   }
   // Makes jemalloc call commit_extent before it first uses each part.
   *commit = false;

@@ -4,6 +4,7 @@
 #include <map>
 #include <memory>
 
+#include "cli/allocator.h"
 #include "cli/commands.h"
 #include "cluster/node_process.h"
 #include "node/setting_parser.h"
@@ -34,6 +35,7 @@ Status run_node_command(Role role, const NodeArguments& arguments) {
     RETURN_IF_ERROR(node::apply_assignment(settings, assignment));
   }
   if (arguments.is_check_only) return cluster::check_node_settings(std::move(settings));
+  if (role != Role::router) max_resident_bytes = settings.storage.get_max_resident_bytes();
   return cluster::run_node(std::move(settings));
 }
 

@@ -11,15 +11,19 @@ namespace waybill::storage {
 namespace {
 
 // Metadata layout, little-endian: u32 format version, u64 index, u64 term, u64 hybrid time.
-constexpr std::uint32_t format_version = 1;
+// Version 2 added ChunkedValues, so a store of version 1 is a valid one of version 2.
+constexpr std::uint32_t oldest_format_version = 1;
+constexpr std::uint32_t format_version = 2;
 constexpr std::size_t metadata_bytes = 28;
 constexpr std::string_view engine_prefix = "engine-";
 
 Result<AppliedPosition> decode_metadata(std::string_view bytes, const std::string& path) {
-  if (bytes.size() >= 4 && load_little_endian<std::uint32_t>(bytes.data()) != format_version) {
+  const auto version =
+      bytes.size() >= 4 ? load_little_endian<std::uint32_t>(bytes.data()) : format_version;
+  if (version < oldest_format_version || version > format_version) {
     return make_error(ErrorCode::unsupported_format,
-                      "{} has storage format version {}, but this release reads version {}", path,
-                      load_little_endian<std::uint32_t>(bytes.data()), format_version);
+                      "{} has storage format version {}, but this release reads versions {} to {}",
+                      path, version, oldest_format_version, format_version);
   }
   if (bytes.size() != metadata_bytes) {
     return make_error(ErrorCode::corruption, "metadata of {} has {} bytes, expected {}", path,
@@ -70,16 +74,6 @@ std::string encode_metadata(const AppliedPosition& position) {
   append_little_endian(bytes, position.term);
   append_little_endian(bytes, position.time);
   return bytes;
-}
-
-std::shared_ptr<const EngineSnapshot> create_owning_snapshot(
-    const std::shared_ptr<Engine>& engine) {
-  struct Owner {
-    std::shared_ptr<Engine> engine;
-    std::unique_ptr<EngineSnapshot> snapshot;
-  };
-  const auto owner = std::make_shared<Owner>(Owner{engine, engine->create_snapshot()});
-  return {owner, owner->snapshot.get()};
 }
 
 DataDirectory::DataDirectory(FileSystem& file_system, std::string path,
@@ -215,6 +209,7 @@ Result<OpenedEngine> DataDirectory::open_engine(const std::string& path) {
   if (metadata) {
     ASSIGN_OR_RETURN(opened.position, decode_metadata(*metadata, path));
   }
+  ASSIGN_OR_RETURN(opened.chunked_values, ChunkedValues::load(*opened.engine));
   return opened;
 }
 

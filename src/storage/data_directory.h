@@ -7,7 +7,7 @@
 #include <vector>
 
 #include "runtime/file_system.h"
-#include "storage/engine.h"
+#include "storage/chunked_values.h"
 
 namespace waybill::storage {
 
@@ -21,6 +21,7 @@ struct Checkpoint {
 struct OpenedEngine {
   std::shared_ptr<Engine> engine;
   std::shared_ptr<const EngineSnapshot> snapshot;
+  std::shared_ptr<ChunkedValues> chunked_values = std::make_shared<ChunkedValues>();
   AppliedPosition position;
   std::uint64_t generation = 0;
   // If set, the engine did not open, and `engine` is a substitute whose operations fail.
@@ -36,9 +37,6 @@ inline bool is_recoverable(const Error& error) {
 
 // Returns the value of the empty key: the format version and `position`.
 std::string encode_metadata(const AppliedPosition& position);
-
-// Returns a snapshot that keeps `engine` open.
-std::shared_ptr<const EngineSnapshot> create_owning_snapshot(const std::shared_ptr<Engine>& engine);
 
 // The files of a Store. Every method but the getters blocks; most may not run concurrently.
 //

@@ -28,6 +28,10 @@ struct Options {
   // Above this share of page cache misses, uncached keys go straight to the read threads. See
   // ProbePolicy.
   double max_probe_failure_share = 0.5;
+  // A larger value is stored in chunks of this size. At least 1.
+  std::uint32_t value_chunk_bytes = 512 * kibibyte;
+  // The chunked values that pins may have loaded at once: two of the largest documents.
+  std::uint64_t max_loaded_bytes = 32 * mebibyte;
   // Entries per copy-on-write page of a memtable, from 2 to 64.
   std::uint32_t memtable_page_entries = 64;
   // Above 1, a standby batch caches only a key that is written twice in one memtable, and one in
@@ -41,6 +45,11 @@ struct Options {
   std::uint32_t scan_segment_bytes = 256 * kibibyte;
   // A scan adds to the scan cache only after it has read this many entries from the engine.
   std::uint32_t min_cached_scan_entries = 16;
+
+  // The documented bound of a member's memory, without its program.
+  std::uint64_t get_max_resident_bytes() const {
+    return cache_bytes + cache_bytes / 4 + 32 * mebibyte;
+  }
 };
 
 }  // namespace waybill::storage

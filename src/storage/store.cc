@@ -15,6 +15,9 @@ namespace {
 // twice their limit, the scan cache up to a quarter, and the value cache whatever they leave. See
 // journal/storage_cache.md.
 constexpr std::uint64_t memtables_per_limit = 2;
+// A value in transit is in a request, an evaluated result, a log payload, a predecessor and a
+// reply.
+constexpr std::uint64_t copies_per_value = 5;
 constexpr std::uint64_t max_memtable_bytes = 128 * mebibyte;
 // A memtable that filled faster than this is written back at full speed.
 constexpr Duration min_paced_fill_duration = 2s;
@@ -170,6 +173,7 @@ void Store::apply_mutation(WriteBatch::KeyMutation& mutation) {
   auto& [key, value, cache_policy] = mutation;
   CHECK(!key.empty());
   replay_bytes_ += key.size() + (value ? value->size() : 0);
+  if (value) largest_value_bytes_ = std::max<std::uint64_t>(largest_value_bytes_, value->size());
   if (tombstone_span_ && value) tombstone_span_->exclude_key(key);
   Memtable& memtable = state_.active_;
   if (cache_policy == CachePolicy::bypass) {
@@ -188,9 +192,10 @@ void Store::apply_mutation(WriteBatch::KeyMutation& mutation) {
 
 void Store::resize_value_cache() {
   const std::uint64_t scan_bytes = scan_cache_.get_byte_count();
-  const std::uint64_t used_bytes =
-      get_engine_cache_bytes(options_) + engine_->get_excess_cache_bytes() +
-      get_allocator_bytes(options_) + scan_bytes + get_unwritten_bytes();
+  const std::uint64_t used_bytes = get_engine_cache_bytes(options_) +
+                                   engine_->get_excess_cache_bytes() +
+                                   get_allocator_bytes(options_) + scan_bytes +
+                                   get_unwritten_bytes() + copies_per_value * largest_value_bytes_;
   cache_.set_capacity(options_.cache_bytes - std::min(options_.cache_bytes, used_bytes));
   cached_bytes_.set_value(double(cache_.get_byte_count()));
   scan_cache_bytes_.set_value(double(scan_bytes));
@@ -325,6 +330,7 @@ void Store::adopt_engine(OpenedEngine opened, const PinnedValues& pinned_values)
   overload_time_.reset();
   damage_changed_.notify_all();
   engine_ = std::move(opened.engine);
+  chunked_values_ = std::move(opened.chunked_values);
   state_.base_ = std::move(opened.snapshot);
   state_.base_version_ = scan_cache_.invalidate_all();
   state_.active_.take_content();
@@ -410,6 +416,7 @@ void Store::freeze_active_memtable() {
   const bool is_memtable_full = state_.active_.get_byte_count() >= write_back_threshold_bytes_;
   if (is_memtable_full) write_back_threshold_bytes_ = memtable_limit_bytes_;
   replay_bytes_ = 0;
+  largest_value_bytes_ -= largest_value_bytes_ / 4;
   write_back_deadline_ = no_deadline;
   state_.frozen_ = state_.active_.take_content();
   const MonotonicTime now = runtime_.get_monotonic_time();
@@ -423,10 +430,12 @@ void Store::freeze_active_memtable() {
        .fill_duration = fill_duration,
        .is_bulk = is_memtable_full && fill_duration < max_bulk_fill_duration,
        .is_read_expected = !is_standby_ && (was_opened_with_data_ || cache_.has_evicted())}};
+  write_back_->chunk_bytes = options_.value_chunk_bytes;
   write_back_->progress_time = now;
 }
 
 Result<Store::WrittenMemtable> Store::write_memtable(const std::shared_ptr<Engine>& engine,
+                                                     ChunkedValues& chunked_values,
                                                      ScanCache& scan_cache,
                                                      const Memtable& memtable,
                                                      const WriteBack& write_back) {
@@ -437,7 +446,7 @@ Result<Store::WrittenMemtable> Store::write_memtable(const std::shared_ptr<Engin
   const std::string metadata = encode_metadata(write_back.position);
   batch.entries.insert(batch.entries.begin(), {{}, metadata});
   progress.is_computing = false;
-  RETURN_IF_ERROR(engine->write(batch));
+  RETURN_IF_ERROR(chunked_values.write_batch(*engine, batch, write_back.chunk_bytes));
   progress.is_computing = true;
   return WrittenMemtable{scan_cache.apply_batch(batch), create_owning_snapshot(engine)};
 }
@@ -453,10 +462,11 @@ Task<Status> Store::write_frozen_memtable() {
   // The jobs keep `is_paced` alive for the hints.
   Result<WrittenMemtable> written = co_await run_in_background(
       runtime_, ThreadPool::storage,
-      [directory = directory_, engine = engine_, caches = caches_, memtable = state_.frozen_,
-       write_back, is_paced = is_write_back_paced_]() -> Result<WrittenMemtable> {
+      [directory = directory_, engine = engine_, chunked_values = chunked_values_, caches = caches_,
+       memtable = state_.frozen_, write_back,
+       is_paced = is_write_back_paced_]() -> Result<WrittenMemtable> {
         RETURN_IF_ERROR(directory->prepare_write(write_back.position));
-        return write_memtable(engine, caches->scans, memtable, write_back);
+        return write_memtable(engine, *chunked_values, caches->scans, memtable, write_back);
       });
   if (!written.ok()) {
     if (find_space_error() == nullptr) {

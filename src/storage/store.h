@@ -14,6 +14,7 @@
 #include "storage/data_directory.h"
 #include "storage/disk_space.h"
 #include "storage/io_budget.h"
+#include "storage/load_budget.h"
 #include "storage/options.h"
 #include "storage/pending_reads.h"
 #include "storage/probe_policy.h"
@@ -115,6 +116,9 @@ class Store {
     cache_.queue_prefetch(key, target);
   }
   void run_prefetches() { cache_.run_prefetches(); }
+  // True if loading the key may count toward Options::max_loaded_bytes. Pin at most one such key
+  // at a time.
+  bool is_large(std::string_view key) const { return chunked_values_->find_value_bytes(key) > 0; }
   // Loads `keys`, so that the caller can then read them all from one state without suspending.
   Task<Result<Pin>> pin_keys(std::vector<std::string> keys);
 
@@ -169,6 +173,7 @@ class Store {
     AppliedPosition position;
     std::uint64_t flush_number = 0;
     WriteHints hints;
+    std::size_t chunk_bytes = 0;
     std::shared_ptr<WriteProgress> progress = std::make_shared<WriteProgress>();
     // When measure_write_back_hang last saw progress.
     std::uint64_t step_count = 0;
@@ -189,7 +194,7 @@ class Store {
   void adopt_engine(OpenedEngine opened, const PinnedValues& pinned_values = {});
   std::optional<Value> find_in_memtables(std::string_view key) const;
   PinnedKeys::value_type& add_pinned_key(Pin& pin, std::string key);
-  Task<Status> load_pinned_keys(const Pin& pin);
+  Task<Status> load_pinned_keys(Pin& pin);
   // Returns true if a collapse that starts at the same key is already running.
   bool report_tombstones(TombstoneSpan span);
   Task<> collapse_tombstones();
@@ -202,6 +207,7 @@ class Store {
   void freeze_active_memtable();
   Task<Status> write_frozen_memtable();
   static Result<WrittenMemtable> write_memtable(const std::shared_ptr<Engine>& engine,
+                                                ChunkedValues& chunked_values,
                                                 ScanCache& scan_cache, const Memtable& memtable,
                                                 const WriteBack& write_back);
   void retire_frozen_memtable(std::shared_ptr<const EngineSnapshot> base,
@@ -214,6 +220,8 @@ class Store {
   // The size at which the active memtable is written back.
   std::uint64_t write_back_threshold_bytes_;
   std::shared_ptr<Engine> engine_;
+  std::shared_ptr<ChunkedValues> chunked_values_;
+  LoadBudget load_budget_{runtime_, options_.max_loaded_bytes};
   std::shared_ptr<Caches> caches_;
   ScanCache& scan_cache_ = caches_->scans;
   Snapshot state_;
@@ -235,6 +243,8 @@ class Store {
   AppliedPosition durable_position_;
   // Applied since the last write-back began.
   std::uint64_t replay_bytes_ = 0;
+  // Of those applied or loaded lately: it decays with each write-back.
+  std::uint64_t largest_value_bytes_ = 0;
   std::uint64_t standby_put_count_ = 0;
   // Of the last batch with a mutation.
   bool is_standby_ = false;
@@ -281,6 +291,7 @@ class Store::Pin {
   Pin& operator=(Pin&& other) noexcept {
     std::swap(owner_, other.owner_);
     std::swap(keys_, other.keys_);
+    std::swap(permit_, other.permit_);
     return *this;
   }
   ~Pin() {
@@ -294,6 +305,7 @@ class Store::Pin {
 
   PinnedKeys* owner_ = nullptr;
   std::vector<PinnedKeys::iterator> keys_;
+  LoadBudget::Permit permit_;
 };
 
 }  // namespace waybill::storage

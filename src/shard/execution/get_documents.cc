@@ -129,6 +129,11 @@ Task<Result<Reply>> get_documents(ReadContext& context, const messages::GetReque
     access.keys.resize(std::min<std::size_t>(
         access.keys.size(), documents.size() + context.options.max_loaded_documents));
     std::vector<std::string> keys = make_storage_keys(*collection->schema, access);
+    const auto large_key =
+        std::find_if(keys.begin() + std::ssize(documents), keys.end(),
+                     [&](const std::string& key) { return context.store.is_large(key); });
+    if (large_key != keys.end()) keys.erase(large_key + 1, keys.end());
+    access.keys.resize(keys.size());
     CO_ASSIGN_OR_RETURN(pin, co_await context.store.pin_keys(std::move(keys)));
   }
   for (const std::string_view key : access.keys) {

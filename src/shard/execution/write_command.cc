@@ -42,7 +42,9 @@ Task<Status> WriteCommand::run_step(const KeyAccess& access, Step step) {
       write_batch_.request_key(
           make_high_water_mark_key(collection->schema->incarnation, identity_.session()));
       for (const std::string_view key : access.keys) {
-        write_batch_.request_key(collection->schema->make_document_key(key));
+        std::string document_key = collection->schema->make_document_key(key);
+        if (!context_.store.is_large(document_key))
+          write_batch_.request_key(std::move(document_key));
       }
     }
     CO_RETURN_IF_ERROR(co_await write_batch_.load_missing());

@@ -148,6 +148,8 @@ class StatementBatch {
             write_batch_.is_slice_full()) {
           return {};
         }
+        // The end of the step releases the document.
+        if (std::exchange(has_large_document_, false)) return {};
       }
     };
     co_return co_await command_.run_step(access, step);
@@ -216,9 +218,16 @@ class StatementBatch {
     } else if (statement.kind() != messages::STATEMENT_KIND_NO_MATCH) {
       ASSIGN_OR_RETURN(storage::Value document,
                        write_batch_.read(collection.schema->make_document_key(key)));
-      return context_.document_writer.stage_statement(write_batch_, collection,
-                                                      get_compiled_statement(Input::candidate), key,
-                                                      std::move(document));
+      has_large_document_ = document && document->size() > context_.options.slice_bytes;
+      Result<StatementResult> outcome = context_.document_writer.stage_statement(
+          write_batch_, collection, get_compiled_statement(Input::candidate), key,
+          std::move(document));
+      // A write that holds a lock must not have to queue for the document behind those that await
+      // it.
+      if (has_large_document_ && write_batch_.has_missing()) {
+        write_batch_.request_key(collection.schema->make_document_key(key));
+      }
+      return outcome;
     }
     return result;
   }
@@ -289,6 +298,7 @@ class StatementBatch {
   WriteBatch& write_batch_;
   messages::WriteReply reply_;
   storage::Value inserted_document_;
+  bool has_large_document_ = false;
   std::shared_ptr<CompiledStatement> compiled_;
   // Of the last statement that execute_lookup left to a search.
   int search_position_ = -1;

@@ -19,6 +19,7 @@ class ModelChecker {
             .memory_bytes = random_() % 2 == 0 ? 0 : UINT64_MAX,
             .max_replay_bytes = 1ULL << (10 + random_() % 10),
             .max_inline_tombstones = std::uint32_t(1 + random_() % 6),
+            .value_chunk_bytes = std::uint32_t(1 + random_() % 40),
             .memtable_page_entries = std::uint32_t(2 + random_() % 8),
             .tracked_range_removals = std::uint32_t(random_() % 8),
             .scan_segment_bytes = 1U << (4 + random_() % 6),
