@@ -44,6 +44,13 @@ Task<Result<Empty>> serve_transfer(LocalMember& member, const TransferRequest& r
   co_return Empty();
 }
 
+Task<Result<Empty>> serve_set_successor(LocalMember& member, const TransferRequest& request) {
+  CO_ASSIGN_OR_RETURN(const auto leadership, member.find_active_leadership());
+  if (leadership->get_term() != Term{request.term()}) co_return Empty();
+  member.get_consensus().run_step([&](Core& core) { core.set_successor(request.successor_name()); });
+  co_return Empty();
+}
+
 Task<Result<FindPrimaryReply>> serve_find_primary(LocalMember& member,
                                                   const FindPrimaryRequest& request) {
   const MemberContext& context = member.get_context();
@@ -229,6 +236,7 @@ void register_handlers(rpc::Server& server, Replica& replica, LocalMember& membe
   bind_handler(server, trust_disk_method, replica, serve_trust_disk);
   bind_handler(server, step_down_method, replica, serve_step_down);
   bind_handler(server, transfer_leadership_method, member, serve_transfer);
+  bind_handler(server, set_successor_method, member, serve_set_successor);
   bind_handler(server, find_primary_method, member, serve_find_primary);
   bind_handler(server, change_members_method, member, serve_change_members);
   bind_handler(server, get_log_time_method, member, serve_log_time);

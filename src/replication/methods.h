@@ -20,6 +20,8 @@ inline constexpr rpc::Method<DigestRequest, DigestReply> compute_digest_method{1
 inline constexpr rpc::Method<Empty, Empty> step_down_method{103};
 // Calls transfer_to_follower.
 inline constexpr rpc::Method<TransferRequest, Empty> transfer_leadership_method{109};
+// Calls Core::set_successor, unless the request names another term.
+inline constexpr rpc::Method<TransferRequest, Empty> set_successor_method{140};
 // Replies with the committed membership. Fails with `timeout` while the added member catches up.
 inline constexpr rpc::Method<ChangeMembersRequest, ReplicaSet> change_members_method{104};
 inline constexpr rpc::Method<Empty, LogTimeReply> get_log_time_method{107};

@@ -33,7 +33,7 @@ class PrimaryBalancer {
 
   Task<> run_round() {
     ++round_;
-    if (!is_enabled()) co_return;
+    if (!has_several_hosts()) co_return;
     std::erase_if(histories_, [this](const auto& entry) {
       return !context_.catalog.shards.contains(entry.first);
     });
@@ -42,14 +42,19 @@ class PrimaryBalancer {
     co_await polls.wait_until_empty();
 
     // Each transfer, failed or not, leaves its shard without candidates, so this loop ends.
-    while (is_enabled()) {
-      const std::vector<PrimaryMove> moves = plan_domain_moves(list_placements(), domains_by_host_);
+    while (context_.catalog.cluster.is_balancer_enabled()) {
+      const std::vector<PrimaryMove> moves =
+          plan_domain_moves(list_placements(is_candidate), domains_by_host_);
       if (moves.empty()) break;
       for (const PrimaryMove& move : moves) {
         const bool is_moved = co_await move_primary(move);
         if (!is_moved) break;
       }
     }
+    for (const PrimaryMove& move : plan_successors(list_placements(is_healthy), domains_by_host_)) {
+      polls.spawn(set_successor(move));
+    }
+    co_await polls.wait_until_empty();
   }
 
  private:
@@ -62,12 +67,14 @@ class PrimaryBalancer {
     std::uint64_t last_transfer_round = 0;
   };
 
-  bool is_enabled() const {
+  using MemberFilter = bool (*)(const ShardHistory& history, const replication::Member& member);
+
+  bool has_several_hosts() const {
     std::set<std::string> hosts;
     for (const auto& [id, shard] : context_.catalog.shards) {
       for (const auto& member : shard.members()) hosts.insert(get_host(member.address()));
     }
-    return hosts.size() > 1 && context_.catalog.cluster.is_balancer_enabled();
+    return hosts.size() > 1;
   }
 
   Task<> poll_member(rpc::Peer peer, std::vector<MemberStatus>& statuses) {
@@ -108,20 +115,23 @@ class PrimaryBalancer {
     }
   }
 
-  static bool is_candidate(const ShardHistory& history, const replication::Member& member) {
-    const auto found = history.healthy_round_counts.find(member.name());
-    const std::size_t exponent = std::min(history.recent_transfer_count, max_backoff_exponent);
-    return !member.is_learner() && found != history.healthy_round_counts.end() &&
-           found->second >= required_round_count << exponent;
+  static bool is_healthy(const ShardHistory& history, const replication::Member& member) {
+    return !member.is_learner() && history.healthy_round_counts.contains(member.name());
   }
 
-  std::vector<PrimaryPlacement> list_placements() const {
+  static bool is_candidate(const ShardHistory& history, const replication::Member& member) {
+    const std::size_t exponent = std::min(history.recent_transfer_count, max_backoff_exponent);
+    return is_healthy(history, member) &&
+           history.healthy_round_counts.at(member.name()) >= required_round_count << exponent;
+  }
+
+  std::vector<PrimaryPlacement> list_placements(MemberFilter is_successor) const {
     std::vector<PrimaryPlacement> placements;
     for (const auto& [shard, history] : histories_) {
       PrimaryPlacement placement{.shard = shard};
       for (const replication::Member& member : history.status.replica_set().members()) {
         if (member.name() == history.status.name()) placement.host = get_host(member.address());
-        if (is_candidate(history, member)) {
+        if (is_successor(history, member)) {
           placement.successor_hosts.push_back(get_host(member.address()));
         }
       }
@@ -130,29 +140,43 @@ class PrimaryBalancer {
     return placements;
   }
 
-  Task<bool> move_primary(PrimaryMove move) {
-    ShardHistory& history = histories_.at(move.shard);
-    const replication::Member successor =
-        *std::ranges::find_if(history.status.replica_set().members(), [&](const auto& member) {
-          return is_candidate(history, member) && get_host(member.address()) == move.host;
+  replication::TransferRequest make_request(const PrimaryMove& move, MemberFilter is_successor) const {
+    const ShardHistory& history = histories_.at(move.shard);
+    const auto successor =
+        std::ranges::find_if(history.status.replica_set().members(), [&](const auto& member) {
+          return is_successor(history, member) && get_host(member.address()) == move.host;
         });
+    replication::TransferRequest request;
+    request.set_term(history.status.term());
+    request.set_successor_name(successor->name());
+    return request;
+  }
+
+  Task<> set_successor(PrimaryMove move) {
+    const replication::TransferRequest request = make_request(move, is_healthy);
+    if (request.successor_name() == histories_.at(move.shard).status.successor_name()) co_return;
+    WAYBILL_PROBE(context_.runtime, "balancer_set_successor");
+    // After a failure, the next round finds the difference again.
+    std::ignore = co_await context_.shards.call_shard(move.shard, replication::set_successor_method, request);
+  }
+
+  Task<bool> move_primary(PrimaryMove move) {
+    const replication::TransferRequest request = make_request(move, is_candidate);
+    ShardHistory& history = histories_.at(move.shard);
     history.healthy_round_counts.clear();
     ++history.recent_transfer_count;
     history.last_transfer_round = round_;
-    replication::TransferRequest request;
-    request.set_term(history.status.term());
-    request.set_successor_name(successor.name());
     const Result<replication::Empty> reply = co_await context_.shards.call_shard(
         move.shard, replication::transfer_leadership_method, request);
     if (!reply.ok()) {
       WAYBILL_LOG(context_.runtime, info, "primary_move_failed", "successor={} error={}",
-                  successor.name(), reply.error().to_string());
+                  request.successor_name(), reply.error().to_string());
       co_return false;
     }
     WAYBILL_PROBE(context_.runtime, "balancer_moved_primary");
     WAYBILL_LOG(context_.runtime, info, "primary_moved", "from={} to={}", history.status.name(),
-                successor.name());
-    history.status.set_name(successor.name());
+                request.successor_name());
+    history.status.set_name(request.successor_name());
     co_return true;
   }
 

@@ -4,12 +4,22 @@
 #include <functional>
 #include <map>
 #include <string_view>
+#include <tuple>
 #include <utility>
 
 namespace waybill::config {
 namespace {
 
 using PrimariesByHost = std::map<std::string_view, std::vector<const PrimaryPlacement*>>;
+
+struct DomainLookup {
+  std::string operator()(const std::string& host) const {
+    const auto found = domains_by_host.find(host);
+    return found == domains_by_host.end() ? host : found->second;
+  }
+
+  const std::map<std::string, std::string>& domains_by_host;
+};
 
 // Searches breadth-first from `source`. `primaries` has an entry for every successor host.
 std::vector<PrimaryMove> find_chain(const PrimariesByHost& primaries, std::string_view source) {
@@ -58,10 +68,7 @@ std::vector<PrimaryMove> plan_primary_moves(const std::vector<PrimaryPlacement>&
 std::vector<PrimaryMove> plan_domain_moves(
     const std::vector<PrimaryPlacement>& placements,
     const std::map<std::string, std::string>& domains_by_host) {
-  const auto get_domain = [&](const std::string& host) {
-    const auto found = domains_by_host.find(host);
-    return found == domains_by_host.end() ? host : found->second;
-  };
+  const DomainLookup get_domain{domains_by_host};
   const auto find_placement = [&](const PrimaryMove& move) -> const PrimaryPlacement& {
     return *std::ranges::find(placements, move.shard, &PrimaryPlacement::shard);
   };
@@ -86,6 +93,36 @@ std::vector<PrimaryMove> plan_domain_moves(
   }
   if (squared_count_change > 0) moves.clear();
   return moves;
+}
+
+std::vector<PrimaryMove> plan_successors(const std::vector<PrimaryPlacement>& placements,
+                                         const std::map<std::string, std::string>& domains_by_host) {
+  const DomainLookup get_domain{domains_by_host};
+  struct PrimaryCounts {
+    std::map<std::string, int> by_domain;
+    std::map<std::string, int> by_host;
+  };
+  const auto add_primary = [&](PrimaryCounts& counts, const std::string& host) {
+    ++counts.by_domain[get_domain(host)];
+    ++counts.by_host[host];
+  };
+  PrimaryCounts current_counts;
+  for (const PrimaryPlacement& placement : placements) add_primary(current_counts, placement.host);
+  std::map<std::string, PrimaryCounts> counts_by_lost_domain;
+  std::vector<PrimaryMove> successors;
+  for (const PrimaryPlacement& placement : placements) {
+    if (placement.successor_hosts.empty()) continue;
+    const std::string lost_domain = get_domain(placement.host);
+    PrimaryCounts& counts =
+        counts_by_lost_domain.try_emplace(lost_domain, current_counts).first->second;
+    const auto get_cost = [&](const std::string& host) {
+      const std::string domain = get_domain(host);
+      return std::tuple(domain == lost_domain, counts.by_domain[domain], counts.by_host[host]);
+    };
+    successors.push_back({placement.shard, std::ranges::min(placement.successor_hosts, {}, get_cost)});
+    add_primary(counts, successors.back().host);
+  }
+  return successors;
 }
 
 }  // namespace waybill::config

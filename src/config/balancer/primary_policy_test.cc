@@ -36,6 +36,23 @@ TEST(PrimaryPolicyTest, ChainVacatesTheIntermediateHostFirst) {
               ElementsAre(PrimaryMove{ShardId{3}, "c"}, PrimaryMove{ShardId{1}, "b"}));
 }
 
+TEST(PrimaryPolicyTest, SuccessorsOfALostDomainEvenOutTheOthers) {
+  const std::map<std::string, std::string> domains = {{"a1", "a"}, {"a2", "a"}};
+  EXPECT_THAT(plan_successors({{ShardId{1}, "a1", {"b", "c"}},
+                               {ShardId{2}, "a2", {"b", "c"}},
+                               {ShardId{3}, "a2", {"b", "c"}},
+                               {ShardId{4}, "b", {}}},
+                              domains),
+              ElementsAre(PrimaryMove{ShardId{1}, "c"}, PrimaryMove{ShardId{2}, "b"},
+                          PrimaryMove{ShardId{3}, "c"}));
+}
+
+TEST(PrimaryPolicyTest, SuccessorInThePrimarysDomainIsTheLastChoice) {
+  EXPECT_THAT(plan_successors({{ShardId{1}, "a1", {"a2", "b"}}, {ShardId{2}, "b", {}}, {ShardId{3}, "b", {}}},
+                              {{"a1", "a"}, {"a2", "a"}}),
+              ElementsAre(PrimaryMove{ShardId{1}, "b"}));
+}
+
 TEST(PrimaryPolicyTest, RepeatedPlansEndInAnEvenSpreadWithTheFewestMoves) {
   std::vector<PrimaryPlacement> placements;
   placements.reserve(12);

@@ -9,14 +9,15 @@ namespace {
 constexpr int successor_sync_count = 3;
 
 // Returns an empty string if no voter is available. Prefers `preferred_name`, then a follower
-// without a recent stall, among those that hold `index`; and otherwise the longest log.
+// without a recent stall, then the primary's successor, among those that hold `index`; and
+// otherwise the longest log.
 std::string choose_successor(const Leadership& leadership, LogIndex index,
                              const std::string& preferred_name) {
   const Core& core = leadership.get_consensus().get_core();
   const Duration timeout = leadership.get_context().options.election_timeout;
   const auto get_rank = [&](const FollowerProgress& follower) {
     return std::tuple(std::min(follower.durable_index, index), follower.name == preferred_name,
-                      follower.peak_stall < timeout, follower.durable_index);
+                      follower.peak_stall < timeout, follower.name == core.find_primary_role()->successor_name, follower.durable_index);
   };
   const FollowerProgress* successor = nullptr;
   for (const FollowerProgress& follower : core.find_primary_role()->followers) {

@@ -10,14 +10,18 @@ void Core::set_contact_deadline(MonotonicTime deadline) {
   campaign_time_ = deadline + get_election_delay();
 }
 
-// The followers campaign in the order of the member list, so that votes are rarely split. One that
-// has recently been stalled goes after both.
+// The primary's successor campaigns first, and the others in the order of the member list, so that
+// votes are rarely split. One that has recently been stalled goes after both.
 Duration Core::get_election_delay() const {
   const Follower* follower = find_follower_role();
   int rank = get_peak_stall() > configuration_.election_timeout ? 2 : 0;
+  const std::string& primary_name = follower != nullptr ? follower->primary_name : "";
+  const std::string& successor_name = follower != nullptr ? follower->successor_name : "";
+  bool is_before = successor_name != get_name();
   for (const Member& member : members_.members()) {
-    if (member.name() == get_name()) break;
-    if (follower == nullptr || member.name() != follower->primary_name) ++rank;
+    is_before &= member.name() != get_name();
+    if (member.name() == primary_name || member.name() == get_name()) continue;
+    if (is_before || member.name() == successor_name) ++rank;
   }
   return rank * (configuration_.election_timeout / 12) + election_jitter_;
 }

@@ -77,6 +77,9 @@ class Core {
 
   // These require the primary role.
   void step_down();
+  // Makes this follower the likely winner of the next election: it campaigns first, and gets every
+  // batch at once unless it is slower than the other, so that its log is the longest.
+  void set_successor(std::string member_name);
   // Starts the next quorum exchange, which every later notice carries.
   void start_round();
   // Sends a heartbeat to the follower that is likely to answer first, or to all.

@@ -30,6 +30,7 @@ void Core::handle_heartbeat(const Heartbeat& heartbeat) {
     write_log(LogLevel::info, "following", "primary={} term={}", follower->primary_name, term);
   }
   const Duration idle_delay = Duration(heartbeat.interval_ns()) - configuration_.heartbeat_interval;
+  follower->successor_name = heartbeat.successor_name();
   follower->is_primary_idle = idle_delay > Duration::zero();
   follower->timeout = configuration_.election_timeout + Duration(heartbeat.round_trip_ns());
   set_contact_deadline(local_.now + std::max(idle_delay, {}) + follower->timeout);

@@ -9,6 +9,8 @@ namespace {
 
 // A long round trip is forgotten after this multiple of its length.
 constexpr int round_trip_decay_divisor = 8;
+// Of two equally fast followers, one loses this many times in a row with a probability of 1/256.
+constexpr int max_successor_loss_count = 8;
 
 // Returns the highest value that a majority of the voters has reached. The primary is a voter with
 // `own_value`; each voting follower has its `field`.
@@ -181,13 +183,25 @@ FollowerProgress* Core::record_report(const FollowerReport& report) {
   return follower;
 }
 
+void Core::set_successor(std::string member_name) {
+  Primary& primary = std::get<Primary>(role_);
+  primary.successor_name = std::move(member_name);
+  primary.successor_loss_count = 0;
+  primary.heartbeat_time = local_.now;
+}
+
 void Core::record_acknowledgements(Primary& primary, FollowerProgress& follower,
                                    const FollowerReport& report) {
   const LogIndex index = std::min(report.durable_index(), local_.last_entry.index);
   const std::uint64_t round = std::min(report.round(), primary.round);
   const auto is_behind = [&](const FollowerProgress& other) { return other.durable_index < index; };
   if (follower.is_voter && round > primary.confirmed_round) primary.confirmer_name = follower.name;
-  if (follower.is_voter && std::ranges::all_of(primary.followers, is_behind)) {
+  const bool is_first = follower.is_voter && std::ranges::all_of(primary.followers, is_behind);
+  const bool is_rival = !primary.successor_name.empty() && follower.name != primary.successor_name;
+  if (is_rival && index > follower.durable_index) {
+    primary.successor_loss_count = is_first ? std::min(primary.successor_loss_count + 1, max_successor_loss_count) : 0;
+  }
+  if (is_first && (!is_rival || primary.successor_loss_count == max_successor_loss_count)) {
     primary.fastest_name = primary.confirmer_name = follower.name;
   }
   follower.durable_index = std::max(follower.durable_index, index);
@@ -278,6 +292,7 @@ Heartbeat Core::make_heartbeat(const std::string& member_name) const {
   heartbeat.set_interval_ns((find_primary_role()->is_idle ? configuration_.idle_heartbeat_interval
                                                           : configuration_.heartbeat_interval)
                                 .count());
+  heartbeat.set_successor_name(find_primary_role()->successor_name);
   heartbeat.set_last_index(local_.last_entry.index);
   const FollowerProgress& follower = *find_progress(member_name);
   if (follower.witnessed_index < membership_index_) {

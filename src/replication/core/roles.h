@@ -14,6 +14,8 @@ struct Follower {
   // Empty until the term's primary has sent a heartbeat.
   std::string primary_name;
   std::string primary_address;
+  // From the last heartbeat.
+  std::string successor_name;
   // From a message of the primary until a timeout or a failed connection.
   bool is_primary_alive = false;
   // The primary has announced long pauses between heartbeats.
@@ -82,6 +84,10 @@ struct Primary {
   // Empty if unknown.
   std::string fastest_name;
   std::string confirmer_name;
+  // See Core::set_successor. Empty if there is none.
+  std::string successor_name;
+  // The consecutive acknowledgements in which another voter was ahead of the successor.
+  int successor_loss_count = 0;
   // Quorum exchanges are numbered. Invariant: confirmed_round <= round.
   std::uint64_t round = 0;
   std::uint64_t confirmed_round = 0;
