@@ -208,6 +208,8 @@ const archive = await mkdtemp(path.join(os.tmpdir(), 'waybill-archive-'));
 try {
   const bench = startLoad(cluster, options, {
     rate,
+    // Enough for the rate at a latency of 20 ms.
+    connections: Math.ceil(rate / 50),
     warmup: 1,
     duration: 86_400,
     'move-interval-ms': 5000,
@@ -253,6 +255,9 @@ try {
   await inserts;
   bench.stop();
   const report = await getReport(bench);
+  if (report.operations_per_second < 0.98 * rate) {
+    throw new Error(`the cluster served ${report.operations_per_second} of ${rate} operations/s`);
+  }
   console.log(table.formatMarkdown());
   for (const [name, percentages] of Object.entries(addedPercentages)) {
     console.log(`${name} adds ${formatMean(percentages)}% to the servers' CPU per operation`);

@@ -47,7 +47,8 @@ Task<Result<Empty>> serve_transfer(LocalMember& member, const TransferRequest& r
 Task<Result<Empty>> serve_set_successor(LocalMember& member, const TransferRequest& request) {
   CO_ASSIGN_OR_RETURN(const auto leadership, member.find_active_leadership());
   if (leadership->get_term() != Term{request.term()}) co_return Empty();
-  member.get_consensus().run_step([&](Core& core) { core.set_successor(request.successor_name()); });
+  member.get_consensus().run_step(
+      [&](Core& core) { core.set_successor(request.successor_name()); });
   co_return Empty();
 }
 

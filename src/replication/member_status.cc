@@ -62,7 +62,8 @@ MemberStatus LocalMember::describe_status() {
   const Log& log = *logs_.get_active_log();
   status.set_term(to_underlying(core.get_term()));
   status.set_primary_name(consensus_.get_primary_name());
-  if (const Primary* primary = core.find_primary_role()) status.set_successor_name(primary->successor_name);
+  if (const Primary* primary = core.find_primary_role())
+    status.set_successor_name(primary->successor_name);
   status.set_first_index(log.get_term_index().get_base_index() + 1);
   status.set_last_index(log.get_last_index());
   status.set_durable_index(log.get_durable_index());

@@ -140,6 +140,7 @@ test('refuses what it does not support', async () => {
   const shipments = client.db('refusals').collection('shipments');
   const open = (pipeline, options) => shipments.watch(pipeline, options).tryNext();
   await assert.rejects(open([{ $sort: { a: 1 } }]), { code: 20 });
+  await assert.rejects(open([{ $unknown: 1 }]), { code: 40324 });
   await assert.rejects(open([{ $match: { a: { $unknown: 1 } } }]), { code: 2 });
   await assert.rejects(open([], { resumeAfter: { _data: '8265' } }), { code: 260 });
   await assert.rejects(

@@ -27,6 +27,7 @@ const typePredicates = {
   string: (value) => typeof value === 'string',
   bool: (value) => typeof value === 'boolean',
   array: Array.isArray,
+  date: (value) => value instanceof Date,
   object: isDocument,
   objectId: (value) => value?._bsontype === 'ObjectId',
   binData: (value) => value?._bsontype === 'Binary',
@@ -97,6 +98,8 @@ export function assertErrorMatch(error, expected, entities) {
       assert.ok(error.message.toLowerCase().includes(value.toLowerCase()), message);
     } else if (name === 'errorCode') {
       assert.equal(error.code, value, message);
+    } else if (name === 'errorCodeName') {
+      assert.equal(error.codeName, value, message);
     } else if (name === 'errorLabelsContain' || name === 'errorLabelsOmit') {
       for (const label of value) {
         assert.equal(error.hasErrorLabel(label), name === 'errorLabelsContain', message);

@@ -3,6 +3,8 @@ import { buffer } from 'node:stream/consumers';
 
 /** @typedef {(target: any, options: any) => any} Operation */
 
+const iterationTimeoutMs = 10_000;
+
 /**
  * Returns an operation that calls `method` with the named arguments, then the rest as options.
  * A cursor is read to its end.
@@ -66,6 +68,14 @@ export const operations = {
   findOneAndUpdate: makeCall('findOneAndUpdate', 'filter', 'update'),
   insertMany: makeCall('insertMany', 'documents'),
   insertOne: makeCall('insertOne', 'document'),
+  iterateUntilDocumentOrError: async (stream) => {
+    const deadline = performance.now() + iterationTimeoutMs;
+    while (performance.now() < deadline) {
+      const event = await stream.tryNext();
+      if (event) return event;
+    }
+    throw new Error(`no event within ${iterationTimeoutMs} ms`);
+  },
   listCollectionNames: selectNames(makeCall('listCollections', 'filter')),
   listCollectionObjects: makeCall('collections'),
   listCollections: makeCall('listCollections', 'filter'),
@@ -74,6 +84,7 @@ export const operations = {
   listDatabases,
   listIndexNames: selectNames(makeCall('listIndexes')),
   listIndexes: makeCall('listIndexes'),
+  rename: makeCall('rename', 'to'),
   replaceOne: makeCall('replaceOne', 'filter', 'replacement'),
   runCommand: makeCall('command', 'command'),
   updateMany: makeCall('updateMany', 'filter', 'update'),

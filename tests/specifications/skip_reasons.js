@@ -3,6 +3,7 @@
 /** Features that docs/compatibility.md lists as unsupported, as they appear in a case's JSON. */
 const unsupportedFeatures = Object.entries({
   'pre- and post-images': /changeStreamPreAndPostImages/,
+  'truncatedArrays in change events': /"newSize"/,
   mapReduce: /"mapReduce"/,
   'client bulkWrite': /"clientBulkWrite"/,
   collation: /"collation"/,
@@ -24,12 +25,18 @@ function compareServerVersion(version) {
   return [7, 0, 34].map((part, index) => part - (parts[index] ?? 0)).find(Boolean) ?? 0;
 }
 
-/** @param {any} requirement */
-function isSatisfied({ minServerVersion, maxServerVersion, topologies, serverless, auth }) {
+/**
+ * @param {any} requirement
+ * @param {RegExp} topologyPattern
+ */
+function isSatisfied(
+  { minServerVersion, maxServerVersion, topologies, serverless, auth },
+  topologyPattern,
+) {
   return (
     (!minServerVersion || compareServerVersion(minServerVersion) >= 0) &&
     (!maxServerVersion || compareServerVersion(maxServerVersion) <= 0) &&
-    (!topologies || topologies.some((/** @type {string} */ name) => name.startsWith('sharded'))) &&
+    (!topologies || topologies.some((/** @type {string} */ name) => topologyPattern.test(name))) &&
     serverless !== 'require' &&
     !auth
   );
@@ -41,12 +48,17 @@ function isSatisfied({ minServerVersion, maxServerVersion, topologies, serverles
  * @param {any} testCase
  */
 export function getSkipReason(file, testCase) {
+  const json = JSON.stringify([file.createEntities, testCase.operations]);
+  // Most cases of change streams name only replica sets, but describe any server's events.
+  const topologyPattern = json.includes('"createChangeStream"') ? /sharded|replicaset/ : /sharded/;
   for (const { runOnRequirements } of [file, testCase]) {
-    if (runOnRequirements && !runOnRequirements.some(isSatisfied)) {
+    if (
+      runOnRequirements &&
+      !runOnRequirements.some((/** @type {any} */ one) => isSatisfied(one, topologyPattern))
+    ) {
       return 'not for a sharded 7.0 server without authentication';
     }
   }
-  const json = JSON.stringify([file.createEntities, testCase.operations]);
   const feature = unsupportedFeatures.find(([, pattern]) => pattern.test(json));
   return feature && `unsupported: ${feature[0]}`;
 }

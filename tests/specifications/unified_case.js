@@ -1,6 +1,6 @@
 // Runs one case of the MongoDB driver specifications' unified test format.
 import assert from 'node:assert/strict';
-import { GridFSBucket, MongoClient } from 'mongodb';
+import { ChangeStream, GridFSBucket, MongoClient } from 'mongodb';
 import { assertErrorMatch, assertMatch } from './matching.js';
 import { operations } from './operations.js';
 
@@ -144,10 +144,11 @@ class UnifiedCase {
   }
 
   /** @param {any} expectation */
-  assertEvents({ client, eventType = 'command', events: expectedEvents }) {
+  assertEvents({ client, eventType = 'command', events: expectedEvents, ignoreExtraEvents }) {
     const events = (this.#eventsByClient.get(client) ?? []).filter(
       ({ type }) => type.startsWith('command') === (eventType === 'command'),
     );
+    if (ignoreExtraEvents) events.splice(expectedEvents.length);
     const getType = (/** @type {any} */ expected) => Object.keys(expected)[0];
     assert.deepEqual(
       events.map(({ type }) => type),
@@ -169,8 +170,8 @@ class UnifiedCase {
 
   async closeEntities() {
     await this.disableFailPoints();
-    for (const entity of this.#entities.values()) {
-      if (entity instanceof MongoClient) await entity.close();
+    for (const entity of [...this.#entities.values()].reverse()) {
+      if (entity instanceof MongoClient || entity instanceof ChangeStream) await entity.close();
     }
   }
 }

@@ -140,7 +140,8 @@ class PrimaryBalancer {
     return placements;
   }
 
-  replication::TransferRequest make_request(const PrimaryMove& move, MemberFilter is_successor) const {
+  replication::TransferRequest make_request(const PrimaryMove& move,
+                                            MemberFilter is_successor) const {
     const ShardHistory& history = histories_.at(move.shard);
     const auto successor =
         std::ranges::find_if(history.status.replica_set().members(), [&](const auto& member) {
@@ -157,7 +158,8 @@ class PrimaryBalancer {
     if (request.successor_name() == histories_.at(move.shard).status.successor_name()) co_return;
     WAYBILL_PROBE(context_.runtime, "balancer_set_successor");
     // After a failure, the next round finds the difference again.
-    std::ignore = co_await context_.shards.call_shard(move.shard, replication::set_successor_method, request);
+    std::ignore =
+        co_await context_.shards.call_shard(move.shard, replication::set_successor_method, request);
   }
 
   Task<bool> move_primary(PrimaryMove move) {

@@ -95,8 +95,9 @@ std::vector<PrimaryMove> plan_domain_moves(
   return moves;
 }
 
-std::vector<PrimaryMove> plan_successors(const std::vector<PrimaryPlacement>& placements,
-                                         const std::map<std::string, std::string>& domains_by_host) {
+std::vector<PrimaryMove> plan_successors(
+    const std::vector<PrimaryPlacement>& placements,
+    const std::map<std::string, std::string>& domains_by_host) {
   const DomainLookup get_domain{domains_by_host};
   struct PrimaryCounts {
     std::map<std::string, int> by_domain;
@@ -119,7 +120,8 @@ std::vector<PrimaryMove> plan_successors(const std::vector<PrimaryPlacement>& pl
       const std::string domain = get_domain(host);
       return std::tuple(domain == lost_domain, counts.by_domain[domain], counts.by_host[host]);
     };
-    successors.push_back({placement.shard, std::ranges::min(placement.successor_hosts, {}, get_cost)});
+    successors.push_back(
+        {placement.shard, std::ranges::min(placement.successor_hosts, {}, get_cost)});
     add_primary(counts, successors.back().host);
   }
   return successors;

@@ -35,9 +35,10 @@ std::vector<PrimaryMove> plan_domain_moves(
     const std::vector<PrimaryPlacement>& placements,
     const std::map<std::string, std::string>& domains_by_host);
 
-// Returns the host of each shard's next primary, such that the loss of any one failure domain leaves
-// the primaries as even as a greedy choice can, over the other domains and then over their hosts. A
-// host in the primary's own domain is the last choice. Omits shards without a successor host.
+// Returns the host of each shard's next primary, such that the loss of any one failure domain
+// leaves the primaries as even as a greedy choice can, over the other domains and then over their
+// hosts. A host in the primary's own domain is the last choice. Omits shards without a successor
+// host.
 std::vector<PrimaryMove> plan_successors(const std::vector<PrimaryPlacement>& placements,
                                          const std::map<std::string, std::string>& domains_by_host);
 

@@ -48,8 +48,9 @@ TEST(PrimaryPolicyTest, SuccessorsOfALostDomainEvenOutTheOthers) {
 }
 
 TEST(PrimaryPolicyTest, SuccessorInThePrimarysDomainIsTheLastChoice) {
-  EXPECT_THAT(plan_successors({{ShardId{1}, "a1", {"a2", "b"}}, {ShardId{2}, "b", {}}, {ShardId{3}, "b", {}}},
-                              {{"a1", "a"}, {"a2", "a"}}),
+  EXPECT_THAT(plan_successors(
+                  {{ShardId{1}, "a1", {"a2", "b"}}, {ShardId{2}, "b", {}}, {ShardId{3}, "b", {}}},
+                  {{"a1", "a"}, {"a2", "a"}}),
               ElementsAre(PrimaryMove{ShardId{1}, "b"}));
 }
 

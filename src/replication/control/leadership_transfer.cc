@@ -17,7 +17,9 @@ std::string choose_successor(const Leadership& leadership, LogIndex index,
   const Duration timeout = leadership.get_context().options.election_timeout;
   const auto get_rank = [&](const FollowerProgress& follower) {
     return std::tuple(std::min(follower.durable_index, index), follower.name == preferred_name,
-                      follower.peak_stall < timeout, follower.name == core.find_primary_role()->successor_name, follower.durable_index);
+                      follower.peak_stall < timeout,
+                      follower.name == core.find_primary_role()->successor_name,
+                      follower.durable_index);
   };
   const FollowerProgress* successor = nullptr;
   for (const FollowerProgress& follower : core.find_primary_role()->followers) {

@@ -199,7 +199,8 @@ void Core::record_acknowledgements(Primary& primary, FollowerProgress& follower,
   const bool is_first = follower.is_voter && std::ranges::all_of(primary.followers, is_behind);
   const bool is_rival = !primary.successor_name.empty() && follower.name != primary.successor_name;
   if (is_rival && index > follower.durable_index) {
-    primary.successor_loss_count = is_first ? std::min(primary.successor_loss_count + 1, max_successor_loss_count) : 0;
+    primary.successor_loss_count =
+        is_first ? std::min(primary.successor_loss_count + 1, max_successor_loss_count) : 0;
   }
   if (is_first && (!is_rival || primary.successor_loss_count == max_successor_loss_count)) {
     primary.fastest_name = primary.confirmer_name = follower.name;

@@ -170,8 +170,9 @@ Task<Result<std::unique_ptr<DocumentSource>>> open_change_stream(Context& contex
                                                                  DocumentView stages,
                                                                  bool has_collection) {
   CO_ASSIGN_OR_RETURN(ChangeStreamOptions stream_options,
-                      read_change_stream_options(context, options, stages, has_collection));
+                      read_change_stream_options(context, options, has_collection));
   CO_ASSIGN_OR_RETURN(QueryPlan plan, co_await plan_aggregate(context, stages));
+  CO_RETURN_IF_ERROR(check_change_stream_stages(stages));
   auto stream =
       std::make_unique<ChangeStream>(std::move(stream_options), std::move(plan), !stages.empty());
   CO_RETURN_IF_ERROR(co_await stream->open(context));

@@ -13,18 +13,6 @@ constexpr ErrorCode several_resume_options_code{40674};
 constexpr std::array<std::string_view, 7> allowed_stages{
     "$match", "$project", "$addFields", "$set", "$unset", "$replaceRoot", "$replaceWith"};
 
-Status check_stages(DocumentView stages) {
-  for (const auto& [index, stage] : stages) {
-    if (!stage.is_document() || stage.as_document().empty()) continue;
-    const std::string_view name = stage.as_document().get_first_field().name;
-    if (std::ranges::find(allowed_stages, name) == allowed_stages.end()) {
-      return make_error(ErrorCode::illegal_operation,
-                        "{} is not permitted in a $changeStream pipeline", name);
-    }
-  }
-  return {};
-}
-
 Result<std::string> select_scope(Context& context, bool is_cluster_wide, bool has_collection) {
   const Request& request = context.request;
   if (is_cluster_wide) {
@@ -70,8 +58,20 @@ Result<std::optional<ResumeToken>> read_start(Arguments& arguments) {
 
 }  // namespace
 
+Status check_change_stream_stages(DocumentView stages) {
+  for (const auto& [index, stage] : stages) {
+    if (!stage.is_document() || stage.as_document().empty()) continue;
+    const std::string_view name = stage.as_document().get_first_field().name;
+    if (std::ranges::find(allowed_stages, name) == allowed_stages.end()) {
+      return make_error(ErrorCode::illegal_operation,
+                        "{} is not permitted in a $changeStream pipeline", name);
+    }
+  }
+  return {};
+}
+
 Result<ChangeStreamOptions> read_change_stream_options(Context& context, ValueView options,
-                                                       DocumentView stages, bool has_collection) {
+                                                       bool has_collection) {
   if (!options.is_document()) {
     return make_error(ErrorCode::type_mismatch, "$changeStream requires an object");
   }
@@ -94,7 +94,6 @@ Result<ChangeStreamOptions> read_change_stream_options(Context& context, ValueVi
     return make_unsupported_error("$changeStream with read preference secondary");
   }
   ASSIGN_OR_RETURN(result.scope, select_scope(context, is_cluster_wide, has_collection));
-  RETURN_IF_ERROR(check_stages(stages));
   return result;
 }
 

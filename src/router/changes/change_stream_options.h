@@ -18,6 +18,9 @@ struct ChangeStreamOptions {
 
 // Validates and authorizes the arguments of open_change_stream.
 Result<ChangeStreamOptions> read_change_stream_options(Context& context, ValueView options,
-                                                       DocumentView stages, bool has_collection);
+                                                       bool has_collection);
+
+// Refuses the valid stages that may not follow $changeStream.
+Status check_change_stream_stages(DocumentView stages);
 
 }  // namespace waybill::router

@@ -120,10 +120,8 @@ Task<Status> run_configure_fail_point(Context& context) {
   const ValueView mode = request.arguments.get_value("mode");
   const DocumentView data = request.arguments.get_document("data");
   CO_RETURN_IF_ERROR(request.arguments.finish());
-  if (!request.target.is_string() || request.target.as_string() != "failCommand") {
-    co_return make_unsupported_error("any fail point but 'failCommand'");
-  }
-  co_return context.services.fail_point.configure(mode, data);
+  const std::string_view name = request.target.is_string() ? request.target.as_string() : "";
+  co_return context.services.fail_point.configure(name, mode, data);
 }
 
 }  // namespace waybill::router

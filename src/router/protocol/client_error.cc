@@ -19,6 +19,13 @@ bool is_retryable_code(ErrorCode code) {
   return std::ranges::binary_search(retryable_codes, to_underlying(code));
 }
 
+bool is_resumable_code(ErrorCode code) {
+  // FailedToSatisfyReadPreference, StaleEpoch and RetryChangeStream.
+  constexpr std::array other_codes{133, 150, 234};
+  return is_retryable_code(code) || code == ErrorCode::ingress_request_rate_limit_exceeded ||
+         std::ranges::count(other_codes, to_underlying(code)) > 0;
+}
+
 Error translate_error(Error error) {
   if (!is_internal_code(error.code)) return error;
   error.message = error.to_string();

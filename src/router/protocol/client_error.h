@@ -12,6 +12,8 @@ inline constexpr std::string_view retryable_write_label = "RetryableWriteError";
 
 // True for the codes after which drivers retry a read.
 bool is_retryable_code(ErrorCode code);
+// Whether a driver should resume a change stream after a getMore has failed with `code`.
+bool is_resumable_code(ErrorCode code);
 
 // Replaces an internal code with one that drivers retry without marking the router as failed.
 Error translate_error(Error error);

@@ -109,11 +109,15 @@ void append_failure(Context& context, const Command* command, const Error& error
   context.reply.append_double("ok", 0);
   append_error_fields(context.reply, error.code, error.message);
   context.reply.append_fields(DocumentView(context.error_details));
-  if (fault && fault->error_code) {
+  if (fault && fault->error_code && !fault->has_ordinary_labels) {
     append_injected_labels(context, *fault, error.code);
     return;
   }
-  if (context.request.name == "getMore" && is_retryable_code(error.code)) {
+  if (error.code == ErrorCode::change_stream_fatal_error ||
+      error.code == ErrorCode::change_stream_history_lost) {
+    return append_labels(context.reply, {"NonResumableChangeStreamError"});
+  }
+  if (context.request.name == "getMore" && is_resumable_code(error.code)) {
     return append_labels(context.reply, {"ResumableChangeStreamError"});
   }
   const bool is_write = command != nullptr && command->has_trait(CommandTrait::writes_documents);

@@ -26,7 +26,11 @@ InjectedFault parse_fault(Arguments& data) {
 
 }  // namespace
 
-Status FailPoint::configure(ValueView mode, DocumentView data) {
+Status FailPoint::configure(std::string_view name, ValueView mode, DocumentView data) {
+  const bool fails_cursors = name == "failGetMoreAfterCursorCheckout";
+  if (!fails_cursors && name != "failCommand") {
+    return make_unsupported_error(fmt::format("the fail point '{}'", name));
+  }
   FailPoint next;
   if (mode.is_document()) {
     Arguments arguments("configureFailPoint.mode", mode.as_document());
@@ -40,12 +44,14 @@ Status FailPoint::configure(ValueView mode, DocumentView data) {
                       "configureFailPoint.mode must be 'off', 'alwaysOn', {{times}} or {{skip}}");
   }
   Arguments arguments("configureFailPoint.data", data);
-  for (const auto& [index, name] : arguments.get_array("failCommands")) {
-    if (name.is_string()) next.command_names_.emplace_back(name.as_string());
+  for (const auto& [index, command] : arguments.get_array("failCommands")) {
+    if (command.is_string()) next.command_names_.emplace_back(command.as_string());
   }
+  if (fails_cursors) next.command_names_ = {"getMore"};
   next.application_name_ = arguments.get_string("appName");
   next.collection_name_ = arguments.get_string("namespace");
   next.fault_ = parse_fault(arguments);
+  next.fault_.has_ordinary_labels = fails_cursors;
   arguments.ignore_fields({"failInternalCommands"});
   RETURN_IF_ERROR(arguments.finish());
   *this = std::move(next);

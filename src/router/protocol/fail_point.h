@@ -23,13 +23,16 @@ struct InjectedFault {
   std::string write_concern_error;
   // A BSON array that replaces the labels that the router would add.
   std::optional<std::string> error_labels;
+  // The error is labelled as if the command itself had failed.
+  bool has_ordinary_labels = false;
 };
 
-// MongoDB's failCommand fail point, which the driver specification tests use.
+// MongoDB's fail points failCommand and failGetMoreAfterCursorCheckout, which the driver
+// specification tests use. One of them is active at a time.
 class FailPoint {
  public:
-  // Takes the `mode` and `data` fields of configureFailPoint.
-  Status configure(document::ValueView mode, document::DocumentView data);
+  // Takes the fields of configureFailPoint.
+  Status configure(std::string_view name, document::ValueView mode, document::DocumentView data);
 
   bool is_enabled() const { return remaining_count_ > 0; }
   // Returns the fault for this command, if it matches, and counts the activation.

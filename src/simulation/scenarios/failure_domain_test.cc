@@ -8,7 +8,9 @@ namespace {
 class FailureDomainScenario : public Scenario {
  protected:
   FailureDomainScenario()
-      : Scenario([](node::Settings& settings) { settings.config.balancer.primary_round_interval = 1s; }) {}
+      : Scenario([](node::Settings& settings) {
+          settings.config.balancer.primary_round_interval = 1s;
+        }) {}
 };
 
 TEST_F(FailureDomainScenario, PrimariesOfALostDomainSpreadOverTheOthers) {
@@ -21,7 +23,8 @@ TEST_F(FailureDomainScenario, PrimariesOfALostDomainSpreadOverTheOthers) {
   for (const std::string& shard : shards) cluster_.get_members(shard).front()->kill();
 
   std::vector<std::string> primary_names;
-  for (const std::string& shard : shards) primary_names.push_back(wait_for_primary(shard).get_name());
+  for (const std::string& shard : shards)
+    primary_names.push_back(wait_for_primary(shard).get_name());
   EXPECT_THAT(primary_names, testing::ElementsAre("shard0-1", "shard1-2", "shard2-1"));
 }
 
