@@ -23,11 +23,22 @@ run_bolt() {
   llvm-bolt "$binary.linked" "$@" 2>&1 | sed '/^BOLT-WARNING/d'
 }
 
-# Runs the demo with the instrumented binary $1. Each node writes its profile when it stops.
+# Runs the instrumented binary $1: the demo's closed loop, then an open loop with TLS on the same
+# ports. Each node writes its profile when it stops.
 run_training() (
   export WAYBILL_BINARY=$1
   trap '"$WAYBILL_BINARY" cluster stop --directory "$WAYBILL_DEMO_DIRECTORY"' EXIT
-  scripts/demo.sh >/dev/null
+  [[ $(scripts/demo.sh) =~ Connect:\ +mongodb://127.0.0.1:([0-9]+) ]]
+  local port=${BASH_REMATCH[1]} credentials=$WAYBILL_DEMO_DIRECTORY/credentials
+  "$1" cluster stop --directory "$WAYBILL_DEMO_DIRECTORY"
+  rm -r "$WAYBILL_DEMO_DIRECTORY"
+  mkdir "$WAYBILL_DEMO_DIRECTORY"
+  "$1" generate-credentials --directory "$credentials" >/dev/null
+  "$1" cluster start --directory "$WAYBILL_DEMO_DIRECTORY" --shards 2 --routers 2 \
+    --base-port "$port" --set "credentials_directory=$credentials" >/dev/null
+  local hosts=127.0.0.1:$port,127.0.0.1:$((port + 1)) options=tls=true\&tlsCAFile=$credentials
+  WAYBILL_URI=mongodb://root:$(<"$credentials/root-password")@$hosts/?$options/authority.pem \
+    "$1" bench --documents 20000 --ranges 12 --rate 5000 --duration 15 --stop-balancer >/dev/null
 )
 
 scripts/install_packages.sh build optimize

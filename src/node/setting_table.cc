@@ -8,8 +8,9 @@ using Bytes = Setting::Bytes;
 std::vector<Setting> list_process_settings(Settings& settings) {
   return {
       {"pacing_period_ms", &settings.pacing_period,
-       "Under steady load, a node reads requests this often, which saves CPU time and adds up to "
-       "twice this to a read; 0 reads them at once; should be equal on all nodes",
+       "Under steady load, a node reads requests up to this far apart, which saves CPU time and "
+       "adds up to "
+       "twice this to a read; 0 reads them at once",
        0, 20},
       {"log_level", &settings.log_level, "debug, info, warning, error or off"},
       {"failure_domain", &settings.failure_domain,

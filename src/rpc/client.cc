@@ -43,7 +43,7 @@ class Client::Connection final : StreamHandler {
     header.work_class = call.method.work_class == WorkClass::control
                             ? WorkClass::control
                             : std::max(call.method.work_class, get_work_class(runtime_));
-    header.is_paced = runtime_.get_pacer().is_pacing_clients();
+    header.allowed_delay = runtime_.get_pacer().get_allowed_delay();
     ASSIGN_OR_RETURN(const OutgoingFrame frame, OutgoingFrame::create(header, &request));
     const bool is_urgent = FrameWriter::is_urgent(frame, header.work_class);
     if ((is_urgent ? stream_->get_unsent_bytes() : writer_->get_owned_bytes()) > max_unsent_bytes) {

@@ -17,6 +17,7 @@ using google::protobuf::internal::WireFormatLite;
 using google::protobuf::io::CodedOutputStream;
 
 constexpr std::size_t request_header_bytes = frame_header_bytes + 8;
+constexpr Duration delay_unit = 100us;
 constexpr std::uint32_t no_timeout = std::numeric_limits<std::uint32_t>::max();
 
 // The tag and the length that precede the bytes of a field.
@@ -113,7 +114,7 @@ Status parse_request_header(Frame& frame) {
   if (timeout_ms != no_timeout) frame.header.timeout = 1ms * timeout_ms;
   frame.header.version = load_little_endian<std::uint16_t>(fields + 4);
   frame.header.work_class = load_little_endian<WorkClass>(fields + 6);
-  frame.header.is_paced = fields[7] != 0;
+  frame.header.allowed_delay = delay_unit * load_little_endian<std::uint8_t>(fields + 7);
   frame.body.remove_prefix(extension_bytes);
   return {};
 }
@@ -152,7 +153,7 @@ void append_frame_header(std::string& output, const FrameHeader& header, std::si
   store_little_endian(&bytes[24], encode_timeout(header.timeout));
   store_little_endian(&bytes[28], header.version);
   store_little_endian(&bytes[30], header.work_class);
-  bytes[31] = static_cast<char>(header.is_paced);
+  store_little_endian(&bytes[31], static_cast<std::uint8_t>(header.allowed_delay / delay_unit));
   output.append(bytes.data(), header_bytes);
 }
 

@@ -18,7 +18,8 @@
 namespace waybill::rpc {
 
 // Layout, little-endian: size of the rest (4 bytes), kind (2), method (2), call (8), hybrid time
-// (8). A request continues with: timeout in milliseconds (4), version (2), class (1), paced (1).
+// (8). A request continues with: timeout in milliseconds (4), version (2), class (1), allowed delay
+// in units of 100 us (1).
 inline constexpr std::size_t frame_header_bytes = 24;
 
 enum class FrameKind : std::uint16_t {
@@ -49,8 +50,8 @@ struct FrameHeader {
   std::optional<Duration> timeout;
   std::uint16_t version = 0;
   WorkClass work_class = WorkClass::point;
-  // The caller's clients can wait for a tick. See Pacer.
-  bool is_paced = false;
+  // See Pacer::get_allowed_delay.
+  Duration allowed_delay{};
 };
 
 struct Frame {

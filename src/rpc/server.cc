@@ -185,9 +185,9 @@ class Server::Connection final : StreamHandler {
   void receive_request(const Frame& frame, AssembledFrame* assembled) {
     runtime_.get_hybrid_clock().observe_time(frame.header.time);
     ++unanswered_count_;
-    if (frame.header.is_paced) stream_->allow_pacing();
+    if (frame.header.allowed_delay > Duration()) stream_->allow_pacing();
     if (frame.header.work_class == WorkClass::point) {
-      runtime_.get_pacer().record_request(frame.header.is_paced);
+      runtime_.get_pacer().record_request(frame.header.allowed_delay);
     }
     const Status status = enqueue_request(frame, assembled);
     if (!status.ok()) send_error({id_, frame.header.call_id, WorkClass::point}, status.error());

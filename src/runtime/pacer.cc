@@ -1,5 +1,6 @@
 #include "runtime/pacer.h"
 
+#include <algorithm>
 #include <utility>
 
 #include "runtime/scheduler.h"
@@ -11,10 +12,12 @@ namespace {
 constexpr Duration window_duration = 100ms;
 // With fewer requests per tick, pacing saves little.
 constexpr int min_requests_per_tick = 3;
+// With more requests per tick of a router, it saves little more.
+constexpr int max_requests_per_tick = 16;
 // A connection with this many immediate requests in a row belongs to a closed loop, whose
 // throughput is inverse to its latency. One of a pool is idle now and then, because a pool has
 // connections for its peak.
-constexpr std::uint32_t closed_loop_request_count = 64;
+constexpr std::uint64_t closed_loop_request_count = 64;
 constexpr int max_urgent_percent = 20;
 // A loop is busy above these shares of its time in all work, and in bulk work.
 constexpr int max_cpu_percent = 70;
@@ -28,18 +31,26 @@ void Pacer::record_client_request(ClientHistory& history, MonotonicTime now) {
   has_clients_ = true;
   if (std::exchange(history.request_time, now) < window_.start_time) ++window_.active_client_count;
   // A paced loop sees an immediate request up to one period after the reply.
-  const bool is_immediate = now - history.reply_time < period_ * 3 / 2;
-  history.immediate_request_count = is_immediate ? history.immediate_request_count + 1 : 0;
-  record_request(history.immediate_request_count < closed_loop_request_count);
+  const bool is_immediate = now - history.reply_time < max_period_ * 3 / 2;
+  std::uint64_t& count = history.immediate_request_count;
+  // A closed loop remains one through an occasional pause of its client.
+  const std::uint64_t count_after_pause = count < closed_loop_request_count ? 0 : count / 2;
+  count = is_immediate ? count + 1 : count_after_pause;
+  record_request(count >= closed_loop_request_count ? Duration() : max_period_);
+}
+
+void Pacer::record_request(Duration allowed_delay) {
+  ++(allowed_delay > Duration() ? window_.delayable_request_count : window_.urgent_request_count);
+  window_.max_allowed_delay = std::max(window_.max_allowed_delay, allowed_delay);
 }
 
 void Pacer::record_bulk_turn(MonotonicTime now) {
   ++window_.bulk_turn_count;
-  bulk_end_time_ = now + period_;
+  suspend_ticks(now);
 }
 
 MonotonicTime Pacer::get_window_end() const {
-  return period_ == Duration() ? no_deadline : window_.start_time + window_duration;
+  return max_period_ == Duration() ? no_deadline : window_.start_time + window_duration;
 }
 
 void Pacer::evaluate_window(MonotonicTime now, Duration loop_cpu_time) {
@@ -50,8 +61,12 @@ void Pacer::evaluate_window(MonotonicTime now, Duration loop_cpu_time) {
   const bool is_suitable =
       !is_busy_ && !window_.has_busy_peer &&
       (!has_clients_ || window_.active_client_count > min_requests_per_tick) &&
-      window_.delayable_request_count * period_ >= elapsed * min_requests_per_tick &&
+      window_.delayable_request_count * max_period_ >= elapsed * min_requests_per_tick &&
       window_.urgent_request_count * 100 <= request_count * max_urgent_percent;
+  if (is_suitable) {
+    period_ = std::min(max_period_, has_clients_ ? elapsed * max_requests_per_tick / request_count
+                                                 : window_.max_allowed_delay);
+  }
   (suitable_windows_ <<= 1).set(0, is_suitable);
   // A cluster that is sized for paced loops is overloaded without them, so one outlier is ignored.
   is_paced_ = suitable_windows_.count() + 1 >= suitable_windows_.size();

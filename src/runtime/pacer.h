@@ -20,22 +20,23 @@ class Pacer {
     // The caller sets this.
     MonotonicTime reply_time{};
     // Consecutive requests that followed the previous reply at once.
-    std::uint32_t immediate_request_count = 0;
+    std::uint64_t immediate_request_count = 0;
   };
 
   // Zero disables pacing.
-  void set_period(Duration period) { period_ = period; }
+  void set_max_period(Duration period) { max_period_ = period; }
+  // A router's period is shorter at a higher rate. A member's is the longest of its routers'.
   Duration get_period() const { return period_; }
 
   void record_client_request(ClientHistory& history, MonotonicTime now);
-  // For a request from another node, `can_wait` is that node's is_pacing_clients().
-  void record_request(bool can_wait) {
-    ++(can_wait ? window_.delayable_request_count : window_.urgent_request_count);
-  }
+  // For a request from another node, `allowed_delay` is that node's get_allowed_delay().
+  void record_request(Duration allowed_delay);
   // For a reply from a node whose is_busy() was true.
   void record_busy_reply() { window_.has_busy_peer = true; }
   // Bulk work or a large transfer will continue in the next turn. Ticks would slow it down.
   void record_bulk_turn(MonotonicTime now);
+  // For a period from `now`, the loop reads requests in every turn.
+  void suspend_ticks(MonotonicTime now) { resume_time_ = now + period_; }
 
   // Call evaluate_window once the time has reached this.
   MonotonicTime get_window_end() const;
@@ -43,10 +44,11 @@ class Pacer {
   void evaluate_window(MonotonicTime now, Duration loop_cpu_time);
 
   bool is_paced() const { return is_paced_; }
-  bool is_pacing_clients() const { return is_paced_ && has_clients_; }
+  // How long the nodes that this one calls may leave its requests unread.
+  Duration get_allowed_delay() const { return is_paced_ && has_clients_ ? period_ : Duration(); }
   bool is_busy() const { return is_busy_; }
   // Whether the loop leaves new requests unread until the next tick.
-  bool should_wait_for_tick(MonotonicTime now) const { return is_paced_ && now >= bulk_end_time_; }
+  bool should_wait_for_tick(MonotonicTime now) const { return is_paced_ && now >= resume_time_; }
   // The least time between two log batches. Zero unless the loop is paced.
   Duration get_commit_interval() const;
 
@@ -55,6 +57,7 @@ class Pacer {
     MonotonicTime start_time{};
     Duration start_cpu_time{};
     std::int64_t delayable_request_count = 0;
+    Duration max_allowed_delay{};
     // From closed loops, and from nodes that are not paced.
     std::int64_t urgent_request_count = 0;
     std::int64_t active_client_count = 0;
@@ -62,11 +65,12 @@ class Pacer {
     bool has_busy_peer = false;
   };
 
+  Duration max_period_{};
   Duration period_{};
   Window window_;
   // Whether each of the latest windows allowed pacing.
   std::bitset<5> suitable_windows_;
-  MonotonicTime bulk_end_time_{};
+  MonotonicTime resume_time_{};
   bool has_clients_ = false;
   bool is_paced_ = false;
   bool is_busy_ = false;

@@ -14,7 +14,7 @@ constexpr Duration period = 3ms;
 
 class PacerTest : public ::testing::Test {
  protected:
-  PacerTest() { pacer_.set_period(period); }
+  PacerTest() { pacer_.set_max_period(period); }
 
   // The clients send a request every `interval` in rotation, and get each reply at once.
   void run_clients(std::size_t client_count, Duration interval, Duration duration = 1s) {
@@ -39,11 +39,26 @@ class PacerTest : public ::testing::Test {
 
 TEST_F(PacerTest, PacesAnOpenLoopUntilItsRateFalls) {
   run_open_loop();
-  EXPECT_TRUE(pacer_.is_pacing_clients());
+  EXPECT_EQ(pacer_.get_allowed_delay(), period);
   EXPECT_GT(pacer_.get_commit_interval(), 2 * period);
   run_clients(100, 2ms, 300ms);
   EXPECT_FALSE(pacer_.is_paced());
   EXPECT_EQ(pacer_.get_commit_interval(), Duration());
+}
+
+TEST_F(PacerTest, RouterTicksMoreOftenAtAHigherRate) {
+  run_clients(1000, 50us);
+  EXPECT_EQ(pacer_.get_allowed_delay(), 800us);
+}
+
+TEST_F(PacerTest, MemberTicksAsOftenAsItsRoutersAllow) {
+  for (int window = 0; window < 10; ++window) {
+    for (int request = 0; request < 1000; ++request) pacer_.record_request(1ms);
+    pacer_.evaluate_window(now_ += 100ms, {});
+  }
+  EXPECT_TRUE(pacer_.is_paced());
+  EXPECT_EQ(pacer_.get_period(), 1ms);
+  EXPECT_EQ(pacer_.get_allowed_delay(), Duration());
 }
 
 TEST_F(PacerTest, DoesNotPaceALoneClientThatPausesOften) {
@@ -57,6 +72,14 @@ TEST_F(PacerTest, StopsWhenAClosedLoopReplacesAnOpenOne) {
   run_open_loop();
   run_clients(12, period / 12, 600ms);
   EXPECT_FALSE(pacer_.is_paced());
+}
+
+TEST_F(PacerTest, DoesNotPaceAClosedLoopThatPausesOften) {
+  run_clients(12, 100us);
+  for (int burst = 0; burst < 20; ++burst, now_ += 5ms) {
+    run_clients(12, 100us, 100ms);
+    ASSERT_FALSE(pacer_.is_paced());
+  }
 }
 
 TEST_F(PacerTest, IgnoresOneBusyWindowButNotTwo) {
@@ -85,7 +108,7 @@ TEST_F(PacerTest, BulkWorkDoesNotWaitForATick) {
 }
 
 TEST_F(PacerTest, PeriodOfZeroDisablesPacing) {
-  pacer_.set_period({});
+  pacer_.set_max_period({});
   run_open_loop();
   EXPECT_FALSE(pacer_.is_paced());
 }
@@ -109,10 +132,10 @@ Task<> exchange_bytes_between_ticks(Runtime& runtime) {
 
   // The last window ends in the future, so that the loop stays paced.
   Pacer& pacer = runtime.get_pacer();
-  pacer.set_period(1s);
+  pacer.set_max_period(1s);
   const MonotonicTime start_time = runtime.get_monotonic_time();
   for (int window = 1; window <= 10; ++window) {
-    for (int request = 0; request < 100; ++request) pacer.record_request(true);
+    for (int request = 0; request < 100; ++request) pacer.record_request(1s);
     pacer.evaluate_window(start_time + window * 1s, {});
   }
   paced_sender.write("b");

@@ -123,6 +123,8 @@ void EventLoop::update_pacer() {
   const MonotonicTime now = scheduler_.get_recent_time();
   if (transfer_time_ > Duration() || scheduler_.has_ready_task(WorkClass::bulk)) {
     pacer_.record_bulk_turn(now);
+  } else if (scheduler_.has_ready_task(WorkClass::maintenance)) {
+    pacer_.suspend_ticks(now);
   }
   if (now >= pacer_.get_window_end())
     pacer_.evaluate_window(now, read_clock(CLOCK_THREAD_CPUTIME_ID));
