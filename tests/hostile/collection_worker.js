@@ -79,7 +79,7 @@ export class CollectionWorker {
     this.values = new ExtremeValues(random, hasInvalidText);
     this.generator = new CommandGenerator(this.values);
     this.client = new Client(routerPorts, database, hasInvalidText, signal);
-    /** Moves ranges and kills operations while `client` writes. */
+    /** Moves ranges, builds indexes and kills operations while `client` writes. */
     this.secondClient = new Client(routerPorts, database, hasInvalidText, signal);
     this.secondClient.history = this.client.history;
     this.name = 'c';
@@ -413,6 +413,21 @@ export class CollectionWorker {
     await Promise.all([this.#concurrentMove, writes]);
   }
 
+  /** Shards the collection or builds an index, while `client` writes. */
+  async #writeDuringDefinition() {
+    const { random, generator, secondClient } = this;
+    const key = !this.#shardKey && random.drawChance(50) && generator.generateShardKey();
+    const build = generator.generateIndexBuild(this.#shardKey).fields;
+    const definition = secondClient.runCommand(
+      key
+        ? { shardCollection: this.namespace, key, $db: 'admin' }
+        : { createIndexes: this.name, ...build, $db: this.client.database },
+    );
+    const writes = this.runDataCommand().then(() => this.runDataCommand());
+    const [reply] = await Promise.all([definition, writes]);
+    if (key && reply?.ok) this.#shardKey = key;
+  }
+
   /** Opens a change stream with extreme options, and reads the events of a few commands. */
   async #watchChanges() {
     const { random, values, client } = this;
@@ -482,6 +497,7 @@ export class CollectionWorker {
     }
     if (random.drawInteger(300) === 0) return this.dropCollection();
     if (random.drawChance(3)) return this.#writeDuringMove();
+    if (random.drawChance(3)) return this.#writeDuringDefinition();
     await this.runDataCommand();
     if (random.drawChance(10)) await this.checkDocuments();
     if (this.#byteCount > maxCollectionBytes || (this.#expectedCount ?? 0) > maxDocumentCount) {

@@ -96,31 +96,22 @@ export class Round {
     return this.#runOperatorCommand('roll-forward', ...input, ...output);
   }
 
-  /** Backs up the cluster, and compares one collection with its restored copy. */
+  /**
+   * @param {CollectionWorker} worker
+   * @param {string[]} digests Of its documents at the time of the backup.
+   */
+  async #checkRestore(worker, digests) {
+    const names = ['--collection', worker.namespace, '--as', `${worker.client.database}.copy`];
+    await this.#runOperatorCommand('restore', '--input', this.#getPath('backup'), ...names);
+    compareDigests(digests, await worker.readDigests('copy'), 'a restore', worker.generator.hasTtl);
+  }
+
+  /** Backs up the cluster, and compares restored copies: of one collection, or all if archived. */
   async #checkBackup() {
-    const directory = this.#getPath('backup');
-    const worker = this.random.choose(this.workers);
-    const digests = await worker.checkDocuments();
+    const workers = this.#archiver ? this.workers : [this.random.choose(this.workers)];
+    const digests = await Promise.all(workers.map((worker) => worker.checkDocuments()));
     await this.#writeBackup();
-    // A program's arguments cannot hold invalid text.
-    if (worker.namespace.isWellFormed()) {
-      const copy = `${worker.client.database}.copy`;
-      await this.#runOperatorCommand(
-        'restore',
-        '--input',
-        directory,
-        '--collection',
-        worker.namespace,
-        '--as',
-        copy,
-      );
-      compareDigests(
-        digests,
-        await worker.readDigests('copy'),
-        'a restore',
-        worker.generator.hasTtl,
-      );
-    }
+    await Promise.all(workers.map((worker, index) => this.#checkRestore(worker, digests[index])));
     for (const name of /** @type {const} */ (['archive', 'base', 'backup'])) {
       await rm(this.#getPath(name), { recursive: true, force: true });
     }
