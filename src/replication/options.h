@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <string>
 
+#include "base/work_sizes.h"
 #include "base/bytes.h"
 #include "base/time.h"
 #include "replication/replica_set.pb.h"
@@ -56,7 +57,7 @@ struct Options {
   // per such round trip bounds the CPU time. See journal/congested_links.md.
   Duration compression_round_trip = 50ms;
 
-  std::uint64_t rebuild_chunk_bytes = 256 * kibibyte;
+  std::uint64_t rebuild_chunk_bytes = work_sizes::slice_bytes;
   // A checkpoint that no follower reads for this long is deleted.
   Duration checkpoint_timeout = 10s;
 

@@ -5,6 +5,7 @@
 #include <type_traits>
 #include <utility>
 
+#include "base/work_sizes.h"
 #include "document/builder.h"
 #include "query/work_budget.h"
 #include "runtime/condition.h"
@@ -16,7 +17,7 @@ namespace waybill::router {
 
 // A larger request is validated and parsed in the background, and a larger document is copied in
 // slices of this size.
-inline constexpr std::size_t max_inline_bytes = 64 * kibibyte;
+inline constexpr std::size_t max_inline_bytes = work_sizes::piece_bytes;
 
 // Returns `function()`, which compiles or plans `byte_count` bytes of a query. It runs on the loop
 // if it ends within a quantum, and is otherwise repeated in the background. So it must own its data

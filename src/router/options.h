@@ -5,6 +5,7 @@
 #include <optional>
 #include <string>
 
+#include "base/work_sizes.h"
 #include "base/bytes.h"
 #include "base/time.h"
 #include "replication/options.h"
@@ -45,13 +46,13 @@ struct Options {
 
   // Bounds on the statements of a write command that are in flight together.
   std::size_t write_round_statement_count = 1024;
-  std::size_t write_round_bytes = 4 * mebibyte;
+  std::size_t write_round_bytes = work_sizes::batch_bytes;
   // Bytes that one scan requests from all its shards together.
-  std::size_t scan_round_bytes = 4 * mebibyte;
+  std::size_t scan_round_bytes = work_sizes::batch_bytes;
   // A request that spans more ranges names "all your ranges" instead of listing intervals.
   std::size_t max_listed_range_count = 64;
   // A cursor batch without batchSize ends at this size, which bounds the time spent copying it.
-  std::size_t default_batch_bytes = 4 * mebibyte;
+  std::size_t default_batch_bytes = work_sizes::batch_bytes;
   // Memory for one sort without an index, or for one blocking pipeline stage.
   std::size_t query_memory_bytes = 100 * mebibyte;
   // The same for all running queries together. A query that would exceed it is refused as overload.

@@ -6,13 +6,14 @@
 #include <optional>
 #include <vector>
 
+#include "base/work_sizes.h"
 #include "base/bytes.h"
 #include "rpc/frame.h"
 #include "runtime/input_buffer.h"
 
 namespace waybill::rpc {
 
-inline constexpr std::size_t fragment_bytes = 64 * kibibyte;
+inline constexpr std::size_t fragment_bytes = work_sizes::piece_bytes;
 inline constexpr std::size_t min_window_bytes = 4 * fragment_bytes;
 
 // Orders the output of one connection. A small frame of class control or point goes to the stream

@@ -1,13 +1,8 @@
 #include "runtime/buffered_stream.h"
 
-#include "base/bytes.h"
+#include "base/work_sizes.h"
 
 namespace waybill {
-namespace {
-
-constexpr std::size_t max_read_ahead_bytes = 64 * kibibyte;
-
-}  // namespace
 
 BufferedStream::BufferedStream(Runtime& runtime, std::unique_ptr<Stream> stream)
     : stream_(std::move(stream)), readable_(runtime), drained_(runtime) {
@@ -37,7 +32,7 @@ Task<Status> BufferedStream::wait_until_sent(MonotonicTime deadline) {
 std::size_t BufferedStream::handle_data(std::string_view data) {
   input_.append(data);
   if (input_.size() >= requested_bytes_) readable_.notify_all();
-  if (input_.size() > requested_bytes_ + max_read_ahead_bytes) stream_->pause_reading();
+  if (input_.size() > requested_bytes_ + work_sizes::piece_bytes) stream_->pause_reading();
   return data.size();
 }
 

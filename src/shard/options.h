@@ -3,6 +3,7 @@
 #include <chrono>
 #include <cstdint>
 
+#include "base/work_sizes.h"
 #include "base/bytes.h"
 #include "base/time.h"
 #include "replication/options.h"
@@ -34,9 +35,9 @@ struct Options {
   // The most documents that a request loads by key at once. Each may have 16 MiB.
   std::uint32_t max_loaded_documents = 32;
   // The most keys that one step reads, checks or adds to indexes.
-  std::uint32_t slice_documents = 256;
+  std::uint32_t slice_documents = work_sizes::slice_item_count;
   // A log entry ends at this size, and a larger write is logged in fragments of it.
-  std::uint64_t slice_bytes = 256 * kibibyte;
+  std::uint64_t slice_bytes = work_sizes::slice_bytes;
   // The most documents whose entries an index build stages without suspending.
   std::uint32_t index_build_documents = 2048;
   // An index build sorts this many bytes of entries at a time.
@@ -49,10 +50,10 @@ struct Options {
   // One batch of a scan ends at any of these limits.
   std::uint32_t scan_batch_entries = 16384;
   // Of the matches that the batch holds; the documents that it only examines do not count.
-  std::uint64_t scan_batch_bytes = 4 * mebibyte;
+  std::uint64_t scan_batch_bytes = work_sizes::batch_bytes;
   Duration scan_batch_duration = 50ms;
 
-  std::uint64_t migration_chunk_bytes = 64 * kibibyte;
+  std::uint64_t migration_chunk_bytes = work_sizes::piece_bytes;
   // The most that is in transit from the donor, and the most that awaits its commit on the
   // recipient.
   std::uint64_t migration_window_bytes = 4 * mebibyte;

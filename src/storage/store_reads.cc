@@ -4,14 +4,13 @@
 #include <utility>
 
 #include "runtime/executor.h"
+#include "base/work_sizes.h"
 #include "storage/store.h"
 
 namespace waybill::storage {
 namespace {
 
-// The most that one scan reads on the loop thread before it continues in the background.
-constexpr std::size_t max_inline_scan_entries = 256;
-constexpr std::size_t max_inline_scan_bytes = 256 * kibibyte;
+
 
 // Accumulates the result of one ScanRequest over several passes.
 class ScanCollector {
@@ -45,7 +44,7 @@ class ScanCollector {
     return entries_.size() >= request_.max_entries || byte_count_ >= request_.max_bytes;
   }
   bool is_inline_limit_reached() const {
-    return entries_.size() >= max_inline_scan_entries || byte_count_ >= max_inline_scan_bytes;
+    return entries_.size() >= work_sizes::slice_item_count || byte_count_ >= work_sizes::slice_bytes;
   }
 
   void exclude_visited_keys() {

@@ -9,7 +9,6 @@
 namespace waybill::router {
 namespace {
 
-constexpr Duration max_load_backoff = 500ms;
 
 }  // namespace
 
@@ -21,7 +20,7 @@ ShardDirectory::ShardDirectory(Runtime& runtime, const Options& options, rpc::Cl
       rpc_client_(rpc_client),
       config_client_(config_client),
       routing_cache_(routing_cache),
-      load_(runtime, Backoff(options.minimum_backoff, max_load_backoff),
+      load_(runtime, Backoff(options.minimum_backoff, options.routing.maximum_backoff),
             [this] { return load_shards(); }),
       tasks_(runtime) {}
 

@@ -4,6 +4,7 @@
 #include <string>
 #include <vector>
 
+#include "base/work_sizes.h"
 #include "document/key_encoding.h"
 #include "query/key_selection.h"
 #include "router/dispatch/collection_view.h"
@@ -17,7 +18,7 @@ namespace waybill::router {
 // length of the list.
 class KeyWindows {
  public:
-  static constexpr std::size_t max_interval_count = 256;
+  static constexpr std::size_t max_interval_count = work_sizes::slice_item_count;
 
   KeyWindows() = default;
   // Plans one window unless `may_divide`. Takes time in proportion to the filter's size.

@@ -13,7 +13,6 @@ namespace {
 
 constexpr Duration tls_handshake_timeout = 10s;
 constexpr int client_keep_alive_seconds = 5;
-constexpr int max_kernel_unsent_bytes = 128 * kibibyte;
 // A client's larger message is transferred in steps of this size.
 constexpr std::size_t large_transfer_bytes = 128 * kibibyte;
 // Edge-triggered, because a paused stream leaves its input unread.
@@ -34,7 +33,7 @@ void configure_socket(int socket) {
   set_option(socket, IPPROTO_TCP, TCP_KEEPIDLE, 120);
   set_option(socket, IPPROTO_TCP, TCP_KEEPINTVL, 10);
   // Output that the kernel holds can no longer be overtaken by more urgent output.
-  set_option(socket, IPPROTO_TCP, TCP_NOTSENT_LOWAT, max_kernel_unsent_bytes);
+  set_option(socket, IPPROTO_TCP, TCP_NOTSENT_LOWAT, large_transfer_bytes);
   // Lets a node listen on a port that a connection drew as its ephemeral port, or has just left.
   set_option(socket, SOL_SOCKET, SO_REUSEADDR, 1);
 }
