@@ -127,7 +127,8 @@ Task<Status> Applier::apply_slice() {
   if (applied_index >= get_commit_index()) co_return Status();
   // The failed attempt may have changed the state machine's memory.
   if (failure_) CO_RETURN_IF_ERROR(co_await state_machine_.load_state());
-  const LogIndex last_index = std::min(get_commit_index(), applied_index + work_sizes::slice_item_count);
+  const LogIndex last_index =
+      std::min(get_commit_index(), applied_index + work_sizes::slice_item_count);
   CO_ASSIGN_OR_RETURN(const std::vector<EntryPointer> entries,
                       co_await logs_.get_active_log()->read_entries(applied_index + 1, last_index,
                                                                     max_slice_bytes));

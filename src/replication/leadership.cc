@@ -157,8 +157,8 @@ Task<Status> Leadership::wait_for_membership(MonotonicTime deadline) {
   co_return Status();
 }
 
-Task<Status> Leadership::confirm_leadership(MonotonicTime deadline) {
-  const std::uint64_t round = confirmer_.request_round();
+Task<Status> Leadership::confirm_leadership(MonotonicTime deadline, bool is_urgent) {
+  const std::uint64_t round = confirmer_.request_round(is_urgent);
   while (is_active_ && !confirmer_.is_confirmed(round)) {
     if (!co_await confirmer_.wait_for_round(round, deadline)) {
       co_return make_error(ErrorCode::timeout, "no quorum confirmed {} as primary in time",

@@ -57,7 +57,7 @@ class Leadership {
   // Waits until the last membership entry is applied. Fails like wait_for_commit.
   Task<Status> wait_for_membership(MonotonicTime deadline);
   // Succeeds once a quorum has acknowledged this term after the call began.
-  Task<Status> confirm_leadership(MonotonicTime deadline);
+  Task<Status> confirm_leadership(MonotonicTime deadline, bool is_urgent = false);
   // Returns the applied index, once it is known to be current and to reach the hybrid time `time`.
   Task<Result<LogIndex>> commit_through_time(HybridTime time, MonotonicTime deadline);
   // Succeeds once every entry of at most `time` that will ever be committed has been applied. It

@@ -3,9 +3,9 @@
 #include <cstdint>
 #include <string>
 
-#include "base/work_sizes.h"
 #include "base/bytes.h"
 #include "base/time.h"
+#include "base/work_sizes.h"
 #include "replication/replica_set.pb.h"
 
 namespace waybill::replication {

@@ -107,9 +107,9 @@ void Replica::record_maintenance_bytes(std::uint64_t byte_count) {
   member_->get_leadership()->get_maintenance_pacer().record_bytes(byte_count);
 }
 
-Task<Status> Replica::confirm_primary(Term term, MonotonicTime deadline) {
+Task<Status> Replica::confirm_primary(Term term, MonotonicTime deadline, Urgency urgency) {
   CO_ASSIGN_OR_RETURN(const auto leadership, find_role(*member_, term));
-  co_return co_await leadership->confirm_leadership(deadline);
+  co_return co_await leadership->confirm_leadership(deadline, urgency == Urgency::immediate);
 }
 
 Status Replica::check_follower_read(Duration max_lag) {

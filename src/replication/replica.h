@@ -19,7 +19,7 @@ class LocalMember;
 
 enum class Urgency : std::uint8_t {
   batched,
-  // Skips the group commit delay. For ownership entries and bulk copies.
+  // Skips the group commit delay. For ownership entries, bulk copies and scans.
   immediate,
 };
 
@@ -74,7 +74,8 @@ class Replica {
 
   // Succeeds once it is known that, at the time of the call, no later term had a primary.
   // Concurrent callers share one quorum exchange. Relies on no clock.
-  Task<Status> confirm_primary(Term term, MonotonicTime deadline);
+  Task<Status> confirm_primary(Term term, MonotonicTime deadline,
+                               Urgency urgency = Urgency::batched);
 
   // Succeeds if this member is a follower that may serve reads: not recovering, not rebuilding and
   // within max_follower_lag. A primary refuses with follower_lagging.

@@ -5,9 +5,9 @@
 #include <optional>
 #include <string>
 
-#include "base/work_sizes.h"
 #include "base/bytes.h"
 #include "base/time.h"
+#include "base/work_sizes.h"
 #include "replication/options.h"
 #include "routing/options.h"
 #include "rpc/client.h"

@@ -6,8 +6,8 @@
 #include <optional>
 #include <vector>
 
-#include "base/work_sizes.h"
 #include "base/bytes.h"
+#include "base/work_sizes.h"
 #include "rpc/frame.h"
 #include "runtime/input_buffer.h"
 

@@ -3,9 +3,9 @@
 #include <chrono>
 #include <cstdint>
 
-#include "base/work_sizes.h"
 #include "base/bytes.h"
 #include "base/time.h"
+#include "base/work_sizes.h"
 #include "replication/options.h"
 
 namespace waybill::shard {

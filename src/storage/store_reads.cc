@@ -3,14 +3,12 @@
 #include <algorithm>
 #include <utility>
 
-#include "runtime/executor.h"
 #include "base/work_sizes.h"
+#include "runtime/executor.h"
 #include "storage/store.h"
 
 namespace waybill::storage {
 namespace {
-
-
 
 // Accumulates the result of one ScanRequest over several passes.
 class ScanCollector {
@@ -44,7 +42,8 @@ class ScanCollector {
     return entries_.size() >= request_.max_entries || byte_count_ >= request_.max_bytes;
   }
   bool is_inline_limit_reached() const {
-    return entries_.size() >= work_sizes::slice_item_count || byte_count_ >= work_sizes::slice_bytes;
+    return entries_.size() >= work_sizes::slice_item_count ||
+           byte_count_ >= work_sizes::slice_bytes;
   }
 
   void exclude_visited_keys() {

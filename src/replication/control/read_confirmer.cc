@@ -8,9 +8,12 @@ ReadConfirmer::ReadConfirmer(MemberContext& context, Consensus& consensus,
       consensus_(consensus),
       group_commit_(group_commit),
       round_requested_(context.runtime),
+      urgency_raised_(context.runtime),
       round_confirmed_{Condition(context.runtime), Condition(context.runtime)} {}
 
-std::uint64_t ReadConfirmer::request_round() {
+std::uint64_t ReadConfirmer::request_round(bool is_urgent) {
+  is_next_round_urgent_ |= is_urgent;
+  if (is_urgent) urgency_raised_.notify_all();
   round_requested_.notify_all();
   return requested_round_ = started_round_ + 1;
 }
@@ -32,11 +35,13 @@ Task<> ReadConfirmer::run_loop() {
   while (true) {
     while (requested_round_ == started_round_) co_await round_requested_.wait();
     const MonotonicTime release_time = group_commit_.get_next_release_time();
-    if (!runtime.get_pacer().is_paced() && runtime.get_monotonic_time() < release_time) {
-      co_await sleep_until(runtime, release_time);
+    if (!is_next_round_urgent_ && !runtime.get_pacer().is_paced() &&
+        runtime.get_monotonic_time() < release_time) {
+      co_await urgency_raised_.wait(release_time);
     }
     co_await wait_for_end_of_turn(runtime);
     if (is_stopped_) co_return;
+    is_next_round_urgent_ = false;
     const std::uint64_t round = ++started_round_;
     consensus_.run_step([](Core& core) {
       core.start_round();

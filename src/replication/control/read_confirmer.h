@@ -16,8 +16,8 @@ class ReadConfirmer {
  public:
   ReadConfirmer(MemberContext& context, Consensus& consensus, const GroupCommit& group_commit);
 
-  // Returns the first round that starts after this call.
-  std::uint64_t request_round();
+  // Returns the first round that starts after this call. An urgent one waits for no batch.
+  std::uint64_t request_round(bool is_urgent);
   bool is_confirmed(std::uint64_t round) const { return confirmed_round_ >= round; }
   // Suspends until `round` may be confirmed or stop() is called. Resumes with false at `deadline`.
   WaitAwaiter wait_for_round(std::uint64_t round, MonotonicTime deadline) {
@@ -35,11 +35,13 @@ class ReadConfirmer {
   Consensus& consensus_;
   const GroupCommit& group_commit_;
   bool is_stopped_ = false;
+  bool is_next_round_urgent_ = false;
   // Invariant: confirmed_round_ <= started_round_ <= confirmed_round_ + 1.
   std::uint64_t confirmed_round_ = 0;
   std::uint64_t started_round_ = 0;
   std::uint64_t requested_round_ = 0;
   Condition round_requested_;
+  Condition urgency_raised_;
   // For the round in flight and for the next.
   std::array<Condition, 2> round_confirmed_;
 };

@@ -7,10 +7,7 @@
 #include "replication/methods.h"
 
 namespace waybill::router {
-namespace {
-
-
-}  // namespace
+namespace {}  // namespace
 
 ShardDirectory::ShardDirectory(Runtime& runtime, const Options& options, rpc::Client& rpc_client,
                                replication::ReplicaSetClient& config_client,

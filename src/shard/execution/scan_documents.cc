@@ -143,7 +143,8 @@ Task<Result<ScanOutput::Reply>> scan_documents(ReadContext& context,
     scan->is_slow = true;
     scan->cursor.reset();
   }
-  CO_RETURN_IF_ERROR(co_await authority.confirm());
+  // A cursor's batches follow one another, so a wait for the writers' batch limits its throughput.
+  CO_RETURN_IF_ERROR(co_await authority.confirm(replication::Urgency::immediate));
   if (!scan->first_key.empty()) {
     context.statistics.record_operation(scan->cursor->get_schema()->incarnation, scan->first_key);
   }
