@@ -275,13 +275,20 @@ bool needs_index_entries(const IndexSpecification& index, const ShardKeyPattern&
       });
 }
 
-std::optional<std::size_t> find_index(ValueView hint, std::span<const IndexSpecification> indexes) {
-  const auto match = std::ranges::find_if(indexes, [&](const IndexSpecification& index) {
+Result<std::optional<std::size_t>> find_index(ValueView hint,
+                                              std::span<const IndexSpecification> indexes) {
+  const auto is_selected = [&](const IndexSpecification& index) {
     return hint.is_string() ? hint.as_string() == index.name
                             : document::are_values_equal(hint, index.get_key_pattern().as_value());
-  });
+  };
+  const auto match = std::ranges::find_if(indexes, is_selected);
   if (match == indexes.end()) return std::nullopt;
-  return static_cast<std::size_t>(match - indexes.begin());
+  const auto other = std::find_if(match + 1, indexes.end(), is_selected);
+  if (other == indexes.end()) return static_cast<std::size_t>(match - indexes.begin());
+  return make_error(
+      ErrorCode{181},
+      "the indexes '{}' and '{}' both have the key pattern {}; select one by its name", match->name,
+      other->name, document::format_value(hint));
 }
 
 }  // namespace waybill::query

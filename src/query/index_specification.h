@@ -67,7 +67,9 @@ Status check_index_for_sharding(const IndexSpecification& index,
 // False if the order of document keys already serves `index`, so that it needs no entries.
 bool needs_index_entries(const IndexSpecification& index, const document::ShardKeyPattern& pattern);
 
-// Returns the position in `indexes` of the one that `hint` (a name or a key pattern) selects.
-std::optional<std::size_t> find_index(ValueView hint, std::span<const IndexSpecification> indexes);
+// Returns the position in `indexes` of the one that `hint` (a name or a key pattern) selects. Fails
+// with AmbiguousIndexKeyPattern if several indexes have the pattern.
+Result<std::optional<std::size_t>> find_index(ValueView hint,
+                                              std::span<const IndexSpecification> indexes);
 
 }  // namespace waybill::query

@@ -44,3 +44,19 @@ test('an extra unique index on the shard key can be dropped, but not the last on
   await scans.insertMany([{ depot: 'north' }, { depot: 'north' }]);
   await assert.rejects(scans.dropIndex('depot_1'), { code: 370 });
 });
+
+test('a key pattern that two indexes have selects neither', async () => {
+  const database = client.db('ravelo');
+  const parcels = database.collection('ambiguous');
+  await parcels.createIndexes([
+    { key: { sent: 1 }, name: 'plain' },
+    { key: { sent: 1 }, name: 'unique', unique: true },
+  ]);
+  const indexes = await parcels.indexes();
+  const index = { keyPattern: { sent: 1 }, expireAfterSeconds: 0 };
+  await assert.rejects(database.command({ collMod: 'ambiguous', index }), { code: 181 });
+  await assert.rejects(parcels.dropIndex({ sent: 1 }), { code: 181 });
+  await assert.rejects(parcels.findOne({}, { hint: { sent: 1 } }), { code: 27 });
+  assert.equal(await parcels.findOne({}, { hint: 'plain' }), null);
+  assert.deepEqual(await parcels.indexes(), indexes);
+});

@@ -97,7 +97,7 @@ Status select_dropped_index(const routing::CollectionMetadata& metadata,
     return make_error(ErrorCode::type_mismatch,
                       "dropIndexes.index must be a name, a key pattern or an array of names");
   }
-  const std::optional<std::size_t> position = query::find_index(selector, indexes);
+  ASSIGN_OR_RETURN(const auto position, query::find_index(selector, indexes));
   if (!position)
     return make_error(ErrorCode::index_not_found, "index not found: {}",
                       document::format_value(selector));
@@ -168,7 +168,7 @@ Result<query::IndexSpecification> select_expiring_index(const routing::Collectio
                                                         const ExpiryChange& change,
                                                         messages::SetIndexExpiryRequest& request) {
   ASSIGN_OR_RETURN(Specifications indexes, messages::parse_indexes(metadata));
-  const std::optional<std::size_t> position = query::find_index(change.selector, indexes);
+  ASSIGN_OR_RETURN(const auto position, query::find_index(change.selector, indexes));
   if (!position) {
     return make_error(ErrorCode::index_not_found, "cannot find index {} for ns {}",
                       document::format_value(change.selector), metadata.name());

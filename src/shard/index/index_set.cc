@@ -62,8 +62,9 @@ Result<IndexSet> IndexSet::compile(const routing::CollectionMetadata& metadata) 
 
 Result<const Index*> IndexSet::resolve_hint(const PlanRequest& request) const {
   if (get_natural_direction(request.hint).is_number()) return nullptr;
-  if (const std::optional<std::size_t> position =
-          query::find_index(request.hint, specifications_)) {
+  const auto selected = query::find_index(request.hint, specifications_);
+  if (!selected.ok()) return Error{ErrorCode::index_not_found, selected.error().message};
+  if (const std::optional<std::size_t> position = *selected) {
     const auto index = std::ranges::find_if(indexes_, [&](const Index& candidate) {
       return candidate.get_specification().name == specifications_[*position].name;
     });
