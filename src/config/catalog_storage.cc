@@ -221,10 +221,12 @@ std::string make_mark_key(std::string_view collection, std::string_view session)
 }
 
 storage::RangeReader make_mark_reader(storage::Store& store, std::string_view collection,
-                                      std::size_t chunk_size) {
+                                      std::size_t chunk_size, std::string_view resume_key) {
   const std::string prefix =
       collection.empty() ? make_key(mark_tag) : make_mark_key(collection, "");
-  storage::RangeReader reader(store, storage::make_prefix_range(prefix), chunk_size);
+  storage::KeyRange range = storage::make_prefix_range(prefix);
+  if (range.contains(resume_key)) range.begin = resume_key;
+  storage::RangeReader reader(store, std::move(range), chunk_size);
   reader.pin_snapshot();
   return reader;
 }

@@ -36,7 +36,7 @@ std::string make_mark_key(std::string_view collection, std::string_view session)
 // Returns a reader of the stored session marks of one snapshot. An empty `collection` selects the
 // marks of all names.
 storage::RangeReader make_mark_reader(storage::Store& store, std::string_view collection,
-                                      std::size_t chunk_size);
+                                      std::size_t chunk_size, std::string_view resume_key = {});
 Task<Result<std::vector<MarkRecord>>> read_marks(storage::RangeReader& reader);
 
 }  // namespace waybill::config

@@ -116,7 +116,11 @@ Plan plan_shard_removal(const Catalog& catalog, std::string_view name,
     return start_draining(catalog, *shard);
   }
   CatalogChange change;
-  if (range_count > 0 || catalog.find_unfinished_migration(id) != nullptr) {
+  const bool holds_marks =
+      std::ranges::any_of(catalog.cluster.uncollected_marks(), [&](const UncollectedMarks& marks) {
+        return std::ranges::count(marks.shard_ids(), shard->id()) > 0;
+      });
+  if (range_count > 0 || holds_marks || catalog.find_unfinished_migration(id) != nullptr) {
     reply.set_state(messages::RemoveShardReply::ONGOING);
     return change;
   }

@@ -21,6 +21,14 @@ std::vector<ShardId> get_named_shards(const Catalog& catalog, const Collection& 
   return shards;
 }
 
+UncollectedMarks describe_marks(const Collection& collection, const std::vector<ShardId>& shards) {
+  UncollectedMarks marks;
+  marks.set_collection(collection.get_name());
+  marks.set_incarnation(to_underlying(collection.get_incarnation()));
+  for (const ShardId shard : shards) marks.add_shard_ids(to_underlying(shard));
+  return marks;
+}
+
 }  // namespace
 
 CollectionCoordinator::CollectionCoordinator(const Context& context)
@@ -51,6 +59,11 @@ Task<> CollectionCoordinator::run_dispatch() {
       if (group) continue;
       group = std::make_unique<TaskGroup>(context_.runtime);
       group->spawn(run_step(get_step(collection)));
+    }
+    for (const UncollectedMarks& source : context_.catalog.cluster.uncollected_marks()) {
+      if (collected_incarnations_.insert(source.incarnation()).second) {
+        tasks_.spawn(run_mark_collection(source), WorkClass::maintenance);
+      }
     }
     co_await context_.log.wait_for_change();
   }
@@ -97,7 +110,28 @@ Task<> CollectionCoordinator::finish_step(const Step& step, Finisher finish) {
   });
 }
 
+// Owners that get the marks now need no config service for any write.
+Task<Status> CollectionCoordinator::prepare_inheritance(const Step& step) {
+  const Collection& collection = *find_collection_at(step);
+  if (collection.record.metadata().pulls_inherited_marks()) co_return Status();
+  const std::optional<Status> distributed = co_await run_with_deadline(
+      context_.runtime,
+      marks_.distribute_marks(step.collection, step.incarnation, collection.get_table().get_owners()),
+      context_.runtime.get_deadline_after(context_.options.mark_inheritance_timeout));
+  if (distributed) co_return *distributed;
+  co_await context_.commit_until_done([&]() -> Plan {
+    CatalogChange change;
+    if (const Collection* created = find_collection_at(step)) {
+      edit_collection(*created, change).mutable_record()->mutable_metadata()->set_pulls_inherited_marks(true);
+    }
+    return change;
+  });
+  co_return Status();
+}
+
 Task<Status> CollectionCoordinator::create_incarnation(const Step& step) {
+  CO_RETURN_IF_ERROR(co_await prepare_inheritance(step));
+  if (find_collection_at(step) == nullptr) co_return Status();
   const Collection& collection = *find_collection_at(step);
   const std::vector<ShardId> owners = collection.get_table().get_owners();
   std::vector<messages::CreateIncarnationRequest> requests;
@@ -108,7 +142,6 @@ Task<Status> CollectionCoordinator::create_incarnation(const Step& step) {
     calls.push_back(context_.shards.call_until_answered(owner, shard_methods::create_incarnation,
                                                         requests.back()));
   }
-  CO_RETURN_IF_ERROR(co_await marks_.distribute_marks(step.collection, step.incarnation, owners));
   co_await when_all(context_.runtime, std::move(calls));
   co_await finish_step(step, [](const Collection& created) {
     CatalogChange change;
@@ -138,15 +171,17 @@ Task<Status> CollectionCoordinator::rename_collection(const Step& step) {
   *request.mutable_metadata() = collection.record.rekeyed_metadata();
   const std::string& target = request.metadata().name();
   const std::vector<ShardId> owners = collection.get_table().get_owners();
+  UncollectedMarks own_marks = describe_marks(collection, owners);
+  // Under its new name, the incarnation can no longer pull the marks of the old one.
+  if (collection.record.metadata().pulls_inherited_marks()) {
+    CO_RETURN_IF_ERROR(co_await marks_.distribute_marks(step.collection, step.incarnation, owners));
+  }
   while (context_.catalog.find_collection(target) != nullptr)
     co_await context_.log.wait_for_change();
   co_await context_.shards.call_each_until_answered(owners, shard_methods::rename_incarnation,
                                                     request);
   // A write that took effect under either name must not be applied again by a retry.
-  messages::ReadMarksRequest read_request;
-  read_request.set_incarnation(to_underlying(step.incarnation));
-  read_request.set_is_renamed(true);
-  CO_RETURN_IF_ERROR(co_await marks_.collect_marks(step.collection, read_request, owners));
+  CO_RETURN_IF_ERROR(co_await marks_.collect_marks(std::move(own_marks)));
   CO_RETURN_IF_ERROR(co_await marks_.distribute_marks(target, step.incarnation, owners));
   co_await finish_step(
       step, [this](const Collection& renamed) { return finish_rename(context_.catalog, renamed); });
@@ -183,17 +218,36 @@ Task<Status> CollectionCoordinator::drop_incarnation(const Step& step) {
     }
     return change;
   });
-  messages::ReadMarksRequest read_request;
-  read_request.set_incarnation(request.incarnation());
-  CO_RETURN_IF_ERROR(co_await marks_.collect_marks(step.collection, read_request, shards));
-  // The catalog holds every mark now, so a successor that repeats this step needs none of them.
-  for (const ShardId shard : shards) tasks_.spawn(purge_marks(shard, step.incarnation));
-  co_await finish_step(step, [](const Collection& dropped) {
+  co_await finish_step(step, [this](const Collection& dropped) {
     CatalogChange change;
+    *edit_cluster(context_.catalog, change).add_uncollected_marks() =
+        describe_marks(dropped, get_named_shards(context_.catalog, dropped));
     change.add_removed_collections(dropped.get_name());
     return change;
   });
   co_return Status();
+}
+
+Task<> CollectionCoordinator::run_mark_collection(UncollectedMarks source) {
+  while (true) {
+    const Status status = co_await marks_.collect_marks(source);
+    if (status.ok()) break;
+    WAYBILL_LOG(context_.runtime, warning, "mark_collection_failed", "collection={} error={}",
+                source.collection(), status.error().to_string());
+    co_await sleep_for(context_.runtime, context_.options.retry_delay);
+  }
+  // The catalog holds every mark now, so a successor that repeats this task needs none of them.
+  for (const std::uint32_t id : source.shard_ids()) {
+    tasks_.spawn(purge_marks(ShardId{id}, IncarnationId{source.incarnation()}));
+  }
+  co_await context_.commit_until_done([&]() -> Plan {
+    CatalogChange change;
+    auto& sources = *edit_cluster(context_.catalog, change).mutable_uncollected_marks();
+    const auto found = std::ranges::find(sources, source.incarnation(), &UncollectedMarks::incarnation);
+    if (found != sources.end()) sources.erase(found);
+    return change;
+  });
+  collected_incarnations_.erase(source.incarnation());
 }
 
 template <typename Request>

@@ -3,6 +3,7 @@
 #include <map>
 #include <memory>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -53,12 +54,16 @@ class CollectionCoordinator {
   Task<std::optional<messages::WriteError>> poll_shards(
       const std::vector<ShardId>& shards, rpc::Method<Request, messages::OperationProgress> method,
       Request request);
+  Task<Status> prepare_inheritance(const Step& step);
+  Task<> run_mark_collection(UncollectedMarks source);
   Task<> purge_marks(ShardId shard, IncarnationId incarnation);
   bool has_owner_in_migration(const Collection& collection) const;
 
   const Context& context_;
   SessionMarks marks_;
   std::map<Step, std::unique_ptr<TaskGroup>> steps_;
+  // The incarnations whose marks a task is collecting.
+  std::set<std::uint64_t> collected_incarnations_;
   TaskGroup tasks_;
 };
 

@@ -50,6 +50,7 @@ CommandService::CommandService(const Context& context, rpc::Server& server,
   add_handler(server, methods::split_ranges, &CommandService::split_ranges);
   add_handler(server, methods::merge_ranges, &CommandService::merge_ranges);
   add_handler(server, methods::move_range, &CommandService::move_range);
+  add_handler(server, methods::read_inherited_marks, &CommandService::read_inherited_marks);
   add_handler(server, methods::record_absent_write, &CommandService::record_absent_write);
   add_handler(server, methods::add_shard, &CommandService::add_shard);
   add_handler(server, methods::remove_shard, &CommandService::remove_shard);
@@ -216,6 +217,12 @@ Task<Result<messages::MigrationDecision>> CommandService::decide_migration(
     return plan;
   }));
   co_return std::move(decision);
+}
+
+Task<Result<messages::ReadMarksReply>> CommandService::read_inherited_marks(
+    const messages::ReadInheritedMarksRequest& request) {
+  SessionMarks marks(context_);
+  co_return co_await marks.read_inherited_marks(request, get_request_deadline());
 }
 
 Task<Result<messages::AbsentWriteReply>> CommandService::record_absent_write(

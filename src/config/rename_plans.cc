@@ -31,6 +31,7 @@ Plan plan_rename(const Catalog& catalog, const messages::RenameCollectionRequest
            .mutable_rekeyed_metadata();
   renamed = source->record.metadata();
   renamed.set_name(request.target());
+  renamed.clear_pulls_inherited_marks();
   renamed.set_key_version(to_underlying(source->get_table().get_version()) + 1);
   return change;
 }

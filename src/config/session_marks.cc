@@ -10,126 +10,205 @@ namespace waybill::config {
 
 namespace shard_methods = messages::shard_methods;
 
-Task<Status> SessionMarks::collect_marks(std::string collection, messages::ReadMarksRequest request,
-                                         std::vector<ShardId> shards) {
-  MarksBySession marks;
+std::vector<UncollectedMarks> SessionMarks::find_uncollected_marks(std::string_view collection) const {
+  std::vector<UncollectedMarks> sources;
+  for (const UncollectedMarks& source : context_.catalog.cluster.uncollected_marks()) {
+    if (source.collection() == collection) sources.push_back(source);
+  }
+  return sources;
+}
+
+Task<Status> SessionMarks::collect_marks(UncollectedMarks source) {
   std::vector<Task<Status>> reads;
-  reads.reserve(shards.size());
-  for (const ShardId shard : shards) reads.push_back(merge_shard_marks(shard, request, marks));
+  for (const std::uint32_t id : source.shard_ids()) {
+    reads.push_back(collect_shard_marks(source, ShardId{id}));
+  }
   const std::vector<Status> results = co_await when_all(context_.runtime, std::move(reads));
   for (const Status& status : results) CO_RETURN_IF_ERROR(status);
-  CO_RETURN_IF_ERROR(co_await remove_stored_marks(collection, marks));
-
-  for (auto next = marks.begin(); next != marks.end();) {
-    CatalogChange change;
-    for (std::uint32_t count = 0; count < context_.options.mark_chunk_size && next != marks.end();
-         ++count, ++next) {
-      MarkRecord& record = *change.add_marks();
-      record.set_collection(collection);
-      record.set_session(next->first);
-      record.set_transaction_number(next->second.transaction_number);
-      record.set_write_time_ms(next->second.write_time_ms);
-    }
-    co_await context_.commit_until_done([&]() -> Plan { return add_cluster_record(change); });
-  }
   co_return Status();
 }
 
-Task<Status> SessionMarks::merge_shard_marks(ShardId shard, messages::ReadMarksRequest request,
-                                             MarksBySession& marks) {
+Task<Status> SessionMarks::collect_shard_marks(const UncollectedMarks& source, ShardId shard) {
+  messages::ReadMarksRequest request;
+  request.set_incarnation(source.incarnation());
   do {
     CO_ASSIGN_OR_RETURN(
         const messages::ReadMarksReply reply,
         co_await context_.shards.call_until_answered(shard, shard_methods::read_marks, request));
-    const std::int64_t now_ms = context_.log.get_logged_time_ms();
-    for (const messages::SessionMark& received : reply.marks()) {
-      const Mark mark{received.transaction_number(),
-                      now_ms - static_cast<std::int64_t>(received.age_ms())};
-      Mark& highest = marks.try_emplace(received.session(), mark).first->second;
-      if (mark.transaction_number > highest.transaction_number) highest = mark;
+    if (!reply.marks().empty()) {
+      CO_RETURN_IF_ERROR(co_await store_higher_marks(source.collection(), reply));
     }
     request.set_resume_key(reply.resume_key());
   } while (!request.resume_key().empty());
   co_return Status();
 }
 
-// Leaves in `marks` only those above the stored ones.
-Task<Status> SessionMarks::remove_stored_marks(const std::string& collection,
-                                               MarksBySession& marks) {
-  storage::RangeReader reader =
-      make_mark_reader(context_.log.get_store(), collection, context_.options.mark_chunk_size);
-  while (!reader.is_complete()) {
-    CO_ASSIGN_OR_RETURN(const std::vector<MarkRecord> chunk, co_await read_marks(reader));
-    for (const MarkRecord& stored : chunk) {
-      const auto found = marks.find(stored.session());
-      if (found != marks.end() && found->second.transaction_number <= stored.transaction_number()) {
-        marks.erase(found);
-      }
-    }
-    co_await yield(context_.runtime);
+Task<Status> SessionMarks::store_higher_marks(const std::string& collection,
+                                              const messages::ReadMarksReply& reply) {
+  std::vector<std::string> keys;
+  for (const messages::SessionMark& mark : reply.marks()) {
+    keys.push_back(make_mark_key(collection, mark.session()));
   }
+  CO_ASSIGN_OR_RETURN(const storage::Store::Pin pin,
+                      co_await context_.log.get_store().pin_keys(std::move(keys)));
+  co_await context_.commit_until_done([&]() -> Plan {
+    CatalogChange change;
+    const std::int64_t now_ms = context_.log.get_logged_time_ms();
+    for (const messages::SessionMark& mark : reply.marks()) {
+      const std::optional<MarkRecord> stored = find_stored_mark(collection, mark.session());
+      if (stored && stored->transaction_number() >= mark.transaction_number()) continue;
+      MarkRecord& record = *change.add_marks();
+      record.set_collection(collection);
+      record.set_session(mark.session());
+      record.set_transaction_number(mark.transaction_number());
+      record.set_write_time_ms(now_ms - static_cast<std::int64_t>(mark.age_ms()));
+    }
+    return change.marks().empty() ? change : add_cluster_record(std::move(change));
+  });
   co_return Status();
+}
+
+Task<Result<messages::ReadMarksReply>> SessionMarks::read_chunk(storage::RangeReader& reader) {
+  CO_ASSIGN_OR_RETURN(const std::vector<MarkRecord> chunk, co_await read_marks(reader));
+  messages::ReadMarksReply reply;
+  const std::int64_t now_ms = context_.log.get_logged_time_ms();
+  for (const MarkRecord& stored : chunk) {
+    messages::SessionMark& mark = *reply.add_marks();
+    mark.set_session(stored.session());
+    mark.set_transaction_number(stored.transaction_number());
+    mark.set_age_ms(std::max<std::int64_t>(now_ms - stored.write_time_ms(), 0));
+  }
+  if (!reader.is_complete()) reply.set_resume_key(reader.get_position());
+  co_return reply;
 }
 
 Task<Status> SessionMarks::distribute_marks(std::string collection, IncarnationId incarnation,
                                             std::vector<ShardId> owners) {
+  while (!find_uncollected_marks(collection).empty()) co_await context_.log.wait_for_change();
   storage::RangeReader reader =
       make_mark_reader(context_.log.get_store(), collection, context_.options.mark_chunk_size);
   while (!reader.is_complete()) {
-    CO_ASSIGN_OR_RETURN(const std::vector<MarkRecord> chunk, co_await read_marks(reader));
-    if (chunk.empty()) continue;
+    CO_ASSIGN_OR_RETURN(messages::ReadMarksReply chunk, co_await read_chunk(reader));
+    if (chunk.marks().empty()) continue;
     WAYBILL_PROBE(context_.runtime, "config_marks_inherited");
     messages::InheritMarksRequest request;
     request.set_incarnation(to_underlying(incarnation));
-    const std::int64_t now_ms = context_.log.get_logged_time_ms();
-    for (const MarkRecord& stored : chunk) {
-      messages::SessionMark& mark = *request.add_marks();
-      mark.set_session(stored.session());
-      mark.set_transaction_number(stored.transaction_number());
-      mark.set_age_ms(std::max<std::int64_t>(now_ms - stored.write_time_ms(), 0));
-    }
+    request.mutable_marks()->Swap(chunk.mutable_marks());
     co_await context_.shards.call_each_until_answered(owners, shard_methods::inherit_marks,
                                                       request);
   }
   co_return Status();
 }
 
+Task<Result<SessionMarks::ShardAnswers>> SessionMarks::ask_shards(std::string collection,
+                                                                  std::string session) {
+  ShardAnswers answers;
+  std::vector<Task<Result<messages::ReadMarksReply>>> calls;
+  for (const UncollectedMarks& source : find_uncollected_marks(collection)) {
+    WAYBILL_PROBE(context_.runtime, "config_uncollected_mark_read");
+    answers.incarnations.push_back(source.incarnation());
+    messages::ReadMarksRequest request;
+    request.set_incarnation(source.incarnation());
+    request.set_session(session);
+    for (const std::uint32_t id : source.shard_ids()) {
+      calls.push_back(context_.shards.call_shard(ShardId{id}, shard_methods::read_marks, request));
+    }
+  }
+  for (const auto& reply : co_await when_all(context_.runtime, std::move(calls))) {
+    if (!reply.ok()) {
+      co_return make_error(ErrorCode::timeout, "a shard of the dropped {} did not answer: {}",
+                           collection, reply.error().message);
+    }
+    for (const messages::SessionMark& mark : reply->marks()) {
+      answers.highest_number = std::max(answers.highest_number, {mark.transaction_number()});
+    }
+  }
+  co_return answers;
+}
+
+Task<Result<storage::Store::Pin>> SessionMarks::pin_mark(std::string_view collection,
+                                                         std::string_view session) {
+  return context_.log.get_store().pin_keys({make_mark_key(collection, session)});
+}
+
+std::optional<MarkRecord> SessionMarks::find_stored_mark(std::string_view collection,
+                                                         std::string_view session) const {
+  const storage::Value stored =
+      context_.log.get_store().get_cached(make_mark_key(collection, session)).value();
+  MarkRecord mark;
+  if (!stored || !mark.ParseFromString(*stored)) return std::nullopt;
+  return mark;
+}
+
+Task<Result<messages::ReadMarksReply>> SessionMarks::read_inherited_marks(
+    const messages::ReadInheritedMarksRequest& request, MonotonicTime deadline) {
+  CO_RETURN_IF_ERROR(context_.log.get_replica().check_primary());
+  const std::string& name = request.name();
+  if (context_.catalog.find_collection(name, IncarnationId{request.incarnation()}) == nullptr) {
+    co_return make_error(ErrorCode::namespace_not_found, "{} was dropped or renamed", name);
+  }
+  if (request.session().empty()) {
+    if (!find_uncollected_marks(name).empty()) {
+      co_return make_error(ErrorCode::conflicting_operation_in_progress,
+                           "the session marks of the dropped {} are being collected", name);
+    }
+    storage::RangeReader reader = make_mark_reader(
+        context_.log.get_store(), name, context_.options.mark_chunk_size, request.resume_key());
+    co_return co_await read_chunk(reader);
+  }
+  CO_ASSIGN_OR_RETURN(ShardAnswers answers, co_await ask_shards(name, request.session()));
+  // A successor may have stored the marks that the shards no longer have.
+  CO_RETURN_IF_ERROR(co_await context_.log.prepare_linearizable_read(deadline));
+  CO_ASSIGN_OR_RETURN(const storage::Store::Pin pin, co_await pin_mark(name, request.session()));
+  if (const std::optional<MarkRecord> stored = find_stored_mark(name, request.session())) {
+    answers.highest_number = std::max(answers.highest_number, {stored->transaction_number()});
+  }
+  messages::ReadMarksReply reply;
+  if (answers.highest_number) reply.add_marks()->set_transaction_number(*answers.highest_number);
+  co_return reply;
+}
+
 Task<Result<messages::AbsentWriteReply>> SessionMarks::record_absent_write(
     const messages::AbsentWriteRequest& request, MonotonicTime deadline) {
-  std::vector<std::string> keys(1, make_mark_key(request.name(), request.session()));
+  CO_RETURN_IF_ERROR(context_.log.get_replica().check_primary());
+  CO_ASSIGN_OR_RETURN(const ShardAnswers answers,
+                      co_await ask_shards(request.name(), request.session()));
   CO_ASSIGN_OR_RETURN(const storage::Store::Pin pin,
-                      co_await context_.log.get_store().pin_keys(std::move(keys)));
+                      co_await pin_mark(request.name(), request.session()));
   messages::AbsentWriteReply reply;
   CO_RETURN_IF_ERROR(co_await context_.log.commit_plan(
-      deadline, [&] { return plan_absent_write(request, reply); }));
+      deadline, [&] { return plan_absent_write(request, answers, reply); }));
   co_return reply;
 }
 
 Plan SessionMarks::plan_absent_write(const messages::AbsentWriteRequest& request,
+                                     const ShardAnswers& answers,
                                      messages::AbsentWriteReply& reply) const {
   CatalogChange change;
-  if (const Collection* collection = context_.catalog.find_collection(request.name())) {
-    if (!collection->is_visible()) RETURN_IF_ERROR(require_active(*collection));
+  const Collection* collection = context_.catalog.find_collection(request.name());
+  if (collection != nullptr && !collection->is_visible()) RETURN_IF_ERROR(require_active(*collection));
+  const bool has_later_drop = std::ranges::any_of(
+      find_uncollected_marks(request.name()), [&](const UncollectedMarks& source) {
+        return std::ranges::count(answers.incarnations, source.incarnation()) == 0;
+      });
+  if (collection != nullptr || has_later_drop) {
     reply.set_outcome(messages::AbsentWriteReply::COLLECTION_EXISTS);
     return change;
   }
   RETURN_IF_ERROR(require_no_rename_to(context_.catalog, request.name()));
-  MarkRecord mark;
-  const storage::Value stored =
-      context_.log.get_store().get_cached(make_mark_key(request.name(), request.session())).value();
-  if (stored && mark.ParseFromString(*stored) &&
-      mark.transaction_number() >= request.transaction_number()) {
-    if (mark.transaction_number() > request.transaction_number() || !mark.is_absent_write()) {
-      reply.set_outcome(messages::AbsentWriteReply::ALREADY_USED);
-    }
+  const std::int64_t number = request.transaction_number();
+  const std::optional<MarkRecord> stored = find_stored_mark(request.name(), request.session());
+  if (stored && stored->transaction_number() == number && stored->is_absent_write()) return change;
+  if (answers.highest_number >= number || (stored && stored->transaction_number() >= number)) {
+    reply.set_outcome(messages::AbsentWriteReply::ALREADY_USED);
     return change;
   }
+  MarkRecord& mark = *change.add_marks();
   mark.set_collection(request.name());
   mark.set_session(request.session());
-  mark.set_transaction_number(request.transaction_number());
+  mark.set_transaction_number(number);
   mark.set_write_time_ms(context_.log.get_logged_time_ms());
   mark.set_is_absent_write(true);
-  *change.add_marks() = std::move(mark);
   return add_cluster_record(std::move(change));
 }
 

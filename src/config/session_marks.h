@@ -1,27 +1,30 @@
 #pragma once
 
-#include <map>
+#include <optional>
 #include <string>
 #include <vector>
 
 #include "config/context.h"
 #include "messages/shard_administration.pb.h"
+#include "storage/range_reader.h"
 
 namespace waybill::config {
 
 // Carries session marks from a dropped incarnation to the later ones of its name, so that a write
-// retried across a drop is refused instead of applied twice. Only for the primary.
+// retried across a drop is refused instead of applied twice. Neither the drop nor the next creation waits for all of them. Only for the primary.
 class SessionMarks {
  public:
   explicit SessionMarks(const Context& context) : context_(context) {}
 
-  // Stores the marks that `shards` hold for `incarnation`. Requires their tombstones.
-  Task<Status> collect_marks(std::string collection, messages::ReadMarksRequest request,
-                             std::vector<ShardId> shards);
+  // Stores the marks of an incarnation that takes no more writes under the name.
+  Task<Status> collect_marks(UncollectedMarks source);
 
-  // Installs the stored marks of `collection` on the first owners of `incarnation`.
+  // Installs the marks of `collection` on `owners` of `incarnation`, once they are collected.
   Task<Status> distribute_marks(std::string collection, IncarnationId incarnation,
                                 std::vector<ShardId> owners);
+
+  Task<Result<messages::ReadMarksReply>> read_inherited_marks(
+      const messages::ReadInheritedMarksRequest& request, MonotonicTime deadline);
 
   Task<Result<messages::AbsentWriteReply>> record_absent_write(
       const messages::AbsentWriteRequest& request, MonotonicTime deadline);
@@ -30,19 +33,24 @@ class SessionMarks {
   Task<> run_expiry();
 
  private:
-  struct Mark {
-    std::int64_t transaction_number = 0;
-    std::int64_t write_time_ms = 0;
+  // What the shards with uncollected marks of a name know of one session.
+  struct ShardAnswers {
+    std::vector<std::uint64_t> incarnations;
+    std::optional<std::int64_t> highest_number;
   };
-  using MarksBySession = std::map<std::string, Mark>;
 
-  Task<Status> merge_shard_marks(ShardId shard, messages::ReadMarksRequest request,
-                                 MarksBySession& marks);
-  Task<Status> remove_stored_marks(const std::string& collection, MarksBySession& marks);
+  std::vector<UncollectedMarks> find_uncollected_marks(std::string_view collection) const;
+  Task<Status> collect_shard_marks(const UncollectedMarks& source, ShardId shard);
+  Task<Status> store_higher_marks(const std::string& collection, const messages::ReadMarksReply& reply);
+  // Read the stored mark afterwards: a shard forgets its marks once they are stored.
+  Task<Result<ShardAnswers>> ask_shards(std::string collection, std::string session);
+  Task<Result<storage::Store::Pin>> pin_mark(std::string_view collection, std::string_view session);
+  // Requires that the mark's key is pinned.
+  std::optional<MarkRecord> find_stored_mark(std::string_view collection, std::string_view session) const;
+  Task<Result<messages::ReadMarksReply>> read_chunk(storage::RangeReader& reader);
   Task<Status> remove_expired_marks();
   // Requires that the key of the session's mark is pinned.
-  Plan plan_absent_write(const messages::AbsentWriteRequest& request,
-                         messages::AbsentWriteReply& reply) const;
+  Plan plan_absent_write(const messages::AbsentWriteRequest& request, const ShardAnswers& answers, messages::AbsentWriteReply& reply) const;
   // Adds the cluster record, with the logged time and the next marks_version, to `change`.
   CatalogChange add_cluster_record(CatalogChange change) const;
 

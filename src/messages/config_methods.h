@@ -22,6 +22,7 @@ inline constexpr rpc::Method<EnableShardingRequest, ConfigAcknowledgement> enabl
 inline constexpr rpc::Method<CreateIndexesRequest, CollectionChangeReply> create_indexes{315};
 inline constexpr rpc::Method<DropIndexesRequest, CollectionChangeReply> drop_indexes{316};
 inline constexpr rpc::Method<AbsentWriteRequest, AbsentWriteReply> record_absent_write{317};
+inline constexpr rpc::Method<ReadInheritedMarksRequest, ReadMarksReply> read_inherited_marks{370};
 inline constexpr rpc::Method<SetIndexExpiryRequest, CollectionChangeReply> set_index_expiry{318};
 inline constexpr rpc::Method<RenameCollectionRequest, CollectionChangeReply> rename_collection{319};
 

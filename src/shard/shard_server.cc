@@ -14,6 +14,7 @@
 #include "shard/migration/donor.h"
 #include "shard/migration/recipient.h"
 #include "shard/ownership/ownership_check.h"
+#include "shard/sessions/mark_inheritance.h"
 #include "shard/sessions/session_expiry.h"
 #include "shard/state/change_record.h"
 #include "shard/state/shard_key_cache.h"
@@ -46,7 +47,8 @@ class ShardServer::Components final : StateMachine::Listener {
         replica_(runtime, options_.replication, server, store, state_machine_),
         context_{{runtime, options_, store, shard_key_cache_}, replica_, catalog_, overlay_},
         read_context_{context_, replica_, ownership_check_, statistics_},
-        write_context_{context_, ownership_check_, statistics_, document_writer_},
+        write_context_{context_, ownership_check_, statistics_, document_writer_, mark_inheritance_},
+        mark_inheritance_(context_, client),
         resolver_(context_, ownership_check_, client),
         cleaner_(context_, document_writer_),
         donor_(context_, resolver_),
@@ -178,6 +180,7 @@ class ShardServer::Components final : StateMachine::Listener {
     primary_tasks_.spawn(document_writer_.run_cleanup(context_));
     primary_tasks_.spawn(donor_.run_release());
     primary_tasks_.spawn(statistics_.run_maintenance());
+    primary_tasks_.spawn(mark_inheritance_.run_pulls());
     primary_tasks_.spawn(run_session_expiry(context_));
     primary_tasks_.spawn(start_document_tasks());
   }
@@ -219,6 +222,7 @@ class ShardServer::Components final : StateMachine::Listener {
   LogContext context_;
   ReadContext read_context_;
   WriteContext write_context_;
+  MarkInheritance mark_inheritance_;
   MigrationResolver resolver_;
   OrphanCleaner cleaner_;
   Donor donor_;

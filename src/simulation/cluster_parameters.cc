@@ -74,6 +74,7 @@ void draw_config_options(ParameterSource& source, node::Settings& settings) {
   DRAW_PARAMETER(source, settings, config.migration_silence_timeout, 1s, 3s);
   DRAW_PARAMETER(source, settings, config.max_carried_ranges, 1, 256);
   DRAW_PARAMETER(source, settings, config.mark_chunk_size, 3, 4096);
+  DRAW_PARAMETER(source, settings, config.mark_inheritance_timeout, 0ms, 5ms, 100ms);
   DRAW_PARAMETER(source, settings, config.mark_expiry_interval, 1s, 10min);
   DRAW_PARAMETER(source, settings, config.membership_poll_interval, 1s, 10s);
   DRAW_PARAMETER(source, settings, config.balancer.is_initially_enabled, false, true);

@@ -1,5 +1,6 @@
 #include "shard/administration/incarnations.h"
 
+#include "shard/conversions.h"
 #include "shard/ownership/catalog_changes.h"
 #include "shard/sessions/session_records.h"
 #include "storage/range_reader.h"
@@ -41,13 +42,9 @@ Task<Status> inherit_marks(LogContext& context, const messages::InheritMarksRequ
   const WriteBatch::Step step = [&]() -> Status {
     if (context.catalog.is_dropped(incarnation)) return {};
     for (const messages::SessionMark& source : request.marks()) {
-      HighWaterMark mark;
-      mark.set_transaction_number(source.transaction_number());
-      mark.set_state(HighWaterMark::INHERITED);
-      mark.set_logged_time_ms(context.catalog.get_logged_time_ms() -
-                              static_cast<std::int64_t>(source.age_ms()));
       RETURN_IF_ERROR(write_batch.defer_missing(stage_merged_mark(
-          write_batch, make_high_water_mark_key(incarnation, source.session()), mark)));
+          write_batch, make_high_water_mark_key(incarnation, source.session()),
+          make_inherited_mark(source, context.catalog.get_logged_time_ms()))));
     }
     return {};
   };
@@ -103,10 +100,14 @@ Task<Status> drop_incarnation(LogContext& context,
 Task<Result<messages::ReadMarksReply>> read_marks(LogContext& context,
                                                   const messages::ReadMarksRequest& request) {
   const IncarnationId incarnation{request.incarnation()};
-  CO_RETURN_IF_ERROR(context.replica.check_primary());
-  if (!request.is_renamed()) CO_RETURN_IF_ERROR(check_dropped(context.catalog, incarnation));
+  CO_ASSIGN_OR_RETURN(const replication::Term term, context.replica.check_primary());
+  // A deposed primary may lack the last marks. An applied tombstone follows all of them.
+  if (!context.catalog.is_dropped(incarnation)) {
+    CO_RETURN_IF_ERROR(co_await context.replica.confirm_primary(term, get_request_deadline(context.runtime)));
+  }
   storage::KeyRange range = make_incarnation_range(high_water_mark_tag, incarnation);
-  range.begin.append(request.resume_key());
+  range.begin.append(request.session().empty() ? request.resume_key() : request.session());
+  if (!request.session().empty()) range.end = get_next_key(range.begin);
   storage::RangeReader reader(context.store, std::move(range), context.options.mark_chunk_count);
   const std::int64_t logged_time_ms = context.catalog.get_logged_time_ms();
   CO_ASSIGN_OR_RETURN(const std::vector<storage::KeyValue> entries, co_await reader.read_chunk());

@@ -1,5 +1,7 @@
 #include "shard/execution/write_command.h"
 
+#include "shard/sessions/mark_inheritance.h"
+
 namespace waybill::shard {
 
 WriteCommand::WriteCommand(WriteContext& context, const messages::RequestHeader& header,
@@ -10,14 +12,16 @@ WriteCommand::WriteCommand(WriteContext& context, const messages::RequestHeader&
       query_context_(messages::make_query_context(context.runtime, let_variables)),
       write_batch_(context) {}
 
-Status WriteCommand::run_session_step(const Collection& collection, Step step) {
+Result<bool> WriteCommand::run_session_step(const Collection& collection, Step step) {
   RETURN_IF_ERROR(write_batch_.check_primary());
   ASSIGN_OR_RETURN(WriteSession session,
-                   WriteSession::open(write_batch_, *collection.schema, identity_));
+                   WriteSession::open(write_batch_, collection, identity_, inherited_mark_));
+  if (lacks_inherited_marks(collection) && !session.has_stored_mark() && !has_read_inherited_mark_) return false;
   Status status = step(collection, session);
   session.stage_mark();
   write_batch_.append_staged(context_.ownership_check.select_write_urgency());
-  return status;
+  RETURN_IF_ERROR(std::move(status));
+  return true;
 }
 
 Task<Status> WriteCommand::run_step(const KeyAccess& access, Step step) {
@@ -32,10 +36,15 @@ Task<Status> WriteCommand::run_step(const KeyAccess& access, Step step) {
     CO_ASSIGN_OR_RETURN(const Collection* collection,
                         co_await context_.ownership_check.admit_request(
                             header_, access, context_.ownership_check.get_deadline(header_)));
-    Status status = run_session_step(*collection, step);
+    Result<bool> has_run = run_session_step(*collection, step);
+    if (has_run.ok() && !*has_run) {
+      CO_ASSIGN_OR_RETURN(inherited_mark_, co_await context_.mark_inheritance.read_mark(collection->schema, identity_.session(), get_deadline()));
+      has_read_inherited_mark_ = true;
+      continue;
+    }
     if (!write_batch_.has_missing()) {
       write_batch_.release_loaded();
-      co_return status;
+      co_return has_run.ok() ? Status() : Status(std::move(has_run).error());
     }
     // One disk job loads all keys that the step is likely to read.
     if (write_batch_.has_missing_key()) {

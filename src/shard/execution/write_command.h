@@ -37,13 +37,17 @@ class WriteCommand {
   Task<Status> wait_for_commit() { return write_batch_.wait_for_commit(get_deadline()); }
 
  private:
-  Status run_session_step(const Collection& collection, Step step);
+  // Returns false, without running `step`, if it needs the session's inherited mark.
+  Result<bool> run_session_step(const Collection& collection, Step step);
 
   WriteContext& context_;
   const messages::RequestHeader& header_;
   const messages::WriteIdentity& identity_;
   query::QueryContext query_context_;
   WriteBatch write_batch_;
+  // The config service's answer, once it has been asked.
+  bool has_read_inherited_mark_ = false;
+  std::optional<HighWaterMark> inherited_mark_;
 };
 
 }  // namespace waybill::shard

@@ -8,6 +8,7 @@
 namespace waybill::shard {
 
 class DocumentWriter;
+class MarkInheritance;
 class OwnershipCheck;
 class Statistics;
 
@@ -15,6 +16,7 @@ struct WriteContext : LogContext {
   OwnershipCheck& ownership_check;
   Statistics& statistics;
   DocumentWriter& document_writer;
+  MarkInheritance& mark_inheritance;
 };
 
 // Takes the content of `request`.

@@ -29,7 +29,8 @@ MigrationSource::MigrationSource(StoreContext& context, const Collection& collec
       filter_{collection.schema->key_version, interval,
               make_incarnation_range(high_water_mark_tag, collection.schema->incarnation),
               make_incarnation_range(record_tag, collection.schema->incarnation),
-              make_interval_range(collection.schema->document_prefix, interval)},
+              make_interval_range(collection.schema->document_prefix, interval),
+ collection.record.metadata().pulls_inherited_marks()},
       unread_ranges_{filter_.marks, filter_.records, filter_.documents} {}
 
 bool MigrationSource::Filter::is_transferred(std::string_view key,
@@ -39,6 +40,7 @@ bool MigrationSource::Filter::is_transferred(std::string_view key,
   if (!value) return false;
   if (marks.contains(key)) {
     if (!parsed_mark.ParseFromArray(value->data(), static_cast<int>(value->size()))) return true;
+    if (omits_inherited_marks && parsed_mark.state() == HighWaterMark::INHERITED) return false;
     return may_have_written(parsed_mark, key_version, interval);
   }
   if (!records.contains(key)) return false;

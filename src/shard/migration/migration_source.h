@@ -47,6 +47,7 @@ class MigrationSource {
     storage::KeyRange marks;
     storage::KeyRange records;
     storage::KeyRange documents;
+    bool omits_inherited_marks = false;
     // Reused, because a migration examines the mark of every session.
     mutable HighWaterMark parsed_mark;
   };

@@ -100,6 +100,14 @@ HighWaterMark seal_mark(const HighWaterMark& mark, HighWaterMark::State state) {
   return sealed;
 }
 
+HighWaterMark make_inherited_mark(const messages::SessionMark& source, std::int64_t logged_time_ms) {
+  HighWaterMark mark;
+  mark.set_transaction_number(source.transaction_number());
+  mark.set_state(HighWaterMark::INHERITED);
+  mark.set_logged_time_ms(logged_time_ms - static_cast<std::int64_t>(source.age_ms()));
+  return mark;
+}
+
 HighWaterMark merge_marks(HighWaterMark local, HighWaterMark incoming) {
   if (local.has_bounds_key_version() && incoming.has_bounds_key_version() &&
       local.bounds_key_version() == incoming.bounds_key_version()) {

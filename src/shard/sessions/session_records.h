@@ -5,6 +5,7 @@
 #include <string>
 #include <string_view>
 
+#include "messages/config_records.pb.h"
 #include "shard/records.pb.h"
 #include "shard/state/storage_keys.h"
 #include "shard/state/write_batch.h"
@@ -37,6 +38,8 @@ bool may_have_written(const HighWaterMark& mark, std::uint64_t key_version,
 
 // Returns `mark` without the fields that describe its transaction.
 HighWaterMark seal_mark(const HighWaterMark& mark, HighWaterMark::State state);
+
+HighWaterMark make_inherited_mark(const messages::SessionMark& source, std::int64_t logged_time_ms);
 
 // Returns a mark that refuses and answers all that either argument does.
 HighWaterMark merge_marks(HighWaterMark local, HighWaterMark incoming);

@@ -1,6 +1,5 @@
 #include "shard/sessions/write_session.h"
 
-#include "shard/ownership/catalog.h"
 #include "shard/sessions/packed_results.h"
 
 namespace waybill::shard {
@@ -23,8 +22,8 @@ Error set_outcome_unknown(Error error) {
 
 }  // namespace
 
-Result<WriteSession> WriteSession::open(WriteBatch& write_batch, const Schema& schema,
-                                        const messages::WriteIdentity& identity) {
+Result<WriteSession> WriteSession::open(WriteBatch& write_batch, const Collection& collection, const messages::WriteIdentity& identity, const std::optional<HighWaterMark>& inherited_mark) {
+  const Schema& schema = *collection.schema;
   if (identity.session().empty() || identity.session().size() > max_session_bytes) {
     return make_error(ErrorCode::bad_value, "session has {} bytes, expected 1 to {}",
                       identity.session().size(), max_session_bytes);
@@ -33,11 +32,16 @@ Result<WriteSession> WriteSession::open(WriteBatch& write_batch, const Schema& s
   session.mark_key_ = make_high_water_mark_key(schema.incarnation, identity.session());
   ASSIGN_OR_RETURN(std::optional<HighWaterMark> mark,
                    read_high_water_mark(write_batch, session.mark_key_));
+  session.has_stored_mark_ = mark.has_value();
+  if (!mark) mark = inherited_mark;
   if (mark && mark->transaction_number() >= identity.transaction_number()) {
     session.mark_ = *std::move(mark);
     RETURN_IF_ERROR(session.check_mark());
   } else {
-    if (mark) {
+    // Every owner pulls such a mark by itself, so its successor need not accompany every migration.
+    const bool is_pulled = mark && mark->state() == HighWaterMark::INHERITED &&
+                           collection.record.metadata().pulls_inherited_marks();
+    if (mark && !is_pulled) {
       session.mark_ = seal_mark(*mark, HighWaterMark::ACTIVE);
     } else {
       session.mark_.set_bounds_key_version(schema.key_version);

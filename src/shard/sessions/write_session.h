@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "shard/conversions.h"
-#include "shard/ownership/schema.h"
+#include "shard/ownership/catalog.h"
 #include "shard/sessions/session_records.h"
 
 namespace waybill::shard {
@@ -22,9 +22,11 @@ class WriteSession {
     std::string complete_below;
   };
 
-  // Fails if the session's high-water mark refuses the transaction number.
-  static Result<WriteSession> open(WriteBatch& write_batch, const Schema& schema,
-                                   const messages::WriteIdentity& identity);
+  // Fails if the session's high-water mark refuses the transaction number. `inherited_mark`, if
+  // given, stands in for a missing one.
+  static Result<WriteSession> open(WriteBatch& write_batch, const Collection& collection, const messages::WriteIdentity& identity, const std::optional<HighWaterMark>& inherited_mark);
+  // False if the shard had no mark of the session.
+  bool has_stored_mark() const { return has_stored_mark_; }
 
   // Returns the recorded result of a single-document statement, if there is one.
   Result<std::optional<messages::StatementResult>> find_result(std::uint32_t statement_index);
@@ -59,6 +61,7 @@ class WriteSession {
   const messages::WriteIdentity& identity_;
   std::string mark_key_;
   HighWaterMark mark_;
+  bool has_stored_mark_ = false;
   bool is_changed_ = false;
 };
 
