@@ -3,6 +3,7 @@
 #include <rocksdb/db.h>
 
 #include <atomic>
+#include <chrono>
 #include <cstdint>
 #include <thread>
 #include <vector>
@@ -12,8 +13,9 @@
 namespace waybill::storage {
 
 // Compaction is triggered by the size of new files, and tombstones are tiny, so removed data would
-// stay on disk. This compacts the key ranges that hold it. It reads the tombstones from the table
-// files, so a restart or a rebuild forgets nothing.
+// stay on disk. This deletes the files that hold nothing else, and compacts the rest of the removed
+// ranges. It reads the tombstones from the table files, so a restart or a rebuild forgets nothing.
+// See journal/reclamation.md.
 class SpaceReclaimer {
  public:
   // Sets `is_running` for the duration of each compaction.
@@ -28,13 +30,17 @@ class SpaceReclaimer {
   void stop();
 
  private:
-  std::vector<KeyRange> select_ranges(bool is_disk_full) const;
-  bool has_tombstone_in(const KeyRange& range) const;
-  void compact_ranges(const std::vector<KeyRange>& ranges);
+  struct Inventory;
+
+  Inventory list_tombstones() const;
+  std::vector<KeyRange> select_ranges(const Inventory& inventory, bool is_disk_full) const;
+  void delete_covered_files(const Inventory& inventory);
+  void compact_ranges(std::vector<KeyRange> ranges);
 
   rocksdb::DB& database_;
   std::atomic<bool>& is_running_;
   std::atomic<bool> is_cancelled_ = false;
+  std::chrono::steady_clock::time_point start_time_ = std::chrono::steady_clock::now();
   std::thread thread_;
 };
 

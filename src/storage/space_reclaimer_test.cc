@@ -1,5 +1,6 @@
 #include <filesystem>
 #include <random>
+#include <thread>
 
 #include "storage/testing/rocksdb_fixture.h"
 
@@ -82,6 +83,50 @@ TEST_F(ReclamationTest, FreesKeysThatWereRemovedOneByOne) {
   store_->apply(std::move(batch), store_->get_applied_position());
   ASSERT_TRUE(runtime_.run_task(store_->flush()).ok());
   EXPECT_TRUE(runtime_.run_task(wait_for_share(0.7)));
+}
+
+// Small files, so that a range covers several of them.
+TEST_F(RocksDbStoreTest, DeletingCoveredFilesSparesSnapshotsAndLaterValues) {
+  const auto engine = *make_rocksdb_engine_factory("target_file_size_base=65536")
+                           .open_engine(directory_, {mebibyte});
+  std::mt19937_64 random(1);
+  Model expected;
+  const auto put_values = [&](int first, int last) {
+    EngineBatch batch{.entries = {{"", "metadata"}}};
+    for (int number = first; number < last; ++number) {
+      auto& [key, value] = *expected.insert_or_assign(std::to_string(number), "").first;
+      while (value.size() < 1000) append_little_endian(value, random());
+      batch.entries.push_back({key, value});
+    }
+    ASSERT_TRUE(engine->write(batch).ok());
+  };
+  const auto read_snapshot = [](const EngineSnapshot& snapshot) {
+    Model content;
+    const auto add_entry = [&](auto key, auto value) { return content.emplace(key, value).second; };
+    EXPECT_TRUE(snapshot.visit_range({"0"}, Direction::ascending, ReadMode::blocking, add_entry).ok());
+    return content;
+  };
+  const auto maintain_until = [&](auto is_done) {
+    for (int count = 0; count < 60'000; ++count) {
+      if (is_done(engine->run_maintenance(false))) return true;
+      std::this_thread::sleep_for(1ms);
+    }
+    return false;
+  };
+  for (int first = 10'000; first < 20'000; first += 1000) put_values(first, first + 1000);
+  ASSERT_TRUE(maintain_until([&](auto) { return engine->list_files().size() > 50; }));
+
+  std::unique_ptr<EngineSnapshot> old_snapshot = engine->create_snapshot();
+  const Model old_content = expected;
+  ASSERT_TRUE(engine->write({.removed_ranges = {{"11000", "17000"}}}).ok());
+  expected.erase(expected.find("11000"), expected.find("17000"));
+  put_values(13'000, 14'000);
+  maintain_until([count = 0](auto) mutable { return ++count > 100; });
+  EXPECT_EQ(read_snapshot(*old_snapshot), old_content);
+
+  old_snapshot.reset();
+  EXPECT_TRUE(maintain_until([](const auto& sizes) { return sizes.file_bytes < 5'500'000; }));
+  EXPECT_EQ(read_snapshot(*engine->create_snapshot()), expected);
 }
 
 }  // namespace

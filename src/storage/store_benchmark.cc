@@ -6,7 +6,6 @@
 #include <fcntl.h>
 
 #include <cmath>
-#include <cstdlib>
 #include <filesystem>
 #include <fstream>
 #include <future>
@@ -15,6 +14,7 @@
 
 #include "runtime/real/posix.h"
 #include "runtime/real/real_runtime.h"
+#include "storage/benchmark_support.h"
 #include "storage/rocksdb_engine.h"
 #include "storage/store.h"
 
@@ -23,20 +23,6 @@ namespace {
 
 constexpr std::size_t document_bytes = 2000;
 constexpr std::size_t concurrency = 32;
-
-std::string get_variable(const char* name, const char* default_value) {
-  const char* value = std::getenv(name);  // NOLINT(concurrency-mt-unsafe)
-  return value != nullptr ? value : default_value;
-}
-
-std::uint64_t read_process_counter(const std::string& file_name, std::string_view label) {
-  std::ifstream file("/proc/self/" + file_name);
-  for (std::string word; word != label && file >> word;) {
-  }
-  std::uint64_t value = 0;
-  file >> value;
-  return value;
-}
 
 // Of 100 operations, 80 read, 16 update and 4 insert; a follower sees only the writes. The rank of
 // a key by age follows Zipf's law.
