@@ -99,8 +99,21 @@ groups:
         annotations:
           summary: '{{ $labels.instance }} has too little disk space for writes other than deletes.'
 
+      - alert: WaybillBallastExhausted
+        expr: waybill_storage_ballast_bytes <= 2 * 1024 * 1024 and waybill_storage_disk_full == 1
+        labels: { severity: critical }
+        annotations:
+          summary: 'Deletes on {{ $labels.instance }} are about to fail too; free space on its disk.'
+
+      - alert: WaybillDiskLow
+        expr: waybill_storage_free_bytes < 2 * waybill_storage_reserve_bytes
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: '{{ $labels.instance }} has less than twice the free space at which it refuses inserts.'
+
       - alert: WaybillDiskFilling
-        expr: predict_linear(waybill_storage_free_bytes[6h], 86400) < 0
+        expr: predict_linear(waybill_storage_free_bytes[6h], 86400) < waybill_storage_reserve_bytes
         for: 1h
         labels: { severity: warning }
         annotations:
@@ -112,6 +125,19 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: 'The compaction backlog of {{ $labels.instance }} keeps growing; its disk is too slow.'
+
+      - alert: WaybillWritesWaitForCompaction
+        expr: min_over_time(waybill_storage_level0_files[10m]) >= 16
+        labels: { severity: critical }
+        annotations:
+          summary: 'Write-backs of {{ $labels.instance }} wait for compactions; its disk is too slow or full.'
+
+      # A queue that never drains adds no sample to the histogram of the next rule.
+      - alert: WaybillDiskReadsQueued
+        expr: min_over_time(waybill_storage_pending_reads[5m]) > 64
+        labels: { severity: warning }
+        annotations:
+          summary: 'More than 64 reads on {{ $labels.instance }} keep waiting for the disk.'
 
       - alert: WaybillSlowDiskReads
         expr: histogram_quantile(0.99, rate(waybill_storage_read_seconds_bucket[5m])) > 0.01

@@ -61,6 +61,9 @@ DiskSpace::DiskSpace(Runtime& runtime, std::string directory, std::shared_ptr<Ba
       full_gauge_(runtime.get_metrics().get_gauge(
           "waybill_storage_disk_full", "1 while writes other than deletes are refused.")),
       tasks_(runtime, WorkClass::maintenance) {
+  // A request may precede the first measurement in the background.
+  const Result<std::uint64_t> free_bytes = runtime.get_file_system().get_free_bytes(directory_);
+  if (free_bytes.ok()) free_bytes_ = *free_bytes;
   tasks_.spawn(run_measurements());
 }
 
@@ -86,7 +89,7 @@ Task<> DiskSpace::run_measurements() {
         [&file_system = runtime_.get_file_system(), directory = directory_, ballast = ballast_,
          store_bytes] { return measure_disk(file_system, directory, *ballast, store_bytes); });
     if (measurement.ok()) {
-      const bool was_full = is_full();
+      const bool was_full = full_gauge_.get_value() > 0;
       free_bytes_ = measurement->free_bytes;
       reserve_bytes_ = choose_reserve_bytes(store_bytes);
       free_gauge_.set_value(double(measurement->free_bytes));

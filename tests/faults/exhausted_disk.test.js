@@ -2,6 +2,7 @@
 import assert from 'node:assert/strict';
 import { randomBytes } from 'node:crypto';
 import { test } from 'node:test';
+import { assertCriticalAlerts } from '../harness/alerts.js';
 import { startCluster } from '../harness/cluster.js';
 import { waitUntil } from '../harness/process.js';
 import { createShardedCollection, listRanges, moveRange } from '../harness/sharding.js';
@@ -146,6 +147,7 @@ test('with the ballasts used up, writes get an error and reads go on', options, 
     return error?.code === outOfDiskSpace && /has no disk space left/.test(error.message);
   });
   assert.equal(await parcels.countDocuments(), parcelCount);
+  await assertCriticalAlerts(cluster, ['WaybillDiskFull', 'WaybillBallastExhausted']);
   await expectRecovery();
   assert.deepEqual(await cluster.getPids(), pids);
 });

@@ -81,8 +81,13 @@ describe('a shard whose disks fill up', { skip: !canMount }, () => {
   test('restarts, reads and deletes after another file has taken every free byte', async () => {
     await cluster.killNodes(...(await cluster.getMembers('shard0')));
     const filler = new DiskFiller(await cluster.getMembers('shard0'));
-    filler.stopGrowing();
     await restartMembers();
+    // The restart may delete obsolete files, whose space the filler takes next.
+    const members = await cluster.getMembers('shard0');
+    await waitUntil(
+      'every disk is full',
+      async () => (await cluster.sumMetric(members, 'waybill_storage_free_bytes')) < 1 << 20,
+    );
     await assert.rejects(insertMebibyte('parcels'), { code: outOfDiskSpace });
     assert.equal((await database.collection('parcels').deleteOne({ _id: 0 })).deletedCount, 1);
     assert.equal((await database.collection('parcels').findOne({ _id: 1 }))._id, 1);
