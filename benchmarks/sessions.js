@@ -1,7 +1,10 @@
 #!/usr/bin/env node
 // Times a move of 10 documents, a drop and the next insert, after many sessions have each written
-// once in another range of the collection.
+// once in another range of the collection. Then times moves in the new collection, and checks that
+// it refuses a retry from before the drop.
+import assert from 'node:assert/strict';
 import { randomUUID } from 'node:crypto';
+import { setTimeout as sleep } from 'node:timers/promises';
 import { parseArgs } from 'node:util';
 import { Long, UUID } from 'mongodb';
 import { startCluster } from '../tests/harness/cluster.js';
@@ -51,6 +54,14 @@ try {
     });
   await Promise.all(Array.from({ length: clientCount }, runClient));
 
+  const retriedCommand = { insert: 'scans', documents: [{ _id: 'retried' }], txnNumber: Long.ONE };
+  const retriedSession = client.startSession();
+  Object.assign(retriedSession.id ?? {}, { id: new UUID(randomUUID()) });
+  const sendRetried = () => client.db('ravelo').command(retriedCommand, { session: retriedSession });
+  const expectRefusedRetry = (/** @type {string} */ when) =>
+    printDuration(`${when}, refused retry`, () => assert.rejects(sendRetried(), { code: 175 }));
+  await sendRetried();
+
   const [range] = await listRanges(client, namespace);
   for (const shard of ['shard1', 'shard0', 'shard1']) {
     await printDuration(`move to ${shard}`, () => moveRange(client, namespace, range, shard));
@@ -61,6 +72,19 @@ try {
   await printDuration('first insert after the drop', () =>
     newClient.db('ravelo').collection('scans').insertOne({}),
   );
+  const newScans = await createShardedCollection(newClient, namespace, { _id: 1 });
+  const [newRange] = await listRanges(newClient, namespace);
+  await newScans.insertMany([...Array(9).keys()].map(() => ({})));
+  const moveNewRange = async (/** @type {string} */ when) => {
+    for (const shard of ['shard1', 'shard0']) {
+      await printDuration(`${when}, move to ${shard}`, () => moveRange(newClient, namespace, newRange, shard));
+    }
+  };
+  await expectRefusedRetry('during the inheritance');
+  await moveNewRange('during the inheritance');
+  await sleep(60_000);
+  await expectRefusedRetry('a minute later');
+  await moveNewRange('a minute later');
 } finally {
   await cluster.destroy();
 }
