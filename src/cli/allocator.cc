@@ -50,14 +50,6 @@ constexpr std::uint64_t max_growth_bytes_per_ms = 12 * mebibyte;
 // How much the process could grow, when it was last measured, before freed pages are purged.
 std::atomic<std::uint64_t> headroom_bytes = UINT64_MAX;
 
-std::uint64_t measure_anonymous_bytes() {
-  std::uint64_t size = 0;
-  std::uint64_t resident_pages = 0;
-  std::uint64_t file_pages = 0;
-  std::ifstream("/proc/self/statm") >> size >> resident_pages >> file_pages;
-  return (resident_pages - file_pages) * std::uint64_t(::getpagesize());
-}
-
 // Never returns.
 void run_purges() {
   ::pthread_setname_np(::pthread_self(), "purge");
@@ -175,6 +167,14 @@ bool merge_extents(extent_hooks_t* /*hooks*/, void* /*first_address*/, std::size
 }
 
 }  // namespace
+
+std::uint64_t measure_anonymous_bytes() {
+  std::uint64_t size = 0;
+  std::uint64_t resident_pages = 0;
+  std::uint64_t file_pages = 0;
+  std::ifstream("/proc/self/statm") >> size >> resident_pages >> file_pages;
+  return (resident_pages - file_pages) * std::uint64_t(::getpagesize());
+}
 
 void configure_allocator() {
   // jemalloc 5.3 does not apply malloc_conf's value to this arena. Every free extent of 8 MiB would

@@ -15,4 +15,6 @@ void configure_allocator();
 // them as soon as the process has nearly this much anonymous resident memory. Set it at start-up.
 inline std::atomic<std::uint64_t> max_resident_bytes = UINT64_MAX;
 
+std::uint64_t measure_anonymous_bytes();
+
 }  // namespace waybill::cli

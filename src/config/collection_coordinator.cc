@@ -116,13 +116,17 @@ Task<Status> CollectionCoordinator::prepare_inheritance(const Step& step) {
   if (collection.record.metadata().pulls_inherited_marks()) co_return Status();
   const std::optional<Status> distributed = co_await run_with_deadline(
       context_.runtime,
-      marks_.distribute_marks(step.collection, step.incarnation, collection.get_table().get_owners()),
+      marks_.distribute_marks(step.collection, step.incarnation,
+                              collection.get_table().get_owners()),
       context_.runtime.get_deadline_after(context_.options.mark_inheritance_timeout));
   if (distributed) co_return *distributed;
   co_await context_.commit_until_done([&]() -> Plan {
     CatalogChange change;
     if (const Collection* created = find_collection_at(step)) {
-      edit_collection(*created, change).mutable_record()->mutable_metadata()->set_pulls_inherited_marks(true);
+      edit_collection(*created, change)
+          .mutable_record()
+          ->mutable_metadata()
+          ->set_pulls_inherited_marks(true);
     }
     return change;
   });
@@ -243,7 +247,8 @@ Task<> CollectionCoordinator::run_mark_collection(UncollectedMarks source) {
   co_await context_.commit_until_done([&]() -> Plan {
     CatalogChange change;
     auto& sources = *edit_cluster(context_.catalog, change).mutable_uncollected_marks();
-    const auto found = std::ranges::find(sources, source.incarnation(), &UncollectedMarks::incarnation);
+    const auto found =
+        std::ranges::find(sources, source.incarnation(), &UncollectedMarks::incarnation);
     if (found != sources.end()) sources.erase(found);
     return change;
   });

@@ -51,7 +51,8 @@ class CommandService {
   ChangeReply move_range(const messages::MoveRangeRequest& request);
   Task<Result<messages::MigrationDecision>> decide_migration(
       const messages::DecideMigrationRequest& request);
-  Task<Result<messages::ReadMarksReply>> read_inherited_marks(const messages::ReadInheritedMarksRequest& request);
+  Task<Result<messages::ReadMarksReply>> read_inherited_marks(
+      const messages::ReadInheritedMarksRequest& request);
   Task<Result<messages::AbsentWriteReply>> record_absent_write(
       const messages::AbsentWriteRequest& request);
   Task<Result<messages::ShardRecord>> add_shard(const messages::AddShardRequest& request);

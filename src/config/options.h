@@ -60,7 +60,8 @@ struct Options {
   std::uint32_t max_carried_ranges = 256;
   // Session marks per log entry and per message.
   std::uint32_t mark_chunk_size = 4096;
-  // A creation waits this long for its owners to get the marks of the name. They pull the rest later.
+  // A creation waits this long for its owners to get the marks of the name. They pull the rest
+  // later.
   Duration mark_inheritance_timeout = 100ms;
   // Logged time for which the marks of a dropped collection are kept.
   Duration mark_retention = 24h;

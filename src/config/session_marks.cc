@@ -10,7 +10,8 @@ namespace waybill::config {
 
 namespace shard_methods = messages::shard_methods;
 
-std::vector<UncollectedMarks> SessionMarks::find_uncollected_marks(std::string_view collection) const {
+std::vector<UncollectedMarks> SessionMarks::find_uncollected_marks(
+    std::string_view collection) const {
   std::vector<UncollectedMarks> sources;
   for (const UncollectedMarks& source : context_.catalog.cluster.uncollected_marks()) {
     if (source.collection() == collection) sources.push_back(source);
@@ -186,7 +187,8 @@ Plan SessionMarks::plan_absent_write(const messages::AbsentWriteRequest& request
                                      messages::AbsentWriteReply& reply) const {
   CatalogChange change;
   const Collection* collection = context_.catalog.find_collection(request.name());
-  if (collection != nullptr && !collection->is_visible()) RETURN_IF_ERROR(require_active(*collection));
+  if (collection != nullptr && !collection->is_visible())
+    RETURN_IF_ERROR(require_active(*collection));
   const bool has_later_drop = std::ranges::any_of(
       find_uncollected_marks(request.name()), [&](const UncollectedMarks& source) {
         return std::ranges::count(answers.incarnations, source.incarnation()) == 0;

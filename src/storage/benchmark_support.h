@@ -22,5 +22,4 @@ inline std::uint64_t read_process_counter(const std::string& file_name, std::str
   return value;
 }
 
-
 }  // namespace waybill::storage

@@ -53,6 +53,14 @@ class JoiningSnapshot final : public EngineSnapshot {
     return make_value(std::move(joined));
   }
 
+  OptionalValues get_many(std::span<const std::string> keys) const override {
+    OptionalValues values = snapshot_->get_many(keys);
+    for (std::optional<Value>& value : values) {
+      if (value && *value && is_marker(**value)) value.reset();
+    }
+    return values;
+  }
+
   Status visit_range(const KeyRange& range, Direction direction, ReadMode mode,
                      const Visitor& visitor) const override {
     if (!is_visible(range)) {

@@ -69,8 +69,12 @@ TEST_F(ChunkedValuesTest, PinsOfLargeValuesWaitForEarlierOnes) {
   tasks.spawn(task_internal::store_result(store->pin_keys({"c"}), third, nullptr));
   world_.run_for(1s);
   EXPECT_FALSE(third);
+  Value reply = store->track_value(*store->get_cached("a"));
   first.reset();
-  world_.run_for(1s);
+  world_.run_for(100ms);
+  EXPECT_FALSE(third);
+  reply.reset();
+  world_.run_for(100ms);
   EXPECT_TRUE(third);
 }
 

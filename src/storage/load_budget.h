@@ -2,8 +2,10 @@
 
 #include <cstdint>
 #include <memory>
+#include <vector>
 
 #include "runtime/condition.h"
+#include "storage/types.h"
 
 namespace waybill::storage {
 
@@ -13,8 +15,8 @@ class LoadBudget {
  public:
   struct Releaser {
     void operator()(LoadBudget* budget) const {
-      budget->used_bytes_ -= byte_count;
-      budget->released_.notify_all();
+      budget->permitted_bytes_ -= byte_count;
+      budget->release_time_ = budget->runtime_.get_monotonic_time();
     }
 
     std::uint64_t byte_count;
@@ -22,26 +24,27 @@ class LoadBudget {
   using Permit = std::unique_ptr<LoadBudget, Releaser>;
 
   LoadBudget(Runtime& runtime, std::uint64_t limit_bytes)
-      : runtime_(runtime), limit_bytes_(limit_bytes), queue_(runtime), released_(runtime) {}
+      : runtime_(runtime), limit_bytes_(limit_bytes), queue_(runtime) {}
 
-  Task<Permit> acquire(std::uint64_t byte_count) {
-    const Mutex::Lock lock = co_await queue_.lock();
-    while (used_bytes_ > 0 && used_bytes_ + byte_count > limit_bytes_) {
-      if (!co_await released_.wait(runtime_.get_deadline_after(release_timeout))) break;
-    }
-    used_bytes_ += byte_count;
-    co_return Permit(this, {byte_count});
-  }
+  Task<Permit> acquire(std::uint64_t byte_count);
+  // Returns the same bytes, which count toward the budget until any thread destroys the result.
+  Value track_value(Value value);
 
  private:
-  // The holders may be waiting for the next request, which then exceeds the budget.
-  static constexpr Duration release_timeout = 3s;
+  struct TrackedValue {
+    std::weak_ptr<const Value> holder;
+    std::uint64_t byte_count = 0;
+    MonotonicTime deadline;
+  };
+
+  std::uint64_t count_used_bytes();
 
   Runtime& runtime_;
   std::uint64_t limit_bytes_;
-  std::uint64_t used_bytes_ = 0;
+  std::uint64_t permitted_bytes_ = 0;
+  MonotonicTime release_time_{};
+  std::vector<TrackedValue> tracked_values_;
   Mutex queue_;
-  Condition released_;
 };
 
 }  // namespace waybill::storage

@@ -50,22 +50,27 @@ std::pair<double, double> wait_until_settled(Engine& engine) {
     written_bytes = new_written_bytes;
     std::this_thread::sleep_for(100ms);
   }
-  return {double(file_bytes) / mebibyte, std::chrono::duration<double>(change_time - start_time).count()};
+  return {double(file_bytes) / mebibyte,
+          std::chrono::duration<double>(change_time - start_time).count()};
 }
 
-double read_io_mib(const std::string& name) { return double(read_process_counter("io", name)) / mebibyte; }
+double read_io_mib(const std::string& name) {
+  return double(read_process_counter("io", name)) / mebibyte;
+}
 
 void measure_reclamation(benchmark::State& state) {
   std::string directory = std::filesystem::temp_directory_path() / "waybill-benchmark-XXXXXX";
   CHECK(mkdtemp(directory.data()) != nullptr);
   const std::uint64_t range_count = std::stoull(get_variable("RANGES", "50"));
-  const std::uint64_t total_bytes = range_count * std::stoull(get_variable("RANGE_MIB", "80")) * mebibyte;
+  const std::uint64_t total_bytes =
+      range_count * std::stoull(get_variable("RANGE_MIB", "80")) * mebibyte;
   const std::uint64_t removed_count = std::stoull(get_variable("REMOVED_RANGES", "5"));
   while (state.KeepRunning()) {
     const auto engine = *make_rocksdb_engine_factory(get_variable("ROCKSDB_OPTIONS", ""))
                              .open_engine(directory, {64 * mebibyte});
     std::mt19937_64 random(1);
-    for (std::uint64_t bytes = 0; bytes < total_bytes; bytes += batch_bytes) write_batch(*engine, range_count, random);
+    for (std::uint64_t bytes = 0; bytes < total_bytes; bytes += batch_bytes)
+      write_batch(*engine, range_count, random);
     const double initial_mib = wait_until_settled(*engine).first;
     const double load_written_mib = read_io_mib("wchar:");
     const double load_read_mib = read_io_mib("rchar:");

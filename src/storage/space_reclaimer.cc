@@ -107,7 +107,8 @@ std::vector<KeyRange> SpaceReclaimer::select_ranges(const Inventory& inventory,
   const auto total_bytes = double(inventory.total_bytes);
   const auto is_worthwhile = [&](double byte_count, double min_share) {
     return byte_count >= min_reclaimed_bytes &&
-           byte_count >= total_bytes * (is_disk_full ? std::min(full_disk_share, min_share) : min_share);
+           byte_count >=
+               total_bytes * (is_disk_full ? std::min(full_disk_share, min_share) : min_share);
   };
   std::vector<KeyRange> ranges = inventory.get_ranges();
   std::uint64_t removed_bytes = 0;
@@ -121,7 +122,8 @@ std::vector<KeyRange> SpaceReclaimer::select_ranges(const Inventory& inventory,
     return ranges;
   }
   const double bytes_per_value = total_bytes / double(inventory.value_count + 1);
-  if (!is_worthwhile(double(inventory.removed_key_count) * bytes_per_value, min_key_share)) return {};
+  if (!is_worthwhile(double(inventory.removed_key_count) * bytes_per_value, min_key_share))
+    return {};
   return {{}};
 }
 

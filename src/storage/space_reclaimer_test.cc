@@ -103,7 +103,8 @@ TEST_F(RocksDbStoreTest, DeletingCoveredFilesSparesSnapshotsAndLaterValues) {
   const auto read_snapshot = [](const EngineSnapshot& snapshot) {
     Model content;
     const auto add_entry = [&](auto key, auto value) { return content.emplace(key, value).second; };
-    EXPECT_TRUE(snapshot.visit_range({"0"}, Direction::ascending, ReadMode::blocking, add_entry).ok());
+    EXPECT_TRUE(
+        snapshot.visit_range({"0"}, Direction::ascending, ReadMode::blocking, add_entry).ok());
     return content;
   };
   const auto maintain_until = [&](auto is_done) {

@@ -192,10 +192,10 @@ void Store::apply_mutation(WriteBatch::KeyMutation& mutation) {
 
 void Store::resize_value_cache() {
   const std::uint64_t scan_bytes = scan_cache_.get_byte_count();
-  const std::uint64_t used_bytes = get_engine_cache_bytes(options_) +
-                                   engine_->get_excess_cache_bytes() +
-                                   get_allocator_bytes(options_) + scan_bytes +
-                                   get_unwritten_bytes() + copies_per_value * largest_value_bytes_;
+  const std::uint64_t used_bytes =
+      get_engine_cache_bytes(options_) + engine_->get_excess_cache_bytes() +
+      get_allocator_bytes(options_) + scan_bytes + get_unwritten_bytes() + charged_bytes_ +
+      copies_per_value * largest_value_bytes_;
   cache_.set_capacity(options_.cache_bytes - std::min(options_.cache_bytes, used_bytes));
   cached_bytes_.set_value(double(cache_.get_byte_count()));
   scan_cache_bytes_.set_value(double(scan_bytes));

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/cleanup/cleanup.h>
+
 #include <atomic>
 #include <cstdint>
 #include <map>
@@ -119,6 +121,17 @@ class Store {
   // True if loading the key may count toward Options::max_loaded_bytes. Pin at most one such key
   // at a time.
   bool is_large(std::string_view key) const { return chunked_values_->find_value_bytes(key) > 0; }
+  // For a value that outlives its Pin in a reply. See LoadBudget::track_value.
+  Value track_value(Value value) {
+    return value->size() > options_.value_chunk_bytes ? load_budget_.track_value(std::move(value))
+                                                      : value;
+  }
+  // Takes `byte_count` from the value cache for other memory, until the result is destroyed.
+  [[nodiscard]] auto charge_memory(std::uint64_t byte_count) {
+    charged_bytes_ += byte_count;
+    resize_value_cache();
+    return absl::Cleanup([this, byte_count] { charged_bytes_ -= byte_count; });
+  }
   // Loads `keys`, so that the caller can then read them all from one state without suspending.
   Task<Result<Pin>> pin_keys(std::vector<std::string> keys);
 
@@ -245,6 +258,8 @@ class Store {
   std::uint64_t replay_bytes_ = 0;
   // Of those applied or loaded lately: it decays with each write-back.
   std::uint64_t largest_value_bytes_ = 0;
+  // Through charge_memory.
+  std::uint64_t charged_bytes_ = 0;
   std::uint64_t standby_put_count_ = 0;
   // Of the last batch with a mutation.
   bool is_standby_ = false;

@@ -42,9 +42,9 @@ Task<Status> inherit_marks(LogContext& context, const messages::InheritMarksRequ
   const WriteBatch::Step step = [&]() -> Status {
     if (context.catalog.is_dropped(incarnation)) return {};
     for (const messages::SessionMark& source : request.marks()) {
-      RETURN_IF_ERROR(write_batch.defer_missing(stage_merged_mark(
-          write_batch, make_high_water_mark_key(incarnation, source.session()),
-          make_inherited_mark(source, context.catalog.get_logged_time_ms()))));
+      RETURN_IF_ERROR(write_batch.defer_missing(
+          stage_merged_mark(write_batch, make_high_water_mark_key(incarnation, source.session()),
+                            make_inherited_mark(source, context.catalog.get_logged_time_ms()))));
     }
     return {};
   };
@@ -103,7 +103,8 @@ Task<Result<messages::ReadMarksReply>> read_marks(LogContext& context,
   CO_ASSIGN_OR_RETURN(const replication::Term term, context.replica.check_primary());
   // A deposed primary may lack the last marks. An applied tombstone follows all of them.
   if (!context.catalog.is_dropped(incarnation)) {
-    CO_RETURN_IF_ERROR(co_await context.replica.confirm_primary(term, get_request_deadline(context.runtime)));
+    CO_RETURN_IF_ERROR(
+        co_await context.replica.confirm_primary(term, get_request_deadline(context.runtime)));
   }
   storage::KeyRange range = make_incarnation_range(high_water_mark_tag, incarnation);
   range.begin.append(request.session().empty() ? request.resume_key() : request.session());

@@ -152,7 +152,7 @@ Task<Result<Reply>> get_documents(ReadContext& context, const messages::GetReque
   for (storage::Value& document : documents) {
     if (reply_bytes >= document::max_document_bytes) break;
     rpc::SharedField& answer = reply.add_field(messages::GetReply::kDocumentsFieldNumber);
-    if (document) answer.parts.push_back(std::move(document));
+    if (document) answer.parts.push_back(context.store.track_value(std::move(document)));
     reply_bytes += answer.get_size();
   }
   if (reply_bytes > context.options.slice_bytes) set_work_class(context.runtime, WorkClass::bulk);

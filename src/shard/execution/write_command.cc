@@ -16,7 +16,8 @@ Result<bool> WriteCommand::run_session_step(const Collection& collection, Step s
   RETURN_IF_ERROR(write_batch_.check_primary());
   ASSIGN_OR_RETURN(WriteSession session,
                    WriteSession::open(write_batch_, collection, identity_, inherited_mark_));
-  if (lacks_inherited_marks(collection) && !session.has_stored_mark() && !has_read_inherited_mark_) return false;
+  if (lacks_inherited_marks(collection) && !session.has_stored_mark() && !has_read_inherited_mark_)
+    return false;
   Status status = step(collection, session);
   session.stage_mark();
   write_batch_.append_staged(context_.ownership_check.select_write_urgency());
@@ -38,7 +39,9 @@ Task<Status> WriteCommand::run_step(const KeyAccess& access, Step step) {
                             header_, access, context_.ownership_check.get_deadline(header_)));
     Result<bool> has_run = run_session_step(*collection, step);
     if (has_run.ok() && !*has_run) {
-      CO_ASSIGN_OR_RETURN(inherited_mark_, co_await context_.mark_inheritance.read_mark(collection->schema, identity_.session(), get_deadline()));
+      CO_ASSIGN_OR_RETURN(inherited_mark_,
+                          co_await context_.mark_inheritance.read_mark(
+                              collection->schema, identity_.session(), get_deadline()));
       has_read_inherited_mark_ = true;
       continue;
     }

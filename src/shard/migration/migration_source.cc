@@ -26,11 +26,12 @@ void MigrationSource::Chunk::add_item(std::string key, storage::Value value) {
 MigrationSource::MigrationSource(StoreContext& context, const Collection& collection,
                                  KeyInterval interval)
     : context_(context),
-      filter_{collection.schema->key_version, interval,
+      filter_{collection.schema->key_version,
+              interval,
               make_incarnation_range(high_water_mark_tag, collection.schema->incarnation),
               make_incarnation_range(record_tag, collection.schema->incarnation),
               make_interval_range(collection.schema->document_prefix, interval),
- collection.record.metadata().pulls_inherited_marks()},
+              collection.record.metadata().pulls_inherited_marks()},
       unread_ranges_{filter_.marks, filter_.records, filter_.documents} {}
 
 bool MigrationSource::Filter::is_transferred(std::string_view key,

@@ -36,9 +36,10 @@ Task<Status> store_marks(LogContext& context, IncarnationId incarnation,
     const Collection* collection = context.catalog.find_collection(incarnation);
     if (collection == nullptr) return Error{ErrorCode::namespace_not_found};
     if (next != reply.marks().end()) {
-      ASSIGN_OR_RETURN(next, write_batch.stage_slice(next, reply.marks().end(), [&](const auto& mark) {
-        return stage_missing_mark(write_batch, incarnation, mark);
-      }));
+      ASSIGN_OR_RETURN(next,
+                       write_batch.stage_slice(next, reply.marks().end(), [&](const auto& mark) {
+                         return stage_missing_mark(write_batch, incarnation, mark);
+                       }));
     }
     return {};
   };
@@ -62,7 +63,8 @@ Task<Result<std::optional<HighWaterMark>>> MarkInheritance::read_mark(
   config_.expect_set_id(context_.catalog.get_config_set_id());
   const Result<messages::ReadMarksReply> reply = co_await config_.call_primary_idempotent(
       read_inherited_marks, request,
-      std::min(deadline, context_.runtime.get_deadline_after(context_.options.migration_call_timeout)));
+      std::min(deadline,
+               context_.runtime.get_deadline_after(context_.options.migration_call_timeout)));
   if (!reply.ok()) {
     co_return make_error(ErrorCode::shard_behind,
                          "cannot check the session against the dropped {}: {}", schema->name,

@@ -10,7 +10,8 @@
 
 namespace waybill::shard {
 
-// While this is true, a session without a mark on this shard may have one from a dropped incarnation.
+// While this is true, a session without a mark on this shard may have one from a dropped
+// incarnation.
 inline bool lacks_inherited_marks(const Collection& collection) {
   return collection.record.metadata().pulls_inherited_marks() &&
          !collection.record.has_inherited_marks();

@@ -100,7 +100,8 @@ HighWaterMark seal_mark(const HighWaterMark& mark, HighWaterMark::State state) {
   return sealed;
 }
 
-HighWaterMark make_inherited_mark(const messages::SessionMark& source, std::int64_t logged_time_ms) {
+HighWaterMark make_inherited_mark(const messages::SessionMark& source,
+                                  std::int64_t logged_time_ms) {
   HighWaterMark mark;
   mark.set_transaction_number(source.transaction_number());
   mark.set_state(HighWaterMark::INHERITED);

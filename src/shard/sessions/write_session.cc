@@ -22,7 +22,9 @@ Error set_outcome_unknown(Error error) {
 
 }  // namespace
 
-Result<WriteSession> WriteSession::open(WriteBatch& write_batch, const Collection& collection, const messages::WriteIdentity& identity, const std::optional<HighWaterMark>& inherited_mark) {
+Result<WriteSession> WriteSession::open(WriteBatch& write_batch, const Collection& collection,
+                                        const messages::WriteIdentity& identity,
+                                        const std::optional<HighWaterMark>& inherited_mark) {
   const Schema& schema = *collection.schema;
   if (identity.session().empty() || identity.session().size() > max_session_bytes) {
     return make_error(ErrorCode::bad_value, "session has {} bytes, expected 1 to {}",

@@ -24,7 +24,9 @@ class WriteSession {
 
   // Fails if the session's high-water mark refuses the transaction number. `inherited_mark`, if
   // given, stands in for a missing one.
-  static Result<WriteSession> open(WriteBatch& write_batch, const Collection& collection, const messages::WriteIdentity& identity, const std::optional<HighWaterMark>& inherited_mark);
+  static Result<WriteSession> open(WriteBatch& write_batch, const Collection& collection,
+                                   const messages::WriteIdentity& identity,
+                                   const std::optional<HighWaterMark>& inherited_mark);
   // False if the shard had no mark of the session.
   bool has_stored_mark() const { return has_stored_mark_; }
 

@@ -1,4 +1,5 @@
-// A name is used again while the session marks of its dropped incarnation are still on their shards.
+// A name is used again while the session marks of its dropped incarnation are still on their
+// shards.
 
 #include "simulation/scenarios/scenario.h"
 
@@ -12,8 +13,9 @@ class InheritanceScenario : public Scenario {
     const auto reads_all_marks = [](const Message& message) {
       return parse_request(shard_methods::read_marks, message).session().empty();
     };
-    return intercept_messages({.method_id = shard_methods::read_marks.id, .predicate = reads_all_marks},
-                              MessageAction::drop);
+    return intercept_messages(
+        {.method_id = shard_methods::read_marks.id, .predicate = reads_all_marks},
+        MessageAction::drop);
   }
 
   void expect_refused_retry(const LostReply& lost) {
@@ -59,7 +61,8 @@ TEST_F(InheritanceScenario, LaterOwnerPullsTheMarksAndThenNeedsNoConfigService) 
   const Range range = run_task(administration.read_layout(collection)).value().ranges.at(0);
   ASSERT_TRUE(run_task(administration.move_range(collection, range.min, "shard2")).is_ok);
   wait_for_pulls(2);
-  MessageRule& requests = intercept_requests(config_methods::read_inherited_marks.id, MessageAction::drop);
+  MessageRule& requests =
+      intercept_requests(config_methods::read_inherited_marks.id, MessageAction::drop);
   save_event(0, moved_key + 1);
   expect_refused_retry(lost);
   EXPECT_FALSE(requests.has_matched());
@@ -71,7 +74,8 @@ TEST_F(InheritanceScenario, RenameKeepsMarksThatWereNotPulled) {
   recreate_collection("shard1");
   const auto rename_collection = [&](const std::string& from, const std::string& to) {
     return connect_client(0).administration.run_command(
-        "admin", fmt::format("{{'renameCollection': '{0}.{1}', 'to': '{0}.{2}'}}", database_name, from, to));
+        "admin",
+        fmt::format("{{'renameCollection': '{0}.{1}', 'to': '{0}.{2}'}}", database_name, from, to));
   };
   const auto rename = start_task(rename_collection(collection, "renamed"));
   world_.run_for(200ms);
