@@ -11,7 +11,8 @@ const { values: flags } = parseArgs({ options: { gib: { type: 'string', default:
 const namespace = 'ravelo.shipments';
 const rangeCount = 50;
 const labelBytes = 2000;
-const documentCount = Math.round((Number(flags.gib) * 2 ** 30) / labelBytes / rangeCount) * rangeCount;
+const documentCount =
+  Math.round((Number(flags.gib) * 2 ** 30) / labelBytes / rangeCount) * rangeCount;
 const rangeSize = documentCount / rangeCount;
 const phases = [
   { name: 'one range', ranges: [25], restarts: false },
@@ -57,8 +58,12 @@ try {
     const output = await runProcess('du', ['-sm', ...directories]).catch(() => 'Infinity');
     return Math.max(...output.trim().split('\n').map(parseFloat));
   };
-  const liveMib = (Number(flags.gib) * 1024 * 1.03);
-  await waitUntil('the compactions have ended', async () => (await measureMib()) < liveMib, 600_000);
+  const liveMib = Number(flags.gib) * 1024 * 1.03;
+  await waitUntil(
+    'the compactions have ended',
+    async () => (await measureMib()) < liveMib,
+    600_000,
+  );
 
   const ranges = await listRanges(client, namespace);
   let ownedCount = rangeCount;
@@ -76,10 +81,13 @@ try {
     await waitUntil('every member has freed 95% of the ranges', isFreed, 600_000);
     const seconds = Math.round((performance.now() - startTime) / 1000);
     const finalMib = await measureMib();
-    console.log(`${name} (${Math.round(movedMib)} MiB): ${initialMib} to ${finalMib} MiB in ${seconds} s`);
+    console.log(
+      `${name} (${Math.round(movedMib)} MiB): ${initialMib} to ${finalMib} MiB in ${seconds} s`,
+    );
   }
   const finalCount = await shipments.countDocuments();
-  if (finalCount !== documentCount) throw new Error(`found ${finalCount} of ${documentCount} documents`);
+  if (finalCount !== documentCount)
+    throw new Error(`found ${finalCount} of ${documentCount} documents`);
 } finally {
   await cluster.destroy();
 }

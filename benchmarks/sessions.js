@@ -57,7 +57,8 @@ try {
   const retriedCommand = { insert: 'scans', documents: [{ _id: 'retried' }], txnNumber: Long.ONE };
   const retriedSession = client.startSession();
   Object.assign(retriedSession.id ?? {}, { id: new UUID(randomUUID()) });
-  const sendRetried = () => client.db('ravelo').command(retriedCommand, { session: retriedSession });
+  const sendRetried = () =>
+    client.db('ravelo').command(retriedCommand, { session: retriedSession });
   const expectRefusedRetry = (/** @type {string} */ when) =>
     printDuration(`${when}, refused retry`, () => assert.rejects(sendRetried(), { code: 175 }));
   await sendRetried();
@@ -77,7 +78,9 @@ try {
   await newScans.insertMany([...Array(9).keys()].map(() => ({})));
   const moveNewRange = async (/** @type {string} */ when) => {
     for (const shard of ['shard1', 'shard0']) {
-      await printDuration(`${when}, move to ${shard}`, () => moveRange(newClient, namespace, newRange, shard));
+      await printDuration(`${when}, move to ${shard}`, () =>
+        moveRange(newClient, namespace, newRange, shard),
+      );
     }
   };
   await expectRefusedRetry('during the inheritance');

@@ -99,11 +99,11 @@ groups:
         annotations:
           summary: '{{ $labels.instance }} has too little disk space for writes other than deletes.'
 
-      - alert: WaybillBallastExhausted
-        expr: waybill_storage_ballast_bytes <= 2 * 1024 * 1024 and waybill_storage_disk_full == 1
+      - alert: WaybillDiskExhausted
+        expr: max by (job, instance) (waybill_storage_waiting_for_space) == 1
         labels: { severity: critical }
         annotations:
-          summary: 'Deletes on {{ $labels.instance }} are about to fail too; free space on its disk.'
+          summary: '{{ $labels.instance }} has used up its ballast and cannot write; free space on its disk.'
 
       - alert: WaybillDiskLow
         expr: waybill_storage_free_bytes < 2 * waybill_storage_reserve_bytes

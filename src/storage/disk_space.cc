@@ -42,6 +42,13 @@ Result<Measurement> measure_disk(FileSystem& file_system, const std::string& dir
 
 }  // namespace
 
+Gauge& get_space_wait_gauge(Runtime& runtime, std::string_view writer) {
+  return runtime.get_metrics().get_gauge(
+      "waybill_storage_waiting_for_space",
+      "1 while a write finds no disk space, even in the ballast.",
+      fmt::format("writer=\"{}\"", writer));
+}
+
 DiskSpace::DiskSpace(Runtime& runtime, std::string directory, std::shared_ptr<Ballast> ballast,
                      SizeSource get_store_bytes, std::function<void()> handle_full)
     : runtime_(runtime),

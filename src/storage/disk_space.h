@@ -11,6 +11,9 @@
 
 namespace waybill::storage {
 
+// Is 1 while `writer` finds no room, even in the ballast.
+Gauge& get_space_wait_gauge(Runtime& runtime, std::string_view writer);
+
 // Keeps room on a store's disk for what frees space: log entries, write-backs and compactions.
 //
 // The disk counts as full while less than a *reserve* is free. If something else takes the reserve

@@ -392,6 +392,7 @@ Task<> Store::run_maintenance() {
 }
 
 Task<> Store::run_write_back() {
+  Gauge& space_wait = get_space_wait_gauge(runtime_, "write_back");
   Backoff backoff = make_damage_backoff();
   while (true) {
     while (!write_back_ && !is_write_back_due() &&
@@ -399,6 +400,7 @@ Task<> Store::run_write_back() {
       co_await write_back_due_.wait(write_back_deadline_);
     }
     const Status status = co_await write_frozen_memtable();
+    space_wait.set_value(find_space_error() != nullptr ? 1 : 0);
     if (status.ok()) {
       backoff.reset();
     } else if (is_recoverable(status.error())) {

@@ -147,7 +147,7 @@ test('with the ballasts used up, writes get an error and reads go on', options, 
     return error?.code === outOfDiskSpace && /has no disk space left/.test(error.message);
   });
   assert.equal(await parcels.countDocuments(), parcelCount);
-  await assertCriticalAlerts(cluster, ['WaybillDiskFull', 'WaybillBallastExhausted']);
+  await assertCriticalAlerts(cluster, ['WaybillDiskFull', 'WaybillDiskExhausted']);
   await expectRecovery();
   assert.deepEqual(await cluster.getPids(), pids);
 });

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "runtime/executor.h"
+#include "storage/disk_space.h"
 
 namespace waybill::replication {
 namespace {
@@ -83,6 +84,8 @@ Log::Log(Runtime& runtime, const Options& options, std::shared_ptr<storage::Ball
       files_mutex_(runtime),
       work_added_(runtime),
       tasks_(runtime, WorkClass::point) {
+  // An earlier log may have been stopped while it waited.
+  storage::get_space_wait_gauge(runtime_, "log").set_value(0);
   runtime_.get_hybrid_clock().observe_time(last_position_.time);
   tasks_.spawn(run_writer());
 }
@@ -244,10 +247,12 @@ Task<std::invoke_result_t<Job>> Log::run_until_written(std::uint64_t byte_count,
                                                return ballast->run_write(byte_count, priority, job);
                                              });
     if (result.ok() || result.error().code != ErrorCode::out_of_disk_space) {
-      space_error_.reset();
+      if (std::exchange(space_error_, std::nullopt))
+        storage::get_space_wait_gauge(runtime_, "log").set_value(0);
       co_return result;
     }
     if (!std::exchange(space_error_, result.error())) {
+      storage::get_space_wait_gauge(runtime_, "log").set_value(1);
       WAYBILL_PROBE(runtime_, "log_waited_for_space");
       WAYBILL_LOG(runtime_, error, "log_disk_full", "{}", result.error().message);
     }
