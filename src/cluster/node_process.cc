@@ -127,7 +127,9 @@ Status run_node(node::Settings settings) {
                        .log_level = settings.log_level,
                        .read_thread_count = settings.read_thread_count,
                        .handles_termination_signals = true});
-  runtime.get_pacer().set_max_period(settings.pacing_period);
+  // Otherwise the wait for a log batch could count as a stall of the primary.
+  runtime.get_pacer().set_max_period(
+      std::min(settings.pacing_period, settings.replication.get_heartbeat_interval() / 4));
   const std::uint64_t file_limit = raise_open_file_limit();
   if (settings.role == node::Role::router) limit_connections(runtime, file_limit, settings.router);
   RETURN_IF_ERROR(configure_security(runtime, settings));

@@ -10,7 +10,7 @@ std::vector<Setting> list_process_settings(Settings& settings) {
       {"pacing_period_ms", &settings.pacing_period,
        "Under steady load, a node reads requests up to this far apart, which saves CPU time and "
        "adds up to "
-       "twice this to a read; 0 reads them at once",
+       "twice this to a read; 0 reads them at once; at most a 16th of election_timeout_ms applies",
        0, 20},
       {"log_level", &settings.log_level, "debug, info, warning, error or off"},
       {"failure_domain", &settings.failure_domain,

@@ -22,8 +22,8 @@ constexpr int max_urgent_percent = 20;
 // A loop is busy above these shares of its time in all work, and in bulk work.
 constexpr int max_cpu_percent = 70;
 constexpr int max_bulk_percent = 5;
-// A write's latency target is two and a half times a read's.
-constexpr int ticks_per_commit = 3;
+// With this, writes reach their latency target of 25 ms a little after reads reach 10 ms.
+constexpr int ticks_per_commit = 4;
 
 }  // namespace
 

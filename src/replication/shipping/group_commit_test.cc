@@ -58,6 +58,21 @@ TEST_F(GroupCommitTest, ConcurrentWritersCostLittleMoreThanTwoSyncsPerInterval) 
   EXPECT_TRUE(set_.check_commands().ok());
 }
 
+TEST_F(GroupCommitTest, PacedPrimaryCommitsSeveralTicksTogether) {
+  Runtime& runtime = set_.get_member(primary_).get_runtime();
+  Pacer& pacer = runtime.get_pacer();
+  pacer.set_max_period(3ms);
+  for (MonotonicTime time{}; !pacer.is_paced(); pacer.evaluate_window(time += 100ms, {})) {
+    for (int request = 0; request < 1000; ++request) pacer.record_request(3ms);
+  }
+  run_writes(2500);
+  const std::uint64_t initial_count = count_syncs();
+  run_writes(5000);
+  EXPECT_LT(count_syncs() - initial_count, 1s / pacer.get_commit_interval() * 3);
+  EXPECT_LT(max_latency_, 5 * pacer.get_period());
+  EXPECT_TRUE(set_.check_commands().ok());
+}
+
 TEST_F(GroupCommitTest, FollowerIsDeferredWhenEveryCommitTakesLongerThanTheInterval) {
   for (const char* name : {"a", "b", "c"})
     set_.get_world().get_host(name).job_latency = {1200us, 1400us};
