@@ -29,7 +29,7 @@ in rounds 2 (342 s of waiting) and 3 (69 s), against 1 s in round 1, so only rou
 - **Paced polling was a wrong guess, and was removed.** A busy loop slept 0.5 ms between polls so that several events
   would share one wake-up. It saved no CPU, cut the throughput of 16 connections by 60%, and raised the median read at
   40,000 operations per second from 0.4 to 1.6 ms. On separate machines, one run each, routers used 3.02 cores with it
-  and 2.99 without.
+  and 2.99 without. It [returned later](pacing.md), with a longer period and only for open loops.
 - **Huge pages for large heaps stay.** They were 6% to 12% cheaper in all three rounds. jemalloc's own `thp:always` was
   not tried, because it would also apply to small, idle nodes.
 - **LTO and PGO were off at first.** Neither gained in the quiet round. PGO had the lowest cost in the two disturbed rounds, so I

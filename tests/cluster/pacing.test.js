@@ -40,7 +40,7 @@ test('an open loop is paced and answered correctly, also by a new primary', () =
 test('a lone client is not paced', async () => {
   await waitUntil('no node is paced', async () => (await countPacedNodes()) === 0);
   await runBesideLoad({ connections: 1 }, async () => {
-    for (const endTime = performance.now() + 3000; performance.now() < endTime; ) {
+    for (const endTime = performance.now() + 3000; performance.now() < endTime;) {
       assert.equal(await countPacedNodes(), 0);
     }
   });

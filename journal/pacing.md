@@ -1,0 +1,90 @@
+# Batching that spends the latency budget
+
+## Problem
+
+At the real ratio of routers to shards, a router gets 3,750 requests per second and a shard 12,500. Each request then wakes a router
+twice and a primary once or twice, and each wake-up finds cold CPU caches. That cost 157 µs per operation on 12 CPUs, three times the
+saturated cost, while the read p99 was 2.7 ms against a target of 10. A fixed pause had been tried and removed, because it
+[cut a closed loop's throughput](event_loop.md#decisions) by 60%.
+
+## Method
+
+*The idle guest* has 32 cores and runs 3 shards and 10 routers at 37,500 operations/s. *The small guests* have 8 cores and run 2 shards
+and 7 routers at 25,000; their speed drifts by up to half within a minute. So there, a temporary build switched variants every 3 s within
+one run, or two or three clusters ran at once on the same CPUs. Builds are those of `make build`.
+
+## The floor
+
+`waybill_floor --routers 10 --connections 1000 --rate 37500 --period-ms P` on the idle guest, one run each. Its loops only pass messages
+of fixed sizes, with one exchange with a follower per turn. The total adds RocksDB and syncs.
+
+| Period | CPUs | Routers, µs | Members, µs | Total, µs | System calls | Wake-ups | Context switches |
+|---|---|---|---|---|---|---|---|
+| None | 12 | 62.3 | 61.2 | 132.5 | 9.5 | 2.08 | 2.23 |
+| None | 2 | 30.7 | 21.4 | 59.9 | 9.1 | 1.94 | 2.17 |
+| 3 ms | 12 | 20.5 | 4.8 | 33.2 | 3.4 | 0.15 | 0.18 |
+| 3 ms | 2 | 19.8 | 4.2 | 32.6 | 3.3 | 0.16 | 0.18 |
+
+So no tuning of an unpaced loop could reach 65 µs. Two CPUs supply 53 µs per operation, of which queueing leaves about 40 usable.
+One receive and one send per client request take half of that.
+
+## Which inputs wait
+
+Small guest, 5 CPUs, median of three periods of 2 s. Costs are those of the loops and log threads; equal variants differ by up to 25%.
+
+| Variant | µs per operation | Wake-ups | Read p50 / p99, ms | Write p99, ms |
+|---|---|---|---|---|
+| Not paced | 132 | 1.45 | 1.9 / 5.5 | 6.9 |
+| Every input waits for a tick of 3 ms. Ticks follow the wall clock, members' half a period after routers'. | 79 | 0.38 | 9.1 / 14.1 | 18.0 |
+| The same with unrelated phases | 79 | 0.38 | 9.0 / 12.4 | 15.6 |
+| That, with 2 ms | 80 | 0.45 | 6.0 / 9.2 | 16.1 |
+| That, with 1.5 ms on routers and 3 ms on members | 96 | 0.62 | 4.5 / 6.8 | 9.2 |
+| Replies wake a router at once; aligned ticks of 3 ms | 81 | 0.53 | 5.2 / 7.9 | 14.6 |
+| The same with 4 ms | 83 | 0.47 | 6.7 / 10.5 | 19.7 |
+| **Replies at once; 3 ms, unrelated phases** | 72 | 0.59 | 4.1 / 6.7 | 14.7 |
+
+I expected aligned ticks to win, since on paper a read then takes one and a half periods. But a round that misses its tick costs a whole
+period, and most did. Alignment also makes all routers ready at once on the same CPUs. The choice needs no clock that hosts share.
+
+On the idle guest with 12 CPUs, one run each of 8 s, pacing by itself gave:
+
+| | µs per operation | Routers | Primaries | Followers | Log threads | Wake-ups | Read / write p99, ms |
+|---|---|---|---|---|---|---|---|
+| `pacing_period_ms=0` | 157 | 79.8 | 48.7 | 12.9 | 13.9 | 1.75 | 2.7 / 3.4 |
+| Default, with a commit every three ticks | 82 | 45.8 | 23.0 | 7.2 | 4.2 | 0.60 | 7.2 / 14.5 |
+
+Writes had 10 ms to spare, so a commit now covers four ticks. That was not measured by itself; it removes a quarter of the batches.
+
+## When to pace
+
+The rate cannot tell: a lone client also sends 3,750 requests per second.
+
+| Signal | Outcome |
+|---|---|
+| Waits for a CPU | Not built. It would save nothing on a host with spare CPUs. |
+| Whether the rate falls when pacing starts | Not built. A pool that spans routers moves its load away from the first router that paces. |
+| The time from a reply to the next request | A pool that reuses its last free connection looks like a closed loop: 73% to 95% of its requests were immediate. |
+| **The length of a connection's run of immediate requests** | In the open loop, under 0.2% of the requests ended a run of 64. A lone client's all did. |
+
+A run first ended at any pause of the client, so a closed loop on a busy host stayed paced. Once it has reached 64, a pause now halves it.
+
+The first version had a fixed period. At 12,500 requests per second and router, it raised the read p99 from 3.0 to 8.8 ms, which left
+other work no budget. With at most 16 requests per tick it is 4.3 ms against 3.6 unpaced, for 89 µs against 114 (one run each).
+
+For a while members were never paced, because their HTTP port counted as a client.
+`tests/cluster/pacing.test.js` now checks both roles.
+
+## Further steps that gained too little
+
+Clusters at the same time on a small guest, one to four pairs each.
+
+| Change | Gain by itself | Cost |
+|---|---|---|
+| One round sends every reply: committed writes wait for the next read confirmation | None: +2.3%, +2.3%, -0.4%, -2.4% | Write p99 +1.5 to 2.5 ms |
+| A router reads replies only three times per tick; 3 shards | 2.6% | Read p50 +0.5 ms |
+| The same with 6 shards | 2.9% and 3.8%; 9% of a router's time | Read p50 +0.5 ms |
+
+The last should gain more with 60 shards, which I could not measure. A read's heartbeat already leaves in the turn that releases a batch.
+It remains a message of its own, because a pull [waits for the follower's sync](leases.md#without-leases).
+
+[shared_cpus.md](shared_cpus.md), [io_uring.md](io_uring.md) and [tls_records.md](tls_records.md) have the other options.
