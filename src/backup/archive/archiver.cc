@@ -13,10 +13,14 @@ namespace {
 
 using messages::Change;
 
-// Each costs a sync of the archive, and an empty entry in an idle log.
+// The most time between two frames. Each costs a sync of the archive, and an empty entry in an idle
+// log.
 constexpr Duration poll_interval = 1s;
 // Of one call, so that a backlog leaves the primary's connection to others in between.
 constexpr std::uint32_t max_fetch_bytes = 2 * mebibyte;
+// A busy set is polled often enough for replies of this size. It then reads its log from the cache,
+// and has no burst of bulk work that would end its pacing.
+constexpr std::size_t target_fetch_bytes = 256 * kibibyte;
 
 class Archiver {
  public:
@@ -68,6 +72,8 @@ class Archiver {
     HybridTime position{};
     HybridTime written_time{};
     std::uint64_t next_index = 0;
+    MonotonicTime last_fetch_time{};
+    MonotonicTime next_fetch_time{};
     // The set was a shard at this time, so earlier removals and losses concern its predecessors.
     HybridTime listed_time{};
     // When the shard was removed, or replaced after a loss.
@@ -122,23 +128,21 @@ class Archiver {
     source.position = source.written_time = end.ok() ? *end : HybridTime{};
 
     while (!source.end_time || source.position < *source.end_time) {
-      const MonotonicTime next_poll_time = runtime_.get_deadline_after(poll_interval);
-      const Result<bool> is_behind = co_await archive_frame(source, writer);
-      if (!is_behind.ok() && is_behind.error().code == ErrorCode::change_stream_history_lost) {
+      const Status status = co_await archive_frame(source, writer);
+      if (!status.ok() && status.error().code == ErrorCode::change_stream_history_lost) {
         if (std::exchange(source.has_begun, true))
-          report_gap(source, is_behind.error(), gap_seconds);
+          report_gap(source, status.error(), gap_seconds);
         source.position = cluster_time_;
         source.next_index = 0;
-      } else if (!is_behind.ok() && is_abandoned(source)) {
+      } else if (!status.ok() && is_abandoned(source)) {
         WAYBILL_LOG(runtime_, warning, "archive_source_gone", "replica_set={} complete_time={}",
                     name, format_time(source.position));
         break;
-      } else if (!is_behind.ok()) {
+      } else if (!status.ok()) {
         WAYBILL_LOG(runtime_, warning, "archive_delayed", "replica_set={}: {}", name,
-                    is_behind.error().message);
+                    status.error().message);
       }
       complete_seconds.set_value(get_seconds(source.written_time));
-      if (!is_behind.ok() || !*is_behind) co_await sleep_until(runtime_, next_poll_time);
     }
     complete_seconds.set_value(std::numeric_limits<double>::infinity());
   }
@@ -155,11 +159,15 @@ class Archiver {
     gap_seconds.set_value(get_seconds(cluster_time_));
   }
 
-  // Returns whether the source has more changes.
-  Task<Result<bool>> archive_frame(Source& source, std::shared_ptr<ArchiveWriter> writer) {
+  // Appends the source's next changes to `frame`, and advances `next_index`. Returns their bytes.
+  Task<Result<std::size_t>> extend_frame(Source& source, ArchiveFrame& frame, std::uint64_t& next_index) {
+    co_await sleep_until(runtime_, source.next_fetch_time);
+    const MonotonicTime now = runtime_.get_monotonic_time();
+    const Duration elapsed = std::min(now - std::exchange(source.last_fetch_time, now), poll_interval);
+    source.next_fetch_time = now + poll_interval;
     messages::ChangesRequest request;
-    request.set_after_time(to_underlying(source.position));
-    request.set_next_index(source.next_index);
+    request.set_after_time(frame.complete_time());
+    request.set_next_index(next_index);
     request.set_through_time(
         to_underlying(std::max(cluster_time_, source.end_time.value_or(HybridTime{}))));
     request.set_max_bytes(max_fetch_bytes);
@@ -168,19 +176,40 @@ class Archiver {
         messages::ChangesReply reply,
         co_await messages::fetch_changes(source.client, request,
                                          runtime_.get_deadline_after(request_timeout / 4)));
-    if (HybridTime{reply.complete_time()} <= source.position) co_return false;
-    ArchiveFrame frame;
-    frame.set_after_time(request.after_time());
+    if (reply.complete_time() <= frame.complete_time()) co_return 0;
+    const std::size_t byte_count = reply.ByteSizeLong();
+    const auto pause = elapsed * std::int64_t{target_fetch_bytes} / static_cast<std::int64_t>(byte_count);
+    source.next_fetch_time = reply.is_truncated() ? now : now + std::min(pause, poll_interval);
+    next_index = reply.next_index();
     frame.set_complete_time(reply.complete_time());
-    frame.mutable_changes()->Swap(reply.mutable_changes());
+    for (Change& change : *reply.mutable_changes()) *frame.add_changes() = std::move(change);
+    co_return byte_count;
+  }
+
+  Task<Status> archive_frame(Source& source, std::shared_ptr<ArchiveWriter> writer) {
+    ArchiveFrame frame;
+    frame.set_after_time(to_underlying(source.position));
+    frame.set_complete_time(frame.after_time());
+    std::uint64_t next_index = source.next_index;
+    const MonotonicTime end_time = source.last_fetch_time + poll_interval;
+    std::size_t frame_bytes = 0;
+    do {
+      const Result<std::size_t> byte_count = co_await extend_frame(source, frame, next_index);
+      // The next frame meets a lasting failure again.
+      if (!byte_count.ok() && frame_bytes == 0) co_return byte_count.error();
+      if (!byte_count.ok()) break;
+      frame_bytes += *byte_count;
+    } while (source.next_fetch_time <= end_time && frame_bytes < max_fetch_bytes);
+    if (frame_bytes == 0) co_return Status();
+    const HybridTime complete_time{frame.complete_time()};
     for (const Change& change : frame.changes()) observe_change(change);
     CO_RETURN_IF_ERROR(co_await run_in_background(
         runtime_, ThreadPool::read,
         [writer, frame = std::move(frame)] { return writer->append_frame(frame); }));
-    source.position = source.written_time = HybridTime{reply.complete_time()};
-    source.next_index = reply.next_index();
+    source.position = source.written_time = complete_time;
+    source.next_index = next_index;
     source.has_begun = true;
-    co_return reply.is_truncated();
+    co_return Status();
   }
 
   ClusterAccess cluster_;
