@@ -27,7 +27,8 @@ const { values: options } = parseArgs({
   options: {
     ...clusterFlags,
     documents: { type: 'string', default: '100000' },
-    // A fifth of the operations are writes.
+    // A fifth of the main job's operations are writes.
+    mix: { type: 'string', default: 'main' },
     'rate-per-shard': { type: 'string', default: '12500' },
     'window-seconds': { type: 'string', default: '2' },
     rounds: { type: 'string', default: '20' },
@@ -143,7 +144,8 @@ async function startArchiver(directory, output) {
   };
   const hasCaughtUp = async () => (await readLagSeconds().catch(() => Infinity)) < 1.5;
   await waitUntil('the archiver has caught up', hasCaughtUp, 120_000);
-  await sleep(500);
+  // The servers resume their pacing after the backlog.
+  await sleep(1000);
   const pids = [Number(child.pid)];
   const [startTime, startCpuMs] = [performance.now(), readForegroundCpuMs(pids)];
   let longestLag = 0;
@@ -208,6 +210,7 @@ const archive = await mkdtemp(path.join(os.tmpdir(), 'waybill-archive-'));
 try {
   const bench = startLoad(cluster, options, {
     rate,
+    mix: options.mix,
     // Enough for the rate at a latency of 20 ms.
     connections: Math.ceil(rate / 50),
     warmup: 1,

@@ -1,5 +1,6 @@
 #include "messages/change_reader.h"
 
+#include "base/prefetch.h"
 #include "runtime/condition.h"
 
 namespace waybill::messages {
@@ -68,7 +69,11 @@ Task<Result<ChangesReply>> read_reply(const ChangeSource& source, ChangeDecoder 
                       co_await replica.read_applied_entries(index, request.max_bytes()));
   replication::LogPosition last;
   std::size_t reply_bytes = 0;
-  for (const EntryPointer& entry : entries) {
+  for (std::size_t offset = 0; offset < entries.size(); ++offset) {
+    const EntryPointer& entry = entries[offset];
+    // Entries have left the CPU's cache by now. Beyond a page, the hardware prefetches.
+    const std::string& next_payload = entries[std::min(offset + 1, entries.size() - 1)]->payload;
+    prefetch_bytes(next_payload.data(), std::min<std::size_t>(next_payload.size(), 4 * kibibyte));
     last = entry->position;
     const std::uint64_t time = to_underlying(entry->position.time);
     if (entry->kind != replication::EntryKind::command) continue;

@@ -130,8 +130,7 @@ class Archiver {
     while (!source.end_time || source.position < *source.end_time) {
       const Status status = co_await archive_frame(source, writer);
       if (!status.ok() && status.error().code == ErrorCode::change_stream_history_lost) {
-        if (std::exchange(source.has_begun, true))
-          report_gap(source, status.error(), gap_seconds);
+        if (std::exchange(source.has_begun, true)) report_gap(source, status.error(), gap_seconds);
         source.position = cluster_time_;
         source.next_index = 0;
       } else if (!status.ok() && is_abandoned(source)) {
@@ -160,10 +159,12 @@ class Archiver {
   }
 
   // Appends the source's next changes to `frame`, and advances `next_index`. Returns their bytes.
-  Task<Result<std::size_t>> extend_frame(Source& source, ArchiveFrame& frame, std::uint64_t& next_index) {
+  Task<Result<std::size_t>> extend_frame(Source& source, ArchiveFrame& frame,
+                                         std::uint64_t& next_index) {
     co_await sleep_until(runtime_, source.next_fetch_time);
     const MonotonicTime now = runtime_.get_monotonic_time();
-    const Duration elapsed = std::min(now - std::exchange(source.last_fetch_time, now), poll_interval);
+    const Duration elapsed =
+        std::min(now - std::exchange(source.last_fetch_time, now), poll_interval);
     source.next_fetch_time = now + poll_interval;
     messages::ChangesRequest request;
     request.set_after_time(frame.complete_time());
@@ -178,7 +179,8 @@ class Archiver {
                                          runtime_.get_deadline_after(request_timeout / 4)));
     if (reply.complete_time() <= frame.complete_time()) co_return 0;
     const std::size_t byte_count = reply.ByteSizeLong();
-    const auto pause = elapsed * std::int64_t{target_fetch_bytes} / static_cast<std::int64_t>(byte_count);
+    const auto pause =
+        elapsed * std::int64_t{target_fetch_bytes} / static_cast<std::int64_t>(byte_count);
     source.next_fetch_time = reply.is_truncated() ? now : now + std::min(pause, poll_interval);
     next_index = reply.next_index();
     frame.set_complete_time(reply.complete_time());
