@@ -22,6 +22,8 @@ constexpr int max_urgent_percent = 20;
 // A loop is busy above these shares of its time in all work, and in bulk work.
 constexpr int max_cpu_percent = 70;
 constexpr int max_bulk_percent = 5;
+// A burst of bulk turns that is this short, such as a change stream's poll, suspends no tick.
+constexpr int max_paced_burst_turn_count = 8;
 // With this, writes reach their latency target of 25 ms a little after reads reach 10 ms.
 constexpr int ticks_per_commit = 4;
 
@@ -46,7 +48,9 @@ void Pacer::record_request(Duration allowed_delay) {
 
 void Pacer::record_bulk_turn(MonotonicTime now) {
   ++window_.bulk_turn_count;
-  suspend_ticks(now);
+  const bool continues_burst = now - std::exchange(bulk_turn_time_, now) < 2 * max_period_;
+  burst_turn_count_ = continues_burst ? burst_turn_count_ + 1 : 1;
+  if (burst_turn_count_ > max_paced_burst_turn_count) suspend_ticks(now);
 }
 
 MonotonicTime Pacer::get_window_end() const {

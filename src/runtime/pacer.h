@@ -33,7 +33,8 @@ class Pacer {
   void record_request(Duration allowed_delay);
   // For a reply from a node whose is_busy() was true.
   void record_busy_reply() { window_.has_busy_peer = true; }
-  // Bulk work or a large transfer will continue in the next turn. Ticks would slow it down.
+  // Bulk work or a large transfer will continue in the next turn. Ticks would slow down a long
+  // burst.
   void record_bulk_turn(MonotonicTime now);
   // For a period from `now`, the loop reads requests in every turn.
   void suspend_ticks(MonotonicTime now) { resume_time_ = now + period_; }
@@ -71,6 +72,8 @@ class Pacer {
   // Whether each of the latest windows allowed pacing.
   std::bitset<5> suitable_windows_;
   MonotonicTime resume_time_{};
+  MonotonicTime bulk_turn_time_{};
+  std::int64_t burst_turn_count_ = 0;
   bool has_clients_ = false;
   bool is_paced_ = false;
   bool is_busy_ = false;

@@ -99,8 +99,9 @@ TEST_F(PacerTest, DoesNotPaceABusyLoop) {
   EXPECT_FALSE(pacer_.is_paced());
 }
 
-TEST_F(PacerTest, BulkWorkDoesNotWaitForATick) {
+TEST_F(PacerTest, LongBurstOfBulkWorkDoesNotWaitForATick) {
   run_open_loop();
+  for (int turn = 0; turn < 8; ++turn) pacer_.record_bulk_turn(now_);
   EXPECT_TRUE(pacer_.should_wait_for_tick(now_));
   pacer_.record_bulk_turn(now_);
   EXPECT_FALSE(pacer_.should_wait_for_tick(now_));
