@@ -7,6 +7,7 @@
 #include <algorithm>
 #include <filesystem>
 
+#include "base/bytes.h"
 #include "runtime/real/posix.h"
 
 namespace waybill {
@@ -26,6 +27,9 @@ class PosixFile final : public File {
       : descriptor_(std::move(descriptor)), path_(std::move(path)) {}
 
   Result<std::string> read_at(std::uint64_t offset, std::size_t size) override {
+    // A caller that reads large pieces sets the pace itself. The kernel's readahead would queue up
+    // to 8 MiB on the device at once, ahead of requests.
+    if (size >= 128 * kibibyte) ::posix_fadvise(descriptor_.get(), 0, 0, POSIX_FADV_RANDOM);
     std::string bytes(size, '\0');
     std::size_t total = 0;
     while (total < size) {
