@@ -60,11 +60,12 @@ const volumeSwitchPath = path.resolve(directory, 'volume_is_limited');
  */
 
 /** @param {LargeShard} shard */
-async function waitForFullCompaction(shard) {
+async function runFullCompaction(shard) {
   const primary = await shard.waitForPrimary('shard0');
   const listTables = async () =>
     (await listStoreFiles(primary)).map(({ name }) => name).filter((name) => name.endsWith('.sst'));
   const initialNames = new Set(await listTables());
+  await writeFile(path.join(primary.data_directory, 'store/compact'), '');
   while ((await listTables()).some((name) => initialNames.has(name))) await sleep(5000);
 }
 
@@ -96,10 +97,9 @@ const cases = {
   cached: { isCached: true },
   'zipf_0.99': {},
   'zipf_0.7': { zipf: 0.7 },
-  'zipf_0.99_compaction': { run: waitForFullCompaction },
-  'zipf_0.7_compaction': { zipf: 0.7, run: waitForFullCompaction },
+  full_compaction: { run: runFullCompaction },
   cloud_volume: { hasCloudVolume: true },
-  cloud_volume_compaction: { hasCloudVolume: true, run: waitForFullCompaction },
+  cloud_volume_compaction: { hasCloudVolume: true, run: runFullCompaction },
   primary_change: { prepare: (shard) => shard.stepDownPrimary('shard0') },
   rebuild: rebuildCase,
   cloud_volume_rebuild: { ...rebuildCase, hasCloudVolume: true },

@@ -1,5 +1,7 @@
 #include "storage/space_reclaimer.h"
 
+#include <unistd.h>
+
 #include <algorithm>
 
 #include "base/bytes.h"
@@ -60,6 +62,8 @@ void SpaceReclaimer::reclaim_space(bool is_disk_full) {
   if (is_running_ || is_cancelled_) return;
   Inventory inventory = list_tombstones();
   std::vector<KeyRange> ranges = select_ranges(inventory, is_disk_full);
+  // An operator requests a full compaction by creating this file.
+  if (unlink((database_.GetName() + "/../compact").c_str()) == 0) ranges = {{}};
   if (ranges.empty()) return;
   if (thread_.joinable()) thread_.join();
   is_running_ = true;

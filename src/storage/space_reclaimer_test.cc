@@ -77,6 +77,16 @@ TEST_F(ReclamationTest, FreesARangeThatWasRemovedBeforeARestart) {
   EXPECT_TRUE(runtime_.run_task(wait_for_share(0.91)));
 }
 
+TEST_F(ReclamationTest, AFileNamedCompactStartsAFullCompaction) {
+  for (int index = 0; index < key_count; index += 2) put_value(*store_, make_key(index), "short");
+  ASSERT_TRUE(runtime_.run_task(store_->flush()).ok());
+  const std::string request_path = directory_ + "/store/compact";
+  ASSERT_TRUE(get_file_system().open_file(request_path, OpenMode::read_write).ok());
+  EXPECT_TRUE(runtime_.run_task(wait_for_share(0.6)));
+  EXPECT_FALSE(get_file_system().path_exists(request_path));
+  EXPECT_EQ(read_content(*store_).size(), key_count);
+}
+
 TEST_F(ReclamationTest, FreesKeysThatWereRemovedOneByOne) {
   WriteBatch batch;
   for (int index = 0; index < key_count; index += 3) batch.remove(make_key(index));
