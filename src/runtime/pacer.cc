@@ -71,15 +71,22 @@ void Pacer::evaluate_window(MonotonicTime now, Duration loop_cpu_time) {
     period_ = std::min(max_period_, has_clients_ ? elapsed * max_requests_per_tick / request_count
                                                  : window_.max_allowed_delay);
   }
+  disk_wait_ = window_.disk_wait_count * 100 > request_count
+                   ? window_.disk_wait_sum / window_.disk_wait_count
+                   : Duration();
+  // Ticks of less than half the period would cost more wake-ups than they save.
+  if (disk_wait_ > max_period_ - period_ / 2) disk_wait_ = max_period_;
   (suitable_windows_ <<= 1).set(0, is_suitable);
   // A cluster that is sized for paced loops is overloaded without them, so one outlier is ignored.
   is_paced_ = suitable_windows_.count() + 1 >= suitable_windows_.size();
   window_ = {now, loop_cpu_time};
 }
 
-// A timer waits for the next tick, which rounds this up.
+// A timer waits for the next tick, which rounds this up. On a slow disk, reads queue behind log
+// syncs, so those become rarer.
 Duration Pacer::get_commit_interval() const {
-  return is_paced_ ? ticks_per_commit * period_ - period_ / 2 : Duration();
+  const Duration period = std::max(period_, disk_wait_);
+  return is_paced_ ? ticks_per_commit * period - period / 2 : Duration();
 }
 
 }  // namespace waybill

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <bitset>
 #include <cstdint>
 
@@ -25,12 +26,17 @@ class Pacer {
 
   // Zero disables pacing.
   void set_max_period(Duration period) { max_period_ = period; }
-  // A router's period is shorter at a higher rate. A member's is the longest of its routers'.
-  Duration get_period() const { return period_; }
+  // A router's period is shorter at a higher rate. A member's is the longest of its routers', but
+  // together with its requests' wait for the disk at most the maximum.
+  Duration get_period() const { return std::min(period_, max_period_ - disk_wait_); }
 
   void record_client_request(ClientHistory& history, MonotonicTime now);
   // For a request from another node, `allowed_delay` is that node's get_allowed_delay().
   void record_request(Duration allowed_delay);
+  void record_disk_wait(Duration duration) {
+    ++window_.disk_wait_count;
+    window_.disk_wait_sum += duration;
+  }
   // For a reply from a node whose is_busy() was true.
   void record_busy_reply() { window_.has_busy_peer = true; }
   // Bulk work or a large transfer will continue in the next turn. Ticks would slow down a long
@@ -63,11 +69,16 @@ class Pacer {
     std::int64_t urgent_request_count = 0;
     std::int64_t active_client_count = 0;
     std::int64_t bulk_turn_count = 0;
+    std::int64_t disk_wait_count = 0;
+    Duration disk_wait_sum{};
     bool has_busy_peer = false;
   };
 
   Duration max_period_{};
   Duration period_{};
+  // The mean of the last window, if enough requests waited to affect their 99th percentile. At most
+  // max_period_.
+  Duration disk_wait_{};
   Window window_;
   // Whether each of the latest windows allowed pacing.
   std::bitset<5> suitable_windows_;

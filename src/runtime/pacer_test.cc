@@ -61,6 +61,22 @@ TEST_F(PacerTest, MemberTicksAsOftenAsItsRoutersAllow) {
   EXPECT_EQ(pacer_.get_allowed_delay(), Duration());
 }
 
+TEST_F(PacerTest, AWaitForTheDiskShortensTheTicksButNotTheCommitInterval) {
+  const auto run_windows = [&](int wait_count, Duration wait) {
+    for (int window = 0; window < 10; ++window) {
+      for (int request = 0; request < 1000; ++request) pacer_.record_request(2ms);
+      for (int read = 0; read < wait_count; ++read) pacer_.record_disk_wait(wait);
+      pacer_.evaluate_window(now_ += 100ms, {});
+    }
+    return std::pair(pacer_.get_period(), pacer_.get_commit_interval());
+  };
+  using Durations = std::pair<Duration, Duration>;
+  EXPECT_EQ(run_windows(200, 1ms), Durations(2ms, 7ms));
+  EXPECT_EQ(run_windows(200, 2ms), Durations(1ms, 7ms));
+  EXPECT_EQ(run_windows(200, 50ms), Durations(0ms, 10500us));
+  EXPECT_EQ(run_windows(5, 50ms), Durations(2ms, 7ms));
+}
+
 TEST_F(PacerTest, DoesNotPaceALoneClientThatPausesOften) {
   for (int burst = 0; burst < 100; ++burst, now_ += 5ms) {
     run_clients(1, 250us, 10ms);

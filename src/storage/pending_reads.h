@@ -20,7 +20,9 @@ class PendingReads {
     ~Read() {
       owner_.count_.add_value(-1);
       owner_.completion_time_ = owner_.runtime_.get_monotonic_time();
-      owner_.durations_.record_duration(get_age());
+      const Duration age = owner_.completion_time_ - start_time_;
+      owner_.durations_.record_duration(age);
+      owner_.runtime_.get_pacer().record_disk_wait(age);
     }
 
     Duration get_age() const { return owner_.runtime_.get_monotonic_time() - start_time_; }
