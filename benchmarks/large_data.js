@@ -241,6 +241,7 @@ async function measureRound(shard, measuredCase) {
     'Peak files / live data':
       peaks.fileBytes / ((await shard.countDocuments()) * compactedDocumentBytes),
     Elections: Number((await shard.waitForPrimary('shard0')).term) - Number(primary.term),
+    'Stolen cores': getRate('stolenCpuMs') / 1000,
     Errors: report.totals.errors,
   };
 }

@@ -19,9 +19,12 @@ export async function readCounters(cluster, member) {
   const getIoField = (/** @type {string} */ name) =>
     Number(new RegExp(`^${name}: (\\d+)`, 'm').exec(io)?.[1]);
   const sumMetric = (/** @type {string} */ name) => cluster.sumMetric([member], `waybill_${name}`);
+  const hostTicks = readFileSync('/proc/stat', 'utf8').split(/\s+/);
   return {
     timeMs: performance.now(),
     cpuMs: readCpuMs([member.pid]),
+    // Of the whole machine: the time for which its hypervisor withheld a CPU.
+    stolenCpuMs: 10 * Number(hostTicks[8]),
     loopCpuMs: sumCpuMs((thread) => thread.path.endsWith(`/task/${member.pid}`)),
     readCpuMs: sumCpuMs(({ name }) => name === 'read'),
     compactionCpuMs: sumCpuMs(({ name }) => name.startsWith('rocksdb:')),

@@ -111,7 +111,8 @@ void EventLoop::poll_events() {
   const MonotonicTime deadline =
       end_of_turn_.empty() ? scheduler_.get_next_deadline() : MonotonicTime::min();
   const MonotonicTime now = scheduler_.get_recent_time();
-  const bool is_paced = !is_saturated_ && pacer_.get_period() > Duration() && pacer_.should_wait_for_tick(now);
+  const bool is_paced =
+      !is_saturated_ && pacer_.get_period() > Duration() && pacer_.should_wait_for_tick(now);
   const bool is_full_poll = !is_paced || !poll_before_tick(deadline);
   // This also reports the urgent events that have just been polled.
   if (is_full_poll) wait_for_events(epoll_, is_paced ? now : deadline, now);
