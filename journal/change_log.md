@@ -23,7 +23,7 @@ about half of each document in the log. Offsets avoid that.
 |---|---|
 | Shards push to registered streams | Not built. It needs state and flow control for each stream on each primary, and moves them at a failover. |
 | A long poll for each shard | Not built. A change on one shard needs a newer complete time from all others, so their polls would be cancelled each time. |
-| Rounds of short polls, which also ask idle logs to commit an empty entry | Chosen. A change takes two rounds. An idle stream costs each shard 25 calls a second. |
+| Rounds of short polls, which also ask idle logs to commit an empty entry | Chosen; see [the cost](change_stream_cost.md) for how the entries were removed. A change takes two rounds. An idle stream costs each shard 20 calls a second. |
 
 The config service is one more source. It supplies drops, which are later than every tombstone, and announces a new shard before
 that shard can have a change.

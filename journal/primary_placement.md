@@ -30,3 +30,20 @@ The first planner took the first host that was two primaries lighter. It needed 
 over three hosts; it now takes the emptiest host at the least depth.
 
 Counts ignore each shard's load, which the range balancer evens out, and the size of each host.
+
+## Elections after a failure
+
+When a domain failed, its primaries' followers campaigned in the order of the member list, so all of them could land in one other
+domain until the balancer's next transfers, 15 s later at the earliest.
+
+| Option | Assessment |
+|---|---|
+| Rank a follower in the lost primary's domain last | Not enough. With one member per domain it never applies. |
+| Rotate the ranks by the set's identifier | Not built. Even only on average, and blind to the other primaries. |
+| Transfer right after the election | Not built. It adds a second stall to every failover. |
+| The config service names a successor, which heartbeats announce | Chosen. It plans for the loss of each domain separately, with the data that it already polls. |
+
+A rank alone cannot decide an election under load: the deferred follower has the shorter log, and its pre-vote is refused. So the
+successor is the follower that gets every batch at once, until the other has acknowledged first eight times in a row. A slow
+successor thus costs no latency, and loses the election, which is the better outcome. `successor_test.cc` covers both cases, and
+`FailureDomainScenario` the loss of a domain. The config service's own set has no successor.

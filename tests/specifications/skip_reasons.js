@@ -13,7 +13,7 @@ const unsupportedFeatures = Object.entries({
   'snapshot reads': /"snapshot"/,
   transactions: /"startTransaction"/,
   'views, validators, clustered and time series collections':
-    /"viewOn"|"validator"|"clusteredIndex"|"timeseries"|"modifyCollection"/,
+    /"createCollection".*"viewOn"|"validator"|"clusteredIndex"|"timeseries"|"modifyCollection"/,
 });
 
 /**
