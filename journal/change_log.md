@@ -12,7 +12,7 @@ migrations, in an order that holds across shards. The main job may pay at most 3
 | A key per change in the store, like MongoDB's oplog | Not built. It doubles the keys that RocksDB writes and compacts, and needs its own trimming. |
 | Derive changes from the existing mutations | Not enough. A put does not say whether it inserts, updates or copies, and a patch cannot be read without its predecessor. |
 | Record only while somebody listens | Not built. `startAtOperationTime` and a resume after an outage need the past, and every shard would have to agree on when recording began. |
-| A record of about 100 bytes after the document's mutation, in the same log entry | Chosen. It holds offsets into the logged document instead of the changed values. History is the log window. |
+| A record of about 100 bytes after the document's mutation, in the same log entry | Chosen. It holds offsets into the logged document or patch instead of the changed values. History is the log window. |
 
 With the main job's `$push` and `$slice`, every element of the array shifts, so a description with its own values would repeat
 about half of each document in the log. Offsets avoid that.
@@ -46,7 +46,7 @@ whole documents or exact patches in place of update descriptions, which do not d
 | Merge the backup and the changes offline, into a new backup | Chosen. `--collection`, `--as`, `--shard` and the verification then work unchanged. |
 
 The merge hashes documents and changes by `_id` into partitions on disk. Within one, the latest whole document wins in any order, so
-a hot document costs the memory of one version. Only patches are sorted.
+a hot document costs the memory of one version and the patches since then. Only those are sorted.
 
 The first archiver gave up on a removed shard after one failed call, and a restarted one never looked for such shards. The black-box
 check found archives that ended at a removal without an alert. It now retries for good, and reads the removals from its own files.
