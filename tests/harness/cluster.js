@@ -49,14 +49,21 @@ export class TemporaryCluster {
     this.options = { shards: 2, routers: 2, settings: {}, extraArguments: [], ...options };
   }
 
+  /**
+   * Creates the directory, and takes over the reserved ports.
+   * @param {{basePort: number, release: () => void}} ports
+   */
+  async allocateResources({ basePort, release }) {
+    this.basePort = basePort;
+    this.#releasePorts = release;
+    this.directory = await mkdtemp(path.join(os.tmpdir(), 'waybill-'));
+  }
+
   /** Allocates the directory and the ports, and starts the nodes. */
   async create() {
     const { shards, routers } = this.options;
-    this.directory = await mkdtemp(path.join(os.tmpdir(), 'waybill-'));
     // Three ports per node, and spare ports for a shard that a test adds.
-    const { basePort, release } = await reservePorts(3 * (routers + 3 * shards + 6));
-    this.basePort = basePort;
-    this.#releasePorts = release;
+    await this.allocateResources(await reservePorts(3 * (routers + 3 * shards + 6)));
     try {
       await this.start();
     } catch (error) {

@@ -2,6 +2,7 @@
 import { randomInt } from 'node:crypto';
 import { readFileSync } from 'node:fs';
 import net from 'node:net';
+import { waitUntil } from './process.js';
 
 const blockSize = 64;
 const blockCount = 88;
@@ -54,4 +55,14 @@ export async function reservePorts(portCount) {
     release();
   }
   throw new Error(`found no ${portCount} consecutive free ports from port ${firstPort}`);
+}
+
+/**
+ * Waits until no other test process holds the constant ports from `basePort`, and locks them.
+ * @param {number} basePort
+ */
+export async function reserveConstantPorts(basePort) {
+  const lockPort = () => tryListen(basePort - 1, '127.0.0.2');
+  const lock = await waitUntil(`the ports from ${basePort} are released`, lockPort, 600_000);
+  return { basePort, release: () => void lock.close() };
 }

@@ -1,10 +1,10 @@
 // Cluster directories of released formats, which every later release must open.
 // To add one after a format change: node tests/operations/data_fixture.js NAME
-import { mkdtemp, rm } from 'node:fs/promises';
-import os from 'node:os';
+import { rm } from 'node:fs/promises';
 import path from 'node:path';
 import { Decimal128, Long, UUID } from 'mongodb';
 import { Cluster } from '../harness/cluster.js';
+import { reserveConstantPorts } from '../harness/ports.js';
 import { runProcess } from '../harness/process.js';
 import { createShardedCollection } from '../harness/sharding.js';
 
@@ -45,8 +45,7 @@ export function runRetryableWrite(client) {
 /** Members' addresses are part of the data, so the ports are constant. */
 export async function makeFixtureCluster() {
   const cluster = new Cluster({ shards: 2, routers: 1, settings: { cache_bytes: '16MiB' } });
-  cluster.directory = await mkdtemp(path.join(os.tmpdir(), 'waybill-fixture-'));
-  cluster.basePort = 14_900;
+  await cluster.allocateResources(await reserveConstantPorts(14_900));
   return cluster;
 }
 
