@@ -75,6 +75,14 @@ const cases = {
         await collection.updateOne({ _id }, { $inc: { round } });
     });
   },
+  large_scans: async (collection) => {
+    await insertLargeDocuments(collection);
+    await runClients((_id) => collection.find({ _id: { $gte: _id } }).limit(3).toArray());
+  },
+  large_multi_updates: async (collection) => {
+    await insertLargeDocuments(collection);
+    await runClients((_id) => collection.updateMany({ _id: { $gte: _id, $lt: `${_id}0` } }, { $inc: { round: 1 } }));
+  },
   large_reads: async (collection) => {
     await insertLargeDocuments(collection);
     await runClients(async (_id) => {

@@ -1,6 +1,7 @@
 #include "shard/migration/migration_source.h"
 
 #include "runtime/executor.h"
+#include "runtime/task_group.h"
 #include "shard/sessions/session_records.h"
 
 namespace waybill::shard {
@@ -11,6 +12,19 @@ static_assert(high_water_mark_tag < record_tag);
 
 std::size_t get_change_bytes(std::string_view key, const storage::Value& value) {
   return key.size() + (value ? value->size() : 0);
+}
+
+// A migration examines every session's mark, in this many parts side by side. Sessions start with
+// a random byte.
+constexpr int mark_part_count = 4;
+
+std::deque<storage::KeyRange> divide_marks(const storage::KeyRange& marks) {
+  std::deque<storage::KeyRange> parts{marks};
+  for (int part = 1; part < mark_part_count; ++part) {
+    parts.back().end = marks.begin + char(part * 256 / mark_part_count);
+    parts.push_back({parts.back().end, marks.end});
+  }
+  return parts;
 }
 
 }  // namespace
@@ -32,7 +46,10 @@ MigrationSource::MigrationSource(StoreContext& context, const Collection& collec
               make_incarnation_range(record_tag, collection.schema->incarnation),
               make_interval_range(collection.schema->document_prefix, interval),
               collection.record.metadata().pulls_inherited_marks()},
-      unread_ranges_{filter_.marks, filter_.records, filter_.documents} {}
+      unread_ranges_(divide_marks(filter_.marks)) {
+  unread_ranges_.push_back(filter_.records);
+  unread_ranges_.push_back(filter_.documents);
+}
 
 bool MigrationSource::Filter::is_transferred(std::string_view key,
                                              std::optional<std::string_view> value) const {
@@ -71,9 +88,9 @@ void MigrationSource::collect_changes(std::span<const Mutation> mutations) {
 }
 
 // Reads a quarter of the window, so that the rest covers the time of the read.
-Task<Status> MigrationSource::read_entries() {
+Task<Result<storage::ScanResult>> MigrationSource::read_range(storage::KeyRange unread_range) {
   const storage::Snapshot snapshot = context_.store.get_snapshot();
-  auto read = [snapshot, filter = filter_, range = unread_ranges_.front(),
+  auto read = [snapshot, filter = filter_, range = std::move(unread_range),
                max_bytes = context_.options.migration_window_bytes /
                            4](const CancellationFlag& is_cancelled) -> Result<storage::ScanResult> {
     storage::ScanResult result{.remaining_range = range};
@@ -93,13 +110,25 @@ Task<Status> MigrationSource::read_entries() {
   };
   Result<storage::ScanResult> result =
       co_await run_in_background(context_.runtime, ThreadPool::maintenance, std::move(read));
-  if (!result.ok()) {
-    context_.store.report_read_error(snapshot, result.error());
-    co_return std::move(result).error();
+  if (!result.ok()) context_.store.report_read_error(snapshot, result.error());
+  co_return result;
+}
+
+Task<Status> MigrationSource::read_entries() {
+  std::vector<Task<Result<storage::ScanResult>>> reads;
+  for (const storage::KeyRange& range : unread_ranges_) {
+    if (reads.empty() || filter_.marks.contains(range.begin)) reads.push_back(read_range(range));
   }
-  std::ranges::move(result->entries, std::back_inserter(entries_));
-  unread_ranges_.front() = std::move(result->remaining_range);
-  if (result->is_complete) unread_ranges_.pop_front();
+  auto results = co_await when_all(context_.runtime, std::move(reads));
+  for (const auto& result : results) {
+    if (!result.ok()) co_return result.error();
+  }
+  auto range = unread_ranges_.begin();
+  for (Result<storage::ScanResult>& result : results) {
+    std::ranges::move(result->entries, std::back_inserter(entries_));
+    *range = std::move(result->remaining_range);
+    range = result->is_complete ? unread_ranges_.erase(range) : std::next(range);
+  }
   co_return Status();
 }
 

@@ -52,6 +52,7 @@ class MigrationSource {
     mutable HighWaterMark parsed_mark;
   };
 
+  Task<Result<storage::ScanResult>> read_range(storage::KeyRange unread_range);
   Task<Status> read_entries();
   void take_changes(std::size_t max_bytes, Chunk& chunk);
 
