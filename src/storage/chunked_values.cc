@@ -132,12 +132,13 @@ class ChunkedValues::Split {
     for (const auto& [index, value] : replaced_values_) batch_.entries[index].value = value;
   }
 
-  void update_sizes(Sizes& sizes) const {
+  void update_sizes(Sizes& sizes, std::uint64_t& max_value_bytes) const {
     for (const KeyRange& range : ranges_) {
       auto next = sizes.lower_bound(range.begin);
       while (next != sizes.end() && range.is_below_end(next->first)) next = sizes.erase(next);
     }
     for (const auto& [key, size] : new_sizes_) {
+      max_value_bytes = std::max(max_value_bytes, size.byte_count);
       if (size.chunk_count == 0) {
         sizes.erase(std::string(key));
       } else {
@@ -220,6 +221,9 @@ Result<std::shared_ptr<ChunkedValues>> ChunkedValues::load(Engine& engine) {
   RETURN_IF_ERROR(engine.create_snapshot()->visit_range(
       make_prefix_range(size_prefix), Direction::ascending, ReadMode::blocking, add_size));
   if (!is_valid) return make_error(ErrorCode::corruption, "a chunked value has no valid size");
+  for (const auto& [key, size] : values->sizes_) {
+    values->max_value_bytes_ = std::max(values->max_value_bytes_, size.byte_count);
+  }
   values->is_empty_ = values->sizes_.empty();
   return values;
 }
@@ -228,9 +232,15 @@ Status ChunkedValues::write_batch(Engine& engine, EngineBatch& batch, std::size_
   const Split split(sizes_, batch, chunk_bytes);
   RETURN_IF_ERROR(engine.write(batch));
   const std::scoped_lock lock(mutex_);
-  split.update_sizes(sizes_);
+  split.update_sizes(sizes_, max_value_bytes_);
   is_empty_ = sizes_.empty();
   return {};
+}
+
+std::uint64_t ChunkedValues::bound_value_bytes(const KeyRange& range) const {
+  const std::scoped_lock lock(mutex_);
+  const auto first = sizes_.lower_bound(range.begin);
+  return first != sizes_.end() && range.is_below_end(first->first) ? max_value_bytes_ : 0;
 }
 
 std::uint64_t ChunkedValues::find_value_bytes(std::string_view key) const {

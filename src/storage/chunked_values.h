@@ -30,6 +30,9 @@ class ChunkedValues {
   Status write_batch(Engine& engine, EngineBatch& batch, std::size_t chunk_bytes);
   // Returns zero unless the engine has the value in chunks. Does not block.
   std::uint64_t find_value_bytes(std::string_view key) const;
+  // Returns at least the size of the largest such value in `range`, and zero if it has none.
+  std::uint64_t bound_value_bytes(const KeyRange& range) const;
+  bool empty() const { return is_empty_; }
 
  private:
   struct Size {
@@ -42,6 +45,8 @@ class ChunkedValues {
   // Only the writer changes sizes_, so it reads them without the lock.
   mutable std::mutex mutex_;
   Sizes sizes_;
+  // Of all values since the load.
+  std::uint64_t max_value_bytes_ = 0;
   std::atomic<bool> is_empty_ = true;
 };
 

@@ -58,7 +58,7 @@ TEST_F(ChunkedValuesTest, AValueThatLooksLikeAMarkerKeepsItsBytes) {
 }
 
 TEST_F(ChunkedValuesTest, PinsOfLargeValuesWaitForEarlierOnes) {
-  const Options options{.cache_bytes = 1, .value_chunk_bytes = 10, .max_loaded_bytes = 200};
+  const Options options{.cache_bytes = 1, .value_chunk_bytes = 10, .min_load_budget_bytes = 200};
   const auto store = *Store::open(runtime_, "/store", factory_, options);
   for (const char* key : {"a", "b", "c"}) put_value(*store, key, std::string(100, 'x'));
   ASSERT_TRUE(runtime_.run_task(store->flush()).ok());

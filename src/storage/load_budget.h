@@ -34,7 +34,6 @@ class LoadBudget {
   struct TrackedValue {
     std::weak_ptr<const Value> holder;
     std::uint64_t byte_count = 0;
-    MonotonicTime deadline;
   };
 
   std::uint64_t count_used_bytes();

@@ -30,8 +30,8 @@ struct Options {
   double max_probe_failure_share = 0.5;
   // A larger value is stored in chunks of this size. At least 1.
   std::uint32_t value_chunk_bytes = 512 * kibibyte;
-  // The chunked values that pins may have loaded at once: two of the largest documents.
-  std::uint64_t max_loaded_bytes = 32 * mebibyte;
+  // The LoadBudget is a sixteenth of cache_bytes, and at least this: two of the largest documents.
+  std::uint64_t min_load_budget_bytes = 32 * mebibyte;
   // Entries per copy-on-write page of a memtable, from 2 to 64.
   std::uint32_t memtable_page_entries = 64;
   // Above 1, a standby batch caches only a key that is written twice in one memtable, and one in

@@ -118,10 +118,15 @@ class Store {
     cache_.queue_prefetch(key, target);
   }
   void run_prefetches() { cache_.run_prefetches(); }
-  // True if loading the key may count toward Options::max_loaded_bytes. Pin at most one such key
+  // True if loading the key may count toward the LoadBudget. Pin at most one such key
   // at a time.
   bool is_large(std::string_view key) const { return chunked_values_->find_value_bytes(key) > 0; }
-  // For a value that outlives its Pin in a reply. See LoadBudget::track_value.
+  bool has_large_values() const { return !chunked_values_->empty(); }
+  // Hold the result while a background job reads `range`, one value at a time.
+  Task<LoadBudget::Permit> admit_scan(const KeyRange& range) {
+    return admit_load(chunked_values_->bound_value_bytes(range));
+  }
+  // For a value that outlives its Pin or its scan. See LoadBudget::track_value.
   Value track_value(Value value) {
     return value->size() > options_.value_chunk_bytes ? load_budget_.track_value(std::move(value))
                                                       : value;
@@ -207,6 +212,8 @@ class Store {
   void adopt_engine(OpenedEngine opened, const PinnedValues& pinned_values = {});
   std::optional<Value> find_in_memtables(std::string_view key) const;
   PinnedKeys::value_type& add_pinned_key(Pin& pin, std::string key);
+  // Does not suspend for zero bytes.
+  Task<LoadBudget::Permit> admit_load(std::uint64_t byte_count);
   Task<Status> load_pinned_keys(Pin& pin);
   // Returns true if a collapse that starts at the same key is already running.
   bool report_tombstones(TombstoneSpan span);
@@ -234,7 +241,7 @@ class Store {
   std::uint64_t write_back_threshold_bytes_;
   std::shared_ptr<Engine> engine_;
   std::shared_ptr<ChunkedValues> chunked_values_;
-  LoadBudget load_budget_{runtime_, options_.max_loaded_bytes};
+  LoadBudget load_budget_{runtime_, std::max(options_.cache_bytes / 16, options_.min_load_budget_bytes)};
   std::shared_ptr<Caches> caches_;
   ScanCache& scan_cache_ = caches_->scans;
   Snapshot state_;

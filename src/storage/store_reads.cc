@@ -134,16 +134,19 @@ Store::PinnedKeys::value_type& Store::add_pinned_key(Pin& pin, std::string key) 
   return *pinned;
 }
 
+Task<LoadBudget::Permit> Store::admit_load(std::uint64_t byte_count) {
+  if (byte_count == 0) co_return LoadBudget::Permit();
+  largest_value_bytes_ = std::max(largest_value_bytes_, byte_count);
+  resize_value_cache();
+  co_return co_await load_budget_.acquire(byte_count);
+}
+
 Task<Status> Store::load_pinned_keys(Pin& pin) {
   std::uint64_t large_bytes = 0;
   for (const auto& pinned : pin.keys_) {
     if (!pinned->second.base_value) large_bytes += chunked_values_->find_value_bytes(pinned->first);
   }
-  if (large_bytes > 0) {
-    largest_value_bytes_ = std::max(largest_value_bytes_, large_bytes);
-    resize_value_cache();
-    pin.permit_ = co_await load_budget_.acquire(large_bytes);
-  }
+  if (large_bytes > 0) pin.permit_ = co_await admit_load(large_bytes);
 
   std::vector<std::string> keys;
   std::vector<PinnedKey*> targets;

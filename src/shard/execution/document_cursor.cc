@@ -116,6 +116,11 @@ bool DocumentCursor::can_copy_more(const Batch& batch, const Options& options) c
 // The job owns the cursor and the batch while it runs.
 Task<Status> DocumentCursor::read_in_background(StoreContext& context, ThreadPool pool,
                                                 Batch& batch) {
+  storage::LoadBudget::Permit permit;
+  if (needs_documents_ && context.store.has_large_values()) {
+    const storage::KeyRange range = get_document_range();
+    permit = co_await context.store.admit_scan(range);
+  }
   const auto state =
       std::make_shared<std::pair<DocumentCursor, Batch>>(std::move(*this), std::move(batch));
   Status status = co_await run_in_background(

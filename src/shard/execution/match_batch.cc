@@ -33,11 +33,18 @@ Task<Status> MatchBatch::collect_matches(LogContext& context, std::size_t max_ma
     std::size_t remaining_count;
     std::size_t remaining_bytes;
   };
+  // The read must not wait for the batch's own matches.
+  tracked_matches_.clear();
   const auto collector = std::make_shared<Collector>(consume_, std::move(scanned_matches_),
                                                      max_matches, context.options.scan_batch_bytes);
   Status status = co_await cursor_->read_batch(
       context, std::bind_front(&Collector::add_match, collector.get()), collector);
   scanned_matches_ = std::move(collector->matches);
+  if (context.store.has_large_values()) {
+    for (const auto& [key, document] : scanned_matches_) {
+      tracked_matches_.push_back(context.store.track_value(document));
+    }
+  }
   co_return status;
 }
 

@@ -50,6 +50,8 @@ class MatchBatch {
   DocumentCursor* cursor_ = nullptr;
   std::optional<Overlay::Watch> watch_;
   Matches scanned_matches_;
+  // Makes the large ones count toward the store's LoadBudget.
+  std::vector<storage::Value> tracked_matches_;
   Status filter_status_;
 };
 

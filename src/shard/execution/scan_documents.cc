@@ -154,7 +154,13 @@ Task<Result<ScanOutput::Reply>> scan_documents(ReadContext& context,
       get_work_class(runtime) == WorkClass::point || scan->output->copies_documents()
           ? take_reply()
           : co_await run_in_background(runtime, ThreadPool::compute, take_reply);
-  if (reply.ok()) reply->message.set_operation_time(to_underlying(operation_time));
+  if (!reply.ok()) co_return reply;
+  reply->message.set_operation_time(to_underlying(operation_time));
+  if (context.store.has_large_values()) {
+    for (rpc::SharedField& field : reply->fields) {
+      for (storage::Value& part : field.parts) part = context.store.track_value(std::move(part));
+    }
+  }
   co_return reply;
 }
 
