@@ -33,9 +33,13 @@ class Workload {
     bool is_write = true;
   };
 
+  using Draw = Operation (Workload::*)();
+
   explicit Workload(bool is_follower) : is_follower_(is_follower) {}
 
   Operation draw_insert() { return {make_key(++document_count_)}; }
+
+  Operation draw_uniform_update() { return {make_key(random_() % document_count_ + 1)}; }
 
   Operation draw_operation() {
     const std::uint64_t choice = random_() % (is_follower_ ? 20 : 100);
@@ -68,16 +72,16 @@ class Workload {
 // Reads and writes through a Store.
 class StoreDriver {
  public:
-  StoreDriver(const std::string& directory, const EngineFactory& factory, std::uint64_t cache_bytes)
+  explicit StoreDriver(const std::string& directory)
       : store_(*Store::open(
-            runtime_, directory, factory,
-            {.cache_bytes = cache_bytes,
+            runtime_, directory, make_rocksdb_engine_factory(get_variable("ROCKSDB_OPTIONS", "")),
+            {.cache_bytes = std::stoull(get_variable("CACHE_MIB", "1024")) * mebibyte,
              .max_probe_failure_share = std::stod(get_variable("PROBE_FAILURE_SHARE", "0.5"))})) {}
 
-  void run_operations(Workload& workload, std::uint64_t count, bool is_load) {
+  void run_operations(Workload& workload, std::uint64_t count, Workload::Draw draw) {
     TaskGroup clients(runtime_);
     for (std::size_t client = 0; client < concurrency; ++client) {
-      clients.spawn(run_client(workload, count / concurrency, is_load));
+      clients.spawn(run_client(workload, count / concurrency, draw));
     }
     runtime_.run_task(clients.wait_until_empty());
     CHECK(runtime_.run_task(store_->flush()).ok());
@@ -88,12 +92,22 @@ class StoreDriver {
         .get_counter("waybill_storage_reads_total", "", fmt::format("source=\"{}\"", source))
         .get_value();
   }
+  // The store's maintenance runs on the loop.
+  void run_idle_loop(Duration duration) { runtime_.run_task(sleep_on_loop(duration)); }
+  void wait_for_compactions() {
+    for (std::clock_t previous = 0; std::clock() - previous > CLOCKS_PER_SEC / 25;) {
+      previous = std::clock();
+      run_idle_loop(2s);
+    }
+  }
   void scan_documents() { CHECK(store_->get_snapshot().compute_digest().ok()); }
 
  private:
-  Task<> run_client(Workload& workload, std::uint64_t count, bool is_load) {
+  Task<> sleep_on_loop(Duration duration) { co_await sleep_for(runtime_, duration); }
+
+  Task<> run_client(Workload& workload, std::uint64_t count, Workload::Draw draw) {
     for (; count > 0; --count) {
-      auto [key, is_write] = is_load ? workload.draw_insert() : workload.draw_operation();
+      auto [key, is_write] = (workload.*draw)();
       co_await store_->wait_for_capacity();
       const Result<Value> value = co_await store_->get(key);
       if (count % 4 == 0) co_await yield(runtime_);
@@ -107,13 +121,6 @@ class StoreDriver {
   RealRuntime runtime_;
   std::unique_ptr<Store> store_;
 };
-
-void wait_for_compactions() {
-  for (std::clock_t previous = 0; std::clock() - previous > CLOCKS_PER_SEC / 100;) {
-    previous = std::clock();
-    std::this_thread::sleep_for(500ms);
-  }
-}
 
 double get_thread_cpu_us() {
   timespec time{};
@@ -134,21 +141,71 @@ double evict_files(const std::string& directory, const std::atomic<bool>& is_fin
   return get_thread_cpu_us();
 }
 
+double measure_file_mib(const std::string& directory) {
+  std::uint64_t byte_count = 0;
+  for (const auto& entry : std::filesystem::directory_iterator(directory + "/engine-1")) {
+    // A compaction may have deleted the file.
+    std::error_code error;
+    const std::uint64_t file_bytes = entry.file_size(error);
+    if (!error) byte_count += file_bytes;
+  }
+  return double(byte_count) / mebibyte;
+}
+
+// Returns the largest size of the files during `run_phase` and the compactions that it causes.
+double measure_peak_file_mib(StoreDriver& driver, const std::string& directory, const std::function<void()>& run_phase) {
+  std::atomic<bool> is_finished = false;
+  auto peak_mib = std::async(std::launch::async, [&] {
+    double max_mib = 0;
+    for (; !is_finished; std::this_thread::sleep_for(250ms)) {
+      max_mib = std::max(max_mib, measure_file_mib(directory));
+    }
+    return max_mib;
+  });
+  run_phase();
+  driver.wait_for_compactions();
+  is_finished = true;
+  return peak_mib.get();
+}
+
+// A bulk load, OPERATIONS updates of uniformly drawn documents, and a full compaction.
+void measure_disk_use(benchmark::State& state) {
+  std::string directory = std::filesystem::temp_directory_path() / "waybill-benchmark-XXXXXX";
+  CHECK(mkdtemp(directory.data()) != nullptr);
+  while (state.KeepRunning()) {
+    Workload workload(true);
+    StoreDriver driver(directory);
+    const auto measure_phase = [&](const char* count_variable, Workload::Draw draw) {
+      const std::uint64_t count = std::stoull(get_variable(count_variable, "4000000"));
+      return measure_peak_file_mib(driver, directory, [&] { driver.run_operations(workload, count, draw); });
+    };
+    state.counters["load_peak_mib"] = measure_phase("DOCUMENTS", &Workload::draw_insert);
+    state.counters["update_peak_mib"] = measure_phase("OPERATIONS", &Workload::draw_uniform_update);
+    state.counters["written_mib"] = double(read_process_counter("io", "wchar:")) / mebibyte;
+    state.counters["cpu_seconds"] = double(std::clock()) / CLOCKS_PER_SEC;
+    state.counters["compaction_peak_mib"] = measure_peak_file_mib(driver, directory, [&] {
+      std::ofstream(directory + "/compact").close();
+      while (std::filesystem::exists(directory + "/compact")) driver.run_idle_loop(100ms);
+    });
+    state.counters["live_mib"] = measure_file_mib(directory);
+  }
+  std::filesystem::remove_all(directory);
+}
+
 void measure_operations(benchmark::State& state) {
   std::string directory = std::filesystem::temp_directory_path() / "waybill-benchmark-XXXXXX";
   CHECK(mkdtemp(directory.data()) != nullptr);
   {
     const std::uint64_t count = std::stoull(get_variable("OPERATIONS", "2000000"));
     Workload workload(state.range(0) != 0);
-    StoreDriver driver(directory, make_rocksdb_engine_factory(get_variable("ROCKSDB_OPTIONS", "")),
-                       std::stoull(get_variable("CACHE_MIB", "1024")) * mebibyte);
+    StoreDriver driver(directory);
     const std::uint64_t document_count = std::stoull(get_variable("DOCUMENTS", "170000"));
     const std::clock_t load_time = std::clock();
-    driver.run_operations(workload, document_count, true);
-    wait_for_compactions();
+    driver.run_operations(workload, document_count, &Workload::draw_insert);
+    driver.wait_for_compactions();
     state.counters["load_us"] = double(std::clock() - load_time) / double(document_count);
-    driver.run_operations(workload, count / 2, false);
-    wait_for_compactions();
+    driver.run_operations(workload, count / 2, &Workload::draw_operation);
+    driver.wait_for_compactions();
 
     const std::clock_t start_time = std::clock();
     const std::uint64_t start_bytes = read_process_counter("io", "wchar:");
@@ -158,9 +215,9 @@ void measure_operations(benchmark::State& state) {
     auto eviction_us =
         std::async(std::launch::async, evict_files, directory, std::cref(is_finished));
     while (state.KeepRunning()) {
-      driver.run_operations(workload, count, false);
+      driver.run_operations(workload, count, &Workload::draw_operation);
       is_finished = true;
-      wait_for_compactions();
+      driver.wait_for_compactions();
     }
     state.counters["cpu_us"] =
         (double(std::clock() - start_time) - eviction_us.get()) / double(count);
@@ -182,6 +239,7 @@ void measure_operations(benchmark::State& state) {
 }
 
 BENCHMARK(measure_operations)->ArgName("follower")->DenseRange(0, 1)->Iterations(1);
+BENCHMARK(measure_disk_use)->Iterations(1)->Unit(benchmark::kSecond);
 
 }  // namespace
 }  // namespace waybill::storage
