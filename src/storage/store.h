@@ -122,9 +122,9 @@ class Store {
   // at a time.
   bool is_large(std::string_view key) const { return chunked_values_->find_value_bytes(key) > 0; }
   bool has_large_values() const { return !chunked_values_->empty(); }
-  // Hold the result while a background job reads `range`, one value at a time.
+  // Hold the result while a background job reads `range`. It covers one joined value and its visitor's copy.
   Task<LoadBudget::Permit> admit_scan(const KeyRange& range) {
-    return admit_load(chunked_values_->bound_value_bytes(range));
+    return admit_load(2 * chunked_values_->bound_value_bytes(range));
   }
   // For a value that outlives its Pin or its scan. See LoadBudget::track_value.
   Value track_value(Value value) {
