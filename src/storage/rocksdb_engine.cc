@@ -42,16 +42,18 @@ namespace {
 // The rest of a longer scan would only evict other blocks; ScanCache serves repeated scans.
 constexpr std::size_t max_block_cached_scan_entries = 128;
 
-// A write waits for compaction above this many level 0 files, each of which every read consults.
-constexpr int max_level0_file_count = 16;
 constexpr int compaction_trigger_file_count = 8;
+// A write waits for compaction above this backlog. See measure_backlog.
+constexpr int max_backlog = 8;
+// The size of a full write-back.
+constexpr double backlog_step_bytes = 128 * mebibyte;
 // All members of a shard compact at the same time, so a compaction that is not urgent takes this
 // multiple of its bytes from the I/O budget. Each step of its backlog halves that.
 constexpr double relaxed_compaction_weight = 4;
-// The first level holds about as much as level 0, and each further one this many times more. The
-// upper levels thus add a quarter to the live data. See journal/compaction_style.md.
-constexpr std::uint64_t base_level_bytes = gibibyte;
-constexpr int level_size_ratio = 5;
+// The first level holds at most a compressed level 0, and each further one this many times more. The
+// upper levels thus add a seventh to the live data. See journal/compaction_style.md.
+constexpr std::uint64_t base_level_bytes = 512 * mebibyte;
+constexpr int level_size_ratio = 8;
 // New files go through the page cache if the engine has served this part of a batch's size since
 // the previous batch.
 constexpr std::uint64_t cached_file_read_divisor = 4;
@@ -88,6 +90,8 @@ rocksdb::Options make_options(rocksdb::Env& environment,
   options.level0_file_num_compaction_trigger = compaction_trigger_file_count;
   options.max_bytes_for_level_base = base_level_bytes;
   options.max_bytes_for_level_multiplier = level_size_ratio;
+  // A compaction's inputs stay on the disk until it ends.
+  options.max_compaction_bytes = 2 * base_level_bytes;
   // Level 0 must be compacted beside a deeper level or a removed range.
   options.max_background_compactions = 2;
   options.compaction_readahead_size = burst_bytes;
@@ -332,7 +336,7 @@ class RocksDbEngine final : public Engine {
     reclaimer_->reclaim_space(is_disk_full);
     choose_lookup_mode();
     is_bulk_ = is_bulk_ && statistics.pending_compaction_bytes > 0;
-    policy_.compaction_weight = is_bulk_ || is_disk_full ? 0 : choose_compaction_weight(statistics);
+    policy_.compaction_weight = is_bulk_ || is_disk_full ? 0 : choose_compaction_weight();
     resize_block_cache();
     return statistics;
   }
@@ -378,12 +382,9 @@ class RocksDbEngine final : public Engine {
     excess_cache_bytes_ = capacity - cache_bytes_;
   }
 
-  double choose_compaction_weight(const EngineStatistics& statistics) const {
-    // The estimate includes level 0 and the first level, which one ordinary compaction merges.
-    const std::uint64_t step_bytes = 2 * base_level_bytes + statistics.file_bytes / 32;
-    const int backlog = std::max(int(statistics.level0_file_count) - compaction_trigger_file_count,
-                                 int(statistics.pending_compaction_bytes / step_bytes));
-    if (backlog >= max_level0_file_count - compaction_trigger_file_count - 2) return 0;
+  double choose_compaction_weight() const {
+    const int backlog = measure_backlog();
+    if (backlog >= max_backlog - 2) return 0;
     const double weight = std::ldexp(relaxed_compaction_weight, -backlog);
     return policy_.is_reclaiming ? std::min(weight, 1.0) : weight;
   }
@@ -400,18 +401,21 @@ class RocksDbEngine final : public Engine {
     return std::stoi(file_count);
   }
 
-  // Merges within level 0 keep its file count low while a bulk load outruns the deeper compactions.
-  bool has_oversized_upper_levels() const {
+  // Returns by how many write-backs compactions are behind their trigger: in level 0 files, each of
+  // which every read consults, or in the disk space that the upper levels take beyond their share.
+  int measure_backlog() const {
     rocksdb::ColumnFamilyMetaData files;
     database_->GetColumnFamilyMetaData(&files);
-    const std::uint64_t last_level_bytes = files.levels.back().size;
-    return files.size - last_level_bytes >
-           last_level_bytes / (level_size_ratio - 1) + 2 * base_level_bytes;
+    const double settled_bytes =
+        double(files.levels.back().size) * level_size_ratio / (level_size_ratio - 1);
+    const int excess_step_count = int((double(files.size) - settled_bytes) / backlog_step_bytes);
+    const int step_count = std::max(int(files.levels.front().files.size()), excess_step_count);
+    return std::max(0, step_count - compaction_trigger_file_count);
   }
 
   // RocksDB's own write stalls do not apply to ingested files.
   void wait_for_compaction(const WriteHints& hints) {
-    while ((count_level0_files() > max_level0_file_count || has_oversized_upper_levels()) &&
+    while (measure_backlog() > max_backlog &&
            get_property(rocksdb::DB::Properties::kNumRunningCompactions) > 0) {
       policy_.compaction_weight = 0;
       if (hints.step_count != nullptr) ++*hints.step_count;
