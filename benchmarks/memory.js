@@ -77,11 +77,18 @@ const cases = {
   },
   large_scans: async (collection) => {
     await insertLargeDocuments(collection);
-    await runClients((_id) => collection.find({ _id: { $gte: _id } }).limit(3).toArray());
+    await runClients((_id) =>
+      collection
+        .find({ _id: { $gte: _id } })
+        .limit(3)
+        .toArray(),
+    );
   },
   large_multi_updates: async (collection) => {
     await insertLargeDocuments(collection);
-    await runClients((_id) => collection.updateMany({ _id: { $gte: _id, $lt: `${_id}0` } }, { $inc: { round: 1 } }));
+    await runClients((_id) =>
+      collection.updateMany({ _id: { $gte: _id, $lt: `${_id}0` } }, { $inc: { round: 1 } }),
+    );
   },
   large_reads: async (collection) => {
     await insertLargeDocuments(collection);

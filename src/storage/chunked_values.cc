@@ -71,7 +71,7 @@ class JoiningSnapshot final : public EngineSnapshot {
     const auto visit_joined = [&](std::string_view key, std::string_view value) {
       if (!is_marker(value)) return visitor(key, value);
       Result<std::string> joined = join_chunks(key, value, mode);
-      if (!joined.ok()) status = std::move(joined).error();
+      if (!joined.ok()) status = joined.error();
       return status.ok() && visitor(key, *joined);
     };
     RETURN_IF_ERROR(snapshot_->visit_range(range, direction, mode, std::ref(visit_joined)));

@@ -38,7 +38,8 @@ Value LoadBudget::track_value(Value value) {
 
 std::uint64_t LoadBudget::count_used_bytes() {
   const auto is_released = [](const TrackedValue& tracked) { return tracked.holder.expired(); };
-  if (std::erase_if(tracked_values_, is_released) > 0) release_time_ = runtime_.get_monotonic_time();
+  if (std::erase_if(tracked_values_, is_released) > 0)
+    release_time_ = runtime_.get_monotonic_time();
   std::uint64_t byte_count = permitted_bytes_;
   for (const TrackedValue& tracked : tracked_values_) byte_count += tracked.byte_count;
   return byte_count;

@@ -50,8 +50,8 @@ constexpr double backlog_step_bytes = 128 * mebibyte;
 // All members of a shard compact at the same time, so a compaction that is not urgent takes this
 // multiple of its bytes from the I/O budget. Each step of its backlog halves that.
 constexpr double relaxed_compaction_weight = 4;
-// The first level holds at most a compressed level 0, and each further one this many times more. The
-// upper levels thus add a seventh to the live data. See journal/compaction_style.md.
+// The first level holds at most a compressed level 0, and each further one this many times more.
+// The upper levels thus add a seventh to the live data. See journal/compaction_style.md.
 constexpr std::uint64_t base_level_bytes = 512 * mebibyte;
 constexpr int level_size_ratio = 8;
 // New files go through the page cache if the engine has served this part of a batch's size since
@@ -91,7 +91,7 @@ rocksdb::Options make_options(rocksdb::Env& environment,
   options.max_bytes_for_level_base = base_level_bytes;
   options.max_bytes_for_level_multiplier = level_size_ratio;
   // A compaction's inputs stay on the disk until it ends.
-  options.max_compaction_bytes = 2 * base_level_bytes;
+  options.max_compaction_bytes = base_level_bytes;
   // Level 0 must be compacted beside a deeper level or a removed range.
   options.max_background_compactions = 2;
   options.compaction_readahead_size = burst_bytes;

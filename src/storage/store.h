@@ -122,7 +122,8 @@ class Store {
   // at a time.
   bool is_large(std::string_view key) const { return chunked_values_->find_value_bytes(key) > 0; }
   bool has_large_values() const { return !chunked_values_->empty(); }
-  // Hold the result while a background job reads `range`. It covers one joined value and its visitor's copy.
+  // Hold the result while a background job reads `range`. It covers one joined value and its
+  // visitor's copy.
   Task<LoadBudget::Permit> admit_scan(const KeyRange& range) {
     return admit_load(2 * chunked_values_->bound_value_bytes(range));
   }
@@ -241,7 +242,8 @@ class Store {
   std::uint64_t write_back_threshold_bytes_;
   std::shared_ptr<Engine> engine_;
   std::shared_ptr<ChunkedValues> chunked_values_;
-  LoadBudget load_budget_{runtime_, std::max(options_.cache_bytes / 16, options_.min_load_budget_bytes)};
+  LoadBudget load_budget_{runtime_,
+                          std::max(options_.cache_bytes / 16, options_.min_load_budget_bytes)};
   std::shared_ptr<Caches> caches_;
   ScanCache& scan_cache_ = caches_->scans;
   Snapshot state_;

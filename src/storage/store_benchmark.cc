@@ -153,7 +153,8 @@ double measure_file_mib(const std::string& directory) {
 }
 
 // Returns the largest size of the files during `run_phase` and the compactions that it causes.
-double measure_peak_file_mib(StoreDriver& driver, const std::string& directory, const std::function<void()>& run_phase) {
+double measure_peak_file_mib(StoreDriver& driver, const std::string& directory,
+                             const std::function<void()>& run_phase) {
   std::atomic<bool> is_finished = false;
   auto peak_mib = std::async(std::launch::async, [&] {
     double max_mib = 0;
@@ -177,7 +178,8 @@ void measure_disk_use(benchmark::State& state) {
     StoreDriver driver(directory);
     const auto measure_phase = [&](const char* count_variable, Workload::Draw draw) {
       const std::uint64_t count = std::stoull(get_variable(count_variable, "4000000"));
-      return measure_peak_file_mib(driver, directory, [&] { driver.run_operations(workload, count, draw); });
+      return measure_peak_file_mib(driver, directory,
+                                   [&] { driver.run_operations(workload, count, draw); });
     };
     state.counters["load_peak_mib"] = measure_phase("DOCUMENTS", &Workload::draw_insert);
     state.counters["update_peak_mib"] = measure_phase("OPERATIONS", &Workload::draw_uniform_update);
