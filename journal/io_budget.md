@@ -22,10 +22,35 @@ table of pauses. Write-backs stay outside the budget, because requests may wait 
 
 - The 32 chunks of a copy's window all reserved their time at once, at the minimum rate. The budget then saw no use and never rose.
   Tasks now reserve one at a time.
-- A migration made one request for each chunk, and the budget serves requests in order of arrival. Beside an expiry scan that
+- A migration made one request for each chunk, and the budget served requests in order of arrival. Beside an expiry scan that
   saturated the budget, the copy advanced by one chunk for each batch of the scan: in the simulator, 4 chunks a second, and it had
-  not ended after 30 s. One request now covers all chunks that have arrived, and the same migration ends in 6.6 s.
+  not ended after 30 s. One request for all chunks that had arrived ended it in 6.6 s, until shares by bytes replaced that.
 - A finished rebuild kept the source's log pinned until its session expired, which the tests of falling off the log noticed.
+
+## Shares by bytes
+
+In order of arrival, a consumer's share was proportional to the size and the number of its requests. `Mutex` also let a task that
+had just released it take it again before the waiters; it now grants in order.
+
+| Option | Assessment |
+|---|---|
+| Cut each request into equal slices | Not built. A copy with 32 requests in flight would still get 32 shares. |
+| Start-time fair queueing, as for the loop | Not built. A consumer of small transfers has no request waiting while it works, so a large one would take each gap. |
+| **A backlog per kind of consumer, all draining at equal rates** | Chosen. In `IoBudgetTest`, transfers of 16 KiB, of 4 MiB and 32 concurrent ones of 1 MiB each get a third, within 5 of 240 MiB. |
+
+My first version let a transfer begin once its consumer's backlog was below its own size. Tasks queued per consumer, but RocksDB's
+threads did not. So a small read of an ingestion never got past a compaction's large ones, write-backs hung for up to 18 s, and
+primaries handed over. Threads now queue too.
+
+## Backups
+
+A backup of 400 MB to the members' disk raised the write p99 to 59 ms. It read at full speed as point work, and queued each file
+with one sync. It now pays the budget and syncs after each MiB. On a guest with 8 cores, a backup alone took 4.4 to 4.9 s in place of 2.9 s,
+of which 2 s are the wait for the cut.
+
+The `backup` case still missed its target there, and I first suspected the many syncs. But the disk's counters showed one stall
+per backup, of about 90 ms, during a discard of 372 MB: the case deletes its output, and the file system is mounted with `discard`.
+Waybill cannot pace another program's `rm`. That case is unchanged, and `backup-retained` measures the backup alone.
 
 ## The checkpoint stream
 

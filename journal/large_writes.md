@@ -58,3 +58,25 @@ pay the I/O budget, which lowered its speed alone from 1.75 to 1.42 builds per s
 - Memory is not within its bound. With `cache_bytes=256MiB` the bound is 370 MiB. Inserting 32 documents of 15 MiB peaked at
   690 MiB on the primary and 650 MiB on a follower, and 32 concurrent replacements, whose requests wait in memory, at 1,500 MiB.
   Two indexes on a million documents peaked at 488 MiB on the primary. Each is one run, and the allocations were not profiled.
+
+## 32 clients that replace 15 MiB
+
+The main job's read p99 was 41 ms, with an election. I expected the shard's queue to be the cause. A preloaded library that samples the
+loop's stack in every turn above 2 ms showed the routers instead: 2.3 and 2.6 s of such turns in 8.7 s, the longest of 83 ms, nearly all
+in page faults. A huge page of new memory costs 5 to 10 ms in this virtual machine, and a request touched three new buffers of 15 MiB:
+received, copied and serialized. Beyond 64 MiB of queued output it was refused, and copied again for each retry.
+
+The changes are cumulative. Each row has one to five runs on noisy guests with 8 cores, which this case saturates.
+
+| Change | Read p99, ms | Other effects |
+|---|---|---|
+| Before | 54 to 91 | Longest turn of a router: 83 ms, 79 of them on the CPU |
+| Buffers are faulted in the background; requests are sent from their own memory | 58, 122 | Less than 10 ms on the CPU in the longest turns. The faults now starve the loops of CPUs. |
+| A router sends each shard one large statement at a time | 69 to 147; 7 to 25 from the third second on | A primary peaks at 840 to 1,080 MiB with the default cache. Hand-overs remain. |
+| One thread prefaults; small writes never wait for a write-back; the [I/O budget](io_budget.md#shares-by-bytes) no longer starves ingestions | 24, 24, 120 | No election. The longest write falls from 300 to 500 ms to 52 and 71 ms in the two quiet runs. |
+
+- The hand-overs were write-backs that made no progress for 200 ms to 3 s.
+- The long writes were small ones that a preemption had made bulk work, so that they waited for room in the memtables. I inferred that
+  from their number and length, and did not trace one.
+- I rejected admitting large requests before they are read. It would bound a router's memory too, but a slow sender or a dead shard
+  would then block all large requests, and loaders that send 48 MB would run one at a time.

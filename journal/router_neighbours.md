@@ -40,3 +40,20 @@ After the move to background jobs and sliced copies, stack samples of the remain
 
 A round of 1,024 statements takes about 3 ms on that host. Ending it after a quantum was rejected without a trial, because each round waits
 for a commit.
+
+## Stopping a command
+
+I killed nine kinds of long command, once with `killOp` and once by closing the connection, and watched the cluster's CPU time. Seven
+stopped within 0.5 s. An index build continues by design. But the stages after a `$group` or `$sort` ran in one job, which went on for
+as long as I watched (over 20 s). Four such commands would have occupied all compute threads, and with them every TLS handshake. A
+cancellation flag would not have given other jobs a turn, so a pipeline now flushes one document at a time.
+
+## The first key after a large delete
+
+| Cause | Change | Effect, one or two runs each |
+|---|---|---|
+| Each of 64 scans walked the same 500,000 tombstones, on the threads that serve cache misses | Scans that start where a collapse is running wait for it | Read p99 of the first second, on 8 cores: 65 ms, then 12 and 21 ms |
+| A scan's quorum exchange waited for the writers' next batch | It starts at once | The neighbour's share was 49% before; see [stalls.md](../docs/stalls.md) |
+
+On 8 cores, `groups`, `sorts` and `regex-scans` miss the targets because the loops wait for a CPU. Giving the `compute` and `scan` threads
+nice 10 or 19 left `groups` at a read p99 of 51 and 34 ms, against 70 and 38 ms, so I did not keep it.

@@ -9,9 +9,7 @@ import re
 import subprocess
 from collections import Counter
 
-NUMERIC_TYPE = (
-    r"(?:Duration|LogIndex|double|int|unsigned|std::(?:size_t|u?int\d+_t|chrono::\w+))"
-)
+NUMERIC_TYPE = r"(?:Duration|LogIndex|double|int|unsigned|std::(?:size_t|u?int\d+_t|chrono::\w+))"
 # Not zero, and not merely another constant's name.
 TUNED_VALUE = r"(?: = (?!0;|(?!(?:[kmg][ie]bibyte);)[a-z_:]+;)|\{)"
 CONSTEXPR = re.compile(rf" *(?:static |inline )*constexpr {NUMERIC_TYPE} (\w+){TUNED_VALUE}")
@@ -42,12 +40,12 @@ RULES = {
     "memory, cache or disk layout": (
         r"/(\w+_cache|block_cache|disk_space|space_reclaimer|memtable\w*|run_stack|collection_view"
         r"|probe_policy|ballast|layer_page|chunked_values|value_compressor)\."
-        r"| \w*(cache|prefetch|reserv|fanout|level|block_bytes|memtable|layer|min_count|_per_key|buffer_bytes"
-        r"|segment|seek_interval|tracked_range|index_sort|sample_count)"
+        r"| \w*(cache|prefetch|reserv|fanout|level|block_bytes|memtable|layer|min_count"
+        r"|_per_key|buffer_bytes|segment|seek_interval|tracked_range|index_sort|sample_count)"
     ),
     "limit or retention": (
-        r" \w*(retention|(connection|session|cursor)_count|cursor_(bytes|timeout)|query_(memory_)?bytes"
-        r"|client_timeout|keep_alive|handshake_timeout|follower_lag|log_window|replay_bytes"
+        r" \w*(retention|(connection|session|cursor)_count|cursor_(bytes|timeout)"
+        r"|query_(memory_)?bytes|client_timeout|keep_alive|handshake_timeout|follower_lag|log_window|replay_bytes"
         r"|(expiry|sweep|scrub)_interval|removal_delay|estimated_count|checks_per_timeout)"
     ),
 }
