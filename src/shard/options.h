@@ -58,8 +58,7 @@ struct Options {
   // recipient.
   std::uint64_t migration_window_bytes = 4 * mebibyte;
   // For a migration that names no limit. Zero means unthrottled, which is about eight times as
-  // fast and multiplies the p99 latency of other ranges. From about 28 MiB/s, a recipient's Store
-  // takes a series of moves for a bulk load. See journal/migration_stalls.md.
+  // fast and multiplies the p99 latency of other ranges. See journal/migration_stalls.md.
   std::uint64_t migration_bytes_per_second = 24 * mebibyte;
   // For this long after a shard gains a range, writes skip the group commit delay, because those to
   // that range have already waited for the fence.

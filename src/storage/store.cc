@@ -21,8 +21,6 @@ constexpr std::uint64_t copies_per_value = 5;
 constexpr std::uint64_t max_memtable_bytes = 128 * mebibyte;
 // A memtable that filled faster than this is written back at full speed.
 constexpr Duration min_paced_fill_duration = 2s;
-// A memtable that filled faster than this is part of a bulk load.
-constexpr Duration max_bulk_fill_duration = 4s;
 constexpr Duration maintenance_interval = 1s;
 constexpr std::size_t prefetched_mutation_count = 64;
 
@@ -425,12 +423,15 @@ void Store::freeze_active_memtable() {
   const Duration fill_duration = now - std::exchange(last_write_back_time_, now);
   *is_write_back_paced_ = full_speed_flush_number_ <= completed_flush_count_ &&
                           fill_duration >= min_paced_fill_duration;
+  // A compaction reads and writes each byte. Below this rate, the steps of its backlog suffice.
+  const bool outruns_budget = 2 * double(state_.frozen_.get_byte_count()) >
+                              to_seconds(fill_duration) * double(options_.maintenance_bytes_per_second);
   write_back_ = WriteBack{
       state_.position_,
       requested_flush_count_,
       {.is_paced = is_write_back_paced_.get(),
        .fill_duration = fill_duration,
-       .is_bulk = is_memtable_full && fill_duration < max_bulk_fill_duration,
+       .is_bulk = is_memtable_full && outruns_budget,
        .is_read_expected = !is_standby_ && (was_opened_with_data_ || cache_.has_evicted())}};
   write_back_->chunk_bytes = options_.value_chunk_bytes;
   write_back_->progress_time = now;
