@@ -86,10 +86,9 @@ class PartStream final : public google::protobuf::io::ZeroCopyOutputStream {
   std::size_t spare_bytes_ = 0;
 };
 
-Status check_body_size(std::size_t body_bytes, std::size_t limit_bytes) {
+Status check_body_size(std::size_t body_bytes, std::size_t limit_bytes, ErrorCode code) {
   if (body_bytes <= limit_bytes) return {};
-  return make_error(ErrorCode::protocol_error,
-                    "internal message of {} bytes exceeds the limit of {} bytes", body_bytes,
+  return make_error(code, "internal message of {} bytes exceeds the limit of {} bytes", body_bytes,
                     limit_bytes);
 }
 
@@ -130,7 +129,7 @@ std::size_t get_frame_size(std::string_view data) {
 
 Result<std::optional<Frame>> parse_frame(std::string_view data, std::size_t body_limit_bytes) {
   const std::size_t body_bytes = get_frame_size(data) - frame_header_bytes;
-  RETURN_IF_ERROR(check_body_size(body_bytes, body_limit_bytes));
+  RETURN_IF_ERROR(check_body_size(body_bytes, body_limit_bytes, ErrorCode::protocol_error));
   if (data.size() < frame_header_bytes + body_bytes) return std::nullopt;
   Frame frame{{.kind = load_little_endian<FrameKind>(data.data() + 4),
                .method_id = load_little_endian<std::uint16_t>(data.data() + 6),
@@ -168,8 +167,10 @@ Result<OutgoingFrame> OutgoingFrame::create(const FrameHeader& header,
   for (const SharedField& field : shared_fields) {
     frame.body_bytes_ += FieldPrefix(field).get_bytes().size() + field.get_size();
   }
-  RETURN_IF_ERROR(check_body_size(
-      get_header_size(header.kind) - frame_header_bytes + frame.body_bytes_, max_body_bytes));
+  // A legal request can cause this, such as a $unwind that multiplies one document.
+  RETURN_IF_ERROR(
+      check_body_size(get_header_size(header.kind) - frame_header_bytes + frame.body_bytes_,
+                      max_body_bytes, ErrorCode::exceeded_memory_limit));
   return frame;
 }
 

@@ -80,7 +80,7 @@ struct FramePart {
 // A frame before it is encoded. It refers to the arguments of create().
 class OutgoingFrame {
  public:
-  // `body` may be null. Fails past max_body_bytes.
+  // `body` may be null. Fails with exceeded_memory_limit past max_body_bytes.
   static Result<OutgoingFrame> create(const FrameHeader& header,
                                       const google::protobuf::MessageLite* body,
                                       std::span<const SharedField> shared_fields = {});

@@ -157,6 +157,12 @@ test('limits what $unwind makes of one document', async () => {
   await assert.rejects(parcels.aggregate([unwind, { $count: 'count' }]).next(), { code: 146 });
 });
 
+test('a $unwind whose results exceed an internal message is no protocol error', async () => {
+  const document = { list: makeList(400, (index) => index), text: 'x'.repeat(400_000) };
+  const parcels = await createCollection('oversized', [document]);
+  await assert.rejects(parcels.aggregate([{ $unwind: '$list' }]).next(), { code: 146 });
+});
+
 test('limits the result of distinct', async () => {
   const documents = makeList(20, (index) => ({ text: `${index}`.repeat(mebibyte) }));
   await assert.rejects((await createCollection('distinct', documents)).distinct('text'), {
