@@ -97,7 +97,7 @@ groups:
         expr: waybill_storage_disk_full == 1
         labels: { severity: critical }
         annotations:
-          summary: '{{ $labels.instance }} has too little disk space for writes other than deletes.'
+          summary: '{{ $labels.instance }} has too little disk space for writes that add data.'
 
       - alert: WaybillDiskExhausted
         expr: max by (job, instance) (waybill_storage_waiting_for_space) == 1

@@ -65,8 +65,8 @@ DiskSpace::DiskSpace(Runtime& runtime, std::string directory, std::shared_ptr<Ba
       ballast_gauge_(runtime.get_metrics().get_gauge(
           "waybill_storage_ballast_bytes",
           "Preallocated room for writes on a disk without free space.")),
-      full_gauge_(runtime.get_metrics().get_gauge(
-          "waybill_storage_disk_full", "1 while writes other than deletes are refused.")),
+      full_gauge_(runtime.get_metrics().get_gauge("waybill_storage_disk_full",
+                                                  "1 while writes that add data are refused.")),
       tasks_(runtime, WorkClass::maintenance) {
   // A request may precede the first measurement in the background.
   const Result<std::uint64_t> free_bytes = runtime.get_file_system().get_free_bytes(directory_);
