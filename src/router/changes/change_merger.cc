@@ -65,7 +65,8 @@ Task<Status> ChangeMerger::open(Context& context, std::optional<HybridTime> afte
 Task<Status> ChangeMerger::fetch_changes(Context& context, bool advances_idle_logs) {
   CO_RETURN_IF_ERROR(co_await fetch_from_all(
       context, advances_idle_logs ? latest_time_ : latest_change_time_, max_fetch_bytes));
-  // Releases those changes, by moving the other logs past them.
+  // Moves the logs without changes past those changes, which releases at least the earliest. A busy
+  // log would delay all of them until its next commit, so it is left to the next fetch.
   CO_RETURN_IF_ERROR(
       co_await fetch_from_all(context, latest_change_time_, max_fetch_bytes, latest_change_time_));
   std::erase_if(sources_, [](const auto& entry) {
@@ -83,7 +84,8 @@ Task<Status> ChangeMerger::fetch_from_all(Context& context, HybridTime through_t
     const bool is_full =
         !source.changes.empty() && buffered_bytes_ > 2 * max_bytes * sources_.size();
     if (is_full || source.is_finished()) continue;
-    if (required_time && (source.is_truncated || source.complete_time >= required_time)) continue;
+    const bool is_busy = source.is_truncated || !source.changes.empty();
+    if (required_time && (is_busy || source.complete_time >= required_time)) continue;
     calls.push_back(fetch_from_source(context, id, through_time, max_bytes));
   }
   for (Status& status : co_await when_all(context.services.runtime, std::move(calls))) {

@@ -54,7 +54,7 @@ class ChangeMerger {
     std::deque<messages::Change> changes;
   };
 
-  // With `required_time`, skips the sources that have reached it and those with a backlog.
+  // With `required_time`, skips the sources that have reached it and those with changes.
   Task<Status> fetch_from_all(Context& context, HybridTime through_time, std::size_t max_bytes,
                               std::optional<HybridTime> required_time = {});
   Task<Status> fetch_from_source(Context& context, std::uint32_t source_id, HybridTime through_time,

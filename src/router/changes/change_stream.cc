@@ -43,15 +43,15 @@ class ChangeStream final : public DocumentSource {
       CO_RETURN_IF_ERROR(co_await release_events(context, requested_count, output));
       if (!output.empty() || is_invalidated_) co_return Status();
       if (!merger_.is_behind()) {
-        if (!is_first_fetch && next_fetch_time_ > await_deadline) break;
-        co_await sleep_until(runtime, next_fetch_time_);
+        if (!is_first_fetch && get_next_fetch_time() > await_deadline) break;
+        co_await sleep_until(runtime, get_next_fetch_time());
       } else if (!is_first_fetch && runtime.get_monotonic_time() > await_deadline) {
         break;
       }
       const MonotonicTime fetch_time = runtime.get_monotonic_time();
       // The token of a quiet stream must advance too, or busy logs would be trimmed past it.
       CO_RETURN_IF_ERROR(co_await merger_.fetch_changes(context, is_first_fetch));
-      next_fetch_time_ = fetch_time + poll_interval;
+      last_fetch_time_ = fetch_time;
     }
     co_await sleep_until(runtime, await_deadline);
     co_return Status();
@@ -63,6 +63,11 @@ class ChangeStream final : public DocumentSource {
   std::string get_resume_token() const override { return position_.to_document(); }
 
  private:
+  // A change that waits for another busy log needs two fetches, which share one interval.
+  MonotonicTime get_next_fetch_time() const {
+    return last_fetch_time_ + poll_interval / (merger_.get_buffered_bytes() > 0 ? 2 : 1);
+  }
+
   // Appends the events of the released changes, up to a batch of them.
   Task<Status> release_events(Context& context, std::size_t requested_count,
                               std::vector<std::string>& output) {
@@ -157,7 +162,7 @@ class ChangeStream final : public DocumentSource {
   ChangeMerger merger_;
   // Every event up to this position has been returned or filtered out.
   ResumeToken position_;
-  MonotonicTime next_fetch_time_{};
+  MonotonicTime last_fetch_time_{};
   // Of the last chunk. A look-up can return a large document for a small change.
   std::size_t largest_event_bytes_ = document::max_document_bytes;
   bool is_invalidated_ = false;
