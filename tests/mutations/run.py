@@ -3,6 +3,7 @@
 
 Each bug is applied to a copy of the sources under build/mutations, so none reaches the real build.
 A bug counts as caught only if a seed fails with it and the same seed passes without it.
+With --promises, a fault test of the promise check must report the bug on real nodes instead.
 """
 
 import argparse
@@ -11,6 +12,7 @@ import re
 import shutil
 import subprocess
 import sys
+import tempfile
 import tomllib
 from dataclasses import dataclass
 from pathlib import Path
@@ -113,11 +115,35 @@ def find_first_failure(program: Path, seed_count: int, job_count: int) -> Failur
     return min(failures, key=lambda failure: failure.seed, default=None)
 
 
+def judge_by_simulator(mutant: Path, original: Path, seed_count: int, job_count: int) -> str:
+    failure = find_first_failure(mutant, seed_count, job_count)
+    if failure is None:
+        return f"NOT CAUGHT in {seed_count} seeds"
+    if run_simulator(original, f"--seed={failure.seed}").returncode != 0:
+        return f"INCONCLUSIVE: seed {failure.seed} also fails without the bug"
+    return f"caught at seed {failure.seed} by {failure.checker}"
+
+
+def judge_by_promise_check(mutant: Path, test_pattern: str) -> str:
+    with tempfile.TemporaryDirectory() as directory:
+        result = subprocess.run(
+            ["node", f"--test-name-pattern={test_pattern}", ROOT / "tests/promises/faults.test.js"],
+            env=os.environ | {"WAYBILL_BINARY": str(mutant), "TMPDIR": directory},
+            capture_output=True,
+            text=True,
+            check=False,
+        )
+    if match := re.search(r"violated promises: (\w.*)", result.stdout):
+        return f"caught by {match[1]}"
+    return "INCONCLUSIVE: a failure outside the checkers" if result.returncode else "NOT CAUGHT"
+
+
 def parse_arguments(names: list[str]) -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--only", nargs="+", choices=names, default=names, metavar="NAME")
     parser.add_argument("--seed-count", type=int, default=20000, help="most seeds per bug")
     parser.add_argument("--jobs", type=int, default=len(os.sched_getaffinity(0)))
+    parser.add_argument("--promises", metavar="PATTERN", help="selects fault tests by name")
     parser.add_argument(
         "--check", action="store_true", help="only check that every edit still matches the sources"
     )
@@ -141,14 +167,11 @@ def main() -> int:
     caught_count = 0
     for name, texts in texts_by_name.items():
         mutant = copy.build_program("waybill-mutant", texts)
-        failure = find_first_failure(mutant, arguments.seed_count, arguments.jobs)
-        if failure is None:
-            verdict = f"NOT CAUGHT in {arguments.seed_count} seeds"
-        elif run_simulator(original, f"--seed={failure.seed}").returncode != 0:
-            verdict = f"INCONCLUSIVE: seed {failure.seed} also fails without the bug"
+        if arguments.promises:
+            verdict = judge_by_promise_check(mutant, arguments.promises)
         else:
-            verdict = f"caught at seed {failure.seed} by {failure.checker}"
-            caught_count += 1
+            verdict = judge_by_simulator(mutant, original, arguments.seed_count, arguments.jobs)
+        caught_count += verdict.startswith("caught")
         print(f"{name:<36} {verdict}", flush=True)
     print(f"{caught_count} of {len(texts_by_name)} bugs caught")
     return 0 if caught_count == len(texts_by_name) else 1

@@ -91,7 +91,10 @@ async function checkUnderFaults(context, injectFaults, options = {}) {
   context.diagnostic(
     JSON.stringify({ ...summary, faults: faultCounts, logs: await countLogEvents(cluster) }),
   );
-  assertViolations(checkHistory(history, maxFollowerLagMs), summary);
+  const violations = checkHistory(history, maxFollowerLagMs);
+  const violatedPromises = new Set(violations.map(({ promise }) => promise));
+  context.diagnostic(`violated promises: ${[...violatedPromises].join(', ')}`);
+  assertViolations(violations, summary);
   await rm(directory, { recursive: true });
 }
 
