@@ -7,7 +7,7 @@ namespace {
 
 constexpr Duration measurement_duration = 500ms;
 constexpr double ample_bytes_per_second = 1e10;
-constexpr const char* moved_collection = "moving";
+constexpr const char* other_collection = "other";
 constexpr const char* first_key = "{'_id': {'$minKey': 1}}";
 // The spare bandwidth of a slow link needs about 20 s for these.
 constexpr int moved_document_count = 600;
@@ -18,8 +18,10 @@ const std::set<ThreadPool> disk_pools = {ThreadPool::log, ThreadPool::storage, T
 
 }  // namespace
 
-LoadFaults::LoadFaults(Cluster& cluster, Recorder& recorder, ParameterSource& source)
+LoadFaults::LoadFaults(Cluster& cluster, Recorder& recorder, LoadGenerator& generator,
+                       ParameterSource& source)
     : cluster_(cluster),
+      generator_(generator),
       runtime_(cluster.get_client_runtime()),
       fabric_(cluster.get_world().get_fabric()),
       random_(cluster.get_world().get_random().fork()),
@@ -38,6 +40,7 @@ LoadFaults::LoadFaults(Cluster& cluster, Recorder& recorder, ParameterSource& so
                        {"hung_disk", 1, &LoadFaults::hang_disk},
                        {"hung_follower_disk", 1, &LoadFaults::hang_follower_disk},
                        {"read_only_shard", 1, &LoadFaults::hang_every_log},
+                       {"blocked_drop", 1, &LoadFaults::block_drop},
                        {"unreachable_primary", 1, &LoadFaults::cut_primary_from_routers},
                        {"disconnected_router", 1, &LoadFaults::cut_router_from_shards}}),
       fault_(faults_.choose_entry(random_)),
@@ -106,8 +109,8 @@ Task<StallLimits> LoadFaults::slow_primary_link_during_move() {
 }
 
 Task<> LoadFaults::prepare_move(std::string donor, std::string recipient) {
-  co_await client_.administration.shard_collection(moved_collection, "{'_id': 1}");
-  co_await client_.administration.move_range(moved_collection, first_key, donor);
+  co_await client_.administration.shard_collection(other_collection, "{'_id': 1}");
+  co_await client_.administration.move_range(other_collection, first_key, donor);
   for (int key = 0; key < moved_document_count; ++key) {
     std::string payload;
     while (payload.size() < moved_document_bytes)
@@ -115,13 +118,13 @@ Task<> LoadFaults::prepare_move(std::string donor, std::string recipient) {
     co_await client_.administration.run_command(
         database_name,
         fmt::format("{{'insert': '{}', 'documents': [{{'_id': {}, 'payload': '{}'}}]}}",
-                    moved_collection, key, payload));
+                    other_collection, key, payload));
   }
   recipient_name_ = std::move(recipient);
 }
 
 Task<> LoadFaults::run_move() {
-  co_await client_.administration.move_range(moved_collection, first_key, recipient_name_);
+  co_await client_.administration.move_range(other_collection, first_key, recipient_name_);
 }
 
 Task<StallLimits> LoadFaults::slow_disks() {
@@ -161,7 +164,9 @@ Task<StallLimits> LoadFaults::reduce_capacity(std::function<double()> read_usage
   co_return StallLimits{
       .normal_latency = 250ms,
       .max_other_shard_stall = std::nullopt,
-      .drain_time = checker::compute_drain_time(utilization_, capacity_fraction_, fault_duration_)};
+      .drain_time = checker::compute_drain_time(utilization_, capacity_fraction_, fault_duration_),
+      // A backlog of attempt_timeout stalls the shard.
+      .allows_failure = true};
 }
 
 Task<StallLimits> LoadFaults::kill_primary() {
@@ -221,7 +226,28 @@ Task<StallLimits> LoadFaults::hang_follower_disk() {
 // The shard answers reads but no writes.
 Task<StallLimits> LoadFaults::hang_every_log() {
   co_await hang_jobs(members_, {ThreadPool::log});
-  co_return StallLimits{};
+  co_return StallLimits{.allows_failure = true};
+}
+
+// Shard 0 is paused, and delays the drop of a collection of which it no longer owns any key.
+Task<StallLimits> LoadFaults::block_drop() {
+  co_await client_.administration.shard_collection(other_collection, "{'_id': 1}");
+  for (const char* shard : {"shard0", "shard1"}) {
+    co_await client_.administration.move_range(other_collection, first_key, shard);
+  }
+  generator_.redirect_requests(other_collection);
+  co_await sleep_for(runtime_, measurement_duration);
+  for (Process* member : members_) member->pause();
+  tasks_.spawn(run_drop());
+  co_await wait_for_fault_duration();
+  for (Process* member : members_) member->resume();
+  generator_.redirect_requests({});
+  co_return StallLimits{.allows_failure = true};
+}
+
+Task<> LoadFaults::run_drop() {
+  co_await client_.administration.run_command(database_name,
+                                              fmt::format("{{'drop': '{}'}}", other_collection));
 }
 
 Task<StallLimits> LoadFaults::cut_primary_from_routers() {
@@ -235,7 +261,10 @@ Task<StallLimits> LoadFaults::cut_router_from_shards() {
     if (!process.get_set_name().empty()) members.push_back(&process);
   }
   co_await disconnect_process(*cluster_.get_members("").front(), members);
-  co_return StallLimits{.max_stall = 2s, .max_other_shard_stall = 2s, .allows_election = false};
+  co_return StallLimits{.max_stall = 2s,
+                        .max_other_shard_stall = 2s,
+                        .allows_election = false,
+                        .allows_failure = true};
 }
 
 Task<> LoadFaults::hang_jobs(std::vector<Process*> members, std::set<ThreadPool> pools) {

@@ -4,6 +4,7 @@
 
 #include "simulation/client.h"
 #include "simulation/cluster.h"
+#include "simulation/load_generator.h"
 #include "simulation/parameter_source.h"
 
 namespace waybill::simulation {
@@ -18,12 +19,15 @@ struct StallLimits {
   // How long after the fault the spare capacity needs to work off the backlog.
   Duration drain_time{};
   bool allows_election = true;
+  // Whether a request may fail after its retry.
+  bool allows_failure = false;
 };
 
 // One slow or half-broken machine, or one resource that is briefly too small for the load.
 class LoadFaults {
  public:
-  LoadFaults(Cluster& cluster, Recorder& recorder, ParameterSource& source);
+  LoadFaults(Cluster& cluster, Recorder& recorder, LoadGenerator& generator,
+             ParameterSource& source);
 
   // Requires a running load. Returns once the fault has ended.
   Task<StallLimits> inject_fault();
@@ -61,6 +65,8 @@ class LoadFaults {
   Task<StallLimits> hang_disk();
   Task<StallLimits> hang_follower_disk();
   Task<StallLimits> hang_every_log();
+  Task<StallLimits> block_drop();
+  Task<> run_drop();
   Task<StallLimits> cut_primary_from_routers();
   Task<StallLimits> cut_router_from_shards();
   Task<> hang_jobs(std::vector<Process*> members, std::set<ThreadPool> pools);
@@ -70,6 +76,7 @@ class LoadFaults {
   Process& get_follower();
 
   Cluster& cluster_;
+  LoadGenerator& generator_;
   Runtime& runtime_;
   simulated_runtime::Fabric& fabric_;
   simulated_runtime::Random random_;

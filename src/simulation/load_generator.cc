@@ -120,12 +120,14 @@ Task<> LoadGenerator::run_request(std::size_t shard_index, bool is_write) {
       static_cast<Key>(shard_index) * keys_per_shard + random_.draw_between(0, keys_per_shard - 1);
   const std::size_t router_index = select_router();
   Session& session = *co_await acquire_session(router_index);
+  const bool is_redirected = shard_index == 0 && !redirection_.empty();
+  is_write &= !is_redirected;
   write_counts_[key].sent_count += is_write ? 1 : 0;
   const CommandResult result = co_await session.run_command(
       database_name,
       is_write ? format_write(key, payload_bytes[shard_index])
                : fmt::sprintf("{'find': '%s', 'filter': {'_id': %d}, 'projection': {'payload': 0}}",
-                              collection, key),
+                              is_redirected ? redirection_ : collection, key),
       is_write ? CommandKind::retryable_write : CommandKind::primary_read);
   const bool has_succeeded = result.is_ok && result.get_reply().get("writeErrors").is_missing();
   write_counts_[key].acknowledged_count += is_write && has_succeeded ? 1 : 0;

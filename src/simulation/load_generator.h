@@ -20,6 +20,8 @@ class LoadGenerator {
 
   Task<Status> create_collection();
   void start(Duration request_interval);
+  // Until it is called with an empty name, shard 0's requests become reads of that collection.
+  void redirect_requests(std::string collection_name) { redirection_ = std::move(collection_name); }
   // Requests that are still outstanding count as failed now.
   void stop();
   // Records a violation if a counter misses an acknowledged write or exceeds the writes sent.
@@ -62,6 +64,7 @@ class LoadGenerator {
   std::deque<Router> routers_;
   std::array<std::vector<checker::RequestTiming>, shard_count> timings_;
   std::array<WriteCounts, key_count> write_counts_;
+  std::string redirection_;
   std::string last_failure_;
   TaskGroup tasks_;
 };

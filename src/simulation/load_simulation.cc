@@ -42,7 +42,7 @@ LoadSimulation::LoadSimulation(simulated_runtime::World& world, ParameterSource&
       cluster_(world, draw_load_options(source)),
       monitor_(cluster_, recorder_),
       generator_(cluster_, recorder_, draw_pool_size(source)),
-      faults_(cluster_, recorder_, source) {
+      faults_(cluster_, recorder_, generator_, source) {
   for (Process& process : cluster_.get_processes()) process.get_host().cpu_costs = cpu_costs;
 }
 
@@ -83,6 +83,10 @@ Duration LoadSimulation::run_load() {
                 index == 0 ? limits.max_stall : limits.max_other_shard_stall);
   }
   check_no_election(final_term_sum, "after");
+  if (!limits.allows_failure && !generator_.get_last_failure().empty()) {
+    recorder_.add_violation("needless_failure", fmt::format("{}: {}", faults_.get_fault_name(),
+                                                            generator_.get_last_failure()));
+  }
   runtime.run_task(generator_.check_counters());
   return checker::measure_stall(generator_.get_timings(0), limits.normal_latency, fault_end_time,
                                 final_interval.second);
