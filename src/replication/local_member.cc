@@ -8,12 +8,12 @@
 
 namespace waybill::replication {
 
-LocalMember::LocalMember(Runtime& runtime, Options options, const rpc::Identity& identity,
+LocalMember::LocalMember(Runtime& runtime, Options options, const rpc::Server& server,
                          storage::Store& store, StateMachine& state_machine)
-    : context_{runtime, std::move(options), identity.member_name, store},
+    : context_{runtime, std::move(options), server.get_identity().member_name, store, server},
       state_machine_(state_machine),
       logs_(runtime, context_.options, store.get_ballast(), [this] { consensus_.run_step(); }),
-      consensus_(context_, identity, logs_, *this),
+      consensus_(context_, server.get_identity(), logs_, *this),
       applier_(context_, consensus_, logs_, state_machine),
       lag_tracker_(context_, consensus_, applier_),
       checkpoint_server_(context_, logs_),
@@ -26,6 +26,7 @@ LocalMember::LocalMember(Runtime& runtime, Options options, const rpc::Identity&
                          [this] { return measure_uncommitted_age(); }),
       unapplied_gauge_(runtime, "unapplied_entry",
                        [this] { return applier_.measure_backlog_age(); }),
+      unsent_gauge_(runtime, "unsent_reply", [&server] { return server.measure_reply_delay(); }),
       tasks_(runtime, WorkClass::point) {}
 
 LocalMember::~LocalMember() {
@@ -59,8 +60,10 @@ Duration LocalMember::measure_stall() const {
   if (context_.damage || context_.is_rebuilding) return Duration::max();
   // A primary's entry waits for its batch first.
   const Duration sync_stall = measure_unsynced_age() - context_.options.group_commit_interval;
-  return std::max({sync_stall, applier_.measure_stall(), context_.store.get_read_stall(),
-                   context_.store.measure_write_back_hang()});
+  const Duration stall =
+      std::max({sync_stall, applier_.measure_stall(), context_.store.get_read_stall(),
+                context_.store.measure_write_back_hang()});
+  return loop_delay_filter_.subtract_loop_delay(stall);
 }
 
 Duration LocalMember::measure_unsynced_age() const {

@@ -5,6 +5,7 @@
 
 #include "replication/checkpoint_server.h"
 #include "replication/leadership.h"
+#include "replication/loop_delay_filter.h"
 #include "replication/repair.h"
 #include "replication/shipping/entry_receiver.h"
 #include "replication/shipping/lag_tracker.h"
@@ -18,8 +19,8 @@ namespace waybill::replication {
 // state machine afterwards.
 class LocalMember final : Consensus::Listener {
  public:
-  LocalMember(Runtime& runtime, Options options, const rpc::Identity& identity,
-              storage::Store& store, StateMachine& state_machine);
+  LocalMember(Runtime& runtime, Options options, const rpc::Server& server, storage::Store& store,
+              StateMachine& state_machine);
   ~LocalMember();
 
   Task<Status> start();
@@ -70,11 +71,13 @@ class LocalMember final : Consensus::Listener {
   Repair repair_;
   std::optional<EntryReceiver> receiver_;
   std::shared_ptr<Leadership> leadership_;
+  mutable LoopDelayFilter loop_delay_filter_{context_.runtime.get_scheduler()};
   bool is_handing_over_ = false;
   Counter& won_elections_;
   DelayGauge unsynced_gauge_;
   DelayGauge uncommitted_gauge_;
   DelayGauge unapplied_gauge_;
+  DelayGauge unsent_gauge_;
   TaskGroup tasks_;
 };
 

@@ -5,6 +5,7 @@
 
 #include "replication/entry.h"
 #include "replication/options.h"
+#include "rpc/server.h"
 #include "storage/store.h"
 
 namespace waybill::replication {
@@ -15,6 +16,7 @@ struct MemberContext {
   const Options options;
   const std::string name;
   storage::Store& store;
+  const rpc::Server& server;
 
   // Each has one writer: LocalMember, Rebuild, Repair and Applier.
   bool is_started = false;

@@ -39,8 +39,8 @@ bool is_primary_maintenance(LocalMember& member) {
 
 Replica::Replica(Runtime& runtime, Options options, rpc::Server& server, storage::Store& store,
                  StateMachine& state_machine)
-    : member_(std::make_unique<LocalMember>(runtime, std::move(options), server.get_identity(),
-                                            store, state_machine)) {
+    : member_(std::make_unique<LocalMember>(runtime, std::move(options), server, store,
+                                            state_machine)) {
   register_handlers(server, *this, *member_);
   server.bind_set_id([this] { return member_->get_consensus().get_set_id(); });
 }

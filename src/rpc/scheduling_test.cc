@@ -185,7 +185,9 @@ TEST_F(RpcSchedulingTest, SmallRepliesOnACongestedLinkDoNotStarveABulkReply) {
   calls.spawn(call_method(client, bulk_method, bulk_result, 100));
   send_small_calls(200);
   EXPECT_TRUE(bulk_result.has_value());
+  EXPECT_GT(server.measure_reply_delay(), 1s);
   wait_for_calls();
+  EXPECT_EQ(server.measure_reply_delay(), 0s);
 }
 
 TEST_F(RpcSchedulingTest, CarriesMessagesAroundEveryBoundary) {

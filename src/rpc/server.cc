@@ -66,6 +66,11 @@ class Server::Connection final : StreamHandler {
     CHECK(status.ok(), "{}", status.error().message);
   }
 
+  Duration measure_reply_delay(MonotonicTime now) const {
+    const Duration delay = point_reply_time_ - drain_time_;
+    return now - point_reply_time_ <= delay ? delay : Duration::zero();
+  }
+
  private:
   // The requests of one class that have not started.
   struct Queue {
@@ -85,6 +90,9 @@ class Server::Connection final : StreamHandler {
     header.method_id = runtime_.get_pacer().is_busy() ? 1 : 0;
     ASSIGN_OR_RETURN(const OutgoingFrame frame,
                      OutgoingFrame::create(header, &body, shared_fields));
+    const MonotonicTime now = runtime_.get_scheduler().get_recent_time();
+    if (stream_->get_unsent_bytes() == 0) drain_time_ = now;
+    if (caller.work_class == WorkClass::point) point_reply_time_ = now;
     writer_.write_frame(frame, caller.work_class);
     --unanswered_count_;
     return {};
@@ -356,6 +364,7 @@ class Server::Connection final : StreamHandler {
   }
 
   void handle_drain() override {
+    drain_time_ = runtime_.get_scheduler().get_recent_time();
     writer_.write_fragments();
     stream_->resume_reading();
     drained_.notify_all();
@@ -376,6 +385,9 @@ class Server::Connection final : StreamHandler {
   // Bit i is set if call highest_call_id_ - i has arrived. Older calls count as lost.
   std::bitset<128> recent_calls_;
   PerWorkClass<Queue> queues_;
+  // When stream_ last had no unsent output, and when it last got a reply of class point.
+  MonotonicTime drain_time_;
+  MonotonicTime point_reply_time_;
   FrameWriter writer_;
   FrameAssembler assembler_;
   RequestList cancellable_requests_;
@@ -404,6 +416,15 @@ void Server::stop() {
   listener_.reset();
   uncancellable_requests_->cancel_all();
   connections_.clear();
+}
+
+Duration Server::measure_reply_delay() const {
+  const MonotonicTime now = runtime_.get_monotonic_time();
+  Duration delay{};
+  for (const auto& [id, connection] : connections_) {
+    delay = std::max(delay, connection->measure_reply_delay(now));
+  }
+  return delay;
 }
 
 void Server::add_registration(Registration registration) {

@@ -53,6 +53,10 @@ class Server {
   // Closes the listener and all connections, and cancels running handlers.
   void stop();
 
+  // How long the connection with the longest backlog had not drained when it last queued a reply of
+  // class point. A connection whose caller no longer sends requests soon stops counting.
+  Duration measure_reply_delay() const;
+
   const Identity& get_identity() const { return identity_; }
   // Makes the server refuse, with wrong_peer, callers whose Peer::set_id names another set.
   void bind_set_id(SetIdSource source) { get_set_id_ = std::move(source); }

@@ -123,7 +123,16 @@ void Scheduler::run_long_tasks() {
 
 void Scheduler::end_turn() {
   advance_time();
-  statistics_.max_turn_duration = std::max(statistics_.max_turn_duration, time_ - turn_start_time_);
+  total_lag_ = get_total_lag();
+  statistics_.max_turn_duration =
+      std::max(statistics_.max_turn_duration, time_ - std::exchange(turn_start_time_, time_));
+}
+
+Duration Scheduler::get_total_lag() const {
+  const Duration turn_duration = time_ - turn_start_time_;
+  if (get_queue_delay(WorkClass::control) > turn_duration) return total_lag_ + turn_duration;
+  // A turn also receives input before its tasks, and sends their output.
+  return total_lag_ + std::max(Duration(), turn_duration - 3 * turn_budget);
 }
 
 Duration Scheduler::get_quantum() { return quantum; }

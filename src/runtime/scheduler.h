@@ -100,6 +100,9 @@ class Scheduler {
   bool has_ready_task(WorkClass work_class) const;
   // How long the first ready task of `work_class` has been waiting.
   Duration get_queue_delay(WorkClass work_class) const;
+  // The total time for which the loop has been behind: the turns that a control task has waited
+  // through, and the excess of the others over a saturated loop's. It includes the running turn.
+  Duration get_total_lag() const;
   // Adds the wait of work that was queued elsewhere to the statistics.
   void record_queue_delay(WorkClass work_class, Duration delay) {
     Duration& max_delay = statistics_.max_queue_delays[work_class];
@@ -159,6 +162,7 @@ class Scheduler {
   WaiterList next_turn_;
   boost::intrusive::multiset<Waiter, TimerHook, boost::intrusive::constant_time_size<false>>
       timers_;
+  Duration total_lag_{};
   SchedulerStatistics statistics_;
 };
 

@@ -153,8 +153,9 @@ Task<Status> hand_over(std::shared_ptr<Leadership> leadership, std::string succe
   WAYBILL_PROBE(context.runtime, "stalled_primary_handed_over");
   WAYBILL_LOG(context.runtime, warning, "primary_stalled", "{}; handing over to {}",
               context.damage ? context.damage->message
-                             : fmt::format("its disk has made no progress, or no client has "
-                                           "reached it, for {} ms",
+                             : fmt::format("{} for {} ms",
+                                           core.is_cut_off() ? "a router has not reached it"
+                                                             : "its disk has made no progress",
                                            to_milliseconds(stall)),
               successor_name);
   co_return co_await transfer_to_tested_follower(leadership, successor_name);

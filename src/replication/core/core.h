@@ -105,6 +105,8 @@ class Core {
   bool is_available(const FollowerProgress& follower) const;
   // The local stall, or for a primary the time that clients have not reached it, if that is longer.
   Duration get_stall() const;
+  // Whether get_stall is the time that clients have not reached this primary.
+  bool is_cut_off() const { return get_stall() > local_.stall; }
   // The voters that have not answered the current campaign.
   std::vector<std::string> list_silent_voters() const;
   // Tally::lost_index of the current campaign.

@@ -339,10 +339,9 @@ void Core::tick_primary(Primary& primary) {
 void Core::apply_progress_rule(const Primary& primary) {
   const Duration stall = get_stall();
   if (stall < configuration_.election_timeout) return;
-  const bool is_cut_off = stall > local_.stall;
   const FollowerProgress* healthiest = nullptr;
   for (const FollowerProgress& follower : primary.followers) {
-    const bool is_reachable = !is_cut_off || follower.client_cut > Duration::zero();
+    const bool is_reachable = !is_cut_off() || follower.client_cut > Duration::zero();
     if (follower.is_voter && is_available(follower) && is_reachable &&
         is_healthier(follower.peak_stall, stall) &&
         (healthiest == nullptr || follower.peak_stall < healthiest->peak_stall)) {

@@ -87,7 +87,8 @@ Log::Log(Runtime& runtime, const Options& options, std::shared_ptr<storage::Ball
   // An earlier log may have been stopped while it waited.
   storage::get_space_wait_gauge(runtime_, "log").set_value(0);
   runtime_.get_hybrid_clock().observe_time(last_position_.time);
-  tasks_.spawn(run_writer());
+  // Its steps are short, and a sync must not queue behind the requests that wait for it.
+  tasks_.spawn(run_writer(), WorkClass::control);
 }
 
 void Log::append_entry(Entry entry) {

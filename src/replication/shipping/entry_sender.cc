@@ -27,6 +27,9 @@ Task<Result<rpc::SharedReply<PullReply>>> EntrySender::serve_pull(const PullRequ
     CO_RETURN_IF_ERROR(check_session(session));
   }
   rpc::SharedReply<PullReply> reply = build_reply();
+  // The turn's budget covers the sending too, so that a whole window does not leave in one turn.
+  if (!reply.fields.empty())
+    should_yield(context_.runtime, count_work_units(reply.fields.front().get_size()));
   wake_pull();
   co_return reply;
 }

@@ -55,13 +55,17 @@ void MaintenancePacer::free_charges(MonotonicTime now) {
                               now - charge.time >= context_.options.get_max_maintenance_delay();
     if (!is_committed && !is_unopposed) return;
     charged_bytes_ -= charge.byte_count;
-    if (is_committed && now - charge.time > get_late_latency()) {
+    if ((is_committed && now - charge.time > get_late_latency()) || are_replies_late()) {
       window_bytes_ -=
           std::min(charge.byte_count / 2, window_bytes_ - context_.options.fragment_bytes);
     } else if (is_limiting) {
       window_bytes_ += charge.byte_count;
     }
   }
+}
+
+bool MaintenancePacer::are_replies_late() const {
+  return context_.server.measure_reply_delay() > context_.options.get_max_maintenance_delay();
 }
 
 bool MaintenancePacer::have_commits_stopped(MonotonicTime now) const {
@@ -74,7 +78,8 @@ bool MaintenancePacer::has_turn(MonotonicTime now) {
   const bool is_overdue = last_charge_time_ <= now - context_.options.idle_heartbeat_interval;
   // An unused window says nothing about the present capacity.
   if (is_overdue) window_bytes_ = context_.options.fragment_bytes;
-  if (log_.get_age_after(commit_index_) <= get_late_latency() && charged_bytes_ < window_bytes_) {
+  if (log_.get_age_after(commit_index_) <= get_late_latency() && charged_bytes_ < window_bytes_ &&
+      !are_replies_late()) {
     return true;
   }
   WAYBILL_PROBE(context_.runtime, "maintenance_yielded_to_commits");

@@ -8,13 +8,14 @@
 
 namespace waybill::replication {
 
-// Keeps a primary's maintenance from delaying its commits, whichever link or disk they share. It
+// Keeps a primary's maintenance from delaying its clients, whichever link or disk they share. It
 // paces the entries that maintenance appends, and the ranges and checkpoints that it sends.
 //
 // A commit is late once it has taken Options::get_max_maintenance_delay longer than the fastest
-// recent one. Maintenance pauses while a commit is late. Otherwise it has a window of bytes, which
-// the commit of the next entry frees. The window doubles in each round trip that it limits, and
-// halves in each that is late. See journal/congested_links.md.
+// recent one. Maintenance pauses while a commit is late, or replies have been queuing for that
+// long. Otherwise it has a window of bytes, which the commit of the next entry frees. The window
+// doubles in each round trip that it limits, and halves in each that is late. See
+// journal/congested_links.md.
 class MaintenancePacer {
  public:
   MaintenancePacer(MemberContext& context, const Log& log);
@@ -40,6 +41,7 @@ class MaintenancePacer {
 
   Duration get_late_latency() const;
   void free_charges(MonotonicTime now);
+  bool are_replies_late() const;
   bool have_commits_stopped(MonotonicTime now) const;
   bool has_turn(MonotonicTime now);
 
