@@ -126,6 +126,10 @@ Status load_backup(Administrator& administrator, const Arguments& arguments,
   for (const std::string& notice : progress.notices) fmt::print("{}\n", notice);
   RETURN_IF_ERROR(status);
   print_summary(is_whole ? "Restored" : "Read", manifest);
+  if (!is_whole) {
+    fmt::print("Lost: the writes to the ranges of {} between that time and its loss.\n",
+               arguments.shard_name);
+  }
   return {};
 }
 

@@ -238,7 +238,8 @@ Status recover_config(const Arguments& arguments) {
         runtime.run_task(backup::recover_config_service(cluster, request, manifest, progress));
     for (const std::string& notice : progress.notices) fmt::print("{}\n", notice);
     if (status.ok())
-      fmt::print("Next, restart every router, run balancerStart, and take a backup.\n");
+      fmt::print(
+          "Next, restart every router and archiver, run balancerStart, and take a backup.\n");
     return status;
   });
 }

@@ -98,6 +98,7 @@ test('an emptied shard fails every path, until it is reset and restored', async 
   await fresh.insertOne({ _id: 50, depot: 'new' });
   const output = await runTool(cluster, 'restore', '--input', backup, '--shard', 'shard1');
   assert.match(output, /inserted 49 documents on shard1/);
+  assert.match(output, /Lost: the writes to the ranges of shard1/);
   // Writes after the backup survive on both shards.
   assert.equal(await fresh.countDocuments({}, { hint: { depot: 1 } }), 99);
   assert.equal(await fresh.findOne({ _id: 0 }), null);
