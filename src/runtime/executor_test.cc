@@ -1,6 +1,7 @@
 #include "runtime/executor.h"
 
 #include <gmock/gmock.h>
+#include <sys/resource.h>
 
 #include <latch>
 #include <thread>
@@ -97,6 +98,21 @@ TEST(RunInBackground, ControlJobOvertakesABulkBacklog) {
   blocker->released.count_down();
   runtime.run_task(tasks.wait_until_empty());
   EXPECT_THAT(*order, testing::ElementsAre(3, 1, 2));
+}
+
+Task<int> read_nice_value(Runtime& runtime, ThreadPool pool) {
+  co_return co_await run_in_background(runtime, pool,
+                                       [] { return ::getpriority(PRIO_PROCESS, 0); });
+}
+
+TEST(RunInBackground, ComputeAndScanThreadsHaveAHigherNiceValue) {
+  const int initial_value = ::getpriority(PRIO_PROCESS, 0);
+  RealRuntime runtime({.read_thread_count = 1});
+  for (const ThreadPool pool : {ThreadPool::compute, ThreadPool::scan}) {
+    EXPECT_EQ(runtime.run_task(read_nice_value(runtime, pool)), std::min(initial_value + 10, 19));
+  }
+  EXPECT_EQ(runtime.run_task(read_nice_value(runtime, ThreadPool::log)), initial_value);
+  EXPECT_EQ(::getpriority(PRIO_PROCESS, 0), initial_value);
 }
 
 }  // namespace

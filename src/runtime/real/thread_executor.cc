@@ -152,6 +152,7 @@ void ThreadExecutor::run_worker(const std::shared_ptr<State>& state, ThreadPool 
       "log", "storage", "bulk", "read", "compute", "scan", "maintenance", "resolver"};
   ::pthread_setname_np(::pthread_self(), thread_names[to_underlying(pool_id)]);
   if (pool_id != ThreadPool::log && pool_id != ThreadPool::read) mark_thread_as_background();
+  if (pool_id == ThreadPool::compute || pool_id == ThreadPool::scan) reduce_thread_weight();
   const SignalStack signal_stack;
   Pool& pool = state->pools[to_underlying(pool_id)];
   std::unique_lock lock(state->mutex);

@@ -6,6 +6,7 @@
 #include <unistd.h>
 
 #include <cstdint>
+#include <tuple>
 #include <utility>
 
 #include "base/time.h"
@@ -38,6 +39,12 @@ void mark_thread_as_background() {
                                   .runtime_ns = background_slice.count()};
   // A failure costs only latency.
   static_cast<void>(::syscall(SYS_sched_setattr, 0, &attributes, 0));
+}
+
+void reduce_thread_weight() {
+  constexpr int nice_increment = 10;
+  // On Linux, each thread has its own nice value. A failure costs only latency.
+  std::ignore = ::nice(nice_increment);
 }
 
 }  // namespace waybill

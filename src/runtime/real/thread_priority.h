@@ -8,4 +8,8 @@ namespace waybill {
 // effect. See journal/tail_latency.md.
 void mark_thread_as_background();
 
+// Leaves the calling thread about a ninth of its weight, so that on saturated CPUs all compute and
+// scan threads together weigh less than the event loop. See journal/router_neighbours.md.
+void reduce_thread_weight();
+
 }  // namespace waybill
