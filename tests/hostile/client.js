@@ -106,6 +106,8 @@ export class Client {
   history = [];
   /** Whether an attempt of the last command, before the one that was answered, may have applied. */
   wasRepeated = false;
+  /** Whether another client's shardCollection is running, which ends the collection's cursors. */
+  isShardingConcurrent = false;
   /** @type {Record<string, Buffer>} The messages of a reply that was a finding, by file name. */
   failedMessages = {};
 
@@ -216,7 +218,9 @@ export class Client {
   async readAll(command, decode) {
     /** @type {T[]} */
     const results = [];
-    let reply = await this.requireCommand(command);
+    const acceptedCodes = this.isShardingConcurrent ? [175] : [];
+    let reply = await this.requireCommand(command, ...acceptedCodes);
+    if (!reply.ok) return this.readAll(command, decode);
     for (let batchName = 'firstBatch'; ; batchName = 'nextBatch') {
       const batch = /** @type {Buffer} */ (findPayload(reply.bytes, 'cursor', batchName));
       for (const { payload } of splitElements(batch)) results.push(decode(payload));
@@ -226,7 +230,7 @@ export class Client {
         collection: Object.values(command)[0],
         $db: command.$db,
       };
-      reply = await this.requireCommand(getMore, 43);
+      reply = await this.requireCommand(getMore, 43, ...acceptedCodes);
       // A restarted router has lost its cursors, and a repeated getMore can skip a batch.
       if (this.wasRepeated || !reply.ok) return this.readAll(command, decode);
     }

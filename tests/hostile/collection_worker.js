@@ -418,11 +418,13 @@ export class CollectionWorker {
     const { random, generator, secondClient } = this;
     const key = !this.#shardKey && random.drawChance(50) && generator.generateShardKey();
     const build = generator.generateIndexBuild(this.#shardKey).fields;
-    const definition = secondClient.runCommand(
-      key
-        ? { shardCollection: this.namespace, key, $db: 'admin' }
-        : { createIndexes: this.name, ...build, $db: this.client.database },
-    );
+    const command = key
+      ? { shardCollection: this.namespace, key, $db: 'admin' }
+      : { createIndexes: this.name, ...build, $db: this.client.database };
+    this.client.isShardingConcurrent = Boolean(key);
+    const definition = secondClient
+      .runCommand(command)
+      .finally(() => (this.client.isShardingConcurrent = false));
     const writes = this.runDataCommand().then(() => this.runDataCommand());
     const [reply] = await Promise.all([definition, writes]);
     if (key && reply?.ok) this.#shardKey = key;
