@@ -127,7 +127,7 @@ groups:
           summary: 'The compaction backlog of {{ $labels.instance }} keeps growing; its disk is too slow.'
 
       - alert: WaybillWritesWaitForCompaction
-        expr: min_over_time(waybill_storage_level0_files[10m]) >= 16
+        expr: min_over_time(waybill_storage_level0_files[10m]) >= 15
         labels: { severity: critical }
         annotations:
           summary: 'Write-backs of {{ $labels.instance }} wait for compactions; its disk is too slow or full.'

@@ -43,8 +43,8 @@ namespace {
 constexpr std::size_t max_block_cached_scan_entries = 128;
 
 constexpr int compaction_trigger_file_count = 8;
-// A write waits for compaction above this backlog. See measure_backlog.
-constexpr int max_backlog = 8;
+// Compactions are not paced at this backlog, and writes wait above it. See measure_backlog.
+constexpr int max_backlog = 6;
 // The size of a full write-back.
 constexpr double backlog_step_bytes = 128 * mebibyte;
 // All members of a shard compact at the same time, so a compaction that is not urgent takes this
@@ -384,7 +384,7 @@ class RocksDbEngine final : public Engine {
 
   double choose_compaction_weight() const {
     const int backlog = measure_backlog();
-    if (backlog >= max_backlog - 2) return 0;
+    if (backlog >= max_backlog) return 0;
     const double weight = std::ldexp(relaxed_compaction_weight, -backlog);
     return policy_.is_reclaiming ? std::min(weight, 1.0) : weight;
   }
