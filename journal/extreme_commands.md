@@ -40,6 +40,24 @@ One round of about 60 aborted a primary with a log entry of 164 MB. These faults
 | A donor loses its leadership at each attempt to move | The loop stalled for 1 to 2 s. A profile of the same round showed it reading a 15 MB block from the page cache; the stall itself did not recur. |
 | A node freezes (only after b21c06d) | jemalloc deadlocked on the new log thread's first `free`, after a line of 16 KB |
 
+### Runs of an hour
+
+Four findings on 3d60956 (seeds 4002, 4012 and 4021) were noted without their saved commands and logs, which are lost.
+
+| Finding | Explanation |
+|---|---|
+| A reply of 16,812,622 bytes | No check bounded a whole reply (7304bc4) |
+| A reply with invalid UTF-8 | Probably `$replaceAll` (fb330bd); `currentOp` could do it too (7304bc4) |
+| A member exited without a message | Probably the harness: its ports lay in those machines' ephemeral range, 16384 to 32767 (b9fc129). A finding now names the exit code or signal (44b0809). |
+| One more | Never described, so no fix can be named |
+
+Nine runs of an hour on cf2b860 sent 666,591 commands through 5,153 node faults. Seven had no finding.
+
+| Seed | Finding | Cause |
+|---|---|---|
+| 4021 | Code 17 from a `$unwind` | One document became 160 MB: below the pipeline's limit of 200 MiB, above an internal message's 128 MiB. The sender of any such message now reports code 146. A larger message limit was not tried, since a router would hold that much for each shard. |
+| 7101 | Code 175 from a scan | The generator's own concurrent `shardCollection` ended it, as documented. It now repeats a scan that began during that command. |
+
 ## Wrong guesses
 
 - The first "lost" and "changed" documents were writes that had timed out and took effect after the next read. A write with
