@@ -1,6 +1,7 @@
 #include <algorithm>
 #include <functional>
 
+#include "shard/administration/operation_runner.h"
 #include "shard/administration/schema_changes.h"
 #include "shard/execution/document_writer.h"
 #include "shard/execution/match_batch.h"
@@ -107,7 +108,7 @@ class IndexBuild {
 
   Task<Status> execute() {
     const WriteBatch::Step begin = [this] { return stage_index_list(); };
-    CO_RETURN_IF_ERROR(co_await write_batch_.commit_step(begin));
+    CO_RETURN_IF_ERROR(co_await commit_required_step(write_batch_, begin));
     CO_ASSIGN_OR_RETURN(const Collection* collection, find_collection());
     if (collection->record.building_index_ids().empty()) co_return Status();
 

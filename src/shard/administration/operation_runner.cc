@@ -7,6 +7,14 @@ namespace waybill::shard {
 
 using messages::OperationProgress;
 
+Task<Status> commit_required_step(WriteBatch& write_batch, const WriteBatch::Step& step) {
+  Status status = co_await write_batch.commit_step(step);
+  if (!status.ok() && status.error().code == ErrorCode::out_of_disk_space) {
+    status.error().code = ErrorCode::cancelled;
+  }
+  co_return status;
+}
+
 OperationProgress describe_outcome(const Status& outcome) {
   OperationProgress progress;
   progress.set_state(outcome.ok() ? OperationProgress::STATE_SUCCEEDED

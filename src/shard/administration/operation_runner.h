@@ -6,6 +6,7 @@
 #include "messages/shard_administration.pb.h"
 #include "runtime/task_group.h"
 #include "shard/state/contexts.h"
+#include "shard/state/write_batch.h"
 
 namespace waybill::shard {
 
@@ -35,6 +36,10 @@ class OperationRunner {
   Condition finished_;
   TaskGroup tasks_;
 };
+
+// Commits a step that records an operation's start or outcome. Without that record no failure is
+// final, so out_of_disk_space becomes an internal code, and the next poll repeats the operation.
+Task<Status> commit_required_step(WriteBatch& write_batch, const WriteBatch::Step& step);
 
 messages::OperationProgress describe_outcome(const Status& outcome);
 

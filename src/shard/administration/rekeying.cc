@@ -1,4 +1,5 @@
 #include "messages/write_error.h"
+#include "shard/administration/operation_runner.h"
 #include "shard/administration/schema_changes.h"
 #include "shard/execution/document_writer.h"
 #include "shard/ownership/catalog_changes.h"
@@ -30,14 +31,14 @@ class Rekeying {
     CO_ASSIGN_OR_RETURN(new_schema_, Schema::compile(request_.metadata()));
     const WriteBatch::Step begin = [this] { return stage_start(); };
     // This entry follows every admitted write, so its commit makes the Store complete.
-    CO_RETURN_IF_ERROR(co_await write_batch_.commit_step(begin));
+    CO_RETURN_IF_ERROR(co_await commit_required_step(write_batch_, begin));
     if (!old_schema_) co_return Status();
 
     Status status;
     if (changes_layout()) status = co_await copy_documents();
     if (!status.ok() && is_internal_code(status.error().code)) co_return status;
     const WriteBatch::Step finish = [&] { return stage_outcome(status); };
-    CO_RETURN_IF_ERROR(co_await write_batch_.commit_step(finish));
+    CO_RETURN_IF_ERROR(co_await commit_required_step(write_batch_, finish));
     co_return status;
   }
 
