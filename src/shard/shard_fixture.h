@@ -19,7 +19,8 @@ namespace waybill::shard {
 // A shard of one member in a simulated world.
 class TestShard {
  public:
-  TestShard(simulated_runtime::World& world, const std::string& name, Options options)
+  TestShard(simulated_runtime::World& world, const std::string& name, Options options,
+            const storage::Options& store_options)
       : runtime_(world, name),
         server_(runtime_, {"cluster", name + "-0", name}),
         client_(runtime_, server_.get_identity()) {
@@ -35,7 +36,8 @@ class TestShard {
 
     CHECK(server_.listen(member.address()).ok());
     store_ = storage::Store::open(runtime_, "/data/store",
-                                  storage::make_memory_engine_factory(runtime_.get_file_system()))
+                                  storage::make_memory_engine_factory(runtime_.get_file_system()),
+                                  store_options)
                  .value();
     shard_ = std::make_unique<ShardServer>(runtime_, std::move(options), server_, client_, *store_);
     CHECK(runtime_.run_task(shard_->start()).ok());
@@ -97,7 +99,8 @@ class ShardFixture : public testing::Test {
 
   void restart_shard(int shard) {
     shards_.at(shard).reset();
-    shards_.at(shard) = std::make_unique<TestShard>(world_, get_name(shard), options_);
+    shards_.at(shard) =
+        std::make_unique<TestShard>(world_, get_name(shard), options_, store_options_);
   }
 
   template <typename Request, typename Reply>
@@ -209,6 +212,7 @@ class ShardFixture : public testing::Test {
   simulated_runtime::SimulatedRuntime runtime_{world_, "test"};
   rpc::Client client_{runtime_, {"cluster", "test", ""}};
   Options options_;
+  storage::Options store_options_;
   std::array<std::unique_ptr<TestShard>, 2> shards_;
   routing::CollectionMetadata metadata_;
   // The routing version and the version of both shards.

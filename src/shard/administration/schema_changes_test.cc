@@ -72,6 +72,31 @@ TEST_F(SchemaChangesTest, IndexIsBuiltMaintainedMigratedAndDropped) {
   EXPECT_EQ(shards_[0]->count_keys("i"), 0);
 }
 
+TEST_F(SchemaChangesTest, IndexRemovalSucceedsOnceAFullDiskHasSpace) {
+  store_options_.cache_bytes = 800'000;
+  restart_shard(0);
+  ASSERT_EQ(add_index("{'key': {'n': 1}, 'name': 'n_1'}").state(),
+            OperationProgress::STATE_SUCCEEDED);
+  bool& is_full = world_.get_host(get_name(0)).disk.get_faults().is_full;
+  // The document exceeds the memtable's headroom, and its write-back fails.
+  const std::string fields = fmt::format("'n': 0, 'label': '{}'", std::string(140'000, 'x'));
+  ASSERT_TRUE(send_write(0, make_write(make_insert(1, fields))).ok());
+  is_full = true;
+  world_.run_for(100ms);
+
+  metadata_.clear_indexes();
+  metadata_.set_index_version(2);
+  messages::SetIndexesRequest request;
+  *request.mutable_metadata() = metadata_;
+  request.set_wait_ms(1000);
+  EXPECT_FALSE(call_shard(0, methods::set_indexes, request).ok());
+
+  is_full = false;
+  world_.run_for(2s);
+  EXPECT_EQ(send_indexes().state(), OperationProgress::STATE_SUCCEEDED);
+  EXPECT_EQ(shards_[0]->count_keys("i"), 0);
+}
+
 TEST_F(SchemaChangesTest, IndexBuildResumesAfterRestart) {
   constexpr std::int32_t document_count = 60;
   options_.index_build_documents = 2;
