@@ -37,7 +37,7 @@ run_training() (
   "$1" cluster start --directory "$WAYBILL_DEMO_DIRECTORY" --shards 2 --routers 2 \
     --base-port "$port" --set "credentials_directory=$credentials" >/dev/null
   local hosts=127.0.0.1:$port,127.0.0.1:$((port + 1)) options=tls=true\&tlsCAFile=$credentials
-  WAYBILL_URI=mongodb://root:$(<"$credentials/root-password")@$hosts/?$options/authority.pem \
+  WAYBILL_URI="mongodb://root:$(<"$credentials/root-password")@$hosts/?$options/authority.pem" \
     "$1" bench --documents 20000 --ranges 12 --rate 5000 --duration 15 --stop-balancer >/dev/null
 )
 

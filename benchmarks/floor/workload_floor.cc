@@ -228,6 +228,7 @@ class Client final : public Node {
  public:
   explicit Client(Settings& settings) : Node(settings) {
     std::vector<double> weights;
+    weights.reserve(settings.commands.size());
     for (const Command& command : settings.commands) weights.push_back(command.weight);
     mix_ = {weights.begin(), weights.end()};
   }
@@ -435,6 +436,8 @@ void measure_workload(Settings& settings) {
 
   std::vector<std::jthread> server_threads;
   std::vector<std::jthread> client_threads;
+  server_threads.reserve(proxies.size() + members.size());
+  client_threads.reserve(clients.size());
   for (Proxy& proxy : proxies) server_threads.emplace_back(&Node::run_loop, &proxy);
   for (Member& member : members) server_threads.emplace_back(&Node::run_loop, &member);
   for (Client& client : clients) {

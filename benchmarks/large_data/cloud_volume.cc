@@ -23,10 +23,10 @@
 #include <thread>
 #include <utility>
 
-#define GET_ORIGINAL(name)                                                                   \
-  [] {                                                                                       \
-    static const auto original = reinterpret_cast<decltype(&name)>(dlsym(RTLD_NEXT, #name)); \
-    return original;                                                                         \
+#define GET_ORIGINAL(name)                                                                     \
+  [] {                                                                                         \
+    static const auto original = reinterpret_cast<decltype(&(name))>(dlsym(RTLD_NEXT, #name)); \
+    return original;                                                                           \
   }()
 
 namespace {
@@ -186,6 +186,7 @@ long syscall(long number, ...) noexcept {
   const long result = GET_ORIGINAL(syscall)(number, values[0], values[1], values[2], values[3],
                                             values[4], values[5]);
   if (number == SYS_io_submit && result > 0) {
+    // NOLINTNEXTLINE(performance-no-int-to-ptr): syscall() passes pointers as integers.
     wait_for_requests({reinterpret_cast<iocb**>(values[2]), std::size_t(result)});
   }
   return result;

@@ -424,8 +424,9 @@ void Store::freeze_active_memtable() {
   *is_write_back_paced_ = full_speed_flush_number_ <= completed_flush_count_ &&
                           fill_duration >= min_paced_fill_duration;
   // A compaction reads and writes each byte. Below this rate, the steps of its backlog suffice.
-  const bool outruns_budget = 2 * double(state_.frozen_.get_byte_count()) >
-                              to_seconds(fill_duration) * double(options_.maintenance_bytes_per_second);
+  const bool outruns_budget =
+      2 * double(state_.frozen_.get_byte_count()) >
+      to_seconds(fill_duration) * double(options_.maintenance_bytes_per_second);
   write_back_ = WriteBack{
       state_.position_,
       requested_flush_count_,

@@ -23,6 +23,7 @@ TEST_F(FailureDomainScenario, PrimariesOfALostDomainSpreadOverTheOthers) {
   for (const std::string& shard : shards) cluster_.get_members(shard).front()->kill();
 
   std::vector<std::string> primary_names;
+  primary_names.reserve(shards.size());
   for (const std::string& shard : shards)
     primary_names.push_back(wait_for_primary(shard).get_name());
   EXPECT_THAT(primary_names, testing::ElementsAre("shard0-1", "shard1-2", "shard2-1"));
