@@ -128,3 +128,8 @@ A drop needs every mark, but only the successor uses them. So the drop is acknow
 
 With a million sessions on a busy host, `benchmarks/sessions.js` moved 10 documents off their shard in 509 and 541 ms, and in 490 and
 470 ms once the scan reused one parsed record. The drop took 11 ms, and the first insert after it 16 s.
+
+Two changes followed. The successor no longer waits: its owners pull the marks in the background, and meanwhile ask the config service
+for the mark of each session that writes (cae2f7a). And a move scans the marks in four parts side by side. On an idle 8-core guest, the
+moves then took 166 and 143 ms, the drop 5 ms and the first insert 109 ms, and a retry from before the drop was refused in 4 ms. That is
+another machine, so the gain of the four parts alone is not measured. The scan is still linear in the sessions.

@@ -1,0 +1,31 @@
+# Keeping large documents and index builds within the memory bound
+
+## Problem
+
+A member is documented to stay within `cache_bytes` plus a quarter plus 32 MiB. On b21c06d, index builds and documents of 15 MiB took
+up to 2.3 times that. `benchmarks/memory.js` reads `VmHWM` after each workload, with a `cache_bytes` of 256 MiB: a bound of 370 MiB
+with the binary.
+
+## Causes
+
+| Cause | Change |
+|---|---|
+| RocksDB keeps a value in one block, and a compaction holds two copies of the current block of each input | Values above 512 KiB are stored in chunks (3770ed0) |
+| Every waiting request had loaded its document | `LoadBudget` admits loads by their bytes, and a reply counts until it is sent (3770ed0, 52d2bd0) |
+| jemalloc kept freed pages for ten minutes, to avoid page faults | A thread purges them when the process is within 48 MiB of its bound (3770ed0) |
+| An index build's sort buffer and a large value's copies were outside the budget | The value cache shrinks by their size (52d2bd0) |
+| Scans and multi-document updates loaded large values outside `LoadBudget` | Each background read of a range with such a value takes a permit |
+
+The figures for what each of these gains by itself were lost in a restart of the machine.
+
+## A wrong guess
+
+With a scan's permit at the size of one value, 32 concurrent `updateMany` commands peaked at 392 MiB. I first suspected that they
+release their documents before their commit. But single updates do that too, and peaked at 360 MiB. The difference was two
+documents: a scan holds the joined value and its visitor's copy at once. With a permit of twice the size, three runs peaked at
+325, 327 and 326 MiB on the primary.
+
+## Cost
+
+A scan's permit is twice the member's largest value, whatever the scan reads. At 256 MiB, one document of 15 MiB therefore makes the
+background reads of its range run one at a time. At 12 GiB, 25 run at once. Ranges without a large value are not affected.
