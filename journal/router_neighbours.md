@@ -56,4 +56,27 @@ cancellation flag would not have given other jobs a turn, so a pipeline now flus
 | A scan's quorum exchange waited for the writers' next batch | It starts at once | The neighbour's share was 49% before; see [stalls.md](../docs/stalls.md) |
 
 On 8 cores, `groups`, `sorts` and `regex-scans` miss the targets because the loops wait for a CPU. Giving the `compute` and `scan` threads
-nice 10 or 19 left `groups` at a read p99 of 51 and 34 ms, against 70 and 38 ms, so I did not keep it.
+nice 10 or 19 left `groups` at a read p99 of 51 and 34 ms, against 70 and 38 ms, so I did not keep it at first.
+
+## The weight of compute and scan threads
+
+On 32 cores, `logins` (16.1 ms) and `groups` (12.4 ms) were the last neighbours above the read target. Both keep every `compute` thread
+busy. So I repeated the trial above, with three alternating runs of each variant on one guest of 8 cores that ran all nodes and clients.
+
+| Variant | `groups`: read p99, ms | Its share, % | `logins`: read p99, ms |
+|---|---|---|---|
+| Equal weights | 42.5, 26.6, 26.1 | 48, 61, 52 | 1,820, 2,420, 2,460 |
+| `read_thread_count = 2`, which halves both pools | 30.0, 41.0, 49.7 | 53, 56, 54 | 1,310, 1,380, 1,880 |
+| **Nice 10 for both pools** | 22.5, 26.1, 17.9 | 54, 61, 58 | 496, 614, 647 |
+
+The gain for `logins` is clear, and the ranges of `groups` touch. Neither meets its target on 8 cores, and in none of the nine runs did
+the logins end within 30 s. Request pacing is not the main cause: with and without it, one run each gave 40 and 26 ms for `groups`, and
+4,720 and 3,110 ms for `logins`. The load generator competes for the same CPUs, and its part of these latencies was not separated.
+
+I feared that members would apply large writes too slowly and hold elections. On the same guest none did:
+
+| Neighbour | Read p99 with equal weights, ms | With nice 10 | Share before and after, % |
+|---|---|---|---|
+| `replace-15m-32` | 23.6, 63.5, 112 | 19.5, 18.2, 16.9 | 69, 57, 49 and 62, 55, 54 |
+| `regex-scans` | 130 | 39.9 | 66 and 62 |
+| `push-8m` | 9.0 | 11.1 | 96 and 107 |
