@@ -63,6 +63,22 @@ without a fault had a stall of 75 ms.
 In the simulator, a pause first cost 305 ms in some seeds. A follower had named the winner before it served; the router was refused, and
 waited 100 ms for its next question. Followers now name a primary only once it is ready.
 
+## A busy loop is not a stalled disk
+
+About 1 simulator seed in 800 failed, all with `slow_processors`. A stall is the age of a disk operation as the loop sees it, so it included the time
+for which a finished job waited for its turn. A primary with a CPU backlog handed over to a follower that was then as slow.
+
+Each step includes the earlier ones. The counts are of `waybill simulate --emphasize slow_processors load`.
+
+| Step | Failed seeds |
+|---|---|
+| Run the log's writer in the control class, and subtract the larger of the present queue delay and the excess of overlong turns | 18 of about 870 |
+| Also count each turn that a control task waits through, and subtract the sum of that lag and the queue delay | 0 of 1,200 |
+
+The first step failed while the backlog drained: a sync takes several turns, so it had waited in several queues that were longer than the present one.
+The cost is that a loop which is behind notices a hung disk later, and not at all while its control tasks wait through every turn. The four disk cases kept stalls of 22 to 78 ms.
+Timing the jobs on their threads was not built. It would miss waits that are not one job, such as for a write-back.
+
 ## Constants
 
 Removed: `use_leases`, `clock_drift_margin`, `election_backoff_interval_ms`, `slow_disk_timeout_ms`, the slow disk's penalty, delay,
