@@ -72,3 +72,20 @@ unprotected, and the commands that filled the pool in them stayed for 10 s. And 
   had that deadline too. Timeouts no longer count, and a flag skips only the queue.
 - Fourth attempt: only an answer within 350 ms counted as progress. With throttled follower links, writes were 0.3 to 1.4 s late but
   kept committing, and the gate failed 1,610 to 21,500 of them where waiting would have succeeded. An answer within 2 s now counts.
+
+## The backlog after a stall is detected
+
+`shard-without-writes` requires the other shard's p99 to be within 10 and 25 ms from 500 ms on. It misses in most runs. On a VM whose 8 cores also run the generator:
+
+| Configuration | Read p99 of each run, ms |
+|---|---|
+| Defaults | 4.5, 115, 65, 42, 20, 60, 116 |
+| `pacing_period_ms=0`, alternating with the last five above | 5.0, 201, 78, 109, 178 |
+| Defaults, with the fault timed exactly. The benchmark's polling starts it up to 50 ms late. | 108, 166, 125, 5.6 |
+| The same with `shard_stall_timeout_ms=275`, alternating | 193, 186, 131, 27 |
+| That again five minutes later, with and without pacing | 5.6, 8.7 and 3.8, 3.9 |
+
+Pacing was the first guess, and wrong. Neither other change made the case reliable, so none was kept. The routers' metrics in the last four runs show the
+sequence. The pools are full after 100 ms, and the stall is detected on time. The generator's backlog then drains at only twice the arrival rate,
+through the 136 connections that remain. So it ends near twice the timeout less 100 ms, which is 600 ms with the default. Meeting the target
+probably needs a timeout near 200 ms. A router cannot yet tell a failover from a stall that early, because followers first answer its question after 200 ms.
