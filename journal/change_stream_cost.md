@@ -16,3 +16,45 @@ The gain of each of these was not recorded separately.
 | The archiver's one poll a second read more than the log's cache holds | It polls a busy set in small pieces (b38fe89) |
 | Cache misses on old log entries | Prefetch (2c2d9c7) |
 | Each poll suspended the ticks of a primary and a router, about 400 more wake-ups a second | A short burst of bulk work keeps the ticks (335723d) |
+
+Together they left 5.5 ± 1.0, 7.6 ± 1.6 and 6.0 ± 1.7% (f2a2411, one shard, eight-core VM, mean and standard error of 40 alternations).
+A first run of eight alternations gave -4.0 ± 2.9%: the VM's speed varies by a third between windows, so short runs show nothing.
+
+## The second round and busy shards
+
+With six shards on 32 cores the cost was 0.9 ± 2.9, 1.7 ± 1.3 and 1.6 ± 2.1% (three alternations each), but the p99 delay was 506, 372 and
+111 ms, with a write p99 of 442, 950 and 22 ms. The slow writes were not examined. In the third run they do not explain the miss. A poll's
+second round held every fetched change until each busy shard had committed once more. Now it closes only the logs without changes, and
+the next poll comes after half the interval if a change is still withheld.
+
+| Two shards, alternating runs of ten windows | Delay p50, ms | Delay p99, ms | Added CPU, % |
+|---|---|---|---|
+| Second round on every log | 41, 36, 37 | 74, 63, 65 | 1.6 ± 1.7, 6.6 ± 4.3, 2.4 ± 2.0 |
+| Only on logs without changes | 28, 24, 23 | 57, 55, 53 | 1.9 ± 1.6, 2.0 ± 1.5, 5.8 ± 4.0 |
+
+Six shards were not measured again.
+
+## What remains
+
+At f212fed, with 40 alternations: 4.3 ± 2.0, 5.4 ± 1.7 and 5.9 ± 1.2% with one shard, and 6.5 ± 1.8, 5.0 ± 1.7 and 4.2 ± 1.5% with two.
+The hope that this is mostly the fixed cost of polls was wrong. In a closed loop (one shard, 256 connections, 62,000 operations/s, 11,700
+events/s), the time per operation grew by 4.2 ± 1.3, 7.4 ± 1.3 and 4.4 ± 1.1%. The p99 delay there was 67 to 69 ms.
+
+`perf` samples of 30 windows with and without the readers, in µs per operation, of about 80; an event is five operations:
+
+| Thread | User | Kernel | Largest symbols |
+|---|---|---|---|
+| The primary's loop | +1.16 | +0.34 | `decode_records` 0.15, `read_reply` 0.13, `memmove` 0.13, `view_payload` 0.11, `operator new` 0.11 |
+| The loop of the stream's router | +0.78 | +0.31 | Spin lock release 0.21, `memmove` 0.06, protobuf strings 0.06, `Builder` 0.05 |
+| The config primary | +0.22 | +0.23 | About 40 calls a second that return nothing |
+
+An estimate of the roofline: four socket copies of at most 2 KB at 5 GB/s are 1.6 µs per event, and 20 polls a second with 14 socket calls of
+10 µs are 1.1 µs. That is 0.5 µs per operation, or 0.7%, against 3.0 µs in the table. No symbol holds a tenth of the difference.
+
+| Option, not built | Estimated gain |
+|---|---|
+| Shards write finished events into one buffer, and the router splices them | Up to half of the user time, 1.2%. It removes a protobuf message and four strings per change on each side. |
+| Followers serve the archiver | No CPU, but half of the primary's share moves to an idle loop |
+| The first round skips the config service | 0.3% with one shard, and less with more |
+
+Every baseline here includes the change record that each write logs. Its own cost was not measured.
