@@ -1,6 +1,6 @@
 # Measurements before release b21c06d
 
-The runs and profiles behind the figures in [performance.md](../docs/performance.md), [storage.md](../docs/storage.md) and
+The runs and profiles behind the figures in [performance_with_leases.md](performance_with_leases.md), [storage.md](../docs/storage.md) and
 [multi_host.md](../docs/multi_host.md), which have the methods. All of these commits used leases, the adaptive election timeout and
 universal compaction.
 
