@@ -52,11 +52,12 @@ The runs shared an 8-core guest with other benchmarks. Bytes written cover the l
 | 8 million, 7,909 MiB; 3 million | Ratio 5, first level 1 GiB | 1.69 | 65.7 |
 | | Ratio 8, first level 512 MiB, compactions of 1 GiB, backlog in bytes (tmpfs) | 1.49 | 75.1 |
 | | Compactions of 512 MiB (disk, tmpfs) | 1.47, 1.51 | 75.7, 75.8 |
-@DISK@
+| | **Write-backs wait 256 MiB earlier** (tmpfs, three runs) | 1.47, 1.46, 1.47 | 77.3, 75.9, 77.7 |
 
 The peak has three parts: the upper levels' share, a seventh instead of a quarter; the backlog at which write-backs wait, 1.9 GiB; and
 the outputs of two running compactions. Only the first grows with the store, so a store below about 8 GiB can exceed 1.5 times, and one
-of 33 GB should stay below 1.25 times (calculated). The price is 15% more bytes written.
+of 33 GB should stay below 1.25 times (calculated). The price is 15 to 18% more bytes written. CPU time was 521 s before, and 564 to
+778 s in the six later runs, beside different other work.
 
 The urgency of compactions used to follow RocksDB's estimate of pending bytes. That multiplies each level's excess by the ratio, so by
 calculation it would have left every compaction of the new layout unpaced. One number now sets both the pace and the wait: the disk
