@@ -156,6 +156,23 @@ test('a batch on one shard may take longer than request_timeout_ms', async (cont
   assert.equal((await collection.findOne()).n, 50 + count);
 });
 
+test('a batch of slowly refused inserts may take longer than request_timeout_ms', async (context) => {
+  const settings = { request_timeout_ms: 2000, election_timeout_ms: 2000 };
+  const smallCluster = await startCluster({ shards: 1, routers: 1, settings });
+  context.after(() => smallCluster.destroy());
+  const collection = (await smallCluster.connect({ retryWrites: false }))
+    .db('test')
+    .collection('refused');
+  await collection.createIndex({ stops: -1, depot: 1 }, { unique: true });
+  const stops = Array.from({ length: 1020 }, (_, index) => new Date(index));
+  const documents = Array.from({ length: 100 }, (_, index) => ({
+    _id: String(index).padStart(15_880, 'x'),
+    stops,
+  }));
+  const error = await collection.insertMany(documents, { ordered: false }).catch((cause) => cause);
+  assert.deepEqual([error.code, error.writeErrors.length], [11000, documents.length - 1]);
+});
+
 test('$replaceAll of the empty string splits no character', async () => {
   const collection = client.db('test').collection('text');
   await collection.insertOne({ text: 'é年' });

@@ -62,7 +62,7 @@ class StatementBatch {
       } else if (needs_search(reply_.results_size())) {
         status = co_await execute_search();
       } else {
-        status = co_await execute_slice();
+        status = co_await execute_slice(reply_time);
       }
     }
     if (reply_.results().empty()) {
@@ -116,8 +116,9 @@ class StatementBatch {
     co_return Status();
   }
 
-  // Executes consecutive statements that need no search.
-  Task<Status> execute_slice() {
+  // Executes consecutive statements that need no search. Only the first may begin after
+  // `reply_time`: statements that fail after long background work fill no slice.
+  Task<Status> execute_slice(MonotonicTime reply_time) {
     KeyAccess access{.is_write = true};
     std::vector<KeyInterval> intervals;
     const int first = reply_.results_size();
@@ -145,7 +146,8 @@ class StatementBatch {
         write_batch_.finish_change();
         const int position = reply_.results_size();
         if (position == end || position == search_position_ || is_finished() ||
-            write_batch_.is_slice_full()) {
+            write_batch_.is_slice_full() ||
+            context_.runtime.get_scheduler().get_recent_time() >= reply_time) {
           return {};
         }
         // The end of the step releases the document.
