@@ -49,7 +49,7 @@ Four findings on 3d60956 (seeds 4002, 4012 and 4021) were noted without their sa
 | A reply of 16,812,622 bytes | No check bounded a whole reply (7304bc4) |
 | A reply with invalid UTF-8 | Probably `$replaceAll` (fb330bd); `currentOp` could do it too (7304bc4) |
 | A member exited without a message | Probably the harness: its ports lay in those machines' ephemeral range, 16384 to 32767 (b9fc129). A finding now names the exit code or signal (44b0809). |
-| One more | Never described, so no fix can be named |
+| One more | Never described. A new run of seed 4002 on 3d60956 found, in round 56, a `deleteMany` that never ended while a member stalled for 8 s and primaries changed. Its `$and` has 334 clauses of 1,331 fields. **Open:** with three indexes and 100 documents, that command still takes 2.3 s and causes an election. Planning on the loop is suspected, but no profile was taken. |
 
 Nine runs of an hour on cf2b860 sent 666,591 commands through 5,153 node faults. Seven had no finding.
 
@@ -57,6 +57,13 @@ Nine runs of an hour on cf2b860 sent 666,591 commands through 5,153 node faults.
 |---|---|---|
 | 4021 | Code 17 from a `$unwind` | One document became 160 MB: below the pipeline's limit of 200 MiB, above an internal message's 128 MiB. The sender of any such message now reports code 146. A larger message limit was not tried, since a router would hold that much for each shard. |
 | 7101 | Code 175 from a scan | The generator's own concurrent `shardCollection` ended it, as documented. It now repeats a scan that began during that command. |
+
+Later runs, on machines that also ran simulator seeds, had two more:
+
+| Seed | Finding | Cause |
+|---|---|---|
+| 7201 | A batch of inserts gets code 262 at each retry | A duplicate key that is found after long background work stages nothing, so a slice ran 32 such statements without a check of the time. A slice now ends at half the deadline. |
+| 7301 | No reply to 1,000 updates in 620 s | Each pushed 1,023 elements onto an array with several indexes. The router's 103 calls each ended within 8.3 s, so it was slow and did not hang. Neither the code nor the generator's timeout was changed. |
 
 ## Wrong guesses
 
