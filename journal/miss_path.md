@@ -43,3 +43,44 @@ DOCUMENTS=500000 OPERATIONS=200000 CACHE_MIB=32 EVICTION_MS=50 PROBE_FAILURE_SHA
 
 The loop's time halves. The total does not fall; its spread follows whether a large compaction fell into the run. The adaptive runs
 took longer on this saturated host, where every wake-up waits for a CPU. Neither was measured in a whole cluster.
+
+## Batches, on a quiet guest
+
+The decision against batches above was **wrong**: that host's load hid the cost of a wake-up. `ReadBatcher` now passes a turn's misses
+to one thread, which submits them with one `io_submit` and direct I/O. A test program read 8 KiB at random from the table files of an
+idle 4-core guest, 1,600 times per run. Cells are µs of CPU per read, as the range of three runs. The submitter sleeps until its batch ends.
+
+| Method | 1 at a time | 4 | 16 |
+|---|---|---|---|
+| io_uring on the submitting thread | 28-30 | 9.4-11 | 5.0-5.4 |
+| `io_submit` on the submitting thread | 28-34 | 10-13 | 5.4-5.8 |
+| **`io_submit` on another thread**: both threads | 76-81 | 23-25 | 9.5-9.9 |
+| Of that, the submitting thread | 24-26 | 5.9-7.6 | 2.1-2.3 |
+
+io_uring and `io_submit` cost about the same, and the thread doubles either. The thread stays because it also takes RocksDB's
+look-ups: the loop is 40 to 55% busy without them.
+
+## The remaining gap
+
+`benchmarks/large_data.js` on 11d1f0c gave 26 µs per operation cached, 54 at Zipf 0.99 and 75 to 98 at 0.7. That **misses** the targets
+of 1.4 and 1.8 times. An operation makes 0.24 and 0.59 look-ups in the engine, of which 0.05 are the absent keys of inserts, so the targets
+allow 54 and 38 µs for each of the others.
+
+Profiles of the primary (cf2b860, 8 cores, `perf record -e cpu-clock`, 20 s each, no compaction), in µs per operation:
+
+| | Cached | Zipf 0.99 | Largest additions |
+|---|---|---|---|
+| Loop, user | 10.8 | 17.2 | Compressing cache entries 1.0, copies 0.5 |
+| Loop, kernel | 8.4 | 15.0 | Wake-ups and context switches 4.2 |
+| Read threads, user | 0 | 8.9 | LZ4 1.1, filters 1.1, index search 0.6; the rest is spread over RocksDB |
+| Read threads, kernel | 0 | 7.1 | Context switches 1.8, the device's doorbell 1.3 |
+
+That is about 150 µs per disk read. The roofline at four reads per tick is about 25: 10 for the device, and 15 for the filters, the index
+and one decompression. Compaction adds 0.4 to 7 µs per operation. Not built: a look-up of our own without RocksDB's two passes, and
+finished reads that wait for the next tick instead of waking the loop. By the profile, neither reaches the target alone.
+
+## The cloud volume
+
+Through a full compaction and without bursts, cf2b860 had a read and write p99 of 18 and 33 ms in one run, and its files peaked at 1.47 times
+the live data. On the same guest, 11d1f0c had 7.7 to 8.8 and 20 to 21 ms, and 1.25 times. It has smaller compactions with another
+pacing rule, and the warm-up lasted 90 s instead of 60. I did not measure these apart.
