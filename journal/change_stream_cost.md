@@ -32,7 +32,8 @@ the next poll comes after half the interval if a change is still withheld.
 | Second round on every log | 41, 36, 37 | 74, 63, 65 | 1.6 ± 1.7, 6.6 ± 4.3, 2.4 ± 2.0 |
 | Only on logs without changes | 28, 24, 23 | 57, 55, 53 | 1.9 ± 1.6, 2.0 ± 1.5, 5.8 ± 4.0 |
 
-Six shards were not measured again.
+Three shards then had a p99 delay of 45, 46 and 51 ms, and added 1.3 ± 0.9, 3.0 ± 1.0 and 1.2 ± 1.2% (twelve windows each). The one earlier
+run of three shards, 195 ms, was under `perf` and is not comparable. Six shards were not measured again.
 
 ## What remains
 
