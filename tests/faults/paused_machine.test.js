@@ -1,37 +1,10 @@
 // A member whose process and clocks stop, as in a paused virtual machine, serves no stale read.
 import assert from 'node:assert/strict';
-import { writeFile } from 'node:fs/promises';
-import path from 'node:path';
 import { test } from 'node:test';
 import { setTimeout as sleep } from 'node:timers/promises';
 import { startCluster } from '../harness/cluster.js';
-import { runProcess, waitUntil, waybillBinary } from '../harness/process.js';
-
-/** Restarts `member` with frozen_clocks.c. Returns a function that pauses it and its clocks. */
-async function makeFreezable(cluster, member) {
-  const library = path.join(cluster.directory, `${member.name}.so`);
-  const timePath = path.join(cluster.directory, `${member.name}.frozen`);
-  const source = path.join(import.meta.dirname, 'frozen_clocks.c');
-  await runProcess('clang-19', ['-shared', '-fPIC', '-o', library, source]);
-  await writeFile(timePath, new BigInt64Array(1));
-  await cluster.killNodes(member);
-  await runProcess(
-    waybillBinary,
-    ['cluster', 'start-node', '--directory', cluster.directory, member.name],
-    { env: { LD_PRELOAD: library, WAYBILL_FROZEN_TIME_PATH: timePath } },
-  );
-  await cluster.waitUntilHealthy();
-  const node = (await cluster.getNodes()).find(({ name }) => name === member.name);
-  return () => {
-    cluster.pauseNode(node);
-    const startTime = process.hrtime.bigint();
-    return async () => {
-      const frozenTime = BigInt64Array.of(process.hrtime.bigint() - startTime);
-      await writeFile(timePath, frozenTime, { flag: 'r+' });
-      cluster.resumeNode(node);
-    };
-  };
-}
+import { makeFreezable } from '../harness/frozen_clocks.js';
+import { waitUntil } from '../harness/process.js';
 
 async function connectCollection(cluster, router) {
   const client = await cluster.connect({ router, retryReads: false });

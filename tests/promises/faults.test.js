@@ -9,8 +9,10 @@ import { test } from 'node:test';
 import { setTimeout as sleep } from 'node:timers/promises';
 import { startCluster } from '../harness/cluster.js';
 import { FakeClock } from '../harness/fake_clock.js';
+import { makeFreezable } from '../harness/frozen_clocks.js';
 import { startProcess, waitUntil, waybillBinary } from '../harness/process.js';
 import { listRanges, moveRange } from '../harness/sharding.js';
+import { canMount, DiskFiller, mountSmallDisks } from '../harness/small_disks.js';
 import { invertByte } from '../harness/table_files.js';
 import { checkHistory, summarizeHistory } from './checkers.js';
 import { databaseName, historyLostCode, readHistory } from './history.js';
@@ -20,6 +22,7 @@ import { pickRandom } from './session.js';
 const roundCount = Number(process.env.PROMISE_ROUNDS ?? 1);
 const shardNames = ['shard0', 'shard1', 'shard2'];
 const maxFollowerLagMs = 500;
+const outOfDiskSpaceCode = 14031;
 /** Longer than the election timeout and the follower lag bound. */
 const outageMs = 1000;
 
@@ -61,7 +64,7 @@ function assertNoViolations(violations) {
 
 /** Runs `injectFaults` under the workload, then checks the history. */
 async function checkUnderFaults(context, injectFaults, options = {}) {
-  const { assertViolations = assertNoViolations, extraSettings } = options;
+  const { assertViolations = assertNoViolations, extraSettings, smallDiskShard } = options;
   const settings = {
     log_window_bytes: '8MiB',
     cache_bytes: '16MiB',
@@ -70,7 +73,14 @@ async function checkUnderFaults(context, injectFaults, options = {}) {
     ...extraSettings,
   };
   const cluster = await startCluster({ shards: shardNames.length, routers: 3, settings });
-  context.after(() => cluster.destroy());
+  let unmountDisks;
+  context.after(async () => {
+    await unmountDisks?.();
+    await cluster.destroy();
+  });
+  if (smallDiskShard) {
+    unmountDisks = await mountSmallDisks(cluster, await cluster.getMembers(smallDiskShard), 1024);
+  }
   const directory = await mkdtemp(path.join(os.tmpdir(), 'waybill-history-'));
   const historyFile = path.join(directory, 'history.jsonl');
   context.diagnostic(`history: ${historyFile}`);
@@ -275,6 +285,65 @@ test('streams and the archive are complete while hosts, table files and clocks f
       },
     },
   ));
+
+test('the promises hold while primaries are paused with their clocks', (context) =>
+  checkUnderFaults(context, async (cluster, recorder) => {
+    recorder.startWorkload(16);
+    recorder.startAdministration();
+    for (let round = 0; round < roundCount; round++) {
+      for (const replicaSet of [pickRandom(shardNames), 'config']) {
+        const member = await findFollower(cluster, replicaSet);
+        const freezeMember = await makeFreezable(cluster, member);
+        await waitUntil(`${member.name} is primary`, async () => {
+          if ((await cluster.waitForPrimary(replicaSet)).name === member.name) return true;
+          await cluster.stepDownPrimary(replicaSet);
+        });
+        await recorder.waitUntilSent(pickRandom(['drop', 'moveRange']));
+        countFault('frozen clocks');
+        const resumeMember = freezeMember();
+        await sleep(outageMs);
+        await resumeMember();
+        await cluster.waitUntilHealthy();
+      }
+    }
+  }));
+
+test('the promises hold while the disks of a shard are full', { skip: !canMount }, (context) =>
+  checkUnderFaults(
+    context,
+    async (cluster, recorder) => {
+      recorder.startWorkload(16);
+      recorder.startAdministration();
+      for (let round = 0; round < roundCount; round++) {
+        await recorder.waitUntilSent(pickRandom(['drop', 'moveRange']));
+        countFault('full disks');
+        const filler = new DiskFiller(await cluster.getMembers('shard0'));
+        try {
+          await sleep(3 * outageMs);
+          await restartNodes(cluster, [await cluster.waitForPrimary('shard0')]);
+          await sleep(outageMs);
+        } finally {
+          filler.removeFiles();
+        }
+        await cluster.waitUntilHealthy();
+        await waitUntil('the disks have room', async () => {
+          const members = await cluster.getMembers('shard0');
+          return (await cluster.sumMetric(members, 'waybill_storage_disk_full')) === 0;
+        });
+        await waitForCommands(recorder, 'moveRange', 'drop', 'shardCollection');
+      }
+    },
+    {
+      smallDiskShard: 'shard0',
+      assertViolations: (violations, summary) => {
+        // The checkers cannot know that a disk was full, so they report its error code.
+        const expectedPrefix = `undocumented error ${outOfDiskSpaceCode}:`;
+        assertNoViolations(violations.filter(({ message }) => !message.startsWith(expectedPrefix)));
+        assert.ok(summary.errors[outOfDiskSpaceCode] > 0);
+      },
+    },
+  ),
+);
 
 test('the promises hold while shards and members are replaced', (context) =>
   checkUnderFaults(context, async (cluster, recorder) => {
