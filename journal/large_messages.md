@@ -86,3 +86,47 @@ TCP. Reading the documents from memory is 12%, and the router's copies 6%. The r
 per request until the caches are full. Faulting it in took 260 to 580 µs, depending on whether the host had to fault too. The log
 threads took 290 to 370 µs, and write-backs 290 to 340. Those three alone exceed the goal on this host. A document of 2,048 bytes
 takes 2,560, the allocator's next size class; a value allocator with finer classes would save a sixth of the faults.
+
+## Against measured floors
+
+The goals became 20 times MongoDB or 1.3 times a measured floor, and 30 times MongoDB for ordered and mixed batches. All nine workloads
+**missed** them; [the table](../docs/performance.md#batches-scans-and-large-documents) is of a plain build of commit 2cb66df. The three
+alternating runs on the final commit did not take place, because the virtual machine was gone by then.
+
+The table's runs are the fastest of that build. The guest became slower, so the comparisons below ran two clusters at once on the same CPUs.
+The run of batched inserts also shared its CPUs with `perf report`.
+
+| Workload | Waybill in the table, µs | Its later runs alone on 6 cores | One on 4 cores | Floor in the table | Floor 30 minutes later |
+|---|---|---|---|---|---|
+| Batched inserts | 3,217 | | 3,680 | 691 | 1,261 |
+| Range scans | 427 | 569, 553, 439 | 617 | 133 | 245 |
+| 50 KB documents | 145 | 152, 168, 170, 198 | 217 | 45 | 96 |
+| Ordered updates | 2,449 | 5,581, 5,432, 7,397, 5,637 | 6,641 | 844 | 1,599 |
+| Ordered updates, increasing key | 1,212 | | 2,820 | | |
+| Mixed batches | 201 | 264, 264, 283 | 292 | 74 | 152 |
+
+### Profiles and roofline
+
+| Workload | Shares of the servers' CPU time | The goal allows, µs |
+|---|---|---|
+| Batched inserts | Page faults of the growing heaps about 30%, write-backs 11%, `pwrite` 8% | 1,250 |
+| Range scans | Kernel 61%, with sends at 40%; `memmove` 12% | 172 |
+| 50 KB documents | Kernel 65%, with sends at 24% and page faults at 17% | 63 |
+| Ordered updates | Kernel 53%, with context switches and wake-ups at about 30% | 1,940 |
+| Mixed batches | Waybill's loops in user space about 60%; `memmove` 5% and `Memtable::find_page` 3% lead | 83 |
+| Mixed batches, increasing key | Compactions about 27%, over half of that in LZ4 | 88 |
+
+In range scans and with 50 KB documents, the kernel's time alone exceeds the goal. For mixed batches the goal is 1.13 times a floor that
+parses, indexes and checksums nothing. Ordered updates are the closest.
+
+### Designs, none kept
+
+| Design | CPU per request against the unchanged build, three pairs | Why it was dropped |
+|---|---|---|
+| An idle connection sends a frame of up to four fragments in one system call, and a client's last two steps are one | Range scans -6%, -4%, -2%; 50 KB documents +2%, -2%, -6% | A point request could wait behind four fragments instead of one. |
+| `group_commit_interval_ms=5` | Ordered updates -15%, -10%, -12%; with an increasing key -1%, -7%, -11%; mixed batches -13%, -4%, +11% | Ordered updates lost 12 to 24% of their throughput. |
+| `Memtable::put` reuses the page index that the prefetch found, and a shard frees a request's statements before it waits for the commit | Mixed batches +6%, +2%, -7%; under another key +16%, -3%, -13%; ordered updates with an increasing key -8%, 0%, -3% | By `perf`, the first saved nothing and the second 0.5% of the samples. |
+| The optimized build also trains on batches and scans | Main job +1%, -4%, 0%; range scans +10%, +6%, -2%; ordered updates with an increasing key -3%, -5%, -4%; mixed batches +1%, -5%, +8%; under another key +25%, +61%, -3% | No gain overall. I did not explain the two outliers. |
+
+I expected the second search of the memtable to be half of `find_page`. Removing it left the sum of the search functions at 2.6% of the
+samples, probably because the first search takes the cache misses.
