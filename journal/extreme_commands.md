@@ -83,3 +83,5 @@ within one batch does not help either: a batch ends after 50 ms, which is less t
 `FirstEntryCache` keeps that entry across batches as a hint, and the scan verifies it with one read of its own snapshot, so
 nothing has to invalidate it. Three documents of 100,000 elements now take about a second in both directions together; on
 b21c06d the first direction did not end in 60 s.
+
+Undiagnosed: in round 118 of seed 7211, a command got code 262 for 122 s, and its logs were lost. In seed 7311, one node reached 3,334 MiB.
