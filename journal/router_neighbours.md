@@ -80,3 +80,6 @@ I feared that members would apply large writes too slowly and hold elections. On
 | `replace-15m-32` | 23.6, 63.5, 112 | 19.5, 18.2, 16.9 | 69, 57, 49 and 62, 55, 54 |
 | `regex-scans` | 130 | 39.9 | 66 and 62 |
 | `push-8m` | 9.0 | 11.1 | 96 and 107 |
+
+On 32 cores, with this change and others, three runs of `groups` gave 7.5, 7.7 and 7.8 ms. `logins` gave 16.6, 17.7 and 10.4 ms, so
+with idle cores its cause is another one, which I have not found.
