@@ -4,7 +4,6 @@ import { test } from 'node:test';
 import { setTimeout as sleep } from 'node:timers/promises';
 import { startCluster } from '../harness/cluster.js';
 import { makeFreezable } from '../harness/frozen_clocks.js';
-import { waitUntil } from '../harness/process.js';
 
 async function connectCollection(cluster, router) {
   const client = await cluster.connect({ router, retryReads: false });
@@ -16,10 +15,7 @@ test('a deposed primary whose clocks stopped serves no stale read', async (conte
   context.after(() => cluster.destroy());
   const [member] = await cluster.getMembers('shard0');
   const freeze = await makeFreezable(cluster, member);
-  await waitUntil(`${member.name} is primary`, async () => {
-    if ((await cluster.waitForPrimary('shard0')).name === member.name) return true;
-    await cluster.stepDownPrimary('shard0');
-  });
+  await cluster.makePrimary(member);
   const [writer, reader] = await Promise.all([0, 1].map((id) => connectCollection(cluster, id)));
   const listOthers = async () =>
     (await cluster.getMembers('shard0')).filter(({ name }) => name !== member.name);

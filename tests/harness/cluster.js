@@ -208,6 +208,16 @@ export class Cluster extends TemporaryCluster {
     await this.runCommand('step-down', replicaSet);
   }
 
+  /** @param {NodeStatus} member Becomes primary after as many step-downs as that takes. */
+  makePrimary({ name, role, shard }) {
+    const replicaSet = role === 'config' ? role : String(shard);
+    return waitUntil(`${name} is primary`, async () => {
+      if ((await this.waitForPrimary(replicaSet)).name === name) return true;
+      await this.stepDownPrimary(replicaSet);
+      return false;
+    });
+  }
+
   /** Returns how many elections the running members have won. */
   async countElections() {
     const members = (await this.getNodes()).filter((node) => node.role !== 'router');
@@ -222,6 +232,15 @@ export class Cluster extends TemporaryCluster {
   /** @param {NodeStatus} node */
   startNode(node) {
     return this.runCommand('start-node', node.name);
+  }
+
+  /**
+   * @param {NodeStatus} node
+   * @param {NodeJS.ProcessEnv} env Replaces the cluster's `environment` option.
+   */
+  startNodeWithEnvironment({ name }, env) {
+    const command = ['cluster', 'start-node', '--directory', this.directory, name];
+    return runProcess(waybillBinary, command, { env });
   }
 
   /** @param {NodeStatus} member */

@@ -2,7 +2,6 @@
 import { execFileSync } from 'node:child_process';
 import { existsSync, renameSync, writeFileSync } from 'node:fs';
 import path from 'node:path';
-import { runProcess, waybillBinary } from './process.js';
 
 export class FakeClock {
   /**
@@ -29,10 +28,7 @@ export class FakeClock {
   /** @param {import('./cluster.js').NodeStatus[]} nodes Killed, then started with this clock. */
   async restartNodes(...nodes) {
     await this.cluster.killNodes(...nodes);
-    for (const { name } of nodes) {
-      const command = ['cluster', 'start-node', '--directory', this.cluster.directory, name];
-      await runProcess(waybillBinary, command, { env: this.env });
-    }
+    for (const node of nodes) await this.cluster.startNodeWithEnvironment(node, this.env);
     await this.cluster.waitUntilHealthy();
   }
 }

@@ -1,7 +1,7 @@
 // Members whose process and clocks stop, as in a paused virtual machine.
 import { writeFile } from 'node:fs/promises';
 import path from 'node:path';
-import { runProcess, waybillBinary } from './process.js';
+import { runProcess } from './process.js';
 
 /**
  * Restarts `member` with frozen_clocks.c. Returns a function, to be called once, that pauses the
@@ -17,11 +17,10 @@ export async function makeFreezable(cluster, member) {
   await cluster.killNodes(member);
   await runProcess('clang-19', ['-shared', '-fPIC', '-o', library, source]);
   await writeFile(timePath, new BigInt64Array(1));
-  await runProcess(
-    waybillBinary,
-    ['cluster', 'start-node', '--directory', cluster.directory, member.name],
-    { env: { LD_PRELOAD: library, WAYBILL_FROZEN_TIME_PATH: timePath } },
-  );
+  await cluster.startNodeWithEnvironment(member, {
+    LD_PRELOAD: library,
+    WAYBILL_FROZEN_TIME_PATH: timePath,
+  });
   await cluster.waitUntilHealthy();
   const [node] = (await cluster.getNodes()).filter(({ name }) => name === member.name);
   return () => {

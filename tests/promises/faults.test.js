@@ -101,7 +101,10 @@ async function checkUnderFaults(context, injectFaults, options = {}) {
   context.diagnostic(
     JSON.stringify({ ...summary, faults: faultCounts, logs: await countLogEvents(cluster) }),
   );
-  const violations = checkHistory(history, maxFollowerLagMs);
+  // The checkers cannot know that a disk was full, so they report its error code.
+  const isExpected = ({ message }) =>
+    smallDiskShard && message.startsWith(`undocumented error ${outOfDiskSpaceCode}:`);
+  const violations = checkHistory(history, maxFollowerLagMs).filter((one) => !isExpected(one));
   const violatedPromises = new Set(violations.map(({ promise }) => promise));
   context.diagnostic(`violated promises: ${[...violatedPromises].join(', ')}`);
   assertViolations(violations, summary);
@@ -294,10 +297,7 @@ test('the promises hold while primaries are paused with their clocks', (context)
       for (const replicaSet of [pickRandom(shardNames), 'config']) {
         const member = await findFollower(cluster, replicaSet);
         const freezeMember = await makeFreezable(cluster, member);
-        await waitUntil(`${member.name} is primary`, async () => {
-          if ((await cluster.waitForPrimary(replicaSet)).name === member.name) return true;
-          await cluster.stepDownPrimary(replicaSet);
-        });
+        await cluster.makePrimary(member);
         await recorder.waitUntilSent(pickRandom(['drop', 'moveRange']));
         countFault('frozen clocks');
         const resumeMember = freezeMember();
@@ -336,9 +336,7 @@ test('the promises hold while the disks of a shard are full', { skip: !canMount 
     {
       smallDiskShard: 'shard0',
       assertViolations: (violations, summary) => {
-        // The checkers cannot know that a disk was full, so they report its error code.
-        const expectedPrefix = `undocumented error ${outOfDiskSpaceCode}:`;
-        assertNoViolations(violations.filter(({ message }) => !message.startsWith(expectedPrefix)));
+        assertNoViolations(violations);
         assert.ok(summary.errors[outOfDiskSpaceCode] > 0);
       },
     },
