@@ -35,3 +35,11 @@ This frees 250 MiB of a store of 2 GiB. Three alternating runs on a busy 8-core 
 Cutting saves a third of the bytes in the median, and no clear time. The rest is probably the compaction of level 0, whose files span
 all ranges. Either way it takes seconds, after a wait of 60 s for the write-back. Cutting would make the storage engine depend on the
 routing table, and need a file for each range in each level. A move that ships files was not built.
+
+## Schema changes on a full disk
+
+Seed 32155739 never recovered: an index removal found no disk space, the primary kept that failure as the operation's outcome, and the
+config service, which cannot abandon a removal, got it again at every poll. A re-keying could likewise report a failure that it had not
+logged. The steps that record an operation's start or outcome now end with an internal code, so the next poll repeats them. Treating every
+such failure that way was not tried, because an index build must fail on a full disk instead of waiting. The seed passes, and
+`IndexRemovalSucceedsOnceAFullDiskHasSpace` fails without the change.

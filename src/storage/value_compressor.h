@@ -12,7 +12,7 @@ union LZ4_stream_u;
 namespace waybill::storage {
 
 // Compresses single values in memory with LZ4. One document has little repetition of its own, so
-// the first values become a dictionary for all later ones. See journal/storage_cache.md.
+// the first values become a dictionary for all later ones. See journal/cache_split.md.
 class ValueCompressor {
  public:
   // A smaller value saves little beside its cache entry, and a larger one delays the event loop.
