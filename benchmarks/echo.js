@@ -3,10 +3,9 @@
 // member's host, with no work at either.
 // Usage: echo.js serve                        on each member host
 //        echo.js forward MEMBER_HOST...       on each router host
-//        echo.js measure --member-host-count N --duration SECONDS ROUTER_HOST...
-import { once } from 'node:events';
+//        echo.js measure --member-host-count N --start UNIX_SECONDS --duration SECONDS ROUTER_HOST...
+// `measure` prints a JSON array with each second's round trips in microseconds.
 import net from 'node:net';
-import { createHistogram } from 'node:perf_hooks';
 import { setTimeout as sleep } from 'node:timers/promises';
 import { parseArgs } from 'node:util';
 
@@ -17,7 +16,11 @@ const intervalMs = 5;
 
 const { values: flags, positionals } = parseArgs({
   allowPositionals: true,
-  options: { 'member-host-count': { type: 'string' }, duration: { type: 'string' } },
+  options: {
+    'member-host-count': { type: 'string' },
+    start: { type: 'string' },
+    duration: { type: 'string' },
+  },
 });
 const [command, ...hosts] = positionals;
 
@@ -34,35 +37,53 @@ function listenOnPort(port, getPeer) {
   net.createServer({ noDelay: true }, handleConnection).listen(port, '0.0.0.0');
 }
 
+/**
+ * Returns a function that sends one message. A failed connection loses its unanswered messages,
+ * and the next message replaces it.
+ * @param {string} host
+ * @param {number} port
+ * @param {(roundTripUs: number) => void} recordRoundTrip
+ */
+function openPath(host, port, recordRoundTrip) {
+  const openConnection = () => {
+    const socket = net.connect({ host, port, noDelay: true }).unref();
+    /** @type {number[]} */
+    const sendTimes = [];
+    let receivedBytes = 0;
+    socket.on('error', (error) => console.error(`${host}:${port}: ${error.message}`));
+    socket.on('data', (data) => {
+      for (receivedBytes += data.length; receivedBytes >= messageBytes;) {
+        receivedBytes -= messageBytes;
+        recordRoundTrip(Math.ceil((performance.now() - Number(sendTimes.shift())) * 1000));
+      }
+    });
+    return { socket, sendTimes };
+  };
+  let connection = openConnection();
+  return () => {
+    if (!connection.socket.writable) connection = openConnection();
+    connection.sendTimes.push(performance.now());
+    connection.socket.write(Buffer.alloc(messageBytes));
+  };
+}
+
 /** Sends one message per interval on a random path, also while earlier ones are unanswered. */
 async function measureRoundTrips() {
-  const histogram = createHistogram();
-  const paths = hosts.flatMap((host) =>
-    Array.from({ length: Number(flags['member-host-count']) }, (_, index) => {
-      const socket = net.connect({ host, port: echoPort + 1 + index, noDelay: true });
-      /** @type {number[]} */
-      const sendTimes = [];
-      let receivedBytes = 0;
-      socket.on('data', (data) => {
-        for (receivedBytes += data.length; receivedBytes >= messageBytes;) {
-          receivedBytes -= messageBytes;
-          histogram.record(Math.ceil((performance.now() - Number(sendTimes.shift())) * 1000));
-        }
-      });
-      return { socket, sendTimes };
-    }),
+  const startMs = Number(flags.start) * 1000;
+  const getSecondIndex = () => Math.floor((Date.now() - startMs) / 1000);
+  /** @type {number[][]} */
+  const seconds = Array.from({ length: Number(flags.duration) }, () => []);
+  const senders = hosts.flatMap((host) =>
+    Array.from({ length: Number(flags['member-host-count']) }, (_, index) =>
+      openPath(host, echoPort + 1 + index, (us) => seconds[getSecondIndex()]?.push(us)),
+    ),
   );
-  await Promise.all(paths.map(({ socket }) => once(socket, 'connect')));
-  const endTime = performance.now() + Number(flags.duration) * 1000;
-  while (performance.now() < endTime) {
-    const { socket, sendTimes } = paths[Math.floor(Math.random() * paths.length)];
-    sendTimes.push(performance.now());
-    socket.write(Buffer.alloc(messageBytes));
+  await sleep(startMs - Date.now());
+  while (getSecondIndex() < seconds.length) {
+    senders[Math.floor(Math.random() * senders.length)]();
     await sleep(intervalMs);
   }
-  for (const { socket } of paths) socket.destroy();
-  const [p50, p99] = [50, 99].map((percentile) => histogram.percentile(percentile));
-  return { count: histogram.count, p50_us: p50, p99_us: p99, max_us: histogram.max };
+  return seconds;
 }
 
 if (command === 'serve') {
@@ -71,9 +92,11 @@ if (command === 'serve') {
   for (const [index, host] of hosts.entries()) {
     listenOnPort(echoPort + 1 + index, () => net.connect({ host, port: echoPort, noDelay: true }));
   }
-} else if (command === 'measure' && flags['member-host-count'] && flags.duration) {
+} else if (command === 'measure' && flags['member-host-count'] && flags.start && flags.duration) {
   console.log(JSON.stringify(await measureRoundTrips()));
 } else {
-  console.error('expected serve, forward, or measure with --member-host-count and --duration');
+  console.error(
+    'expected serve, forward, or measure with --member-host-count, --start and --duration',
+  );
   process.exitCode = 2;
 }

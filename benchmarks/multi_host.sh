@@ -2,31 +2,70 @@
 # One host's part of a benchmark cluster that spans many hosts. Run it on each host with the same
 # environment:
 #
-#   MEMBER_HOSTS  a multiple of three hosts; member m of every set runs on a host whose index is m
-#                 modulo 3, so every third host together holds one member of each set
-#   ROUTER_HOSTS  hosts of the routers
+#   MEMBER_HOSTS     a multiple of three hosts; member m of every set runs on a host whose index is
+#                    m modulo 3, so every third host together holds one member of each set
+#   ROUTER_HOSTS     hosts of the routers; each generator uses an equal part of them
+#   GENERATOR_HOSTS  hosts of the load generators
+#   TOOL_HOST        the host of the setup, of backups and of mongorestore; it needs `npm ci`
 #   SHARD_COUNT, ROUTER_COUNT
-#   CREDENTIALS   a directory from `waybill generate-credentials` that names the router hosts
-#   DIRECTORY     for data and PID files;  LOG_DIRECTORY for logs (default: DIRECTORY)
-#   HOST          this host's name in the lists (default: its host name)
-#   ROUTER_CPUS   a taskset CPU list for this host's routers (default: any CPU)
-#   WAYBILL       the binary (default: build/release/waybill)
+#   CREDENTIALS      a directory from `waybill generate-credentials` that names the router hosts
+#   DIRECTORY        for data and PID files;  LOG_DIRECTORY for logs and results (default: DIRECTORY)
+#   HOST             this host's name in the lists (default: its host name)
+#   ROUTER_CPUS      a taskset CPU list for this host's routers (default: any CPU)
+#   NODE_FLAGS       further flags of every node, such as "--set cache_bytes=128MiB"
+#   MOVE_INTERVAL_MS how often `run` moves a range (default: never)
+#   WAYBILL          the binary (default: build/release/waybill)
 #
-# Usage: multi_host.sh start [SETTING_FLAG]...   starts this host's nodes that are not running
-#        multi_host.sh register                  adds the shards; run it on one host
-#        multi_host.sh uri [HOST]...             prints the URI of all routers, or of those hosts';
-#                                                it holds root's password
-#        multi_host.sh status [--json]           shows every member of the cluster
-#        multi_host.sh measure START SECONDS     prints "<node> <cores> <resident KiB>" for each node
-#                                                of this host, from Unix time START
+# Usage: multi_host.sh start            starts this host's nodes and echo, unless they are running
+#        multi_host.sh setup            adds the shards and creates the ranges
+#        multi_host.sh load             inserts the shipments
+#        multi_host.sh run NAME START SCHEDULE [BENCH_FLAG]...
+#                                       measures from Unix time START, 30 s or more ahead, with the
+#                                       faults of the file SCHEDULE (see multi_host/faults.sh), and
+#                                       writes LOG_DIRECTORY/NAME for multi_host/summarize.js
+#        multi_host.sh uri [HOST]...    prints the URI of all routers, or of those hosts'; it holds
+#                                       root's password
+#        multi_host.sh status [--json]  shows every member of the cluster
 set -euo pipefail
 
 read -ra member_hosts <<<"${MEMBER_HOSTS:?}"
 read -ra router_hosts <<<"${ROUTER_HOSTS:?}"
+read -ra generator_hosts <<<"${GENERATOR_HOSTS:?}"
+read -ra node_flags <<<"${NODE_FLAGS:-}"
+script_directory=$(dirname "$0")
 host=${HOST:-$(hostname)}
 waybill=${WAYBILL:-build/release/waybill}
 log_directory=${LOG_DIRECTORY:-$DIRECTORY}
 http_port_offset=4000
+
+# The design peak, except for the number of shipments.
+rate_per_shard=12500
+document_count=$((SHARD_COUNT * 150000))
+range_count=$((SHARD_COUNT * 50000 / 60))
+warmup_seconds=5
+
+# shellcheck source=benchmarks/multi_host/faults.sh
+source "$script_directory/multi_host/faults.sh"
+
+# find_host_index HOST...: prints the index of this host among the arguments, or fails.
+find_host_index() {
+  local index candidates=("$@")
+  for index in "${!candidates[@]}"; do
+    [[ ${candidates[index]} != "$host" ]] || { echo "$index" && return; }
+  done
+  return 1
+}
+
+# sleep_until UNIX_SECONDS
+sleep_until() {
+  local delay_us=$(($1 * 1000000 - ${EPOCHREALTIME/[.,]/}))
+  ((delay_us <= 0)) || sleep "${delay_us}e-6"
+}
+
+# is_running PID_FILE
+is_running() {
+  [[ -s $1 && -e /proc/$(<"$1")/fd/1 ]]
+}
 
 # Sets are numbered from 0; the config service is the one after the last shard.
 get_member_address() {
@@ -58,29 +97,41 @@ start_node() {
   local role=$1 name=$2 address=$3 port=${3##*:} launcher=()
   shift 3
   [[ ${address%:*} == "$host" ]] || return 0
-  [[ -s $DIRECTORY/$name.pid && -e /proc/$(<"$DIRECTORY/$name.pid")/fd/1 ]] && return 0
+  is_running "$DIRECTORY/$name.pid" && return 0
   [[ $role == router ]] || set -- --data-directory "$DIRECTORY/$name" "$@"
   [[ $role != router || -z ${ROUTER_CPUS:-} ]] || launcher=(taskset -c "$ROUTER_CPUS")
   "${launcher[@]}" "$waybill" "$role" --name "$name" --settings "$cluster_file" \
     --pid-file "$DIRECTORY/$name.pid" --listen "0.0.0.0:$port" \
-    --metrics-listen "0.0.0.0:$((port + http_port_offset))" "$@" \
+    --metrics-listen "0.0.0.0:$((port + http_port_offset))" "${node_flags[@]}" "$@" \
     </dev/null >>"$log_directory/$name.log" 2>&1 &
 }
 
 start_nodes() {
   local member shard router address
   for member in 0 1 2; do
-    start_node config "config-$member" "$(get_member_address "$SHARD_COUNT" $member)" "$@"
+    start_node config "config-$member" "$(get_member_address "$SHARD_COUNT" $member)"
     for ((shard = 0; shard < SHARD_COUNT; shard++)); do
       address=$(get_member_address $shard $member)
       [[ ${address%:*} == "$host" ]] || continue
       start_node shard "shard$shard-$member" "$address" --shard "shard$shard" \
-        --members "$(list_members "shard$shard" $shard)" "$@"
+        --members "$(list_members "shard$shard" $shard)"
     done
   done
   for ((router = 0; router < ROUTER_COUNT; router++)); do
-    start_node router "router-$router" "$(get_router_address $router)" "$@"
+    start_node router "router-$router" "$(get_router_address $router)"
   done
+}
+
+start_echo() {
+  local arguments=(serve)
+  is_running "$DIRECTORY/echo-process" && return 0
+  if find_host_index "${router_hosts[@]}" >/dev/null; then
+    arguments=(forward "${member_hosts[@]}")
+  elif ! find_host_index "${member_hosts[@]}" >/dev/null; then
+    return 0
+  fi
+  "$script_directory/echo.js" "${arguments[@]}" </dev/null >>"$log_directory/echo.txt" 2>&1 &
+  echo $! >"$DIRECTORY/echo-process"
 }
 
 print_uri() {
@@ -105,39 +156,109 @@ register_shards() {
     })();'
 }
 
+set_up_collection() {
+  [[ $host == "${TOOL_HOST:?}" ]] || return 0
+  register_shards
+  WAYBILL_URI=$(ROUTER_COUNT=1 print_uri) "$waybill" bench --setup-only \
+    --documents $document_count --ranges $range_count
+  write_restore_input
+}
+
 print_status() {
   "$waybill" cluster status --settings "$cluster_file" "$@"
 }
 
+# list_router_hosts GENERATOR_INDEX
+list_router_hosts() {
+  local count=$((${#router_hosts[@]} / ${#generator_hosts[@]}))
+  echo "${router_hosts[@]:$1*count:count}"
+}
+
+# run_generator GENERATOR_INDEX [BENCH_FLAG]...
+run_generator() {
+  WAYBILL_URI=$(print_uri "$(list_router_hosts "$1")") "$waybill" bench --threads 2 \
+    --documents $document_count --history "$DIRECTORY/history" \
+    --generator-count ${#generator_hosts[@]} --generator-index "$@"
+}
+
+load_shipments() {
+  local index
+  index=$(find_host_index "${generator_hosts[@]}") || return 0
+  run_generator "$index" --skip-setup --duration 0 --skip-verification
+}
+
 # Prints "<node> <pid> <CPU clock ticks> <resident KiB>" for each running node.
 read_usage() {
-  local pid_file pid
+  local pid_file
   for pid_file in "$DIRECTORY"/*.pid; do
-    pid=$(<"$pid_file")
-    [[ -e /proc/$pid/stat ]] || continue
-    awk -v name="$(basename "$pid_file" .pid)" '{print name, $1, $14 + $15, $24 * 4}' "/proc/$pid/stat"
+    is_running "$pid_file" || continue
+    awk -v name="$(basename "$pid_file" .pid)" '{print name, $1, $14 + $15, $24 * 4}' \
+      "/proc/$(<"$pid_file")/stat"
   done
 }
 
+# Prints "<node> <cores> <resident KiB>" for each node that has not restarted during the run, and
+# records the host's CPU time per second, which shows what a hypervisor withholds.
 measure_usage() {
-  local delay=$(($1 - $(date +%s))) before
-  ((delay <= 0)) || sleep $delay
+  local before
+  sleep_until "$start_time"
   before=$(read_usage)
-  sleep "$2"
-  { echo "$before" && read_usage; } | awk -v ticks=$(($2 * $(getconf CLK_TCK))) \
+  vmstat --one-header --timestamp 1 $((duration + 1)) >"$output_prefix.vmstat"
+  { echo "$before" && read_usage; } | awk -v ticks=$((duration * $(getconf CLK_TCK))) \
     '$2 in before { print $1, ($3 - before[$2]) / ticks, $4 } { before[$2] = $3 }'
+}
+
+# measure_latencies GENERATOR_INDEX [BENCH_FLAG]...
+measure_latencies() {
+  local own_hosts rate=$((SHARD_COUNT * rate_per_shard / ${#generator_hosts[@]})) status=0
+  read -ra own_hosts < <(list_router_hosts "$1")
+  "$script_directory/echo.js" measure --member-host-count ${#member_hosts[@]} \
+    --start "$start_time" --duration "$duration" "${own_hosts[@]}" | gzip >"$output_prefix.echo.gz" &
+  # The connections cover a stall of about 100 ms of every shard.
+  run_generator "$@" --skip-load --rate $rate --connections $((rate * 8 / 75)) \
+    --max-key-share 0.005 --overload-retries 2 --warmup $warmup_seconds --duration "$duration" \
+    --start-unix-ms $((start_time - warmup_seconds))000 --report-interval 1 \
+    --output "$DIRECTORY/report.json" >"$output_prefix.txt" 2>&1 || status=$?
+  # Each shard's histograms of each second would be most of the file.
+  jq --compact-output '.latencies |= with_entries(select(.key | test("_on_.*_from_") | not))' \
+    "$DIRECTORY/report.json" | gzip >"$output_prefix.report.gz"
+  sed --in-place '/^{/d; /_from_/d' "$output_prefix.txt"
+  wait $!
+  return $status
+}
+
+# run_measurement NAME START SCHEDULE [BENCH_FLAG]...
+run_measurement() {
+  local output_prefix=$log_directory/$1/$host start_time=$2 schedule=$3 duration index
+  shift 3
+  duration=$(awk '$3 == "end" { print $1 }' "$schedule")
+  mkdir -p "$(dirname "$output_prefix")"
+  { echo "# start $start_time" && cat "$schedule"; } >"$output_prefix.schedule"
+  if index=$(find_host_index "${generator_hosts[@]}"); then
+    # Only one generator may move ranges.
+    ((index > 0)) || set -- "$@" --move-interval-ms "${MOVE_INTERVAL_MS:-0}"
+    measure_latencies "$index" "$@"
+  else
+    measure_usage >"$output_prefix.usage" &
+    inject_faults <"$schedule" >"$output_prefix.faults" 2>&1
+    sleep_until $((start_time + duration + 1))
+  fi
 }
 
 command=${1:-}
 shift || true
 case $command in
-  start) start_nodes "$@" ;;
-  register) register_shards ;;
+  start)
+    start_nodes
+    start_echo
+    ;;
+  setup) set_up_collection ;;
+  load) load_shipments ;;
+  run) run_measurement "$@" ;;
   uri) print_uri "$@" ;;
   status) print_status "$@" ;;
-  measure) measure_usage "$@" ;;
   *)
-    echo "unknown command '$command'; expected start, register, uri, status or measure" >&2
+    echo "unknown command '$command'; expected start, setup, load, run, uri or status" >&2
     exit 2
     ;;
 esac

@@ -1,0 +1,161 @@
+# shellcheck shell=bash disable=SC2154
+# The faults of `multi_host.sh run`, which defines the variables used here. Each host reads the same
+# schedule and does its own part. A line is "OFFSET_SECONDS DURATION_SECONDS FAULT [TARGET]":
+#
+#   kill, pause, wipe   TARGET is SET/primary, SET/follower0 or SET/follower1. `wipe` also deletes
+#                       the data directory, so that the member rebuilds.
+#   hang-disk           freezes the file system of DIRECTORY on that member's host
+#   cut-off             drops that host's packets to and from all other hosts
+#   cut-from-routers    the same, for the router hosts only
+#   throttle            limits what that host receives from the primary's host
+#   cut-off-third       separates the member hosts whose index is TARGET modulo 3 from all others
+#   backup, mongorestore  run on TOOL_HOST, and are ended after the duration
+#   none, power-loss    only name a period; cut the power by other means, then run `start`
+#   end                 its offset is the length of the run
+#
+# The network faults need root, tc and the kernel's ifb device, and replace the interface's clsact
+# queueing discipline.
+
+fault_device=waybill-fault
+# A third or less of a shard's log at the peak.
+throttled_rate=8mbit
+# Every host identifies the target this long ahead, so that none mistakes a successor for it.
+target_lookup_seconds=3
+
+resolve_host() {
+  getent ahostsv4 "$1" | awk 'NR == 1 { print $1 }'
+}
+
+# divert_packets DIRECTIONS QUEUEING_DISCIPLINE HOST...: sends the packets from (ingress) or to
+# (egress) the hosts through that discipline, from fault_time until repair_time.
+divert_packets() {
+  local directions=$1 discipline=$2 interface peer direction field filters=
+  shift 2
+  interface=$(ip -json route get "$(resolve_host "${router_hosts[0]}")" | jq --raw-output '.[0].dev')
+  for peer in "$@"; do
+    for direction in $directions; do
+      field=$([[ $direction == ingress ]] && echo src || echo dst)
+      filters+="filter add dev $interface $direction protocol ip prio 1 u32 match ip $field"
+      filters+=" $(resolve_host "$peer") action mirred egress redirect dev $fault_device"$'\n'
+    done
+  done
+  ip link add $fault_device mtu "$(<"/sys/class/net/$interface/mtu")" up type ifb
+  tc -batch - <<<"qdisc add dev $fault_device root $discipline"$'\n'"qdisc add dev $interface clsact"
+  sleep_until "$fault_time"
+  # Adding the filters takes milliseconds, so the hosts are cut off almost at once.
+  tc -batch - <<<"$filters"
+  sleep_until "$repair_time"
+  tc qdisc delete dev "$interface" clsact
+  ip link delete $fault_device
+}
+
+drop_packets() {
+  divert_packets "ingress egress" "pfifo limit 0" "$@"
+}
+
+# cut_off_third REMAINDER
+cut_off_third() {
+  local index peers=("${router_hosts[@]}" "$TOOL_HOST")
+  index=$(find_host_index "${member_hosts[@]}") && ((index % 3 == $1)) || return 0
+  for index in "${!member_hosts[@]}"; do
+    ((index % 3 == $1)) || peers+=("${member_hosts[index]}")
+  done
+  drop_packets "${peers[@]}"
+}
+
+hang_disk() {
+  local mount_point
+  mount_point=$(findmnt --noheadings --output TARGET --target "$DIRECTORY")
+  if [[ $mount_point == / || $mount_point == "$(stat --format %m "$log_directory")" ]]; then
+    echo "hang-disk: DIRECTORY must have its own file system, but it is on $mount_point"
+    return 1
+  fi
+  sleep_until "$fault_time"
+  fsfreeze --freeze "$mount_point"
+  sleep_until "$repair_time"
+  fsfreeze --unfreeze "$mount_point"
+}
+
+# signal_member FAULT NAME
+signal_member() {
+  local pid
+  pid=$(<"$DIRECTORY/$2.pid")
+  sleep_until "$fault_time"
+  if [[ $1 == pause ]]; then
+    kill -STOP "$pid"
+    sleep_until "$repair_time"
+    kill -CONT "$pid"
+    return
+  fi
+  kill -KILL "$pid"
+  sleep 1
+  if [[ $1 == wipe ]]; then rm -r "${DIRECTORY:?}/$2"; else sleep_until "$repair_time"; fi
+  start_nodes
+}
+
+# inject_member_fault FAULT SET/ROLE
+inject_member_fault() {
+  local set_name=${2%/*} role=${2#*/} members name address primary_address
+  [[ -e $DIRECTORY/$set_name-0 || -e $DIRECTORY/$set_name-1 || -e $DIRECTORY/$set_name-2 ]] || return 0
+  members=$(print_status --json | jq --raw-output --arg prefix "$set_name-" '
+    [.nodes[] | select(.name | startswith($prefix))]
+    | (.[] | select(.state == "primary") | "primary \(.name) \(.address)"),
+      (map(select(.state == "follower")) | to_entries[]
+       | "follower\(.key) \(.value.name) \(.value.address)")')
+  read -r _ name address < <(grep "^$role " <<<"$members")
+  read -r _ _ primary_address < <(grep "^primary " <<<"$members")
+  [[ ${address%:*} == "$host" ]] || return 0
+  echo "$((fault_time - start_time)) $1 $name"
+  case $1 in
+    kill | pause | wipe) signal_member "$1" "$name" ;;
+    hang-disk) hang_disk ;;
+    cut-off) drop_packets "${member_hosts[@]}" "${router_hosts[@]}" "$TOOL_HOST" ;;
+    cut-from-routers) drop_packets "${router_hosts[@]}" ;;
+    throttle)
+      divert_packets ingress "tbf rate $throttled_rate burst 128k latency 100ms" "${primary_address%:*}"
+      ;;
+    *) echo "unknown fault '$1'" ;;
+  esac
+}
+
+# Writes 250,000 incompressible documents of 2 KB.
+write_restore_input() {
+  node --eval '
+    const { BSON } = require("mongodb");
+    for (let _id = 0; _id < 250000; _id++) {
+      const text = require("crypto").randomBytes(1500).toString("base64");
+      require("fs").writeSync(1, BSON.serialize({ _id, text }));
+    }' >"$DIRECTORY/restore.bson"
+}
+
+# run_tool FAULT
+run_tool() {
+  local arguments=(backup --settings "$cluster_file" --output "$DIRECTORY/backup") program=$waybill
+  [[ $host == "$TOOL_HOST" ]] || return 0
+  if [[ $1 == mongorestore ]]; then
+    program=${MONGORESTORE:-mongorestore}
+    arguments=("--uri=$(print_uri "${router_hosts[0]}")" --db=other --collection=restored --drop
+      --numInsertionWorkersPerCollection=4 "$DIRECTORY/restore.bson")
+  fi
+  sleep_until "$fault_time"
+  timeout $((repair_time - fault_time)) "$program" "${arguments[@]}" 2>&1 | tail -n 3 || true
+  echo "$((fault_time - start_time)) $1 ended after $((EPOCHSECONDS - fault_time)) s"
+  rm -rf "$DIRECTORY/backup"
+}
+
+# Reads the schedule from standard input. A fault that fails does not prevent the later ones.
+inject_faults() {
+  local offset seconds fault target fault_time repair_time
+  while read -r offset seconds fault target; do
+    [[ $offset == [0-9]* ]] || continue
+    fault_time=$((start_time + offset))
+    repair_time=$((fault_time + seconds))
+    sleep_until $((fault_time - target_lookup_seconds))
+    case $fault in
+      none | power-loss | end) ;;
+      cut-off-third) cut_off_third "$target" ;;
+      backup | mongorestore) run_tool "$fault" ;;
+      *) inject_member_fault "$fault" "$target" ;;
+    esac </dev/null &
+  done
+}
