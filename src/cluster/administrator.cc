@@ -114,9 +114,21 @@ Status Administrator::register_shard(const replication::ReplicaSet& shard, bool 
   request.set_accepts_data_loss(accepts_data_loss);
   request.set_name(shard.name());
   for (const auto& member : shard.members()) request.add_addresses(member.address());
-  return discard_value(runtime_.run_task(observer_.get_config_client().call_primary_idempotent(
+  const auto added = runtime_.run_task(observer_.get_config_client().call_primary_idempotent(
       messages::config_methods::add_shard, request,
-      runtime_.get_deadline_after(operation_timeout))));
+      runtime_.get_deadline_after(operation_timeout)));
+  if (added.ok()) return {};
+  if (added.error().code != ErrorCode::timeout) return added.error();
+  std::vector<std::string> problems;
+  for (node::Problem& problem : node::find_problems(query_members({shard}), nullptr)) {
+    problems.push_back(std::move(problem.message));
+  }
+  if (problems.empty()) return added.error();
+  return make_error(ErrorCode::timeout, "{}{}", fmt::join(problems, "\n  "),
+                    accepts_data_loss ? "\nTo discard the shard's former data, stop its members, "
+                                        "delete their restart markers and start them; see 'A lost "
+                                        "replica set' in operations.md"
+                                      : "");
 }
 
 Status Administrator::trust_disk(const replication::ReplicaSet& replica_set,

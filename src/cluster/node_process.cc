@@ -5,6 +5,8 @@
 #include <sys/stat.h>
 #include <sys/statfs.h>
 
+#include <filesystem>
+
 #include "cluster/host_limits.h"
 #include "cluster/process.h"
 #include "node/node.h"
@@ -35,20 +37,27 @@ Status require_loopback(std::string_view setting_name, const std::string& addres
                     setting_name, address);
 }
 
-// A marker that survived a reboot, or that another user wrote, could validate an old disk.
-Status prepare_marker_directory(FileSystem& file_system, const std::string& path) {
-  const bool is_new = !file_system.path_exists(path);
-  RETURN_IF_ERROR(file_system.create_directories(path));
-  struct stat status{};
+// A marker that survived a reboot, or that another user wrote, could validate an old disk. A
+// missing `path` is judged by its nearest existing ancestor, whose file system it will be created
+// on.
+Status check_marker_directory(FileSystem& file_system, const std::string& path) {
+  std::error_code ignored_error;
+  std::filesystem::path existing_path = std::filesystem::absolute(path, ignored_error);
+  while (existing_path.has_relative_path() && !file_system.path_exists(existing_path)) {
+    existing_path = existing_path.parent_path();
+  }
   struct statfs volume{};
-  if ((is_new && chmod(path.c_str(), S_IRWXU) != 0) || stat(path.c_str(), &status) != 0 ||
-      statfs(path.c_str(), &volume) != 0) {
-    return make_system_error("prepare marker_directory", path);
+  if (statfs(existing_path.c_str(), &volume) != 0) {
+    return make_system_error("check marker_directory", path);
   }
   if (volume.f_type != TMPFS_MAGIC && volume.f_type != RAMFS_MAGIC) {
     return make_error(ErrorCode::invalid_options,
                       "setting 'marker_directory': {} must be on tmpfs, like /dev/shm or /run",
                       path);
+  }
+  struct stat status{};
+  if (stat(path.c_str(), &status) != 0) {
+    return errno == ENOENT ? Status() : make_system_error("check marker_directory", path);
   }
   if (status.st_uid != geteuid()) {
     return make_error(ErrorCode::invalid_options,
@@ -56,6 +65,15 @@ Status prepare_marker_directory(FileSystem& file_system, const std::string& path
                       status.st_uid, geteuid());
   }
   return {};
+}
+
+Status prepare_marker_directory(FileSystem& file_system, const std::string& path) {
+  const bool is_new = !file_system.path_exists(path);
+  RETURN_IF_ERROR(file_system.create_directories(path));
+  if (is_new && chmod(path.c_str(), S_IRWXU) != 0) {
+    return make_system_error("prepare marker_directory", path);
+  }
+  return check_marker_directory(file_system, path);
 }
 
 Status configure_security(RealRuntime& runtime, node::Settings& settings) {
@@ -112,7 +130,9 @@ Result<std::optional<security::Credentials>> enable_credentials(RealRuntime& run
 Status check_node_settings(node::Settings settings) {
   RETURN_IF_ERROR(node::validate_settings(settings));
   RealRuntime runtime;
-  return configure_security(runtime, settings);
+  RETURN_IF_ERROR(configure_security(runtime, settings));
+  if (settings.role == node::Role::router) return {};
+  return check_marker_directory(runtime.get_file_system(), settings.marker_directory);
 }
 
 Status run_node(node::Settings settings) {

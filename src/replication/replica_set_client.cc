@@ -84,6 +84,7 @@ Task<Status> ReplicaSetClient::dispatch_call(Call& call, MonotonicTime deadline,
 Task<Status> ReplicaSetClient::call_until_answered(Call& call, MonotonicTime deadline,
                                                    bool is_idempotent) {
   bool outcome_unknown = false;
+  std::string previous_failure;
   for (int failure_count = 0;; ++failure_count) {
     if (!call.attempt && !primary_) {
       Status found = co_await discover_primary(call.search_deadline);
@@ -97,7 +98,14 @@ Task<Status> ReplicaSetClient::call_until_answered(Call& call, MonotonicTime dea
     if (status.ok()) co_return status;
 
     Error error = merge_outcome(std::move(status).error(), outcome_unknown);
-    if (!is_role_refusal(error.code) && !is_transport_failure(error.code)) co_return error;
+    if (!is_role_refusal(error.code) && !is_transport_failure(error.code)) {
+      // The deadline cut this attempt short, so the failure that was being retried is the cause.
+      if (!previous_failure.empty() && runtime_.get_monotonic_time() >= deadline) {
+        error.message = fmt::format("{}; then: {}", previous_failure, error.message);
+      }
+      co_return error;
+    }
+    previous_failure = error.message;
     outcome_unknown = error.outcome_unknown;
     if (primary_ == member && primary_term_ == term) primary_.reset();
     observe_refusal(*member, error);

@@ -107,6 +107,26 @@ test('an emptied shard fails every path, until it is reset and restored', async 
   await runTool(cluster, 'compare-members');
 });
 
+test('reset-shard and addShard name a shard whose markers prevent an election', async (context) => {
+  const cluster = await startCluster();
+  context.after(() => cluster.destroy());
+  const client = await cluster.connect();
+  const members = await cluster.getMembers('shard1');
+  await cluster.killNodes(...members);
+  for (const member of members) await removeData(member);
+  for (const member of members) await cluster.startNode(member);
+  await Promise.all([
+    assert.rejects(
+      cluster.runCommand('reset-shard', 'shard1', '--yes'),
+      /shard1 has no primary[^]*shard1-0 is recovering[^]*delete their restart markers/,
+    ),
+    assert.rejects(
+      addShard(cluster, client, 'shard1'),
+      /Timeout: the primary of shard1 did not answer/,
+    ),
+  ]);
+});
+
 test('reset-shard leaves an intact shard alone, and lets a lost one be removed', async (context) => {
   const { cluster, client, shipments } = await startLoadedCluster(context);
   await cluster.runCommand('reset-shard', 'shard1', '--yes');

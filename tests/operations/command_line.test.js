@@ -47,6 +47,21 @@ describe('without a cluster', () => {
     );
   });
 
+  test('--check refuses a marker_directory on a disk, and creates none', async () => {
+    const checkMember = (markerDirectory) =>
+      runWaybill(
+        ...['config', '--check', '--name', 'c', '--cluster-id', 'c', '--listen', '127.0.0.1:0'],
+        ...['--config-members', 'c=127.0.0.1:0', '--data-directory', directory],
+        ...['--set', `marker_directory=${markerDirectory}`],
+      );
+    for (const markerDirectory of [import.meta.dirname, path.join(import.meta.dirname, 'a/b')]) {
+      await assert.rejects(checkMember(markerDirectory), /'marker_directory'.* must be on tmpfs/);
+    }
+    const missingDirectory = path.join('/dev/shm', path.basename(directory));
+    await checkMember(path.join(missingDirectory, 'markers'));
+    assert.ok(!existsSync(missingDirectory));
+  });
+
   test('a cluster beyond a limit of the host is refused before any node starts', async () => {
     const start = ['cluster', 'start', '--directory', directory];
     await assert.rejects(

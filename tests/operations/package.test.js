@@ -39,7 +39,8 @@ test('the packaged binary runs the main job and accepts the units and example se
       .match(/^ExecStart=waybill (.*)$/m)[1]
       .replaceAll('/etc/waybill', examples)
       .replaceAll('%i', name)
-      .replaceAll(/%[St]/g, root);
+      .replaceAll('%S', root)
+      .replaceAll('%t', path.join('/dev/shm', path.basename(root)));
     await runProcess(binary, [
       ...commandLine.split(' '),
       '--check',

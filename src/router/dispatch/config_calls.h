@@ -16,6 +16,7 @@ Task<Result<Reply>> call_config(Context& context, rpc::Method<Request, Reply> me
                                 const Request& request) {
   Services& services = context.services;
   MonotonicTime deadline = context.get_deadline();
+  std::string cause;
   while (true) {
     const MonotonicTime start_time = services.runtime.get_monotonic_time();
     const MonotonicTime attempt_deadline =
@@ -34,7 +35,11 @@ Task<Result<Reply>> call_config(Context& context, rpc::Method<Request, Reply> me
       co_await sleep_until(services.runtime,
                            std::min(deadline, now + services.options.maximum_backoff));
     }
+    // An attempt that the command's deadline cut short may have ended before the cause was
+    // reported.
+    if (cause.empty() || attempt_deadline < deadline) cause = std::move(reply.error().message);
     if (services.runtime.get_monotonic_time() >= deadline) {
+      reply.error().message = std::move(cause);
       co_return reply;
     }
   }
