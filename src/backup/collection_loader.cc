@@ -112,7 +112,7 @@ Task<Result<int>> CollectionLoader::send_statements(
   request.mutable_header()->set_incarnation(to_underlying(table_->get_incarnation()));
   request.mutable_header()->set_routing_version(to_underlying(table_->get_version()));
   request.mutable_header()->set_shard_version(to_underlying(table_->get_shard_version(owner)));
-  request.set_allows_repeated_id(true);
+  request.set_is_restore(true);
   request.mutable_identity()->set_session(session.id);
   request.mutable_identity()->set_transaction_number(session.transaction_number);
   for (const messages::Statement& statement : statements) {

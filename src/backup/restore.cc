@@ -168,6 +168,7 @@ class CollectionRestore {
     messages::CreateIndexesRequest request;
     *request.mutable_collection() = loader_.make_reference();
     *request.mutable_indexes() = metadata_.indexes();
+    request.set_is_restore(true);
     co_return co_await run_command(cluster_, methods::create_indexes, request, index_build_timeout);
   }
 

@@ -68,6 +68,10 @@ Plan plan_index_creation(const Catalog& catalog, const Collection& collection,
   CatalogChange change;
   if (*added_count == 0) return change;
   RETURN_IF_ERROR(check_operation_outcome(collection, operation_id));
+  for (int count = 1; count <= *added_count; ++count) {
+    metadata.mutable_indexes(metadata.indexes_size() - count)
+        ->set_is_restored(request.is_restore());
+  }
   CollectionRecord& record =
       start_operation(catalog, collection, CollectionRecord::INDEXING, change);
   *record.mutable_metadata() = std::move(metadata);

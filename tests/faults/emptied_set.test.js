@@ -6,7 +6,7 @@ import { test } from 'node:test';
 import { startCluster } from '../harness/cluster.js';
 import { runProcess, waitUntil, waybillBinary } from '../harness/process.js';
 import { createShardedCollection, listRanges, moveRange } from '../harness/sharding.js';
-import { fixtureDirectory, makeFixtureCluster } from '../operations/data_fixture.js';
+import { makeFixtureCluster, unpackDataFixture } from '../operations/data_fixture.js';
 
 const namespace = 'tracking.shipments';
 const lostSet = /A lost replica set/;
@@ -237,12 +237,7 @@ test("a config service that was rolled back gives no new collection an old one's
 test('format 1 sets get identifiers, unless one was emptied before the upgrade', async (context) => {
   const cluster = await makeFixtureCluster();
   context.after(() => cluster.destroy());
-  await runProcess('tar', [
-    '-xf',
-    path.join(fixtureDirectory, 'format_1.tar.xz'),
-    '-C',
-    cluster.directory,
-  ]);
+  await unpackDataFixture('format_1.tar.xz', cluster);
   for (const index of [0, 1, 2])
     await rm(path.join(cluster.directory, `shard1-${index}`), { recursive: true });
   await cluster.start();

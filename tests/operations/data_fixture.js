@@ -1,5 +1,6 @@
 // Cluster directories of released formats, which every later release must open.
 // To add one after a format change: node tests/operations/data_fixture.js NAME
+import assert from 'node:assert/strict';
 import { rm } from 'node:fs/promises';
 import path from 'node:path';
 import { Decimal128, Long, UUID } from 'mongodb';
@@ -10,7 +11,7 @@ import { createShardedCollection } from '../harness/sharding.js';
 
 export const fixtureDirectory = path.join(import.meta.dirname, 'fixtures');
 
-export const shipments = Array.from({ length: 60 }, (_, index) => ({
+const shipments = Array.from({ length: 60 }, (_, index) => ({
   _id: index,
   depot: `depot-${index % 5}`,
   scans: 0,
@@ -22,7 +23,7 @@ export const fees = [0.1, 0.3, 0.7, 1.1, 52.1, 99.9].map((double) => {
   return { _id: fee, fee, parts: [{ fee }] };
 });
 /** The shard key of each collection that holds `fees`. */
-export const feeShardKeys = { ranged_fees: { _id: 1 }, hashed_fees: { _id: 'hashed' } };
+const feeShardKeys = { ranged_fees: { _id: 1 }, hashed_fees: { _id: 'hashed' } };
 
 /** The fixture holds the effect and the retry record of this write, so repeating it does nothing. */
 export const retryableWrite = {
@@ -47,6 +48,48 @@ export async function makeFixtureCluster() {
   const cluster = new Cluster({ shards: 2, routers: 1, settings: { cache_bytes: '16MiB' } });
   await cluster.allocateResources(await reserveConstantPorts(14_900));
   return cluster;
+}
+
+/**
+ * @param {string} archive A file of fixtureDirectory.
+ * @param {Cluster} cluster From makeFixtureCluster, and not started.
+ */
+export function unpackDataFixture(archive, cluster) {
+  return runProcess('tar', ['-xf', path.join(fixtureDirectory, archive), '-C', cluster.directory]);
+}
+
+/**
+ * Checks the documents and indexes of the database `tracking`, and deletes `fees`.
+ * @param {import('mongodb').MongoClient} client
+ */
+export async function assertFixtureContent(client) {
+  const collection = client.db('tracking').collection('shipments');
+  const expected = shipments.map((shipment) => ({
+    ...shipment,
+    scans: shipment._id === 59 ? 1 : 0,
+  }));
+  assert.deepEqual(await collection.find().sort({ _id: 1 }).toArray(), expected);
+  assert.equal(await collection.countDocuments({ depot: 'depot-3' }, { hint: { depot: 1 } }), 12);
+  for (const name of Object.keys(feeShardKeys)) {
+    /** @type {import('mongodb').Collection<any>} */
+    const feeCollection = client.db('tracking').collection(name);
+    for (const expectedFee of fees) {
+      for (const [field, value] of Object.entries(expectedFee)) {
+        const filter = { [field]: Array.isArray(value) ? value[0] : value };
+        assert.deepEqual(await feeCollection.find(filter).toArray(), [expectedFee]);
+      }
+      assert.equal(await feeCollection.countDocuments({ fee: Number(expectedFee.fee) }), 0);
+      assert.equal((await feeCollection.deleteOne({ _id: expectedFee._id })).deletedCount, 1);
+    }
+    assert.deepEqual(
+      await feeCollection
+        .find({ fee: { $gt: 0 } })
+        .hint({ fee: 1 })
+        .toArray(),
+      [],
+    );
+    assert.deepEqual(await feeCollection.find().toArray(), []);
+  }
 }
 
 /** @param {string} name */

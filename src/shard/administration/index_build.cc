@@ -22,6 +22,12 @@ bool is_building(const CollectionRecord& record, std::uint64_t index_id) {
   return std::ranges::count(record.building_index_ids(), index_id) > 0;
 }
 
+bool is_restoring(const CollectionRecord& record) {
+  return std::ranges::any_of(record.metadata().indexes(), [&](const auto& index) {
+    return index.is_restored() && is_building(record, index.id());
+  });
+}
+
 std::vector<Index> get_building_indexes(const Collection& collection) {
   std::vector<Index> indexes;
   std::ranges::copy_if(
@@ -253,7 +259,7 @@ class IndexBuild {
       return {};
     }
     ASSIGN_OR_RETURN(const MatchBatch::Matches documents, batch.get_latest_matches(*next_key_));
-    ChangeRules rules{.put_kind = std::nullopt};
+    ChangeRules rules{.is_restore = is_restoring(collection->record), .put_kind = std::nullopt};
     for (const Index& index : indexes) rules.index_ids.push_back(index.get_id());
     const auto stage_document = [&](const auto& match) {
       return document_writer_.stage_change(write_batch_, *collection,

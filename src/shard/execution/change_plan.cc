@@ -99,7 +99,8 @@ class ChangePlanner {
         index_changes_.push_back({index, std::move(old_keys), std::move(new_keys)});
       }
     }
-    if (!rules_.is_checked || !adds_entries_ || entry_bytes_ <= max_entry_bytes_per_document) {
+    if (!rules_.is_checked || rules_.is_restore || !adds_entries_ ||
+        entry_bytes_ <= max_entry_bytes_per_document) {
       return {};
     }
     return make_error(ErrorCode::exceeded_memory_limit,
@@ -126,7 +127,7 @@ class ChangePlanner {
             {MutationKind::put_uncached, make_entry_key(changed.index, key), shared_value});
       }
     }
-    const bool is_exempt = rules_.allows_repeated_id && changed.index.get_id() == id_index_id;
+    const bool is_exempt = rules_.is_restore && changed.index.get_id() == id_index_id;
     if (rules_.is_checked && changed.index.is_unique() && !is_exempt &&
         !changed.added_keys.empty()) {
       plan_.unique_keys.push_back({&changed.index, std::move(changed.added_keys)});

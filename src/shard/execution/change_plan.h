@@ -29,8 +29,8 @@ struct ChangeRules {
   // Enforces unique indexes and max_entry_bytes_per_document. Neither refuses a change that adds no
   // entry, so every stored document can be deleted.
   bool is_checked = true;
-  // See messages::WriteRequest.allows_repeated_id.
-  bool allows_repeated_id = false;
+  // See messages::WriteRequest.is_restore.
+  bool is_restore = false;
   // How the document itself is put; nullopt changes only its index entries. Only `put`, a client's
   // write, is visible to change streams.
   std::optional<MutationKind> put_kind = MutationKind::put;

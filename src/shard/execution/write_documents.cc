@@ -211,9 +211,9 @@ class StatementBatch {
       if (!statement.document().empty()) {
         inserted_document_ = storage::make_value(std::exchange(*statement.mutable_document(), {}));
       }
-      RETURN_IF_ERROR(context_.document_writer.stage_insert(
-          write_batch_, collection, key, inserted_document_,
-          {.allows_repeated_id = request_.allows_repeated_id()}));
+      RETURN_IF_ERROR(context_.document_writer.stage_insert(write_batch_, collection, key,
+                                                            inserted_document_,
+                                                            {.is_restore = request_.is_restore()}));
       result.set_count(1);
     } else if (statement.kind() == messages::STATEMENT_KIND_RECORD_VALUE) {
       result.set_document(statement.document());
