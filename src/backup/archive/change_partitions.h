@@ -21,7 +21,6 @@ class ChangePartitions {
   Status add_change(const messages::Change& change);
   // Visits the changes of one partition, and deletes its file.
   Status drain_partition(std::size_t index, absl::FunctionRef<void(messages::Change)> visitor);
-  std::size_t get_partition_count() const { return partitions_.size(); }
 
  private:
   struct Partition {

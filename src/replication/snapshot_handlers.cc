@@ -1,0 +1,76 @@
+#include "replication/snapshot_handlers.h"
+
+#include "replication/methods.h"
+
+namespace waybill::replication {
+namespace {
+
+constexpr Duration snapshot_timeout = 5s;
+
+Task<Result<Empty>> serve_hold(SnapshotHolder& holder, const HoldSnapshotRequest& request) {
+  CO_RETURN_IF_ERROR(holder.hold_snapshot(HybridTime{request.time()}, request.duration_ms() * 1ms));
+  co_return Empty();
+}
+
+Task<Result<storage::Snapshot>> wait_for_snapshot(LocalMember& member, HybridTime time) {
+  Runtime& runtime = member.get_context().runtime;
+  const SnapshotHolder& holder = member.get_applier().get_snapshot_holder();
+  while (true) {
+    CO_ASSIGN_OR_RETURN(const std::optional<storage::Snapshot> snapshot,
+                        holder.find_snapshot(time));
+    if (snapshot) co_return *snapshot;
+    const MonotonicTime deadline = runtime.get_deadline_after(snapshot_timeout);
+    CO_RETURN_IF_ERROR(co_await member.catch_up(get_successor(time), deadline));
+  }
+}
+
+Task<Result<DigestReply>> serve_digest(LocalMember& member, const DigestRequest& request) {
+  CO_ASSIGN_OR_RETURN(const storage::Snapshot snapshot,
+                      co_await wait_for_snapshot(member, HybridTime{request.time()}));
+  const storage::KeyRange all_keys;
+  CO_ASSIGN_OR_RETURN(const std::uint64_t digest,
+                      co_await member.get_context().store.compute_digest(snapshot, all_keys));
+  DigestReply reply;
+  reply.set_applied_index(snapshot.get_position().index);
+  reply.set_digest(digest);
+  co_return reply;
+}
+
+Task<Result<ScanSnapshotReply>> serve_scan(LocalMember& member,
+                                           const ScanSnapshotRequest& request) {
+  CO_ASSIGN_OR_RETURN(const storage::Snapshot snapshot,
+                      co_await wait_for_snapshot(member, HybridTime{request.time()}));
+  storage::ScanRequest scan;
+  scan.range = {request.begin(), request.end()};
+  scan.max_entries = SIZE_MAX;
+  scan.avoids_loop_thread = true;
+  storage::Store& store = member.get_context().store;
+  CO_ASSIGN_OR_RETURN(storage::ScanResult result, co_await store.scan(snapshot, scan));
+  ScanSnapshotReply reply;
+  std::uint64_t byte_count = 0;
+  for (storage::KeyValue& entry : result.entries) {
+    byte_count += entry.key.size() + entry.value.size();
+    reply.add_keys(std::move(entry.key));
+    reply.add_values(std::move(entry.value));
+    co_await yield_if_needed(member.get_context().runtime);
+  }
+  co_await store.get_io_budget().acquire_bytes(storage::IoConsumer::backup, byte_count);
+  if (!result.is_complete && !result.remaining_range.is_empty()) {
+    reply.set_resume_key(std::move(result.remaining_range.begin));
+  }
+  co_return reply;
+}
+
+}  // namespace
+
+void register_snapshot_handlers(rpc::Server& server, LocalMember& member) {
+  SnapshotHolder& holder = member.get_applier().get_snapshot_holder();
+  server.register_handler(hold_snapshot_method,
+                          [&holder](const auto& request) { return serve_hold(holder, request); });
+  server.register_handler(scan_snapshot_method,
+                          [&member](const auto& request) { return serve_scan(member, request); });
+  server.register_handler(compute_digest_method,
+                          [&member](const auto& request) { return serve_digest(member, request); });
+}
+
+}  // namespace waybill::replication
