@@ -32,3 +32,15 @@ the number of shards or bring back one collection.
 
 `tests/operations/backup.test.js` takes a backup under eight writers, continuous moves and a killed primary, restores it
 from three shards onto two, and requires a gapless prefix of each writer's sequence.
+
+## Backups of release b21c06d
+
+`tests/operations/backup_fixtures/format_1.tar.xz` was written by a build of that commit. Its first restore failed with code 146: b21c06d
+limited a document's entries per index, and this release limits their sum. The changelog named that case, but one such document
+stopped the restore before the later collections and the users, also from a new backup of an upgraded cluster.
+
+| Option | Assessment |
+|---|---|
+| Skip the index and print a notice | The restore would not be whole |
+| Exempt every index build | A client could make new documents of that kind |
+| **Exempt a restore's inserts and builds** | Chosen. Moves already skip the limit. The flag is in the index's definition, so a resumed build keeps it. |

@@ -91,7 +91,47 @@ the hosts would, and still requires the check to report the lost writes.
 
 ## The local run of ac5e7d4
 
-`docs/promise_check.md` has its totals: 1,171,819 operations and no violation. c7729ad, which changes when the write-back wakes, then
+The release build ran `faults.test.js` on up to six local clusters at once, on a shared host with 32 AMD EPYC cores. Each cluster had
+three shards and three routers, without TLS. The runs were:
+
+```sh
+NODE_OPTIONS=--max-old-space-size=16000 PROMISE_ROUNDS=N node --test --test-name-pattern PATTERN tests/promises/faults.test.js
+```
+
+| `PATTERN` | `N` | Seconds of faults |
+|---|---|---|
+| `streams and` | 40 | 528 |
+| `killed, paused`, two processes | 12 and 8 | 561 and 374 |
+| `index is` | 25 | 414 |
+| `shards and members\|config service is down`, five times | 1 | 148 |
+
+| Recorded | Count |
+|---|---|
+| Operations, each statement of a batch counted; 243,712 load the collections | 1,171,819 |
+| Completed / refused / unknown outcome or failed read | 1,142,967 / 12,533 / 16,319 |
+| Completed moves / splits / merges / drops / builds on 320,000 documents | 8,147 / 1,968 / 1,116 / 758 / 92 |
+| Changes that streams returned / attempts to open or resume a cursor | 685,618 / 3,834 |
+| Backups restored / point-in-time restores | 80 / 84 |
+| With logs of 8 MiB: errors 286 / roll-forwards refused for a gap | 112 / 76 |
+| In the members' logs: elections / rebuilds | 807 / 183 |
+| **Violations** | **0** |
+
+| Fault | Count |
+|---|---|
+| Primary killed / paused; follower paused | 158 / 191; 43 |
+| Whole replica set killed | 57 |
+| Router killed / paused | 94 / 66 |
+| Empty / old disk | 49 / 47 |
+| Member moved to another disk and marker, and back | 40 |
+| Table file corrupted, each detected and repaired | 40 |
+| Jump of one wall clock | 120 |
+
+The totals omit the sixth process, `stalled shard` with `N` = 18. It failed after 8 minutes, without its final scans, because one pause
+of a shard gave fewer than the 200 refusals that the test waits for. That shard was blocking a drop, and requests for a collection that
+is being dropped wait until their deadline instead of getting code 462. The only reports on its 239,641 operations come from the
+missing final scans.
+
+c7729ad, which changes when the write-back wakes, then
 had two short runs with 120,360 operations and no violation.
 
 The stalled-shard test, run for 18 rounds, timed out in one pause of 60 s. None of the writes to `churn` was refused, so the paused

@@ -151,3 +151,17 @@ Meanwhile the [promise check](../docs/promise_check.md) ran through five routers
 |---|---|
 | Generators | 185 million operations, no violation; 166,591 refused and 232 timed out; 31.7 million shipments verified at the end |
 | Promise check | 159,046 operations with 1,238 moves and 79 drops, no violation |
+
+## Fuzzing
+
+`scripts/fuzz.sh SECONDS` runs five libFuzzer targets under ASan and UBSan. The runs below, one core each, found no failure.
+Only 50 of the minutes of `wire_fuzzer` and 25 of those of
+`query_fuzzer` mutated valid commands and expressions, which is what reaches nested arguments.
+
+| Fuzzer | Input | Minutes | Executions | Edges covered |
+|---|---|---|---|---|
+| `wire_fuzzer` | Client messages and commands, through a real router | 110 | 2,536,407 | 21,145 |
+| `bson_fuzzer` | BSON documents and encoded keys | 94 | 100,186,583 | 1,182 |
+| `query_fuzzer` | Filters, updates, projections, sorts, pipelines, index specifications | 119 | 21,170,850 | 12,223 |
+| `internal_message_fuzzer` | The handshake and frames between nodes | 104 | 11,802,263 | 2,782 |
+| `log_fuzzer` | Damaged log segments | 94 | 1,035,045 | 1,591 |

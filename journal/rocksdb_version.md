@@ -19,7 +19,7 @@ store happened to hold a snapshot during each ingestion.
 | 12257 and 13155: ingestion without a snapshot | The engine takes its own snapshot, and asserts that each file gets a new sequence number | `AnEngineWithoutSnapshotsKeepsTheNewestValues`: the assertion fails |
 
 12257 gives a file an old sequence number under universal compaction, which is no longer used. The text of 13155 was not
-available, so its test covers the reported avoidance and does not reproduce the bug.
+available, in a second search either, so its test covers the reported avoidance and does not reproduce the bug.
 
 ## What failed
 
