@@ -32,6 +32,8 @@ import { ProcessFaults } from './process_faults.js';
 
 export const shardCount = 2;
 const operationsPerShard = 12_500;
+/** `waybill bench` schedules its first request this long after its start message. */
+const generatorStartDelayMs = 20;
 export const warmupMs = 1500;
 export const readTargetMs = 10;
 export const writeTargetMs = 25;
@@ -95,8 +97,14 @@ export class Trial {
     this.#mainJob = mainJob;
     mainJob.result.catch(() => {});
     this.cleanups.push(() => mainJob.child.kill('SIGKILL'));
+    // waitUntilRunning polls, which would shift every fault by up to 50 ms.
+    let stderr = '';
+    mainJob.child.stderr.on('data', (text) => {
+      if ((stderr += text).includes('running for')) {
+        this.#measurementStartMs ||= performance.now() + generatorStartDelayMs + warmupMs;
+      }
+    });
     await mainJob.waitUntilRunning();
-    this.#measurementStartMs = performance.now() + warmupMs;
     this.#initialTermSum = await this.#sumTerms();
   }
 
