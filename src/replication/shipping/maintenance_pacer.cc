@@ -19,9 +19,10 @@ Task<> MaintenancePacer::wait_for_turn(bool is_rebuild) {
 }
 
 void MaintenancePacer::record_bytes(std::uint64_t byte_count) {
-  last_charge_time_ = context_.runtime.get_monotonic_time();
-  charges_.push_back({log_.get_last_index() + 1, byte_count, last_charge_time_});
+  const MonotonicTime now = context_.runtime.get_monotonic_time();
+  charges_.push_back({log_.get_last_index() + 1, byte_count, now});
   charged_bytes_ += byte_count;
+  restart_interval(now);
 }
 
 void MaintenancePacer::observe_commit_index(LogIndex commit_index) {
@@ -46,7 +47,9 @@ Duration MaintenancePacer::get_late_latency() const {
 }
 
 void MaintenancePacer::free_charges(MonotonicTime now) {
+  if (charges_.empty()) return;
   const bool is_limiting = charged_bytes_ >= window_bytes_;
+  const bool has_late_replies = are_replies_late();
   for (; !charges_.empty(); charges_.pop_front()) {
     const Charge& charge = charges_.front();
     const bool is_committed = charge.index <= commit_index_;
@@ -55,7 +58,7 @@ void MaintenancePacer::free_charges(MonotonicTime now) {
                               now - charge.time >= context_.options.get_max_maintenance_delay();
     if (!is_committed && !is_unopposed) return;
     charged_bytes_ -= charge.byte_count;
-    if ((is_committed && now - charge.time > get_late_latency()) || are_replies_late()) {
+    if ((is_committed && now - charge.time > get_late_latency()) || has_late_replies) {
       window_bytes_ -=
           std::min(charge.byte_count / 2, window_bytes_ - context_.options.fragment_bytes);
     } else if (is_limiting) {
@@ -73,17 +76,27 @@ bool MaintenancePacer::have_commits_stopped(MonotonicTime now) const {
          context_.options.election_timeout;
 }
 
+void MaintenancePacer::restart_interval(MonotonicTime now) {
+  interval_start_time_ = now;
+  initial_commit_age_ = log_.get_age_after(commit_index_);
+}
+
 bool MaintenancePacer::has_turn(MonotonicTime now) {
   free_charges(now);
-  const bool is_overdue = last_charge_time_ <= now - context_.options.idle_heartbeat_interval;
+  const bool is_overdue = interval_start_time_ <= now - context_.options.idle_heartbeat_interval;
   // An unused window says nothing about the present capacity.
   if (is_overdue) window_bytes_ = context_.options.fragment_bytes;
-  if (log_.get_age_after(commit_index_) <= get_late_latency() && charged_bytes_ < window_bytes_ &&
-      !are_replies_late()) {
+  const Duration commit_age = log_.get_age_after(commit_index_);
+  if (commit_age <= get_late_latency() && charged_bytes_ < window_bytes_ && !are_replies_late()) {
     return true;
   }
   WAYBILL_PROBE(context_.runtime, "maintenance_yielded_to_commits");
-  return is_overdue;
+  if (!is_overdue) return false;
+  // A shrinking backlog ends by itself, and a turn would only delay that.
+  const bool is_draining =
+      commit_age + context_.options.get_max_maintenance_delay() < initial_commit_age_;
+  if (is_draining) restart_interval(now);
+  return !is_draining;
 }
 
 }  // namespace waybill::replication

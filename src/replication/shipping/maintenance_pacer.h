@@ -21,8 +21,9 @@ class MaintenancePacer {
   MaintenancePacer(MemberContext& context, const Log& log);
 
   // Suspends until maintenance may continue or stop() is called. Maintenance gets a turn in each
-  // idle_heartbeat_interval even while commits are late, so it always ends. Commits may be waiting
-  // for a rebuild, so one does not pause while there are none at all.
+  // idle_heartbeat_interval even while commits are late, unless their latency fell in that
+  // interval, so it always ends. Commits may be waiting for a rebuild, so one does not pause while
+  // there are none at all.
   Task<> wait_for_turn(bool is_rebuild);
   // Call before appending or sending `byte_count` bytes. Requires that stop() was not called.
   void record_bytes(std::uint64_t byte_count);
@@ -43,6 +44,7 @@ class MaintenancePacer {
   void free_charges(MonotonicTime now);
   bool are_replies_late() const;
   bool have_commits_stopped(MonotonicTime now) const;
+  void restart_interval(MonotonicTime now);
   bool has_turn(MonotonicTime now);
 
   MemberContext& context_;
@@ -54,7 +56,9 @@ class MaintenancePacer {
   std::deque<Charge> charges_;
   std::uint64_t charged_bytes_ = 0;
   std::uint64_t window_bytes_;
-  MonotonicTime last_charge_time_ = MonotonicTime::min();
+  // When a turn was last used or skipped, and the age of the oldest uncommitted entry then.
+  MonotonicTime interval_start_time_ = MonotonicTime::min();
+  Duration initial_commit_age_{};
   Condition committed_;
 };
 

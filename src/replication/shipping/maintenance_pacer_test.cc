@@ -54,10 +54,14 @@ class MaintenancePacerTest : public ::testing::Test {
     }
   }
 
-  void run_load(Duration duration) {
-    TaskGroup tasks(get_runtime());
+  void start_load(TaskGroup& tasks) {
     tasks.spawn(run_writes(tasks), WorkClass::point);
     tasks.spawn(run_maintenance(), WorkClass::maintenance);
+  }
+
+  void run_load(Duration duration) {
+    TaskGroup tasks(get_runtime());
+    start_load(tasks);
     set_.get_world().run_for(duration);
   }
 
@@ -79,6 +83,22 @@ TEST_F(MaintenancePacerTest, MaintenanceGetsOneTurnPerSecondUnderABacklog) {
   set_bandwidth(write_bytes_per_second * 4 / 5);
   run_load(3500ms);
   EXPECT_EQ(maintenance_bytes_, 4 * chunk_bytes);
+}
+
+TEST_F(MaintenancePacerTest, MaintenanceGetsNoTurnUntilAShrinkingBacklogHasDrained) {
+  // The backlog needs 4 s to drain.
+  set_bandwidth(write_bytes_per_second * 5 / 4);
+  for (std::uint64_t count = 0; count < write_bytes_per_second / write_bytes; ++count) {
+    ASSERT_TRUE(get_replica().append_entry(std::string(write_bytes, 'w')).ok());
+  }
+  TaskGroup tasks(get_runtime());
+  start_load(tasks);
+  set_.get_world().run_for(1500ms);
+  const std::uint64_t initial_bytes = maintenance_bytes_;
+  set_.get_world().run_for(2s);
+  EXPECT_EQ(maintenance_bytes_, initial_bytes);
+  set_.get_world().run_for(4s);
+  EXPECT_GT(maintenance_bytes_, initial_bytes + mebibyte);
 }
 
 TEST_F(MaintenancePacerTest, WindowGrowsWithALongRoundTrip) {
