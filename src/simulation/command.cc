@@ -58,6 +58,16 @@ int simulate_one_seed(const Arguments& arguments) {
   return !report.violations.empty() || (arguments.requires_probes && has_unreached) ? 1 : 0;
 }
 
+// Returns the flags that change what a seed does, each with a leading space.
+std::string format_behavior_flags(const BehaviorSelection& behaviors) {
+  std::string flags;
+  for (const auto& [flag, names] : {std::pair("emphasize", behaviors.emphasized_names),
+                                    std::pair("disable", behaviors.disabled_names)}) {
+    if (!names.empty()) flags += fmt::format(" --{} {}", flag, fmt::join(names, ","));
+  }
+  return flags;
+}
+
 int simulate_many_seeds(const Arguments& arguments) {
   const Result<SeedTotals> totals = run_seeds(arguments.runner);
   if (!totals.ok()) {
@@ -73,8 +83,9 @@ int simulate_many_seeds(const Arguments& arguments) {
       to_seconds(totals->simulated_time), to_seconds(totals->max_recovery_time));
   fmt::print("{} seeds, {} failed\n", totals->seed_count, totals->failed_seeds.size());
   if (!totals->failed_seeds.empty()) {
-    fmt::print("failed seeds: {}\nreplay one with: waybill simulate --seed {} --log info\n",
-               fmt::join(totals->failed_seeds, " "), totals->failed_seeds.front());
+    fmt::print("failed seeds: {}\nreplay one with: waybill simulate --seed {}{} --log info\n",
+               fmt::join(totals->failed_seeds, " "), totals->failed_seeds.front(),
+               format_behavior_flags(arguments.runner.simulation.behaviors));
     return 1;
   }
   return arguments.requires_probes && !unreached_names.empty() ? 1 : 0;

@@ -88,8 +88,11 @@ Duration LoadSimulation::run_load() {
                                                             generator_.get_last_failure()));
   }
   runtime.run_task(generator_.check_counters());
-  return checker::measure_stall(generator_.get_timings(0), limits.normal_latency, fault_end_time,
-                                final_interval.second);
+  const Duration stall = checker::measure_stall(generator_.get_timings(0), limits.normal_latency,
+                                                fault_end_time, final_interval.second);
+  WAYBILL_LOG(runtime, warning, "recovery_measured", "stall_ms={} limit_ms={}",
+              to_milliseconds(stall), to_milliseconds(recovery_time - fault_end_time));
+  return stall;
 }
 
 void LoadSimulation::check_stall(const char* checker, std::size_t shard_index,
