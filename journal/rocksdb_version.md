@@ -16,10 +16,10 @@ store happened to hold a snapshot during each ingestion.
 | Bug | Avoidance | Test, which failed when the avoidance was removed |
 |---|---|---|
 | 11782: a scan drops a read error under a range tombstone, and the rest of the file | Block cache misses without an insertion are counted | `AScanReportsACorruptBlockThatATombstoneOfItsFileCovers`: 1,000 of 2,000 keys and no error |
-| 12257 and 13155: ingestion without a snapshot | The engine takes its own snapshot, and asserts that each file gets a new sequence number | `AnEngineWithoutSnapshotsKeepsTheNewestValues`: the assertion fails |
+| 12257: an ingested file gets an old sequence number | The engine takes its own snapshot, and asserts that each file gets a new sequence number | `AnEngineWithoutSnapshotsKeepsTheNewestValues`: the assertion fails |
+| 13155: a compaction drops the keys with sequence number 0 while a snapshot has that number | The same snapshot makes the first file's number 1. A compaction zeroes a number only when no older snapshot exists. | `ACompactionUnderTheFirstSnapshotKeepsTheFirstBatch`: without the snapshot and the assertion, the first key is lost |
 
-12257 gives a file an old sequence number under universal compaction, which is no longer used. The text of 13155 was not
-available, in a second search either, so its test covers the reported avoidance and does not reproduce the bug.
+12257 gives a file an old sequence number under universal compaction, which is no longer used. So its test covers the avoidance, and does not reproduce the bug.
 
 ## What failed
 

@@ -355,7 +355,8 @@ class RocksDbEngine final : public Engine {
 
  private:
   // Without a snapshot, RocksDB 7.8 may give the file an old sequence number, and a compaction then
-  // keeps the overwritten values. See journal/rocksdb_version.md.
+  // keeps the overwritten values. Or it gives 0, and a compaction drops the file's keys. See
+  // journal/rocksdb_version.md.
   Status ingest_file(const std::string& path) {
     const rocksdb::ManagedSnapshot snapshot(database_.get());
     const rocksdb::SequenceNumber previous_number = database_->GetLatestSequenceNumber();

@@ -137,6 +137,36 @@ TEST_F(RocksDbStoreTest, AnEngineWithoutSnapshotsKeepsTheNewestValues) {
   }
 }
 
+// RocksDB 7.8.3 gives sequence number 0 to a first file that is ingested without a snapshot. A
+// compaction then drops its keys while a snapshot with sequence number 0 exists.
+TEST_F(RocksDbStoreTest, ACompactionUnderTheFirstSnapshotKeepsTheFirstBatch) {
+  for (const bool is_reopened : {false, true}) {
+    SCOPED_TRACE(fmt::format("is_reopened={}", is_reopened));
+    const std::string directory = fmt::format("{}/{}", directory_, is_reopened);
+    ASSERT_TRUE(get_file_system().create_directories(directory).ok());
+    const EngineFactory factory = make_rocksdb_engine_factory();
+    auto engine = *factory.open_engine(directory, {mebibyte});
+    ASSERT_TRUE(engine->write({.entries = {{"b", "first"}}}).ok());
+    if (is_reopened) {
+      engine.reset();
+      engine = *factory.open_engine(directory, {mebibyte});
+    }
+    const auto first_snapshot = engine->create_snapshot();
+    // Eight files of level 0 start a compaction, and their keys enclose the first file's.
+    for (int count = 0; count < 8; ++count) {
+      ASSERT_TRUE(engine->write({.entries = {{"a", "later"}, {"c", "later"}}}).ok());
+    }
+    const auto is_compacted = [&] { return engine->run_maintenance(false).level0_file_count < 8; };
+    for (int count = 0; count < 60'000 && !is_compacted(); ++count)
+      std::this_thread::sleep_for(1ms);
+    ASSERT_TRUE(is_compacted());
+    const auto latest_snapshot = engine->create_snapshot();
+    for (const EngineSnapshot* snapshot : {first_snapshot.get(), latest_snapshot.get()}) {
+      EXPECT_EQ(to_optional(*snapshot->get("b", ReadMode::blocking, CachePolicy::keep)), "first");
+    }
+  }
+}
+
 TEST_F(RocksDbStoreTest, WriteBacksContinueAfterACompactionMeetsDamage) {
   std::mt19937_64 random(1);
   const auto store = open_store("store");
