@@ -22,16 +22,19 @@ using PathCursors = absl::InlinedVector<PathCursor, 4>;
 bool advance_cursor(PathCursor& cursor) {
   bool has_indexed_array = false;
   while (cursor.remaining_path) {
-    const auto [head, tail] = document::split_path(*cursor.remaining_path);
+    const std::string_view path = *cursor.remaining_path;
     if (cursor.value.is_document()) {
-      cursor = {cursor.value.as_document().get(head), tail};
+      const auto [value, tail] = document::find_first_component(cursor.value.as_document(), path);
+      cursor = {value, tail};
       continue;
     }
-    const auto index = cursor.value.is_array() ? document::parse_array_index(head) : std::nullopt;
+    const auto indexed =
+        cursor.value.is_array() ? document::parse_indexed_path(path) : std::nullopt;
     const ValueView element =
-        index ? document::get_array_element(cursor.value.as_document(), *index) : ValueView();
-    if (!element.is_missing()) {
-      cursor = {element, tail, tail.has_value()};
+        indexed ? document::get_array_element(cursor.value.as_document(), indexed->index)
+                : ValueView();
+    if (indexed && !element.is_missing()) {
+      cursor = {element, indexed->tail, indexed->tail.has_value()};
       has_indexed_array = true;
     } else if (cursor.value.is_array() && cursor.is_expandable) {
       break;

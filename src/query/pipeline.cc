@@ -10,6 +10,9 @@
 namespace waybill::query {
 namespace {
 
+// Of one document's intermediate results in all stages.
+constexpr std::size_t max_intermediate_bytes = 400 * mebibyte;
+
 // The last stage of every pipeline: appends to the caller's vector.
 class OutputStage final : public Stage {
  public:
@@ -60,6 +63,22 @@ Error make_memory_error(std::string_view stage_name, std::size_t limit_bytes) {
   return make_error(ErrorCode::query_memory_limit_exceeded,
                     "{} exceeded the memory limit of {} bytes; spilling to disk is not supported",
                     stage_name, limit_bytes);
+}
+
+Status Stage::emit(DocumentView document) {
+  if (next_->is_saturated()) return {};
+  const std::string_view bytes = document.bytes();
+  const std::size_t byte_count = upstream_bytes_ + (bytes.data() == input_data_ ? 0 : bytes.size());
+  if (byte_count > max_intermediate_bytes) {
+    return make_error(ErrorCode::exceeded_memory_limit,
+                      "the stages' intermediate results for one document exceed {} bytes",
+                      max_intermediate_bytes);
+  }
+  next_->input_data_ = bytes.data();
+  next_->upstream_bytes_ = byte_count;
+  Status status = next_->push(document);
+  next_->upstream_bytes_ = 0;
+  return status;
 }
 
 Pipeline::Pipeline(std::vector<std::unique_ptr<Stage>> stages) : stages_(std::move(stages)) {

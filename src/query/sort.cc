@@ -4,6 +4,7 @@
 
 #include "query/expression/expression.h"
 #include "query/path_values.h"
+#include "query/work_budget.h"
 
 namespace waybill::query {
 
@@ -47,6 +48,7 @@ Result<std::string> Sort::get_sort_key(DocumentView document) const {
     return make_error(ErrorCode::bad_value, "cannot sort with keys that are parallel arrays");
   }
   // A document with arrays sorts by the least of its keys.
+  const WorkBudget budget;
   std::string least_key;
   std::string key;
   for (const auto* cell = values->cells.begin(); cell != values->cells.end(); key.clear()) {
@@ -54,6 +56,9 @@ Result<std::string> Sort::get_sort_key(DocumentView document) const {
       document::append_key(key, cell->is_missing() ? document::null_value : *cell, field.direction);
       ++cell;
     }
+    // Each key repeats the fields outside the array.
+    if (!least_key.empty())
+      RETURN_IF_ERROR(WorkBudget::charge_match_steps(key.size() / WorkBudget::bytes_per_step));
     if (least_key.empty() || key < least_key) least_key.swap(key);
   }
   return least_key;

@@ -7,6 +7,7 @@
 
 #include "base/result.h"
 #include "document/bson.h"
+#include "document/path.h"
 
 namespace waybill::query {
 
@@ -63,6 +64,14 @@ class WorkBudget {
     const document::ValueView value = document.get(name, search_cost);
     remaining_.match_steps -= static_cast<std::int64_t>(search_cost / search_cost_per_match_step);
     return value;
+  }
+  // The same for document::find_first_component.
+  static document::PathStep find_first_component(document::DocumentView document,
+                                                 std::string_view path) {
+    std::size_t search_cost = 0;
+    const document::PathStep step = document::find_first_component(document, path, search_cost);
+    remaining_.match_steps -= static_cast<std::int64_t>(search_cost / search_cost_per_match_step);
+    return step;
   }
   // Fails if these or earlier match steps exceed the limit.
   static Status charge_match_steps(std::size_t step_count) {

@@ -36,3 +36,36 @@ test('thousands of paths on a huge document do not block a primary', async () =>
   const projected = await parcels.findOne({ _id: 1 }, { projection: absentPaths });
   assert.equal(Object.keys(projected).length, 5000);
 });
+
+test('the length of a path does not multiply the work on each element of an array', async () => {
+  const parcels = (await cluster.connect()).db('limits').collection('long');
+  await parcels.insertOne({ _id: 1, list: makeList(200_000, () => ({ a: [] })) });
+  const options = { maxTimeMS: 10_000 };
+  for (const name of ['x'.repeat(2 ** 20), '1'.repeat(2 ** 20)]) {
+    for (const path of [`list.${name}`, `list.a.${name}`]) {
+      assert.equal((await parcels.findOne({}, { sort: { [path]: 1 }, ...options }))._id, 1);
+      assert.equal(await parcels.findOne({ [path]: 1 }, options), null);
+      assert.equal(await parcels.findOne({ $expr: { $eq: [`$${path}`, 1] } }, options), null);
+      assert.deepEqual(await parcels.distinct(path, {}, options), []);
+      const stages = [{ $unwind: '$list' }, { $unwind: `$${path}` }];
+      assert.equal(await parcels.aggregate(stages, options).next(), null);
+    }
+    for (const update of [
+      { $push: { list: { $each: [], $sort: { [name]: 1 } } } },
+      { $unset: { [`list.$[].${name}`]: 1 } },
+      { $unset: { [`list.$[].a.${name}`]: 1 } },
+    ]) {
+      await assert.rejects(parcels.updateOne({}, update, options), { code: 96 });
+    }
+  }
+  const identifier = 'x'.repeat(2 ** 20);
+  const update = { $unset: { [`list.$[${identifier}]`]: 1 } };
+  const arrayFilters = [{ [identifier]: 1 }];
+  await assert.rejects(parcels.updateOne({}, update, { arrayFilters, ...options }), { code: 96 });
+});
+
+test('limits the keys of a sort by a long array and a large value', async () => {
+  const parcels = (await cluster.connect()).db('limits').collection('sorted');
+  await parcels.insertOne({ list: makeList(200_000, (index) => index), text: 'x'.repeat(2 ** 23) });
+  await assert.rejects(parcels.findOne({}, { sort: { list: 1, text: 1 } }), { code: 96 });
+});

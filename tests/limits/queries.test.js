@@ -157,6 +157,24 @@ test('limits what $unwind makes of one document', async () => {
   await assert.rejects(parcels.aggregate([unwind, { $count: 'count' }]).next(), { code: 146 });
 });
 
+test('limits the intermediate results of all stages for one document', async () => {
+  const list = makeList(150, () => 0).reduce((nested) => [nested], 0);
+  const parcels = await createCollection('nested', [{ list, text: 'x'.repeat(15 * mebibyte) }]);
+  const count = (stages) => parcels.aggregate([...stages, { $count: 'count' }]).next();
+  await assert.rejects(count(Array(150).fill({ $unwind: '$list' })), { code: 146 });
+  const sortedStages = makeList(30, () => [{ $unwind: '$list' }, { $sort: { _id: 1 } }]).flat();
+  assert.deepEqual(await count(sortedStages), { count: 1 });
+});
+
+test("a router does not keep the details of every statement's error", async () => {
+  const parcels = await createCollection('duplicates', [{}]);
+  await parcels.createIndex({ ['x'.repeat(15_000)]: 1 }, { unique: true, name: 'long' });
+  const documents = makeList(40_000, (_id) => ({ _id }));
+  const error = await parcels.insertMany(documents, { ordered: false }).catch((cause) => cause);
+  assert.equal(error.writeErrors.length, documents.length);
+  assert.match(error.writeErrors[0].errmsg, /duplicate key/);
+});
+
 test('a $unwind whose results exceed an internal message is no protocol error', async () => {
   const document = { list: makeList(400, (index) => index), text: 'x'.repeat(400_000) };
   const parcels = await createCollection('oversized', [document]);

@@ -43,13 +43,16 @@ class Stage {
   }
 
  protected:
-  Status emit(DocumentView document) {
-    return next_->is_saturated() ? Status() : next_->push(document);
-  }
+  // Pushes `document` to the next stage. Each stage keeps its result until that call returns, so
+  // this fails if those results together exceed a limit.
+  Status emit(DocumentView document);
   Stage& get_next() const { return *next_; }
 
  private:
   Stage* next_ = nullptr;
+  // During push: its document, and the size of the results that earlier stages hold.
+  const char* input_data_ = nullptr;
+  std::size_t upstream_bytes_ = 0;
 };
 
 using StagePointer = std::unique_ptr<Stage>;

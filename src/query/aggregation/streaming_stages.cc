@@ -114,9 +114,11 @@ class UnwindStage final : public Stage {
   Status push(DocumentView document) override {
     ValueView value = document.as_value();
     for (std::optional<std::string_view> path = options_.path; path;) {
-      const auto [name, tail] = document::split_path(*path);
-      value = value.is_document() ? value.as_document().get(name) : ValueView();
-      path = tail;
+      const document::PathStep step =
+          value.is_document() ? document::find_first_component(value.as_document(), *path)
+                              : document::PathStep();
+      value = step.value;
+      path = step.tail;
     }
     if (!value.is_array()) {
       if (value.is_nullish() && !options_.preserves_empty) return {};
@@ -172,9 +174,9 @@ class DistinctValuesStage final : public Stage {
       return {};
     }
     if (!value.is_container()) return {};
-    const auto [name, tail] = document::split_path(*path);
-    if (value.is_document() || document::parse_array_index(name)) {
-      return emit_values(value.as_document().get(name), tail);
+    if (value.is_document() || document::parse_indexed_path(*path)) {
+      const auto [child, tail] = document::find_first_component(value.as_document(), *path);
+      return emit_values(child, tail);
     }
     for (const auto& [index, element] : value.as_document()) {
       if (element.is_document()) RETURN_IF_ERROR(emit_values(element, path));

@@ -28,8 +28,9 @@ ValueView follow_path(ValueView value, std::string_view path, Value& storage,
       return storage;
     }
     if (!value.is_document()) return {};
-    const auto [name, tail] = document::split_path(*remaining);
-    value = value.as_document().get(name, search_cost);
+    const auto [child, tail] =
+        document::find_first_component(value.as_document(), *remaining, search_cost);
+    value = child;
     remaining = tail;
   }
   return value;

@@ -114,8 +114,8 @@ Result<bool> MatchEvaluator::match_field_value(const MatchNode& node, ValueView 
 bool MatchEvaluator::match_path(const MatchNode& node, ValueView value,
                                 std::optional<std::string_view> path, ArrayIndex outer_index) {
   while (path && value.is_document()) {
-    const auto [head, tail] = document::split_path(*path);
-    value = WorkBudget::find_field(value.as_document(), head);
+    const auto [child, tail] = WorkBudget::find_first_component(value.as_document(), *path);
+    value = child;
     path = tail;
   }
   if (!value.is_array()) return match_candidate(node, path ? ValueView() : value, outer_index);
@@ -133,10 +133,9 @@ bool MatchEvaluator::match_path(const MatchNode& node, ValueView value,
 // `path` applies to each element that is a document, and its first component can also be an index.
 bool MatchEvaluator::match_array_path(const MatchNode& node, DocumentView array,
                                       std::string_view path, ArrayIndex outer_index) {
-  const auto [head, tail] = document::split_path(path);
   constexpr std::int64_t steps_per_element = 2;
   std::int64_t& remaining_steps = WorkBudget::get_remaining().match_steps;
-  const ArrayIndex named_index = document::parse_array_index(head);
+  const std::optional<document::IndexedPath> indexed = document::parse_indexed_path(path);
   std::uint32_t index = 0;
   for (const auto& [name, element] : array) {
     remaining_steps -= steps_per_element;
@@ -144,10 +143,11 @@ bool MatchEvaluator::match_array_path(const MatchNode& node, DocumentView array,
     if (element.is_document() && match_path(node, element, path, outer_index.value_or(index))) {
       return true;
     }
-    if (index++ != named_index) continue;
-    if (!tail) {
+    const std::uint32_t element_index = index++;
+    if (!indexed || indexed->index != element_index) continue;
+    if (!indexed->tail) {
       if (match_candidate(node, element, outer_index)) return true;
-    } else if (element.is_container() && match_path(node, element, tail, outer_index)) {
+    } else if (element.is_container() && match_path(node, element, indexed->tail, outer_index)) {
       return true;
     }
   }

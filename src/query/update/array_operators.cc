@@ -120,8 +120,8 @@ ValueView get_sort_value(ValueView element, std::string_view path) {
   ValueView value = element.is_document() ? element : ValueView();
   for (std::optional<std::string_view> remaining = path; remaining;) {
     if (!value.is_container()) return document::null_value;
-    const auto [name, tail] = document::split_path(*remaining);
-    value = WorkBudget::find_field(value.as_document(), name);
+    const auto [child, tail] = WorkBudget::find_first_component(value.as_document(), *remaining);
+    value = child;
     remaining = tail;
   }
   return value.is_missing() ? document::null_value : value;
@@ -133,7 +133,10 @@ int compare_for_push_sort(ValueView sort, ValueView left, ValueView right) {
   };
   if (!sort.is_document()) return apply_direction(sort, document::compare_values(left, right));
   for (const Field& field : sort.as_document()) {
-    if (WorkBudget::get_remaining().match_steps < 0) break;
+    // The iterator has searched for the end of the name.
+    std::int64_t& remaining_steps = WorkBudget::get_remaining().match_steps;
+    remaining_steps -= static_cast<std::int64_t>(field.name.size() / WorkBudget::bytes_per_step);
+    if (remaining_steps < 0) break;
     if (const int order = document::compare_values(get_sort_value(left, field.name),
                                                    get_sort_value(right, field.name))) {
       return apply_direction(field.value, order);

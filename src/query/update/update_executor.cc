@@ -60,6 +60,13 @@ Status charge_copy(const UpdateNode& node) {
 }
 
 // Writes the updated document in one pass, copying the fields that no operator names in runs.
+// Each visit can compare or hash the node's whole name.
+Status charge_visit(const UpdateNode& node) {
+  constexpr std::size_t name_bytes_per_step = 16;
+  return WorkBudget::charge_match_steps(steps_per_visited_node +
+                                        node.name.size() / name_bytes_per_step);
+}
+
 class UpdateExecutor {
  public:
   explicit UpdateExecutor(const UpdateInput& input) : input_(input) {
@@ -98,7 +105,7 @@ class UpdateExecutor {
   // For a node whose field does not exist: returns true if an operator below it creates a value.
   // `is_viable` is false if the field cannot be created, because an ancestor is not a document.
   Result<bool> check_absent_field(const UpdateNode& node, bool is_viable) {
-    RETURN_IF_ERROR(WorkBudget::charge_match_steps(steps_per_visited_node));
+    RETURN_IF_ERROR(charge_visit(node));
     bool creates_value = true;
     switch (node.kind) {
       case UpdateKind::fields: {
@@ -175,7 +182,7 @@ class UpdateExecutor {
       return make_error(ErrorCode{17419}, "Resulting document after update is larger than {}",
                         document::max_document_bytes);
     }
-    RETURN_IF_ERROR(WorkBudget::charge_match_steps(steps_per_visited_node));
+    RETURN_IF_ERROR(charge_visit(node));
     if (node.is_leaf()) return write_leaf(node, current, is_element);
     if (node.kind == UpdateKind::elements && !current.is_array()) {
       return make_error(ErrorCode::bad_value,
@@ -269,8 +276,9 @@ class UpdateExecutor {
 
   static Result<bool> selects_element(const UpdateNode& selector, ValueView element) {
     if (!selector.element_filter) return true;
-    RETURN_IF_ERROR(WorkBudget::charge_match_steps(
-        steps_per_visited_node + element.payload().size() / WorkBudget::bytes_per_step));
+    RETURN_IF_ERROR(charge_visit(selector));
+    RETURN_IF_ERROR(
+        WorkBudget::charge_match_steps(element.payload().size() / WorkBudget::bytes_per_step));
     const std::string_view identifier = selector.name.substr(2, selector.name.size() - 3);
     const std::string wrapper = document::Builder().append_value(identifier, element).finish();
     return MatchEvaluator().match_document(*selector.element_filter, DocumentView(wrapper));

@@ -8,23 +8,17 @@
 namespace waybill::router {
 namespace {
 
-// Later entries of writeErrors have no message or details, so the reply stays within its limit.
-constexpr std::size_t max_detailed_error_bytes = mebibyte;
-
 void append_write_errors(document::Builder& reply, const WriteCommand& command) {
   bool has_error = false;
-  const std::size_t initial_bytes = reply.size();
   for (std::size_t index = 0; index < command.statements.size(); ++index) {
     const std::optional<messages::StatementResult>& result = command.statements[index].result;
     if (!result || !result->has_error()) continue;
     if (!std::exchange(has_error, true)) reply.begin_array("writeErrors");
-    const bool is_detailed = reply.size() - initial_bytes < max_detailed_error_bytes;
     reply.begin_document("")
         .append_int32("index", static_cast<std::int32_t>(index))
         .append_int32("code", result->error().code());
-    append_error_message(reply, is_detailed ? result->error().message() : std::string_view());
-    if (is_detailed) reply.append_fields(DocumentView(result->error().details()));
-    reply.end_nested();
+    append_error_message(reply, result->error().message());
+    reply.append_fields(DocumentView(result->error().details())).end_nested();
   }
   if (has_error) reply.end_nested();
 }

@@ -85,6 +85,7 @@ class WriteExecutor {
   WriteCommand& command_;
   Dispatcher dispatcher_;
   std::size_t first_pending_index_ = 0;
+  messages::ErrorSizeLimit error_size_limit_;
   // Set once the first pending statement, if it is large, has waited for its turn.
   std::optional<LargeStatementQueues::Permit> large_permit_;
   bool needs_revalidation_ = false;
@@ -141,10 +142,11 @@ Task<Status> WriteExecutor::prepare_large_statement(const CollectionView& view) 
 
 bool WriteExecutor::advance_to_pending() {
   for (; first_pending_index_ < command_.statements.size(); ++first_pending_index_) {
-    const WriteStatement& statement = command_.statements[first_pending_index_];
+    WriteStatement& statement = command_.statements[first_pending_index_];
     if (!statement.result) return true;
     large_permit_.reset();
     if (command_.is_ordered && statement.result->has_error()) return false;
+    error_size_limit_.limit_error(*statement.result);
   }
   return false;
 }

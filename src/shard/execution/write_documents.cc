@@ -288,6 +288,7 @@ class StatementBatch {
     StatementResult& result = *reply_.add_results();
     result = outcome.ok() ? *std::move(outcome)
                           : messages::make_failed_result(std::move(outcome).error());
+    error_size_limit_.limit_error(result);
     if (!result.is_attempt_void()) session.record_result(index, min, max, result);
     return {};
   }
@@ -299,6 +300,7 @@ class StatementBatch {
   WriteCommand command_;
   WriteBatch& write_batch_;
   messages::WriteReply reply_;
+  messages::ErrorSizeLimit error_size_limit_;
   storage::Value inserted_document_;
   bool has_large_document_ = false;
   std::shared_ptr<CompiledStatement> compiled_;
