@@ -206,6 +206,16 @@ class Client::Connection final : StreamHandler {
     return make_error(ErrorCode::unavailable, "a request or a reply was lost");
   }
 
+  Status handle_extension(const Frame& frame) const {
+    Extension extension;
+    if (!parse_body(frame.body, extension)) return make_malformed_reply_error();
+    if (PendingCall* call = find_call(frame.header.call_id)) {
+      call->deadline =
+          std::max(call->deadline, runtime_.get_deadline_after(1ms * extension.timeout_ms()));
+    }
+    return {};
+  }
+
   Status handle_acceptance(const Frame& frame) {
     Acceptance acceptance;
     if (!parse_body(frame.body, acceptance) ||
@@ -231,6 +241,8 @@ class Client::Connection final : StreamHandler {
       case FrameKind::pong:
         writer_->reopen_window();
         return handle_pong(frame);
+      case FrameKind::extension:
+        return handle_extension(frame);
       case FrameKind::acceptance:
         return handle_acceptance(frame);
       default:

@@ -32,7 +32,8 @@ class Client {
         : reply(reply_message), finished(runtime) {}
     ~PendingCall();
 
-    // When to stop waiting: the call's deadline, or later while its reply is arriving.
+    // When to stop waiting: the call's deadline, which its handler can extend, or later while its
+    // reply is arriving.
     MonotonicTime get_deadline() const;
     // Returns the outcome, or the timeout error if there is none yet.
     Status take_status();

@@ -39,6 +39,9 @@ enum class FrameKind : std::uint16_t {
   // Both; no body. The call field is the number of bytes received in fragments of class bulk. The
   // method field is 1 if input has accumulated in the receiver's socket.
   credit = 11,
+  // Server; the body is an Extension. Only for a request that asks for it: see
+  // Server::extend_request_deadline.
+  extension = 12,
 };
 
 struct FrameHeader {

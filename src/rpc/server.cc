@@ -66,6 +66,18 @@ class Server::Connection final : StreamHandler {
     CHECK(status.ok(), "{}", status.error().message);
   }
 
+  // Returns false if the request is not one of this connection.
+  bool send_extension(std::uint32_t request_id, Duration timeout) {
+    const auto request =
+        std::ranges::find(cancellable_requests_, request_id,
+                          [](const RequestTask& each) { return each.context.request_id; });
+    if (request == cancellable_requests_.end()) return false;
+    Extension extension;
+    extension.set_timeout_ms(to_milliseconds(timeout));
+    return write_frame(*stream_, make_header(FrameKind::extension, request->call_id), &extension)
+        .ok();
+  }
+
   Duration measure_reply_delay(MonotonicTime now) const {
     const Duration delay = point_reply_time_ - drain_time_;
     return now - point_reply_time_ <= delay ? delay : Duration::zero();
@@ -183,7 +195,7 @@ class Server::Connection final : StreamHandler {
     request.cancellation = registration->method.cancellation;
     request.arrival_time = runtime_.get_scheduler().get_recent_time();
     request.byte_count = frame.body.size() + request_overhead_bytes;
-    request.context = {caller.work_class, true, header.version,
+    request.context = {caller.work_class, true, header.version, ++server_.last_request_id_,
                        header.timeout ? request.arrival_time + *header.timeout : no_deadline};
     queue.requests.push_back(request);
     queue.byte_count += request.byte_count;
@@ -416,6 +428,15 @@ void Server::stop() {
   listener_.reset();
   uncancellable_requests_->cancel_all();
   connections_.clear();
+}
+
+void Server::extend_request_deadline(Duration timeout) {
+  TaskContext context = runtime_.get_scheduler().get_context();
+  for (const auto& [id, connection] : connections_) {
+    if (!connection->send_extension(context.request_id, timeout)) continue;
+    context.deadline = runtime_.get_deadline_after(timeout);
+    return runtime_.get_scheduler().set_context(context);
+  }
 }
 
 Duration Server::measure_reply_delay() const {

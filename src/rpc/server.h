@@ -53,6 +53,11 @@ class Server {
   // Closes the listener and all connections, and cancels running handlers.
   void stop();
 
+  // For a running handler of a method with Cancellation::at_any_time: moves the request's deadline
+  // to `timeout` from now, here and in the caller. The request must say that its caller allows
+  // this, because an older client closes the connection. No effect on a request without a caller.
+  void extend_request_deadline(Duration timeout);
+
   // How long the connection with the longest backlog had not drained when it last queued a reply of
   // class point. A connection whose caller no longer sends requests soon stops counting.
   Duration measure_reply_delay() const;
@@ -102,6 +107,7 @@ class Server {
   std::map<std::uint16_t, Registration> registrations_;
   std::map<std::uint64_t, std::unique_ptr<Connection>> connections_;
   std::uint64_t last_connection_id_ = 0;
+  std::uint32_t last_request_id_ = 0;
   std::unique_ptr<Listener> listener_;
   // The running requests that outlive their connections.
   std::unique_ptr<RequestList> uncancellable_requests_;

@@ -26,6 +26,13 @@ void Dispatcher::record_progress() {
   failure_count_ = 0;
 }
 
+void Dispatcher::exclude_attempt_time() {
+  const MonotonicTime now = context_.services.runtime.get_monotonic_time();
+  progress_time_ += now - std::exchange(attempt_start_time_, now);
+  deadline_ = context_.get_deadline(progress_time_);
+  attempt_deadline_ = std::min(deadline_, now + attempt_timeout_);
+}
+
 void Dispatcher::record_failure(Error error) {
   if (attempt_status_.ok() || get_significance(error) > get_significance(attempt_status_.error())) {
     attempt_status_ = std::move(error);
@@ -79,6 +86,7 @@ void Dispatcher::fill_header(const routing::RoutingTable& table, ShardId shard,
   // The shard gives up first, so a queued request ends as "not applied" and not as a timeout.
   const Duration queue_timeout = (attempt_deadline_ - attempt_start_time_) * 3 / 4;
   header.set_timeout_ms(std::max<std::int64_t>(1, to_milliseconds(queue_timeout)));
+  header.set_allows_extension(!context_.request.max_time);
   ShardState* state = context_.services.shards.find_shard(shard);
   header.set_skips_queue(state != nullptr && state->is_full_for_retries() &&
                          retained_waits_.empty());

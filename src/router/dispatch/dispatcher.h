@@ -40,6 +40,9 @@ class Dispatcher {
   void record_failure(Error error);
   // Part of the operation is done: restarts request_timeout and the back-off.
   void record_progress();
+  // The attempt's calls so far have succeeded, and it makes another. Their time does not count
+  // toward request_timeout, but that of earlier failures does.
+  void exclude_attempt_time();
   // The operation returns partial results without another attempt. If a shard has stalled it, the
   // table is revalidated in the background, because that shard may have been removed.
   void skip_retry();

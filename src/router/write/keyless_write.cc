@@ -69,6 +69,7 @@ Task<Status> KeylessAttempt::run_attempt() {
   if (!can_write) co_return {};
   // The table changes in place, and a shard that gained its first range meanwhile was not asked.
   if (view_.table->get_position() != position_) co_return {};
+  dispatcher_.exclude_attempt_time();
   if (statement_.is_upsert) {
     set_result(messages::make_failed_result(make_error(
         ErrorCode::shard_key_not_found,

@@ -25,8 +25,20 @@ Result<bool> WriteCommand::run_session_step(const Collection& collection, Step s
   return true;
 }
 
+// A retry would begin again, so a request that needs longer than its timeout could never complete.
+void WriteCommand::record_progress() {
+  if (!header_.allows_extension()) return;
+  const Duration remaining = get_deadline() - context_.runtime.get_scheduler().get_recent_time();
+  if (!timeout_) timeout_ = remaining;
+  // Most requests end before the first extension.
+  if (remaining <= Duration() || remaining >= *timeout_ - *timeout_ / 4) return;
+  WAYBILL_PROBE(context_.runtime, "shard_write_deadline_extended");
+  context_.server.extend_request_deadline(*timeout_);
+}
+
 Task<Status> WriteCommand::run_step(const KeyAccess& access, Step step) {
   while (true) {
+    record_progress();
     co_await yield_if_needed(context_.runtime);
     CO_RETURN_IF_ERROR(write_batch_.check_primary());
     // A preemption alone can make one small write bulk work, which must not wait for a write-back.

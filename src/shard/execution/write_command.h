@@ -26,6 +26,7 @@ class WriteCommand {
 
   // Checks version, ownership and the session's high-water mark, runs `step` and appends what it
   // staged, with no suspension between them. Repeats all of it after each WriteBatch::load_missing.
+  // Each step after the first counts as progress, which restarts the request's timeout.
   Task<Status> run_step(const KeyAccess& access, Step step);
 
   // True if `error` is the outcome of a statement, and not a reason to repeat or refuse it.
@@ -40,11 +41,15 @@ class WriteCommand {
   // Returns false, without running `step`, if it needs the session's inherited mark.
   Result<bool> run_session_step(const Collection& collection, Step step);
 
+  void record_progress();
+
   WriteContext& context_;
   const messages::RequestHeader& header_;
   const messages::WriteIdentity& identity_;
   query::QueryContext query_context_;
   WriteBatch write_batch_;
+  // The time that the request had left at its first step.
+  std::optional<Duration> timeout_;
   // The config service's answer, once it has been asked.
   bool has_read_inherited_mark_ = false;
   std::optional<HighWaterMark> inherited_mark_;

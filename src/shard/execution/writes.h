@@ -3,6 +3,7 @@
 // The handlers of write requests. Their contracts are in messages/shard.proto.
 
 #include "messages/shard.pb.h"
+#include "rpc/server.h"
 #include "shard/state/contexts.h"
 
 namespace waybill::shard {
@@ -17,6 +18,7 @@ struct WriteContext : LogContext {
   Statistics& statistics;
   DocumentWriter& document_writer;
   MarkInheritance& mark_inheritance;
+  rpc::Server& server;
 };
 
 // Takes the content of `request`.
