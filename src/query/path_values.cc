@@ -1,7 +1,5 @@
 #include "query/path_values.h"
 
-#include <optional>
-
 #include "document/path.h"
 
 namespace waybill::query {
@@ -45,12 +43,12 @@ bool advance_cursor(PathCursor& cursor) {
   return has_indexed_array;
 }
 
-Status append_rows(PathCursors cursors, PathValues& result) {
-  ValueView array;
+// Advances every cursor, and returns ArrayPaths::array_mask.
+Result<std::uint32_t> advance_cursors(PathCursors& cursors, ValueView& array, bool& has_array) {
   std::uint32_t array_mask = 0;
   for (std::size_t index = 0; index < cursors.size(); ++index) {
     PathCursor& cursor = cursors[index];
-    if (advance_cursor(cursor)) result.has_array = true;
+    if (advance_cursor(cursor)) has_array = true;
     if (!cursor.value.is_array() || !cursor.is_expandable) continue;
     if (array_mask != 0 && array.payload().data() != cursor.value.payload().data()) {
       return make_error(ErrorCode::cannot_index_parallel_arrays, "cannot index parallel arrays");
@@ -58,23 +56,38 @@ Status append_rows(PathCursors cursors, PathValues& result) {
     array = cursor.value;
     array_mask |= 1U << index;
   }
+  return array_mask;
+}
+
+PathCursor enter_element(ValueView element, std::optional<std::string_view> suffix) {
+  return {!suffix || element.is_document() ? element : ValueView(), suffix, false};
+}
+
+PathCursors make_cursors(DocumentView document, std::span<const std::string_view> paths) {
+  PathCursors cursors;
+  for (const std::string_view path : paths) cursors.push_back({document.as_value(), path});
+  return cursors;
+}
+
+Status append_rows(PathCursors cursors, PathValues& result) {
+  ValueView array;
+  ASSIGN_OR_RETURN(const std::uint32_t array_mask,
+                   advance_cursors(cursors, array, result.has_array));
   if (array_mask == 0) {
     for (const PathCursor& cursor : cursors) result.cells.push_back(cursor.value);
     return {};
   }
   result.has_array = true;
-  const auto append_element_rows = [&](ValueView element) {
+  const auto expand_element = [&](ValueView element) {
     for (std::size_t index = 0; index < cursors.size(); ++index) {
       if ((array_mask >> index & 1) == 0) continue;
-      const bool ends_here = !cursors[index].remaining_path;
-      cursors[index].value = ends_here || element.is_document() ? element : ValueView();
-      cursors[index].is_expandable = false;
+      cursors[index] = enter_element(element, cursors[index].remaining_path);
     }
     return append_rows(cursors, result);
   };
-  if (array.as_document().empty()) return append_element_rows(document::undefined_value);
+  if (array.as_document().empty()) return expand_element(document::undefined_value);
   for (const Field& element : array.as_document()) {
-    RETURN_IF_ERROR(append_element_rows(element.value));
+    RETURN_IF_ERROR(expand_element(element.value));
   }
   return {};
 }
@@ -83,11 +96,33 @@ Status append_rows(PathCursors cursors, PathValues& result) {
 
 Result<PathValues> extract_path_values(DocumentView document,
                                        std::span<const std::string_view> paths) {
-  PathCursors cursors;
-  for (const std::string_view path : paths) cursors.push_back({document.as_value(), path});
   PathValues result;
-  RETURN_IF_ERROR(append_rows(std::move(cursors), result));
+  RETURN_IF_ERROR(append_rows(make_cursors(document, paths), result));
   return result;
+}
+
+Result<ArrayPaths> find_array_paths(DocumentView document,
+                                    std::span<const std::string_view> paths) {
+  PathCursors cursors = make_cursors(document, paths);
+  ArrayPaths result;
+  bool has_array = false;
+  ASSIGN_OR_RETURN(result.array_mask, advance_cursors(cursors, result.array, has_array));
+  for (std::size_t index = 0; index < cursors.size(); ++index) {
+    const bool is_expanded = (result.array_mask >> index & 1) != 0;
+    if (is_expanded) result.suffixes.push_back(cursors[index].remaining_path);
+    result.cells.push_back(is_expanded ? ValueView() : cursors[index].value);
+  }
+  return result;
+}
+
+Status append_element_rows(ValueView element, const PathSuffixes& suffixes, PathValues& result) {
+  if (!element.is_document()) {
+    for (const auto& suffix : suffixes) result.cells.push_back(suffix ? ValueView() : element);
+    return {};
+  }
+  PathCursors cursors;
+  for (const auto& suffix : suffixes) cursors.push_back(enter_element(element, suffix));
+  return append_rows(std::move(cursors), result);
 }
 
 }  // namespace waybill::query

@@ -3,6 +3,7 @@
 #include <absl/container/inlined_vector.h>
 
 #include <cstdint>
+#include <optional>
 #include <span>
 #include <string_view>
 #include <vector>
@@ -28,5 +29,24 @@ inline constexpr std::size_t max_key_path_count = 32;
 // pass through different arrays of which neither contains the other.
 Result<PathValues> extract_path_values(DocumentView document,
                                        std::span<const std::string_view> paths);
+
+// The components of each path that follow an array; nullopt for a path that ends at it.
+using PathSuffixes = absl::InlinedVector<std::optional<std::string_view>, 4>;
+
+// The rows of extract_path_values before the outermost array is expanded.
+struct ArrayPaths {
+  // Missing if there is only one row.
+  ValueView array;
+  // Bit i is set if path i takes its values from the elements.
+  std::uint32_t array_mask = 0;
+  // Of the paths in array_mask.
+  PathSuffixes suffixes;
+  // One per path. Those of the paths outside array_mask are in every row.
+  absl::InlinedVector<ValueView, 4> cells;
+};
+
+Result<ArrayPaths> find_array_paths(DocumentView document, std::span<const std::string_view> paths);
+// Appends the rows that one element of ArrayPaths::array gives, with one cell per suffix.
+Status append_element_rows(ValueView element, const PathSuffixes& suffixes, PathValues& result);
 
 }  // namespace waybill::query

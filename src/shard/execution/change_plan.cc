@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "shard/index/array_comparison.h"
 #include "shard/index/index_entry.h"
 #include "shard/state/change_record.h"
 #include "shard/state/patch.h"
@@ -14,6 +15,12 @@ using document::DocumentView;
 using Keys = std::vector<std::string>;
 
 std::size_t get_size(const storage::Value& document) { return document ? document->size() : 0; }
+
+std::size_t sum_sizes(const Keys& keys) {
+  std::size_t byte_count = 0;
+  for (const std::string& key : keys) byte_count += key.size();
+  return byte_count;
+}
 
 // Removes the keys that both sorted lists have.
 void remove_common_keys(Keys& old_keys, Keys& new_keys) {
@@ -71,33 +78,44 @@ class ChangePlanner {
     return has_many(change_.old_document) || has_many(change_.new_document);
   }
 
-  std::size_t sum_entry_bytes(const Keys& keys) const {
-    std::size_t byte_count = 0;
-    for (const std::string& key : keys)
-      byte_count += get_entry_key_size(schema_, {key, change_.key});
-    return byte_count;
+  std::size_t get_entry_bytes(std::size_t key_count, std::size_t key_bytes) const {
+    return key_count * get_entry_key_size(schema_, {{}, change_.key}) + key_bytes;
   }
 
-  Status compare_keys(const Index& index) {
+  Result<KeyDifference> find_key_difference(const Index& index) {
+    if (!limits_.is_on_loop && change_.old_document && change_.new_document) {
+      std::optional<KeyDifference> difference = index.compare_array_keys(
+          DocumentView(*change_.old_document), DocumentView(*change_.new_document), arrays_);
+      if (difference) return *std::move(difference);
+    }
     Keys old_keys;
     Keys new_keys;
+    if (change_.new_document) {
+      ASSIGN_OR_RETURN(new_keys, index.get_keys(DocumentView(*change_.new_document)));
+    }
     if (change_.old_document) {
       // A stored document that the index cannot hold has no entries, and fails the index's build.
       Result<Keys> keys = index.get_keys(DocumentView(*change_.old_document));
       if (keys.ok()) old_keys = *std::move(keys);
     }
-    if (change_.new_document) {
-      ASSIGN_OR_RETURN(new_keys, index.get_keys(DocumentView(*change_.new_document)));
-    }
     key_count_ += std::max(old_keys.size(), new_keys.size());
-    entry_bytes_ += sum_entry_bytes(new_keys);
-    if (rules_.index_ids.empty() || std::ranges::count(rules_.index_ids, index.get_id()) > 0) {
-      remove_common_keys(old_keys, new_keys);
-      changed_bytes_ += sum_entry_bytes(old_keys) + sum_entry_bytes(new_keys);
-      adds_entries_ |= !new_keys.empty();
-      if (!old_keys.empty() || !new_keys.empty()) {
-        index_changes_.push_back({index, std::move(old_keys), std::move(new_keys)});
-      }
+    const std::size_t new_key_count = new_keys.size();
+    const std::size_t new_key_bytes = sum_sizes(new_keys);
+    remove_common_keys(old_keys, new_keys);
+    return KeyDifference{std::move(old_keys), std::move(new_keys), new_key_count, new_key_bytes};
+  }
+
+  Status compare_keys(const Index& index) {
+    ASSIGN_OR_RETURN(KeyDifference difference, find_key_difference(index));
+    auto& [removed_keys, added_keys, new_key_count, new_key_bytes] = difference;
+    entry_bytes_ += get_entry_bytes(new_key_count, new_key_bytes);
+    const bool is_selected =
+        rules_.index_ids.empty() || std::ranges::count(rules_.index_ids, index.get_id()) > 0;
+    if (is_selected && (!removed_keys.empty() || !added_keys.empty())) {
+      changed_bytes_ += get_entry_bytes(removed_keys.size() + added_keys.size(),
+                                        sum_sizes(removed_keys) + sum_sizes(added_keys));
+      adds_entries_ |= !added_keys.empty();
+      index_changes_.push_back({index, std::move(removed_keys), std::move(added_keys)});
     }
     if (!rules_.is_checked || rules_.is_restore || !adds_entries_ ||
         entry_bytes_ <= max_entry_bytes_per_document) {
@@ -190,7 +208,8 @@ class ChangePlanner {
   const ChangeRules& rules_;
   const PlanLimits& limits_;
   std::vector<IndexChange> index_changes_;
-  // Of the document in all indexes so far, changed or not.
+  ArrayComparisonCache arrays_;
+  // Of the document in all indexes so far, changed or not. Only the loop limits key_count_.
   std::size_t key_count_ = 0;
   std::size_t entry_bytes_ = 0;
   // Of the document and the entries that go into the log.

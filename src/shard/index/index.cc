@@ -6,6 +6,7 @@
 #include "document/json.h"
 #include "query/match/match_node.h"
 #include "query/path_values.h"
+#include "shard/index/array_comparison.h"
 
 namespace waybill::shard {
 
@@ -53,6 +54,80 @@ std::span<const ValueView> find_row(const query::IndexSpecification& index,
     if (key.ok() && *key == index_key) return rows.first(index.fields.size());
   }
   return {};
+}
+
+// The keys of one document, as the rows of an array combined with the values outside it.
+class ArrayKeys {
+ public:
+  ArrayKeys(const query::IndexSpecification& index, query::ArrayPaths paths)
+      : index_(index), paths_(std::move(paths)) {
+    for (std::size_t position = 0; position < paths_.cells.size(); ++position) {
+      if (is_expanded(position)) continue;
+      const ValueView value = paths_.cells[position];
+      document::append_key(constant_key_, value.is_missing() ? document::null_value : value);
+    }
+  }
+
+  const query::ArrayPaths& get_paths() const { return paths_; }
+  // The encoded values outside the array.
+  const std::string& get_constant_key() const { return constant_key_; }
+  bool omits_missing_rows() const {
+    return index_.is_sparse && std::ranges::all_of(paths_.cells, &ValueView::is_missing);
+  }
+
+  // True if Index::get_keys accepts these rows.
+  bool is_within_limits(const ArrayComparison::Version& rows) const {
+    return rows.max_row_bytes + constant_key_.size() <= document::max_key_bytes &&
+           rows.byte_count + rows.row_count * constant_key_.size() <= document::max_document_bytes;
+  }
+
+  // Requires rows that are within the limits.
+  void append_keys(std::span<const ValueView> cells, std::vector<std::string>& keys) const {
+    auto row = paths_.cells;
+    for (auto cell = cells.begin(); cell != cells.end();) {
+      for (std::size_t position = 0; position < row.size(); ++position) {
+        if (is_expanded(position)) row[position] = *cell++;
+      }
+      keys.push_back(encode_row(index_, row).value());
+    }
+  }
+
+ private:
+  bool is_expanded(std::size_t position) const { return (paths_.array_mask >> position & 1) != 0; }
+
+  const query::IndexSpecification& index_;
+  query::ArrayPaths paths_;
+  std::string constant_key_;
+};
+
+// Returns nullopt unless the index takes the keys of `document` from the elements of an array.
+std::optional<ArrayKeys> find_array_keys(const Index& index,
+                                         std::span<const std::string_view> paths,
+                                         DocumentView document) {
+  Result<query::ArrayPaths> found = query::find_array_paths(document, paths);
+  if (!found.ok() || found->array.as_document().empty()) return std::nullopt;
+  const Result<bool> is_included =
+      query::MatchEvaluator().match_document(index.get_partial_filter(), document);
+  if (!is_included.ok() || !*is_included) return std::nullopt;
+  return ArrayKeys(index.get_specification(), *std::move(found));
+}
+
+// Returns null unless the keys of both documents follow from the comparison.
+const ArrayComparison* compare_rows(const ArrayKeys& old_keys, const ArrayKeys& new_keys,
+                                    ArrayComparisonCache& cache) {
+  const query::ArrayPaths& old_paths = old_keys.get_paths();
+  const query::ArrayPaths& new_paths = new_keys.get_paths();
+  if (old_paths.array_mask != new_paths.array_mask || old_paths.suffixes != new_paths.suffixes ||
+      old_keys.omits_missing_rows() != new_keys.omits_missing_rows()) {
+    return nullptr;
+  }
+  const ArrayComparison* rows = cache.compare_arrays(
+      {old_paths.array, new_paths.array, new_paths.suffixes, new_keys.omits_missing_rows()});
+  // The multikey marker comes with the first key and goes with the last.
+  const bool is_usable = rows != nullptr && old_keys.is_within_limits(rows->old_version) &&
+                         new_keys.is_within_limits(rows->new_version) &&
+                         (rows->old_version.row_count == 0) == (rows->new_version.row_count == 0);
+  return is_usable ? rows : nullptr;
 }
 
 }  // namespace
@@ -110,6 +185,39 @@ Result<std::vector<std::string>> Index::get_keys(DocumentView document) const {
                    program_->pattern.extract_document_key(document));
   keys.emplace_back(multikey_marker_prefix).append(document_key);
   return keys;
+}
+
+std::optional<KeyDifference> Index::compare_array_keys(DocumentView old_document,
+                                                       DocumentView new_document,
+                                                       ArrayComparisonCache& cache) const {
+  if (std::ranges::any_of(program_->specification.fields, &query::IndexField::is_hashed)) {
+    return std::nullopt;
+  }
+  const std::optional<ArrayKeys> old_keys = find_array_keys(*this, program_->paths, old_document);
+  if (!old_keys) return std::nullopt;
+  const std::optional<ArrayKeys> new_keys = find_array_keys(*this, program_->paths, new_document);
+  const ArrayComparison* rows = new_keys ? compare_rows(*old_keys, *new_keys, cache) : nullptr;
+  if (rows == nullptr) return std::nullopt;
+  const Result<std::string> old_key = program_->pattern.extract_document_key(old_document);
+  const Result<std::string> new_key = program_->pattern.extract_document_key(new_document);
+  if (!old_key.ok() || !new_key.ok() || *old_key != *new_key) return std::nullopt;
+
+  KeyDifference difference;
+  old_keys->append_keys(rows->old_version.own_cells, difference.removed_keys);
+  new_keys->append_keys(rows->new_version.own_cells, difference.added_keys);
+  if (old_keys->get_constant_key() != new_keys->get_constant_key()) {
+    old_keys->append_keys(rows->common_cells, difference.removed_keys);
+    new_keys->append_keys(rows->common_cells, difference.added_keys);
+  }
+  std::ranges::sort(difference.removed_keys);
+  std::ranges::sort(difference.added_keys);
+  const ArrayComparison::Version& version = rows->new_version;
+  if (version.row_count == 0) return difference;
+  difference.new_key_count = version.distinct_count + 1;
+  difference.new_key_bytes = version.distinct_bytes +
+                             version.distinct_count * new_keys->get_constant_key().size() +
+                             multikey_marker_prefix.size() + new_key->size();
+  return difference;
 }
 
 std::size_t Index::estimate_key_count(DocumentView document) const {

@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <memory>
+#include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -20,6 +21,18 @@ namespace waybill::shard {
 // key, followed by its document key. An index without such keys allows tighter bounds.
 inline constexpr std::string_view multikey_marker_prefix = "\xfe";
 
+class ArrayComparisonCache;
+
+// How the keys of one document in one index change.
+struct KeyDifference {
+  // Both are sorted.
+  std::vector<std::string> removed_keys;
+  std::vector<std::string> added_keys;
+  // Of all keys of the new document.
+  std::size_t new_key_count = 0;
+  std::size_t new_key_bytes = 0;
+};
+
 // An index that has entries. Copies share the compiled form, which any thread may use.
 class Index {
  public:
@@ -35,6 +48,12 @@ class Index {
   // Returns the index keys of `document`, sorted and distinct; none if the index omits it. No key
   // of an index is a prefix of another. Fails on parallel arrays or an oversized key.
   Result<std::vector<std::string>> get_keys(document::DocumentView document) const;
+  // Returns the difference between the results of get_keys for two versions of a document, and
+  // encodes only the keys that differ. Returns nullopt unless get_keys succeeds for both, and both
+  // take their keys from an array in the same way.
+  std::optional<KeyDifference> compare_array_keys(document::DocumentView old_document,
+                                                  document::DocumentView new_document,
+                                                  ArrayComparisonCache& cache) const;
   // Returns about as many as get_keys, at a fraction of its cost.
   std::size_t estimate_key_count(document::DocumentView document) const;
   // Returns duplicate_key for `index_key`, which is a key of `document`. Error::detail is BSON with

@@ -1,5 +1,6 @@
 #include "shard/index/index_set.h"
 
+#include <fmt/ranges.h>
 #include <gtest/gtest.h>
 
 #include <algorithm>
@@ -10,6 +11,7 @@
 #include "document/json.h"
 #include "query/matcher.h"
 #include "query/sort.h"
+#include "shard/index/array_comparison.h"
 
 namespace waybill::shard {
 namespace {
@@ -89,6 +91,44 @@ TEST(IndexSetTest, ExpiryFilterSelectsOldDatesOfThePartialIndex) {
   EXPECT_FALSE(is_expired("{'t': {'$date': 1001}, 'p': 1}"));
   EXPECT_FALSE(is_expired("{'t': {'$date': 1000}, 'p': 2}"));
   EXPECT_FALSE(is_expired("{'t': 5, 'p': 1}"));
+}
+
+// Returns false if `index` leaves the pair of documents to get_keys.
+bool check_array_keys(const Index& index, const std::string& old_document,
+                      const std::string& new_document, ArrayComparisonCache& cache) {
+  const std::optional<KeyDifference> difference =
+      index.compare_array_keys(DocumentView(old_document), DocumentView(new_document), cache);
+  if (!difference) return false;
+  const std::vector<std::string> old_keys = index.get_keys(DocumentView(old_document)).value();
+  const std::vector<std::string> new_keys = index.get_keys(DocumentView(new_document)).value();
+  KeyDifference expected{.new_key_count = new_keys.size()};
+  for (const std::string& key : new_keys) expected.new_key_bytes += key.size();
+  std::ranges::set_difference(old_keys, new_keys, std::back_inserter(expected.removed_keys));
+  std::ranges::set_difference(new_keys, old_keys, std::back_inserter(expected.added_keys));
+  EXPECT_EQ(difference->removed_keys, expected.removed_keys);
+  EXPECT_EQ(difference->added_keys, expected.added_keys);
+  EXPECT_EQ(difference->new_key_count, expected.new_key_count);
+  EXPECT_EQ(difference->new_key_bytes, expected.new_key_bytes);
+  return true;
+}
+
+TEST(IndexSetTest, ComparesArraysOnlyWithinTheLimitsOfKeys) {
+  const IndexSet indexes = compile_indexes({"{'key': {'a': 1, 'b': 1}, 'name': 'ab'}"});
+  const auto make_version = [](std::size_t element_count, std::size_t text_bytes) {
+    return make_document(fmt::format("{{'_id': 1, 'a': [{}], 'b': '{}'}}",
+                                     fmt::join(std::vector(element_count, 0), ","),
+                                     std::string(text_bytes, 'x')));
+  };
+  const auto is_compared = [&](const std::string& old_document, const std::string& new_document) {
+    ArrayComparisonCache cache;
+    return check_array_keys(indexes.get_indexes().front(), old_document, new_document, cache);
+  };
+  const std::string valid = make_version(1000, 16'000);
+  EXPECT_TRUE(is_compared(make_version(1, 1), valid));
+  for (const std::string& invalid : {make_version(1100, 16'000), make_version(1, 16'383)}) {
+    EXPECT_FALSE(is_compared(valid, invalid));
+    EXPECT_FALSE(is_compared(invalid, valid));
+  }
 }
 
 // Compares index scans of generated documents with evaluating the filter on every document.
@@ -198,6 +238,39 @@ TEST_P(IndexScanTest, FindsEveryMatchInOrder) {
     ASSERT_NO_FATAL_FAILURE(check_plan(plan, DocumentView(filter), DocumentView(sort)));
   }
   EXPECT_GT(index_scan_count, 50);
+}
+
+TEST_P(IndexScanTest, ComparisonOfArraysAgreesWithAllKeys) {
+  // The other indexes share the cache.
+  const IndexSet indexes = compile_indexes(
+      {"{'name': 'a', 'key': {'b': 1, 'a': -1}}", "{'name': 'x', 'key': {'a.x': 1}}",
+       "{'name': 's', 'key': {'a.x.x': 1, 'b': 1, 'a.0.y': -1}, 'sparse': true}",
+       fmt::format("{{'name': 'i', 'key': {}}}", GetParam())});
+  const auto generate_elements = [&] {
+    std::string elements = generate_value(true);
+    while (random_() % 3 != 0) elements += ", " + generate_value(true);
+    return elements;
+  };
+  const auto generate_version = [&](const std::string& common_elements) {
+    const std::string array = choose({common_elements, generate_elements(),
+                                      common_elements + ", " + generate_elements(), ""});
+    const std::string field = choose({"'b': 1", "'b': 1.0", "'b': null", "'d': 1", "'b': [1]"});
+    return make_document(random_() % 5 == 0
+                             ? fmt::format("{{'_id': 1, 'a': {{'x': [{}]}}, {}}}", array, field)
+                             : fmt::format("{{'_id': 1, 'a': [{}], {}}}", array, field));
+  };
+  int comparison_count = 0;
+  for (int round = 0; round < 3000 && !HasFailure(); ++round) {
+    const std::string common_elements = generate_elements();
+    const std::string old_document = generate_version(common_elements);
+    const std::string new_document = generate_version(common_elements);
+    SCOPED_TRACE(document::to_json(DocumentView(old_document)) +
+                 document::to_json(DocumentView(new_document)));
+    ArrayComparisonCache cache;
+    for (const Index& index : indexes.get_indexes())
+      comparison_count += check_array_keys(index, old_document, new_document, cache) ? 1 : 0;
+  }
+  EXPECT_GT(comparison_count, 2000);
 }
 
 INSTANTIATE_TEST_SUITE_P(

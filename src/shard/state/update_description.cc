@@ -13,6 +13,11 @@ using document::ValueView;
 // These bound the time of a comparison and the size of a change record.
 constexpr std::size_t max_change_count = 256;
 constexpr std::size_t max_path_bytes = 1024;
+// Appended elements are not counted while their paths take a small part of the array's size. The
+// log would otherwise hold all of a large array for each long $push.
+constexpr std::size_t array_bytes_per_path_byte = 16;
+// An element's index and its location in the change record.
+constexpr std::size_t element_record_bytes = 16;
 
 // Each function returns false if its container must be reported whole.
 class Comparison {
@@ -64,7 +69,10 @@ class Comparison {
     if (changed && !add_change(changed->second.name, changed->first, changed->second.value)) {
       return false;
     }
-    for (; new_element != new_array.end(); ++new_element) {
+    const std::size_t max_uncounted_count = old_array.bytes().size() / array_bytes_per_path_byte /
+                                            (path_.size() + element_record_bytes);
+    for (std::size_t count = 0; new_element != new_array.end(); ++new_element, ++count) {
+      if (count < max_uncounted_count) ++uncounted_change_count_;
       if (!add_change(new_element->name, {}, new_element->value)) return false;
     }
     return true;
@@ -90,6 +98,7 @@ class Comparison {
     if (is_ambiguous || path_.size() + name.size() > max_path_bytes) return false;
     const std::size_t parent_size = path_.size();
     const std::size_t change_count = changes_.size();
+    const std::size_t uncounted_change_count = uncounted_change_count_;
     const std::size_t span_count = spans_.size();
     path_.append(name).push_back('.');
     const bool is_described =
@@ -100,11 +109,12 @@ class Comparison {
                    compare_arrays(old_value.as_document(), new_value.as_document()));
     if (!is_described) {
       changes_.resize(change_count);
+      uncounted_change_count_ = uncounted_change_count;
       spans_.resize(span_count);
       changes_.push_back({path_.substr(0, path_.size() - 1), new_value});
     }
     path_.resize(parent_size);
-    return changes_.size() <= max_change_count;
+    return changes_.size() <= max_change_count + uncounted_change_count_;
   }
 
   const char* old_begin_;
@@ -112,6 +122,7 @@ class Comparison {
   // Of the container that is being compared, with a trailing dot.
   std::string path_;
   FieldChanges changes_;
+  std::size_t uncounted_change_count_ = 0;
   CommonSpans spans_;
 };
 

@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "document/builder.h"
 #include "document/json.h"
 
 namespace waybill::shard {
@@ -32,6 +33,24 @@ TEST(UpdateDescriptionTest, NamesArrayElementsUnlessTheyShift) {
   EXPECT_EQ(describe("{'a': [1, {'b': 1}]}", "{'a': [1, {'b': 2}]}"), "+a.1.b");
   EXPECT_EQ(describe("{'a': [1, 2]}", "{'a': [2, 3]}"), "+a");
   EXPECT_EQ(describe("{'a': [1, 2]}", "{'a': [1]}"), "+a");
+}
+
+TEST(UpdateDescriptionTest, NamesManyAppendedElementsOnlyOfALargeArray) {
+  const auto make_version = [](int element_count) {
+    document::Builder builder;
+    builder.begin_array("a");
+    for (int index = 0; index < element_count; ++index) builder.append_int32("", index);
+    return builder.end_nested().finish();
+  };
+  const auto count_changes = [&](int old_count, int new_count) {
+    const std::string old_document = make_version(old_count);
+    const std::string new_document = make_version(new_count);
+    return describe_update(document::DocumentView(old_document),
+                           document::DocumentView(new_document))
+        ->fields.size();
+  };
+  EXPECT_EQ(count_changes(1000, 2000), 1);
+  EXPECT_EQ(count_changes(30'000, 31'000), 1000);
 }
 
 TEST(UpdateDescriptionTest, ReportsAContainerWholeIfPathsCannotDescribeIt) {
