@@ -51,13 +51,16 @@ bool is_hashed_id(const ShardKeyPattern::KeyField& field) {
 }
 
 KeySelection select_conjunction(const MatchNode& filter,
-                                std::span<const ShardKeyPattern::KeyField> fields);
+                                std::span<const ShardKeyPattern::KeyField> fields,
+                                std::size_t combination_limit);
 
 KeySelection select_disjunction(const MatchNode& filter,
-                                std::span<const ShardKeyPattern::KeyField> fields) {
+                                std::span<const ShardKeyPattern::KeyField> fields,
+                                std::size_t combination_limit) {
   KeySelection result{.are_document_keys = true, .is_exact = true};
   for (const MatchNode& child : filter.children) {
-    KeySelection branch = select_conjunction(child, fields);
+    KeySelection branch =
+        select_conjunction(child, fields, combination_limit / filter.children.size());
     result.are_document_keys = result.are_document_keys && branch.are_document_keys;
     result.is_exact = result.is_exact && branch.is_exact;
     std::ranges::move(branch.intervals, std::back_inserter(result.intervals));
@@ -79,37 +82,45 @@ CompoundBounds pair_ids_with_hashes(const ValueBounds& ids) {
 }
 
 KeySelection select_conjunction(const MatchNode& filter,
-                                std::span<const ShardKeyPattern::KeyField> fields) {
+                                std::span<const ShardKeyPattern::KeyField> fields,
+                                std::size_t combination_limit) {
   const std::span<const MatchNode> conjuncts = get_conjuncts(filter);
   std::vector<ValueBounds> bounds(fields.size());
   // How many conjuncts the bounds of each field enforce exactly.
   std::vector<std::size_t> exact_counts(fields.size());
   for (std::size_t index = 0; index < fields.size(); ++index) {
+    BoundsIntersection values;
     for (const MatchNode& predicate : conjuncts) {
       if (predicate.path != fields[index].path) continue;
-      const std::optional<ValueBounds> exact = ValueBounds::find_exact(predicate);
-      bounds[index] =
-          bounds[index].intersect(exact ? *exact : ValueBounds::find_superset(predicate));
+      std::optional<ValueBounds> exact = ValueBounds::find_exact(predicate);
       if (exact && !fields[index].is_hashed) ++exact_counts[index];
+      values.add_set(exact ? *std::move(exact) : ValueBounds::find_superset(predicate));
     }
+    bounds[index] = values.take_result();
     if (fields[index].is_hashed) bounds[index] = bounds[index].hash_values();
   }
   const bool lists_hashed_ids = fields.size() == 2 && is_hashed_id(fields[0]) &&
                                 fields[1].path == "_id" && bounds[1].are_points();
-  CompoundBounds combined =
-      lists_hashed_ids ? pair_ids_with_hashes(bounds[1]) : combine_bounds(bounds);
+  CompoundBounds combined = lists_hashed_ids ? pair_ids_with_hashes(bounds[1])
+                                             : combine_bounds(bounds, combination_limit);
   std::size_t exact_count = 0;
   for (std::size_t index = 0; index < combined.bounded_field_count; ++index) {
     exact_count += exact_counts[index];
   }
-  KeySelection result{std::move(combined.intervals), combined.point_field_count == fields.size()};
+  KeySelection result{.are_document_keys = combined.point_field_count == fields.size()};
+  Intersection<std::vector<KeyInterval>, &document::intersect_interval_sets> intervals;
+  intervals.add_set(std::move(combined.intervals));
+  const auto disjunction_count =
+      static_cast<std::size_t>(std::ranges::count(conjuncts, MatchKind::any_of, &MatchNode::kind));
   for (const MatchNode& predicate : conjuncts) {
     if (predicate.kind != MatchKind::any_of) continue;
-    const KeySelection alternatives = select_disjunction(predicate, fields);
-    result.intervals = document::intersect_interval_sets(result.intervals, alternatives.intervals);
+    KeySelection alternatives =
+        select_disjunction(predicate, fields, combination_limit / disjunction_count);
+    intervals.add_set(std::move(alternatives.intervals));
     result.are_document_keys = result.are_document_keys || alternatives.are_document_keys;
     if (alternatives.is_exact) ++exact_count;
   }
+  result.intervals = intervals.take_result();
   result.is_exact = exact_count == conjuncts.size();
   return result;
 }
@@ -146,7 +157,7 @@ KeySelection select_keys(DocumentView filter, const ShardKeyPattern& pattern) {
   if (!root.ok()) return {.intervals = {KeyInterval()}};
   std::vector fields(pattern.get_fields().begin(), pattern.get_fields().end());
   if (!pattern.includes_ranged_id()) fields.push_back({"_id", false});
-  return select_conjunction(*root, fields);
+  return select_conjunction(*root, fields, max_combination_count);
 }
 
 }  // namespace waybill::query

@@ -4,6 +4,7 @@
 #include <limits>
 
 #include "document/compare.h"
+#include "query/work_budget.h"
 
 namespace waybill::query {
 namespace {
@@ -12,8 +13,32 @@ using document::encode_key;
 using document::KeyInterval;
 using document::TypeRank;
 
-// A compound key stops being bounded at the field that would raise its intervals above this count.
-constexpr std::size_t max_combination_count = 10'000;
+// Each interval repeats the values of the leading fields. They may take this many bytes for each
+// permitted combination, or this multiple of the fields' own bytes.
+constexpr std::size_t bytes_per_combination = 256;
+constexpr std::size_t max_repetition_factor = 32;
+// The time to build and to normalize one interval.
+constexpr std::size_t steps_per_interval = 8;
+
+std::size_t sum_bytes(std::span<const KeyInterval> intervals) {
+  std::size_t byte_count = 0;
+  for (const KeyInterval& interval : intervals)
+    byte_count += interval.min.size() + interval.max.size();
+  return byte_count;
+}
+
+// `field_bytes` is the size of the intervals of each field so far, the suffixes included.
+bool can_combine(std::span<const KeyInterval> prefixes, std::span<const KeyInterval> suffixes,
+                 std::size_t field_bytes, std::size_t combination_limit) {
+  const std::size_t count = prefixes.size() * suffixes.size();
+  if (count <= 1) return true;
+  if (prefixes.size() > 1 && suffixes.size() > 1 &&
+      (count > combination_limit || !WorkBudget::charge_attempt(count * steps_per_interval))) {
+    return false;
+  }
+  return sum_bytes(prefixes) * suffixes.size() + sum_bytes(suffixes) * prefixes.size() <=
+         combination_limit * bytes_per_combination + field_bytes * max_repetition_factor;
+}
 
 // Returns the least string above every string that starts with `prefix`.
 std::string get_prefix_successor(std::string prefix) {
@@ -175,13 +200,15 @@ std::vector<KeyInterval> ValueBounds::get_intervals() const {
   return intervals;
 }
 
-CompoundBounds combine_bounds(std::span<const ValueBounds> fields) {
+CompoundBounds combine_bounds(std::span<const ValueBounds> fields, std::size_t combination_limit) {
   CompoundBounds result{.intervals = {KeyInterval()}};
+  std::size_t field_bytes = 0;
   for (const ValueBounds& field : fields) {
     if (field.is_unbounded()) break;
     std::vector<KeyInterval> suffixes = field.get_intervals();
-    if (result.intervals.size() > 1 && suffixes.size() > 1 &&
-        result.intervals.size() * suffixes.size() > max_combination_count) {
+    field_bytes += sum_bytes(suffixes);
+    if (result.bounded_field_count > 0 &&
+        !can_combine(result.intervals, suffixes, field_bytes, combination_limit)) {
       break;
     }
     if (result.bounded_field_count++ == 0) {

@@ -3,6 +3,9 @@
 // The encoded values that can satisfy the predicates of a filter: the common basis of shard
 // targeting and index planning.
 
+#include <absl/container/inlined_vector.h>
+
+#include <functional>
 #include <optional>
 #include <span>
 #include <string>
@@ -51,6 +54,35 @@ class ValueBounds {
   std::vector<document::KeyInterval> intervals_{document::KeyInterval()};
 };
 
+// The intersection of many sets. Adding them one by one to a large set would take quadratic time,
+// so this intersects the results of equal numbers of sets, as a merge sort does.
+template <typename Set, auto intersect>
+class Intersection {
+ public:
+  void add_set(Set set) {
+    for (std::size_t count = set_count_++; count % 2 == 1; count /= 2) {
+      set = std::invoke(intersect, parts_.back(), set);
+      parts_.pop_back();
+    }
+    parts_.push_back(std::move(set));
+  }
+
+  // Returns Set() if none was added.
+  Set take_result() {
+    if (parts_.empty()) return Set();
+    Set result = std::move(parts_.back());
+    for (parts_.pop_back(); !parts_.empty(); parts_.pop_back())
+      result = std::invoke(intersect, parts_.back(), result);
+    return result;
+  }
+
+ private:
+  absl::InlinedVector<Set, 2> parts_;
+  std::size_t set_count_ = 0;
+};
+
+using BoundsIntersection = Intersection<ValueBounds, &ValueBounds::intersect>;
+
 // The bounds of a key of several fields.
 struct CompoundBounds {
   std::vector<document::KeyInterval> intervals;
@@ -59,9 +91,14 @@ struct CompoundBounds {
   std::size_t point_field_count = 0;
 };
 
+// The most intervals that combinations of several fields' values give for one filter. The branches
+// of an $or share it, so that the size of a plan is linear in that of its filter.
+inline constexpr std::size_t max_combination_count = 10'000;
+
 // Combines the bounds of each field of a key: every combination of the leading fields' points,
-// followed by the intervals of the first field that is not a list of points.
-CompoundBounds combine_bounds(std::span<const ValueBounds> fields);
+// followed by the intervals of the first field that is not a list of points. It stops before a
+// field that multiplies the intervals to more than `combination_limit`.
+CompoundBounds combine_bounds(std::span<const ValueBounds> fields, std::size_t combination_limit);
 
 // Returns the predicates that must all hold for `filter` to match.
 inline std::span<const MatchNode> get_conjuncts(const MatchNode& filter) {

@@ -40,19 +40,29 @@ class WorkBudget {
   // The part of the limits that takes about `duration`, for an attempt on the loop thread. If
   // is_exhausted() afterwards, discard the result and repeat the work in the background.
   explicit WorkBudget(std::chrono::nanoseconds duration) : WorkBudget() {
+    is_attempt_ = true;
     const std::int64_t divisor = max_duration / duration;
     remaining_ = {max_expression_steps / divisor, max_regex_steps / divisor,
                   max_match_steps / divisor};
   }
   WorkBudget(const WorkBudget&) = delete;
   WorkBudget& operator=(const WorkBudget&) = delete;
-  ~WorkBudget() { --depth_; }
+  ~WorkBudget() {
+    if (--depth_ == 0) is_attempt_ = false;
+  }
 
   // Requires a live WorkBudget. A negative count means that the limit is exceeded.
   static Steps& get_remaining() { return remaining_; }
   static bool is_exhausted() {
     return remaining_.expression_steps <= 0 || remaining_.regex_steps <= 0 ||
            remaining_.match_steps <= 0;
+  }
+  // For work that has no limit, but may not run on the loop thread. Returns false if an attempt's
+  // budget is exhausted; the caller may then skip the work, since its result is discarded.
+  static bool charge_attempt(std::size_t step_count) {
+    if (!is_attempt_) return true;
+    remaining_.match_steps -= static_cast<std::int64_t>(step_count);
+    return !is_exhausted();
   }
   static void charge_bytes(std::size_t byte_count) {
     remaining_.expression_steps -= static_cast<std::int64_t>(byte_count / bytes_per_step);
@@ -87,6 +97,7 @@ class WorkBudget {
   static Error make_match_limit_error();
 
   static inline constinit thread_local std::size_t depth_ = 0;
+  static inline constinit thread_local bool is_attempt_ = false;
   static inline constinit thread_local Steps remaining_{0, 0, 0};
 };
 

@@ -39,16 +39,26 @@ bool match_modulo(const MatchOperands& operands, ValueView value) {
 bool match_bits(const MatchNode& node, ValueView value) {
   const std::optional<std::int64_t> integer = value.to_exact_int64();
   if (!integer && value.type() != BsonType::binary) return false;
-  const auto is_set = [&](std::int64_t position) {
-    if (integer) return (*integer >> std::min<std::int64_t>(position, 63) & 1) != 0;
-    const auto byte_index = static_cast<std::size_t>(position / 8);
-    return byte_index < value.as_binary().size() &&
-           (value.as_binary()[byte_index] >> position % 8 & 1) != 0;
+  const auto get_byte = [&](std::int64_t index) -> std::int64_t {
+    if (integer) return *integer >> std::min<std::int64_t>(index * 8, 63);
+    return index < std::ssize(value.as_binary()) ? value.as_binary()[index] : 0;
   };
-  const std::vector<std::int64_t>& positions = node.operands->integers;
-  if (node.kind == MatchKind::bits_all_set) return std::ranges::all_of(positions, is_set);
-  if (node.kind == MatchKind::bits_any_clear) return !std::ranges::all_of(positions, is_set);
-  return std::ranges::any_of(positions, is_set) == (node.kind == MatchKind::bits_any_set);
+  const bool seeks_clear_bit =
+      node.kind == MatchKind::bits_all_set || node.kind == MatchKind::bits_any_clear;
+  const bool is_found = std::ranges::any_of(node.operands->integers, [&](std::int64_t mask) {
+    const std::int64_t bits = get_byte(mask >> 8);
+    return ((seeks_clear_bit ? ~bits : bits) & mask & 0xff) != 0;
+  });
+  return is_found ==
+         (node.kind == MatchKind::bits_any_set || node.kind == MatchKind::bits_any_clear);
+}
+
+// The test of one value passes all of these operands.
+std::int64_t count_operand_steps(const MatchNode& node) {
+  constexpr std::int64_t operands_per_step = 8;
+  if (!node.operands) return 0;
+  return (std::ssize(node.operands->integers) + std::ssize(node.operands->regexes)) /
+         operands_per_step;
 }
 
 std::int64_t count_elements(DocumentView array) {
@@ -161,7 +171,9 @@ bool MatchEvaluator::match_candidate(const MatchNode& node, ValueView value, Arr
 }
 
 bool MatchEvaluator::match_value(const MatchNode& node, ValueView value) {
-  --WorkBudget::get_remaining().match_steps;
+  std::int64_t& remaining_steps = WorkBudget::get_remaining().match_steps;
+  remaining_steps -= 1 + count_operand_steps(node);
+  if (remaining_steps < 0) return false;
   switch (node.kind) {
     case MatchKind::element_match_object:
     case MatchKind::element_match_value:

@@ -45,7 +45,8 @@ struct MatchOperands {
   std::vector<ValueView> values;
   // in, regex.
   std::vector<Regex> regexes;
-  // modulo: divisor and remainder. bits_*: bit positions. type: BsonType values.
+  // modulo: divisor and remainder. bits_*: a byte's index times 256 plus a mask of its bits. type:
+  // BsonType values.
   std::vector<std::int64_t> integers;
   std::optional<Expression> expression;
 };

@@ -106,10 +106,21 @@ MatchNode simplify_parent(MatchNode parent) {
   if (parent.kind == MatchKind::any_of) {
     if (std::optional<MatchNode> in = convert_to_in(parent)) return std::move(*in);
   }
-  std::ranges::stable_sort(parent.children, {}, [](const MatchNode& child) {
-    return std::pair(child.kind, child.path);
-  });
   return parent;
+}
+
+// Puts a whole tree in the order of evaluation. Sorting during the parse would sort the children of
+// a nested $and again at each level.
+void sort_children(MatchNode& node) {
+  const auto get_order = [](const MatchNode& child) { return std::pair(child.kind, child.path); };
+  if (!std::ranges::is_sorted(node.children, {}, get_order))
+    std::ranges::stable_sort(node.children, {}, get_order);
+  for (MatchNode& child : node.children) sort_children(child);
+}
+
+Result<MatchNode> sort_tree(Result<MatchNode> root) {
+  if (root.ok()) sort_children(*root);
+  return root;
 }
 
 Result<MatchNode> parse_comparison(MatchKind kind, std::string_view path, ValueView operand) {
@@ -215,7 +226,7 @@ Result<MatchNode> parse_bit_test(MatchKind kind, std::string_view path, const Fi
       if (position < 0 || !std::in_range<std::int32_t>(position)) {
         return make_bad_value("bit positions of {} must be non-negative integers", field.name);
       }
-      operands.integers.push_back(position);
+      operands.integers.push_back(position / 8 << 8 | 1 << position % 8);
     }
   } else if (field.value.type() == BsonType::binary) {
     mask = field.value.as_binary();
@@ -230,14 +241,15 @@ Result<MatchNode> parse_bit_test(MatchKind kind, std::string_view path, const Fi
   if (mask.size() > max_mask_bytes) {
     return make_bad_value("the mask of {} exceeds {} bytes", field.name, max_mask_bytes);
   }
-  for (std::size_t position = 0; position < mask.size() * 8; ++position) {
-    if ((mask[position / 8] >> position % 8 & 1) == 0) continue;
-    operands.integers.push_back(static_cast<std::int64_t>(position));
+  for (std::int64_t byte_index = 0; byte_index < std::ssize(mask); ++byte_index) {
+    const auto bits = static_cast<std::uint8_t>(mask[byte_index]);
+    if (bits != 0) operands.integers.push_back(byte_index << 8 | bits);
   }
   return make_leaf(kind, path, std::move(operands));
 }
 
 Result<MatchNode> parse_operators(std::string_view path, DocumentView operators);
+Result<MatchNode> parse_clauses(DocumentView filter, ExpressionPolicy policy);
 
 Result<MatchNode> parse_element_match(std::string_view path, ValueView operand) {
   if (!operand.is_document()) return make_bad_value("$elemMatch needs an Object");
@@ -245,7 +257,7 @@ Result<MatchNode> parse_element_match(std::string_view path, ValueView operand) 
     ASSIGN_OR_RETURN(MatchNode condition, parse_operators({}, operand.as_document()));
     return make_parent(MatchKind::element_match_value, std::move(condition), path);
   }
-  ASSIGN_OR_RETURN(MatchNode condition, parse_filter(operand.as_document()));
+  ASSIGN_OR_RETURN(MatchNode condition, parse_clauses(operand.as_document(), {}));
   return make_parent(MatchKind::element_match_object, std::move(condition), path);
 }
 
@@ -336,16 +348,21 @@ Result<MatchNode> parse_logical(MatchKind kind, const Field& field, ExpressionPo
   MatchNode parent{.kind = kind};
   for (const auto& [index, clause] : field.value.as_document()) {
     if (!clause.is_document()) return make_bad_value("{} entries must be objects", field.name);
-    ASSIGN_OR_RETURN(MatchNode child, parse_filter(clause.as_document(), policy));
+    ASSIGN_OR_RETURN(MatchNode child, parse_clauses(clause.as_document(), policy));
     add_child(parent, std::move(child));
   }
   return simplify_parent(std::move(parent));
 }
 
+Result<MatchNode> parse_field_condition(std::string_view path, ValueView condition) {
+  return is_operator_document(condition) ? parse_operators(path, condition.as_document())
+                                         : parse_literal(path, condition);
+}
+
 Result<MatchNode> parse_clause(const Field& field, ExpressionPolicy policy) {
   const auto& [name, value] = field;
   if (!name.starts_with('$') || document::is_reference_field(name))
-    return parse_condition(name, value);
+    return parse_field_condition(name, value);
   if (const MatchKind* kind = find_by_name(logical_operators, name)) {
     return parse_logical(*kind, field, policy);
   }
@@ -365,6 +382,16 @@ Result<MatchNode> parse_clause(const Field& field, ExpressionPolicy policy) {
   return make_leaf(MatchKind::expression, {}, {.expression = std::move(expression)});
 }
 
+Result<MatchNode> parse_clauses(DocumentView filter, ExpressionPolicy policy) {
+  if (filter.count_fields() == 1) return parse_clause(filter.get_first_field(), policy);
+  MatchNode all;
+  for (const Field& field : filter) {
+    ASSIGN_OR_RETURN(MatchNode child, parse_clause(field, policy));
+    add_child(all, std::move(child));
+  }
+  return simplify_parent(std::move(all));
+}
+
 }  // namespace
 
 bool is_operator_document(ValueView value) {
@@ -382,18 +409,11 @@ bool has_value_operators(DocumentView condition) {
 }
 
 Result<MatchNode> parse_condition(std::string_view path, ValueView condition) {
-  return is_operator_document(condition) ? parse_operators(path, condition.as_document())
-                                         : parse_literal(path, condition);
+  return sort_tree(parse_field_condition(path, condition));
 }
 
 Result<MatchNode> parse_filter(DocumentView filter, ExpressionPolicy policy) {
-  if (filter.count_fields() == 1) return parse_clause(filter.get_first_field(), policy);
-  MatchNode all;
-  for (const Field& field : filter) {
-    ASSIGN_OR_RETURN(MatchNode child, parse_clause(field, policy));
-    add_child(all, std::move(child));
-  }
-  return simplify_parent(std::move(all));
+  return sort_tree(parse_clauses(filter, policy));
 }
 
 }  // namespace waybill::query

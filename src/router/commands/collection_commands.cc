@@ -7,6 +7,7 @@
 #include "router/catalog/statistics.h"
 #include "router/commands/handlers.h"
 #include "router/dispatch/config_calls.h"
+#include "router/evaluation.h"
 #include "router/protocol/namespace_name.h"
 #include "router/read/cursor_reply.h"
 #include "router/read/local_scan.h"
@@ -79,7 +80,12 @@ Task<Status> run_create(Context& context) {
   const DocumentView id_index = arguments.get_document("idIndex");
   CO_RETURN_IF_ERROR(arguments.finish());
   if (!id_index.empty()) {
-    CO_ASSIGN_OR_RETURN(const auto index, query::IndexSpecification::parse(id_index));
+    auto parse = [bytes = std::string(id_index.bytes())] {
+      return query::IndexSpecification::parse(DocumentView(bytes));
+    };
+    CO_ASSIGN_OR_RETURN(const auto index,
+                        co_await run_query_step(context.services.runtime, id_index.bytes().size(),
+                                                std::move(parse)));
     if (index.fields != query::make_id_index().fields) {
       co_return make_error(ErrorCode::bad_value, "create.idIndex must have the key {{_id: 1}}");
     }

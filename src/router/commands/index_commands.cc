@@ -6,6 +6,7 @@
 #include "router/catalog/catalog_documents.h"
 #include "router/commands/handlers.h"
 #include "router/dispatch/config_calls.h"
+#include "router/evaluation.h"
 #include "router/protocol/namespace_name.h"
 #include "router/read/cursor_reply.h"
 
@@ -33,27 +34,41 @@ bool is_commit_quorum_satisfied(ValueView quorum) {
          (quorum.as_string() == "majority" || quorum.as_string() == "votingMembers");
 }
 
-Result<Specifications> parse_new_indexes(Arguments& arguments) {
+// Parses up to the first element that is not a document.
+Result<Specifications> parse_specifications(DocumentView documents, bool ignores_unknown_options) {
+  Specifications indexes;
+  for (const auto& [position, document] : documents) {
+    if (!document.is_document()) break;
+    ASSIGN_OR_RETURN(auto index, query::IndexSpecification::parse(document.as_document(),
+                                                                  ignores_unknown_options));
+    indexes.push_back(std::move(index));
+  }
+  return indexes;
+}
+
+Task<Result<Specifications>> parse_new_indexes(Context& context) {
+  Arguments& arguments = context.request.arguments;
   arguments.require_fields({"indexes"});
   const DocumentView documents = arguments.get_array("indexes");
   const bool ignores_unknown_options = arguments.get_boolean("ignoreUnknownIndexOptions");
   if (!is_commit_quorum_satisfied(arguments.get_value("commitQuorum"))) {
     arguments.refuse_fields({"commitQuorum"});
   }
-  Specifications indexes;
+  auto parse = [bytes = std::string(documents.bytes()), ignores_unknown_options] {
+    return parse_specifications(DocumentView(bytes), ignores_unknown_options);
+  };
+  CO_ASSIGN_OR_RETURN(Specifications indexes,
+                      co_await run_query_step(context.services.runtime, documents.bytes().size(),
+                                              std::move(parse)));
   for (const auto& [position, document] : documents) {
-    if (!document.is_document()) {
-      arguments.record_type_error("indexes", document, "object");
-      break;
-    }
-    ASSIGN_OR_RETURN(auto index, query::IndexSpecification::parse(document.as_document(),
-                                                                  ignores_unknown_options));
-    indexes.push_back(std::move(index));
+    if (document.is_document()) continue;
+    arguments.record_type_error("indexes", document, "object");
+    break;
   }
-  RETURN_IF_ERROR(arguments.finish());
+  CO_RETURN_IF_ERROR(arguments.finish());
   if (indexes.empty())
-    return make_error(ErrorCode::bad_value, "Must specify at least one index to create");
-  return indexes;
+    co_return make_error(ErrorCode::bad_value, "Must specify at least one index to create");
+  co_return indexes;
 }
 
 // Adds those of `indexes` that the collection lacks to `request`.
@@ -191,7 +206,7 @@ Result<query::IndexSpecification> select_expiring_index(const routing::Collectio
 
 Task<Status> run_create_indexes(Context& context) {
   CO_RETURN_IF_ERROR(check_collection_is_writable(context.request.collection_name));
-  CO_ASSIGN_OR_RETURN(const Specifications indexes, parse_new_indexes(context.request.arguments));
+  CO_ASSIGN_OR_RETURN(const Specifications indexes, co_await parse_new_indexes(context));
   bool was_created = false;
   while (true) {
     Result<routing::CollectionMetadata> metadata = co_await read_metadata(context);

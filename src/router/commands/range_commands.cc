@@ -65,7 +65,7 @@ Result<std::string> encode_find_key(const ShardKeyPattern& pattern, DocumentView
   const std::optional<query::PointKey> point = query::select_point_key(filter, pattern);
   if (!point) {
     return make_error(ErrorCode::shard_key_not_found, "no shard key found in find={}",
-                      document::to_json(filter));
+                      document::format_value(filter.as_value()));
   }
   return std::string(point->is_document_key ? pattern.get_shard_key(point->key) : point->key);
 }

@@ -20,6 +20,19 @@ KeyWindows::KeyWindows(std::string filter, const document::ShardKeyPattern& patt
   if (end_index_ <= max_interval_count) return;
   is_divided_ = may_divide && (selection_.is_exact || index_listed_values(pattern));
   selection_.are_document_keys &= is_divided_;
+  if (!is_divided_ && end_index_ > max_undivided_count) merge_intervals();
+}
+
+void KeyWindows::merge_intervals() {
+  const IntervalSet& intervals = selection_.intervals;
+  IntervalSet merged;
+  for (std::size_t index = 0; index < max_interval_count; ++index) {
+    merged.push_back({intervals[index * end_index_ / max_interval_count].min,
+                      intervals[(index + 1) * end_index_ / max_interval_count - 1].max});
+  }
+  selection_ = {std::move(merged)};
+  listed_values_ = {};
+  end_index_ = max_interval_count;
 }
 
 Task<KeyWindows> KeyWindows::plan(Runtime& runtime, std::string_view filter,

@@ -19,6 +19,9 @@ namespace waybill::router {
 class KeyWindows {
  public:
   static constexpr std::size_t max_interval_count = work_sizes::slice_item_count;
+  // A list that cannot be divided and has more keys is merged into max_interval_count intervals,
+  // because each loop on its way copies it. A shard derives the list again in the background.
+  static constexpr std::size_t max_undivided_count = 16'384;
 
   KeyWindows() = default;
   // Plans one window unless `may_divide`. Takes time in proportion to the filter's size.
@@ -61,6 +64,7 @@ class KeyWindows {
 
   // Fills listed_values_, or returns false if the filter has no such $in at its top level.
   bool index_listed_values(const document::ShardKeyPattern& pattern);
+  void merge_intervals();
 
   // On the heap, so that views survive a move.
   std::unique_ptr<const std::string> filter_;

@@ -25,10 +25,11 @@ std::int64_t count_used_steps() {
 }  // namespace
 
 PipelineSource::PipelineSource(Runtime& runtime, std::unique_ptr<DocumentSource> input,
-                               query::Pipeline pipeline)
+                               query::Pipeline pipeline, std::size_t stage_bytes)
     : runtime_(runtime),
       input_(std::move(input)),
-      state_(std::make_shared<State>(std::move(pipeline))) {}
+      state_(std::make_shared<State>(std::move(pipeline))),
+      state_bytes_(stage_bytes) {}
 
 PipelineSource::~PipelineSource() {
   if (state_bytes_ > max_inline_bytes) destroy_in_background(runtime_, std::move(state_));

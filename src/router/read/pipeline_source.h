@@ -13,7 +13,9 @@ namespace waybill::router {
 // background, because a stage can take long on one document and cannot be repeated.
 class PipelineSource final : public DocumentSource {
  public:
-  PipelineSource(Runtime& runtime, std::unique_ptr<DocumentSource> input, query::Pipeline pipeline);
+  // `pipeline` was compiled from `stage_bytes` of BSON.
+  PipelineSource(Runtime& runtime, std::unique_ptr<DocumentSource> input, query::Pipeline pipeline,
+                 std::size_t stage_bytes);
   ~PipelineSource() override;
 
   Task<Status> fetch_documents(Context& context, std::size_t requested_count,
@@ -44,7 +46,7 @@ class PipelineSource final : public DocumentSource {
   std::unique_ptr<DocumentSource> input_;
   std::shared_ptr<State> state_;
   // The most that state_ has held.
-  std::size_t state_bytes_ = 0;
+  std::size_t state_bytes_;
   bool is_first_fetch_ = true;
 };
 

@@ -143,7 +143,7 @@ Task<Result<std::unique_ptr<DocumentSource>>> open_source(
   CO_ASSIGN_OR_RETURN(query::Pipeline pipeline, co_await compile_stages<query::Pipeline>(
                                                     context, plan, plan.router_stages, compile));
   co_return std::make_unique<PipelineSource>(context.services.runtime, std::move(source),
-                                             std::move(pipeline));
+                                             std::move(pipeline), plan.router_stages.size());
 }
 
 }  // namespace waybill::router

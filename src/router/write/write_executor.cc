@@ -89,6 +89,8 @@ class WriteExecutor {
   // Set once the first pending statement, if it is large, has waited for its turn.
   std::optional<LargeStatementQueues::Permit> large_permit_;
   bool needs_revalidation_ = false;
+  // Of the filters that this round has parsed, and of their intervals. It bounds the round's time.
+  std::size_t planned_bytes_ = 0;
   // The result of the last revalidation. After one that found no collection, a config follower may
   // still supply the dropped incarnation's table.
   CollectionView revalidated_view_;
@@ -156,6 +158,7 @@ Result<ShardBatches> WriteExecutor::plan_round(const CollectionView& view) {
   Result<ShardBatches> round = ShardBatches();
   ShardBatches& batches = *round;
   needs_revalidation_ = false;
+  planned_bytes_ = 0;
   std::size_t statement_count = 0;
   std::size_t bytes = 0;
   for (std::size_t index = first_pending_index_; index < command_.statements.size(); ++index) {
@@ -185,8 +188,9 @@ Result<ShardBatches> WriteExecutor::plan_round(const CollectionView& view) {
     batch->request.mutable_statements()->AddAllocated(message.release());
     bytes += statement.document.bytes().size() + statement.filter.bytes().size();
     if (++statement_count >= options.write_round_statement_count ||
-        bytes >= options.write_round_bytes)
+        bytes >= options.write_round_bytes || planned_bytes_ >= work_sizes::slice_bytes) {
       break;
+    }
   }
   return round;
 }
@@ -226,7 +230,11 @@ Result<std::optional<ShardId>> WriteExecutor::target_statement(const CollectionV
     // Running alone, it is planned in the background.
     return std::nullopt;
   } else {
+    const query::WorkBudget budget(Scheduler::get_quantum());
     selection = select_routed_keys(statement.filter, *view.pattern);
+    if (query::WorkBudget::is_exhausted()) return std::nullopt;
+    planned_bytes_ += statement.filter.bytes().size() +
+                      selection.intervals.size() * sizeof(document::KeyInterval);
     context_.profile.selects_all_keys |= selection.has_all_keys();
   }
   const std::vector<ShardPart> parts =

@@ -34,6 +34,7 @@ class CompiledStatement {
 
   const messages::Statement& get_statement() const { return *statement_; }
   Input get_input() const { return input_; }
+  void set_input(Input input) { input_ = input; }
   // Of the BSON that `compile` reads.
   std::size_t get_byte_count() const;
   PlanRequest make_plan_request() const;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "query/key_selection.h"
 #include "query/work_budget.h"
 #include "shard/execution/sole_document.h"
 #include "shard/index/index_entry.h"
@@ -27,6 +28,12 @@ Result<DocumentCursor> DocumentCursor::open(const Collection& collection,
   ASSIGN_OR_RETURN(cursor.plan_, collection.schema->indexes.plan_scan(plan_request));
   if (cursor.plan_.index != nullptr) {
     cursor.prefix_ = collection.schema->make_index_prefix(cursor.plan_.index->get_id());
+  } else if (cursor.intervals_.size() > 1 &&
+             plan_request.filter.bytes().size() > work_sizes::piece_bytes) {
+    // A router merges the intervals of a long list of keys; see KeyWindows.
+    cursor.intervals_ = document::intersect_interval_sets(
+        cursor.intervals_,
+        query::select_keys(plan_request.filter, collection.schema->pattern).intervals);
   }
   return cursor;
 }
@@ -366,8 +373,7 @@ Result<bool> DocumentCursor::is_in_last_batch(std::string_view key,
     ASSIGN_OR_RETURN(entry, find_first_entry(key, document));
   }
   if (!entry || !remaining_before_batch_.contains(*entry)) return false;
-  if (!is_complete_ && remaining_.contains(*entry)) return false;
-  return matcher_.matches(DocumentView(document));
+  return is_complete_ || !remaining_.contains(*entry);
 }
 
 }  // namespace waybill::shard

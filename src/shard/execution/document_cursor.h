@@ -29,6 +29,7 @@ class DocumentCursor {
   DocumentCursor(std::shared_ptr<const Schema> schema, std::vector<KeyInterval> intervals);
 
   const std::shared_ptr<const Schema>& get_schema() const { return schema_; }
+  const query::Matcher& get_matcher() const { return matcher_; }
   const ScanPlan& get_plan() const { return plan_; }
   storage::KeyRange get_document_range() const;
 
@@ -62,7 +63,7 @@ class DocumentCursor {
   bool was_visit_interrupted() const { return was_visit_interrupted_; }
   // For is_in_last_batch, the reads from here on form one batch.
   void begin_batch() { remaining_before_batch_ = remaining_; }
-  // True if the last batch would have visited this document, had its state held it.
+  // True if the last batch would have examined this document, had its state held it.
   Result<bool> is_in_last_batch(std::string_view key, std::string_view document) const;
 
   std::uint64_t get_examined_document_count() const { return examined_document_count_; }

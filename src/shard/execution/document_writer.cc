@@ -311,6 +311,12 @@ Task<Status> compile_statement(LogContext& context, std::shared_ptr<CompiledStat
                                        [statement] { return statement->compile(); });
 }
 
+void release_statement(LogContext& context, std::shared_ptr<CompiledStatement>& statement) {
+  if (statement && statement->get_byte_count() > context.options.slice_bytes)
+    destroy_in_background(context.runtime, std::move(statement));
+  statement.reset();
+}
+
 Result<StatementResult> DocumentWriter::stage_statement(
     WriteBatch& write_batch, const Collection& collection,
     std::shared_ptr<CompiledStatement> statement, std::string_view key, storage::Value document) {

@@ -21,6 +21,8 @@ class Statistics;
 
 // CompiledStatement::compile, in the background if the statement is large or slow.
 Task<Status> compile_statement(LogContext& context, std::shared_ptr<CompiledStatement> statement);
+// Resets `statement`, which may be null, and destroys a large one in the background.
+void release_statement(LogContext& context, std::shared_ptr<CompiledStatement>& statement);
 
 class DocumentWriter {
  public:

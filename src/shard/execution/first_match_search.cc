@@ -2,6 +2,8 @@
 
 #include <limits>
 
+#include "query/work_budget.h"
+
 namespace waybill::shard {
 namespace {
 
@@ -14,15 +16,44 @@ constexpr std::size_t sorted_batch_matches = 4;
 
 Status FirstMatchSearch::restart_search(const Collection& collection, const KeyAccess& access) {
   earlier_match_ = {};
-  ASSIGN_OR_RETURN(sort_, query::Sort::compile(plan_request_.sort));
-  ASSIGN_OR_RETURN(
-      cursor_, DocumentCursor::open(collection, get_covered_intervals(collection, access), matcher_,
-                                    plan_request_));
-  return {};
+  ASSIGN_OR_RETURN(sort_, query::Sort::compile(statement_->make_plan_request().sort));
+  return cursor_.open(collection, get_covered_intervals(collection, access),
+                      StatementCursor::Order::planned);
 }
 
-Result<FirstMatchSearch::Match> FirstMatchSearch::find_best_match() const {
-  ASSIGN_OR_RETURN(const MatchBatch::Matches matches, batch_.get_latest_matches());
+Result<bool> FirstMatchSearch::match_document(const std::string& key,
+                                              const storage::Value& document) {
+  if (const auto known = verdicts_.find(key); known != verdicts_.end()) {
+    const Verdict& verdict = known->second;
+    if (verdict.document == document || *verdict.document == *document) return verdict.is_match;
+  }
+  if (!query::WorkBudget::is_exhausted()) {
+    Result<bool> is_match = statement_->get_matcher().matches(DocumentView(*document));
+    if (!query::WorkBudget::is_exhausted()) return is_match;
+  }
+  undecided_.emplace(key, Verdict{document});
+  return false;
+}
+
+Task<> FirstMatchSearch::decide_in_background() {
+  Runtime& runtime = context_.runtime;
+  if (get_work_class(runtime) == WorkClass::point) set_work_class(runtime, WorkClass::bulk);
+  auto decide = [matcher = statement_->get_matcher(), verdicts = std::exchange(undecided_, {})](
+                    const CancellationFlag& is_cancelled) mutable {
+    for (auto& [key, verdict] : verdicts) {
+      if (!is_cancelled) verdict.is_match = matcher.matches(DocumentView(*verdict.document));
+    }
+    return std::move(verdicts);
+  };
+  Verdicts verdicts = co_await run_in_background(runtime, ThreadPool::scan, std::move(decide));
+  verdicts.merge(verdicts_);
+  verdicts_ = std::move(verdicts);
+}
+
+Result<FirstMatchSearch::Match> FirstMatchSearch::find_best_match() {
+  ASSIGN_OR_RETURN(
+      const MatchBatch::Matches matches,
+      batch_.get_latest_matches({}, std::bind_front(&FirstMatchSearch::match_document, this)));
   Match best = earlier_match_;
   for (const auto& [key, document] : matches) {
     ASSIGN_OR_RETURN(std::string sort_key, sort_.get_sort_key(DocumentView(*document)));
@@ -31,23 +62,27 @@ Result<FirstMatchSearch::Match> FirstMatchSearch::find_best_match() const {
   return best;
 }
 
-Result<bool> FirstMatchSearch::reload_match(WriteBatch& write_batch, Match& match) const {
+Result<bool> FirstMatchSearch::reload_match(WriteBatch& write_batch, Match& match) {
   ASSIGN_OR_RETURN(match.document,
                    write_batch.read(cursor_->get_schema()->make_document_key(match.key)));
   if (!match.document) return false;
   const DocumentView document(*match.document);
   ASSIGN_OR_RETURN(const std::string sort_key, sort_.get_sort_key(document));
   if (sort_key != match.sort_key) return false;
-  return matcher_.matches(document);
+  return match_document(match.key, match.document);
 }
 
 Result<std::optional<FirstMatchSearch::Match>> FirstMatchSearch::evaluate(
     WriteBatch& write_batch, const Collection& collection, const KeyAccess& access) {
-  if (!cursor_ || cursor_->get_schema() != collection.schema) {
+  RETURN_IF_ERROR(std::exchange(planning_status_, {}));
+  undecided_.clear();
+  if (!cursor_.is_open_for(collection)) {
     RETURN_IF_ERROR(restart_search(collection, access));
     return std::nullopt;
   }
+  std::optional<query::WorkBudget> budget(std::in_place, MatchBatch::max_filter_duration);
   ASSIGN_OR_RETURN(Match best, find_best_match());
+  if (!undecided_.empty()) return std::nullopt;
   const bool is_found = !best.key.empty();
   if (!cursor_->is_complete() && !(is_found && cursor_->get_plan().is_sorted)) {
     earlier_match_ = {std::move(best.key), std::move(best.sort_key), nullptr};
@@ -55,7 +90,9 @@ Result<std::optional<FirstMatchSearch::Match>> FirstMatchSearch::evaluate(
   }
   if (is_found && !best.document) {
     ASSIGN_OR_RETURN(const bool is_unchanged, reload_match(write_batch, best));
+    if (!undecided_.empty()) return std::nullopt;
     if (!is_unchanged) {
+      budget.reset();
       RETURN_IF_ERROR(restart_search(collection, access));
       return std::nullopt;
     }
@@ -63,10 +100,20 @@ Result<std::optional<FirstMatchSearch::Match>> FirstMatchSearch::evaluate(
   return best;
 }
 
-Task<Status> FirstMatchSearch::read_batch(LogContext& context) {
-  return batch_.read_batch(context, *cursor_,
-                           cursor_->get_plan().is_sorted ? sorted_batch_matches
-                                                         : std::numeric_limits<std::size_t>::max());
+Task<Status> FirstMatchSearch::advance() {
+  if (!undecided_.empty()) {
+    co_await decide_in_background();
+    co_return Status();
+  }
+  if (cursor_.is_deferred()) {
+    planning_status_ = co_await cursor_.open_in_background();
+    if (!planning_status_.ok()) co_return Status();
+  }
+  verdicts_.clear();
+  const std::size_t max_matches = cursor_->get_plan().is_sorted
+                                      ? sorted_batch_matches
+                                      : std::numeric_limits<std::size_t>::max();
+  co_return co_await batch_.read_batch(context_, *cursor_, max_matches);
 }
 
 }  // namespace waybill::shard

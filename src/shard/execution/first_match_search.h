@@ -1,17 +1,20 @@
 #pragma once
 
+#include <map>
+#include <memory>
 #include <optional>
 #include <string>
 
 #include "query/sort.h"
 #include "shard/execution/match_batch.h"
+#include "shard/execution/statement_cursor.h"
 #include "shard/ownership/ownership_check.h"
 #include "shard/state/write_batch.h"
 
 namespace waybill::shard {
 
 // Finds the first document, in sort order, that a single-document write matches. The caller
-// alternates `evaluate`, in a step, with read_batch until there is an outcome.
+// alternates `evaluate`, in a step, with `advance` until there is an outcome.
 class FirstMatchSearch {
  public:
   struct Match {
@@ -21,30 +24,47 @@ class FirstMatchSearch {
     storage::Value document;
   };
 
-  // The BSON that `plan_request` views must outlive the search.
-  FirstMatchSearch(query::Matcher matcher, const PlanRequest& plan_request)
-      : matcher_(std::move(matcher)), plan_request_(plan_request) {}
+  // `evaluate` requires a compiled `statement`.
+  FirstMatchSearch(LogContext& context, const std::shared_ptr<const CompiledStatement>& statement)
+      : context_(context), statement_(statement), cursor_(context, statement) {}
 
-  // Returns the outcome in the latest state, or nullopt if another batch must be read.
+  // Returns the outcome in the latest state, or nullopt if `advance` must run first.
   Result<std::optional<Match>> evaluate(WriteBatch& write_batch, const Collection& collection,
                                         const KeyAccess& access);
-  // Must start with no suspension after `evaluate`.
-  Task<Status> read_batch(LogContext& context);
+  // Reads the next batch, or evaluates the filter where the step could not. Must start with no
+  // suspension after `evaluate`.
+  Task<Status> advance();
   // See DocumentCursor::add_profile.
   template <typename Reply>
   void add_profile(Reply& reply) const {
-    if (cursor_) cursor_->add_profile(reply);
+    if (cursor_.is_open()) cursor_->add_profile(reply);
   }
 
  private:
-  Status restart_search(const Collection& collection, const KeyAccess& access);
-  Result<Match> find_best_match() const;
-  Result<bool> reload_match(WriteBatch& write_batch, Match& match) const;
+  // The filter's result for one version of a document.
+  struct Verdict {
+    storage::Value document;
+    Result<bool> is_match = false;
+  };
+  using Verdicts = std::map<std::string, Verdict>;
 
-  query::Matcher matcher_;
-  PlanRequest plan_request_;
+  Status restart_search(const Collection& collection, const KeyAccess& access);
+  // Returns false, and adds to undecided_, once the live WorkBudget is exhausted.
+  Result<bool> match_document(const std::string& key, const storage::Value& document);
+  Result<Match> find_best_match();
+  Result<bool> reload_match(WriteBatch& write_batch, Match& match);
+  Task<> decide_in_background();
+
+  LogContext& context_;
+  std::shared_ptr<const CompiledStatement> statement_;
   query::Sort sort_;
-  std::optional<DocumentCursor> cursor_;
+  StatementCursor cursor_;
+  // Of a deferred plan, for the next step to report.
+  Status planning_status_;
+  // The changed documents on which the last step did not evaluate the filter, and the results of
+  // the background jobs since the last batch.
+  Verdicts undecided_;
+  Verdicts verdicts_;
   // An upsert must see a document that another inserts behind the cursor.
   MatchBatch batch_{MatchBatch::Scope::all_batches};
   // The best of the earlier batches, without its document, which may since have changed.

@@ -1,19 +1,29 @@
-#include "shard/execution/compiled_statement.h"
+#include "shard/execution/document_writer.h"
 #include "shard/execution/first_match_search.h"
 #include "shard/execution/write_command.h"
 #include "shard/execution/writes.h"
 
 namespace waybill::shard {
+namespace {
 
-Task<Result<messages::LocateReply>> locate_document(WriteContext& context,
-                                                    const messages::LocateRequest& request) {
-  WriteCommand command(context, request.header(), request.identity(), request.let_variables());
-  const PlanRequest plan_request{.filter = document::DocumentView(request.filter()),
-                                 .sort = document::DocumentView(request.sort()),
-                                 .hint = get_hint(request.hint())};
-  CO_ASSIGN_OR_RETURN(query::Matcher matcher,
-                      query::Matcher::compile(plan_request.filter, command.get_query_context()));
-  FirstMatchSearch search(std::move(matcher), plan_request);
+// Returns the delete that has the same match, for background jobs to share.
+std::shared_ptr<const messages::WriteRequest> take_query(messages::LocateRequest& request) {
+  auto query = std::make_shared<messages::WriteRequest>();
+  query->set_let_variables(std::move(*request.mutable_let_variables()));
+  messages::Statement& statement = *query->add_statements();
+  statement.set_kind(messages::STATEMENT_KIND_DELETE);
+  statement.set_filter(std::move(*request.mutable_filter()));
+  statement.set_sort(std::move(*request.mutable_sort()));
+  statement.set_hint(std::move(*request.mutable_hint()));
+  return query;
+}
+
+Task<Result<messages::LocateReply>> search_document(WriteCommand& command,
+                                                    const messages::LocateRequest& request,
+                                                    std::shared_ptr<CompiledStatement> statement) {
+  WriteContext& context = command.get_context();
+  CO_RETURN_IF_ERROR(co_await compile_statement(context, statement));
+  FirstMatchSearch search(context, statement);
 
   // The attempt must reach every owner of every key, so any fence delays the request.
   const KeyInterval all_keys;
@@ -43,13 +53,27 @@ Task<Result<messages::LocateReply>> locate_document(WriteContext& context,
   };
   CO_RETURN_IF_ERROR(co_await command.run_step(access, step));
   while (!reply) {
-    CO_RETURN_IF_ERROR(co_await search.read_batch(context));
+    CO_RETURN_IF_ERROR(co_await search.advance());
     CO_RETURN_IF_ERROR(co_await command.run_step(access, step));
   }
   CO_RETURN_IF_ERROR(co_await command.wait_for_commit());
   search.add_profile(*reply);
   reply->set_operation_time(to_underlying(context.replica.get_applied_time()));
   co_return *std::move(reply);
+}
+
+}  // namespace
+
+Task<Result<messages::LocateReply>> locate_document(WriteContext& context,
+                                                    messages::LocateRequest& request) {
+  const std::shared_ptr<const messages::WriteRequest> query = take_query(request);
+  WriteCommand command(context, request.header(), request.identity(), query->let_variables());
+  auto statement = std::make_shared<CompiledStatement>(
+      std::shared_ptr<const messages::Statement>(query, &query->statements(0)),
+      command.get_query_context(), CompiledStatement::Input::match);
+  Result<messages::LocateReply> reply = co_await search_document(command, request, statement);
+  release_statement(context, statement);
+  co_return reply;
 }
 
 }  // namespace waybill::shard

@@ -59,6 +59,13 @@ bool MatchBatch::retains_less_than(std::size_t document_count, std::size_t byte_
 }
 
 Result<MatchBatch::Matches> MatchBatch::get_latest_matches(std::string_view min_key) const {
+  return get_latest_matches(min_key, [&](const std::string& /*key*/, const storage::Value& value) {
+    return cursor_->get_matcher().matches(document::DocumentView(*value));
+  });
+}
+
+Result<MatchBatch::Matches> MatchBatch::get_latest_matches(std::string_view min_key,
+                                                           Filter filter) const {
   RETURN_IF_ERROR(Status(filter_status_));
   Matches matches(scanned_matches_.lower_bound(min_key), scanned_matches_.end());
   const std::size_t prefix_size = cursor_->get_schema()->document_prefix.size();
@@ -67,7 +74,9 @@ Result<MatchBatch::Matches> MatchBatch::get_latest_matches(std::string_view min_
     if (key < min_key) continue;
     matches.erase(key);
     if (!document) continue;
-    ASSIGN_OR_RETURN(const bool is_match, cursor_->is_in_last_batch(key, *document));
+    ASSIGN_OR_RETURN(const bool is_in_batch, cursor_->is_in_last_batch(key, *document));
+    if (!is_in_batch) continue;
+    ASSIGN_OR_RETURN(const bool is_match, filter(key, document));
     if (is_match) matches.emplace(std::move(key), document);
   }
   return matches;

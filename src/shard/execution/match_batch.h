@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <functional>
 #include <optional>
 
@@ -20,6 +22,13 @@ class MatchBatch {
   // It owns what it uses.
   using Consumer = std::function<bool(std::string_view key, std::string_view document)>;
 
+  // Decides whether a changed document is a match.
+  using Filter = absl::FunctionRef<Result<bool>(const std::string& key, const storage::Value&)>;
+
+  // How long one step may evaluate a client's filter on changed documents. It exceeds a quantum,
+  // because more documents change while a background job evaluates them.
+  static constexpr Duration max_filter_duration = 5ms;
+
   // The keys in which a document that changes during a batch counts as a match of that batch.
   enum class Scope : std::uint8_t { last_batch, all_batches };
 
@@ -39,6 +48,8 @@ class MatchBatch {
   // Omits the keys below `min_key`. Also returns the error of a filter that failed on a scanned
   // document.
   Result<Matches> get_latest_matches(std::string_view min_key = {}) const;
+  // For a client's filter, which can be too slow for the loop: `filter` replaces the cursor's.
+  Result<Matches> get_latest_matches(std::string_view min_key, Filter filter) const;
   // True if the document may differ from the scanned one.
   bool is_changed(std::string_view key) const;
 

@@ -4,8 +4,10 @@
 #include <limits>
 
 #include "messages/write_error.h"
+#include "query/work_budget.h"
 #include "shard/execution/document_writer.h"
 #include "shard/execution/match_batch.h"
+#include "shard/execution/statement_cursor.h"
 
 namespace waybill::shard {
 namespace {
@@ -25,7 +27,8 @@ class MultiWrite {
         write_batch_(command.get_write_batch()),
         context_(command.get_context()),
         statement_(compiled->get_statement()),
-        compiled_(std::move(compiled)) {}
+        compiled_(std::move(compiled)),
+        cursor_(context_, compiled_) {}
 
   Task<Result<StatementResult>> execute(messages::WriteReply& reply) {
     const std::vector<KeyInterval> requested = decode_intervals(statement_.intervals());
@@ -37,7 +40,9 @@ class MultiWrite {
     };
     while (true) {
       Status status = co_await command_.run_step(access, step);
-      if (planning_error_) co_return messages::make_failed_result(*std::move(planning_error_));
+      if (status.ok() && cursor_.is_deferred())
+        planning_status_ = co_await cursor_.open_in_background();
+      if (!planning_status_.ok()) co_return messages::make_failed_result(planning_status_.error());
       CO_RETURN_IF_ERROR(std::move(status));
       if (result_) {
         cursor_->add_profile(reply);
@@ -58,25 +63,31 @@ class MultiWrite {
 
   Status run_step(const Collection& collection, WriteSession& session,
                   const std::vector<KeyInterval>& intervals) {
-    const bool is_planned = cursor_ && cursor_->get_schema() == collection.schema;
+    const bool is_planned = cursor_.is_open_for(collection);
     // Records cover document keys, so another order serves only if one batch finds every match.
     if (!is_planned || (!cursor_->is_complete() && !is_in_key_order())) {
-      PlanRequest request = compiled_->make_plan_request();
-      if (is_planned) request = {.required_index_id = 0};
-      Result<DocumentCursor> cursor =
-          DocumentCursor::open(collection, intervals, compiled_->get_matcher(), request);
+      using enum StatementCursor::Order;
+      planning_status_ = cursor_.open(collection, intervals, is_planned ? by_key : planned);
       unrecorded_key_.clear();
-      if (cursor.ok()) {
-        cursor_ = *std::move(cursor);
-      } else {
-        planning_error_ = std::move(cursor).error();
-      }
       return {};
     }
     ASSIGN_OR_RETURN(StatementResult result, apply_batch(collection, session, intervals));
     // The next step finds this one's counts in its records.
     if (!is_batch_unfinished_) result_ = std::move(result);
     return {};
+  }
+
+  // Returns the latest matches. With a slow filter, every changed document is returned.
+  Result<MatchBatch::Matches> find_candidates() {
+    const query::WorkBudget budget(MatchBatch::max_filter_duration);
+    const auto may_match = [&](const std::string& /*key*/,
+                               const storage::Value& document) -> Result<bool> {
+      if (is_filter_slow_) return true;
+      Result<bool> is_match = compiled_->get_matcher().matches(document::DocumentView(*document));
+      is_filter_slow_ = query::WorkBudget::is_exhausted();
+      return is_filter_slow_ ? true : std::move(is_match);
+    };
+    return batch_.get_latest_matches(unrecorded_key_, may_match);
   }
 
   Result<StatementResult> apply_batch(const Collection& collection, WriteSession& session,
@@ -86,7 +97,7 @@ class MultiWrite {
     ASSIGN_OR_RETURN(const WriteSession::IntervalResults earlier,
                      session.find_interval_results(statement_.index(), hull));
     std::string end = earlier.complete_below;
-    const Result<MatchBatch::Matches> matches = batch_.get_latest_matches(unrecorded_key_);
+    const Result<MatchBatch::Matches> matches = find_candidates();
     if (matches.ok() && !cursor_->is_complete()) end = std::min(end, cursor_->get_position());
 
     StatementResult total;
@@ -135,6 +146,10 @@ class MultiWrite {
         piece.max = unrecorded_key_ = key;
         break;
       }
+      // The statement evaluates a slow filter in the background, under the document's lock.
+      using Input = CompiledStatement::Input;
+      compiled_->set_input(is_filter_slow_ && batch_.is_changed(key) ? Input::candidate
+                                                                     : Input::match);
       Result<StatementResult> outcome = context_.document_writer.stage_statement(
           write_batch_, collection, compiled_, key, document);
       if (outcome.ok()) {
@@ -155,9 +170,10 @@ class MultiWrite {
   WriteContext& context_;
   const messages::Statement& statement_;
   std::shared_ptr<CompiledStatement> compiled_;
-  std::optional<DocumentCursor> cursor_;
+  StatementCursor cursor_;
   MatchBatch batch_;
-  std::optional<Error> planning_error_;
+  Status planning_status_;
+  bool is_filter_slow_ = false;
   std::optional<StatementResult> result_;
   // In this step, whose first match is always written.
   bool has_applied_match_ = false;

@@ -1,3 +1,5 @@
+#include <absl/cleanup/cleanup.h>
+
 #include "messages/query_context.h"
 #include "query/work_budget.h"
 #include "shard/execution/compiled_statement.h"
@@ -33,7 +35,7 @@ struct Scan {
 
   std::size_t get_expression_bytes() const {
     return request.filter().size() + request.projection().size() + request.stages().size() +
-           request.let_variables().size();
+           request.let_variables().size() + request.sort().size();
   }
 
   bool is_planned_for(const Collection& collection) const {
@@ -120,7 +122,11 @@ Task<Status> admit_scan(ReadContext& context, const std::shared_ptr<Scan>& scan,
 Task<Result<ScanOutput::Reply>> scan_documents(ReadContext& context,
                                                messages::ScanRequest& request) {
   Runtime& runtime = context.runtime;
-  const auto scan = std::make_shared<Scan>(std::move(request), context.options);
+  auto scan = std::make_shared<Scan>(std::move(request), context.options);
+  const absl::Cleanup release_scan = [&] {
+    if (scan->get_expression_bytes() > context.options.slice_bytes)
+      destroy_in_background(runtime, std::move(scan));
+  };
   scan->query_context = messages::make_query_context(runtime, scan->request.let_variables());
   scan->is_slow = scan->get_expression_bytes() >= context.options.large_document_bytes;
   const MonotonicTime deadline = context.ownership_check.get_deadline(scan->request.header());

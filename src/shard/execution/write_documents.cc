@@ -48,6 +48,9 @@ class StatementBatch {
         request_(*shared_request_),
         command_(context, request_.header(), request_.identity(), request_.let_variables()),
         write_batch_(command_.get_write_batch()) {}
+  StatementBatch(const StatementBatch&) = delete;
+  StatementBatch& operator=(const StatementBatch&) = delete;
+  ~StatementBatch() { release_statement(context_, compiled_); }
 
   Task<Result<messages::WriteReply>> execute() {
     Status status = validate_request(request_);
@@ -85,6 +88,7 @@ class StatementBatch {
   const std::shared_ptr<CompiledStatement>& get_compiled_statement(Input input) {
     if (!compiled_ || &compiled_->get_statement() != &get_statement() ||
         compiled_->get_input() != input) {
+      release_statement(context_, compiled_);
       compiled_ = std::make_shared<CompiledStatement>(
           std::shared_ptr<const Statement>(shared_request_, &get_statement()),
           command_.get_query_context(), input);
@@ -243,7 +247,7 @@ class StatementBatch {
     const KeyAccess access{.intervals = intervals, .is_write = true};
     const std::shared_ptr<CompiledStatement> compiled = get_compiled_statement(Input::match);
     const Status syntax = co_await compile_statement(context_, compiled);
-    FirstMatchSearch search(compiled->get_matcher(), compiled->make_plan_request());
+    FirstMatchSearch search(context_, compiled);
 
     const auto step = [&](const Collection& collection, WriteSession& session) -> Status {
       ASSIGN_OR_RETURN(const bool is_repeat, answer_from_record(session));
@@ -266,7 +270,7 @@ class StatementBatch {
         search.add_profile(reply_);
         co_return Status();
       }
-      CO_RETURN_IF_ERROR(co_await search.read_batch(context_));
+      CO_RETURN_IF_ERROR(co_await search.advance());
     }
   }
 

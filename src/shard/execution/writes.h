@@ -21,11 +21,10 @@ struct WriteContext : LogContext {
   rpc::Server& server;
 };
 
-// Takes the content of `request`.
+// These take the content of `request`.
 Task<Result<messages::WriteReply>> write_documents(WriteContext& context,
                                                    messages::WriteRequest& request);
-
 Task<Result<messages::LocateReply>> locate_document(WriteContext& context,
-                                                    const messages::LocateRequest& request);
+                                                    messages::LocateRequest& request);
 
 }  // namespace waybill::shard

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "document/path.h"
+#include "query/work_budget.h"
 
 namespace waybill::shard {
 namespace {
@@ -33,18 +34,18 @@ bool can_lack_null_key(const query::IndexSpecification& index, const IndexField&
 
 // Returns the values of which a matching document has at least one as a key.
 ValueBounds get_predicate_bounds(const MatchNode& predicate) {
-  ValueBounds bounds;
   if (predicate.kind == MatchKind::element_match_value) {
+    query::BoundsIntersection values;
     for (const MatchNode& condition : query::get_conjuncts(predicate.children.front())) {
-      bounds = bounds.intersect(ValueBounds::find_superset(condition));
+      values.add_set(ValueBounds::find_superset(condition));
     }
-    return bounds;
+    return values.take_result();
   }
   // A range from MinKey or to MaxKey also matches an array as a whole, which is not a key.
   const document::BsonType type = predicate.operand.type();
   const bool is_extreme =
       type == document::BsonType::min_key || type == document::BsonType::max_key;
-  return is_extreme && predicate.kind != MatchKind::equal ? bounds
+  return is_extreme && predicate.kind != MatchKind::equal ? ValueBounds()
                                                           : ValueBounds::find_superset(predicate);
 }
 
@@ -73,8 +74,25 @@ bool implies_existence(const MatchNode& predicate) {
          !ValueBounds::find_superset(predicate).contains(get_null_key());
 }
 
-// True if every document that matches `premise` certainly matches `conclusion`.
+// Returns false if the budget is exhausted.
+bool charge_steps(std::size_t step_count) {
+  std::int64_t& remaining_steps = query::WorkBudget::get_remaining().match_steps;
+  remaining_steps -= static_cast<std::int64_t>(step_count);
+  return remaining_steps >= 0;
+}
+
+// The time to find the bounds of a predicate, in match steps.
+std::size_t count_bounds_steps(const MatchNode& predicate) {
+  constexpr std::size_t steps_per_value = 8;
+  const query::MatchOperands* operands = predicate.operands.get();
+  return steps_per_value *
+         (operands != nullptr ? operands->values.size() + operands->regexes.size() : 1);
+}
+
+// True if every document that matches `premise` certainly matches `conclusion`. The search is
+// exponential in the depth of both, so it returns false once the budget is exhausted.
 bool implies(const MatchNode& premise, const MatchNode& conclusion) {
+  if (!charge_steps(1)) return false;
   const auto is_implied = [&](const MatchNode& child) { return implies(premise, child); };
   const auto is_implying = [&](const MatchNode& child) { return implies(child, conclusion); };
   if (conclusion.kind == MatchKind::all_of)
@@ -86,6 +104,7 @@ bool implies(const MatchNode& premise, const MatchNode& conclusion) {
   }
   if (premise.kind == MatchKind::all_of) return std::ranges::any_of(premise.children, is_implying);
   if (premise.path != conclusion.path) return false;
+  if (!charge_steps(count_bounds_steps(premise) + count_bounds_steps(conclusion))) return false;
   if (conclusion.kind == MatchKind::exists) return implies_existence(premise);
   if (conclusion.kind == MatchKind::type) {
     return premise.kind == MatchKind::type &&
@@ -98,8 +117,17 @@ bool implies(const MatchNode& premise, const MatchNode& conclusion) {
 
 }  // namespace
 
-IndexPlanner::IndexPlanner(const MatchNode& filter, const query::Sort& sort)
-    : filter_(filter), sort_(sort) {
+std::size_t get_branch_limit(const MatchNode& filter, std::size_t combination_limit) {
+  std::size_t branch_count = 0;
+  for (const MatchNode& predicate : query::get_conjuncts(filter)) {
+    if (predicate.kind == MatchKind::any_of) branch_count += predicate.children.size();
+  }
+  return combination_limit / std::max<std::size_t>(branch_count, 1);
+}
+
+IndexPlanner::IndexPlanner(const MatchNode& filter, const query::Sort& sort,
+                           std::size_t combination_limit)
+    : filter_(filter), sort_(sort), combination_limit_(combination_limit) {
   add_constraints(filter, {});
 }
 
@@ -121,17 +149,19 @@ IndexPlanner::KeyBounds IndexPlanner::get_single_key_bounds(
   std::vector<ValueBounds> bounds(fields.size());
   std::vector<std::size_t> exact_counts(fields.size());
   for (std::size_t index = 0; index < fields.size(); ++index) {
+    query::BoundsIntersection intersection;
     for (const Constraint& constraint : constraints_) {
       if (constraint.path != fields[index].path) continue;
-      const ValueBounds values = get_predicate_bounds(*constraint.predicate);
+      if (!query::WorkBudget::charge_attempt(count_bounds_steps(*constraint.predicate))) break;
+      ValueBounds values = get_predicate_bounds(*constraint.predicate);
       const bool is_exact = constraint.is_top_level && !fields[index].is_hashed &&
                             ValueBounds::find_exact(*constraint.predicate) == values;
       exact_counts[index] += is_exact ? 1 : 0;
-      bounds[index] = bounds[index].intersect(values);
+      intersection.add_set(std::move(values));
     }
-    bounds[index] = encode_bounds(std::move(bounds[index]), fields[index]);
+    bounds[index] = encode_bounds(intersection.take_result(), fields[index]);
   }
-  KeyBounds result{query::combine_bounds(bounds)};
+  KeyBounds result{query::combine_bounds(bounds, combination_limit_)};
   std::size_t exact_count = 0;
   for (std::size_t index = 0; index < result.bounds.bounded_field_count; ++index) {
     exact_count += exact_counts[index];
@@ -211,11 +241,12 @@ ScoredPlan IndexPlanner::plan_key_scan(const document::ShardKeyPattern& pattern)
 // Plans an $or whose every branch bounds the index.
 std::optional<ScoredPlan> IndexPlanner::plan_union(const Index& index) const {
   const query::Sort no_sort;
+  const std::size_t branch_limit = get_branch_limit(filter_, combination_limit_);
   for (const MatchNode& predicate : query::get_conjuncts(filter_)) {
     if (predicate.kind != MatchKind::any_of) continue;
     ScoredPlan result{{.index = &index, .is_sorted = sort_.empty()}, {.selectivity = 1}};
     for (const MatchNode& child : predicate.children) {
-      ScoredPlan branch = IndexPlanner(child, no_sort).plan_index_scan(index);
+      ScoredPlan branch = IndexPlanner(child, no_sort, branch_limit).plan_index_scan(index);
       result.score.selectivity = std::min(result.score.selectivity, branch.score.selectivity);
       if (result.score.selectivity == 0) break;
       std::ranges::move(branch.plan.intervals, std::back_inserter(result.plan.intervals));
@@ -244,7 +275,8 @@ ScoredPlan IndexPlanner::plan_index_scan(const Index& index) const {
     result = ScoredPlan{
         {.index = &index,
          .intervals = exclude_markers(single_key.bounds.intervals),
-         .multikey_intervals = exclude_markers(query::combine_bounds(multikey).intervals),
+         .multikey_intervals =
+             exclude_markers(query::combine_bounds(multikey, combination_limit_).intervals),
          .is_exact = single_key.is_exact,
          .direction = is_reversed ? Direction::descending : Direction::ascending,
          .is_sorted = sort_.empty() || sort_start},
@@ -257,6 +289,7 @@ ScoredPlan IndexPlanner::plan_index_scan(const Index& index) const {
 
 bool IndexPlanner::is_index_complete(const Index& index) const {
   const query::IndexSpecification& specification = index.get_specification();
+  if (specification.partial_filter.empty() && !specification.is_sparse) return true;
   if (!specification.is_sparse) return implies(filter_, index.get_partial_filter());
   return std::ranges::any_of(specification.fields, [&](const IndexField& field) {
     return !has_numeric_component(field.path) &&

@@ -29,16 +29,22 @@ struct ScoredPlan {
   PlanScore score;
 };
 
+// Returns the share of `combination_limit` of each branch of the $or conjuncts of `filter`.
+std::size_t get_branch_limit(const query::MatchNode& filter, std::size_t combination_limit);
+
 // Plans the scans that can answer one filter and sort, which must outlive the planner.
 class IndexPlanner {
  public:
-  IndexPlanner(const query::MatchNode& filter, const query::Sort& sort);
+  // See query::combine_bounds for `combination_limit`.
+  IndexPlanner(const query::MatchNode& filter, const query::Sort& sort,
+               std::size_t combination_limit = query::max_combination_count);
 
   // The plan's intervals are of document keys. Only a branch needs them: the router has already
   // restricted a scan to the filter's keys.
   ScoredPlan plan_key_scan(const document::ShardKeyPattern& pattern) const;
   ScoredPlan plan_index_scan(const Index& index) const;
-  // False if a sparse or partial index can lack matching documents.
+  // False if a sparse or partial index can lack matching documents, or if the proof that it
+  // cannot exceeds the live query::WorkBudget.
   bool is_index_complete(const Index& index) const;
 
  private:
@@ -66,6 +72,7 @@ class IndexPlanner {
 
   const query::MatchNode& filter_;
   const query::Sort& sort_;
+  std::size_t combination_limit_;
   std::vector<Constraint> constraints_;
 };
 

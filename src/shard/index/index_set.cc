@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "document/json.h"
+#include "query/work_budget.h"
 #include "shard/index/index_planner.h"
 
 namespace waybill::shard {
@@ -30,6 +31,7 @@ bool is_usable(const Index& index, const PlanRequest& request) {
 ScoredPlan select_best_plan(const IndexPlanner& planner, ScoredPlan best,
                             std::span<const Index> indexes, const PlanRequest& request) {
   for (const Index& index : indexes) {
+    if (!query::WorkBudget::charge_attempt(0)) break;
     if (!is_usable(index, request) || !planner.is_index_complete(index)) continue;
     ScoredPlan candidate = planner.plan_index_scan(index);
     if (candidate.score > best.score) best = std::move(candidate);
@@ -77,6 +79,7 @@ Result<const Index*> IndexSet::resolve_hint(const PlanRequest& request) const {
 }
 
 Result<ScanPlan> IndexSet::plan_scan(const PlanRequest& request) const {
+  const query::WorkBudget budget;
   const ValueView natural_direction = get_natural_direction(request.hint);
   ASSIGN_OR_RETURN(const query::Sort sort,
                    query::Sort::compile(natural_direction.is_number() && request.sort.empty()
@@ -111,11 +114,12 @@ Result<ScanPlan> IndexSet::plan_scan(const PlanRequest& request) const {
 std::vector<ScanPlan> IndexSet::plan_branches(const query::MatchNode& filter,
                                               const PlanRequest& request) const {
   const query::Sort no_sort;
+  const std::size_t branch_limit = get_branch_limit(filter, query::max_combination_count);
   for (const query::MatchNode& predicate : query::get_conjuncts(filter)) {
     if (predicate.kind != query::MatchKind::any_of || indexes_.empty()) continue;
     std::vector<ScanPlan> branches;
     for (const query::MatchNode& branch : predicate.children) {
-      const IndexPlanner planner(branch, no_sort);
+      const IndexPlanner planner(branch, no_sort, branch_limit);
       ScoredPlan best =
           select_best_plan(planner, planner.plan_key_scan(pattern_), indexes_, request);
       if (best.score.selectivity == 0) break;

@@ -252,8 +252,8 @@ TEST_P(IndexScanTest, ComparisonOfArraysAgreesWithAllKeys) {
     return elements;
   };
   const auto generate_version = [&](const std::string& common_elements) {
-    const std::string array = choose({common_elements, generate_elements(),
-                                      common_elements + ", " + generate_elements(), ""});
+    const std::string array = choose(
+        {common_elements, generate_elements(), common_elements + ", " + generate_elements(), ""});
     const std::string field = choose({"'b': 1", "'b': 1.0", "'b': null", "'d': 1", "'b': [1]"});
     return make_document(random_() % 5 == 0
                              ? fmt::format("{{'_id': 1, 'a': {{'x': [{}]}}, {}}}", array, field)
