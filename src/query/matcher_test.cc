@@ -1,5 +1,6 @@
 #include "query/matcher.h"
 
+#include <fmt/ranges.h>
 #include <gtest/gtest.h>
 
 #include "query/key_selection.h"
@@ -34,6 +35,8 @@ TEST(MatcherTest, FollowsMongoDbSemantics) {
            {"{'a': {'$all': []}}", "{'a': []}", false},
            {"{'a': {'$mod': [4, -1]}}", "{'a': -5.5}", true},
            {"{'a': {'$bitsAllSet': [0, 70]}}", "{'a': -1}", true},
+           {"{'a': {'$bitsAllClear': [1, 9], '$bitsAnySet': 258}}", "{'a': 256}", true},
+           {"{'a': {'$bitsAnyClear': [8, 64]}}", "{'a': -256}", false},
            {"{'a': {'$regex': '^A', '$options': 'i'}}", "{'a': ['x', 'ab']}", true},
            {"{'$nor': [{'a': {'$exists': true}}, {'b': 1}]}", "{'b': 2}", true},
            {"{'$expr': {'$lt': ['$a', '$b']}}", "{'a': 9, 'b': 'text'}", true},
@@ -49,6 +52,16 @@ TEST(MatcherTest, RefusesMalformedAndUnsupportedOperators) {
   }
   EXPECT_EQ(Matcher::compile(Json("{'$where': 'true'}")).error().message,
             "query operator $where is not supported");
+}
+
+TEST(MatcherTest, CountsTheOperandsOfAPredicate) {
+  const auto make_list = [](int count) { return fmt::to_string(fmt::join(std::vector(count, 2), ",")); };
+  const std::string document = fmt::format("{{'a': [{}]}}", make_list(10'000));
+  for (const char* name : {"$type", "$bitsAnySet"}) {
+    const std::string filter = fmt::format("{{'a': {{'{}': [{}]}}}}", name, make_list(10'000));
+    EXPECT_EQ(Matcher::compile(Json(filter))->matches(Json(document)).error().code,
+              ErrorCode::operation_failed);
+  }
 }
 
 TEST(RegexTest, LimitsWork) {

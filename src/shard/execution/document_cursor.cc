@@ -25,6 +25,9 @@ Result<DocumentCursor> DocumentCursor::open(const Collection& collection,
                                      building_ids.data() + building_ids.size()};
   DocumentCursor cursor(collection.schema, std::move(intervals));
   cursor.matcher_ = std::move(matcher);
+  // Planning this much takes about as long as an ordinary batch.
+  constexpr std::size_t filter_bytes_per_batch = 512 * kibibyte;
+  cursor.batch_scale_ += plan_request.filter.bytes().size() / filter_bytes_per_batch;
   ASSIGN_OR_RETURN(cursor.plan_, collection.schema->indexes.plan_scan(plan_request));
   if (cursor.plan_.index != nullptr) {
     cursor.prefix_ = collection.schema->make_index_prefix(cursor.plan_.index->get_id());
@@ -99,7 +102,7 @@ Task<Status> DocumentCursor::read_batch(StoreContext& context, Visitor visitor,
   if (status.ok() && !is_complete_ && !batch.is_ended) {
     if (get_work_class(runtime) == WorkClass::point) set_work_class(runtime, WorkClass::bulk);
     // In its own pool, so that long scans never delay the cache misses of point reads.
-    batch.max_entries = options.scan_batch_entries;
+    batch.max_entries = options.scan_batch_entries * batch_scale_;
     batch.is_last_read = true;
     status = co_await read_in_background(context, ThreadPool::scan, batch);
   }
@@ -133,7 +136,8 @@ Task<Status> DocumentCursor::read_in_background(StoreContext& context, ThreadPoo
   Status status = co_await run_in_background(
       context.runtime, pool, [state, duration = context.options.scan_batch_duration] {
         auto& [cursor, owned_batch] = *state;
-        owned_batch.end_time = owned_batch.runtime->get_deadline_after(duration);
+        owned_batch.end_time =
+            owned_batch.runtime->get_deadline_after(duration * cursor.batch_scale_);
         return cursor.read_entries(owned_batch);
       });
   std::tie(*this, batch) = std::move(*state);

@@ -131,6 +131,8 @@ class DocumentCursor {
   std::vector<KeyInterval> intervals_;
   query::Matcher matcher_;
   ScanPlan plan_;
+  // Multiplies the limits of a batch. Each request plans again, which must not dominate its time.
+  std::size_t batch_scale_ = 1;
   bool needs_documents_ = true;
   bool has_fast_visits_ = false;
   bool allows_empty_batches_ = false;

@@ -8,10 +8,10 @@ namespace {
 Result<DocumentCursor> open_cursor(const CompiledStatement& statement, const Collection& collection,
                                    std::vector<KeyInterval> intervals,
                                    StatementCursor::Order order) {
-  return DocumentCursor::open(collection, std::move(intervals), statement.get_matcher(),
-                              order == StatementCursor::Order::by_key
-                                  ? PlanRequest{.required_index_id = 0}
-                                  : statement.make_plan_request());
+  PlanRequest request = statement.make_plan_request();
+  if (order == StatementCursor::Order::by_key)
+    request = {.filter = request.filter, .required_index_id = 0};
+  return DocumentCursor::open(collection, std::move(intervals), statement.get_matcher(), request);
 }
 
 }  // namespace

@@ -3,8 +3,11 @@
 #include <absl/container/flat_hash_map.h>
 
 #include <algorithm>
+#include <array>
+#include <bit>
 #include <string>
 
+#include "base/identifiers.h"
 #include "document/key_encoding.h"
 
 namespace waybill::shard {
@@ -16,18 +19,40 @@ using Input = ArrayComparisonCache::Input;
 // The versions of the array that have a row, as a bit set.
 enum Versions : std::uint8_t { in_old = 1, in_new = 2, in_both = in_old | in_new };
 
+// Returns the size of a common prefix, which is within one block of the longest.
+std::size_t count_common_bytes(std::string_view left, std::string_view right) {
+  constexpr std::size_t block_bytes = 256;
+  const std::size_t max_count = std::min(left.size(), right.size());
+  std::size_t count = 0;
+  while (count < max_count) {
+    const std::size_t size = std::min(block_bytes, max_count - count);
+    if (left.substr(count, size) != right.substr(count, size)) break;
+    count += size;
+  }
+  return count;
+}
+
 class Comparator {
  public:
-  explicit Comparator(const Input& input) : input_(input), width_(input.suffixes.size()) {}
+  explicit Comparator(const Input& input)
+      : input_(input),
+        width_(input.suffixes.size()),
+        scalar_slots_(
+            std::min(max_slot_count, std::bit_ceil(input.new_array.payload().size() / 8))) {}
 
   std::optional<ArrayComparison> compare_elements() && {
+    const std::string_view old_bytes = input_.old_array.as_document().get_element_bytes();
+    const std::string_view new_bytes = input_.new_array.as_document().get_element_bytes();
+    const std::size_t max_common_bytes = count_common_bytes(old_bytes, new_bytes);
+    std::size_t common_bytes = 0;
     auto old_element = input_.old_array.as_document().begin();
-    auto new_element = input_.new_array.as_document().begin();
     const std::default_sentinel_t end;
-    for (; old_element != end && old_element->value.is_identical(new_element->value);
-         ++old_element, ++new_element) {
+    for (; old_element != end; ++old_element) {
+      if (common_bytes + old_element->get_bytes().size() > max_common_bytes) break;
+      common_bytes += old_element->get_bytes().size();
       if (!add_element(old_element->value, in_both)) return std::nullopt;
     }
+    document::DocumentView::Iterator new_element(new_bytes.data() + common_bytes);
     for (; old_element != end; ++old_element) {
       if (!add_element(old_element->value, in_old)) return std::nullopt;
     }
@@ -44,19 +69,46 @@ class Comparator {
     std::uint8_t versions = 0;
   };
 
+  // A cache entry that spares a repeated element its encoding.
+  struct ScalarSlot {
+    std::array<std::uint64_t, 2> words{};
+    std::optional<std::size_t> row_index;
+  };
+  static constexpr std::size_t max_slot_count = 16'384;
+
   bool add_element(ValueView element, Versions versions) {
+    ScalarSlot* const slot = find_scalar_slot(element);
+    if (slot != nullptr && slot->row_index) return add_row(rows_[*slot->row_index], versions);
     values_.cells.erase(values_.cells.begin(), values_.cells.end());
     if (!query::append_element_rows(element, input_.suffixes, values_).ok()) return false;
     for (std::span<const ValueView> rest(values_.cells); !rest.empty();
          rest = rest.subspan(width_)) {
       const std::span<const ValueView> cells = rest.first(width_);
       if (input_.omits_missing_rows && std::ranges::all_of(cells, &ValueView::is_missing)) continue;
-      Row& row = find_row(cells);
-      row.versions |= versions;
-      if ((versions & in_old) != 0 && !count_row(row, result_.old_version)) return false;
-      if ((versions & in_new) != 0 && !count_row(row, result_.new_version)) return false;
+      if (!add_row(find_row(cells), versions)) return false;
+      if (slot != nullptr) slot->row_index = last_row_index_;
     }
     return true;
+  }
+
+  // Returns null unless `element` is short and no container, so that it gives at most one row.
+  ScalarSlot* find_scalar_slot(ValueView element) {
+    const std::string_view payload = element.payload();
+    if (element.is_container() || payload.size() >= sizeof(ScalarSlot::words)) return nullptr;
+    decltype(ScalarSlot::words) words{};
+    for (std::size_t index = 0; index < payload.size(); ++index)
+      words[index / 8] |= std::uint64_t{static_cast<std::uint8_t>(payload[index])} << index % 8 * 8;
+    // The type and the payload's own bytes determine its size.
+    words[1] |= std::uint64_t{to_underlying(element.type())} << 56;
+    ScalarSlot& slot = scalar_slots_[absl::HashOf(words[0], words[1]) & (scalar_slots_.size() - 1)];
+    if (slot.words[0] != words[0] || slot.words[1] != words[1]) slot = {words};
+    return &slot;
+  }
+
+  bool add_row(Row& row, Versions versions) {
+    row.versions |= versions;
+    return ((versions & in_old) == 0 || count_row(row, result_.old_version)) &&
+           ((versions & in_new) == 0 || count_row(row, result_.new_version));
   }
 
   std::span<const ValueView> get_cells(std::size_t row_index) const {
@@ -111,6 +163,8 @@ class Comparator {
 
   const Input& input_;
   std::size_t width_;
+  // The size is a power of two.
+  std::vector<ScalarSlot> scalar_slots_;
   // The distinct rows, their cells, and their indexes by key.
   std::vector<Row> rows_;
   std::vector<ValueView> cells_;
