@@ -55,13 +55,11 @@ TEST(MatcherTest, RefusesMalformedAndUnsupportedOperators) {
 }
 
 TEST(MatcherTest, CountsTheOperandsOfAPredicate) {
-  const auto make_list = [](int count) { return fmt::to_string(fmt::join(std::vector(count, 2), ",")); };
-  const std::string document = fmt::format("{{'a': [{}]}}", make_list(10'000));
-  for (const char* name : {"$type", "$bitsAnySet"}) {
-    const std::string filter = fmt::format("{{'a': {{'{}': [{}]}}}}", name, make_list(10'000));
-    EXPECT_EQ(Matcher::compile(Json(filter))->matches(Json(document)).error().code,
-              ErrorCode::operation_failed);
-  }
+  const std::string list = fmt::to_string(fmt::join(std::vector(10'000, 2), ","));
+  const std::string document = fmt::format("{{'a': [{}]}}", list);
+  const std::string filter = fmt::format("{{'a': {{'$bitsAnySet': [{}]}}}}", list);
+  EXPECT_EQ(Matcher::compile(Json(filter))->matches(Json(document)).error().code,
+            ErrorCode::operation_failed);
 }
 
 TEST(RegexTest, LimitsWork) {

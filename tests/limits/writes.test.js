@@ -85,6 +85,8 @@ test('the branches of an $or share the limit on combinations of values', async (
 
 test('a slow filter is evaluated in the background on documents that have just changed', async () => {
   const parcels = await createCollection('changed');
+  // Finding a document's entries in this index evaluates a filter too.
+  const hint = await parcels.createIndex({ b: 1 }, { partialFilterExpression: { b: { $gte: 0 } } });
   const sum = { $reduce: { input: { $range: [0, 100_000] }, initialValue: '$n', in: '$$value' } };
   const slow = { $expr: { $eq: [sum, 1] } };
   const primary = await cluster.waitForPrimary('shard0');
@@ -93,7 +95,7 @@ test('a slow filter is evaluated in the background on documents that have just c
   const increments = makeList(documentCount / 2, (index) => ({
     updateOne: { filter: { _id: documentCount - 1 - index }, update: { $inc: { n: 1 } } },
   }));
-  const write = () => parcels.bulkWrite([...increments, { deleteOne: { filter: slow } }]);
+  const write = () => parcels.bulkWrite([...increments, { deleteOne: { filter: slow, hint } }]);
   assert.equal((await runOffLoop(primary, write)).deletedCount, 1);
 
   let isFinished = false;

@@ -16,6 +16,7 @@ constexpr std::size_t sorted_batch_matches = 4;
 
 Status FirstMatchSearch::restart_search(const Collection& collection, const KeyAccess& access) {
   earlier_match_ = {};
+  has_batch_ = false;
   ASSIGN_OR_RETURN(sort_, query::Sort::compile(statement_->make_plan_request().sort));
   return cursor_.open(collection, get_covered_intervals(collection, access),
                       StatementCursor::Order::planned);
@@ -69,6 +70,7 @@ Result<bool> FirstMatchSearch::reload_match(WriteBatch& write_batch, Match& matc
   const DocumentView document(*match.document);
   ASSIGN_OR_RETURN(const std::string sort_key, sort_.get_sort_key(document));
   if (sort_key != match.sort_key) return false;
+  const query::WorkBudget budget(MatchBatch::max_filter_duration);
   return match_document(match.key, match.document);
 }
 
@@ -80,7 +82,7 @@ Result<std::optional<FirstMatchSearch::Match>> FirstMatchSearch::evaluate(
     RETURN_IF_ERROR(restart_search(collection, access));
     return std::nullopt;
   }
-  std::optional<query::WorkBudget> budget(std::in_place, MatchBatch::max_filter_duration);
+  if (!has_batch_) return std::nullopt;
   ASSIGN_OR_RETURN(Match best, find_best_match());
   if (!undecided_.empty()) return std::nullopt;
   const bool is_found = !best.key.empty();
@@ -92,7 +94,6 @@ Result<std::optional<FirstMatchSearch::Match>> FirstMatchSearch::evaluate(
     ASSIGN_OR_RETURN(const bool is_unchanged, reload_match(write_batch, best));
     if (!undecided_.empty()) return std::nullopt;
     if (!is_unchanged) {
-      budget.reset();
       RETURN_IF_ERROR(restart_search(collection, access));
       return std::nullopt;
     }
@@ -107,9 +108,10 @@ Task<Status> FirstMatchSearch::advance() {
   }
   if (cursor_.is_deferred()) {
     planning_status_ = co_await cursor_.open_in_background();
-    if (!planning_status_.ok()) co_return Status();
+    co_return Status();
   }
   verdicts_.clear();
+  has_batch_ = true;
   const std::size_t max_matches = cursor_->get_plan().is_sorted
                                       ? sorted_batch_matches
                                       : std::numeric_limits<std::size_t>::max();

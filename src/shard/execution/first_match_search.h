@@ -31,7 +31,7 @@ class FirstMatchSearch {
   // Returns the outcome in the latest state, or nullopt if `advance` must run first.
   Result<std::optional<Match>> evaluate(WriteBatch& write_batch, const Collection& collection,
                                         const KeyAccess& access);
-  // Reads the next batch, or evaluates the filter where the step could not. Must start with no
+  // Reads the next batch, or does the work that was too slow for the step. Must start with no
   // suspension after `evaluate`.
   Task<Status> advance();
   // See DocumentCursor::add_profile.
@@ -67,6 +67,8 @@ class FirstMatchSearch {
   Verdicts verdicts_;
   // An upsert must see a document that another inserts behind the cursor.
   MatchBatch batch_{MatchBatch::Scope::all_batches};
+  // batch_ is of the current cursor.
+  bool has_batch_ = false;
   // The best of the earlier batches, without its document, which may since have changed.
   Match earlier_match_;
 };

@@ -1,5 +1,7 @@
 #include "shard/execution/match_batch.h"
 
+#include "query/work_budget.h"
+
 namespace waybill::shard {
 
 Task<Status> MatchBatch::read_batch(LogContext& context, DocumentCursor& cursor,
@@ -59,13 +61,32 @@ bool MatchBatch::retains_less_than(std::size_t document_count, std::size_t byte_
 }
 
 Result<MatchBatch::Matches> MatchBatch::get_latest_matches(std::string_view min_key) const {
-  return get_latest_matches(min_key, [&](const std::string& /*key*/, const storage::Value& value) {
+  ASSIGN_OR_RETURN(Matches candidates, find_candidates(min_key));
+  const auto match_document = [&](const std::string& /*key*/, const storage::Value& value) {
     return cursor_->get_matcher().matches(document::DocumentView(*value));
-  });
+  };
+  return filter_changes(std::move(candidates), match_document);
 }
 
 Result<MatchBatch::Matches> MatchBatch::get_latest_matches(std::string_view min_key,
                                                            Filter filter) const {
+  ASSIGN_OR_RETURN(Matches candidates, find_candidates(min_key));
+  const query::WorkBudget budget(max_filter_duration);
+  return filter_changes(std::move(candidates), filter);
+}
+
+Result<MatchBatch::Matches> MatchBatch::filter_changes(Matches candidates, Filter filter) const {
+  const std::size_t prefix_size = cursor_->get_schema()->document_prefix.size();
+  for (const auto& [storage_key, document] : watch_->get_changes()) {
+    const auto candidate = candidates.find(std::string_view(storage_key).substr(prefix_size));
+    if (candidate == candidates.end()) continue;
+    ASSIGN_OR_RETURN(const bool is_match, filter(candidate->first, document));
+    if (!is_match) candidates.erase(candidate);
+  }
+  return candidates;
+}
+
+Result<MatchBatch::Matches> MatchBatch::find_candidates(std::string_view min_key) const {
   RETURN_IF_ERROR(Status(filter_status_));
   Matches matches(scanned_matches_.lower_bound(min_key), scanned_matches_.end());
   const std::size_t prefix_size = cursor_->get_schema()->document_prefix.size();
@@ -75,9 +96,7 @@ Result<MatchBatch::Matches> MatchBatch::get_latest_matches(std::string_view min_
     matches.erase(key);
     if (!document) continue;
     ASSIGN_OR_RETURN(const bool is_in_batch, cursor_->is_in_last_batch(key, *document));
-    if (!is_in_batch) continue;
-    ASSIGN_OR_RETURN(const bool is_match, filter(key, document));
-    if (is_match) matches.emplace(std::move(key), document);
+    if (is_in_batch) matches.emplace(std::move(key), document);
   }
   return matches;
 }

@@ -48,13 +48,17 @@ class MatchBatch {
   // Omits the keys below `min_key`. Also returns the error of a filter that failed on a scanned
   // document.
   Result<Matches> get_latest_matches(std::string_view min_key = {}) const;
-  // For a client's filter, which can be too slow for the loop: `filter` replaces the cursor's.
+  // For a client's filter, which can be too slow for the loop. `filter` replaces the cursor's, and
+  // all its calls share one query::WorkBudget of max_filter_duration.
   Result<Matches> get_latest_matches(std::string_view min_key, Filter filter) const;
   // True if the document may differ from the scanned one.
   bool is_changed(std::string_view key) const;
 
  private:
   Task<Status> collect_matches(LogContext& context, std::size_t max_matches);
+  // Returns the unchanged matches, and the changed documents that the batch would have examined.
+  Result<Matches> find_candidates(std::string_view min_key) const;
+  Result<Matches> filter_changes(Matches candidates, Filter filter) const;
 
   Scope scope_ = Scope::last_batch;
   Consumer consume_;

@@ -40,8 +40,10 @@ class MultiWrite {
     };
     while (true) {
       Status status = co_await command_.run_step(access, step);
-      if (status.ok() && cursor_.is_deferred())
+      if (status.ok() && cursor_.is_deferred()) {
         planning_status_ = co_await cursor_.open_in_background();
+        if (planning_status_.ok()) continue;
+      }
       if (!planning_status_.ok()) co_return messages::make_failed_result(planning_status_.error());
       CO_RETURN_IF_ERROR(std::move(status));
       if (result_) {
@@ -52,6 +54,7 @@ class MultiWrite {
       const std::size_t max_matches = is_in_key_order() ? context_.options.slice_documents
                                                         : std::numeric_limits<std::size_t>::max();
       CO_RETURN_IF_ERROR(co_await batch_.read_batch(context_, *cursor_, max_matches));
+      has_batch_ = true;
     }
   }
 
@@ -64,10 +67,12 @@ class MultiWrite {
   Status run_step(const Collection& collection, WriteSession& session,
                   const std::vector<KeyInterval>& intervals) {
     const bool is_planned = cursor_.is_open_for(collection);
+    if (is_planned && !has_batch_) return {};
     // Records cover document keys, so another order serves only if one batch finds every match.
     if (!is_planned || (!cursor_->is_complete() && !is_in_key_order())) {
       using enum StatementCursor::Order;
       planning_status_ = cursor_.open(collection, intervals, is_planned ? by_key : planned);
+      has_batch_ = false;
       unrecorded_key_.clear();
       return {};
     }
@@ -79,7 +84,6 @@ class MultiWrite {
 
   // Returns the latest matches. With a slow filter, every changed document is returned.
   Result<MatchBatch::Matches> find_candidates() {
-    const query::WorkBudget budget(MatchBatch::max_filter_duration);
     const auto may_match = [&](const std::string& /*key*/,
                                const storage::Value& document) -> Result<bool> {
       if (is_filter_slow_) return true;
@@ -172,6 +176,8 @@ class MultiWrite {
   std::shared_ptr<CompiledStatement> compiled_;
   StatementCursor cursor_;
   MatchBatch batch_;
+  // batch_ is of the current cursor.
+  bool has_batch_ = false;
   Status planning_status_;
   bool is_filter_slow_ = false;
   std::optional<StatementResult> result_;

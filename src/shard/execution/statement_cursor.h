@@ -25,7 +25,8 @@ class StatementCursor {
   // Within a step. Replaces the cursor; after a success, either is_open or is_deferred is true.
   Status open(const Collection& collection, std::vector<KeyInterval> intervals, Order order);
   bool is_deferred() const { return deferred_.has_value(); }
-  // Completes a deferred `open`. The next step must check that the schema is still the same.
+  // Completes a deferred `open`. A step must precede the first batch, to check the ownership and
+  // the schema again.
   Task<Status> open_in_background();
 
   bool is_open() const { return cursor_.has_value(); }

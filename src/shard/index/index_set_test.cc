@@ -12,7 +12,6 @@
 #include "document/json.h"
 #include "query/matcher.h"
 #include "query/sort.h"
-#include "query/work_budget.h"
 #include "shard/index/array_comparison.h"
 
 namespace waybill::shard {
@@ -72,30 +71,28 @@ TEST(IndexSetTest, DoesNotRepeatALongValueInManyIntervals) {
   std::vector<int> values(20'000);
   std::iota(values.begin(), values.end(), 0);
   const auto count_intervals = [&](std::size_t text_bytes) {
-    const std::string filter = make_document(fmt::format(
-        "{{'a': '{}', 'b': {{'$in': [{}]}}}}", std::string(text_bytes, 'x'), fmt::join(values, ",")));
+    const std::string filter =
+        make_document(fmt::format("{{'a': '{}', 'b': {{'$in': [{}]}}}}",
+                                  std::string(text_bytes, 'x'), fmt::join(values, ",")));
     return indexes.plan_scan({DocumentView(filter)})->intervals.size();
   };
   EXPECT_EQ(count_intervals(40), values.size());
   EXPECT_EQ(count_intervals(10'000), 1);
 }
 
-TEST(IndexSetTest, GivesUpTheProofThatAPartialIndexIsComplete) {
-  const auto nest_clauses = [](std::string_view name, std::string_view other_name, char field) {
-    std::string filter = fmt::format("{{'{}': {{'$gt': 0}}}}", field);
-    for (int depth = 0; depth < 14; ++depth, std::swap(name, other_name)) {
-      filter = fmt::format("{{'{0}': [{1}, {2}]}}", name, filter,
-                           depth < 9 ? filter : fmt::format("{{'{}': {{'$lt': 0}}}}", field));
-    }
-    return filter;
+TEST(IndexSetTest, LimitsTheProofThatAPartialIndexIsComplete) {
+  // Only the last alternative of the index follows from the last condition of the filter.
+  const auto choose_index = [](std::size_t count) {
+    const IndexSet indexes =
+        compile_indexes({fmt::format("{{'key': {{'z': 1}}, 'name': 'z', 'partialFilterExpression': "
+                                     "{{'$or': [{}, {{'z': 1}}]}}}}",
+                                     fmt::join(std::vector<std::string>(count, "{'p': 1}"), ","))});
+    return get_chosen_name(
+        indexes, fmt::format("{{'$and': [{}], 'z': 1}}",
+                             fmt::join(std::vector<std::string>(count, "{'q': 1}"), ",")));
   };
-  const IndexSet indexes =
-      compile_indexes({fmt::format("{{'key': {{'a': 1}}, 'name': 'a', 'partialFilterExpression': {}}}",
-                                   nest_clauses("$and", "$or", 'p'))});
-  const std::string filter = make_document(nest_clauses("$or", "$and", 'q'));
-  const query::WorkBudget budget(std::chrono::microseconds(1));
-  EXPECT_EQ(indexes.plan_scan({DocumentView(filter)})->index, nullptr);
-  EXPECT_TRUE(query::WorkBudget::is_exhausted());
+  EXPECT_EQ(choose_index(1000), "z");
+  EXPECT_EQ(choose_index(4000), "none");
 }
 
 TEST(IndexSetTest, RefusesParallelArraysAndDescribesDuplicates) {
