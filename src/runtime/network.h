@@ -77,6 +77,9 @@ class Stream {
 
   // From now on, this connection to another node does not wake a paced loop between ticks.
   virtual void allow_pacing() {}
+  // A turn of the loop serves only a few of the ready streams that are bulk. Not for a connection
+  // to another node.
+  virtual void set_bulk(bool /*is_bulk*/) {}
 
   virtual std::size_t get_unsent_bytes() const = 0;
   // "host:port"

@@ -18,6 +18,9 @@ constexpr std::size_t max_reservation_factor = 8;
 // How long a connection above the limit may take to send its first request. Also how long
 // a connection must have been idle before one of the same client displaces it.
 constexpr Duration over_limit_timeout = 1s;
+// How long after its login a connection's stream remains bulk. The connections of a deploy also
+// send their first requests at once.
+constexpr Duration promotion_delay = 1s;
 
 }  // namespace
 
@@ -33,6 +36,7 @@ bool displace_connection(Services& services, std::uint64_t client_id) {
 Connection::Connection(Services& services, std::unique_ptr<Stream> stream)
     : services_(services), stream_(std::move(stream)), state_(services.runtime) {
   stream_->set_handler(*this);
+  stream_->set_bulk(true);
   state_.id = ++services_.accepted_connection_count;
   state_.peer_address = stream_->get_peer_address();
   state_.is_trusted = !services_.options.root_user;
@@ -62,8 +66,12 @@ Task<> Connection::serve() {
       continue;
     }
     if (!has_request_) {
-      const bool is_notified = co_await state_.changed.wait(get_request_deadline());
-      if (!is_notified && !has_request_) close_connection("timeout while waiting for a request");
+      const MonotonicTime deadline = get_request_deadline();
+      const MonotonicTime wake_time = std::min(deadline, update_stream_class());
+      const bool is_notified = co_await state_.changed.wait(wake_time);
+      if (!is_notified && !has_request_ && wake_time == deadline) {
+        close_connection("timeout while waiting for a request");
+      }
       continue;
     }
     co_await begin_request(services_.runtime);
@@ -125,6 +133,17 @@ MonotonicTime Connection::get_request_deadline() const {
       state_.is_over_limit ? over_limit_timeout : services_.options.client_timeout;
   if (partial_request_time_) return *partial_request_time_ + timeout;
   return state_.is_trusted ? no_deadline : services_.runtime.get_deadline_after(timeout);
+}
+
+MonotonicTime Connection::update_stream_class() {
+  if (!state_.is_trusted || promotion_time_ == no_deadline) return no_deadline;
+  const MonotonicTime now = services_.runtime.get_monotonic_time();
+  if (!promotion_time_) promotion_time_ = now + promotion_delay;
+  if (now >= *promotion_time_) {
+    stream_->set_bulk(false);
+    promotion_time_ = no_deadline;
+  }
+  return *promotion_time_;
 }
 
 std::int32_t Connection::allocate_reply_id() {

@@ -46,6 +46,8 @@ class Connection final : public ListHook<>,
   void close_connection(std::string_view reason);
   bool is_finished() const;
   MonotonicTime get_request_deadline() const;
+  // Call it between requests. Returns when to call it again at the latest.
+  MonotonicTime update_stream_class();
   std::int32_t allocate_reply_id();
   void send_reply(std::string frame);
   void finish_request();
@@ -67,6 +69,8 @@ class Connection final : public ListHook<>,
   std::optional<MonotonicTime> partial_request_time_;
   // When the last request arrived, or else the connection was accepted.
   MonotonicTime request_time_;
+  // Set once the connection is trusted: when its stream stops being bulk, and then no_deadline.
+  std::optional<MonotonicTime> promotion_time_;
   Pacer::ClientHistory history_;
   std::int32_t last_reply_id_ = 0;
   bool has_paused_stream_ = false;

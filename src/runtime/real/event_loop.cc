@@ -18,6 +18,8 @@ constexpr std::size_t prefetched_owner_bytes = 384;
 // Events per turn while more are ready than a turn takes. The commands of a larger turn do not fit
 // in the CPU's cache. See journal/router_overload.md.
 constexpr std::size_t saturated_event_count = 64;
+// Events of bulk descriptors per turn. Their requests and replies take about a quantum together.
+constexpr int bulk_event_count = 4;
 
 timespec to_timespec(MonotonicTime time) {
   const Duration since_boot = time.time_since_epoch();
@@ -46,10 +48,12 @@ EventLoop::EventLoop(Scheduler& scheduler, Pacer& pacer)
       pacer_(pacer),
       epoll_(::epoll_create1(EPOLL_CLOEXEC)),
       urgent_epoll_(::epoll_create1(EPOLL_CLOEXEC)),
+      bulk_epoll_(::epoll_create1(EPOLL_CLOEXEC)),
       timer_(::timerfd_create(CLOCK_BOOTTIME, TFD_CLOEXEC | TFD_NONBLOCK)) {
   // Edge-triggered, so the expiration count never has to be read.
   control_descriptor(epoll_, EPOLL_CTL_ADD, timer_.get(), EPOLLIN | EPOLLET, nullptr);
   control_descriptor(urgent_epoll_, EPOLL_CTL_ADD, timer_.get(), EPOLLIN | EPOLLET, nullptr);
+  add_descriptor(bulk_epoll_.get(), EPOLLIN, bulk_ready_);
 }
 
 void EventLoop::add_urgent_descriptor(int descriptor, std::uint32_t events, Pollable& owner) {
@@ -60,16 +64,18 @@ void EventLoop::remove_urgent_descriptor(int descriptor) {
   control_descriptor(urgent_epoll_, EPOLL_CTL_DEL, descriptor, 0, nullptr);
 }
 
-void EventLoop::add_descriptor(int descriptor, std::uint32_t events, Pollable& owner) {
-  control_descriptor(epoll_, EPOLL_CTL_ADD, descriptor, events, &owner);
+void EventLoop::add_descriptor(int descriptor, std::uint32_t events, Pollable& owner,
+                               bool is_bulk) {
+  control_descriptor(is_bulk ? bulk_epoll_ : epoll_, EPOLL_CTL_ADD, descriptor, events, &owner);
 }
 
-void EventLoop::modify_descriptor(int descriptor, std::uint32_t events, Pollable& owner) {
-  control_descriptor(epoll_, EPOLL_CTL_MOD, descriptor, events, &owner);
+void EventLoop::modify_descriptor(int descriptor, std::uint32_t events, Pollable& owner,
+                                  bool is_bulk) {
+  control_descriptor(is_bulk ? bulk_epoll_ : epoll_, EPOLL_CTL_MOD, descriptor, events, &owner);
 }
 
-void EventLoop::remove_descriptor(int descriptor, Pollable& owner) {
-  control_descriptor(epoll_, EPOLL_CTL_DEL, descriptor, 0, nullptr);
+void EventLoop::remove_descriptor(int descriptor, Pollable& owner, bool is_bulk) {
+  control_descriptor(is_bulk ? bulk_epoll_ : epoll_, EPOLL_CTL_DEL, descriptor, 0, nullptr);
   priority_owners_.erase(descriptor);
   for (epoll_event& event : pending_events_) {
     if (event.data.ptr == &owner) event.data.ptr = nullptr;
@@ -149,8 +155,7 @@ void EventLoop::read_priority_descriptors() {
   }
 }
 
-void EventLoop::run_turn() {
-  poll_events();
+void EventLoop::dispatch_pending_events() {
   while (!pending_events_.empty()) {
     const epoll_event event = pending_events_.front();
     pending_events_ = pending_events_.subspan(1);
@@ -161,7 +166,23 @@ void EventLoop::run_turn() {
       static_cast<Pollable*>(event.data.ptr)->handle_events(event.events);
     }
   }
+}
+
+void EventLoop::dispatch_bulk_events() {
+  const int event_count =
+      std::max(::epoll_wait(bulk_epoll_.get(), events_.data(), bulk_event_count, 0), 0);
+  // The remaining descriptors must not wait for one tick each.
+  if (event_count == bulk_event_count) pacer_.suspend_ticks(scheduler_.get_recent_time());
+  pending_events_ = std::span(events_).first(event_count);
+  dispatch_pending_events();
+}
+
+void EventLoop::run_turn() {
+  poll_events();
+  dispatch_pending_events();
   if (is_saturated_) read_priority_descriptors();
+  // A saturated poll reports bulk_epoll_ only once per rotation.
+  if (std::exchange(bulk_ready_.is_set, false) || is_saturated_) dispatch_bulk_events();
   scheduler_.run_urgent_tasks(scheduler_.get_recent_time());
   send_output();
   scheduler_.run_long_tasks();

@@ -32,8 +32,10 @@ class EventLoop {
  public:
   EventLoop(Scheduler& scheduler, Pacer& pacer);
 
-  void add_descriptor(int descriptor, std::uint32_t events, Pollable& owner);
-  void modify_descriptor(int descriptor, std::uint32_t events, Pollable& owner);
+  // A turn dispatches the events of only a few descriptors with `is_bulk`, in rotation. Pass the
+  // same value in every call for a descriptor.
+  void add_descriptor(int descriptor, std::uint32_t events, Pollable& owner, bool is_bulk = false);
+  void modify_descriptor(int descriptor, std::uint32_t events, Pollable& owner, bool is_bulk);
   // Epoll serves ready descriptors in rotation. While more are ready than one turn takes, this
   // added descriptor is still read in every turn, so that replies keep up with the requests that
   // cause them.
@@ -45,7 +47,7 @@ class EventLoop {
   void add_urgent_descriptor(int descriptor, std::uint32_t events, Pollable& owner);
   void remove_urgent_descriptor(int descriptor);
   // Also discards the owner's events that were polled but not yet dispatched.
-  void remove_descriptor(int descriptor, Pollable& owner);
+  void remove_descriptor(int descriptor, Pollable& owner, bool is_bulk = false);
   // Owners with priority go first, so that other nodes work while this one sends its replies.
   void request_end_of_turn(Pollable& owner, bool has_priority) {
     if (owner.is_linked()) return;
@@ -63,12 +65,20 @@ class EventLoop {
   void run_turn();
 
  private:
+  struct ReadyFlag final : Pollable {
+    void handle_events(std::uint32_t /*events*/) override { is_set = true; }
+
+    bool is_set = false;
+  };
+
   void arm_timer(MonotonicTime deadline, MonotonicTime now);
   // Waits for events or for the scheduler's next deadline, fills pending_events_ and begins a turn.
   void poll_events();
   // Returns false once the tick is due. Otherwise pending_events_ has urgent events, if any.
   bool poll_before_tick(MonotonicTime deadline);
   void wait_for_events(const FileDescriptor& epoll, MonotonicTime deadline, MonotonicTime now);
+  void dispatch_pending_events();
+  void dispatch_bulk_events();
   void update_pacer();
   void read_priority_descriptors();
   void send_output();
@@ -77,6 +87,9 @@ class EventLoop {
   Pacer& pacer_;
   FileDescriptor epoll_;
   FileDescriptor urgent_epoll_;
+  // Itself a descriptor of epoll_, whose owner is bulk_ready_.
+  FileDescriptor bulk_epoll_;
+  ReadyFlag bulk_ready_;
   FileDescriptor timer_;
   MonotonicTime timer_deadline_ = no_deadline;
   // When all descriptors were last polled.

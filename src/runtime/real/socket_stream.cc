@@ -125,7 +125,7 @@ void SocketStream::attach_socket(FileDescriptor socket) {
   socket_ = std::move(socket);
   was_connected_ = true;
   interest_ = EPOLLIN;
-  environment_.loop.add_descriptor(socket_.get(), interest_, *this);
+  environment_.loop.add_descriptor(socket_.get(), interest_, *this, is_bulk_);
   if (is_urgent_) environment_.loop.add_urgent_descriptor(socket_.get(), urgent_events, *this);
   if (has_priority_) environment_.loop.prioritize_descriptor(socket_.get(), *this);
   if (get_unsent_bytes() > 0) request_flush();
@@ -137,10 +137,18 @@ void SocketStream::allow_pacing() {
   }
 }
 
+void SocketStream::set_bulk(bool is_bulk) {
+  CHECK(!is_internal_);
+  const bool was_bulk = std::exchange(is_bulk_, is_bulk);
+  if (was_bulk == is_bulk || !socket_.is_open()) return;
+  environment_.loop.remove_descriptor(socket_.get(), *this, was_bulk);
+  environment_.loop.add_descriptor(socket_.get(), interest_, *this, is_bulk);
+}
+
 void SocketStream::detach_socket() {
   if (!socket_.is_open()) return;
   allow_pacing();
-  environment_.loop.remove_descriptor(socket_.get(), *this);
+  environment_.loop.remove_descriptor(socket_.get(), *this, is_bulk_);
   TlsSocket closed{std::exchange(socket_, FileDescriptor()), std::exchange(tls_, {})};
   // Thousands of clients may disconnect at once.
   if (closed.session && !is_internal_)
@@ -152,7 +160,7 @@ void SocketStream::update_interest() {
   const std::uint32_t interest =
       (is_input_blocked_ ? 0U : EPOLLIN) | (is_output_blocked ? EPOLLOUT : 0U);
   if (std::exchange(interest_, interest) != interest) {
-    environment_.loop.modify_descriptor(socket_.get(), interest, *this);
+    environment_.loop.modify_descriptor(socket_.get(), interest, *this, is_bulk_);
   }
 }
 

@@ -38,6 +38,7 @@ class SocketStream final : Pollable, public Stream {
   const std::string& get_peer_address() const override { return peer_address_; }
   bool was_connected() const override { return was_connected_; }
   void allow_pacing() override;
+  void set_bulk(bool is_bulk) override;
 
  private:
   void request_flush() override { environment_.loop.request_end_of_turn(*this, has_priority_); }
@@ -86,6 +87,7 @@ class SocketStream final : Pollable, public Stream {
   bool has_priority_ = false;
   // Its input starts a turn between the ticks of a paced loop.
   bool is_urgent_ = is_internal_;
+  bool is_bulk_ = false;
   // Input arrived while paused, so the socket is not polled for more.
   bool is_input_blocked_ = false;
   // The last input was large, so the next one probably continues a large message.
