@@ -72,8 +72,6 @@ class Stream {
   // makes a system call unless input arrives during the pause.
   void pause_reading() { is_paused_ = true; }
   void resume_reading();
-  // Not for use inside handle_data.
-  std::string_view get_unconsumed_input() const { return input_.get_bytes(); }
 
   // From now on, this connection to another node does not wake a paced loop between ticks.
   virtual void allow_pacing() {}
