@@ -83,3 +83,25 @@ I feared that members would apply large writes too slowly and hold elections. On
 
 On 32 cores, with this change and others, three runs of `groups` gave 7.5, 7.7 and 7.8 ms. `logins` gave 16.6, 17.7 and 10.4 ms, so
 with idle cores its cause is another one, which I have not found.
+
+## The end of a burst of logins
+
+A timeline on an idle guest with 32 cores showed the cause. The main job alone keeps each of the two routers 43% to 67% busy with TLS. The read
+p99 was 4 to 8 ms while the handshakes ran, and 10 to 91 ms in the last two seconds. Then each client process finishes its thousand logins per
+router at once, sends their first commands and disconnects. Those commands were point requests. The logins' tasks were bulk, but most of their
+cost is in `read` and `write`, which no class is charged for, and epoll reports sockets in the order of their input.
+
+| Variant | Read p99, ms, runs in order |
+|---|---|
+| Before | 23.6, 9.5, 8.6 |
+| `SCHED_IDLE` for `compute` and `scan` threads (not kept) | 16.9, 9.2, 11.0 |
+| `read_thread_count = 2` | 9.1, 19.2, 9.0 |
+| Before, on another guest | 59.9, 19.7, 37.4, 11.9 |
+| **A second epoll set for new connections, of which a turn serves four; no alert at a disconnection** | 7.3, 14.1, 9.5, 7.4 |
+
+The last two rows alternated. The host withheld 49 s of CPU time in the run of 59.9 ms and 20 s in that of 14.1 ms, and at most 10 s in the others. The
+logins' share was 77% to 88%, against 84% to 87%. The two changes were not measured apart. In a profile of the disconnections, OpenSSL's alert
+about the missing `close_notify` was about half of the loop's time.
+
+A connection leaves that set one second after its login, by a timer. A count of requests would leave a pool's rarely used connections behind
+the next burst.
