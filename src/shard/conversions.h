@@ -10,6 +10,7 @@
 #include "base/identifiers.h"
 #include "base/result.h"
 #include "document/key_interval.h"
+#include "document/shard_key_pattern.h"
 #include "messages/shard.pb.h"
 
 namespace waybill::shard {
@@ -28,12 +29,22 @@ inline messages::Interval encode_interval(const KeyInterval& interval) {
   return message;
 }
 
+// Returns a non-empty interval with short bounds that holds the same document keys as the non-empty
+// `interval`. A filter's bound can have megabytes, and a retry record's storage key contains one.
+inline KeyInterval decode_shortened_interval(const messages::Interval& interval) {
+  // A comparison with a document key or a range's bound reads no further.
+  constexpr std::size_t max_bytes = document::max_key_bytes + 1;
+  KeyInterval shortened{interval.min().substr(0, max_bytes), interval.max().substr(0, max_bytes)};
+  if (interval.max().size() > max_bytes) shortened.max.push_back('\0');
+  return shortened;
+}
+
 // Returns an interval set.
 inline std::vector<KeyInterval> decode_intervals(const IntervalMessages& encoded) {
   std::vector<KeyInterval> intervals;
   intervals.reserve(encoded.size());
   for (const messages::Interval& interval : encoded) {
-    if (interval.min() < interval.max()) intervals.push_back(decode_interval(interval));
+    if (interval.min() < interval.max()) intervals.push_back(decode_shortened_interval(interval));
   }
   document::normalize_intervals(intervals);
   return intervals;

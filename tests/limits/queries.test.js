@@ -175,6 +175,30 @@ test("a router does not keep the details of every statement's error", async () =
   assert.match(error.writeErrors[0].errmsg, /duplicate key/);
 });
 
+test('a filter on _id may have a much longer value than any key', async () => {
+  const prefix = 'x'.repeat(16_000);
+  const ids = ['a', prefix, 'z'];
+  const parcels = await createCollection(
+    'bounds',
+    ids.map((_id) => ({ _id })),
+  );
+  const value = prefix + '\0'.repeat(12 * mebibyte);
+  for (const [condition, expectedCount] of [
+    [value, 0],
+    [{ $lt: value }, 2],
+    [{ $gte: value }, 1],
+  ]) {
+    const filter = { _id: condition };
+    assert.equal(
+      (await parcels.updateMany(filter, { $inc: { n: 1 } })).matchedCount,
+      expectedCount,
+    );
+    assert.equal(await parcels.countDocuments(filter), expectedCount);
+  }
+  // This causes a write-back of the updates' retry records.
+  await parcels.insertMany(makeList(20, () => ({ text: 'x'.repeat(mebibyte) })));
+});
+
 test('a $unwind whose results exceed an internal message is no protocol error', async () => {
   const document = { list: makeList(400, (index) => index), text: 'x'.repeat(400_000) };
   const parcels = await createCollection('oversized', [document]);
