@@ -229,8 +229,11 @@ Result<std::optional<std::vector<KeyInterval>>> DocumentCursor::find_candidates(
 Status DocumentCursor::read_entries(Batch& batch) {
   // The scan stays in key order, so its position is valid whether or not a batch has candidates.
   if (!plan_.branches.empty() && !batch.candidates) {
+    const MonotonicTime start_time = batch.runtime->get_monotonic_time();
     ASSIGN_OR_RETURN(batch.candidates, find_candidates(batch));
     if (!batch.candidates && !batch.is_last_read) return {};
+    // Each batch repeats the search, which must not leave it the time for one document only.
+    if (batch.is_last_read) batch.end_time += batch.runtime->get_monotonic_time() - start_time;
   }
   if (!batch.is_multikey) {
     ASSIGN_OR_RETURN(batch.is_multikey, has_multikey_marker(batch, plan_));
