@@ -49,7 +49,7 @@ Four findings on 3d60956 (seeds 4002, 4012 and 4021) were noted without their sa
 | A reply of 16,812,622 bytes | No check bounded a whole reply (7304bc4) |
 | A reply with invalid UTF-8 | Probably `$replaceAll` (fb330bd); `currentOp` could do it too (7304bc4) |
 | A member exited without a message | Probably the harness: its ports lay in those machines' ephemeral range, 16384 to 32767 (b9fc129). A finding now names the exit code or signal (44b0809). |
-| One more | Never described. A new run of seed 4002 on 3d60956 found, in round 56, a `deleteMany` that never ended while a member stalled for 8 s and primaries changed. Its `$and` has 334 clauses of 1,331 fields. **Open:** with three indexes and 100 documents, that command still takes 2.3 s and causes an election. Planning on the loop is suspected, but no profile was taken. |
+| One more | Never described. A new run of seed 4002 on 3d60956 found, in round 56, a `deleteMany` that never ended while a member stalled for 8 s and primaries changed. Its `$and` has 334 clauses of 1,331 fields. See [large filters](#large-filters). |
 
 Nine runs of an hour on cf2b860 sent 666,591 commands through 5,153 node faults. Seven had no finding.
 
@@ -63,7 +63,7 @@ Later runs, on machines that also ran simulator seeds, had two more:
 | Seed | Finding | Cause |
 |---|---|---|
 | 7201 | A batch of inserts gets code 262 at each retry | A duplicate key that is found after long background work stages nothing, so a slice ran 32 such statements without a check of the time. A slice now ends at half the deadline. |
-| 7301 | No reply to 1,000 updates in 620 s | Each pushed 1,023 elements onto an array with several indexes. The router's 103 calls each ended within 8.3 s, so it was slow and did not hang. Neither the code nor the generator's timeout was changed. |
+| 7301 | No reply to 1,000 updates in 620 s | Each pushed 1,023 elements onto an array with several indexes. The router's 103 calls each ended within 8.3 s, so it was slow and did not hang. See [long pushes](#long-pushes). |
 
 ## Wrong guesses
 
@@ -85,3 +85,69 @@ nothing has to invalidate it. Three documents of 100,000 elements now take about
 b21c06d the first direction did not end in 60 s.
 
 Undiagnosed: in round 118 of seed 7211, a command got code 262 for 122 s, and its logs were lost. In seed 7311, one node reached 3,334 MiB.
+
+## Large filters
+
+All figures here and in the next section are single runs on 2 or 3 CPUs of a host with a load average of 40 to 75.
+
+A profile of the loop thread showed that a write parsed its filter a second time, for the planner, inside a step. Most of the
+time was the parser's sort of 440,000 nodes. Reads already planned in the background. The table gives the CPU time of the
+busiest loop for one command with the 4.5 MB filter.
+
+| Command | Before | After | Cause |
+|---|---|---|---|
+| `deleteMany`, `deleteOne`, `updateMany`, an upsert, `findAndModify` | 297 to 633 ms | 5 to 7 ms on the shard | The plan. `StatementCursor` now plans, reads and destroys it in the background. |
+| `deleteOne` without the shard key | 851 ms | 9 ms on a shard | The look-up also compiled on the loop |
+| `createIndexes` with it as the partial filter | 342 ms | 2 ms | The router parsed it before it checked the size |
+| `split` with it as `find` | 215 ms | 6 ms | The error message held all of it as JSON |
+| `find`, `count`, `distinct`, `aggregate`, `explain`, a change stream, `$pull`, a projection | At most 20 ms | At most 13 ms | Copies only |
+
+Twelve other shapes of filter, and a reading of the code, gave these:
+
+| Fault | Change |
+|---|---|
+| A `deleteOne` with a `$in` of 800,000 hashed keys took 3.3 s of the router's loop and 2.6 s of a shard's, in copies of its intervals | A list that cannot be divided into windows is merged to 256 intervals, and the shard derives it again in the background: 38 and 23 ms |
+| A write evaluated its filter on the loop for each document that changed during a batch, for up to 150 ms each | A step does that for 5 ms. After that, a multi-write leaves the filter to the statement, under the document's lock, and a search evaluates it in a job. |
+| Each branch of an `$or` could give 10,000 intervals. With 2,000 branches, a router ended under the limits of `tests/limits`. | The branches share the 10,000, and a long value is not repeated in many intervals |
+| Intersecting a long `$in` with many ranges was quadratic, each level of nested `$and` sorted its children again, and the proof that a partial index is complete had no limit | Balanced intersection, one sort, and the work budget |
+| A bit mask took 64 times its size, and the operands of `$bits*`, `$type` and `$in`'s regular expressions were not counted | One entry per byte; one step per 8 operands |
+
+A budget of work would have been simpler than a share per branch. It was not used for the intervals, because a scan's later
+batches must have the bounds of its first, and they plan fewer indexes.
+
+Wrong guesses:
+
+- The first version read its batch directly after the background plan. A move in between could have left index entries without
+  their documents, so a step now checks the ownership first.
+- Its 5 ms budget also covered a partial index's own filter, whose failure would have become the statement's error.
+- Off the loop, a batch ended after 50 ms, and each request planned again for a second, so 100 documents still took more than
+  8 s. A batch's limits now grow by their own size for each 512 KiB of filter. That `deleteMany` takes 5.7 s.
+
+Still on the loop, and not measured: a write that scans a multikey index derives all keys of each document that changes during its
+batch, and a sorted one computes the sort keys of its matches. Both are linear in documents of up to 16 MiB. Members also parse a
+collection's index specifications there, which can have 4 MiB together.
+
+## Long pushes
+
+Each update derived and sorted every key of the old and the new document for every index. More than half of the time was the sort.
+
+| Option | Assessment |
+|---|---|
+| Skip the indexes whose fields did not change | Every index is affected here. Not built. |
+| Keep the keys between the updates of a batch | The best complexity, but it is state that must follow every other write. Not built. |
+| Derive keys from the appended elements only | The limits on a document's entries need the distinct keys of all elements. Not built. |
+| **One table of the distinct rows of both versions, shared by the indexes that take the same values** | Chosen. Each index encodes only the rows that differ. Other cases, and every error, take the old path, against which a property test compares it. |
+
+An append of more than 256 elements also logged the whole array, because the change record named it whole. That is 12 MB at the end.
+Elements that are appended to a much larger array are now named one by one, so the log holds a patch.
+
+| 1,000 updates that push 1,023 elements each | Time |
+|---|---|
+| Before, 5 indexes | 1,840 s |
+| The table and the patch | 95 s |
+| Also a cache of short scalars, and a bytewise search for the common prefix | 62 s and 47 s |
+| The same with 63 indexes / with `$position: 0` | 49 s / 46 s |
+| Elements that are strings / documents, until the size limit | 42 s / 62 s |
+
+The table and the patch were not measured apart. What remains is linear passes over the array: the comparison, `$push` itself and
+the update description. Indexes on different paths inside the elements need one pass each.
