@@ -134,7 +134,8 @@ run_tool() {
   [[ $host == "$TOOL_HOST" ]] || return 0
   if [[ $1 == mongorestore ]]; then
     program=${MONGORESTORE:-mongorestore}
-    arguments=("--uri=$(print_uri "${router_hosts[0]}")" --db=other --collection=restored --drop
+    arguments=("--uri=$(print_uri "${router_hosts[0]}")" --authenticationDatabase=admin
+      --db=other --collection=restored --drop
       --numInsertionWorkersPerCollection=4 "$DIRECTORY/restore.bson")
   fi
   sleep_until "$fault_time"
