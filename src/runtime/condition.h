@@ -122,6 +122,10 @@ inline void set_work_class(Runtime& runtime, WorkClass work_class) {
   runtime.get_scheduler().set_context(context);
 }
 
+// Keeps the running request in its class. For a request whose work on the loop is bounded: only a
+// preemption or a slow CPU can make it exceed a quantum, and then many do. See journal/pacing.md.
+inline void prevent_demotion(Runtime& runtime) { set_work_class(runtime, get_work_class(runtime)); }
+
 // When the caller of the running request stops waiting, or no_deadline.
 inline MonotonicTime get_request_deadline(Runtime& runtime) {
   return runtime.get_scheduler().get_context().deadline;

@@ -19,8 +19,8 @@ constexpr int max_requests_per_tick = 16;
 // connections for its peak.
 constexpr std::uint64_t closed_loop_request_count = 64;
 constexpr int max_urgent_percent = 20;
-// A loop is busy above these shares of its time in all work, and in bulk work.
-constexpr int max_cpu_percent = 70;
+// A loop is busy above this share of its time in bulk work. Point work does not count: it costs
+// twice as much without pacing, so a loop that had once exceeded a limit would stay above it.
 constexpr int max_bulk_percent = 5;
 // A burst of bulk turns that is this short, such as a change stream's poll, suspends no tick.
 constexpr int max_paced_burst_turn_count = 8;
@@ -57,10 +57,9 @@ MonotonicTime Pacer::get_window_end() const {
   return max_period_ == Duration() ? no_deadline : window_.start_time + window_duration;
 }
 
-void Pacer::evaluate_window(MonotonicTime now, Duration loop_cpu_time) {
+void Pacer::evaluate_window(MonotonicTime now) {
   const Duration elapsed = now - window_.start_time;
-  is_busy_ = loop_cpu_time - window_.start_cpu_time > elapsed / 100 * max_cpu_percent ||
-             window_.bulk_turn_count * Scheduler::get_quantum() > elapsed / 100 * max_bulk_percent;
+  is_busy_ = window_.bulk_turn_count * Scheduler::get_quantum() > elapsed / 100 * max_bulk_percent;
   const std::int64_t request_count = window_.delayable_request_count + window_.urgent_request_count;
   const bool is_suitable =
       !is_busy_ && !window_.has_busy_peer &&
@@ -79,7 +78,7 @@ void Pacer::evaluate_window(MonotonicTime now, Duration loop_cpu_time) {
   (suitable_windows_ <<= 1).set(0, is_suitable);
   // A cluster that is sized for paced loops is overloaded without them, so one outlier is ignored.
   is_paced_ = suitable_windows_.count() + 1 >= suitable_windows_.size();
-  window_ = {now, loop_cpu_time};
+  window_ = {now};
 }
 
 // A timer waits for the next tick, which rounds this up. On a slow disk, reads queue behind log

@@ -12,7 +12,7 @@ namespace waybill {
 // a wake-up, a message to each peer, a quorum exchange and a log sync. See journal/pacing.md.
 //
 // That spends latency. So a loop is paced only while requests arrive at a high rate that does not
-// depend on their latency, and while neither it nor a node that it calls is busy with other work.
+// depend on their latency, and while neither it nor a node that it calls is busy with bulk work.
 class Pacer {
  public:
   // What the pacer keeps for each connection of a client.
@@ -47,8 +47,7 @@ class Pacer {
 
   // Call evaluate_window once the time has reached this.
   MonotonicTime get_window_end() const;
-  // `loop_cpu_time` is the total CPU time of the loop's thread.
-  void evaluate_window(MonotonicTime now, Duration loop_cpu_time);
+  void evaluate_window(MonotonicTime now);
 
   bool is_paced() const { return is_paced_; }
   // How long the nodes that this one calls may leave its requests unread.
@@ -62,7 +61,6 @@ class Pacer {
  private:
   struct Window {
     MonotonicTime start_time{};
-    Duration start_cpu_time{};
     std::int64_t delayable_request_count = 0;
     Duration max_allowed_delay{};
     // From closed loops, and from nodes that are not paced.

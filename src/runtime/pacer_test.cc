@@ -23,16 +23,15 @@ class PacerTest : public ::testing::Test {
       Pacer::ClientHistory& client = clients_[next_client_++ % client_count];
       pacer_.record_client_request(client, now_);
       client.reply_time = now_;
-      cpu_time_ += interval * cpu_percent_ / 100;
-      if (now_ >= pacer_.get_window_end()) pacer_.evaluate_window(now_, cpu_time_);
+      if (has_bulk_work_) pacer_.record_bulk_turn(now_);
+      if (now_ >= pacer_.get_window_end()) pacer_.evaluate_window(now_);
     }
   }
   void run_open_loop(Duration duration = 1s) { run_clients(100, 250us, duration); }
 
   Pacer pacer_;
   MonotonicTime now_{1h};
-  Duration cpu_time_{};
-  int cpu_percent_ = 20;
+  bool has_bulk_work_ = false;
   std::vector<Pacer::ClientHistory> clients_;
   std::size_t next_client_ = 0;
 };
@@ -54,7 +53,7 @@ TEST_F(PacerTest, RouterTicksMoreOftenAtAHigherRate) {
 TEST_F(PacerTest, MemberTicksAsOftenAsItsRoutersAllow) {
   for (int window = 0; window < 10; ++window) {
     for (int request = 0; request < 1000; ++request) pacer_.record_request(1ms);
-    pacer_.evaluate_window(now_ += 100ms, {});
+    pacer_.evaluate_window(now_ += 100ms);
   }
   EXPECT_TRUE(pacer_.is_paced());
   EXPECT_EQ(pacer_.get_period(), 1ms);
@@ -66,7 +65,7 @@ TEST_F(PacerTest, AWaitForTheDiskShortensTheTicksButNotTheCommitInterval) {
     for (int window = 0; window < 10; ++window) {
       for (int request = 0; request < 1000; ++request) pacer_.record_request(2ms);
       for (int read = 0; read < wait_count; ++read) pacer_.record_disk_wait(wait);
-      pacer_.evaluate_window(now_ += 100ms, {});
+      pacer_.evaluate_window(now_ += 100ms);
     }
     return std::pair(pacer_.get_period(), pacer_.get_commit_interval());
   };
@@ -108,8 +107,8 @@ TEST_F(PacerTest, IgnoresOneBusyWindowButNotTwo) {
   EXPECT_FALSE(pacer_.is_paced());
 }
 
-TEST_F(PacerTest, DoesNotPaceABusyLoop) {
-  cpu_percent_ = 90;
+TEST_F(PacerTest, DoesNotPaceALoopWithBulkWork) {
+  has_bulk_work_ = true;
   run_open_loop();
   EXPECT_TRUE(pacer_.is_busy());
   EXPECT_FALSE(pacer_.is_paced());
@@ -153,7 +152,7 @@ Task<> exchange_bytes_between_ticks(Runtime& runtime) {
   const MonotonicTime start_time = runtime.get_monotonic_time();
   for (int window = 1; window <= 10; ++window) {
     for (int request = 0; request < 100; ++request) pacer.record_request(1s);
-    pacer.evaluate_window(start_time + window * 1s, {});
+    pacer.evaluate_window(start_time + window * 1s);
   }
   paced_sender.write("b");
   urgent_sender.write("c");

@@ -48,7 +48,7 @@ class TestShard {
     server_.stop();
   }
 
-  Runtime& get_runtime() { return runtime_; }
+  simulated_runtime::SimulatedRuntime& get_runtime() { return runtime_; }
   storage::IoBudget& get_io_budget() { return store_->get_io_budget(); }
   std::uint64_t get_applied_index() const { return store_->get_applied_index(); }
   std::uint64_t get_counter(std::string_view name) {

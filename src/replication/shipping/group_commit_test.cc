@@ -62,7 +62,7 @@ TEST_F(GroupCommitTest, PacedPrimaryCommitsSeveralTicksTogether) {
   Runtime& runtime = set_.get_member(primary_).get_runtime();
   Pacer& pacer = runtime.get_pacer();
   pacer.set_max_period(3ms);
-  for (MonotonicTime time{}; !pacer.is_paced(); pacer.evaluate_window(time += 100ms, {})) {
+  for (MonotonicTime time{}; !pacer.is_paced(); pacer.evaluate_window(time += 100ms)) {
     for (int request = 0; request < 1000; ++request) pacer.record_request(3ms);
   }
   run_writes(2500);

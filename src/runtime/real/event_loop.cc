@@ -133,8 +133,7 @@ void EventLoop::update_pacer() {
   } else if (scheduler_.has_ready_task(WorkClass::maintenance)) {
     pacer_.suspend_ticks(now);
   }
-  if (now >= pacer_.get_window_end())
-    pacer_.evaluate_window(now, read_clock(CLOCK_THREAD_CPUTIME_ID));
+  if (now >= pacer_.get_window_end()) pacer_.evaluate_window(now);
 }
 
 void EventLoop::read_priority_descriptors() {

@@ -110,6 +110,7 @@ Task<Result<Documents>> select_documents(ReadContext& context, Selection selecti
 }  // namespace
 
 Task<Result<Reply>> get_documents(ReadContext& context, const messages::GetRequest& request) {
+  if (request.keys_size() == 1) prevent_demotion(context.runtime);
   const MonotonicTime deadline = context.ownership_check.get_deadline(request.header());
   ReadAuthority authority(context.replica, request.options(), deadline);
   CO_RETURN_IF_ERROR(co_await authority.acquire());

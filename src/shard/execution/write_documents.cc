@@ -53,6 +53,9 @@ class StatementBatch {
   ~StatementBatch() { release_statement(context_, compiled_); }
 
   Task<Result<messages::WriteReply>> execute() {
+    if (request_.statements_size() == 1 && !get_statement().key().empty()) {
+      prevent_demotion(context_.runtime);
+    }
     Status status = validate_request(request_);
     // A reply that precedes the deadline shows the router progress, and it sends the rest again.
     const MonotonicTime start_time = context_.runtime.get_monotonic_time();
