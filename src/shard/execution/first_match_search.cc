@@ -94,6 +94,7 @@ Result<std::optional<FirstMatchSearch::Match>> FirstMatchSearch::evaluate(
     ASSIGN_OR_RETURN(const bool is_unchanged, reload_match(write_batch, best));
     if (!undecided_.empty()) return std::nullopt;
     if (!is_unchanged) {
+      has_lost_match_ = true;
       RETURN_IF_ERROR(restart_search(collection, access));
       return std::nullopt;
     }
@@ -102,6 +103,7 @@ Result<std::optional<FirstMatchSearch::Match>> FirstMatchSearch::evaluate(
 }
 
 Task<Status> FirstMatchSearch::advance() {
+  is_deciding_again_ = !undecided_.empty() && !verdicts_.empty();
   if (!undecided_.empty()) {
     co_await decide_in_background();
     co_return Status();

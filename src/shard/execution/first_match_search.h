@@ -34,6 +34,8 @@ class FirstMatchSearch {
   // Reads the next batch, or does the work that was too slow for the step. Must start with no
   // suspension after `evaluate`.
   Task<Status> advance();
+  // True if the last `advance` redid work that a concurrent write had invalidated.
+  bool is_repeating() const { return has_lost_match_ || is_deciding_again_; }
   // See DocumentCursor::add_profile.
   template <typename Reply>
   void add_profile(Reply& reply) const {
@@ -65,12 +67,16 @@ class FirstMatchSearch {
   // the background jobs since the last batch.
   Verdicts undecided_;
   Verdicts verdicts_;
+  // The last `advance` was not the first background job since the last batch.
+  bool is_deciding_again_ = false;
   // An upsert must see a document that another inserts behind the cursor.
   MatchBatch batch_{MatchBatch::Scope::all_batches};
   // batch_ is of the current cursor.
   bool has_batch_ = false;
   // The best of the earlier batches, without its document, which may since have changed.
   Match earlier_match_;
+  // Such a change has restarted the search.
+  bool has_lost_match_ = false;
 };
 
 }  // namespace waybill::shard

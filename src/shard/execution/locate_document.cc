@@ -54,7 +54,7 @@ Task<Result<messages::LocateReply>> search_document(WriteCommand& command,
   CO_RETURN_IF_ERROR(co_await command.run_step(access, step));
   while (!reply) {
     CO_RETURN_IF_ERROR(co_await search.advance());
-    CO_RETURN_IF_ERROR(co_await command.run_step(access, step));
+    CO_RETURN_IF_ERROR(co_await command.run_step(access, step, search.is_repeating()));
   }
   CO_RETURN_IF_ERROR(co_await command.wait_for_commit());
   search.add_profile(*reply);

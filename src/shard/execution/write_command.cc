@@ -36,9 +36,9 @@ void WriteCommand::record_progress() {
   context_.server.extend_request_deadline(*timeout_);
 }
 
-Task<Status> WriteCommand::run_step(const KeyAccess& access, Step step) {
+Task<Status> WriteCommand::run_step(const KeyAccess& access, Step step, bool is_repeating) {
   while (true) {
-    record_progress();
+    if (!is_repeating) record_progress();
     co_await yield_if_needed(context_.runtime);
     CO_RETURN_IF_ERROR(write_batch_.check_primary());
     // A preemption alone can make one small write bulk work, which must not wait for a write-back.

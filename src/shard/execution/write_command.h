@@ -26,8 +26,9 @@ class WriteCommand {
 
   // Checks version, ownership and the session's high-water mark, runs `step` and appends what it
   // staged, with no suspension between them. Repeats all of it after each WriteBatch::load_missing.
-  // Each step after the first counts as progress, which restarts the request's timeout.
-  Task<Status> run_step(const KeyAccess& access, Step step);
+  // Each step after the first counts as progress, which restarts the request's timeout, unless it
+  // `is_repeating` work that concurrent writes can invalidate any number of times.
+  Task<Status> run_step(const KeyAccess& access, Step step, bool is_repeating = false);
 
   // True if `error` is the outcome of a statement, and not a reason to repeat or refuse it.
   bool is_statement_error(const Error& error) const {

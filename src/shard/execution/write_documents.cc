@@ -268,7 +268,7 @@ class StatementBatch {
                               hull.min, hull.max);
     };
     while (true) {
-      CO_RETURN_IF_ERROR(co_await command_.run_step(access, step));
+      CO_RETURN_IF_ERROR(co_await command_.run_step(access, step, search.is_repeating()));
       if (reply_.results_size() > result_count) {
         search.add_profile(reply_);
         co_return Status();
