@@ -84,8 +84,6 @@ within one batch does not help either: a batch ends after 50 ms, which is less t
 nothing has to invalidate it. Three documents of 100,000 elements now take about a second in both directions together; on
 b21c06d the first direction did not end in 60 s.
 
-Undiagnosed: in round 118 of seed 7211, a command got code 262 for 122 s, and its logs were lost. In seed 7311, one node reached 3,334 MiB.
-
 ## Large filters
 
 All figures here and in the next section are single runs on 2 or 3 CPUs of a host with a load average of 40 to 75.
@@ -151,3 +149,48 @@ Elements that are appended to a much larger array are now named one by one, so t
 
 The table and the patch were not measured apart. What remains is linear passes over the array: the comparison, `$push` itself and
 the update description. Indexes on different paths inside the elements need one pass each.
+
+## Seeds 7211 and 7311
+
+Their logs were lost. Times below are from a host with a load average of 50 to 80 on 32 cores.
+
+**Seed 7211, round 118: code 262 for 122 s.** The round did not repeat it twice, because under load it ended before the command.
+With `--round-seconds 45` it did at once. The command sorts by `c.<512 KiB>`, and `c` has 100,000 elements. `split_path` searched the
+whole component for each element, which no budget counted. It now takes 50 to 60 ms.
+
+| Option | Assessment |
+|---|---|
+| Limit the length of a component | Refuses legal names. Not built. |
+| Split each path once, when it is compiled | Changes every evaluator's types. Not built. |
+| **Compare the document's names with the start of the path** | Chosen for filters, sorts, indexes, expressions, `distinct` and `$unwind`. The cost is that of the names, which is already counted. |
+
+Updates now count the length of a visited name. A sort counts the bytes of each element's key, since `{list: 1, text: 1}` encoded `text`
+for every element.
+
+**Requests that outlast their timeout.** Work on one document is bounded, and a scan or a batch replies in parts. That left the search of
+`updateOne`, `deleteOne` and `findAndModify`, which reads any number of documents in one request, and a batch of `updateMany`. A cancelled
+request keeps no position, so an unindexed `updateOne` on a large collection could never succeed.
+
+| Option | Assessment |
+|---|---|
+| Reply with a position to resume from | Needs a format for sorted searches and for each plan, and covers only searches. Not built. |
+| No deadline while the primary answers pings | A write that waits for a stalled commit would never fail. Not built. |
+| **An `extension` frame from `WriteCommand::run_step`** | Chosen. A step that finds a quarter of the timeout used restarts it. The request's header allows this, so older routers never get the frame. |
+
+One step must still fit into the timeout. A search without the shard key starts again if the routing table changed meanwhile, and that
+time counts.
+
+**Seed 7311: 3,334 MiB.** Round 33 repeated it, with 3,231 MiB in a shard member. It sends an `updateMany` whose `_id` has 16 MiB. A retry
+record's storage key ends with its interval's upper bound, and writing back that key took about 100 times its size; the factor was not
+profiled. With a key of 31 MB, the shard had no primary for the rest of the experiment, over two minutes. Shards now cut bounds after
+16 KiB and one byte, which selects the same documents. Two runs of the round then peaked at 449 and 429 MiB.
+
+Two wrong guesses at that cause were faults too:
+
+| Command | Before | After |
+|---|---|---|
+| 100,000 duplicates in a unique index with a name of 30 KB | 3,664 MiB in the router, which kept every message until the reply | 153 MiB: errors after the first MiB keep only their codes, in the router and in each request's retry records |
+| `$unwind` stages on 180 nested arrays beside 16 MB of text | 3,031 MiB in the primary, since each stage held its result | Code 146 at 400 MiB; the peak was 520 MiB |
+
+A run of the rounds' commands without faults or final checks is about four times faster. It missed round 33 of this seed, but showed
+900 MiB in round 71 of seed 8201, which led to the cause.
