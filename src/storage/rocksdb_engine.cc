@@ -54,6 +54,12 @@ constexpr double relaxed_compaction_weight = 4;
 // The upper levels thus add a seventh to the live data. See journal/compaction_style.md.
 constexpr std::uint64_t base_level_bytes = 512 * mebibyte;
 constexpr int level_size_ratio = 8;
+// Level 0 must be compacted beside a deeper level or a removed range.
+constexpr int concurrent_compaction_count = 2;
+// Files are deleted in steps while no more than the inputs of the running compactions await that.
+constexpr std::uint64_t max_trash_bytes = concurrent_compaction_count * base_level_bytes;
+// For RocksDB, any rate enables the steps, which the I/O budget then paces. Zero disables them.
+constexpr std::int64_t gradual_deletion_rate = INT64_MAX;
 // New files go through the page cache if the engine has served this part of a batch's size since
 // the previous batch.
 constexpr std::uint64_t cached_file_read_divisor = 4;
@@ -92,19 +98,16 @@ rocksdb::Options make_options(rocksdb::Env& environment,
   options.max_bytes_for_level_multiplier = level_size_ratio;
   // A compaction's inputs stay on the disk until it ends.
   options.max_compaction_bytes = base_level_bytes;
-  // Level 0 must be compacted beside a deeper level or a removed range.
-  options.max_background_compactions = 2;
+  options.max_background_compactions = concurrent_compaction_count;
   options.compaction_readahead_size = burst_bytes;
   options.access_hint_on_compaction_start = rocksdb::Options::NONE;
   options.writable_file_max_buffer_size = burst_bytes;
   options.bytes_per_sync = burst_bytes;
   options.strict_bytes_per_sync = true;
-  // Any rate enables the steps, which the I/O budget then paces. RocksDB deletes files at once
-  // above a ratio of obsolete to live bytes, and does not count ingested files as live, so no
-  // finite ratio is safe.
+  // RocksDB deletes files at once above a ratio of obsolete to live bytes, and does not count
+  // ingested files as live, so no finite ratio is safe. See limit_trash.
   options.sst_file_manager.reset(rocksdb::NewSstFileManager(
-      &environment, nullptr, "", /*rate_bytes_per_sec=*/INT64_MAX, /*delete_existing_trash=*/false,
-      nullptr,
+      &environment, nullptr, "", gradual_deletion_rate, /*delete_existing_trash=*/false, nullptr,
       /*max_trash_db_ratio=*/std::numeric_limits<double>::infinity(), deletion_step_bytes));
   options.avoid_unnecessary_blocking_io = true;
   // A small footprint for hosts with many nodes.
@@ -333,6 +336,7 @@ class RocksDbEngine final : public Engine {
     const EngineStatistics statistics{get_property(Properties::kLiveSstFilesSize),
                                       std::uint64_t(count_level0_files()),
                                       get_property(Properties::kEstimatePendingCompactionBytes)};
+    limit_trash();
     reclaimer_->reclaim_space(is_disk_full);
     choose_lookup_mode();
     is_bulk_ = is_bulk_ && statistics.pending_compaction_bytes > 0;
@@ -367,6 +371,14 @@ class RocksDbEngine final : public Engine {
     CHECK(database_->GetLatestSequenceNumber() > previous_number,
           "an ingested file got no sequence number above {}", previous_number);
     return {};
+  }
+
+  // Each step of a deletion syncs its file, so on a busy disk compactions make files obsolete
+  // faster than steps can delete them. Above max_trash_bytes, further files are deleted at once.
+  void limit_trash() {
+    const auto manager = database_->GetDBOptions().sst_file_manager;
+    manager->SetDeleteRateBytesPerSecond(
+        manager->GetTotalTrashSize() > max_trash_bytes ? 0 : gradual_deletion_rate);
   }
 
   void choose_lookup_mode() {

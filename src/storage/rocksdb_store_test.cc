@@ -1,3 +1,4 @@
+#include <filesystem>
 #include <random>
 #include <thread>
 
@@ -69,6 +70,32 @@ TEST_F(RocksDbStoreTest, AStoppedEngineLeavesItsObsoleteFiles) {
   const std::vector<std::string> names = list_files();
   std::this_thread::sleep_for(300ms);
   EXPECT_EQ(list_files(), names);
+}
+
+TEST_F(RocksDbStoreTest, ObsoleteFilesDoNotQueueBehindABacklogOfDeletions) {
+  // A sparse file, whose deletion in paced steps takes hours.
+  const std::string backlog_path = directory_ + "/999999.sst.trash";
+  ASSERT_TRUE(get_file_system().open_file(backlog_path, OpenMode::read_write).ok());
+  std::filesystem::resize_file(backlog_path, 1024 * gibibyte);
+  const EngineResources resources{mebibyte};
+  resources.limiter->set_bytes_per_second(32 * mebibyte);
+  const auto engine = *make_rocksdb_engine_factory().open_engine(directory_, resources);
+  engine->run_maintenance(false);
+  // The eighth file of level 0 starts a compaction, which makes all of them obsolete.
+  for (int count = 0; count < 9; ++count) {
+    ASSERT_TRUE(engine->write({.entries = {{"key", "value"}}}).ok());
+  }
+  const auto count_tables = [&] {
+    return std::ranges::count_if(*get_file_system().list_directory(directory_),
+                                 [](const auto& name) { return name.find(".sst") != name.npos; });
+  };
+  // The backlog's file, the compaction's output and the ninth write-back remain.
+  for (int count = 0; count < 10'000 && count_tables() > 3; ++count) {
+    std::this_thread::sleep_for(1ms);
+  }
+  EXPECT_LE(count_tables(), 3);
+  EXPECT_TRUE(get_file_system().path_exists(backlog_path));
+  engine->stop_background_work();
 }
 
 TEST_F(RocksDbStoreTest, InstallReplacesDataCacheAndPinnedKeys) {
