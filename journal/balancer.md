@@ -59,3 +59,9 @@ It also measured every segment again, because the last checkpoint could lack 10 
 
 A collection of up to 64 MiB per shard is exact again after a failover. A larger one may be off by at most 8 MiB, or 0.2%,
 per failover under writes, until its segments split or move. Only the balancer and `collStats` use these sizes.
+
+## A change of primary, with real shards
+
+Unit tests covered the new primary's `is_load_incomplete` and the policy that honours it, but not the line of the balancer that connects
+them. `BalancerScenario.ChangeOfPrimaryMovesNoRange` runs three evenly loaded shards through a step-down and a crash. It counts no move.
+Without that line, or with a primary that never sets the flag, it counts one move after the step-down and four after the crash.

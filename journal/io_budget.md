@@ -57,3 +57,18 @@ Waybill cannot pace another program's `rm`. That case is unchanged, and `backup-
 A chunk of 1 MiB timed out after 2 s and was requested again behind itself, up to four times. Now a request is repeated only after
 its connection has failed. The log was pinned for 0.6 s after the checkpoint existed, so pulls that fell behind restarted the copy.
 The receiver now reports its staged index every second, and the source keeps its log from there, up to the size of its store.
+
+## Deletions that fell behind
+
+The budget replaced the deletions' own limit, on the assumption that a quarter of a compaction's charge makes them several times as
+fast. That was **wrong** on a busy disk, because RocksDB syncs the file after each step of 1 MiB. With four clusters of
+`benchmarks/memory.js` and a load of `benchmarks/large_data.js` on one disk, members with 1.4 GB of live table files each kept 2.4 to 2.5 GB of
+`.trash` files. Nothing bounded that.
+
+| Option | Assessment |
+|---|---|
+| Count the obsolete files in the backlog, so that write-backs wait for them | Not built. It would limit writes to the speed of the steps. |
+| Larger steps while compactions are not paced | Not built. A paced compaction can outrun slow syncs too. |
+| **Delete further files at once while more than 1 GiB waits** | Chosen. That is the inputs of two compactions, so a disk that keeps up seldom gets a large discard. |
+
+`ObsoleteFilesDoNotQueueBehindABacklogOfDeletions` fails without the change.

@@ -3,6 +3,7 @@
 ## Problem
 
 A [paced](pacing.md) router still makes 2.7 system calls per operation, and each log write passes to another thread and back.
+The comparison for reads that miss the cache is in [miss_path.md](miss_path.md#batches-on-a-quiet-guest).
 
 ## Sockets
 

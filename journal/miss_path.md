@@ -84,3 +84,20 @@ finished reads that wait for the next tick instead of waking the loop. By the pr
 Through a full compaction and without bursts, cf2b860 had a read and write p99 of 18 and 33 ms in one run, and its files peaked at 1.47 times
 the live data. On the same guest, 11d1f0c had 7.7 to 8.8 and 20 to 21 ms, and 1.25 times. It has smaller compactions with another
 pacing rule, and the warm-up lasted 90 s instead of 60. I did not measure these apart.
+
+## The loop at Zipf 0.7
+
+On 5 CPUs of a 32-core guest with a load average near 60, the loop was 54 and 55% busy in two runs of 40 s: 43 and 44 µs per operation.
+Shares of its samples (`perf record -e cpu-clock`, 15 s):
+
+| Item | % |
+|---|---|
+| Sending, of which 4.7 wakes the receivers | 13.6 |
+| Sleeping in `epoll_wait` | 5.5 |
+| Waking read threads | 4.9 |
+| Compressing cache entries, and decompressing them | 4.3 and 0.8 |
+| Searching the memtables, without the key comparisons | 3.9 |
+| Probes of the engine | 2.1 |
+
+No other function has more than 3.3%. Nothing was changed. Compression on another thread would leave the loop at 52%, by calculation.
+Fewer wake-ups would make reads wait for a tick, and the other half of the target is their 99th percentile.
