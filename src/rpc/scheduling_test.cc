@@ -43,6 +43,7 @@ class RpcSchedulingTest : public testing::Test {
     reply.set_code(start_count++);
     reply.mutable_message()->resize(request.code(), 'x');
     last_context = server_runtime.get_scheduler().get_context();
+    last_reply_delay = server.measure_reply_delay();
     max_turn_start_count = std::max(
         max_turn_start_count, ++start_counts[server_runtime.get_scheduler().get_turn_count()]);
     should_yield(server_runtime, 20);
@@ -88,6 +89,7 @@ class RpcSchedulingTest : public testing::Test {
   std::map<std::uint64_t, int> start_counts;
   int max_turn_start_count = 0;
   TaskContext last_context;
+  Duration last_reply_delay{};
   std::deque<std::optional<Result<ErrorBody>>> results;
   std::vector<const void*> finished;
   TaskGroup calls{runtime};
@@ -188,6 +190,16 @@ TEST_F(RpcSchedulingTest, SmallRepliesOnACongestedLinkDoNotStarveABulkReply) {
   EXPECT_GT(server.measure_reply_delay(), 1s);
   wait_for_calls();
   EXPECT_EQ(server.measure_reply_delay(), 0s);
+}
+
+TEST_F(RpcSchedulingTest, ReplyInTheTurnOfAHandshakeIsNotLate) {
+  world.run_for(10s);
+  Client& router = routers.emplace_back(runtime, Identity{"cluster", "router1", ""});
+  // The second handler runs while the acceptance and the first reply are unsent.
+  calls.spawn(call_method(router, point_method, results.emplace_back()));
+  calls.spawn(call_method(router, point_method, results.emplace_back()));
+  wait_for_calls();
+  EXPECT_LT(last_reply_delay, 1ms);
 }
 
 TEST_F(RpcSchedulingTest, CarriesMessagesAroundEveryBoundary) {

@@ -74,6 +74,7 @@ class Server::Connection final : StreamHandler {
     if (request == cancellable_requests_.end()) return false;
     Extension extension;
     extension.set_timeout_ms(to_milliseconds(timeout));
+    update_drain_time();
     return write_frame(*stream_, make_header(FrameKind::extension, request->call_id), &extension)
         .ok();
   }
@@ -96,15 +97,21 @@ class Server::Connection final : StreamHandler {
     return {kind, 0, call_id, runtime_.get_hybrid_clock().get_time()};
   }
 
+  // Precedes any write to stream_, so that a backlog does not include the idle time before it.
+  void update_drain_time() {
+    if (stream_->get_unsent_bytes() == 0) drain_time_ = runtime_.get_scheduler().get_recent_time();
+  }
+
   Status send_answer(FrameKind kind, Caller caller, const google::protobuf::MessageLite& body,
                      std::span<const SharedField> shared_fields) {
     FrameHeader header = make_header(kind, caller.call_id);
     header.method_id = runtime_.get_pacer().is_busy() ? 1 : 0;
     ASSIGN_OR_RETURN(const OutgoingFrame frame,
                      OutgoingFrame::create(header, &body, shared_fields));
-    const MonotonicTime now = runtime_.get_scheduler().get_recent_time();
-    if (stream_->get_unsent_bytes() == 0) drain_time_ = now;
-    if (caller.work_class == WorkClass::point) point_reply_time_ = now;
+    update_drain_time();
+    if (caller.work_class == WorkClass::point) {
+      point_reply_time_ = runtime_.get_scheduler().get_recent_time();
+    }
     writer_.write_frame(frame, caller.work_class);
     --unanswered_count_;
     return {};
@@ -351,6 +358,7 @@ class Server::Connection final : StreamHandler {
       stream_->pause_reading();
       return std::size_t{0};
     }
+    update_drain_time();
     std::size_t offset = 0;
     for (std::size_t frame_count = 1;; ++frame_count) {
       ASSIGN_OR_RETURN(const std::optional<Frame> frame,
