@@ -169,8 +169,7 @@ Task<> CheckpointServer::run_session(std::uint64_t checkpoint_id) {
   co_await wait_while_used(session, true);
   session.needs_files = false;
   if (session.checkpoint->ok()) {
-    const Status removed =
-        co_await context_.store.remove_checkpoint((*session.checkpoint)->directory);
+    const Status removed = co_await context_.store.remove_checkpoint(**session.checkpoint);
     if (!removed.ok()) {
       WAYBILL_LOG(runtime, warning, "checkpoint_removal_failed", "{}", removed.error().message);
     }

@@ -16,6 +16,10 @@ enum class IoConsumer : std::uint8_t { compaction, scrub, checkpoint, migration,
 inline constexpr std::array<std::string_view, 6> io_consumer_names = {
     "compaction", "scrub", "checkpoint", "migration", "scan", "backup"};
 
+// A deletion is charged this part of its bytes. It must be several times as fast as the compactions
+// whose inputs it frees.
+inline constexpr std::uint64_t deletion_cost_divisor = 4;
+
 template <typename Element>
 using PerIoConsumer = std::array<Element, io_consumer_names.size()>;
 

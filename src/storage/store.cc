@@ -272,12 +272,24 @@ Task<Result<Checkpoint>> Store::create_checkpoint() {
   co_return checkpoint;
 }
 
-Task<Status> Store::remove_checkpoint(std::string checkpoint_directory) {
+// A file that a compaction has replaced has its last link in the checkpoint, and freeing gibibytes
+// at once blocks the disk. Steps of truncation are unsafe, because another checkpoint may share it.
+Task<Status> Store::remove_checkpoint(Checkpoint checkpoint) {
+  const std::vector<EngineFile> live_files = co_await run_in_background(
+      runtime_, ThreadPool::maintenance, [engine = engine_] { return engine->list_files(); });
+  for (const EngineFile& file : checkpoint.files) {
+    if (disk_space_.is_full()) break;
+    if (std::ranges::count(live_files, file.name, &EngineFile::name) > 0) continue;
+    co_await io_budget_.acquire_bytes(IoConsumer::checkpoint, file.size / deletion_cost_divisor);
+    CO_RETURN_IF_ERROR(co_await remove_path(checkpoint.directory + "/" + file.name));
+  }
+  co_return co_await remove_path(checkpoint.directory);
+}
+
+Task<Status> Store::remove_path(std::string path) {
   co_return co_await run_in_background(
       runtime_, ThreadPool::maintenance,
-      [&file_system = runtime_.get_file_system(), checkpoint_directory] {
-        return file_system.remove_path(checkpoint_directory);
-      });
+      [&file_system = runtime_.get_file_system(), path] { return file_system.remove_path(path); });
 }
 
 Task<Status> Store::verify_staged_files() {

@@ -157,7 +157,8 @@ class Store {
   // They exist until remove_checkpoint or the next open. Awaits a requested scrub, and fails if
   // there is damage.
   Task<Result<Checkpoint>> create_checkpoint();
-  Task<Status> remove_checkpoint(std::string checkpoint_directory);
+  // The IoBudget paces the files whose removal frees disk space, unless the disk is full.
+  Task<Status> remove_checkpoint(Checkpoint checkpoint);
   // Where the caller assembles another member's checkpoint. The caller creates, fills and clears
   // the directory; it survives restarts, so a copy can resume.
   std::string get_staging_directory() const { return directory_->get_staging_path(); }
@@ -208,6 +209,7 @@ class Store {
   void apply_mutation(WriteBatch::KeyMutation& mutation);
   // Must follow every change of the active memtable: nothing else wakes a write-back that is due.
   void handle_memtable_growth();
+  Task<Status> remove_path(std::string path);
   // Returns the values in `base` of the keys that are pinned when the task completes.
   Task<PinnedValues> read_pinned_keys(std::shared_ptr<const EngineSnapshot> base);
   void adopt_engine(OpenedEngine opened, const PinnedValues& pinned_values = {});

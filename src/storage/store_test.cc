@@ -38,6 +38,32 @@ TEST(StoreTest, MatchesModelAndRecoversToAnAppliedIndexAfterPowerLoss) {
   }
 }
 
+TEST(StoreTest, RemovalOfACheckpointPacesOnlyItsReplacedFiles) {
+  World world(1);
+  SimulatedRuntime runtime(world, "host");
+  FileSystem& file_system = runtime.get_file_system();
+  const auto store =
+      open_memory_store(runtime, "/data", {.maintenance_bytes_per_second = 16 * mebibyte});
+  put_value(*store, "key", "value");
+  const auto measure_removal = [&](int replaced_file_count) {
+    Checkpoint checkpoint = *runtime.run_task(store->create_checkpoint());
+    for (EngineFile& live_file : checkpoint.files) live_file.size = gibibyte;
+    for (int index = 0; index < replaced_file_count; ++index) {
+      const EngineFile& file =
+          checkpoint.files.emplace_back(EngineFile{std::to_string(index), 64 * mebibyte});
+      EXPECT_TRUE(replace_file(file_system, checkpoint.directory + "/" + file.name, "").ok());
+    }
+    const MonotonicTime start_time = runtime.get_monotonic_time();
+    EXPECT_TRUE(runtime.run_task(store->remove_checkpoint(checkpoint)).ok());
+    EXPECT_FALSE(file_system.path_exists(checkpoint.directory));
+    return runtime.get_monotonic_time() - start_time;
+  };
+  // The budget admits two transfers at once.
+  for (int count = 0; count < 3; ++count) EXPECT_LT(measure_removal(0), 1s);
+  // Each file is charged a second of the budget.
+  EXPECT_GE(measure_removal(10), 8s);
+}
+
 TEST(StoreTest, PowerLossDuringInstallLeavesTheOldOrTheNewState) {
   std::map<Model, int> outcome_counts;
   for (int crash_point = 1; crash_point <= 20; ++crash_point) {

@@ -206,9 +206,10 @@ class TableFileSystem final : public rocksdb::FileSystemWrapper {
   IOStatus ReopenWritableFile(const std::string& path, const rocksdb::FileOptions& options,
                               std::unique_ptr<rocksdb::FSWritableFile>* result,
                               rocksdb::IODebugContext* context) override {
-    // Deletions must be several times as fast as the compactions whose inputs they free. An
-    // ingestion reopens its file too, and requests may wait for that.
-    if (path.ends_with(".trash")) wait_for_compaction_budget(policy_, deletion_step_bytes / 4);
+    // An ingestion reopens its file too, and requests may wait for that.
+    if (path.ends_with(".trash")) {
+      wait_for_compaction_budget(policy_, deletion_step_bytes / deletion_cost_divisor);
+    }
     return run_unless_stopped(
         [&] { return target()->ReopenWritableFile(path, options, result, context); });
   }
