@@ -199,6 +199,13 @@ test('a filter on _id may have a much longer value than any key', async () => {
   await parcels.insertMany(makeList(20, () => ({ text: 'x'.repeat(mebibyte) })));
 });
 
+test('many indexes on one field do not multiply the planning of a long $in', async () => {
+  const parcels = await createCollection('planned', [{ _id: 1, a: 1 }]);
+  await parcels.createIndexes(makeList(63, (index) => ({ key: { a: 1, [`f${index}`]: 1 } })));
+  const filter = { a: { $in: makeList(400_000, (index) => index) } };
+  assert.equal((await parcels.findOne(filter, { maxTimeMS: 15_000 }))._id, 1);
+});
+
 test('a $unwind whose results exceed an internal message is no protocol error', async () => {
   const document = { list: makeList(400, (index) => index), text: 'x'.repeat(400_000) };
   const parcels = await createCollection('oversized', [document]);

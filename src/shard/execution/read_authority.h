@@ -31,6 +31,9 @@ class ReadAuthority {
     co_return Status();
   }
 
+  // For a read whose own work may have outlasted the first deadline.
+  void set_deadline(MonotonicTime deadline) { deadline_ = deadline; }
+
   Task<Status> confirm(replication::Urgency urgency = replication::Urgency::batched) {
     if (is_follower_) co_return replica_.check_follower_read(options_.max_lag_ms() * 1ms);
     co_return co_await replica_.confirm_primary(term_, deadline_, urgency);

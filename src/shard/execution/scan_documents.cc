@@ -149,6 +149,7 @@ Task<Result<ScanOutput::Reply>> scan_documents(ReadContext& context,
     scan->is_slow = true;
     scan->cursor.reset();
   }
+  authority.set_deadline(context.ownership_check.get_deadline(scan->request.header()));
   // A cursor's batches follow one another, so a wait for the writers' batch limits its throughput.
   CO_RETURN_IF_ERROR(co_await authority.confirm(replication::Urgency::immediate));
   if (!scan->first_key.empty()) {

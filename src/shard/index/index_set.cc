@@ -30,11 +30,21 @@ bool is_usable(const Index& index, const PlanRequest& request) {
 // Returns `best`, or the plan of an index with a higher score.
 ScoredPlan select_best_plan(const IndexPlanner& planner, ScoredPlan best,
                             std::span<const Index> indexes, const PlanRequest& request) {
+  // Each index on the field of a long $in encodes all of its values again, with the same
+  // selectivity.
+  constexpr std::size_t max_rejected_interval_count = 10 * query::max_combination_count;
+  std::size_t rejected_interval_count = 0;
   for (const Index& index : indexes) {
-    if (!query::WorkBudget::charge_attempt(0)) break;
+    if (!query::WorkBudget::charge_attempt(0) ||
+        rejected_interval_count >= max_rejected_interval_count)
+      break;
     if (!is_usable(index, request) || !planner.is_index_complete(index)) continue;
     ScoredPlan candidate = planner.plan_index_scan(index);
-    if (candidate.score > best.score) best = std::move(candidate);
+    if (candidate.score > best.score) {
+      best = std::move(candidate);
+    } else {
+      rejected_interval_count += candidate.plan.intervals.size();
+    }
   }
   return best;
 }
