@@ -180,6 +180,11 @@ request keeps no position, so an unindexed `updateOne` on a large collection cou
 One step must still fit into the timeout. A search without the shard key starts again if the routing table changed meanwhile, and that
 time counts.
 
+A `find` with a `$in` of 93,000 values got code 262 twice in round 3 of seed 8302. Its shard planned every index for over 3 s, and then
+refused to confirm the read, because that wait's 1.5 s had begun at the request's arrival. The wait now begins after the batch. The
+planner also stops once rejected indexes have given 100,000 intervals, which took the command from 4.6 s to 1.5 s. A read still has no
+extension: one batch must fit into `request_timeout_ms`, and on a follower into the attempt's timeout.
+
 **Seed 7311: 3,334 MiB.** Round 33 repeated it, with 3,231 MiB in a shard member. It sends an `updateMany` whose `_id` has 16 MiB. A retry
 record's storage key ends with its interval's upper bound, and writing back that key took about 100 times its size; the factor was not
 profiled. With a key of 31 MB, the shard had no primary for the rest of the experiment, over two minutes. Shards now cut bounds after

@@ -206,6 +206,20 @@ test('many indexes on one field do not multiply the planning of a long $in', asy
   assert.equal((await parcels.findOne(filter, { maxTimeMS: 15_000 }))._id, 1);
 });
 
+test("a scan's batch may take longer than the shard waits for a quorum", async () => {
+  const parcels = await createCollection(
+    'confirmed',
+    makeList(100, (_id) => ({ _id })),
+  );
+  const routers = (await cluster.getNodes()).filter(({ role }) => role === 'router');
+  const readRetryCount = () => cluster.sumMetric(routers, 'waybill_router_retries_total');
+  const retryCount = await readRetryCount();
+  // With a filter of this size, a batch lasts longer than the 1.5 s of that wait.
+  const filter = { text: { $ne: 'x'.repeat(15.5 * mebibyte) }, $expr: makeSlowExpression(900) };
+  assert.equal(await parcels.findOne(filter), null);
+  assert.equal(await readRetryCount(), retryCount);
+});
+
 test('a $unwind whose results exceed an internal message is no protocol error', async () => {
   const document = { list: makeList(400, (index) => index), text: 'x'.repeat(400_000) };
   const parcels = await createCollection('oversized', [document]);
