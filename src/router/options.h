@@ -94,7 +94,7 @@ struct Options {
   replication::ClientOptions replica_set_client;
   rpc::ClientOptions rpc;
 
-  // A probe then starts within half of shard_stall_timeout, and has the other half for its answer.
+  // A probe starts after this long without an answer, and has at least twice as long for its own.
   Duration get_stall_check_interval() const { return shard_stall_timeout / 4; }
   // Replaces shard_stall_timeout while a replica set is evidently replacing its primary.
   Duration get_failover_timeout() const { return 3 * shard_stall_timeout; }

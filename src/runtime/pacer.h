@@ -44,6 +44,11 @@ class Pacer {
   void record_bulk_turn(MonotonicTime now);
   // For a period from `now`, the loop reads requests in every turn.
   void suspend_ticks(MonotonicTime now) { resume_time_ = now + period_; }
+  // Ends pacing until the following windows allow it again.
+  void stop_pacing() {
+    suitable_windows_.reset();
+    is_paced_ = false;
+  }
 
   // Call evaluate_window once the time has reached this.
   MonotonicTime get_window_end() const;

@@ -142,6 +142,45 @@ TEST_F(ShardGateTest, TimelyReadsDoNotKeepStalledWritesWaiting) {
   EXPECT_EQ(reply_counts_[success_code], read_count);
 }
 
+TEST_F(ShardGateTest, WritesStallEarlierIfThePrimaryAnswersReads) {
+  stall_writes_of_first_shard();
+  // The last answer arrives between two periodic checks.
+  cluster_.write_delay = 40ms;
+  start_clients(retryable_write, 1);
+  cluster_.world.run_for(30ms);
+  cluster_.write_delay = 1s;
+  start_clients(retryable_write);
+  cluster_.world.run_for(250ms);
+  EXPECT_EQ(reply_counts_[time_limit_code], 0);
+  cluster_.world.run_for(50ms);
+  EXPECT_EQ(reply_counts_[time_limit_code], client_count - limit);
+}
+
+TEST_F(ShardGateTest, WritesGetTheWholeTimeoutIfThePrimaryAnswersNoReads) {
+  cluster_.write_delay = 1s;
+  cluster_.has_progress = [](std::string_view shard, const auto&) { return shard != "shard1"; };
+  start_clients(retryable_write);
+  cluster_.world.run_for(340ms);
+  EXPECT_EQ(reply_counts_[time_limit_code], 0);
+  cluster_.world.run_for(60ms);
+  EXPECT_EQ(reply_counts_[time_limit_code], client_count - limit);
+}
+
+TEST_F(ShardGateTest, StallThatFillsTheGateEndsPacing) {
+  stall_writes_of_first_shard();
+  start_clients(retryable_write);
+  cluster_.world.run_for(200ms);
+  Pacer& pacer = cluster_.router_runtime.get_pacer();
+  pacer.set_max_period(3ms);
+  std::vector<Pacer::ClientHistory> clients(1000);
+  for (MonotonicTime time{100ms}; !pacer.is_paced(); time += 100ms) {
+    for (Pacer::ClientHistory& client : clients) pacer.record_client_request(client, time);
+    pacer.evaluate_window(time + 1ms, {});
+  }
+  cluster_.world.run_for(100ms);
+  EXPECT_FALSE(pacer.is_paced());
+}
+
 TEST_F(ShardGateTest, WriteThatDriversCannotRetryIsNeverAbandoned) {
   stall_writes_of_first_shard();
   start_clients(unretryable_write);

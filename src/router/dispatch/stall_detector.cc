@@ -29,13 +29,18 @@ void StallDetector::start() {
 
 Task<> StallDetector::watch_gates() {
   while (true) {
-    if (!check_gates()) co_await command_waiting_.wait();
-    co_await sleep_for(runtime_, check_interval_);
+    if (const std::optional<MonotonicTime> next_check_time = check_gates()) {
+      co_await sleep_until(runtime_, *next_check_time);
+    } else {
+      co_await command_waiting_.wait();
+      co_await sleep_for(runtime_, check_interval_);
+    }
   }
 }
 
-bool StallDetector::check_gates() {
+std::optional<MonotonicTime> StallDetector::check_gates() {
   const MonotonicTime now = runtime_.get_monotonic_time();
+  MonotonicTime next_check_time = now + check_interval_;
   bool has_waiters = false;
   // A router that has yet to load the shards can serve none of them.
   std::optional<ShardId> stalled_shard;
@@ -48,8 +53,10 @@ bool StallDetector::check_gates() {
       }
       has_waiters = true;
       if (gate.is_stalled()) stalled_shard = shard;
-      if (now - gate.get_progress_time() >= check_interval_ &&
-          probed_gates_.emplace(shard, gate.get_kind()).second) {
+      const MonotonicTime probe_time = gate.get_progress_time() + check_interval_;
+      if (now < probe_time) {
+        next_check_time = std::min(next_check_time, probe_time);
+      } else if (probed_gates_.emplace(shard, gate.get_kind()).second) {
         tasks_.spawn(probe_gate(shard, state, gate));
       }
     }
@@ -58,22 +65,27 @@ bool StallDetector::check_gates() {
       !std::exchange(is_checking_isolation_, true)) {
     tasks_.spawn(check_isolation(*stalled_shard));
   }
-  return has_waiters || stalled_shard;
+  return has_waiters || stalled_shard ? std::optional(next_check_time) : std::nullopt;
 }
 
 Task<> StallDetector::probe_gate(ShardId shard, ShardState& state, ShardGate& gate) {
   const MonotonicTime progress_time = gate.get_progress_time();
+  bool is_primary_serving = false;
+  if (gate.get_kind() == RequestKind::write) {
+    is_primary_serving =
+        co_await send_probe(state, RequestKind::read, runtime_.get_deadline_after(check_interval_));
+  }
   // If this router has been paused, the probe still gets its half of the timeout.
-  MonotonicTime deadline =
-      std::max(progress_time + timeout_, runtime_.get_deadline_after(timeout_ / 2));
+  MonotonicTime deadline = runtime_.get_deadline_after(timeout_ / 2);
+  // A silent primary needs the whole timeout to be recognized as failing over.
+  if (!is_primary_serving) deadline = std::max(deadline, progress_time + timeout_);
   bool was_failing_over = false;
-  while (!co_await wait_for_progress(state, gate, deadline)) {
+  while (!co_await wait_for_progress(state, gate, progress_time, deadline)) {
     const bool is_failing_over = state.client->is_failing_over() &&
                                  runtime_.get_monotonic_time() < progress_time + failover_timeout_;
     // A new primary also gets half of the timeout for its first answer.
     if (!std::exchange(was_failing_over, is_failing_over) && !is_failing_over) {
-      gate.record_stall();
-      if (shards_.has_unaffected_traffic(shard)) gate.evict_excess_calls();
+      handle_stall(shard, gate);
       break;
     }
     WAYBILL_PROBE(runtime_, "router_waited_for_failover");
@@ -82,9 +94,17 @@ Task<> StallDetector::probe_gate(ShardId shard, ShardState& state, ShardGate& ga
   probed_gates_.erase({shard, gate.get_kind()});
 }
 
+void StallDetector::handle_stall(ShardId shard, ShardGate& gate) {
+  const bool was_stalled = gate.is_stalled();
+  gate.record_stall();
+  if (!shards_.has_unaffected_traffic(shard)) return;
+  // The requests that have queued in the drivers drain at a rate that is inverse to their latency.
+  if (!was_stalled && gate.is_full()) runtime_.get_pacer().stop_pacing();
+  gate.evict_excess_calls();
+}
+
 Task<bool> StallDetector::wait_for_progress(ShardState& state, ShardGate& gate,
-                                            MonotonicTime deadline) {
-  const MonotonicTime progress_time = gate.get_progress_time();
+                                            MonotonicTime progress_time, MonotonicTime deadline) {
   while (gate.get_progress_time() == progress_time && runtime_.get_monotonic_time() < deadline) {
     const MonotonicTime retry_time = runtime_.get_deadline_after(check_interval_);
     if (co_await send_probe(state, gate.get_kind(), deadline)) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <functional>
+#include <optional>
 #include <set>
 
 #include "router/dispatch/shard_directory.h"
@@ -13,7 +14,8 @@ namespace waybill::router {
 // A gate is stalled once neither a call nor a probe has been answered for shard_stall_timeout. A
 // probe costs the shard nothing, but waits for what any request of the gate's kind waits for. A
 // shard whose followers answer while its primary does not is about to have another primary, and
-// gets Options::get_failover_timeout instead.
+// gets Options::get_failover_timeout instead. A primary that answers reads is not being replaced,
+// so its writes are stalled after three quarters of the timeout.
 //
 // The router is isolated if it reaches no member of any shard, unless the config service answers
 // and cannot reach the stalled shard either. Drivers are then sent to other routers.
@@ -31,11 +33,13 @@ class StallDetector {
 
  private:
   Task<> watch_gates();
-  // Returns false if nothing remains to watch.
-  bool check_gates();
+  // Returns the time of the next check, or nullopt if nothing remains to watch.
+  std::optional<MonotonicTime> check_gates();
   Task<> probe_gate(ShardId shard, ShardState& state, ShardGate& gate);
-  // Returns false if the gate has made no progress by `deadline`.
-  Task<bool> wait_for_progress(ShardState& state, ShardGate& gate, MonotonicTime deadline);
+  void handle_stall(ShardId shard, ShardGate& gate);
+  // Returns false if the gate has made no progress after `progress_time` by `deadline`.
+  Task<bool> wait_for_progress(ShardState& state, ShardGate& gate, MonotonicTime progress_time,
+                               MonotonicTime deadline);
   Task<bool> send_probe(ShardState& state, RequestKind kind, MonotonicTime deadline);
   Task<> check_isolation(ShardId stalled_shard);
   Task<bool> is_cut_off(ShardId stalled_shard);
