@@ -84,6 +84,11 @@ class Server::Connection final : StreamHandler {
     return now - point_reply_time_ <= delay ? delay : Duration::zero();
   }
 
+  std::size_t count_unsent_maintenance_bytes(MonotonicTime since) const {
+    if (maintenance_reply_time_ <= since) return 0;
+    return writer_.get_queued_bytes() + stream_->get_unsent_bytes();
+  }
+
  private:
   // The requests of one class that have not started.
   struct Queue {
@@ -109,9 +114,9 @@ class Server::Connection final : StreamHandler {
     ASSIGN_OR_RETURN(const OutgoingFrame frame,
                      OutgoingFrame::create(header, &body, shared_fields));
     update_drain_time();
-    if (caller.work_class == WorkClass::point) {
-      point_reply_time_ = runtime_.get_scheduler().get_recent_time();
-    }
+    const MonotonicTime now = runtime_.get_scheduler().get_recent_time();
+    if (caller.work_class == WorkClass::point) point_reply_time_ = now;
+    if (caller.work_class == WorkClass::maintenance) maintenance_reply_time_ = now;
     writer_.write_frame(frame, caller.work_class);
     --unanswered_count_;
     return {};
@@ -408,6 +413,7 @@ class Server::Connection final : StreamHandler {
   // When stream_ last had no unsent output, and when it last got a reply of class point.
   MonotonicTime drain_time_;
   MonotonicTime point_reply_time_;
+  MonotonicTime maintenance_reply_time_ = MonotonicTime::min();
   FrameWriter writer_;
   FrameAssembler assembler_;
   RequestList cancellable_requests_;
@@ -454,6 +460,14 @@ Duration Server::measure_reply_delay() const {
     delay = std::max(delay, connection->measure_reply_delay(now));
   }
   return delay;
+}
+
+std::size_t Server::count_unsent_maintenance_bytes(MonotonicTime since) const {
+  std::size_t byte_count = 0;
+  for (const auto& [id, connection] : connections_) {
+    byte_count += connection->count_unsent_maintenance_bytes(since);
+  }
+  return byte_count;
 }
 
 void Server::add_registration(Registration registration) {

@@ -62,6 +62,10 @@ class Server {
   // class point. A connection whose caller no longer sends requests soon stops counting.
   Duration measure_reply_delay() const;
 
+  // The bytes that wait for the sockets of the connections that have queued a reply of class
+  // maintenance after `since`.
+  std::size_t count_unsent_maintenance_bytes(MonotonicTime since) const;
+
   const Identity& get_identity() const { return identity_; }
   // Makes the server refuse, with wrong_peer, callers whose Peer::set_id names another set.
   void bind_set_id(SetIdSource source) { get_set_id_ = std::move(source); }

@@ -71,6 +71,13 @@ bool MaintenancePacer::are_replies_late() const {
   return context_.server.measure_reply_delay() > context_.options.get_max_maintenance_delay();
 }
 
+bool MaintenancePacer::is_window_full(MonotonicTime now) const {
+  if (charged_bytes_ >= window_bytes_) return true;
+  // A peer that has stopped reading does not block other maintenance for long.
+  const MonotonicTime since = now - context_.options.idle_heartbeat_interval;
+  return context_.server.count_unsent_maintenance_bytes(since) >= window_bytes_;
+}
+
 bool MaintenancePacer::have_commits_stopped(MonotonicTime now) const {
   return std::min(now - commit_time_, log_.get_age_after(commit_index_)) >
          context_.options.election_timeout;
@@ -87,7 +94,7 @@ bool MaintenancePacer::has_turn(MonotonicTime now) {
   // An unused window says nothing about the present capacity.
   if (is_overdue) window_bytes_ = context_.options.fragment_bytes;
   const Duration commit_age = log_.get_age_after(commit_index_);
-  if (commit_age <= get_late_latency() && charged_bytes_ < window_bytes_ && !are_replies_late()) {
+  if (commit_age <= get_late_latency() && !is_window_full(now) && !are_replies_late()) {
     return true;
   }
   WAYBILL_PROBE(context_.runtime, "maintenance_yielded_to_commits");

@@ -14,7 +14,8 @@ namespace waybill::replication {
 // A commit is late once it has taken Options::get_max_maintenance_delay longer than the fastest
 // recent one. Maintenance pauses while a commit is late, or replies have been queuing for that
 // long. Otherwise it has a window of bytes, which the commit of the next entry frees. The window
-// doubles in each round trip that it limits, and halves in each that is late. See
+// doubles in each round trip that it limits, and halves in each that is late. It also limits the
+// replies that wait for their sockets, which would keep using the link during a pause. See
 // journal/congested_links.md.
 class MaintenancePacer {
  public:
@@ -43,6 +44,7 @@ class MaintenancePacer {
   Duration get_late_latency() const;
   void free_charges(MonotonicTime now);
   bool are_replies_late() const;
+  bool is_window_full(MonotonicTime now) const;
   bool have_commits_stopped(MonotonicTime now) const;
   void restart_interval(MonotonicTime now);
   bool has_turn(MonotonicTime now);

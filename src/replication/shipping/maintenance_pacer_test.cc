@@ -9,6 +9,8 @@ constexpr std::size_t write_bytes = 8000;
 constexpr Duration write_interval = 2ms;
 constexpr std::uint64_t write_bytes_per_second = write_bytes * (1s / write_interval);
 constexpr std::size_t chunk_bytes = 64 * kibibyte;
+// The reply's name is a chunk.
+constexpr rpc::Method<Member, Member> fetch_method{198, WorkClass::maintenance};
 
 // A primary with an open loop of writes, and maintenance that appends as fast as it may.
 class MaintenancePacerTest : public ::testing::Test {
@@ -51,6 +53,23 @@ class MaintenancePacerTest : public ::testing::Test {
       EXPECT_TRUE(get_replica().append_entry(std::string(chunk_bytes, 'm')).ok());
       maintenance_bytes_ += chunk_bytes;
       co_await sleep_for(get_runtime(), 1ms);
+    }
+  }
+
+  Task<Result<Member>> serve_fetch() {
+    co_await get_replica().wait_for_maintenance_turn();
+    get_replica().record_maintenance_bytes(chunk_bytes);
+    maintenance_bytes_ += chunk_bytes;
+    Member reply;
+    reply.mutable_name()->resize(chunk_bytes, 'm');
+    co_return reply;
+  }
+
+  Task<> run_fetches() {
+    const Member request;
+    while (true) {
+      EXPECT_TRUE(
+          (co_await set_.get_client().call_primary(fetch_method, request, no_deadline)).ok());
     }
   }
 
@@ -99,6 +118,20 @@ TEST_F(MaintenancePacerTest, MaintenanceGetsNoTurnUntilAShrinkingBacklogHasDrain
   EXPECT_EQ(maintenance_bytes_, initial_bytes);
   set_.get_world().run_for(4s);
   EXPECT_GT(maintenance_bytes_, initial_bytes + mebibyte);
+}
+
+TEST_F(MaintenancePacerTest, RepliesFillASlowLinkButDoNotQueueBehindIt) {
+  constexpr std::uint64_t bytes_per_second = 4 * mebibyte;
+  set_.get_member(primary_).get_server().register_handler(
+      fetch_method, [this](const Member& /*request*/) { return serve_fetch(); });
+  simulated_runtime::LinkShaper& shaper = set_.get_world().get_fabric().get_link_shaper();
+  shaper.set_bandwidth(primary_, "", bytes_per_second);
+  TaskGroup tasks(set_.get_client_runtime());
+  for (int count = 0; count < 64; ++count) tasks.spawn(run_fetches());
+  set_.get_world().run_for(2s);
+  const std::uint64_t sent_bytes = shaper.get_sent_bytes(primary_, "");
+  EXPECT_GT(sent_bytes, 2 * bytes_per_second * 9 / 10);
+  EXPECT_LT(maintenance_bytes_, sent_bytes + mebibyte);
 }
 
 TEST_F(MaintenancePacerTest, WindowGrowsWithALongRoundTrip) {

@@ -29,6 +29,7 @@ class TestMember final : StateMachine {
   Replica& get_replica() { return *replica_; }
   // `task` ends with the process.
   void spawn_task(Task<> task) { tasks_.spawn(std::move(task)); }
+  rpc::Server& get_server() { return server_; }
   bool is_stepped_up() const { return is_stepped_up_; }
   // The applied commands by log index.
   std::map<LogIndex, std::string> read_commands() const;
