@@ -175,7 +175,7 @@ TEST_F(ShardGateTest, StallThatFillsTheGateEndsPacing) {
   std::vector<Pacer::ClientHistory> clients(1000);
   for (MonotonicTime time{100ms}; !pacer.is_paced(); time += 100ms) {
     for (Pacer::ClientHistory& client : clients) pacer.record_client_request(client, time);
-    pacer.evaluate_window(time + 1ms, {});
+    pacer.evaluate_window(time + 1ms);
   }
   cluster_.world.run_for(100ms);
   EXPECT_FALSE(pacer.is_paced());
