@@ -17,7 +17,8 @@ const { values: flags } = parseArgs({
 const cacheMib = Number(flags['cache-mib']);
 const clientCount = Number(flags.clients);
 const binaryMib = 18;
-const boundMib = cacheMib * 1.25 + 32 + binaryMib;
+/** The bound of docs/storage.md, with the binary. */
+const boundMib = Math.max(cacheMib, 256) + cacheMib / 4 + 32 + binaryMib;
 const largePayload = randomBytes(15 << 20);
 
 /** @typedef {import('mongodb').Collection<any>} Collection */

@@ -29,3 +29,18 @@ documents: a scan holds the joined value and its visitor's copy at once. With a 
 
 A scan's permit is twice the member's largest value, whatever the scan reads. At 256 MiB, one document of 15 MiB therefore makes the
 background reads of its range run one at a time. At 12 GiB, 25 run at once. Ranges without a large value are not affected.
+
+## Small caches
+
+Below a `cache_bytes` of 256 MiB, the value cache is too small to give up the memory of a build or of a large document. At 16 MiB, whose
+bound was 70 MiB with the binary, index builds peaked at 117 MiB and updates of 15 MiB documents at 230, 238 and 253. That peak hardly depends on the
+cache: 236 MiB at 1 MiB, and 255 at 128.
+
+| Option | Assessment |
+|---|---|
+| Size the sort buffer by `cache_bytes` | Not built. It would help only builds, and no buffer makes a document of 15 MiB fit a bound of 33 MiB. |
+| Refuse a `cache_bytes` below 256 MiB | Not built. Small members with small documents are useful, for example 180 of them on one host. |
+| **A fixed term in the documented bound**: max(`cache_bytes`, 256 MiB) in place of `cache_bytes` | Chosen. No code changed, and the bound at 256 MiB and above is the same. |
+
+The allocator still purges at the smaller bound, which members without builds and large documents keep. Such small caches are slow with
+large documents: the 96 replacements took 620 s at 1 MiB and 70 s at 128 MiB, with four clusters on 5 CPUs and their files on tmpfs.
