@@ -50,7 +50,7 @@ export async function invertStoredBytes(member, bytes) {
  * @param {string} file
  * @param {number} offset
  */
-async function invertByteAt(file, offset) {
+export async function invertByteAt(file, offset) {
   const handle = await open(file, 'r+');
   const { buffer } = await handle.read(Buffer.alloc(1), 0, 1, offset);
   await handle.write(Buffer.from([~buffer[0]]), 0, 1, offset);

@@ -9,6 +9,7 @@ import { extractVersion } from './session.js';
 
 /** @typedef {import('./session.js').RecordingSession} RecordingSession */
 
+export const findArchiveEndCommand = 'find archive end';
 const restoredCollections = ['permanent', 'churn', 'unique', 'recreated', 'bulky'];
 
 /**
@@ -69,8 +70,14 @@ export class Archive {
     const command = ['roll-forward', '--input', backupDirectory, '--archive', this.#changes];
     await waitUntil(`the archive reaches ${before}`, async () => {
       if (this.#endTime > before) return true;
-      const [, t, i] =
-        /ends at .*\((\d+):(\d+)\)/.exec(await runProcess(waybillBinary, command)) ?? [];
+      const { exitCode, stdout, stderr } = await startProcess(waybillBinary, command).result;
+      // Finding the end reads all of the config service's changes, so it fails at a gap in them.
+      if (exitCode !== 0) {
+        const refusal = { outcome: 'refused', output: stderr };
+        await session.run({ ...request, command: findArchiveEndCommand }, async () => refusal);
+        return true;
+      }
+      const [, t, i] = /ends at .*\((\d+):(\d+)\)/.exec(stdout) ?? [];
       if (t) this.#endTime = formatClusterTime({ t: Number(t), i: Number(i) });
     });
     await rm(output, { recursive: true, force: true });

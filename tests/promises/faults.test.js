@@ -13,7 +13,8 @@ import { makeFreezable } from '../harness/frozen_clocks.js';
 import { startProcess, waitUntil, waybillBinary } from '../harness/process.js';
 import { listRanges, moveRange } from '../harness/sharding.js';
 import { canMount, DiskFiller, mountSmallDisks } from '../harness/small_disks.js';
-import { invertByte } from '../harness/table_files.js';
+import { invertByte, invertByteAt } from '../harness/table_files.js';
+import { findArchiveEndCommand } from './archive.js';
 import { checkHistory, summarizeHistory } from './checkers.js';
 import { databaseName, historyLostCode, readHistory } from './history.js';
 import { Recorder } from './recorder.js';
@@ -65,6 +66,7 @@ function assertNoViolations(violations) {
 /** Runs `injectFaults` under the workload, then checks the history. */
 async function checkUnderFaults(context, injectFaults, options = {}) {
   const { assertViolations = assertNoViolations, extraSettings, smallDiskShard } = options;
+  const { allowedLagMs = maxFollowerLagMs, allowsConfigGap } = options;
   const settings = {
     log_window_bytes: '8MiB',
     cache_bytes: '16MiB',
@@ -104,10 +106,13 @@ async function checkUnderFaults(context, injectFaults, options = {}) {
   // The checkers cannot know that a disk was full, so they report its error code.
   const isExpected = ({ message }) =>
     smallDiskShard && message.startsWith(`undocumented error ${outOfDiskSpaceCode}:`);
-  const violations = checkHistory(history, maxFollowerLagMs).filter((one) => !isExpected(one));
+  const violations = checkHistory(history, allowedLagMs).filter((one) => !isExpected(one));
   const violatedPromises = new Set(violations.map(({ promise }) => promise));
   context.diagnostic(`violated promises: ${[...violatedPromises].join(', ')}`);
   assertViolations(violations, summary);
+  const configGap = history.operations.find(({ command }) => command === findArchiveEndCommand);
+  if (configGap) context.diagnostic(configGap.output);
+  assert.ok(allowsConfigGap || !configGap);
   await rm(directory, { recursive: true });
 }
 
@@ -139,13 +144,27 @@ async function findFollower(cluster, replicaSet) {
   );
 }
 
+/** Inverts a byte near the start of one of the stopped member's last three log segments. */
+async function corruptLog(member) {
+  const directory = path.join(member.data_directory, 'replication/log');
+  const names = (await readdir(directory)).filter((name) => name.endsWith('.segment')).sort();
+  const file = path.join(directory, pickRandom(names.slice(-3)));
+  // The records of a batch precede its padding, and a recycled segment ends with old records.
+  const offsets = [...(await readFile(file)).subarray(0, 16_384).entries()]
+    .filter(([, byte]) => byte !== 0)
+    .map(([offset]) => offset);
+  await invertByteAt(file, pickRandom(offsets) ?? 0);
+}
+
 /**
  * Damages the primary's disk while it and one follower hold writes that the other follower lacks,
  * then leaves only the damaged member and that other follower running for a while.
+ * @param {'empty disk' | 'old disk' | 'corrupt log'} damage
  */
-async function damageDisk(cluster, replicaSet, isRestoredFromCopy) {
+async function damageDisk(cluster, replicaSet, damage) {
   const victim = await cluster.waitForPrimary(replicaSet);
-  countFault(isRestoredFromCopy ? 'old disk' : 'empty disk');
+  countFault(damage);
+  const isRestoredFromCopy = damage === 'old disk';
   const copy = `${victim.data_directory}.old`;
   if (isRestoredFromCopy) {
     await cluster.killNodes(victim);
@@ -158,7 +177,8 @@ async function damageDisk(cluster, replicaSet, isRestoredFromCopy) {
   await cluster.killNodes(lagging);
   await sleep(outageMs);
   await cluster.killNodes(current, ...members.filter(({ name }) => name === victim.name));
-  await rm(victim.data_directory, { recursive: true });
+  if (damage === 'corrupt log') await corruptLog(victim);
+  else await rm(victim.data_directory, { recursive: true });
   if (isRestoredFromCopy) await rename(copy, victim.data_directory);
   await Promise.all([cluster.startNode(victim), cluster.startNode(lagging)]);
   await sleep(outageMs);
@@ -227,8 +247,8 @@ const replicaSetFaults = [
   async (cluster, name) => pauseNodes(cluster, [await cluster.waitForPrimary(name)]),
   async (cluster, name) => pauseNodes(cluster, [await findFollower(cluster, name)]),
   async (cluster, name) => restartNodes(cluster, await cluster.getMembers(name)),
-  (cluster, name) => damageDisk(cluster, name, false),
-  (cluster, name) => damageDisk(cluster, name, true),
+  (cluster, name) => damageDisk(cluster, name, 'empty disk'),
+  (cluster, name) => damageDisk(cluster, name, 'old disk'),
 ];
 
 test('the promises hold while nodes are killed, paused, wiped and restored', (context) =>
@@ -307,6 +327,46 @@ test('the promises hold while primaries are paused with their clocks', (context)
       }
     }
   }));
+
+test('a follower that was paused with its clocks keeps the wider lag bound', (context) => {
+  // See "Monotonic clocks" in docs/guarantees.md.
+  const allowedLagMs = Math.ceil(maxFollowerLagMs / 1000) * 1000 + 2000;
+  return checkUnderFaults(
+    context,
+    async (cluster, recorder) => {
+      recorder.startWorkload(16);
+      recorder.startAdministration();
+      for (let round = 0; round < roundCount; round++) {
+        const member = await findFollower(cluster, pickRandom(shardNames));
+        const freezeMember = await makeFreezable(cluster, member);
+        countFault('frozen clocks of a follower');
+        const resumeMember = freezeMember();
+        await sleep(2 * allowedLagMs);
+        await resumeMember();
+        await cluster.waitUntilHealthy();
+      }
+    },
+    { allowedLagMs },
+  );
+});
+
+test('the promises hold after the log of a primary is corrupted', (context) =>
+  checkUnderFaults(
+    context,
+    async (cluster, recorder) => {
+      recorder.startWorkload(16);
+      recorder.startAdministration();
+      for (let round = 0; round < roundCount; round++) {
+        for (const replicaSet of [pickRandom(shardNames), 'config']) {
+          await recorder.waitUntilSent(pickRandom(['drop', 'moveRange']));
+          await damageDisk(cluster, replicaSet, 'corrupt log');
+          await cluster.waitUntilHealthy();
+        }
+      }
+    },
+    // The only intact copy of some recent entries is on the member that is down.
+    { allowsConfigGap: true },
+  ));
 
 test('the promises hold while the disks of a shard are full', { skip: !canMount }, (context) =>
   checkUnderFaults(
