@@ -154,7 +154,7 @@ the update description. Indexes on different paths inside the elements need one 
 
 Their logs were lost. Times below are from a host with a load average of 50 to 80 on 32 cores.
 
-**Seed 7211, round 118: code 262 for 122 s.** The round did not repeat it twice, because under load it ended before the command.
+**Seed 7211, round 118: code 262 for 122 s.** Two runs of the round missed it, because under load they ended before the command.
 With `--round-seconds 45` it did at once. The command sorts by `c.<512 KiB>`, and `c` has 100,000 elements. `split_path` searched the
 whole component for each element, which no budget counted. It now takes 50 to 60 ms.
 
@@ -197,5 +197,5 @@ Two wrong guesses at that cause were faults too:
 | 100,000 duplicates in a unique index with a name of 30 KB | 3,664 MiB in the router, which kept every message until the reply | 153 MiB: errors after the first MiB keep only their codes, in the router and in each request's retry records |
 | `$unwind` stages on 180 nested arrays beside 16 MB of text | 3,031 MiB in the primary, since each stage held its result | Code 146 at 400 MiB; the peak was 520 MiB |
 
-A run of the rounds' commands without faults or final checks is about four times faster. It missed round 33 of this seed, but showed
+A run of the rounds' commands without faults or final checks is three to four times faster. It missed round 33 of this seed, but showed
 900 MiB in round 71 of seed 8201, which led to the cause.
