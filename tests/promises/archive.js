@@ -73,7 +73,7 @@ export class Archive {
       const { exitCode, stdout, stderr } = await startProcess(waybillBinary, command).result;
       // Finding the end reads all of the config service's changes, so it fails at a gap in them.
       if (exitCode !== 0) {
-        const refusal = { outcome: 'refused', output: stderr };
+        const refusal = { outcome: /** @type {const} */ ('refused'), output: stderr };
         await session.run({ ...request, command: findArchiveEndCommand }, async () => refusal);
         return true;
       }
