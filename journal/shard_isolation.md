@@ -75,7 +75,7 @@ unprotected, and the commands that filled the pool in them stayed for 10 s. And 
 
 ## The backlog after a stall is detected
 
-`shard-without-writes` requires the other shard's p99 to be within 10 and 25 ms from 500 ms on. It misses in most runs. On a VM whose 8 cores also run the generator:
+`shard-without-writes` requires the other shard's p99 to be within 10 and 25 ms from 500 ms on. It missed in most runs. On a VM whose 8 cores also run the generator:
 
 | Configuration | Read p99 of each run, ms |
 |---|---|
@@ -89,3 +89,16 @@ Pacing was the first guess, and wrong. Neither other change made the case reliab
 sequence. The pools are full after 100 ms, and the stall is detected on time. The generator's backlog then drains at only twice the arrival rate,
 through the 136 connections that remain. So it ends near twice the timeout less 100 ms, which is 600 ms with the default. Meeting the target
 probably needs a timeout near 200 ms. A router cannot yet tell a failover from a stall that early, because followers first answer its question after 200 ms.
+
+That conclusion about pacing was **wrong**: the VM's CPUs hid its effect. A trace of each request showed a service time of 3.3 ms during the drain with pacing,
+and 1.5 ms without. The drain is limited by the pool, so its rate is inverse to that time. A run probably passed when the idle period of the full pools
+happened to end pacing. These runs are on 8 cores of a shared host, with `chrt -r 1`:
+
+| Change | Stall detected after | Backlog drained after | Result |
+|---|---|---|---|
+| A read probe precedes the write probe. A primary that answers it is not failing over, so only the probe's 175 ms remain. Probes start on time, not at the next check. | 264 ms | 540 ms in three traces | Missed in 3 of 5 |
+| That with `pacing_period_ms=0` | | 350 to 380 ms in two traces | |
+| That, and a router stops pacing when a stall fills a gate (chosen) | | Not traced | Met in 13 of 13: read p99 3.4-4.1 ms, write p99 7.3-11.9 ms |
+
+The end of pacing was not measured without the earlier detection. The cost is that a hiccup of all of a shard's disks causes refusals from 262 ms on, not
+350 ms, and that the cluster then runs unpaced for at least 400 ms.
