@@ -20,7 +20,7 @@
 #        multi_host.sh setup            adds the shards and creates the ranges
 #        multi_host.sh load             inserts the shipments
 #        multi_host.sh run NAME START SCHEDULE [BENCH_FLAG]...
-#                                       measures from Unix time START, 30 s or more ahead, with the
+#                                       measures from Unix time START, 45 s or more ahead, with the
 #                                       faults of the file SCHEDULE (see multi_host/faults.sh), and
 #                                       writes LOG_DIRECTORY/NAME for multi_host/summarize.js
 #        multi_host.sh uri [HOST]...    prints the URI of all routers, or of those hosts'; it holds
@@ -168,10 +168,13 @@ print_status() {
   "$waybill" cluster status --settings "$cluster_file" "$@"
 }
 
-# list_router_hosts GENERATOR_INDEX
+# list_router_hosts GENERATOR_INDEX: the first hosts may have one router more, so generators take
+# them in rotation.
 list_router_hosts() {
-  local count=$((${#router_hosts[@]} / ${#generator_hosts[@]}))
-  echo "${router_hosts[@]:$1*count:count}"
+  local index
+  for ((index = $1; index < ${#router_hosts[@]}; index += ${#generator_hosts[@]})); do
+    echo "${router_hosts[index]}"
+  done | paste -sd' '
 }
 
 # run_generator GENERATOR_INDEX [BENCH_FLAG]...
@@ -214,14 +217,16 @@ measure_latencies() {
   read -ra own_hosts < <(list_router_hosts "$1")
   "$script_directory/echo.js" measure --member-host-count ${#member_hosts[@]} \
     --start "$start_time" --duration "$duration" "${own_hosts[@]}" | gzip >"$output_prefix.echo.gz" &
+  rm -f "$DIRECTORY/report.json"
   # The connections cover a stall of about 100 ms of every shard.
   run_generator "$@" --skip-load --rate $rate --connections $((rate * 8 / 75)) \
     --max-key-share 0.005 --overload-retries 2 --warmup $warmup_seconds --duration "$duration" \
     --start-unix-ms $((start_time - warmup_seconds))000 --report-interval 1 \
     --output "$DIRECTORY/report.json" >"$output_prefix.txt" 2>&1 || status=$?
   # Each shard's histograms of each second would be most of the file.
-  jq --compact-output '.latencies |= with_entries(select(.key | test("_on_.*_from_") | not))' \
-    "$DIRECTORY/report.json" | gzip >"$output_prefix.report.gz"
+  [[ ! -e $DIRECTORY/report.json ]] ||
+    jq --compact-output '.latencies |= with_entries(select(.key | test("_on_.*_from_") | not))' \
+      "$DIRECTORY/report.json" | gzip >"$output_prefix.report.gz"
   sed --in-place '/^{/d; /_from_/d' "$output_prefix.txt"
   wait $!
   return $status

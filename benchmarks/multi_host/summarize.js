@@ -43,7 +43,9 @@ const getIntervalName = (name, second) => `${name}_from_${String(second).padStar
 const reports = listRunFiles('.report.gz').map(readCompressedJson);
 /** @type {number[][][]} Round trips in microseconds, by generator and second. */
 const echoes = listRunFiles('.echo.gz').map(readCompressedJson);
-const shardNames = Object.keys(reports[0].max_stall_us).filter((name) => !name.includes('_from_'));
+const shardNames = Object.keys(reports[0].max_stall_us)
+  .filter((name) => !name.includes('_from_'))
+  .sort(new Intl.Collator('en', { numeric: true }).compare);
 const scheduleLines = readLines(listRunFiles('.schedule')[0]);
 const startTime = Number(scheduleLines[0].split(' ')[2]);
 const schedule = scheduleLines
