@@ -4,8 +4,8 @@
 
 On one host, requests batch by themselves and the network is free. The design peak has 200 routers and 60 shards, so a
 connection carries 62 requests/s. The targets were 133 µs of CPU per operation, a read p99 of 10 ms, a write p99 of 25 ms and a
-failover stall of 500 ms. [The manual](../docs/multi_host.md) has the method, and
-[release_measurements.md](release_measurements.md#separate-machines) the final runs. Trials below ran for 15 s
+failover stall of 500 ms. [The manual](../docs/multi_host.md) has the method and the current figures, and
+[release_measurements.md](release_measurements.md#separate-machines) the runs of earlier releases, up to 60 shards. Trials below ran for 15 s
 on 3 shards unless they say otherwise. Equal trials differed by up to 15% in CPU and by a factor of two in p99.
 
 ## CPU
@@ -169,7 +169,72 @@ pool. Those TLS handshakes on the routers' one core are the likely cause; this w
 **One host.** The load of 3 shards on one guest with 8 cores, generator included, is no measure of Waybill's own latency: it needs
 about 7 of them. Of three such runs, two had a read p50 / p99 of 1.3 / 63 and 4.0 / 74 ms, and one fell behind.
 
+## The rehearsal with work classes and pacing
+
+The runs above used 6 member machines per 3 shards, the optimized build and leases. The last at 60 shards completed 750,057 operations/s on
+102 cores (136 µs per operation), with 53,649 refusals, 9 elections without a fault, and failovers of 0.5 to 4.8 s, or 30 s in a
+partition. The runs below used the release build, with `benchmarks/multi_host.sh` and its schedules. They cost 176 and 196 µs per
+operation, and followers 62 µs in place of 25. The builds, the data size and the machines differ, and no run separated those from the code.
+
+### A primary never recovered from one backlog
+
+An earlier rehearsal had a second stall of 0.65 to 1.3 s after a partition healed. The first run here had such stalls for a minute after
+a kill, up to 3.1 s. The stall records named `bulk_queue`, although the load has no bulk work. [pacing.md](pacing.md#a-busy-primary-stayed-unpaced)
+has the cause and the fix. One run of `failovers.txt` per row, at 3 shards; the first two used the same machines:
+
+| | Longest request | After the partition of a third healed |
+|---|---|---|
+| Before, 6 member machines | 3,138 ms | 814 ms |
+| Fixed, 6 member machines | 812 ms, in the cut from the routers | 549 ms |
+| Fixed, 9 member machines | 768 ms, the same | 185 ms |
+
+With 6 machines, the remaining stalls were `point_queue`, while both members of the primary's machine wrote 80 to 170 MB/s of
+tables, or while a follower caught up. So each member now has its own machine. Routers and generators suffice with 3 cores at 3 shards;
+at 15, routers had 4 and were 42 to 58% idle.
+
+### 15 shards
+
+The second stall came back, at 0.6 to 0.9 s, and every record was `point_queue`. A sampled primary's loop ran for 75% of the time and waited for
+a CPU for 20%, while its machine had more than one idle core and the tunnel's threads ran at nice -10. Its profile was flat: 30% in the
+kernel, 6% in RocksDB, 6% in the value cache's LZ4, and no function above 5.4%.
+
+The one election without a fault was `primary_stalled`. The host withheld CPU time, requests queued for 1.9 s, and a router's question is point
+work, so routers reported the primary as silent. The successor's longest queue was 253 ms.
+
+That is why I left the detection of a cut from the routers at 0.7 s: 100 ms until the first question, 300 ms of silence, and 200 to 300 ms of
+reports. A target of 500 ms needs about 400, and would replace overloaded primaries sooner. The question should first be control work.
+
+Two flaws of the measurement:
+
+- The generator reads range ownership when it starts, and the balancer moved ranges in the idle 25 s between runs. So one shard's stall also
+  appeared under up to six others. The routers' `slow_operation` records showed the real shard. The generator should read ownership later.
+- One of ten generators missed the start of the power losses, so they ran at 90% of the load, and its tenth of the shipments was not
+  verified at the end. The other 10,156,523 were.
+
+### Bulk work overtakes queued point requests
+
+Beside `mongorestore` at 15 shards, the primary's point requests waited 2.1 s and its bulk tasks 15 to 40 ms. Shares assume that point work
+needs less than 80% of the loop. A prototype added this to the predicate in `Scheduler::run_ready_tasks`:
+
+```cpp
+if (each == WorkClass::bulk && has_ready_task(WorkClass::point) &&
+    get_queue_delay(each) < statistics_.max_queue_delays[WorkClass::point]) {
+  return false;
+}
+```
+
+Three alternating runs of 20 s at 3 shards, each just after a restart of all nodes:
+
+| | Read p99, ms | Longest request, ms | Documents restored |
+|---|---|---|---|
+| Shares alone | 108, 145, 207 | 225, 242, 315 | 250,000 in 19 s; 226,000; 168,000 |
+| Prototype | 105, 81, 71 | 135, 128, 155 | 196,000; 237,000; 235,000 |
+
+The 10 s before each restore had a p99 of 51 to 152 ms, so the noise is as large as the gain. It is not in the code: it needs a delay of its
+own in place of the stall recorder's statistic, and runs of the neighbours, the load seeds and 15 shards.
+
 ## Not tried
 
 - Any later commit at 60 shards. [failover_backlog.md](failover_backlog.md) continues this work.
+- The optimized build, and a loop with a higher priority than the tunnel, in the rehearsal.
 - Preferring, in an election, a successor whose machine has no primary.

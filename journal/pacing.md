@@ -74,6 +74,18 @@ other work no budget. With at most 16 requests per tick it is 4.3 ms against 3.6
 For a while members were never paced, because their HTTP port counted as a client.
 `tests/cluster/pacing.test.js` now checks both roles.
 
+## A busy primary stayed unpaced
+
+On [separate machines](multi_host.md#a-primary-never-recovered-from-one-backlog), two rules turned one backlog into a permanent state.
+
+| Rule | Effect | Change |
+|---|---|---|
+| A loop above 70% of a CPU is busy | A primary used about 55% paced and 70 to 100% unpaced, so it never returned. Its busy replies also ended every router's pacing, and so every shard's. | Only bulk work makes a loop busy. |
+| A request that exceeds a quantum becomes bulk work | A preemption or a cache miss sufficed: 1,500 of 12,500 requests per second. They needed about a third of the loop, where bulk work gets a fifth, so they waited up to 2.5 s. Their bulk time made the loop busy too. | A shard's read or write of one key is never demoted. |
+
+Afterwards a primary demoted less than one request per second, and stayed paced. The two changes were measured only together.
+A higher threshold for all requests was not built, because it would also keep batches and short `$in` lists in the point class.
+
 ## Further steps that gained too little
 
 Clusters at the same time on a small guest, one to four pairs each.
