@@ -85,6 +85,10 @@ Through a full compaction and without bursts, cf2b860 had a read and write p99 o
 the live data. On the same guest, 11d1f0c had 7.7 to 8.8 and 20 to 21 ms, and 1.25 times. It has smaller compactions with another
 pacing rule, and the warm-up lasted 90 s instead of 60. I did not measure these apart.
 
+On the busy 32-core guest of [rebuild.md](rebuild.md#at-16-gb), a later run gave no result. The budget stayed at its minimum of 32 MiB/s, and I
+stopped the run after nine minutes, with about half of the files rewritten. By the router's histograms, 2.4% of the reads took more than
+8 ms and 0.16% more than 16; 9.7% of the updates took more than 16 ms and 0.23% more than 33. The host withheld 0.2 of the run's 5 CPUs.
+
 ## The loop at Zipf 0.7
 
 On 5 CPUs of a 32-core guest with a load average near 60, the loop was 54 and 55% busy in two runs of 40 s: 43 and 44 µs per operation.

@@ -32,3 +32,31 @@ that a small store under a tiny log window is flushed and compacted entirely bet
 
 On a quiet host the unthrottled rebuild took 1.06 s, which is 591 MB/s (567-595), with the same copy code. The figure above
 measured the host's load.
+
+## At 16 GB
+
+`benchmarks/large_data.js --members 2 --cases rebuild`, on 5 CPUs of a 32-core guest with a load average of 20 to 66. Other programs wrote
+and discarded up to 700 MiB/s on the same disk. Stolen cores are the whole guest's. No run had an error or an election.
+
+| Removal of the checkpoint | Seconds | Read / write p99 ms | Worst 30 s | Stolen cores | Peak files over live data |
+|---|---|---|---|---|---|
+| At once; three rounds of one invocation | 352 | 9.3 / 21.0 | 14 / 32 | 0.03 | 1.36 |
+| | 360 | 9.5 / 28.9 | 39 / 70 | 0.01 | 1.34 |
+| | 567 | 7.8 / 29.2 | 14 / 78 | 0.06 | 1.40 |
+| **Paced**; three invocations | 438 | 11.8 / 27.4 | 17 / 40 | 0.51 | 1.32 |
+| | 159 | 17.4 / 33.8 | 22 / 44 | 0.61 | 1.25 |
+| | 552 | 11.8 / 25.1 | 451 / 504 | 0.32 | 1.48 |
+
+One run of six met 10 and 25 ms. The two groups are not comparable, because the host began to withhold CPUs between them, and I ran no
+control without a rebuild. The nodes' metrics, sampled every 10 s, show these causes:
+
+| Observation | Cause | Change |
+|---|---|---|
+| A log sync of 160 ms when the third run's copy ended | The primary unlinked its checkpoint, which held the last link of about 3 GB of replaced files | The I/O budget paces those files. In the 40 s after each later copy, no sync exceeded 51 ms. |
+| Syncs of up to 66 ms at the start of the second and third rounds | The script deletes the previous round's member, on the primary's disk and under traffic | None; the later runs have one round each |
+| Both members' syncs stalled for 600 ms in the last run | Another program freed 5 GB in that interval; the members' files did not shrink | None |
+| In the paced runs, the median interval had 0.2% of its reads above 8 ms with less than 0.05 cores stolen, and 1.2% with more than 0.3 | The host | None |
+| `stall` records of 44 minutes with the source `unsent_reply` | A reply in the same turn as a handshake counted as late since the boot, which the pacer of maintenance also reads | A connection notes before every write whether it has drained |
+
+The source's peak grows with the copy's duration, as compactions replace the checkpoint's files. Not built: deleting each of them
+once the follower has it, which would lower that peak.

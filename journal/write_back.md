@@ -104,7 +104,7 @@ my guess; a larger `log_window_bytes` or a mount without `discard` would test it
   to a kernel thread, where the benchmark would no longer count them.
 - Gradual deletion introduced a crash: its thread outlived a stopped engine, and changed the old directory while a rebuild
   removed it. A stopped engine's file system now refuses to rename, reopen or delete.
-- Removing a checkpoint still unlinks whole files, which is slow if a compaction has dropped their other link.
+- Removing a checkpoint unlinks whole files, which is slow if a compaction has dropped their other link. [rebuild.md](rebuild.md#at-16-gb) paces that.
 
 ## A lost wake-up
 
