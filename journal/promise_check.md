@@ -180,6 +180,39 @@ ended after 0.9 to 1.0 s.
 
 This run had no corrupt or full disk and no jump of a wall clock.
 
+## The review from 9929134 to b405fa6, and its local run
+
+One bug: since a write's steps extended its timeout, a search that concurrent writes kept invalidating never ended. Either its best match
+changed during each scan, or a document changed during each background evaluation of a slow filter. Both lasted the test's whole 20 s with a
+timeout of 2 s. Such steps no longer count as progress. The second case succeeded at 9929134, which evaluated the filter on the loop; it now
+fails with code 262. Locking the documents would let it succeed, but a search can need several locks, in no fixed order. That was not built.
+
+| Check | Result |
+|---|---|
+| Differential test at a550612, 50,000 commands from seed 770000 | No undocumented difference |
+| The same for 100,000 from seed 780000, built with `large_document_bytes` 0, `slice_documents` 3 and `max_filter_duration` 20 ns, so that writes take the background paths | No undocumented difference |
+| Two rounds of the first promise test on that build | 76,447 operations, no violation |
+| 1,300 random updates of arrays of up to 12,000 initial elements under five indexes, in documents above 64 KiB | 38,370 index counts equal a scan's, the change events replay to the documents, and no entry outlives its document |
+
+The check had no fault for two assumptions of `guarantees.md`: a corrupt log, and a follower whose clocks stop. Both were added. The first
+run with a corrupt log failed, because the config service's archive had a gap of one second, at which the recorder could not find the
+archive's end. That run's logs were not kept, and ten more runs had no such gap. One of them showed a member that had lost its log up to a recent
+write-back and was then elected. A script then reproduced the gap: that member is the primary, the lagging member rebuilds from it, and the
+archiver is behind. With the third member down, the archiver logs `archive_gap`; with it up, there is no gap. Waiting for a member that is
+down could lose more than it saves, so the system is unchanged, and only that test accepts the refusal.
+
+The totals in `docs/promise_check.md` are of b405fa6, in four sequences of tests that repeated for 24 minutes:
+
+| Sequence | Tests, with `PROMISE_ROUNDS` |
+|---|---|
+| 1 | Processes and disks, 5 |
+| 2 | Hosts, table files and clocks, 8 |
+| 3 | Full disks, 8; frozen clocks, 12; frozen follower, 10; corrupt log, 12 |
+| 4 | Stalled shard, 18; index builds, 6; topology; config outage; two lost disks |
+
+All 34 runs passed. One of the 64 inverted bytes in table files caused no `store_damaged` entry, although `compare-members` then succeeded. The
+logs of passed runs are deleted, so it is unknown whether that file was already obsolete.
+
 ## Wrong guesses
 
 - **Sessions that pick routers at random are enough.** Once one router or shard is cut off, every session soon waits for
