@@ -59,3 +59,10 @@ An estimate of the roofline: four socket copies of at most 2 KB at 5 GB/s are 1.
 | The first round skips the config service | 0.3% with one shard, and less with more |
 
 Every baseline here includes the change record that each write logs. Its own cost was not measured.
+
+## On a host that withholds CPU time
+
+The last table of `docs/change_streams.md` is of 9eadc5f. Its worst windows had a p99 of 124 to 199 ms with three shards and 460 to 1,590 ms with six. With
+six, the readers lowered the CPU time per operation by 5 to 7%, probably because their bulk work ends the pacing of nearly saturated routers. 9929134
+alternated with those runs, and had 1,150, 1,010 and 175 ms in the median window. On another guest, whose host withheld 5 cores, four runs of six shards
+ended with an error. The one whose output was kept had served 60,000 of the 75,000 operations/s. An earlier commit had 47, 87 and 581 ms with six shards.

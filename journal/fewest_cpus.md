@@ -56,3 +56,26 @@ Without leases, b21c06d costs about as much at saturation as the new code, so th
 - **Hand-overs under overload.** On 3 CPUs a finished read waited for up to 630 ms for the loop, which counted as a stalled disk. One
   shard changed its primary three times in 20 s. With the longest queue delay subtracted from the read stall, four runs of 10 s had no
   hand-over. That patch was dropped for the [more general filter](progress_rule.md), which subtracts the same delay from every disk stall.
+
+## The count on an idle guest with 32 cores
+
+a550612 and b21c06d alternated. Runs of 6 s found the first count that met the targets, and runs of 180 s then began at that count. The baseline was not run.
+
+| | a550612 | b21c06d |
+|---|---|---|
+| Fewest CPUs | 4, 5, 4 | 5, 4, 4 |
+| On 4 CPUs: read p99, ms | 8.0, 18.7, 9.9 | 120, 6.7, 5.8 |
+| On 4 CPUs: µs per operation | 70, 78, 73 | 86, 93, 92 |
+| On 4 CPUs: wake-ups per operation | 0.55, 0.50, 0.54 | 0.57, 1.12, 1.20 |
+| On 3 CPUs for 6 s: read p99, ms | 13.6, 10.2, 15.7 | 14.1, 7.6, 10.8 |
+| A lone read, µs | 287, 275, 347 | 193, 169, 191 |
+| A lone write, µs | 839, 799, 1,020 | 871, 791, 943 |
+
+The host withheld half a core in b21c06d's first run. So pacing saves a fifth of the CPU time on 4 CPUs, but it spends the latency that a smaller count
+would need: the median read takes 4.3 to 4.9 ms against 1.2 to 1.4. An unpaced loop batches by itself once CPUs are scarce. Two CPUs would need 40 µs per
+operation by the floor's estimate, and the least measured was 61.
+
+A lone read of b21c06d is two round trips, so one takes at most 95 µs. The limit of 20% plus one round trip is then about 325 µs, which two runs of three met.
+
+b8f0443 then kept busy loops paced. The count was not measured again: the host withheld 3 to 5 cores under load at that time. With 6 shards behind only
+2 routers at 75,000 operations/s, it costs 88 µs per operation against 78 to 79 (three alternating runs), and the write p99 was 195, 85 and 29 ms against 315, 778 and 35.

@@ -113,3 +113,18 @@ shared the guest and its disk with other work, and the last row is from an earli
 Where the routers are the limit, as in the first row, excess requests wait in their sockets and none is refused. In
 the last row the shard is the limit: the clients retried 84,000 times after retryable refusals, and every request
 succeeded.
+
+## Three runs of every case
+
+The table in `docs/stalls.md` is of 9eadc5f, on an idle guest with 32 cores. Every fault and lockout met its target in all three runs. Between them,
+9929134 ran `shard-without-writes` with a read p99 of 47.6, 3.8 and 67.6 ms, against 3.6, 3.8 and 3.5 ms.
+
+| Run | CPU time that the host withheld | Missed; read / write p99 in ms |
+|---|---|---|
+| 1 | 3 s | `replace-15m-32` 4.7 / 29 |
+| 2 | 235 s | `replace-15m-32` 4.7 / 30; then six cases in a row: `groups` 65 / 77, `update-many` 14 / 18, `hot-document` 25 / 29, `mongorestore` 22 / 32, `index-build` 13 / 22, `backup` 9.1 / 38 |
+| 3 | 189 s | Among the first seven cases, where `none` had 7.6 / 14: `in-100k` 24 / 32, `in-5k` 12 / 21, `logins` 143 / 162. Later `backup` 4.8 / 35. |
+
+The misses of `replace-15m-32` and `backup` are not explained by withheld CPU time, since reads were unaffected in three of the four. On another guest
+`replace-15m-32` had a write p99 of 8.6 to 10.0 ms. Log syncs that wait behind the neighbour's writes and deletions on the shared disk are
+suspected; no profile was taken. The benchmark should record each case's withheld CPU time and longest sync.
