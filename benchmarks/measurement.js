@@ -82,6 +82,12 @@ export async function getReport(bench) {
   return report;
 }
 
+/** Returns the CPU time that the hypervisor has withheld from the whole machine since its boot. */
+export function readStolenCpuMs() {
+  const msPerClockTick = 10;
+  return msPerClockTick * Number(readFileSync('/proc/stat', 'utf8').split(/\s+/)[8]);
+}
+
 /**
  * Converts "NAME=VALUE" strings to the settings of startCluster.
  * @param {string[]} assignments

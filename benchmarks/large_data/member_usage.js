@@ -2,7 +2,7 @@
 import { readFileSync } from 'node:fs';
 import { readdir, stat } from 'node:fs/promises';
 import path from 'node:path';
-import { readCpuMs, readThreads } from '../measurement.js';
+import { readCpuMs, readStolenCpuMs, readThreads } from '../measurement.js';
 
 /** @typedef {import('../../tests/harness/cluster.js').NodeStatus} NodeStatus */
 
@@ -19,12 +19,10 @@ export async function readCounters(cluster, member) {
   const getIoField = (/** @type {string} */ name) =>
     Number(new RegExp(`^${name}: (\\d+)`, 'm').exec(io)?.[1]);
   const sumMetric = (/** @type {string} */ name) => cluster.sumMetric([member], `waybill_${name}`);
-  const hostTicks = readFileSync('/proc/stat', 'utf8').split(/\s+/);
   return {
     timeMs: performance.now(),
     cpuMs: readCpuMs([member.pid]),
-    // Of the whole machine: the time for which its hypervisor withheld a CPU.
-    stolenCpuMs: 10 * Number(hostTicks[8]),
+    stolenCpuMs: readStolenCpuMs(),
     loopCpuMs: sumCpuMs((thread) => thread.path.endsWith(`/task/${member.pid}`)),
     readCpuMs: sumCpuMs(({ name }) => name === 'read'),
     compactionCpuMs: sumCpuMs(({ name }) => name.startsWith('rocksdb:')),

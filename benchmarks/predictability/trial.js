@@ -5,6 +5,7 @@ import { setTimeout as sleep } from 'node:timers/promises';
 import { startBench } from '../../tests/harness/bench.js';
 import { Cluster } from '../../tests/harness/cluster.js';
 import { killProcesses } from '../../tests/harness/process.js';
+import { readStolenCpuMs } from '../measurement.js';
 import { formatMarkdownTable } from '../results.js';
 import { resetNetwork } from './network.js';
 import { ProcessFaults } from './process_faults.js';
@@ -45,6 +46,8 @@ export class Trial {
   #mainJob;
   #measurementStartMs = 0;
   #initialTermSum = 0;
+  #initialHostUsage = { timeMs: 0, stolenCpuMs: 0 };
+  #stolenCoreCount = 0;
   /** @type {any} The report of `waybill bench`, after finishMainJob(). */
   report;
   electionCount = 0;
@@ -106,6 +109,7 @@ export class Trial {
     });
     await mainJob.waitUntilRunning();
     this.#initialTermSum = await this.#sumTerms();
+    this.#initialHostUsage = { timeMs: performance.now(), stolenCpuMs: readStolenCpuMs() };
   }
 
   /** @param {number} second Counts from the end of the warm-up. */
@@ -120,6 +124,8 @@ export class Trial {
   async finishMainJob(endFault) {
     if (!this.#mainJob) throw new Error('finishMainJob requires startMainJob');
     this.#mainJob.stop();
+    const { timeMs, stolenCpuMs } = this.#initialHostUsage;
+    this.#stolenCoreCount = (readStolenCpuMs() - stolenCpuMs) / (performance.now() - timeMs);
     await endFault?.();
     const { report, stderr } = await this.#mainJob.result;
     this.report = report;
@@ -196,6 +202,7 @@ export class Trial {
       { name: 'stall_ms', value: stallMs, max: maxStallMs },
       { name: 'errors', value: errors + failedVerifications, max: 0 },
       { name: 'elections', value: this.electionCount, max: allowsElection ? undefined : 0 },
+      { name: 'stolen_cores', value: this.#stolenCoreCount },
     ];
   }
 }
