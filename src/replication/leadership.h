@@ -22,6 +22,8 @@ class Leadership {
   Consensus& get_consensus() const { return consensus_; }
   Term get_term() const { return term_; }
   LogIndex get_last_index() const { return log_->get_last_index(); }
+  // When a command was last appended or a confirmation requested, or else when the role began.
+  MonotonicTime get_request_time() const { return request_time_; }
   // False once the role has ended.
   bool is_active() const { return is_active_; }
   // True from start_serving until a transfer or the role's end.
@@ -75,6 +77,7 @@ class Leadership {
   // No rebuild replaces it during the role.
   std::shared_ptr<Log> log_;
   Term term_;
+  MonotonicTime request_time_ = context_.runtime.get_monotonic_time();
   bool is_active_ = true;
   bool is_transferring_ = false;
   GroupCommit group_commit_;

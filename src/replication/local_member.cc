@@ -52,6 +52,7 @@ void LocalMember::complete_local_state(LocalState& local) const {
   local.is_installing = rebuild_.is_installing();
   local.is_halted = applier_.find_failure() != nullptr;
   local.stall = measure_stall();
+  if (leadership_) local.request_time = leadership_->get_request_time();
 }
 
 // Every member syncs the same entries, so their ages are comparable. Applying and reading count

@@ -7,7 +7,10 @@ namespace waybill::replication {
 
 // Served by every member, in every state.
 inline constexpr rpc::Method<Empty, MemberStatus> get_status_method{100};
-inline constexpr rpc::Method<FindPrimaryRequest, FindPrimaryReply> find_primary_method{101};
+// Of class control, because a primary that does not answer is replaced, and its successor would
+// inherit a backlog of requests.
+inline constexpr rpc::Method<FindPrimaryRequest, FindPrimaryReply> find_primary_method{
+    101, WorkClass::control};
 // Calls Replica::trust_disk.
 inline constexpr rpc::Method<Empty, Empty> trust_disk_method{102};
 inline constexpr rpc::Method<HoldSnapshotRequest, Empty> hold_snapshot_method{105};

@@ -296,7 +296,7 @@ Task<> ReplicaSetClient::probe_member(MemberPointer member) {
     for (const MemberPointer& other : members_) {
       // A member delays its answer by up to discovery_delay, and the rest allows for the network.
       const MonotonicTime since = std::max(other->silent_since, other->late_answer_time);
-      if (since < start_time - 3 * options_.discovery_delay) {
+      if (since < start_time - 2 * options_.discovery_delay) {
         request.add_silent_names(other->peer.name);
       }
     }

@@ -80,8 +80,8 @@ class Server::Connection final : StreamHandler {
   }
 
   Duration measure_reply_delay(MonotonicTime now) const {
-    const Duration delay = point_reply_time_ - drain_time_;
-    return now - point_reply_time_ <= delay ? delay : Duration::zero();
+    const Duration delay = urgent_reply_time_ - drain_time_;
+    return now - urgent_reply_time_ <= delay ? delay : Duration::zero();
   }
 
   std::size_t count_unsent_maintenance_bytes(MonotonicTime since) const {
@@ -115,7 +115,7 @@ class Server::Connection final : StreamHandler {
                      OutgoingFrame::create(header, &body, shared_fields));
     update_drain_time();
     const MonotonicTime now = runtime_.get_scheduler().get_recent_time();
-    if (caller.work_class == WorkClass::point) point_reply_time_ = now;
+    if (caller.work_class <= WorkClass::point) urgent_reply_time_ = now;
     if (caller.work_class == WorkClass::maintenance) maintenance_reply_time_ = now;
     writer_.write_frame(frame, caller.work_class);
     --unanswered_count_;
@@ -239,7 +239,7 @@ class Server::Connection final : StreamHandler {
     queue.byte_count -= request.byte_count;
     Scheduler& scheduler = runtime_.get_scheduler();
     const MonotonicTime now = scheduler.get_recent_time();
-    scheduler.record_queue_delay(request.context.work_class, now - request.arrival_time);
+    scheduler.record_request_delay(request.context.work_class, now - request.arrival_time);
     Status status = check_set_id();
     if (now > request.context.deadline) {
       status =
@@ -410,9 +410,9 @@ class Server::Connection final : StreamHandler {
   // Bit i is set if call highest_call_id_ - i has arrived. Older calls count as lost.
   std::bitset<128> recent_calls_;
   PerWorkClass<Queue> queues_;
-  // When stream_ last had no unsent output, and when it last got a reply of class point.
+  // When stream_ last had no unsent output, and when it last got a control or point reply.
   MonotonicTime drain_time_;
-  MonotonicTime point_reply_time_;
+  MonotonicTime urgent_reply_time_;
   MonotonicTime maintenance_reply_time_ = MonotonicTime::min();
   FrameWriter writer_;
   FrameAssembler assembler_;

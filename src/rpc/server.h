@@ -59,7 +59,7 @@ class Server {
   void extend_request_deadline(Duration timeout);
 
   // How long the connection with the longest backlog had not drained when it last queued a reply of
-  // class point. A connection whose caller no longer sends requests soon stops counting.
+  // class control or point. A connection whose caller no longer sends requests soon stops counting.
   Duration measure_reply_delay() const;
 
   // The bytes that wait for the sockets of the connections that have queued a reply of class

@@ -13,6 +13,9 @@ constexpr Duration quantum = 100us;
 // The time of a turn's control and point tasks. A longer turn shares its system calls among more
 // requests.
 constexpr Duration turn_budget = 1ms;
+// Bulk work is charged once for each turn_budget that point requests wait, up to this many times.
+// That leaves it 1.5% of an overloaded loop.
+constexpr Duration::rep max_bulk_cost_factor = 16;
 // Most of a typical coroutine frame, which leaves the CPU's cache while it waits for a reply.
 constexpr std::size_t prefetched_frame_bytes = 896;
 
@@ -214,7 +217,11 @@ void Scheduler::advance_time(std::uint64_t work_unit_count) {
     ++statistics_.demoted_request_count;
   }
   statistics_.cpu_times[context_.work_class] += elapsed;
-  if (context_.work_class >= WorkClass::bulk) {
+  if (context_.work_class == WorkClass::bulk) {
+    const auto cost_factor =
+        std::clamp<Duration::rep>(point_request_delay_ / turn_budget, 1, max_bulk_cost_factor);
+    shares_.charge_cost(context_.work_class, cost_factor * elapsed.count());
+  } else if (context_.work_class == WorkClass::maintenance) {
     shares_.charge_cost(context_.work_class, elapsed.count());
   } else {
     // A step that the kernel interrupted must not cost its class the following turns.

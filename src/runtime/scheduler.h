@@ -105,10 +105,11 @@ class Scheduler {
   // The total time for which the loop has been behind: the turns that a control task has waited
   // through, and the excess of the others over a saturated loop's. It includes the running turn.
   Duration get_total_lag() const;
-  // Adds the wait of work that was queued elsewhere to the statistics.
-  void record_queue_delay(WorkClass work_class, Duration delay) {
-    Duration& max_delay = statistics_.max_queue_delays[work_class];
-    max_delay = std::max(max_delay, delay);
+  // Call when a request starts that was queued elsewhere for `delay`. The longer point requests
+  // wait, the smaller is the share of bulk work.
+  void record_request_delay(WorkClass work_class, Duration delay) {
+    if (work_class == WorkClass::point) point_request_delay_ = delay;
+    record_queue_delay(work_class, delay);
   }
   // The latest reading of the clock, which is at most one task's step old.
   MonotonicTime get_recent_time() const { return time_; }
@@ -134,6 +135,10 @@ class Scheduler {
   using TimerHook =
       boost::intrusive::member_hook<Waiter, decltype(Waiter::timer_hook), &Waiter::timer_hook>;
 
+  void record_queue_delay(WorkClass work_class, Duration delay) {
+    Duration& max_delay = statistics_.max_queue_delays[work_class];
+    max_delay = std::max(max_delay, delay);
+  }
   bool has_ready_task() const;
   bool is_turn_exhausted() const;
   void run_ready_tasks(WorkClass first_class, WorkClass last_class, MonotonicTime deadline);
@@ -157,6 +162,8 @@ class Scheduler {
   bool is_step_measured_ = false;
   // The last run_urgent_tasks left point tasks ready.
   bool has_point_backlog_ = false;
+  // Of the point request that started last.
+  Duration point_request_delay_{};
   FairShares shares_;
   WaiterList woken_point_tasks_;
   PerWorkClass<WaiterList> ready_;

@@ -85,6 +85,21 @@ TEST_F(SchedulerTest, DividesTheLoopByClassAndNotByTaskCount) {
   EXPECT_NEAR(unit_counts[WorkClass::bulk] / unit_counts[WorkClass::maintenance], 4, 0.1);
 }
 
+TEST_F(SchedulerTest, ShareOfBulkWorkFollowsTheDelayOfPointRequests) {
+  PerWorkClass<double> unit_counts{};
+  tasks.spawn(compute_forever(unit_counts[WorkClass::point]), WorkClass::point);
+  tasks.spawn(compute_forever(unit_counts[WorkClass::bulk]), WorkClass::bulk);
+  const auto measure_ratio = [&](Duration delay) {
+    runtime.get_scheduler().record_request_delay(WorkClass::point, delay);
+    unit_counts = {};
+    for (int turn = 0; turn < 2000; ++turn) runtime.run_turn();
+    return unit_counts[WorkClass::point] / unit_counts[WorkClass::bulk];
+  };
+  EXPECT_NEAR(measure_ratio(4ms), 16, 1);
+  EXPECT_NEAR(measure_ratio(10s), 64, 1);
+  EXPECT_NEAR(measure_ratio(1ms), 4, 1);
+}
+
 TEST_F(SchedulerTest, PointWorkOvertakesABulkBacklog) {
   double unit_count = 0;
   for (int index = 0; index < 64; ++index)

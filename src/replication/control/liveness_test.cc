@@ -25,6 +25,10 @@ class LivenessTest : public ::testing::TestWithParam<std::uint64_t> {
     }
   }
 
+  static Task<> use_quantum(Runtime& runtime) {
+    co_await yield_if_needed(runtime, Scheduler::get_quantum() / 1us);
+  }
+
   std::uint64_t count_elections() {
     std::uint64_t count = 0;
     for (const std::string& name : set_.list_others("")) {
@@ -153,6 +157,24 @@ TEST_P(LivenessTest, PrimaryThatClientsCannotReachHandsOver) {
   EXPECT_LT(measure_failover(primary), 1s);
   get_world().run_for(10s);
   EXPECT_EQ(count_elections(), 1);
+}
+
+TEST_P(LivenessTest, PrimaryThatReceivesNoRequestHandsOverAtTheFirstComplaints) {
+  const std::string primary = set_.wait_for_primary();
+  get_world().get_fabric().block_link("client", primary);
+  EXPECT_LT(measure_failover(primary), 500ms);
+  get_world().run_for(10s);
+  EXPECT_EQ(count_elections(), 1);
+}
+
+TEST_P(LivenessTest, PrimaryWhoseRequestsQueueForSecondsKeepsItsRole) {
+  auto& runtime = set_.get_member(set_.wait_for_primary()).get_runtime();
+  TaskGroup backlog(runtime, WorkClass::point);
+  for (int index = 0; index < 2s / Scheduler::get_quantum(); ++index) {
+    backlog.spawn(use_quantum(runtime));
+  }
+  get_world().run_for(5s);
+  EXPECT_EQ(count_elections(), 0);
 }
 
 TEST_P(LivenessTest, StallThatFollowsTheLeadershipCausesNoCycle) {

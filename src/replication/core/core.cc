@@ -154,10 +154,16 @@ void Core::become_follower() {
 
 Duration Core::get_stall() const {
   Duration stall = local_.stall;
-  if (const Primary* primary = find_primary_role()) {
-    for (const FollowerProgress& follower : primary->followers) {
-      if (!follower.is_voter || !is_available(follower)) continue;
-      stall = std::max(stall, follower.client_cut - follower.round_trip);
+  const Primary* primary = find_primary_role();
+  if (primary == nullptr) return stall;
+  // The absence of requests confirms a complaint. While others arrive, its client may have lost
+  // only a few packets, and gets the time for a further retransmission.
+  const Duration timeout = configuration_.election_timeout;
+  const Duration cut_offset = local_.now - local_.request_time >= timeout ? timeout : -timeout / 2;
+  for (const FollowerProgress& follower : primary->followers) {
+    const Duration cut = follower.client_cut - follower.round_trip;
+    if (follower.is_voter && is_available(follower) && cut > Duration::zero()) {
+      stall = std::max(stall, cut + cut_offset);
     }
   }
   return stall;

@@ -107,6 +107,22 @@ TEST_F(CoreTest, StalledPrimaryChoosesOnlyAFollowerWithLessThanHalfItsStall) {
   EXPECT_EQ(advance_time(timeout / 4).healthier_name, "b");
 }
 
+TEST_F(CoreTest, ShortComplaintReplacesOnlyAPrimaryWithoutRequests) {
+  win_election();
+  const auto is_replaced = [&](Duration complaint_duration, Duration request_age) {
+    local_.request_time = local_.now - request_age;
+    advance_time({});
+    FollowerReport report = make_report("b", 6);
+    report.set_client_cut_ns(complaint_duration.count());
+    core_.handle_report(report);
+    return core_.take_effects().healthier_name.has_value();
+  };
+  EXPECT_FALSE(is_replaced(0ms, 10 * timeout));
+  EXPECT_FALSE(is_replaced(290ms, timeout / 2));
+  EXPECT_TRUE(is_replaced(300ms, timeout / 2));
+  EXPECT_TRUE(is_replaced(1ms, timeout));
+}
+
 TEST(RecentExtremeTest, RemembersASampleForOneToTwoPeriods) {
   RecentExtreme<std::greater<>> peak(0s);
   peak.record_sample({}, 1s);

@@ -180,6 +180,7 @@ FollowerProgress* Core::record_report(const FollowerReport& report) {
     record_acknowledgements(*primary, *follower, report);
   }
   advance_primary(*primary);
+  if (follower->client_cut > Duration::zero()) apply_progress_rule(*primary);
   return follower;
 }
 

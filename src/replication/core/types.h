@@ -65,6 +65,8 @@ struct LocalState {
   // How long the member's own disk or store has delayed its oldest pending work.
   // Duration::max() while the store is damaged or being replaced.
   Duration stall{};
+  // When a primary last began to serve a read or a write.
+  MonotonicTime request_time;
 };
 
 // A confirmed primary had committed no more than `commit_index` at some time after `request_time`,
