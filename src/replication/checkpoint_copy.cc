@@ -1,7 +1,6 @@
 #include "replication/checkpoint_copy.h"
 
 #include <algorithm>
-#include <set>
 
 #include "runtime/executor.h"
 
@@ -199,6 +198,8 @@ Task<Result<CheckpointUpdateReply>> CheckpointCopy::send_update(bool was_damaged
   request.set_checkpoint_id(checkpoint_id_);
   request.set_needs_files(needs_files_);
   request.set_was_damaged(was_damaged);
+  request.set_copied_file_count(pending_file_indexes_.empty() ? next_file_index_
+                                                              : *pending_file_indexes_.begin());
   const std::optional<LogIndex> staged_index = get_staged_index_();
   if (staged_index && !is_released_) request.set_staged_index(*staged_index);
   const MonotonicTime deadline = runtime_.get_deadline_after(get_update_interval(options_));
@@ -219,12 +220,14 @@ Task<Status> CheckpointCopy::run_worker() {
     request.set_offset(next_offset_);
     request.set_size(std::min(options_.rebuild_chunk_bytes, file_size - next_offset_));
     next_offset_ += request.size();
+    const auto pending = pending_file_indexes_.insert(next_file_index_);
     Status copied = co_await copy_chunk(std::move(request));
     if (!copied.ok()) {
       // Stops the other workers.
       next_file_index_ = manifest_.files_size();
       co_return copied;
     }
+    pending_file_indexes_.erase(pending);
   }
   co_return Status();
 }

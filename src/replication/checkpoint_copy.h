@@ -3,6 +3,7 @@
 #include <functional>
 #include <memory>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -70,6 +71,8 @@ class CheckpointCopy {
   // The next chunk that no worker has taken.
   int next_file_index_ = 0;
   std::uint64_t next_offset_ = 0;
+  // The file index of each chunk that a worker has taken and not stored.
+  std::multiset<int> pending_file_indexes_;
   std::uint64_t copied_bytes_ = 0;
   std::uint64_t total_bytes_ = 0;
   Counter& transferred_bytes_;

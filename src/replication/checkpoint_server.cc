@@ -81,7 +81,7 @@ Task<Result<CheckpointManifest>> CheckpointServer::create_checkpoint(
 Task<Result<ChunkReply>> CheckpointServer::read_chunk(const ChunkRequest& request) {
   const auto found = sessions_.find(request.checkpoint_id());
   if (found == sessions_.end() || !found->second.needs_files || !found->second.checkpoint ||
-      !found->second.checkpoint->ok()) {
+      !found->second.checkpoint->ok() || request.file_index() < found->second.copied_file_count) {
     co_return describe_missing_checkpoint(request.checkpoint_id());
   }
   found->second.last_use_time = context_.runtime.get_monotonic_time();
@@ -109,6 +109,8 @@ CheckpointUpdateReply CheckpointServer::update_checkpoint(const CheckpointUpdate
   Session& session = found->second;
   session.last_use_time = context_.runtime.get_monotonic_time();
   session.needs_files &= request.needs_files();
+  session.copied_file_count =
+      std::max<std::size_t>(session.copied_file_count, request.copied_file_count());
   if (session.pinned_index && request.has_staged_index()) {
     const LogIndex index = std::max(*session.pinned_index, request.staged_index());
     session.pinned_index = index;
@@ -149,14 +151,24 @@ bool CheckpointServer::is_affordable(LogIndex pinned_index) const {
              context_.options.log_window_bytes + limit_bytes;
 }
 
-Task<> CheckpointServer::wait_while_used(const Session& session, bool is_for_files) {
-  const auto get_deadline = [&] {
-    return session.last_use_time + context_.options.checkpoint_timeout;
-  };
-  while ((is_for_files ? session.needs_files : session.pinned_index.has_value()) &&
-         context_.runtime.get_monotonic_time() < get_deadline()) {
-    co_await sessions_changed_.wait(get_deadline());
+Task<bool> CheckpointServer::wait_for_change(const Session& session) {
+  const Duration timeout = context_.options.checkpoint_timeout;
+  co_await sessions_changed_.wait(session.last_use_time + timeout);
+  co_return context_.runtime.get_monotonic_time() < session.last_use_time + timeout;
+}
+
+// A file that a compaction has replaced occupies the disk until the checkpoint releases it.
+Task<Status> CheckpointServer::remove_files_after_use(Session& session) {
+  const storage::Checkpoint& checkpoint = **session.checkpoint;
+  for (std::size_t index = 0; index < checkpoint.files.size(); ++index) {
+    while (session.needs_files && index >= session.copied_file_count) {
+      if (!co_await wait_for_change(session)) session.needs_files = false;
+    }
+    // remove_checkpoint repeats a failed removal.
+    std::ignore = co_await context_.store.remove_checkpoint_file(checkpoint, index);
   }
+  session.needs_files = false;
+  co_return co_await context_.store.remove_checkpoint(checkpoint);
 }
 
 Task<> CheckpointServer::run_session(std::uint64_t checkpoint_id) {
@@ -166,15 +178,16 @@ Task<> CheckpointServer::run_session(std::uint64_t checkpoint_id) {
   session.last_use_time = runtime.get_monotonic_time();
   sessions_changed_.notify_all();
   if (!session.checkpoint->ok()) session.pinned_index.reset();
-  co_await wait_while_used(session, true);
-  session.needs_files = false;
   if (session.checkpoint->ok()) {
-    const Status removed = co_await context_.store.remove_checkpoint(**session.checkpoint);
+    const Status removed = co_await remove_files_after_use(session);
     if (!removed.ok()) {
       WAYBILL_LOG(runtime, warning, "checkpoint_removal_failed", "{}", removed.error().message);
     }
   }
-  co_await wait_while_used(session, false);
+  // A failed creation keeps needs_files, so that the member can fetch the error.
+  while (session.needs_files || session.pinned_index) {
+    if (!co_await wait_for_change(session)) break;
+  }
   sessions_.erase(checkpoint_id);
 }
 

@@ -31,10 +31,14 @@ class CheckpointServer {
     std::optional<LogIndex> pinned_index;
     MonotonicTime last_use_time{};
     bool needs_files = true;
+    // The member no longer needs this many of the first files.
+    std::size_t copied_file_count = 0;
   };
 
   bool is_affordable(LogIndex pinned_index) const;
-  Task<> wait_while_used(const Session& session, bool is_for_files);
+  // Returns false if the session has expired instead.
+  Task<bool> wait_for_change(const Session& session);
+  Task<Status> remove_files_after_use(Session& session);
   void end_session(std::uint64_t checkpoint_id);
   Task<> run_session(std::uint64_t checkpoint_id);
 

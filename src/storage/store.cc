@@ -274,16 +274,14 @@ Task<Result<Checkpoint>> Store::create_checkpoint() {
 
 // A file that a compaction has replaced has its last link in the checkpoint, and freeing gibibytes
 // at once blocks the disk. Steps of truncation are unsafe, because another checkpoint may share it.
-Task<Status> Store::remove_checkpoint(Checkpoint checkpoint) {
+Task<Status> Store::remove_checkpoint_file(const Checkpoint& checkpoint, std::size_t file_index) {
+  const EngineFile& file = checkpoint.files.at(file_index);
   const std::vector<EngineFile> live_files = co_await run_in_background(
       runtime_, ThreadPool::maintenance, [engine = engine_] { return engine->list_files(); });
-  for (const EngineFile& file : checkpoint.files) {
-    if (disk_space_.is_full()) break;
-    if (std::ranges::count(live_files, file.name, &EngineFile::name) > 0) continue;
+  if (!disk_space_.is_full() && std::ranges::count(live_files, file.name, &EngineFile::name) == 0) {
     co_await io_budget_.acquire_bytes(IoConsumer::checkpoint, file.size / deletion_cost_divisor);
-    CO_RETURN_IF_ERROR(co_await remove_path(checkpoint.directory + "/" + file.name));
   }
-  co_return co_await remove_path(checkpoint.directory);
+  co_return co_await remove_path(checkpoint.directory + "/" + file.name);
 }
 
 Task<Status> Store::remove_path(std::string path) {

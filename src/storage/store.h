@@ -157,8 +157,12 @@ class Store {
   // They exist until remove_checkpoint or the next open. Awaits a requested scrub, and fails if
   // there is damage.
   Task<Result<Checkpoint>> create_checkpoint();
-  // The IoBudget paces the files whose removal frees disk space, unless the disk is full.
-  Task<Status> remove_checkpoint(Checkpoint checkpoint);
+  // The IoBudget paces a removal that frees disk space, unless the disk is full.
+  Task<Status> remove_checkpoint_file(const Checkpoint& checkpoint, std::size_t file_index);
+  // Removes the remaining files at once.
+  Task<Status> remove_checkpoint(const Checkpoint& checkpoint) {
+    return remove_path(checkpoint.directory);
+  }
   // Where the caller assembles another member's checkpoint. The caller creates, fills and clears
   // the directory; it survives restarts, so a copy can resume.
   std::string get_staging_directory() const { return directory_->get_staging_path(); }
