@@ -139,9 +139,10 @@ Status run_node(node::Settings settings) {
   const SignalStack signal_stack;
   install_crash_handler();
   RETURN_IF_ERROR(node::validate_settings(settings));
-  FileDescriptor pid_file;
   if (!settings.pid_file.empty()) {
-    ASSIGN_OR_RETURN(pid_file, lock_pid_file(settings.pid_file));
+    ASSIGN_OR_RETURN(FileDescriptor pid_file, lock_pid_file(settings.pid_file));
+    // `cluster stop` returns when the lock ends, so that must be the end of the process.
+    pid_file.release();
   }
   RealRuntime runtime({.node_name = settings.name,
                        .log_level = settings.log_level,

@@ -27,6 +27,8 @@ class FileDescriptor {
 
   int get() const { return descriptor_; }
   bool is_open() const { return descriptor_ >= 0; }
+  // Leaves the descriptor open.
+  void release() { descriptor_ = -1; }
 
  private:
   int descriptor_;
