@@ -45,8 +45,8 @@ constexpr ssize_t large_heap_decay_ms = 600'000;
 
 // Three of the largest documents may be copied to new pages between two measurements.
 constexpr std::uint64_t purge_margin_bytes = 48 * mebibyte;
-// Per millisecond of CPU time; faster than a thread faults pages in and fills them.
-constexpr std::uint64_t max_growth_bytes_per_ms = 6 * mebibyte;
+// Per millisecond of CPU time; faster than a thread faults pages in.
+constexpr std::uint64_t max_growth_bytes_per_ms = 12 * mebibyte;
 
 // How much the process could grow, when it was last measured, before freed pages are purged.
 std::atomic<std::uint64_t> headroom_bytes = UINT64_MAX;

@@ -56,6 +56,7 @@ Task<Result<FindPrimaryReply>> serve_find_primary(LocalMember& member,
                                                   const FindPrimaryRequest& request) {
   const MemberContext& context = member.get_context();
   Consensus& consensus = member.get_consensus();
+  if (const auto& leadership = member.get_leadership()) leadership->record_request();
   if (context.is_started) {
     const bool is_primary_silent =
         std::ranges::count(request.silent_names(), consensus.get_primary_name()) > 0;

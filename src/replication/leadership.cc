@@ -70,8 +70,7 @@ LogPosition Leadership::append_entry(EntryKind kind, std::string payload, bool i
   const LogPosition position{get_last_index() + 1, term_, context_.runtime.generate_hybrid_time()};
   log_->append_entry({position, kind, std::move(payload)});
   group_commit_.schedule_release(is_urgent);
-  if (kind == EntryKind::command)
-    request_time_ = context_.runtime.get_scheduler().get_recent_time();
+  if (kind == EntryKind::command) record_request();
   if (kind != EntryKind::membership) return position;
   consensus_.refresh_members();
   std::erase_if(senders_, [this](const auto& item) {
@@ -160,7 +159,7 @@ Task<Status> Leadership::wait_for_membership(MonotonicTime deadline) {
 }
 
 Task<Status> Leadership::confirm_leadership(MonotonicTime deadline, bool is_urgent) {
-  request_time_ = context_.runtime.get_scheduler().get_recent_time();
+  record_request();
   const std::uint64_t round = confirmer_.request_round(is_urgent);
   while (is_active_ && !confirmer_.is_confirmed(round)) {
     if (!co_await confirmer_.wait_for_round(round, deadline)) {

@@ -22,8 +22,9 @@ class Leadership {
   Consensus& get_consensus() const { return consensus_; }
   Term get_term() const { return term_; }
   LogIndex get_last_index() const { return log_->get_last_index(); }
-  // When a command was last appended or a confirmation requested, or else when the role began.
+  // When a read, a write or a client's probe last arrived, or else when the role began.
   MonotonicTime get_request_time() const { return request_time_; }
+  void record_request() { request_time_ = context_.runtime.get_scheduler().get_recent_time(); }
   // False once the role has ended.
   bool is_active() const { return is_active_; }
   // True from start_serving until a transfer or the role's end.

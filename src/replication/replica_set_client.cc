@@ -286,6 +286,9 @@ Task<Status> ReplicaSetClient::discover_primary(MonotonicTime deadline) {
 }
 
 Task<> ReplicaSetClient::probe_member(MemberPointer member) {
+  // Another member's silence counts only while this one answers. Otherwise the client may be cut
+  // off.
+  MonotonicTime answering_since = no_deadline;
   do {
     FindPrimaryRequest request;
     request.set_minimum_term(to_underlying(primary_term_) + 1);
@@ -294,18 +297,23 @@ Task<> ReplicaSetClient::probe_member(MemberPointer member) {
     const MonotonicTime start_time = runtime_.get_monotonic_time();
     member->silent_since = std::min(member->silent_since, start_time);
     for (const MemberPointer& other : members_) {
-      // A member delays its answer by up to discovery_delay, and the rest allows for the network.
-      const MonotonicTime since = std::max(other->silent_since, other->late_answer_time);
-      if (since < start_time - 2 * options_.discovery_delay) {
+      // A member delays its answer by up to discovery_delay. The allowance is for the network.
+      const Duration allowance = std::clamp(std::max(member->probe_duration, other->probe_duration),
+                                            options_.discovery_delay, 2 * options_.discovery_delay);
+      const MonotonicTime since =
+          std::max({other->silent_since, other->late_answer_time, answering_since});
+      if (since < start_time - options_.discovery_delay - allowance) {
         request.add_silent_names(other->peer.name);
       }
     }
     const Result<FindPrimaryReply> reply =
         co_await client_.call(find_primary_method, member->peer, request,
                               start_time + options_.discovery_delay + options_.probe_timeout);
+    answering_since = reply.ok() ? std::min(answering_since, start_time) : no_deadline;
     if (reply.ok()) {
       member->silent_since = no_deadline;
       member->discovery_answer_time = runtime_.get_monotonic_time();
+      member->probe_duration = member->discovery_answer_time - start_time;
       member->unreachable_time.reset();
       observe_reply(*member, *reply);
       co_await yield(runtime_);

@@ -102,6 +102,8 @@ class ReplicaSetClient {
     Error failure;
     // When the first discovery request since its last answer to one was sent.
     MonotonicTime silent_since = no_deadline;
+    // Of the last probe that it answered.
+    Duration probe_duration{};
     // When it last answered a discovery request.
     MonotonicTime discovery_answer_time = MonotonicTime::min();
     // When it last answered a call that was older than discovery_delay.

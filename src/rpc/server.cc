@@ -115,7 +115,9 @@ class Server::Connection final : StreamHandler {
                      OutgoingFrame::create(header, &body, shared_fields));
     update_drain_time();
     const MonotonicTime now = runtime_.get_scheduler().get_recent_time();
-    if (caller.work_class <= WorkClass::point) urgent_reply_time_ = now;
+    // A follower's pulls are control work too, and fill their connection by design.
+    carries_only_control_ &= caller.work_class == WorkClass::control;
+    if (caller.work_class <= WorkClass::point && !carries_only_control_) urgent_reply_time_ = now;
     if (caller.work_class == WorkClass::maintenance) maintenance_reply_time_ = now;
     writer_.write_frame(frame, caller.work_class);
     --unanswered_count_;
@@ -414,6 +416,7 @@ class Server::Connection final : StreamHandler {
   MonotonicTime drain_time_;
   MonotonicTime urgent_reply_time_;
   MonotonicTime maintenance_reply_time_ = MonotonicTime::min();
+  bool carries_only_control_ = true;
   FrameWriter writer_;
   FrameAssembler assembler_;
   RequestList cancellable_requests_;

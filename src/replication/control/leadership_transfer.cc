@@ -88,6 +88,12 @@ Task<> send_take_over(Leadership& leadership, const std::string& successor_name,
   if (!sent.ok()) WAYBILL_LOG(runtime, warning, "take_over_failed", "{}", sent.error().message);
 }
 
+std::string describe_stall(const MemberContext& context, const Core& core) {
+  if (context.damage) return context.damage->message;
+  if (core.is_cut_off()) return "a router does not reach it";
+  return fmt::format("its disk has made no progress for {} ms", to_milliseconds(core.get_stall()));
+}
+
 }  // namespace
 
 Task<Status> transfer_leadership(std::shared_ptr<Leadership> leadership, MonotonicTime deadline,
@@ -152,12 +158,7 @@ Task<Status> hand_over(std::shared_ptr<Leadership> leadership, std::string succe
   if (stall < timeout || !is_healthier(successor->peak_stall, stall)) co_return Status();
   WAYBILL_PROBE(context.runtime, "stalled_primary_handed_over");
   WAYBILL_LOG(context.runtime, warning, "primary_stalled", "{}; handing over to {}",
-              context.damage ? context.damage->message
-                             : fmt::format("{} for {} ms",
-                                           core.is_cut_off() ? "a router has not reached it"
-                                                             : "its disk has made no progress",
-                                           to_milliseconds(stall)),
-              successor_name);
+              describe_stall(context, core), successor_name);
   co_return co_await transfer_to_tested_follower(leadership, successor_name);
 }
 

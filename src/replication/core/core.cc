@@ -159,11 +159,11 @@ Duration Core::get_stall() const {
   // The absence of requests confirms a complaint. While others arrive, its client may have lost
   // only a few packets, and gets the time for a further retransmission.
   const Duration timeout = configuration_.election_timeout;
-  const Duration cut_offset = local_.now - local_.request_time >= timeout ? timeout : -timeout / 2;
   for (const FollowerProgress& follower : primary->followers) {
     const Duration cut = follower.client_cut - follower.round_trip;
     if (follower.is_voter && is_available(follower) && cut > Duration::zero()) {
-      stall = std::max(stall, cut + cut_offset);
+      const bool is_confirmed = follower.complaint_time - local_.request_time >= timeout;
+      stall = std::max(stall, is_confirmed ? cut + timeout : cut - timeout / 2);
     }
   }
   return stall;

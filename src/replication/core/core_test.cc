@@ -121,6 +121,9 @@ TEST_F(CoreTest, ShortComplaintReplacesOnlyAPrimaryWithoutRequests) {
   EXPECT_FALSE(is_replaced(290ms, timeout / 2));
   EXPECT_TRUE(is_replaced(300ms, timeout / 2));
   EXPECT_TRUE(is_replaced(1ms, timeout));
+  // A follower repeats its last complaint, which a later request has refuted.
+  local_.now += timeout;
+  EXPECT_FALSE(is_replaced(1ms, timeout));
 }
 
 TEST(RecentExtremeTest, RemembersASampleForOneToTwoPeriods) {

@@ -164,7 +164,9 @@ FollowerProgress* Core::record_report(const FollowerReport& report) {
   follower->report_time_ns = report.time_ns();
   follower->is_recovering = report.is_recovering() || report.disk_epoch() < epoch;
   follower->peak_stall = Duration(report.peak_stall_ns());
-  follower->client_cut = Duration(report.client_cut_ns());
+  const Duration client_cut(report.client_cut_ns());
+  if (std::exchange(follower->client_cut, client_cut) != client_cut)
+    follower->complaint_time = local_.now;
   follower->silent_since = no_deadline;
   if (follower->client_cut > Duration::zero()) record_activity(*primary);
   // A member that recovers through a unanimous election needs only this primary to do so.

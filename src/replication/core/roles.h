@@ -62,6 +62,8 @@ struct FollowerProgress {
   bool is_recovering = true;
   Duration peak_stall{};
   Duration client_cut{};
+  // When client_cut last changed.
+  MonotonicTime complaint_time;
   // The longest round trip of the recent heartbeats, which decays from round_trip_time on.
   Duration round_trip{};
   MonotonicTime round_trip_time;

@@ -65,7 +65,7 @@ struct LocalState {
   // How long the member's own disk or store has delayed its oldest pending work.
   // Duration::max() while the store is damaged or being replaced.
   Duration stall{};
-  // When a primary last began to serve a read or a write.
+  // See Leadership::get_request_time.
   MonotonicTime request_time;
 };
 
