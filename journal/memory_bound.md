@@ -44,3 +44,12 @@ cache: 236 MiB at 1 MiB, and 255 at 128.
 
 The allocator still purges at the smaller bound, which members without builds and large documents keep. Such small caches are slow with
 large documents: the 96 replacements took 620 s at 1 MiB and 70 s at 128 MiB, with four clusters on 5 CPUs and their files on tmpfs.
+
+## The cost of the purge thread
+
+Near its bound, the thread reads `/proc/self/statm` every 4 ms, also on an idle member. On separate machines with a cache of 128 MiB, that and the purges
+were 10 and 16% of two followers' samples, and 5% of the primary's. A process grows only while it runs, so in a9ac806 the thread slept on the process's CPU
+clock. The shares fell to 1.0, 1.4 and 3.8% (one profile of 20 s each, with a poll every 8 ms of CPU time).
+
+That was **reverted**. CPU timers expire only on scheduler ticks, and on guests with 3 cores, replacements of 15 MiB peaked at 367, 362 and 342 MiB of the 370
+allowed. With a poll every 4 ms of CPU time, they peaked at 343, 371 and 353. A large cache leaves more headroom, and so polls less often.

@@ -22,3 +22,8 @@ The first test of restarting every node under load failed in two ways, both at r
 2. The tool restarted the second router 400 ms after the first. A driver looks for a lost router only every 10 s, so a request
    could spend its one retry on the second router as that stopped too, and in passing runs the driver knew of no router for 450 ms.
    `/ready` cannot show this, because the state is in the clients. `cluster restart` now waits 11 s between routers.
+
+## When a node counts as stopped
+
+`cluster stop` waits for the lock of each PID file, which a node released when `run_node` returned. BOLT's instrumented binary writes its profile
+after that, so `make package` read a half-written one and failed. The lock now ends with the process.

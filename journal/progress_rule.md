@@ -79,6 +79,25 @@ The first step failed while the backlog drained: a sync takes several turns, so 
 The cost is that a loop which is behind notices a hung disk later, and not at all while its control tasks wait through every turn. The four disk cases kept stalls of 22 to 78 ms.
 Timing the jobs on their threads was not built. It would miss waits that are not one job, such as for a write-back.
 
+## A faster hand-over after a cut from the routers
+
+At 15 shards, a cut from the routers stalled a shard for 0.9 to 1.5 s against a target of 0.5, and a primary with a backlog of 1.9 s was
+reported as silent and replaced. Shorter timers alone would have made the second fault more frequent.
+
+| Step | Stall of `primary-without-routers`, ms |
+|---|---|
+| Before | 711 to 751 |
+| The routers' probe is control work. They complain 100 ms earlier. A primary that gets no request believes the first complaints; any other waits as long as before. | 480, one run |
+| With the corrections below | 371, 375 |
+
+The first version replaced healthy primaries. A review found two ways, and the simulator a third, in 11 of about 60,000 seeds:
+
+| Scenario | Correction |
+|---|---|
+| A router 100 to 200 ms away sees every probe as silence | The allowance follows the duration of the last probes |
+| One lost packet, while a long read is the only request | An arriving probe counts as a request |
+| A router that reached nobody is reconnected, and its queued complaints arrive. The idle config primary handed over 200 ms later. | Silence counts only while the follower answers, and requests must have been absent before the complaint, not after it |
+
 ## Constants
 
 Removed: `use_leases`, `clock_drift_margin`, `election_backoff_interval_ms`, `slow_disk_timeout_ms`, the slow disk's penalty, delay,

@@ -8,7 +8,6 @@
 #include <algorithm>
 #include <atomic>
 #include <condition_variable>
-#include <ctime>
 #include <fstream>
 #include <limits>
 #include <mutex>
@@ -45,7 +44,7 @@ constexpr ssize_t large_heap_decay_ms = 600'000;
 
 // Three of the largest documents may be copied to new pages between two measurements.
 constexpr std::uint64_t purge_margin_bytes = 48 * mebibyte;
-// Per millisecond of CPU time; faster than a thread faults pages in.
+// Faster than threads fault pages in.
 constexpr std::uint64_t max_growth_bytes_per_ms = 12 * mebibyte;
 
 // How much the process could grow, when it was last measured, before freed pages are purged.
@@ -59,11 +58,8 @@ void run_purges() {
     headroom_bytes =
         limit_bytes - std::min(limit_bytes, measure_anonymous_bytes() + purge_margin_bytes);
     if (headroom_bytes == 0) CHECK(mallctl("arena.0.purge", nullptr, nullptr, nullptr, 0) == 0);
-    // The process grows only while it runs, so an idle one is not measured.
-    const auto delay_ms =
-        static_cast<std::time_t>((headroom_bytes + purge_margin_bytes) / max_growth_bytes_per_ms);
-    const timespec delay{delay_ms / 1000, delay_ms % 1000 * 1'000'000};
-    ::clock_nanosleep(CLOCK_PROCESS_CPUTIME_ID, 0, &delay, nullptr);
+    std::this_thread::sleep_for(
+        std::chrono::milliseconds((headroom_bytes + purge_margin_bytes) / max_growth_bytes_per_ms));
   }
 }
 
