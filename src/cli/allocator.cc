@@ -32,8 +32,8 @@ namespace {
 // jemalloc grows its mappings geometrically, so one of this size implies a heap of about 150 MiB.
 constexpr std::size_t min_huge_mapping_bytes = 32 * mebibyte;
 constexpr std::size_t huge_page_bytes = 2 * mebibyte;
-// The start of a mapping is used before it can be prefaulted, so it keeps small pages.
-constexpr std::size_t small_page_prefix_bytes = 2 * huge_page_bytes;
+// Memory this close to the used part may be used before its fault ends, so it keeps small pages.
+constexpr std::size_t min_prefault_distance_bytes = 2 * huge_page_bytes;
 constexpr std::size_t prefault_distance_bytes = 8 * huge_page_bytes;
 // Pages are touched in batches of about a twentieth of the heap. The scheduler wakes other threads
 // on a CPU until it has been busy for a while, and they then wait for a fault to end.
@@ -64,21 +64,22 @@ void run_purges() {
 }
 
 // Touches the huge pages just beyond the used part of the newest mapping. One such fault takes up
-// to 10 ms in a virtual machine, which the event loop must not spend. See
-// journal/migration_stalls.md.
+// to 10 ms in a virtual machine, which the event loop must not spend, so a heap that grows faster
+// gets small pages. See journal/migration_stalls.md.
 class Prefaulter {
  public:
   // Returns true for the first mapping.
   bool set_mapping(char* begin, char* end) {
     const std::lock_guard lock(mutex_);
-    next_ = target_ = begin + small_page_prefix_bytes;
     end_ = end;
+    next_ = target_ = find_first_page(begin);
     return std::exchange(begin_, begin) == nullptr;
   }
 
   void observe_use(char* used_end) {
     const std::lock_guard lock(mutex_);
     if (std::less()(used_end, begin_) || std::less()(end_, used_end)) return;
+    next_ = std::max(next_, find_first_page(used_end));
     if (used_end < target_ && std::size_t(target_ - used_end) >= prefault_distance_bytes) return;
     // Pages that were never used cannot be purged.
     const std::size_t batch_bytes =
@@ -102,15 +103,23 @@ class Prefaulter {
   }
 
  private:
+  // Returns the first huge page that may be prefaulted, or end_.
+  char* find_first_page(char* used_end) const {
+    const std::size_t padding_bytes = -reinterpret_cast<std::uintptr_t>(used_end) % huge_page_bytes;
+    return used_end +
+           std::min<std::size_t>(padding_bytes + min_prefault_distance_bytes, end_ - used_end);
+  }
+
   void touch_next_page() {
     std::unique_lock lock(mutex_);
     target_raised_.wait(lock, [this] { return next_ < target_; });
     const std::size_t page_bytes = std::min<std::size_t>(huge_page_bytes, end_ - next_);
+    char* page = std::exchange(next_, next_ + page_bytes);
+    lock.unlock();
+    ::madvise(page, page_bytes, MADV_HUGEPAGE);
     // The kernel clears the parts before and after this byte separately, and can switch threads
     // in between.
-    char& byte = next_[page_bytes / 2];
-    next_ += page_bytes;
-    lock.unlock();
+    char& byte = page[page_bytes / 2];
     // A write fault that changes nothing, even if the page is in use. jemalloc never unmaps it.
     // Clang would reduce fetch_or(0) to a load.
     char zero = 0;
@@ -138,7 +147,6 @@ void* allocate_extent(extent_hooks_t* /*hooks*/, void* address, std::size_t size
   void* extent = default_hooks->alloc(default_hooks, address, size, alignment, zero, commit, arena);
   if (extent == nullptr || !is_huge) return extent;
   char* begin = static_cast<char*>(extent);
-  ::madvise(begin + small_page_prefix_bytes, size - small_page_prefix_bytes, MADV_HUGEPAGE);
   if (prefaulter->set_mapping(begin, begin + size)) {
     deferred_call = [] {
       std::thread(&Prefaulter::run_loop, prefaulter).detach();
