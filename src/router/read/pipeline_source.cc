@@ -29,7 +29,9 @@ PipelineSource::PipelineSource(Runtime& runtime, std::unique_ptr<DocumentSource>
     : runtime_(runtime),
       input_(std::move(input)),
       state_(std::make_shared<State>(std::move(pipeline))),
-      state_bytes_(stage_bytes) {}
+      state_bytes_(stage_bytes) {
+  input_->allow_packing();
+}
 
 PipelineSource::~PipelineSource() {
   if (state_bytes_ > max_inline_bytes) destroy_in_background(runtime_, std::move(state_));
@@ -71,7 +73,7 @@ Status PipelineSource::State::process_documents(std::size_t max_bytes) {
     if (pipeline.is_saturated()) {
       is_input_exhausted = true;
       pending.clear();
-      pending_bytes = 0;
+      pending_bytes = first_offset = 0;
     }
     if (!has_work() || output_bytes >= max_bytes ||
         step_count >= query::WorkBudget::max_expression_steps / steps_per_budget) {
@@ -82,15 +84,24 @@ Status PipelineSource::State::process_documents(std::size_t max_bytes) {
     if (pending.empty()) {
       RETURN_IF_ERROR(pipeline.flush_document(output));
     } else {
-      RETURN_IF_ERROR(pipeline.push(DocumentView(pending.front()), output));
-      pending_bytes -= pending.front().size();
-      pending.pop_front();
+      RETURN_IF_ERROR(push_first_document());
     }
     step_count += count_used_steps();
     for (const std::string& result : std::span(output).subspan(first_index)) {
       output_bytes += result.size();
     }
   }
+}
+
+Status PipelineSource::State::push_first_document() {
+  const std::string_view documents = pending.front();
+  const std::string_view document = get_first_document(documents.substr(first_offset));
+  RETURN_IF_ERROR(pipeline.push(DocumentView(document), output));
+  first_offset += document.size();
+  if (first_offset < documents.size()) return {};
+  pending_bytes -= std::exchange(first_offset, 0);
+  pending.pop_front();
+  return {};
 }
 
 std::size_t PipelineSource::get_buffered_bytes() const {

@@ -29,6 +29,7 @@ class PipelineSource final : public DocumentSource {
     // Pushes pending documents, and after the last one flushes the pipeline. Returns after a
     // bounded amount of work, or when `output` has `max_bytes`.
     Status process_documents(std::size_t max_bytes);
+    Status push_first_document();
     bool has_work() const {
       return !pending.empty() || (is_input_exhausted && pipeline.holds_documents());
     }
@@ -37,6 +38,8 @@ class PipelineSource final : public DocumentSource {
     // Fetched from the input and not yet pushed.
     std::deque<std::string> pending;
     std::size_t pending_bytes = 0;
+    // Of the next document in the first element of `pending`, which may hold several.
+    std::size_t first_offset = 0;
     bool is_input_exhausted = false;
     std::vector<std::string> output;
   };

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <limits>
 
+#include "base/work_sizes.h"
+
 namespace waybill::shard {
 namespace {
 
@@ -25,6 +27,7 @@ Result<ScanOutput> ScanOutput::compile(const messages::ScanRequest& request,
   ScanOutput output;
   output.is_sorted_ = is_sorted;
   output.max_bytes_ = max_bytes;
+  output.is_packed_ = is_sorted && request.packs_documents();
   if (!request.stages().empty()) {
     ASSIGN_OR_RETURN(output.pipeline_,
                      query::Pipeline::compile(DocumentView(request.stages()), context));
@@ -34,7 +37,6 @@ Result<ScanOutput> ScanOutput::compile(const messages::ScanRequest& request,
                    query::Projection::compile(DocumentView(request.projection()),
                                               DocumentView(request.filter()), context));
   ASSIGN_OR_RETURN(output.sort_, query::Sort::compile(DocumentView(request.sort())));
-  output.is_packed_ = is_sorted && request.packs_documents();
   output.has_projection_ = !request.projection().empty();
   output.max_bytes_ = lower_limit(output.max_bytes_, request.max_bytes());
   output.max_documents_ = lower_limit(std::numeric_limits<std::size_t>::max(), request.limit());
@@ -72,11 +74,21 @@ Result<bool> ScanOutput::add_packed_match(std::string_view document) {
 Result<bool> ScanOutput::push_to_pipeline(std::string_view document) {
   std::vector<std::string> results;
   RETURN_IF_ERROR(pipeline_->push(DocumentView(document), results));
+  add_results(std::move(results));
+  return byte_count_ + pipeline_->get_memory_bytes() < max_bytes_ && !pipeline_->is_saturated();
+}
+
+void ScanOutput::add_results(std::vector<std::string> results) {
   for (std::string& result : results) {
     byte_count_ += result.size();
-    reply_.add_documents(std::move(result));
+    auto& documents = *reply_.mutable_documents();
+    if (is_packed_ && !documents.empty() &&
+        documents.rbegin()->size() + result.size() <= work_sizes::piece_bytes) {
+      documents.rbegin()->append(std::exchange(result, {}));
+    } else {
+      reply_.add_documents(std::move(result));
+    }
   }
-  return byte_count_ + pipeline_->get_memory_bytes() < max_bytes_ && !pipeline_->is_saturated();
 }
 
 Result<bool> ScanOutput::add_unsorted_match(std::string sort_key, std::string_view document) {
@@ -102,7 +114,7 @@ Result<ScanOutput::Reply> ScanOutput::take_reply() {
   if (pipeline_) {
     std::vector<std::string> results;
     RETURN_IF_ERROR(pipeline_->finish(results));
-    for (std::string& result : results) reply_.add_documents(std::move(result));
+    add_results(std::move(results));
   }
   reply_.set_is_sorted(is_sorted_);
   Reply reply{std::move(reply_)};

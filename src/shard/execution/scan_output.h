@@ -26,7 +26,7 @@ class ScanOutput {
   // False if only the number of matches matters.
   bool needs_documents() const { return !pipeline_ || pipeline_->reads_fields(); }
   // True if add_match evaluates nothing.
-  bool copies_documents() const { return is_packed_ && !has_projection_; }
+  bool copies_documents() const { return is_packed_ && !pipeline_ && !has_projection_; }
   // Returns false once the batch is full.
   Result<bool> add_match(std::string_view document);
   // Ends the batch.
@@ -38,6 +38,7 @@ class ScanOutput {
   Result<bool> push_to_pipeline(std::string_view document);
   Result<bool> add_unsorted_match(std::string sort_key, std::string_view document);
   Result<bool> add_packed_match(std::string_view document);
+  void add_results(std::vector<std::string> results);
   void add_row(std::string sort_key, std::string document);
 
   query::Projection projection_;
