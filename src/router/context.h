@@ -40,6 +40,8 @@ struct ConnectionState {
   // Accepted above max_connection_count: its first command is refused, then it is closed.
   bool is_over_limit = false;
   bool is_closed = false;
+  // The running command has written one of the ContendedKeys.
+  bool has_contended_write = false;
   // The client reaches the router through a load balancer, so its cursors end with the connection.
   bool is_load_balanced = false;
   // Of the peer's host and the handshake's `client`.

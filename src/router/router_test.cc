@@ -4,6 +4,7 @@
 #include <gtest/gtest.h>
 
 #include "router/testing/scripted_cluster.h"
+#include "router/write/contended_keys.h"
 
 namespace waybill::router {
 namespace {
@@ -41,6 +42,36 @@ std::vector<std::int64_t> get_ids(const std::string& reply, std::string_view pat
 
 Error make_shard_error(ErrorCode code, bool outcome_unknown) {
   return {code, "scripted", outcome_unknown};
+}
+
+Task<> run_client(Runtime& runtime, std::string command) {
+  wire::Client client(runtime, ScriptedCluster::router_address);
+  const auto reply = co_await client.run_command(command, no_deadline);
+  EXPECT_EQ(get_number(std::string(*reply), "n"), 1);
+}
+
+TEST(RouterWriteTest, OnlyTheExcessWritersOfOneDocumentAreBulkWork) {
+  ScriptedCluster cluster;
+  cluster.run_command("{'insert': 'parcels', 'documents': [{'_id': 0}]}");
+  cluster.write_delay = 50ms;
+  int bulk_count = 0;
+  cluster.write_documents = [&](const auto& request) {
+    if (get_work_class(cluster.runtime) == WorkClass::bulk) ++bulk_count;
+    return ScriptedCluster::make_write_reply(request);
+  };
+  const auto count_bulk_writes = [&](std::size_t document_count) {
+    TaskGroup clients(cluster.runtime);
+    for (std::size_t index = 0; index < ContendedKeys::max_uncontended_write_count + 8; ++index) {
+      clients.spawn(run_client(cluster.runtime, make_document(fmt::format(
+                                                    "{{'delete': 'parcels', 'deletes': [{{'q': "
+                                                    "{{'_id': {}}}, 'limit': 1}}], '$db': 'test'}}",
+                                                    index % document_count))));
+    }
+    cluster.runtime.run_task(clients.wait_until_empty());
+    return std::exchange(bulk_count, 0);
+  };
+  EXPECT_EQ(count_bulk_writes(1), 8);
+  EXPECT_EQ(count_bulk_writes(2), 0);
 }
 
 TEST(RouterWriteTest, RefusedWriteIsLabelledAsNotPerformed) {

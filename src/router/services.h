@@ -17,6 +17,7 @@
 #include "router/protocol/connection_limiter.h"
 #include "router/protocol/fail_point.h"
 #include "router/read/cursor_registry.h"
+#include "router/write/contended_keys.h"
 #include "router/write/large_statement.h"
 #include "router/write/session_limiter.h"
 #include "router/write/session_pool.h"
@@ -66,6 +67,7 @@ struct Services {
   SessionPool sessions;
   SessionLimiter session_limiter;
   LargeStatementQueues large_statements{runtime, shards};
+  ContendedKeys contended_keys;
   CursorRegistry cursors;
   auth::UserCache users;
   FailPoint fail_point;

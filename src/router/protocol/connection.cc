@@ -18,8 +18,8 @@ constexpr std::size_t max_reservation_factor = 8;
 // How long a connection above the limit may take to send its first request. Also how long
 // a connection must have been idle before one of the same client displaces it.
 constexpr Duration over_limit_timeout = 1s;
-// How long after its login a connection's stream remains bulk. The connections of a deploy also
-// send their first requests at once.
+// How long after its login or a contended write a connection's stream remains bulk. The connections
+// of a deploy also send their first requests at once.
 constexpr Duration promotion_delay = 1s;
 
 }  // namespace
@@ -176,6 +176,10 @@ Task<> Connection::wait_until_sent() {
 
 void Connection::finish_request() {
   end_request(services_.runtime);
+  if (std::exchange(state_.has_contended_write, false) && !state_.is_closed) {
+    stream_->set_bulk(true);
+    promotion_time_.reset();
+  }
   history_.reply_time = services_.runtime.get_scheduler().get_recent_time();
   services_.buffer_budget.set_charge(*this, 0);
   frame_.clear();

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/scoped_count.h"
 #include "messages/write_error.h"
 #include "query/matcher.h"
 #include "query/projection.h"
@@ -69,6 +70,8 @@ class WriteExecutor {
   // needs_revalidation_ if it fails with an error that a current table may not give.
   Result<std::optional<ShardId>> target_statement(const CollectionView& view, std::size_t index,
                                                   messages::Statement& message);
+  // Counts the command as a writer of `key`, and makes it bulk work if that has too many.
+  void record_written_key(std::string_view key);
   Task<> send_batches(ShardBatches& batches);
   // Returns false if the batch failed.
   bool accept_reply(const ShardBatch& batch, Result<messages::WriteReply> reply);
@@ -88,6 +91,7 @@ class WriteExecutor {
   messages::ErrorSizeLimit error_size_limit_;
   // Set once the first pending statement, if it is large, has waited for its turn.
   std::optional<LargeStatementQueues::Permit> large_permit_;
+  std::optional<ScopedCount> key_write_count_;
   bool needs_revalidation_ = false;
   // Of the filters that this round has parsed, and of their intervals. It bounds the round's time.
   std::size_t planned_bytes_ = 0;
@@ -215,6 +219,7 @@ Result<std::optional<ShardId>> WriteExecutor::target_statement(const CollectionV
   encode_statement(command_, index, message);
   std::optional<query::PointKey> point = query::select_point_key(statement.filter, *view.pattern);
   if (point && point->is_document_key) {
+    if (command_.statements.size() == 1) record_written_key(point->key);
     message.set_key(std::move(point->key));
     message.set_is_filter_exact(point->is_exact);
     return view.table->find_owner(message.key());
@@ -243,6 +248,14 @@ Result<std::optional<ShardId>> WriteExecutor::target_statement(const CollectionV
   copy_intervals(selection.intervals, *message.mutable_intervals());
   message.set_is_filter_exact(selection.is_exact);
   return parts.front().shard;
+}
+
+void WriteExecutor::record_written_key(std::string_view key) {
+  std::size_t& write_count = context_.services.contended_keys.get_write_count(key);
+  key_write_count_.emplace(write_count);
+  if (write_count <= ContendedKeys::max_uncontended_write_count) return;
+  set_work_class(context_.services.runtime, WorkClass::bulk);
+  context_.connection.has_contended_write = true;
 }
 
 Task<> WriteExecutor::send_batches(ShardBatches& batches) {
