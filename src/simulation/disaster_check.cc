@@ -1,7 +1,5 @@
 #include "simulation/disaster_check.h"
 
-#include "simulation/replica_monitor.h"
-
 namespace waybill::simulation {
 namespace {
 
@@ -19,17 +17,25 @@ Task<> access_every_key(Cluster& cluster, Client& client,
   }
 }
 
-bool has_stored_data(Process* member) {
-  return std::ranges::any_of(
-      member->get_host().disk.capture_image(store_directory), [](const auto& file) {
-        // Every replicated state holds the names of the members.
-        return file.second && file.second->find("shard") != std::string::npos;
-      });
+bool has_file_with(Process& member, const std::string& directory, std::string_view text) {
+  return std::ranges::any_of(member.get_host().disk.capture_image(directory),
+                             [text](const auto& file) {
+                               return file.second && file.second->find(text) != std::string::npos;
+                             });
+}
+
+bool has_stored_data(Process* member, std::uint64_t commit_index) {
+  // Every replicated state holds the names of the members.
+  if (has_file_with(*member, store_directory, "shard")) return true;
+  // Before its first write-back, a member's copy of the documents is its whole log.
+  return member->is_running() && member->get_status().first_index() == 1 &&
+         member->get_status().last_index() >= commit_index &&
+         has_file_with(*member, data_directory, "event_count");
 }
 
 }  // namespace
 
-Task<> check_after_disaster(Cluster& cluster, Recorder& recorder,
+Task<> check_after_disaster(Cluster& cluster, Recorder& recorder, ReplicaMonitor& monitor,
                             std::vector<std::string> collections) {
   Runtime& runtime = cluster.get_client_runtime();
   Client client(cluster, recorder, {.max_attempt_count = 1, .max_time = 300ms});
@@ -44,8 +50,11 @@ Task<> check_after_disaster(Cluster& cluster, Recorder& recorder,
   std::ignore = co_await cluster.register_shards(runtime.get_deadline_after(1s));
   co_await access_every_key(cluster, client, collections);
   for (const auto& [set_name, loss] : recorder.get_lost_sets()) {
+    const auto has_copy = [commit_index = monitor.get_commit_index(set_name)](Process* member) {
+      return has_stored_data(member, commit_index);
+    };
     if (loss == SetLoss::corrupted &&
-        std::ranges::none_of(cluster.get_members(set_name), has_stored_data)) {
+        std::ranges::none_of(cluster.get_members(set_name), has_copy)) {
       recorder.add_violation("last_copy", fmt::format("every member of {} has deleted its store{}",
                                                       set_name, describe_members(cluster)));
     }

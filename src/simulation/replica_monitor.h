@@ -16,6 +16,10 @@ class ReplicaMonitor {
   // Waits until the members of each set serve, have the same applied index and can read their
   // stores, and records their digests. Returns false after `deadline`.
   Task<bool> wait_for_convergence(MonotonicTime deadline);
+  // The highest that a member of the set has had in any sample.
+  std::uint64_t get_commit_index(const std::string& set_name) {
+    return latest_commit_by_set_[set_name].commit_index();
+  }
 
  private:
   Task<> sample_periodically();

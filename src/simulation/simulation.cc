@@ -60,7 +60,7 @@ class FaultSimulation {
       RecoveryCheck recovery_check(cluster_, recorder_, monitor_, list_all_collections());
       runtime.run_task(recorder_.get_lost_sets().empty()
                            ? recovery_check.run()
-                           : check_after_disaster(cluster_, recorder_, collections_));
+                           : check_after_disaster(cluster_, recorder_, monitor_, collections_));
       report.recovery_time = world_.get_time() - recovery_start;
       if (recorder_.get_lost_sets().empty()) {
         runtime.run_task(stream_workload_.finish());
