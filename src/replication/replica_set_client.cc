@@ -285,6 +285,16 @@ Task<Status> ReplicaSetClient::discover_primary(MonotonicTime deadline) {
   co_return Status();
 }
 
+Duration ReplicaSetClient::get_silence_timeout(const MemberState& member,
+                                               Duration other_probe_duration) const {
+  // A member delays its answer by up to this.
+  const Duration delay = options_.discovery_delay;
+  // The first handshakes of a new client wait for one another.
+  if (!client_.has_received_data(member.peer)) return delay + options_.probe_timeout;
+  return delay +
+         std::clamp(std::max(member.probe_duration, other_probe_duration), delay, 2 * delay);
+}
+
 Task<> ReplicaSetClient::probe_member(MemberPointer member) {
   // Another member's silence counts only while this one answers. Otherwise the client may be cut
   // off.
@@ -297,12 +307,9 @@ Task<> ReplicaSetClient::probe_member(MemberPointer member) {
     const MonotonicTime start_time = runtime_.get_monotonic_time();
     member->silent_since = std::min(member->silent_since, start_time);
     for (const MemberPointer& other : members_) {
-      // A member delays its answer by up to discovery_delay. The allowance is for the network.
-      const Duration allowance = std::clamp(std::max(member->probe_duration, other->probe_duration),
-                                            options_.discovery_delay, 2 * options_.discovery_delay);
       const MonotonicTime since =
           std::max({other->silent_since, other->late_answer_time, answering_since});
-      if (since < start_time - options_.discovery_delay - allowance) {
+      if (since < start_time - get_silence_timeout(*other, member->probe_duration)) {
         request.add_silent_names(other->peer.name);
       }
     }

@@ -182,6 +182,8 @@ class ReplicaSetClient {
 
   void start_watching(Watcher& watcher);
   void start_probes();
+  // How long `member` may leave a probe unanswered before the other members are told.
+  Duration get_silence_timeout(const MemberState& member, Duration other_probe_duration) const;
   void notify_watchers();
   void adopt_members(ReplicaSet replica_set);
   void observe_reply(const MemberState& sender, const FindPrimaryReply& reply);

@@ -92,6 +92,7 @@ class Client::Connection final : StreamHandler {
   MonotonicTime get_silence_deadline() const {
     return last_input_time_ + client_.options_.silence_timeout;
   }
+  bool has_received_data() const { return last_input_time_ != MonotonicTime(); }
   const Peer& get_peer() const { return peer_; }
   std::uint16_t get_version() const { return version_; }
 
@@ -328,6 +329,11 @@ void Client::verify_connection(const Peer& peer) {
 std::uint16_t Client::get_protocol_version(const Peer& peer) const {
   const auto found = connections_.find(peer);
   return found == connections_.end() ? identity_.versions.oldest : found->second->get_version();
+}
+
+bool Client::has_received_data(const Peer& peer) const {
+  const auto found = connections_.find(peer);
+  return found != connections_.end() && found->second->has_received_data();
 }
 
 void Client::start_call(PendingCall& pending, const MethodDescriptor& method, const Peer& peer,

@@ -93,6 +93,8 @@ class Client {
   // The version in which to write the next request to `peer`: the agreed one, or this node's oldest
   // until the peer has answered the handshake.
   std::uint16_t get_protocol_version(const Peer& peer) const;
+  // Whether any connection to `peer` has delivered data.
+  bool has_received_data(const Peer& peer) const;
   // For a client that calls only its own replica set: supplies the set_id of peers that have none.
   void bind_set_id(SetIdSource source) { get_default_set_id_ = std::move(source); }
 

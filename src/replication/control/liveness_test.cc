@@ -29,6 +29,11 @@ class LivenessTest : public ::testing::TestWithParam<std::uint64_t> {
     co_await yield_if_needed(runtime, Scheduler::get_quantum() / 1us);
   }
 
+  static Task<> request_log_time(ReplicaSetClient& client) {
+    const Empty request;
+    EXPECT_TRUE((co_await client.call_primary(get_log_time_method, request, no_deadline)).ok());
+  }
+
   std::uint64_t count_elections() {
     std::uint64_t count = 0;
     for (const std::string& name : set_.list_others("")) {
@@ -165,6 +170,25 @@ TEST_P(LivenessTest, PrimaryThatReceivesNoRequestHandsOverAtTheFirstComplaints) 
   EXPECT_LT(measure_failover(primary), 500ms);
   get_world().run_for(10s);
   EXPECT_EQ(count_elections(), 1);
+}
+
+TEST_P(LivenessTest, IdlePrimaryKeepsItsRoleDuringASlowFirstHandshake) {
+  writers_.cancel_all();
+  const std::string primary = set_.wait_until_converged();
+  // The client first calls a follower, which names the primary.
+  ReplicaSet members = set_.get_client().get_replica_set();
+  if (members.members(0).name() == primary) members.mutable_members()->SwapElements(0, 1);
+  simulated_runtime::SimulatedRuntime runtime(get_world(), "router");
+  rpc::Client rpc_client(runtime, {"cluster", "router", ""});
+  ReplicaSetClient client(runtime, rpc_client, members);
+  get_world().get_fabric().block_link("router", primary);
+  TaskGroup calls(runtime);
+  calls.spawn(request_log_time(client));
+  get_world().run_for(650ms);
+  get_world().get_fabric().heal_all();
+  runtime.run_task(calls.wait_until_empty());
+  get_world().run_for(1s);
+  EXPECT_EQ(count_elections(), 0);
 }
 
 TEST_P(LivenessTest, PrimaryWhoseRequestsQueueForSecondsKeepsItsRole) {
