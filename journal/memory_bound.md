@@ -52,4 +52,4 @@ were 10 and 16% of two followers' samples, and 5% of the primary's. A process gr
 clock. The shares fell to 1.0, 1.4 and 3.8% (one profile of 20 s each, with a poll every 8 ms of CPU time).
 
 That was **reverted**. CPU timers expire only on scheduler ticks, and on guests with 3 cores, replacements of 15 MiB peaked at 367, 362 and 342 MiB of the 370
-allowed. With a poll every 4 ms of CPU time, they peaked at 343, 371 and 353. A large cache leaves more headroom, and so polls less often.
+allowed. With a poll every 4 ms of CPU time, they peaked at 343, 371 and 353. On the wall clock again, a guest with 4 cores had 366 and 353, so the clock may not be the cause. A large cache leaves more headroom, and so polls less often.

@@ -230,11 +230,36 @@ Three alternating runs of 20 s at 3 shards, each just after a restart of all nod
 | Shares alone | 108, 145, 207 | 225, 242, 315 | 250,000 in 19 s; 226,000; 168,000 |
 | Prototype | 105, 81, 71 | 135, 128, 155 | 196,000; 237,000; 235,000 |
 
-The 10 s before each restore had a p99 of 51 to 152 ms, so the noise is as large as the gain. It is not in the code: it needs a delay of its
-own in place of the stall recorder's statistic, and runs of the neighbours, the load seeds and 15 shards.
+The 10 s before each restore had a p99 of 51 to 152 ms, so the noise is as large as the gain. It is not in the code, because it starves
+bulk work under a lasting overload.
+
+In its place, bulk work is charged once per millisecond that point requests wait, up to 16 times. One run of 15 s each, at 3 shards:
+
+| | Read p99 before / during the restore, ms | Longest request, ms | Documents restored |
+|---|---|---|---|
+| Shares alone | 68 / 156 | 251 | 126,000 |
+| **The charge follows the delay** | 60 / 91 | 188 | 109,000 |
+| That, in the optimized build, just after the load | 126 / 126 | 229 | 159,000 |
+| That, with the loops at nice -11 | 92 / 99 | 266 | 111,000 |
+
+All four cost 171 to 180 µs per operation, so neither the optimized build nor the priority relieved the primary.
+
+### A run at 15 shards that fell behind
+
+d7f471a ran the steady load on 76 machines with 3 cores each, where routers had had 4. It completed 140,005 of 187,500 operations/s, with 584,155
+refusals and timeouts, one election and no wrong answer. It was behind from its first second and never caught up. The echo's p99 was 45 ms.
+
+- The hosts withheld 33 and 29% of two primaries' machines. Six other primaries used 0.79 to 0.90 cores at three quarters of the load, and their
+  machines spent about 40% in the kernel. The two stall records that I read were `point_queue`.
+- My guess is a state that sustains itself. A generator with a backlog sends each request at once, the routers take that for a closed loop and stop
+  pacing, and unpaced primaries cost more than their core. I did not record `waybill_loop_paced`, and the routers' logs were too large to fetch.
+- A regression since the earlier run is not excluded. At 3 shards, the commit of the table above cost as much as its predecessor, but it lacked
+  [three later changes](router_neighbours.md#three-neighbours-without-a-margin).
+- The generators missed the start of the fault schedule, because they were still draining. So the failovers in the manual are the earlier run's.
+
+Next: at 3 shards, pause a primary's successor too for a few seconds, and watch whether pacing returns.
 
 ## Not tried
 
 - Any later commit at 60 shards. [failover_backlog.md](failover_backlog.md) continues this work.
-- The optimized build, and a loop with a higher priority than the tunnel, in the rehearsal.
 - Preferring, in an election, a successor whose machine has no primary.

@@ -90,13 +90,14 @@ reported as silent and replaced. Shorter timers alone would have made the second
 | The routers' probe is control work. They complain 100 ms earlier. A primary that gets no request believes the first complaints; any other waits as long as before. | 480, one run |
 | With the corrections below | 371, 375 |
 
-The first version replaced healthy primaries. A review found two ways, and the simulator a third, in 11 of about 60,000 seeds:
+The first version replaced healthy primaries. A review found two ways, the simulator a third in 11 seeds, and a run at 15 shards the last:
 
 | Scenario | Correction |
 |---|---|
 | A router 100 to 200 ms away sees every probe as silence | The allowance follows the duration of the last probes |
 | One lost packet, while a long read is the only request | An arriving probe counts as a request |
 | A router that reached nobody is reconnected, and its queued complaints arrive. The idle config primary handed over 200 ms later. | Silence counts only while the follower answers, and requests must have been absent before the complaint, not after it |
+| Fifty routers start at once, and 13 idle primaries hand over within 0.6 s. I inferred that their TLS handshakes took over 300 ms. | A primary that has never answered the router gets 600 ms. Only a simulated test covers this. |
 
 ## Constants
 

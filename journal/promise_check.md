@@ -237,3 +237,7 @@ logs of passed runs are deleted, so it is unknown whether that file was already 
   writes, so that session now reads every collection first.
 - **`compare-members` can be polled while other sets restart.** Three runs of three timed out in that loop, and the members
   were identical afterwards. The test now compares after each round of faults.
+
+## The check of d7f471a
+
+The manual's figures are of d7f471a. The longer run before it, on 2efac20, had 2,101,242 operations in 73 minutes of faults, and no violation.

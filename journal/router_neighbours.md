@@ -105,3 +105,20 @@ about the missing `close_notify` was about half of the loop's time.
 
 A connection leaves that set one second after its login, by a timer. A count of requests would leave a pool's rarely used connections behind
 the next burst.
+
+## Three neighbours without a margin
+
+The host's stolen time varied between these runs, which did not alternate. The changes are cumulative.
+
+| Neighbour | Cause | Change | Read p99 before, ms | After |
+|---|---|---|---|---|
+| 2,000 writers on one document | Each commit releases its writers together, and their next requests filled the routers' point queues for 10 to 12 ms | Beyond 32 writes of one key in progress on a router, a write and its connection are bulk | 11.3 to 23 | 3.6 to 4.4 |
+| Sorts | Turns of 10 ms while the heap grew. I inferred faults of huge pages that the loop reached before the prefault thread. | Only pages that this thread is about to touch may be huge | 7.7 to 11.4 | 4.5 to 7.2 |
+| `$in` of 100,000 keys | The same. A router's longest turn fell from 10 to 4 ms. | The same | 4.5 to 10.8 | 3.9 to 5.0 |
+| `$group` into 200,000 groups | A shard's loop serialized and freed tens of thousands of strings per reply | Results are concatenated up to 64 KiB, and a router's job splits them | 7.9 to 9.7 | 5.3 to 5.5; 8.1 to 8.3 with a stolen core |
+
+The writers of one document completed 30,600 writes per second beside the main job, against 30,700 before. A queue per key on the router was not built:
+its waiters would bypass the limit for a stalled shard.
+
+The first packing reused the path of plain scans, which also moves the scan onto the loop. That raised the read p99 to 28 ms, and one string for
+all results of a large `$unwind` failed a test whose nodes have a memory limit.

@@ -193,3 +193,13 @@ The model behind `slow_processors` was wrong three times. The limits never chang
 
 With the small data sets of a seed, a task rarely used up its quantum, so `yield_if_needed` hardly ever suspended. Seeds now charge the scheduler's
 clock up to 300 µs for each unit of work. That found nothing in its first 4,000 seeds.
+
+## A log as the last copy
+
+Seeds 54000000 to 54099999 passed on a9ac806. Of 55000000 to 55099999 on d7f471a, 55041309 failed `last_copy`. Only one member had ever written its store
+back. That store was corrupted, and the member repaired itself from a peer's empty checkpoint, which its log from index 1 continued. Nothing was lost, but
+the check looked only at stores.
+
+It now also accepts a log that starts at index 1, holds a document, and reaches the highest commit index that the monitor has seen. My first version
+lacked the last condition, and a second reviewer showed that a lagging member's short log would have passed. The check accepts all that it did before, so
+only that seed was run again.

@@ -127,4 +127,19 @@ The table in `docs/stalls.md` is of 9eadc5f, on an idle guest with 32 cores. Eve
 
 The misses of `replace-15m-32` and `backup` are not explained by withheld CPU time, since reads were unaffected in three of the four. On another guest
 `replace-15m-32` had a write p99 of 8.6 to 10.0 ms. Log syncs that wait behind the neighbour's writes and deletions on the shared disk are
-suspected; no profile was taken. The benchmark should record each case's withheld CPU time and longest sync.
+suspected; no profile was taken.
+
+### With the stolen time of each case
+
+| Commit | Cases | Missed: worst read p99 in ms, and most stolen cores |
+|---|---|---|
+| a9ac806 | The first 19, three runs each | `in-100k` 10.8, 1.2; `sorts` 11.4, 0.3; `update-many` 10.1, 0.7; `hot-document` in every run, 23, 0.6 |
+| d7f471a | All, three runs each | Ten, in the manual |
+| d7f471a | Five of those ten, again | `shard-without-writes` 31; `router-without-shards` 15, 2.9; `silent-dns` 10.9, 1.7 |
+
+The first row's cases had too little margin, which led to [three changes](router_neighbours.md#three-neighbours-without-a-margin). All four met their targets
+in the second. Five neighbours that missed in the second row had met them in every run of the first, with at most 0.1 stolen cores: `in-5k`, `replace-15m`,
+`logins`, `first-after-delete` and `regex-scans`. No invocation has met all cases, because the host was never quiet for the 37 minutes that one takes.
+
+A loop of 4 KiB synchronous writes, without Waybill, waited 47, 14 and 50 ms in total during three deletions of 400 MB, each time with discards in the device's
+statistics. `backup` has its slow writes only in the seconds of its deletions. The write misses of `replace-15m-32` did not recur in twelve runs.
