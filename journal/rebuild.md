@@ -58,5 +58,17 @@ control without a rebuild. The nodes' metrics, sampled every 10 s, show these ca
 | In the paced runs, the median interval had 0.2% of its reads above 8 ms with less than 0.05 cores stolen, and 1.2% with more than 0.3 | The host | None |
 | `stall` records of 44 minutes with the source `unsent_reply` | A reply in the same turn as a handshake counted as late since the boot, which the pacer of maintenance also reads | A connection notes before every write whether it has drained |
 
-The source's peak grows with the copy's duration, as compactions replace the checkpoint's files. Not built: deleting each of them
-once the follower has it, which would lower that peak.
+The source's peak grows with the copy's duration, as compactions replace the checkpoint's files. It now releases each of them
+once the follower has it. The removal of a replaced file shares the copy's budget, so a copy whose files have all been replaced takes up to a quarter longer.
+
+With that, on 12 CPUs of an otherwise idle guest. The shorter copies also lower the peak, so the change's own gain is not known.
+
+| Invocation and round | Seconds | Read / write p99 ms | Worst 30 s | Stolen cores | Peak files over live data |
+|---|---|---|---|---|---|
+| 1, 1 | 100 | 5.8 / 11.8 | 7.4 / 14 | 0.12 | 1.06 |
+| 1, 2 | 68 | 4.7 / 36.9 | 5.9 / 48 | 0.03 | 1.12 |
+| 1, 3 | 113 | 4.4 / 18.9 | 6.1 / 62 | 0.03 | 1.16 |
+| 2, 1 | 128 | 7.9 / 15.0 | 11 / 22 | 0.17 | 1.15 |
+| 3, 1 | 108 | 7.4 / 14.7 | 11 / 32 | 0.12 | 1.16 |
+
+Rounds 2 and 3 include the script's deletion of 8 GB, [which blocks this disk](stall_measurements.md#with-the-stolen-time-of-each-case).

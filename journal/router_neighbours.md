@@ -117,7 +117,10 @@ The host's stolen time varied between these runs, which did not alternate. The c
 | `$in` of 100,000 keys | The same. A router's longest turn fell from 10 to 4 ms. | The same | 4.5 to 10.8 | 3.9 to 5.0 |
 | `$group` into 200,000 groups | A shard's loop serialized and freed tens of thousands of strings per reply | Results are concatenated up to 64 KiB, and a router's job splits them | 7.9 to 9.7 | 5.3 to 5.5; 8.1 to 8.3 with a stolen core |
 
-The writers of one document completed 30,600 writes per second beside the main job, against 30,700 before. A queue per key on the router was not built:
+The writers of one document completed 30,600 writes per second beside the main job, against 30,700 before. With all three changes, two saturated routers and 3 shards took 72, 75 and 80 µs
+per operation, against 90, 79 and 79 in alternating runs of 6 s on a busy host.
+
+A queue per key on the router was not built:
 its waiters would bypass the limit for a stalled shard.
 
 The first packing reused the path of plain scans, which also moves the scan onto the loop. That raised the read p99 to 28 ms, and one string for
