@@ -5,8 +5,8 @@
 In commit b21c06d, many separate mechanisms kept heartbeats, point requests and bulk work apart, each with its own constants. They
 were to be replaced by a few general ones, with fewer than 40 tuning constants in all.
 
-**That goal is missed. The count rose from 301 to 319 in d44e604, and to 358 in c305758.** By the [narrowest reading](#by-kind) it fell
-from 149 to 140.
+**That goal is missed. The count rose from 301 to 319 in d44e604, and to 374 in c38f865.** By the [narrowest reading](#by-kind) it went
+from 149 to 152.
 
 ## Method
 
@@ -67,19 +67,19 @@ Users can change fewer of them: `waybill settings` lists 58 settings, against 60
 
 ## By kind
 
-`scripts/count_constants.py b21c06d d44e604 c305758` also counts the formats' constants, and sorts all by patterns of their files and
+`scripts/count_constants.py b21c06d d44e604 c305758 c38f865` also counts the formats' constants, and sorts all by patterns of their files and
 names. I wrote those patterns after seeing the names, so the borders are a judgement; `--list` shows each. The balancer's constants
 count as administration.
 
-| Kind | b21c06d | d44e604 | c305758 |
-|---|---|---|---|
-| Format or protocol | 175 | 206 | 212 |
-| Administration or monitoring | 87 | 111 | 119 |
-| Memory, cache or disk layout | 59 | 68 | 77 |
-| Limit or retention | 22 | 23 | 23 |
-| **Tuning: scheduling, pacing, retries, failure detection** | **149** | **131** | **140** |
+| Kind | b21c06d | d44e604 | c305758 | c38f865 |
+|---|---|---|---|---|
+| Format or protocol | 175 | 206 | 212 | 223 |
+| Administration or monitoring | 87 | 111 | 119 | 119 |
+| Memory, cache or disk layout | 59 | 68 | 77 | 78 |
+| Limit or retention | 22 | 23 | 23 | 23 |
+| **Tuning: scheduling, pacing, retries, failure detection** | **149** | **131** | **140** | **152** |
 
-The tuning constants fell in `replication` (54 to 37), `shard` (32 to 23), `router` (26 to 19) and `rpc` (9 to 6). They rose in
+Up to c305758, the tuning constants fell in `replication` (54 to 37), `shard` (32 to 23), `router` (26 to 19) and `rpc` (9 to 6). They rose in
 `runtime` (9 to 22, eight of them for [pacing](pacing.md)) and `storage` (16 to 26). Deriving each layer's slice and batch sizes from the
 four of `base/work_sizes.h` removed 13 net. I read the remaining list for more. Several timeouts and sizes have equal values but unrelated
 purposes; giving them one name would lower the count without removing a decision, so I left them. Reaching 40 needs fewer mechanisms.
