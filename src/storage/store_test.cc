@@ -54,6 +54,9 @@ TEST(StoreTest, RemovalOfACheckpointPacesOnlyItsReplacedFiles) {
       EXPECT_TRUE(replace_file(file_system, checkpoint.directory + "/" + file.name, "").ok());
     }
     const MonotonicTime start_time = runtime.get_monotonic_time();
+    for (std::size_t index = 0; index < checkpoint.files.size(); ++index) {
+      EXPECT_TRUE(runtime.run_task(store->remove_checkpoint_file(checkpoint, index)).ok());
+    }
     EXPECT_TRUE(runtime.run_task(store->remove_checkpoint(checkpoint)).ok());
     EXPECT_FALSE(file_system.path_exists(checkpoint.directory));
     return runtime.get_monotonic_time() - start_time;
