@@ -25,7 +25,8 @@ class CompiledStatement {
   };
 
   // What `evaluate` receives: the only document that can match, or one that a search has matched.
-  enum class Input : std::uint8_t { candidate, match };
+  // For a slow_candidate, the filter is known to exceed a quantum.
+  enum class Input : std::uint8_t { candidate, slow_candidate, match };
 
   // `context` must view only memory that `statement` keeps alive.
   CompiledStatement(std::shared_ptr<const messages::Statement> statement,
@@ -35,6 +36,7 @@ class CompiledStatement {
   const messages::Statement& get_statement() const { return *statement_; }
   Input get_input() const { return input_; }
   void set_input(Input input) { input_ = input; }
+  bool evaluates_slow_filter() const { return input_ == Input::slow_candidate; }
   // Of the BSON that `compile` reads.
   std::size_t get_byte_count() const;
   PlanRequest make_plan_request() const;

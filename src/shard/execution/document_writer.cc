@@ -78,6 +78,7 @@ Result<std::optional<PreparedWrite>> prepare_on_loop(const WriteInput& input,
                                                      const Options& options) {
   const PlanLimits limits(options);
   if (input.statement && (input.statement->get_byte_count() >= limits.large_document_bytes ||
+                          input.statement->evaluates_slow_filter() ||
                           !limits.is_updated_on_loop(input.change.old_document))) {
     return std::nullopt;
   }

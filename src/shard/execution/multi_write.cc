@@ -152,7 +152,7 @@ class MultiWrite {
       }
       // The statement evaluates a slow filter in the background, under the document's lock.
       using Input = CompiledStatement::Input;
-      compiled_->set_input(is_filter_slow_ && batch_.is_changed(key) ? Input::candidate
+      compiled_->set_input(is_filter_slow_ && batch_.is_changed(key) ? Input::slow_candidate
                                                                      : Input::match);
       Result<StatementResult> outcome = context_.document_writer.stage_statement(
           write_batch_, collection, compiled_, key, document);
