@@ -80,3 +80,9 @@ The changes are cumulative. Each row has one to five runs on noisy guests with 8
   from their number and length, and did not trace one.
 - I rejected admitting large requests before they are read. It would bound a router's memory too, but a slow sender or a dead shard
   would then block all large requests, and loaders that send 48 MB would run one at a time.
+
+## A slow filter on documents that keep changing
+
+On a busy host, the loop took 20 to 26% of such an `updateMany`, where its test allows 20%. I first blamed the test's concurrent writer, but without that
+writer's time the share was still 21 to 24%. The write tried the filter on the loop for a quantum for each changed document, although it had already
+found it slow. It now goes to the background at once, and the unchanged test passed four runs of four on that host.
