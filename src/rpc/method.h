@@ -68,7 +68,7 @@ struct VersionRange {
 // A release that changes a message raises `newest`, and uses the change only where
 // Client::get_protocol_version or TaskContext::protocol_version has reached it. `oldest` never
 // exceeds the previous release's `newest`. Version 1 had no negotiation.
-inline constexpr VersionRange supported_versions{2, 2};
+inline constexpr VersionRange supported_versions{2, 3};
 
 // What a node states and checks in the handshake.
 struct Identity {

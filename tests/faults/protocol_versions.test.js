@@ -39,7 +39,7 @@ async function sendHello(oldest, newest) {
 test('a later release is accepted with the newest common version', async () => {
   const { kind, body } = await sendHello(2, 100);
   assert.equal(kind, frameKinds.acceptance);
-  assert.deepEqual([...body], [1 << 3, 2]);
+  assert.deepEqual([...body], [1 << 3, 3]);
 });
 
 for (const [oldest, newest, range] of [
@@ -49,6 +49,6 @@ for (const [oldest, newest, range] of [
   test(`a release with versions ${range} is refused with both ranges`, async () => {
     const { kind, body } = await sendHello(oldest, newest);
     assert.equal(kind, frameKinds.refusal);
-    assert.match(`${body}`, new RegExp(`versions 2 to 2, but tester supports ${range}`));
+    assert.match(`${body}`, new RegExp(`versions 2 to 3, but tester supports ${range}`));
   });
 }
