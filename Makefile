@@ -23,6 +23,7 @@ unit-test: configure
 
 test: unit-test peers
 	npm test
+	tests/regressions/run.py --status fixed
 
 peers: node_modules
 	scripts/install_peers.sh

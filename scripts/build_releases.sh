@@ -1,0 +1,18 @@
+#!/usr/bin/env bash
+# Builds the released commits into build/peers/releases (or $WAYBILL_PEERS), for the upgrade tests.
+set -euo pipefail
+cd "$(dirname "$0")/.."
+
+for commit in b21c06d 69cc460; do
+  directory=${WAYBILL_PEERS:-$PWD/build/peers}/releases/$commit
+  [[ -x $directory/waybill ]] && continue
+  if ! git cat-file -e "$commit^{commit}"; then
+    echo "commit $commit is not in this clone, so the upgrade tests will be skipped" >&2
+    continue
+  fi
+  mkdir -p "$directory/source"
+  git archive "$commit" | tar --extract --directory "$directory/source"
+  make --directory "$directory/source" build
+  mv "$directory/source/build/release/waybill" "$directory/waybill"
+  rm -r "$directory/source"
+done

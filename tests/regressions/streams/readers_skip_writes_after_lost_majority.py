@@ -1,0 +1,78 @@
+"""S2, S8, K10, K11, V8: a shard recovers from the loss of two disks with its third member, which
+was behind.
+
+This is step 1 of "Recover from a lost majority"; trust-disk is not used. A new backup is then
+taken, and 100 documents are inserted and acknowledged.
+Expected: the roll-forward of the new backup holds them or fails, and an open stream returns them or
+fails.
+Got: both skip all 100 without an error, a log line or a gap metric. They wait for the log index
+that they had reached before the loss.
+--control: the third member was not behind.
+"""
+
+import os
+
+from archive_support import (
+    Archiver,
+    drain_stream,
+    read_backup_documents,
+    remove_data_and_marker,
+    roll_forward,
+    take_backup,
+)
+from harness import BASE_PORT, IS_CONTROL, Cluster, run_case
+from pymongo.errors import OperationFailure
+
+
+def case():
+    with (
+        Cluster(shard_count=1, router_count=1) as cluster,
+        Archiver(cluster, BASE_PORT + 190) as archiver,
+    ):
+        collection = cluster.connect().test.items
+        stream = collection.watch()
+        collection.insert_one({"_id": "first"})
+        primary, follower, survivor = cluster.wait_for_members("shard0")
+        if not IS_CONTROL:
+            cluster.kill_node(survivor)
+        for index in range(500):
+            collection.insert_one({"_id": f"before-{index}"})
+        assert len(drain_stream(stream)) == 501
+        archiver.wait_for_present()
+
+        for member in (primary, follower):
+            cluster.kill_node(member)
+        for member in (primary, follower):
+            remove_data_and_marker(cluster, member)
+        cluster.run("start")
+        cluster.wait_for_members("shard0")
+        backup_directory = take_backup(cluster)
+        for index in range(100):
+            collection.insert_one({"_id": f"after-{index}"})
+        archiver.wait_for_present()
+        archiver.wait_for_present()
+
+        violations = []
+        try:
+            if (event_count := len(drain_stream(stream))) != 100:
+                violations.append(
+                    f"the stream returned {event_count} of 100 inserts without an error"
+                )
+        except OperationFailure as error:
+            print("the stream failed:", error)
+        print("gap time:", archiver.read_gauges("waybill_archive_gap_timestamp_seconds"))
+        output_directory = os.path.join(cluster.root, "rolled")
+        result = roll_forward(backup_directory, archiver.archive_directory, output_directory)
+        print(result.stdout, result.stderr)
+        document_count = sum(
+            document["_id"].startswith("after")
+            for document in read_backup_documents(output_directory)
+        )
+        if result.returncode == 0 and document_count != 100:
+            violations.append(
+                f"roll-forward exited with 0 and holds {document_count} of 100 inserts"
+            )
+        return "; ".join(violations)
+
+
+run_case(case)
