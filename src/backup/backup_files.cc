@@ -44,7 +44,8 @@ Status write_manifest(FileSystem& file_system, const std::string& directory,
 
 Result<Manifest> read_manifest(FileSystem& file_system, const std::string& directory) {
   const std::string path = get_manifest_path(directory);
-  if (!file_system.path_exists(path)) {
+  ASSIGN_OR_RETURN(const bool exists, file_system.path_exists(path));
+  if (!exists) {
     return make_error(ErrorCode::not_found, "{} is not a complete backup: it has no manifest",
                       directory);
   }

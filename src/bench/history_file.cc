@@ -24,7 +24,9 @@ std::string format_data_options(const Options& options) {
 
 Result<bool> read_history_file(FileSystem& file_system, Workload& workload) {
   const std::string& path = workload.options.history_path;
-  if (path.empty() || !file_system.path_exists(path)) return false;
+  if (path.empty()) return false;
+  ASSIGN_OR_RETURN(const bool exists, file_system.path_exists(path));
+  if (!exists) return false;
   ASSIGN_OR_RETURN(const std::string content, read_file(file_system, path));
   if (!content.starts_with(format_line)) {
     return make_error(ErrorCode::unsupported_format, "--history {} is not a history of format 1",

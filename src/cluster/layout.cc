@@ -190,7 +190,8 @@ std::vector<NodeLayout> make_members(Role role, const std::string& set_name) {
 
 Result<Layout> load_layout(FileSystem& file_system, const std::string& directory) {
   Layout layout{.directory = directory};
-  if (!file_system.path_exists(layout.get_file_path())) {
+  ASSIGN_OR_RETURN(const bool exists, file_system.path_exists(layout.get_file_path()));
+  if (!exists) {
     return make_error(ErrorCode::not_found, "{} holds no cluster: it has no cluster.toml",
                       directory);
   }

@@ -47,7 +47,8 @@ Result<Layout> create_layout(FileSystem& file_system, const std::string& directo
   RETURN_IF_ERROR(layout.add_nodes(std::move(nodes)));
   // destroy() deletes these paths, so they must not hold anything else.
   for (const std::string& path : layout.list_owned_paths()) {
-    if (!file_system.path_exists(path)) continue;
+    ASSIGN_OR_RETURN(const bool exists, file_system.path_exists(path));
+    if (!exists) continue;
     return make_error(ErrorCode::invalid_options, "{} holds no cluster, but {} already exists",
                       directory, path);
   }

@@ -43,7 +43,9 @@ Status require_loopback(std::string_view setting_name, const std::string& addres
 Status check_marker_directory(FileSystem& file_system, const std::string& path) {
   std::error_code ignored_error;
   std::filesystem::path existing_path = std::filesystem::absolute(path, ignored_error);
-  while (existing_path.has_relative_path() && !file_system.path_exists(existing_path)) {
+  while (existing_path.has_relative_path()) {
+    ASSIGN_OR_RETURN(const bool exists, file_system.path_exists(existing_path));
+    if (exists) break;
     existing_path = existing_path.parent_path();
   }
   struct statfs volume{};
@@ -68,9 +70,9 @@ Status check_marker_directory(FileSystem& file_system, const std::string& path) 
 }
 
 Status prepare_marker_directory(FileSystem& file_system, const std::string& path) {
-  const bool is_new = !file_system.path_exists(path);
+  ASSIGN_OR_RETURN(const bool exists, file_system.path_exists(path));
   RETURN_IF_ERROR(file_system.create_directories(path));
-  if (is_new && chmod(path.c_str(), S_IRWXU) != 0) {
+  if (!exists && chmod(path.c_str(), S_IRWXU) != 0) {
     return make_system_error("prepare marker_directory", path);
   }
   return check_marker_directory(file_system, path);

@@ -31,7 +31,8 @@ Status claim_data_directory(FileSystem& file_system, const std::string& director
   const std::string expected = append_checksum(fmt::format("{}{}\n", format_line, owner));
   RETURN_IF_ERROR(file_system.create_directories(directory));
   std::string content;
-  if (file_system.path_exists(path)) {
+  ASSIGN_OR_RETURN(const bool exists, file_system.path_exists(path));
+  if (exists) {
     ASSIGN_OR_RETURN(content, read_file(file_system, path));
   }
   if (content == expected) return {};

@@ -55,7 +55,8 @@ class FileSystem {
   // Removes a file or a directory tree. Succeeds if `path` is missing.
   virtual Status remove_path(const std::string& path) = 0;
   virtual Status sync_directory(const std::string& path) = 0;
-  virtual bool path_exists(const std::string& path) = 0;
+  // False only if `path` is missing. A look-up that fails is an error.
+  virtual Result<bool> path_exists(const std::string& path) = 0;
   // The defaults are those of a file system without a capacity.
   virtual Result<std::uint64_t> get_free_bytes(const std::string& /*path*/) { return INT64_MAX; }
   // Creates or resizes the file, so that it occupies `size` bytes of the disk.

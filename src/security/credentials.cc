@@ -92,7 +92,9 @@ Result<Credentials> load_credentials(Runtime& runtime, const std::string& direct
   credentials.internal_tls = {directory + "/node.pem", directory + "/node-key.pem",
                               directory + "/authority.pem"};
   credentials.client_tls = credentials.internal_tls;
-  if (file_system.path_exists(directory + "/client.pem")) {
+  ASSIGN_OR_RETURN(const bool has_client_certificate,
+                   file_system.path_exists(directory + "/client.pem"));
+  if (has_client_certificate) {
     credentials.client_tls.certificate_file = directory + "/client.pem";
     credentials.client_tls.key_file = directory + "/client-key.pem";
   }

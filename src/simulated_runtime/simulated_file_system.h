@@ -23,7 +23,9 @@ class SimulatedFileSystem final : public FileSystem {
   Status rename_path(const std::string& source, const std::string& target) override;
   Status remove_path(const std::string& path) override;
   Status sync_directory(const std::string& path) override;
-  bool path_exists(const std::string& path) override { return disk_.find_inode(path) != nullptr; }
+  Result<bool> path_exists(const std::string& path) override {
+    return disk_.find_inode(path) != nullptr;
+  }
   Result<std::uint64_t> get_free_bytes(const std::string& /*path*/) override {
     return disk_.get_faults().is_full ? 0 : INT64_MAX;
   }

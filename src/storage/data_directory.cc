@@ -109,8 +109,9 @@ Result<OpenedEngine> DataDirectory::open_generation() {
   RETURN_IF_ERROR(file_system_.create_directories(path));
   Result<OpenedEngine> opened = open_engine(path);
   // Before the set's first election, no peer could show that an empty replacement loses nothing.
-  if (!opened.ok() && opened.error().code == ErrorCode::corruption &&
-      file_system_.path_exists(get_empty_marker_path())) {
+  if (!opened.ok() && opened.error().code == ErrorCode::corruption) {
+    const Result<bool> is_empty = file_system_.path_exists(get_empty_marker_path());
+    if (!is_empty.ok() || !*is_empty) return opened;
     RETURN_IF_ERROR(file_system_.remove_path(path));
     RETURN_IF_ERROR(file_system_.create_directories(path));
     opened = open_engine(path);
@@ -199,9 +200,10 @@ std::string DataDirectory::get_damage_marker_path(std::uint64_t generation) cons
 }
 
 Result<OpenedEngine> DataDirectory::open_engine(const std::string& path) {
-  OpenedEngine opened{
-      .generation = generation_,
-      .has_damage_marker = file_system_.path_exists(get_damage_marker_path(generation_))};
+  // If the look-up fails, a scrub decides whether the generation is damaged.
+  const Result<bool> has_marker = file_system_.path_exists(get_damage_marker_path(generation_));
+  OpenedEngine opened{.generation = generation_,
+                      .has_damage_marker = !has_marker.ok() || *has_marker};
   ASSIGN_OR_RETURN(opened.engine, engine_factory_.open_engine(path, resources_));
   opened.snapshot = create_owning_snapshot(opened.engine);
   ASSIGN_OR_RETURN(const Value metadata,

@@ -228,7 +228,8 @@ EngineFactory make_memory_engine_factory(FileSystem& file_system) {
                      const EngineResources& /*resources*/) -> Result<std::unique_ptr<Engine>> {
     const std::string path = get_table_path(directory);
     auto table = std::make_shared<const Table>(path);
-    if (file_system.path_exists(path)) {
+    ASSIGN_OR_RETURN(const bool exists, file_system.path_exists(path));
+    if (exists) {
       // The previous process may have died between the rename and the sync of replace_file.
       RETURN_IF_ERROR(file_system.sync_directory(directory));
       ASSIGN_OR_RETURN(table, load_table(file_system, path));

@@ -94,7 +94,7 @@ TEST_F(RocksDbStoreTest, ObsoleteFilesDoNotQueueBehindABacklogOfDeletions) {
     std::this_thread::sleep_for(1ms);
   }
   EXPECT_LE(count_tables(), 3);
-  EXPECT_TRUE(get_file_system().path_exists(backlog_path));
+  EXPECT_TRUE(*get_file_system().path_exists(backlog_path));
   engine->stop_background_work();
 }
 

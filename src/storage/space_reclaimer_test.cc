@@ -85,7 +85,7 @@ TEST_F(ReclamationTest, AFileNamedCompactStartsAFullCompaction) {
   const std::string request_path = directory_ + "/store/compact";
   ASSERT_TRUE(get_file_system().open_file(request_path, OpenMode::read_write).ok());
   EXPECT_TRUE(runtime_.run_task(wait_for_share(0.6)));
-  EXPECT_FALSE(get_file_system().path_exists(request_path));
+  EXPECT_FALSE(*get_file_system().path_exists(request_path));
   EXPECT_EQ(read_content(*store_).size(), key_count);
 }
 

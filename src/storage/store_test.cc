@@ -58,7 +58,7 @@ TEST(StoreTest, RemovalOfACheckpointPacesOnlyItsReplacedFiles) {
       EXPECT_TRUE(runtime.run_task(store->remove_checkpoint_file(checkpoint, index)).ok());
     }
     EXPECT_TRUE(runtime.run_task(store->remove_checkpoint(checkpoint)).ok());
-    EXPECT_FALSE(file_system.path_exists(checkpoint.directory));
+    EXPECT_FALSE(*file_system.path_exists(checkpoint.directory));
     return runtime.get_monotonic_time() - start_time;
   };
   // The budget admits two transfers at once.
@@ -159,7 +159,7 @@ TEST(StoreTest, TheScrubFindsUnreadDamageAndClearsDamageThatIsGone) {
     runtime.get_host().disk.corrupt_byte("/data/engine-1/table", second_value_offset);
     world.run_for(121s);
     EXPECT_EQ(store->find_damage() != nullptr, is_damaged);
-    EXPECT_EQ(runtime.get_file_system().path_exists("/data/damaged-1"), is_damaged);
+    EXPECT_EQ(*runtime.get_file_system().path_exists("/data/damaged-1"), is_damaged);
   }
 }
 

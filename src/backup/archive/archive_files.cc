@@ -23,7 +23,8 @@ std::string get_name_prefix(HybridTime after_time) {
 // Returns the paths in the order of their first frames.
 Result<std::vector<std::string>> list_files(FileSystem& file_system, const std::string& directory) {
   std::vector<std::string> paths;
-  if (!file_system.path_exists(directory)) return paths;
+  ASSIGN_OR_RETURN(const bool exists, file_system.path_exists(directory));
+  if (!exists) return paths;
   ASSIGN_OR_RETURN(const std::vector<std::string> names, file_system.list_directory(directory));
   for (const std::string& name : names) {
     if (name.ends_with(".changes")) paths.push_back(fmt::format("{}/{}", directory, name));

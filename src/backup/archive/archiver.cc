@@ -43,7 +43,8 @@ class Archiver {
     FileSystem& file_system = runtime_.get_file_system();
     const std::string config_directory =
         get_set_directory(directory_, config_set.name(), config_set.id());
-    const bool is_new = !file_system.path_exists(config_directory);
+    CO_ASSIGN_OR_RETURN(const bool exists, file_system.path_exists(config_directory));
+    const bool is_new = !exists;
     CO_RETURN_IF_ERROR(file_system.create_directories(config_directory));
     CO_ASSIGN_OR_RETURN(cluster_time_, co_await read_cluster_time(cluster_));
     add_source(0, config_set, is_new);

@@ -25,7 +25,9 @@ std::string get_shard_directory(const std::string& archive, const CatalogReplay:
 
 Status check_same_cluster(FileSystem& file_system, const Manifest& manifest,
                           const std::string& archive) {
-  if (file_system.path_exists(get_config_directory(archive, manifest))) return {};
+  ASSIGN_OR_RETURN(const bool exists,
+                   file_system.path_exists(get_config_directory(archive, manifest)));
+  if (exists) return {};
   return make_error(ErrorCode::not_found,
                     "{} is not an archive of the backup's cluster, or the backup predates archives",
                     archive);

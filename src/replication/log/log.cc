@@ -314,8 +314,9 @@ Task<Status> Log::open_segment() {
   const auto create_file = [&file_system, spare, path, directory = directory_,
                             use_direct_io = options_.use_direct_io]() -> Result<NewFile> {
     // An earlier attempt may have renamed it.
-    if (spare && file_system.path_exists(spare->path)) {
-      RETURN_IF_ERROR(file_system.rename_path(spare->path, path));
+    if (spare) {
+      ASSIGN_OR_RETURN(const bool exists, file_system.path_exists(spare->path));
+      if (exists) RETURN_IF_ERROR(file_system.rename_path(spare->path, path));
     }
     ASSIGN_OR_RETURN(auto file, SynchronousFile::open(file_system, path, use_direct_io));
     RETURN_IF_ERROR(file_system.sync_directory(directory));

@@ -87,7 +87,8 @@ Result<std::unique_ptr<File>> PosixFileSystem::open_file(const std::string& path
 }
 
 Status PosixFileSystem::create_directories(const std::string& path) {
-  if (path_exists(path)) return {};
+  ASSIGN_OR_RETURN(const bool exists, path_exists(path));
+  if (exists) return {};
   const std::string parent = std::filesystem::absolute(path).parent_path();
   RETURN_IF_ERROR(create_directories(parent));
   if (::mkdir(path.c_str(), S_IRWXU) != 0 && errno != EEXIST) {
@@ -126,8 +127,10 @@ Status PosixFileSystem::sync_directory(const std::string& path) {
   return make_sync_error("sync directory", path);
 }
 
-bool PosixFileSystem::path_exists(const std::string& path) {
-  return ::access(path.c_str(), F_OK) == 0;
+Result<bool> PosixFileSystem::path_exists(const std::string& path) {
+  if (::access(path.c_str(), F_OK) == 0) return true;
+  if (errno == ENOENT || errno == ENOTDIR) return false;
+  return make_system_error("look up", path);
 }
 
 Result<std::uint64_t> PosixFileSystem::get_free_bytes(const std::string& path) {

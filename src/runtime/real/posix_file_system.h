@@ -13,7 +13,7 @@ class PosixFileSystem final : public FileSystem {
   Status rename_path(const std::string& source, const std::string& target) override;
   Status remove_path(const std::string& path) override;
   Status sync_directory(const std::string& path) override;
-  bool path_exists(const std::string& path) override;
+  Result<bool> path_exists(const std::string& path) override;
   Result<std::uint64_t> get_free_bytes(const std::string& path) override;
   Status allocate_file(const std::string& path, std::uint64_t size) override;
 };
