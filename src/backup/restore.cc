@@ -5,6 +5,7 @@
 #include "backup/backup.h"
 #include "backup/collection_loader.h"
 #include "document/validation.h"
+#include "messages/collection_metadata.h"
 #include "messages/config_methods.h"
 
 namespace waybill::backup {
@@ -81,7 +82,7 @@ class CollectionRestore {
     messages::ShardCollectionRequest request;
     request.set_name(metadata_.name());
     request.set_shard_key(metadata_.shard_key());
-    request.set_is_unique(metadata_.is_shard_key_unique());
+    request.set_is_unique(messages::enforces_unique_shard_key(metadata_));
     const auto pattern =
         document::ShardKeyPattern::parse(document::DocumentView(metadata_.shard_key()));
     if (pattern->has_hashed_prefix()) request.set_initial_range_count(1);

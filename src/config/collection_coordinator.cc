@@ -54,7 +54,7 @@ Task<> CollectionCoordinator::run_dispatch() {
   while (true) {
     std::erase_if(steps_, [&](const auto& entry) { return !find_collection_at(entry.first); });
     for (const auto& [name, collection] : context_.catalog.collections) {
-      if (collection.is_active()) continue;
+      if (collection.is_active() && !has_suspended_expiry(collection.record.metadata())) continue;
       std::unique_ptr<TaskGroup>& group = steps_[get_step(collection)];
       if (group) continue;
       group = std::make_unique<TaskGroup>(context_.runtime);
@@ -71,7 +71,8 @@ Task<> CollectionCoordinator::run_dispatch() {
 
 Task<> CollectionCoordinator::run_step(Step step) {
   while (const Collection* collection = find_collection_at(step)) {
-    if (step.state != CollectionRecord::DROPPING && has_owner_in_migration(*collection)) {
+    if (step.state != CollectionRecord::DROPPING && !collection->is_active() &&
+        has_owner_in_migration(*collection)) {
       co_await context_.log.wait_for_change();
       continue;
     }
@@ -85,6 +86,8 @@ Task<> CollectionCoordinator::run_step(Step step) {
 
 Task<Status> CollectionCoordinator::attempt_step(const Step& step) {
   switch (step.state) {
+    case CollectionRecord::ACTIVE:
+      return start_expiry_resumption(step);
     case CollectionRecord::CREATING:
       return create_incarnation(step);
     case CollectionRecord::REKEYING:
@@ -205,6 +208,16 @@ Task<Status> CollectionCoordinator::change_indexes(const Step& step) {
   }
   co_await finish_step(
       step, [&](const Collection& indexed) { return finish_index_change(indexed, error); });
+  co_return Status();
+}
+
+// A recovery of the catalog, or a primary of an earlier release, can leave expiry suspended.
+Task<Status> CollectionCoordinator::start_expiry_resumption(const Step& step) {
+  co_await finish_step(step, [this](const Collection& suspended) {
+    CatalogChange change;
+    resume_expiry(start_operation(context_.catalog, suspended, CollectionRecord::INDEXING, change));
+    return change;
+  });
   co_return Status();
 }
 

@@ -149,7 +149,7 @@ Plan plan_sharding(const Catalog& catalog, const messages::ShardCollectionReques
   CatalogChange change;
   if (record.metadata().is_sharded()) {
     if (collection->parse_shard_key() == pattern &&
-        record.metadata().is_shard_key_unique() == request.is_unique()) {
+        messages::enforces_unique_shard_key(record.metadata()) == request.is_unique()) {
       return change;
     }
     return make_error(ErrorCode::already_initialized,

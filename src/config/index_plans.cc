@@ -1,10 +1,12 @@
 #include "config/index_plans.h"
 
 #include <algorithm>
+#include <ranges>
 #include <vector>
 
 #include "config/range_plans.h"
 #include "document/builder.h"
+#include "messages/write_error.h"
 #include "query/index_specification.h"
 
 namespace waybill::config {
@@ -15,12 +17,13 @@ using query::IndexSpecification;
 using routing::CollectionMetadata;
 
 // Adds those of `indexes` that are new, under the next index version. Returns their number.
-Result<int> add_indexes(std::vector<IndexSpecification> indexes, CollectionMetadata& metadata) {
+Result<int> add_indexes(std::vector<IndexSpecification> indexes, CollectionMetadata& metadata,
+                        bool is_restore = false) {
   ASSIGN_OR_RETURN(auto existing, messages::parse_indexes(metadata));
   const std::uint64_t index_version = metadata.index_version() + 1;
   int added_count = 0;
   for (IndexSpecification& index : indexes) {
-    ASSIGN_OR_RETURN(const bool is_new, query::check_new_index(index, existing));
+    ASSIGN_OR_RETURN(const bool is_new, query::check_new_index(index, existing, is_restore));
     if (!is_new) continue;
     routing::IndexDefinition& definition = *metadata.add_indexes();
     definition.set_name(index.name);
@@ -52,6 +55,48 @@ Result<IndexSpecification> make_unique_index(const IndexSpecification& index) {
   return IndexSpecification::parse(DocumentView(builder.finish()));
 }
 
+bool suspend_index_expiry(routing::IndexDefinition& index) {
+  const bool has_expiry =
+      !DocumentView(index.specification()).get("expireAfterSeconds").is_missing();
+  index.set_is_expiry_suspended(has_expiry);
+  return has_expiry;
+}
+
+// True during the first round of the drop or change of a TTL index.
+bool has_pending_metadata(const CollectionRecord& record) {
+  return record.pending_metadata().index_version() == record.metadata().index_version() + 1;
+}
+
+void clear_suspensions(CollectionMetadata& metadata) {
+  for (routing::IndexDefinition& index : *metadata.mutable_indexes()) {
+    index.clear_is_expiry_suspended();
+  }
+}
+
+auto get_building_indexes(const CollectionRecord& record) {
+  const auto& indexes = record.metadata().indexes();
+  return std::ranges::subrange(indexes.end() - record.building_index_count(), indexes.end());
+}
+
+// Starts the operation after which the collection has the indexes of `changed`, which drops or
+// changes those for which `is_changed(const IndexDefinition&)` is true.
+template <typename Predicate>
+CatalogChange start_index_change(const Catalog& catalog, const Collection& collection,
+                                 CollectionMetadata changed, Predicate is_changed) {
+  CatalogChange change;
+  CollectionRecord& record =
+      start_operation(catalog, collection, CollectionRecord::INDEXING, change);
+  CollectionMetadata& metadata = *record.mutable_metadata();
+  bool suspends_expiry = false;
+  for (routing::IndexDefinition& index : *metadata.mutable_indexes()) {
+    if (is_changed(index)) suspends_expiry |= suspend_index_expiry(index);
+  }
+  if (suspends_expiry) metadata.set_index_version(metadata.index_version() + 1);
+  changed.set_index_version(metadata.index_version() + 1);
+  (suspends_expiry ? *record.mutable_pending_metadata() : metadata) = std::move(changed);
+  return change;
+}
+
 }  // namespace
 
 Plan plan_index_creation(const Catalog& catalog, const Collection& collection,
@@ -59,7 +104,7 @@ Plan plan_index_creation(const Catalog& catalog, const Collection& collection,
                          std::uint64_t& operation_id) {
   ASSIGN_OR_RETURN(std::vector<IndexSpecification> indexes, parse_request(collection, request));
   CollectionMetadata metadata = collection.record.metadata();
-  const Result<int> added_count = add_indexes(std::move(indexes), metadata);
+  const Result<int> added_count = add_indexes(std::move(indexes), metadata, request.is_restore());
   if (collection.record.building_index_count() > 0 && added_count.ok() && *added_count == 0) {
     operation_id = collection.record.operation_id();
   }
@@ -69,8 +114,9 @@ Plan plan_index_creation(const Catalog& catalog, const Collection& collection,
   if (*added_count == 0) return change;
   RETURN_IF_ERROR(check_operation_outcome(collection, operation_id));
   for (int count = 1; count <= *added_count; ++count) {
-    metadata.mutable_indexes(metadata.indexes_size() - count)
-        ->set_is_restored(request.is_restore());
+    routing::IndexDefinition& added = *metadata.mutable_indexes(metadata.indexes_size() - count);
+    added.set_is_restored(request.is_restore());
+    suspend_index_expiry(added);
   }
   CollectionRecord& record =
       start_operation(catalog, collection, CollectionRecord::INDEXING, change);
@@ -82,19 +128,23 @@ Plan plan_index_creation(const Catalog& catalog, const Collection& collection,
 
 Plan plan_index_removal(const Catalog& catalog, const Collection& collection,
                         const messages::DropIndexesRequest& request) {
+  const auto is_dropped = [&](const routing::IndexDefinition& index) {
+    return std::ranges::count(request.index_ids(), index.id()) > 0;
+  };
+  if (collection.record.state() == CollectionRecord::INDEXING &&
+      std::ranges::any_of(get_building_indexes(collection.record), is_dropped)) {
+    return finish_index_change(
+        collection, messages::encode_write_error(make_error(
+                        ErrorCode::index_build_aborted, "dropIndexes aborted the index build of {}",
+                        collection.get_name())));
+  }
   RETURN_IF_ERROR(require_active(collection));
   CollectionMetadata metadata = collection.record.metadata();
   auto& indexes = *metadata.mutable_indexes();
-  const auto removed = std::remove_if(indexes.begin(), indexes.end(), [&](const auto& index) {
-    return std::ranges::count(request.index_ids(), index.id()) > 0;
-  });
-  CatalogChange change;
-  if (removed == indexes.end()) return change;
+  const auto removed = std::remove_if(indexes.begin(), indexes.end(), is_dropped);
+  if (removed == indexes.end()) return CatalogChange();
   indexes.erase(removed, indexes.end());
-  metadata.set_index_version(metadata.index_version() + 1);
-  *start_operation(catalog, collection, CollectionRecord::INDEXING, change).mutable_metadata() =
-      std::move(metadata);
-  return change;
+  return start_index_change(catalog, collection, std::move(metadata), is_dropped);
 }
 
 Plan plan_index_expiry(const Catalog& catalog, const Collection& collection,
@@ -108,15 +158,12 @@ Plan plan_index_expiry(const Catalog& catalog, const Collection& collection,
   }
   ASSIGN_OR_RETURN(const auto index,
                    IndexSpecification::parse(DocumentView(definition->specification())));
-  CatalogChange change;
-  if (index.expire_after_seconds == request.expire_after_seconds()) return change;
+  if (index.expire_after_seconds == request.expire_after_seconds()) return CatalogChange();
   const std::string changed = index.replace_expiry(request.expire_after_seconds());
   RETURN_IF_ERROR(IndexSpecification::parse(DocumentView(changed)));
   definition->set_specification(changed);
-  metadata.set_index_version(metadata.index_version() + 1);
-  *start_operation(catalog, collection, CollectionRecord::INDEXING, change).mutable_metadata() =
-      std::move(metadata);
-  return change;
+  return start_index_change(catalog, collection, std::move(metadata),
+                            [&](const auto& other) { return other.id() == request.index_id(); });
 }
 
 CatalogChange finish_index_change(const Collection& collection,
@@ -124,14 +171,41 @@ CatalogChange finish_index_change(const Collection& collection,
   CatalogChange change;
   CollectionRecord& record = *edit_collection(collection, change).mutable_record();
   record.clear_building_index_count();
-  if (!error) {
-    record.set_state(CollectionRecord::ACTIVE);
-    return change;
+  if (error) {
+    *record.mutable_operation_error() = *error;
+    *record.mutable_metadata() = get_built_metadata(collection.record);
+    record.mutable_metadata()->set_index_version(record.metadata().index_version() + 1);
+  } else {
+    resume_expiry(record);
   }
-  *record.mutable_operation_error() = *error;
-  *record.mutable_metadata() = get_built_metadata(collection.record);
-  record.mutable_metadata()->set_index_version(record.metadata().index_version() + 1);
   return change;
+}
+
+void suspend_expiry(CollectionMetadata& metadata) {
+  std::ranges::for_each(*metadata.mutable_indexes(), suspend_index_expiry);
+}
+
+bool has_suspended_expiry(const CollectionMetadata& metadata) {
+  return std::ranges::any_of(metadata.indexes(), &routing::IndexDefinition::is_expiry_suspended);
+}
+
+void resume_expiry(CollectionRecord& record) {
+  CollectionMetadata& metadata = *record.mutable_metadata();
+  const bool is_suspended = has_suspended_expiry(metadata);
+  record.set_state(is_suspended ? CollectionRecord::INDEXING : CollectionRecord::ACTIVE);
+  if (has_pending_metadata(record)) {
+    *metadata.mutable_indexes() = record.pending_metadata().indexes();
+  }
+  record.clear_pending_metadata();
+  if (!is_suspended) return;
+  clear_suspensions(metadata);
+  metadata.set_index_version(metadata.index_version() + 1);
+}
+
+Status require_no_index_change(const Collection& collection) {
+  const CollectionRecord& record = collection.record;
+  if (record.state() != CollectionRecord::INDEXING || record.building_index_count() > 0) return {};
+  return require_active(collection);
 }
 
 Status prepare_indexes_for_sharding(const document::ShardKeyPattern& pattern,
@@ -146,9 +220,9 @@ Status prepare_indexes_for_sharding(const document::ShardKeyPattern& pattern,
   if (pattern == document::ShardKeyPattern()) return {};
   IndexSpecification key_index = query::make_shard_key_index(pattern);
   const bool needs_unique = metadata.is_shard_key_unique();
-  if (std::ranges::any_of(existing, [&](const IndexSpecification& index) {
-        return index.fields == key_index.fields && (index.is_unique || !needs_unique);
-      })) {
+  if (needs_unique
+          ? messages::enforces_unique_shard_key(metadata)
+          : std::ranges::count(existing, key_index.fields, &IndexSpecification::fields) > 0) {
     return {};
   }
   if (needs_unique) {
@@ -174,6 +248,7 @@ CollectionRecord& start_operation(const Catalog& catalog, const Collection& coll
   record.set_state(state);
   record.set_operation_id(allocate_operation_id(catalog, change));
   record.clear_operation_error();
+  record.clear_replaced_collection();
   return record;
 }
 
@@ -182,7 +257,24 @@ CollectionMetadata get_built_metadata(const CollectionRecord& record) {
   const int building_count = static_cast<int>(record.building_index_count());
   metadata.mutable_indexes()->DeleteSubrange(metadata.indexes_size() - building_count,
                                              building_count);
+  clear_suspensions(metadata);
   return metadata;
+}
+
+messages::CollectionSummary summarize_collection(const Collection& collection) {
+  const CollectionRecord& record = collection.record;
+  messages::CollectionSummary summary;
+  CollectionMetadata& metadata = *summary.mutable_metadata() = get_built_metadata(record);
+  metadata.set_is_shard_key_unique(messages::enforces_unique_shard_key(metadata));
+  summary.set_routing_version(to_underlying(collection.get_table().get_version()));
+  summary.set_range_count(collection.get_table().get_range_count());
+  summary.set_is_balancing_disabled(record.is_balancing_disabled());
+  summary.set_creation_time(record.creation_time());
+  for (const routing::IndexDefinition& index : get_building_indexes(record)) {
+    *summary.add_building_indexes() = index;
+  }
+  summary.set_has_pending_index_change(has_pending_metadata(record));
+  return summary;
 }
 
 }  // namespace waybill::config

@@ -1,6 +1,11 @@
 #pragma once
 
 // Planners (see plan.h) for index definitions. The coordinator sends the result to the owners.
+//
+// An owner deletes by a TTL index only while the catalog lists that index with that expiry, under
+// the name that the owner has. So an operation that involves a TTL index has two rounds: the owners
+// first suspend the index's expiry, one change then commits the operation, and the owners receive
+// the result.
 
 #include <cstdint>
 #include <optional>
@@ -15,7 +20,7 @@ Plan plan_index_creation(const Catalog& catalog, const Collection& collection,
                          const messages::CreateIndexesRequest& request,
                          std::uint64_t& operation_id);
 
-// Goal: no owner has the indexes.
+// Goal: no owner has the indexes. Aborts the build of any of them.
 Plan plan_index_removal(const Catalog& catalog, const Collection& collection,
                         const messages::DropIndexesRequest& request);
 
@@ -23,10 +28,21 @@ Plan plan_index_removal(const Catalog& catalog, const Collection& collection,
 Plan plan_index_expiry(const Catalog& catalog, const Collection& collection,
                        const messages::SetIndexExpiryRequest& request);
 
-// Returns the change that ends an index change. With `error`, it removes the indexes being built,
-// and the collection remains in its state until the owners have removed them too.
+// Returns the change that ends a round of an index change. With `error`, it removes the indexes
+// being built. The collection remains in its state if the owners need another round.
 CatalogChange finish_index_change(const Collection& collection,
                                   const std::optional<messages::WriteError>& error);
+
+// Suspends the expiry of every TTL index.
+void suspend_expiry(routing::CollectionMetadata& metadata);
+bool has_suspended_expiry(const routing::CollectionMetadata& metadata);
+
+// Commits an operation and any pending indexes: makes `record` ACTIVE, or INDEXING if the owners
+// must first resume expiry.
+void resume_expiry(CollectionRecord& record);
+
+// Defers while the owners are told of a change of the indexes, except a build.
+Status require_no_index_change(const Collection& collection);
 
 // Checks the indexes of `metadata` against `pattern`, and adds the index on the shard key.
 Status prepare_indexes_for_sharding(const document::ShardKeyPattern& pattern,
@@ -39,7 +55,10 @@ Status check_operation_outcome(const Collection& collection, std::uint64_t opera
 CollectionRecord& start_operation(const Catalog& catalog, const Collection& collection,
                                   CollectionRecord::State state, CatalogChange& change);
 
-// Returns the collection's metadata without the indexes that are being built.
+// Returns the collection's metadata as readers see it: without the indexes that are being built.
 routing::CollectionMetadata get_built_metadata(const CollectionRecord& record);
+
+// Returns the collection's entry in a listing.
+messages::CollectionSummary summarize_collection(const Collection& collection);
 
 }  // namespace waybill::config

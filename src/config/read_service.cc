@@ -20,16 +20,6 @@ Counter& get_request_counter(Runtime& runtime, std::string_view labels) {
                                            labels);
 }
 
-void add_summary(const Collection& collection, messages::ListCollectionsReply& reply) {
-  if (!collection.is_visible()) return;
-  messages::CollectionSummary& summary = *reply.add_collections();
-  *summary.mutable_metadata() = get_built_metadata(collection.record);
-  summary.set_routing_version(to_underlying(collection.get_table().get_version()));
-  summary.set_range_count(collection.get_table().get_range_count());
-  summary.set_is_balancing_disabled(collection.record.is_balancing_disabled());
-  summary.set_creation_time(collection.record.creation_time());
-}
-
 }  // namespace
 
 ReadService::ReadService(const Context& context, rpc::Server& server)
@@ -62,14 +52,19 @@ Task<Result<routing::RoutingReply>> ReadService::get_routing(
   CO_RETURN_IF_ERROR(co_await prepare_read(request.is_linearizable()));
   // A follower may not have applied the first shard's record. It answers that nothing exists.
   if (request.is_linearizable()) CO_RETURN_IF_ERROR(require_shards(context_.catalog));
-  if (request.is_linearizable()) CO_RETURN_IF_ERROR(co_await wait_for_rename(request.name()));
   co_await wait_for_minimum_position(request);
   const RoutingPosition known{IncarnationId{request.known_incarnation()},
                               RoutingVersion{request.known_version()}};
   std::optional<Mutex::Lock> large_reply_lock;
   routing::RoutingReply reply;
   bool is_full_map = false;
-  while (const routing::RoutingTable* table = find_table(request.name())) {
+  while (true) {
+    if (request.is_linearizable() && find_table(request.name()) == nullptr) {
+      large_reply_lock.reset();
+      CO_RETURN_IF_ERROR(co_await wait_until_readable(request.name()));
+    }
+    const routing::RoutingTable* table = find_table(request.name());
+    if (table == nullptr) break;
     reply.set_exists(true);
     // A rename can give the name an earlier incarnation. Only the primary can tell that from lag.
     const bool is_replaced =
@@ -99,17 +94,33 @@ Task<Result<messages::ListCollectionsReply>> ReadService::list_collections(
   CO_RETURN_IF_ERROR(co_await prepare_read(true));
   const Catalog& catalog = context_.catalog;
   CO_RETURN_IF_ERROR(require_shards(catalog));
+  if (!request.name().empty()) {
+    CO_RETURN_IF_ERROR(
+        co_await wait_until_readable(request.name(), request.waits_for_index_change()));
+  }
   const auto is_selected = [&](std::string_view database) {
     return request.database().empty() || request.database() == database;
+  };
+  const auto is_listed = [&](std::string_view name) {
+    return is_selected(messages::get_database_part(name)) &&
+           (request.name().empty() || request.name() == name);
   };
   messages::ListCollectionsReply reply;
   reply.set_last_incarnation(catalog.cluster.last_incarnation());
   for (const auto& [name, collection] : catalog.collections) {
-    if (is_selected(messages::get_database_part(name)) &&
-        (request.name().empty() || request.name() == name)) {
-      add_summary(collection, reply);
+    if (is_listed(name) && collection.is_visible()) {
+      *reply.add_collections() = summarize_collection(collection);
+    }
+    const messages::CollectionSummary* replaced = find_replaced_collection(collection.record);
+    if (replaced != nullptr && is_listed(replaced->metadata().name()) &&
+        find_table(replaced->metadata().name()) == nullptr) {
+      *reply.add_collections() = *replaced;
     }
   }
+  auto& summaries = *reply.mutable_collections();
+  std::sort(summaries.pointer_begin(), summaries.pointer_end(), [](auto* left, auto* right) {
+    return left->metadata().name() < right->metadata().name();
+  });
   for (const auto& [name, database] : catalog.databases) {
     if (is_selected(name)) *reply.add_databases() = database;
   }
@@ -157,13 +168,17 @@ Task<Status> ReadService::prepare_read(bool is_linearizable) {
   co_return Status();
 }
 
-Task<Status> ReadService::wait_for_rename(std::string_view name) {
+Task<Status> ReadService::wait_until_readable(std::string_view name, bool waits_for_index_change) {
   const MonotonicTime deadline = context_.runtime.get_deadline_after(context_.options.request_wait);
-  while (find_table(name) == nullptr) {
-    Status status = require_no_rename_to(context_.catalog, name);
+  while (true) {
+    Status status;
+    if (find_table(name) == nullptr) {
+      status = require_no_rename_to(context_.catalog, name);
+    } else if (waits_for_index_change) {
+      status = require_no_index_change(*context_.catalog.find_collection(name));
+    }
     if (status.ok() || !co_await context_.log.wait_for_change(deadline)) co_return status;
   }
-  co_return Status();
 }
 
 Task<> ReadService::wait_for_minimum_position(const routing::RoutingRequest& request) {

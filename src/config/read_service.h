@@ -20,7 +20,8 @@ class ReadService {
   Task<Result<messages::ListMigrationsReply>> list_migrations();
   Task<Status> prepare_read(bool is_linearizable);
   // Keeps readers from finding no collection between the drop of a rename's target and the rename.
-  Task<Status> wait_for_rename(std::string_view name);
+  // The caller must read the catalog before it suspends again.
+  Task<Status> wait_until_readable(std::string_view name, bool waits_for_index_change = false);
   Task<> wait_for_minimum_position(const routing::RoutingRequest& request);
   const routing::RoutingTable* find_table(std::string_view name) const;
 

@@ -26,10 +26,15 @@ Plan plan_rename(const Catalog& catalog, const messages::RenameCollectionRequest
     }
     start_drop(catalog, *target, change);
   }
-  routing::CollectionMetadata& renamed =
-      *start_operation(catalog, *source, CollectionRecord::RENAMING, change)
-           .mutable_rekeyed_metadata();
+  CollectionRecord& record = start_operation(catalog, *source, CollectionRecord::RENAMING, change);
+  if (target != nullptr) {
+    *record.mutable_replaced_collection() = summarize_collection(*target);
+    record.set_replacing_operation_id(record.operation_id());
+  }
+  routing::CollectionMetadata& renamed = *record.mutable_rekeyed_metadata();
   renamed = source->record.metadata();
+  // A delete would carry the new name, and precede the rename in change streams.
+  suspend_expiry(renamed);
   renamed.set_name(request.target());
   renamed.clear_pulls_inherited_marks();
   renamed.set_key_version(to_underlying(source->get_table().get_version()) + 1);
@@ -46,6 +51,12 @@ Status require_no_rename_to(const Catalog& catalog, std::string_view name) {
   return {};
 }
 
+const messages::CollectionSummary* find_replaced_collection(const CollectionRecord& record) {
+  const bool is_replacing = record.state() == CollectionRecord::RENAMING &&
+                            record.replacing_operation_id() == record.operation_id();
+  return is_replacing ? &record.replaced_collection() : nullptr;
+}
+
 CatalogChange finish_rename(const Catalog& catalog, const Collection& collection) {
   const routing::CollectionMetadata& renamed = collection.record.rekeyed_metadata();
   const routing::RoutingTable& table = collection.get_table();
@@ -59,9 +70,10 @@ CatalogChange finish_rename(const Catalog& catalog, const Collection& collection
   change.add_removed_collections(collection.get_name());
   CollectionChange& changed = edit_collection(collection, change);
   CollectionRecord& record = *changed.mutable_record();
-  record.set_state(CollectionRecord::ACTIVE);
   *record.mutable_metadata() = renamed;
   record.clear_rekeyed_metadata();
+  record.clear_replaced_collection();
+  resume_expiry(record);
 
   routing::RoutingDelta& full_map = *changed.mutable_delta() = table.make_full_map();
   *full_map.mutable_metadata() = renamed;

@@ -16,6 +16,10 @@ Plan plan_rename(const Catalog& catalog, const messages::RenameCollectionRequest
 // Defers while a collection is being renamed to `name`.
 Status require_no_rename_to(const Catalog& catalog, std::string_view name);
 
+// Returns the collection that the record's rename drops, or null. Readers see it until the rename
+// is complete.
+const messages::CollectionSummary* find_replaced_collection(const CollectionRecord& record);
+
 // Requires the state RENAMING, and that the new name is free.
 CatalogChange finish_rename(const Catalog& catalog, const Collection& collection);
 

@@ -1,5 +1,7 @@
 #include "messages/collection_metadata.h"
 
+#include <algorithm>
+
 namespace waybill::messages {
 
 CollectionReference make_reference(const routing::CollectionMetadata& metadata) {
@@ -19,6 +21,20 @@ Result<std::vector<query::IndexSpecification>> parse_indexes(
     indexes.push_back(std::move(index));
   }
   return indexes;
+}
+
+bool enforces_unique_shard_key(const routing::CollectionMetadata& metadata) {
+  if (!metadata.is_shard_key_unique()) return false;
+  const auto pattern =
+      document::ShardKeyPattern::parse(document::DocumentView(metadata.shard_key()));
+  const auto indexes = parse_indexes(metadata);
+  if (!pattern.ok() || !indexes.ok()) return false;
+  if (*pattern == document::ShardKeyPattern()) return true;
+  const std::vector<query::IndexField> fields = query::make_shard_key_index(*pattern).fields;
+  return std::ranges::any_of(*indexes, [&](const query::IndexSpecification& index) {
+    return index.is_unique && !index.is_sparse && index.partial_filter.empty() &&
+           index.fields == fields;
+  });
 }
 
 }  // namespace waybill::messages

@@ -27,4 +27,8 @@ CollectionReference make_reference(const routing::CollectionMetadata& metadata);
 Result<std::vector<query::IndexSpecification>> parse_indexes(
     const routing::CollectionMetadata& metadata);
 
+// True if is_shard_key_unique is set and a unique index on the shard key covers every document. An
+// earlier release also accepted a partial or sparse index, under which keys can repeat.
+bool enforces_unique_shard_key(const routing::CollectionMetadata& metadata);
+
 }  // namespace waybill::messages

@@ -224,7 +224,7 @@ IndexSpecification make_shard_key_index(const ShardKeyPattern& pattern) {
 }
 
 Result<bool> check_new_index(const IndexSpecification& index,
-                             std::span<const IndexSpecification> existing) {
+                             std::span<const IndexSpecification> existing, bool is_restore) {
   const auto namesake = std::ranges::find(existing, index.name, &IndexSpecification::name);
   if (namesake != existing.end()) {
     if (!has_same_signature(index, *namesake)) {
@@ -240,11 +240,11 @@ Result<bool> check_new_index(const IndexSpecification& index,
                       "An equivalent index already exists with a different name or options: {}",
                       other.name);
   }
-  if (index.document.size() > max_index_specification_bytes) {
+  if (!is_restore && index.document.size() > max_index_specification_bytes) {
     return refuse_index("an index specification of {} bytes exceeds the limit of {}",
                         index.document.size(), max_index_specification_bytes);
   }
-  if (!document::is_valid_utf8(index.name)) {
+  if (!is_restore && !document::is_valid_utf8(index.name)) {
     return refuse_index("an index name must be valid UTF-8");
   }
   if (existing.size() < max_index_count) return true;

@@ -18,12 +18,27 @@ using Specifications = std::vector<query::IndexSpecification>;
 
 constexpr ErrorCode shard_key_index_code{370};
 
-// Fails with namespace_not_found.
-Task<Result<routing::CollectionMetadata>> read_metadata(Context& context) {
-  const std::string& name = context.request.collection_name;
-  CO_ASSIGN_OR_RETURN(auto catalog, co_await list_collections(context, "", name));
-  if (catalog.collections().empty()) co_return make_namespace_not_found_error(name);
-  co_return std::move(*catalog.mutable_collections(0)->mutable_metadata());
+// A command that may answer from the list alone passes `waits_for_index_change`, so that it
+// confirms no change that some owner lacks. Fails with namespace_not_found.
+Task<Result<messages::CollectionSummary>> read_summary(Context& context,
+                                                       bool waits_for_index_change) {
+  messages::ListCollectionsRequest request;
+  request.set_name(context.request.collection_name);
+  request.set_waits_for_index_change(waits_for_index_change);
+  CO_ASSIGN_OR_RETURN(auto catalog,
+                      co_await call_config(context, methods::list_collections, request));
+  if (catalog.collections().empty()) co_return make_namespace_not_found_error(request.name());
+  co_return std::move(*catalog.mutable_collections(0));
+}
+
+// As read_summary, but waits only if a listed index is about to be dropped or changed.
+Task<Result<routing::CollectionMetadata>> read_lasting_metadata(Context& context) {
+  CO_ASSIGN_OR_RETURN(auto summary,
+                      co_await read_summary(context, /*waits_for_index_change=*/false));
+  if (summary.has_pending_index_change()) {
+    CO_ASSIGN_OR_RETURN(summary, co_await read_summary(context, /*waits_for_index_change=*/true));
+  }
+  co_return std::move(*summary.mutable_metadata());
 }
 
 // An index is in the log of a majority, from which every member applies it.
@@ -209,8 +224,9 @@ Task<Status> run_create_indexes(Context& context) {
   CO_ASSIGN_OR_RETURN(const Specifications indexes, co_await parse_new_indexes(context));
   bool was_created = false;
   while (true) {
-    Result<routing::CollectionMetadata> metadata = co_await read_metadata(context);
+    Result<routing::CollectionMetadata> metadata = co_await read_lasting_metadata(context);
     if (!metadata.ok() && metadata.error().code == ErrorCode::namespace_not_found) {
+      if (was_created) co_return make_collection_changed_error(context.request.collection_name);
       CO_RETURN_IF_ERROR(co_await create_collection(context, context.request.collection_name));
       was_created = true;
       continue;
@@ -246,9 +262,10 @@ Task<Status> run_modify_collection(Context& context) {
   const DocumentView index_change = arguments.get_document("index");
   CO_RETURN_IF_ERROR(arguments.finish());
   while (true) {
-    CO_ASSIGN_OR_RETURN(const routing::CollectionMetadata metadata,
-                        co_await read_metadata(context));
+    CO_ASSIGN_OR_RETURN(const auto summary,
+                        co_await read_summary(context, /*waits_for_index_change=*/has_index));
     if (!has_index) co_return {};
+    const routing::CollectionMetadata& metadata = summary.metadata();
     CO_ASSIGN_OR_RETURN(const ExpiryChange change, parse_expiry_change(index_change));
     messages::SetIndexExpiryRequest request;
     CO_ASSIGN_OR_RETURN(const auto index, select_expiring_index(metadata, change, request));
@@ -269,8 +286,10 @@ Task<Status> run_drop_indexes(Context& context) {
   const ValueView selector = arguments.get_value("index");
   CO_RETURN_IF_ERROR(arguments.finish());
   while (true) {
-    CO_ASSIGN_OR_RETURN(const routing::CollectionMetadata metadata,
-                        co_await read_metadata(context));
+    CO_ASSIGN_OR_RETURN(auto summary,
+                        co_await read_summary(context, /*waits_for_index_change=*/true));
+    routing::CollectionMetadata& metadata = *summary.mutable_metadata();
+    metadata.mutable_indexes()->MergeFrom(summary.building_indexes());
     messages::DropIndexesRequest request;
     *request.mutable_collection() = messages::make_reference(metadata);
     CO_RETURN_IF_ERROR(select_dropped_indexes(metadata, selector, request));
@@ -286,8 +305,9 @@ Task<Status> run_drop_indexes(Context& context) {
 Task<Status> run_list_indexes(Context& context) {
   CO_ASSIGN_OR_RETURN(const CursorOptions options, read_cursor_options(context.request.arguments));
   CO_RETURN_IF_ERROR(context.request.arguments.finish());
-  CO_ASSIGN_OR_RETURN(const routing::CollectionMetadata metadata, co_await read_metadata(context));
-  CO_ASSIGN_OR_RETURN(Specifications indexes, messages::parse_indexes(metadata));
+  CO_ASSIGN_OR_RETURN(const auto summary,
+                      co_await read_summary(context, /*waits_for_index_change=*/false));
+  CO_ASSIGN_OR_RETURN(Specifications indexes, messages::parse_indexes(summary.metadata()));
   std::vector<std::string> documents;
   for (query::IndexSpecification& index : indexes) documents.push_back(std::move(index.document));
   auto cursor = std::make_unique<Cursor>(std::move(documents));

@@ -66,7 +66,7 @@ std::vector<ExpiryPass> plan_passes(const LogContext& context) {
   const std::int64_t now_ms = to_milliseconds(context.runtime.get_wall_time().time_since_epoch());
   std::vector<ExpiryPass> passes;
   for (const auto& [incarnation, collection] : context.catalog.get_collections()) {
-    // An index whose build may still fail must not delete anything.
+    // A config service of an earlier release does not suspend the expiry of a building index.
     if (!collection.record.building_index_ids().empty()) continue;
     for (std::string& filter : collection.schema->indexes.get_expiry_filters(now_ms)) {
       passes.push_back({collection.schema, std::move(filter)});

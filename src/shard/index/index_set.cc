@@ -64,8 +64,9 @@ Result<IndexSet> IndexSet::compile(const routing::CollectionMetadata& metadata) 
   };
   RETURN_IF_ERROR(add_index(id_index_id, query::make_id_index()));
   for (const routing::IndexDefinition& definition : metadata.indexes()) {
-    ASSIGN_OR_RETURN(const IndexSpecification specification,
+    ASSIGN_OR_RETURN(IndexSpecification specification,
                      IndexSpecification::parse(DocumentView(definition.specification())));
+    if (definition.is_expiry_suspended()) specification.expire_after_seconds.reset();
     RETURN_IF_ERROR(add_index(definition.id(), specification));
   }
   std::ranges::sort(set.indexes_, {}, &Index::get_id);
@@ -178,7 +179,8 @@ std::vector<std::string> IndexSet::get_expiry_filters(std::int64_t now_ms) const
   constexpr std::int64_t ms_per_second = 1000;
   std::vector<std::string> filters;
   for (const IndexSpecification& index : specifications_) {
-    if (!index.expire_after_seconds) continue;
+    // As in MongoDB, a hashed index accepts expireAfterSeconds and deletes nothing.
+    if (!index.expire_after_seconds || index.fields.front().is_hashed) continue;
     document::Builder filter;
     filter.begin_document(index.fields.front().path);
     filter.append_date("$lte", now_ms - *index.expire_after_seconds * ms_per_second).end_nested();

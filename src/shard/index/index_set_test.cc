@@ -108,6 +108,12 @@ TEST(IndexSetTest, RefusesParallelArraysAndDescribesDuplicates) {
             make_document("{'keyPattern': {'a': -1, 'b': 1}, 'keyValue': {'a': 'x', 'b': null}}"));
 }
 
+TEST(IndexSetTest, HashedIndexExpiresNothing) {
+  const IndexSet indexes =
+      compile_indexes({"{'key': {'t': 'hashed'}, 'name': 't', 'expireAfterSeconds': 2}"});
+  EXPECT_TRUE(indexes.get_expiry_filters(3000).empty());
+}
+
 TEST(IndexSetTest, ExpiryFilterSelectsOldDatesOfThePartialIndex) {
   const IndexSet indexes =
       compile_indexes({"{'key': {'t': 1}, 'name': 't', 'expireAfterSeconds': 2, "

@@ -11,18 +11,22 @@ Got: backup and --verify-only exit with 0. The restore fails with E11000, becaus
 documents under a full unique index that the source never had. Later collections and the users are
 not restored, and no option helps.
 
---control shards without unique: true.
+--control shards without unique: true. --previous takes the backup on WAYBILL_PREVIOUS, which stores
+the duplicates.
 """
 
 import os
+import sys
 
 from harness import BASE_PORT, IS_CONTROL, Cluster, run_case, run_waybill
 from pymongo import MongoClient
 from pymongo.errors import PyMongoError
 
+SOURCE_BINARY = os.environ["WAYBILL_PREVIOUS"] if "--previous" in sys.argv else None
+
 
 def case():
-    with Cluster(shard_count=1, router_count=1) as cluster:
+    with Cluster(shard_count=1, router_count=1, binary=SOURCE_BINARY) as cluster:
         client = cluster.connect()
         items = client.app.items
         items.create_index(
@@ -42,7 +46,14 @@ def case():
             print(f"refused: {error}")
             return None
         backup_directory = os.path.join(cluster.root, "backup")
-        run_waybill("backup", "--directory", cluster.directory, "--output", backup_directory)
+        run_waybill(
+            "backup",
+            "--directory",
+            cluster.directory,
+            "--output",
+            backup_directory,
+            binary=SOURCE_BINARY,
+        )
         run_waybill("restore", "--input", backup_directory, "--verify-only")
         new_directory = os.path.join(cluster.root, "restored")
         try:
