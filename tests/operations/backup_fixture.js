@@ -1,6 +1,7 @@
 // Backups of released formats, which every later release must restore. Each is taken from the data
 // fixture of the same name, after the additions below.
 // To add one: WAYBILL_BINARY=RELEASE node tests/operations/backup_fixture.js NAME
+import { rm } from 'node:fs/promises';
 import path from 'node:path';
 import { runProcess, waybillBinary } from '../harness/process.js';
 import { createShardedCollection } from '../harness/sharding.js';
@@ -47,15 +48,32 @@ export const extraCollections = {
   },
 };
 
-/** @param {string} name */
-async function writeFixture(name) {
+/**
+ * Only the first release lets a client write `extras.manifests`.
+ * @param {string} directory
+ */
+async function restoreManifests(directory) {
+  const archive = path.join(backupFixtureDirectory, 'format_1.tar.xz');
+  await runProcess('tar', ['-xf', archive, '-C', directory]);
+  const input = path.join(directory, 'backup');
+  const options = ['--input', input, '--directory', directory, '--collection', 'extras.manifests'];
+  await runProcess(waybillBinary, ['restore', ...options]);
+  await rm(input, { recursive: true });
+}
+
+/** @param {string} fixtureName */
+async function writeFixture(fixtureName) {
   const cluster = await makeFixtureCluster();
   try {
-    await unpackDataFixture(`${name}.tar.xz`, cluster);
+    await unpackDataFixture(`${fixtureName}.tar.xz`, cluster);
     await cluster.start();
     const client = await cluster.connect();
     const database = client.db('extras');
     for (const [name, content] of Object.entries(/** @type {any} */ (extraCollections))) {
+      if (name === 'manifests' && fixtureName !== 'format_1') {
+        await restoreManifests(cluster.directory);
+        continue;
+      }
       const { shardKey, middles, documents, indexes } = content;
       const collection = shardKey
         ? await createShardedCollection(client, `extras.${name}`, shardKey, middles)
@@ -74,7 +92,7 @@ async function writeFixture(name) {
       '--output',
       output,
     ]);
-    const archive = path.join(backupFixtureDirectory, `${name}.tar.xz`);
+    const archive = path.join(backupFixtureDirectory, `${fixtureName}.tar.xz`);
     await runProcess('tar', ['-cJf', archive, '-C', cluster.directory, 'backup']);
   } finally {
     await cluster.destroy();
