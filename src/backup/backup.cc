@@ -113,6 +113,14 @@ Task<Result<Manifest>> copy_cluster(BackupJob job) {
   co_return manifest;
 }
 
+Task<Status> verify_file(Runtime& runtime, const std::string& directory, DocumentFile& file,
+                         Progress& progress) {
+  CO_ASSIGN_OR_RETURN(const DocumentFile summary,
+                      co_await read_document_file(runtime, directory, file, progress, nullptr));
+  *file.mutable_batch_checksums() = summary.batch_checksums();
+  co_return Status();
+}
+
 std::uint64_t sum_files(const Manifest& manifest,
                         std::uint64_t (DocumentFile::*get_value)() const) {
   std::uint64_t sum = 0;
@@ -128,16 +136,16 @@ Task<Result<Manifest>> create_backup(ClusterAccess cluster, std::string director
                                      Progress& progress) {
   Runtime& runtime = cluster.runtime;
   FileSystem& file_system = runtime.get_file_system();
-  CO_RETURN_IF_ERROR(co_await run_in_background(
-      runtime, ThreadPool::read,
-      [&file_system, directory] { return create_empty_directory(file_system, directory); }));
+  CO_ASSIGN_OR_RETURN(const auto claim,
+                      DirectoryClaim::acquire(file_system, directory, runtime.generate_random()));
   ClusterSnapshot snapshot(cluster);
   std::map<ShardId, Mutex> shard_mutexes;
   const BackupJob job{runtime, snapshot, directory, progress, shard_mutexes};
   Result<Manifest> manifest = co_await copy_cluster(job);
   co_await snapshot.release();
   if (!manifest.ok()) co_return manifest;
-  CO_RETURN_IF_ERROR(co_await verify_backup(runtime, directory, *manifest, progress));
+  Manifest verified = *manifest;
+  CO_RETURN_IF_ERROR(co_await verify_backup(runtime, directory, verified, progress));
   CO_RETURN_IF_ERROR(co_await run_in_background(
       runtime, ThreadPool::read, [&file_system, directory, content = *manifest] {
         return write_manifest(file_system, directory, content);
@@ -145,13 +153,13 @@ Task<Result<Manifest>> create_backup(ClusterAccess cluster, std::string director
   co_return manifest;
 }
 
-Task<Status> verify_backup(Runtime& runtime, const std::string& directory, const Manifest& manifest,
+Task<Status> verify_backup(Runtime& runtime, const std::string& directory, Manifest& manifest,
                            Progress& progress) {
   progress.start_step("verifying checksums", count_bytes(manifest));
   std::vector<Task<Status>> checks;
-  for (const CollectionBackup& collection : manifest.collections()) {
-    for (const DocumentFile& file : collection.files())
-      checks.push_back(read_document_file(runtime, directory, file, progress, nullptr));
+  for (CollectionBackup& collection : *manifest.mutable_collections()) {
+    for (DocumentFile& file : *collection.mutable_files())
+      checks.push_back(verify_file(runtime, directory, file, progress));
   }
   return run_in_parallel(runtime, std::move(checks));
 }

@@ -13,7 +13,8 @@ Task<Result<Manifest>> create_backup(ClusterAccess cluster, std::string director
                                      Progress& progress);
 
 // Reads every file that `manifest` names. Fails with `corruption`, naming the file.
-Task<Status> verify_backup(Runtime& runtime, const std::string& directory, const Manifest& manifest,
+// Records the files' batch_checksums, which a restore requires.
+Task<Status> verify_backup(Runtime& runtime, const std::string& directory, Manifest& manifest,
                            Progress& progress);
 
 std::uint64_t count_bytes(const Manifest& manifest);

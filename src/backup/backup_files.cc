@@ -23,11 +23,23 @@ void add_document(DocumentFile& summary, std::string_view document) {
 
 }  // namespace
 
-Status create_empty_directory(FileSystem& file_system, const std::string& directory) {
+Result<std::unique_ptr<DirectoryClaim>> DirectoryClaim::acquire(FileSystem& file_system,
+                                                                const std::string& directory,
+                                                                std::uint64_t nonce) {
+  const auto require_file_count = [&](std::size_t count) -> Status {
+    ASSIGN_OR_RETURN(const auto names, file_system.list_directory(directory));
+    if (names.size() == count) return {};
+    return make_error(ErrorCode::invalid_options, "the output directory {} is not empty",
+                      directory);
+  };
   RETURN_IF_ERROR(file_system.create_directories(directory));
-  ASSIGN_OR_RETURN(const auto names, file_system.list_directory(directory));
-  if (names.empty()) return {};
-  return make_error(ErrorCode::invalid_options, "the output directory {} is not empty", directory);
+  RETURN_IF_ERROR(require_file_count(0));
+  std::unique_ptr<DirectoryClaim> claim(
+      new DirectoryClaim(file_system, fmt::format("{}/claim-{:016x}", directory, nonce)));
+  RETURN_IF_ERROR(file_system.open_file(claim->path_, OpenMode::read_write));
+  // Of two concurrent callers, at least one sees the other's claim.
+  RETURN_IF_ERROR(require_file_count(1));
+  return claim;
 }
 
 Status write_manifest(FileSystem& file_system, const std::string& directory,
@@ -39,17 +51,19 @@ Status write_manifest(FileSystem& file_system, const std::string& directory,
                       compute_checksum(std::string_view(bytes).substr(checksum_bytes)));
   // The document files must have durable names before the manifest refers to them.
   RETURN_IF_ERROR(file_system.sync_directory(directory));
-  return replace_file(file_system, get_manifest_path(directory), bytes);
+  RETURN_IF_ERROR(replace_file(file_system, get_manifest_path(directory), bytes));
+  RETURN_IF_ERROR(read_manifest(file_system, directory));
+  return {};
 }
 
 Result<Manifest> read_manifest(FileSystem& file_system, const std::string& directory) {
   const std::string path = get_manifest_path(directory);
-  ASSIGN_OR_RETURN(const bool exists, file_system.path_exists(path));
-  if (!exists) {
+  Result<std::string> content = read_file(file_system, path);
+  if (!content.ok() && content.error().code == ErrorCode::not_found) {
     return make_error(ErrorCode::not_found, "{} is not a complete backup: it has no manifest",
                       directory);
   }
-  ASSIGN_OR_RETURN(const std::string bytes, read_file(file_system, path));
+  ASSIGN_OR_RETURN(const std::string bytes, std::move(content));
   if (bytes.size() < manifest_header_bytes ||
       load_little_endian<std::uint64_t>(bytes.data()) !=
           compute_checksum(std::string_view(bytes).substr(checksum_bytes))) {
@@ -126,6 +140,13 @@ Result<std::vector<std::string>> DocumentReader::read_documents() {
     rest.remove_prefix(document.size());
   }
   if (documents.empty()) return describe_damage("incomplete document");
+  const int batch_index = actual_.batch_checksums_size();
+  actual_.add_batch_checksums(actual_.checksum());
+  const auto& verified_checksums = expected_.batch_checksums();
+  if (!verified_checksums.empty() && (batch_index >= verified_checksums.size() ||
+                                      verified_checksums[batch_index] != actual_.checksum())) {
+    return describe_damage("checksum mismatch");
+  }
   return documents;
 }
 

@@ -11,9 +11,24 @@
 // The files of a backup directory. Every function blocks.
 namespace waybill::backup {
 
-// Fails if the directory exists and is not empty.
-Status create_empty_directory(FileSystem& file_system, const std::string& directory);
+// The exclusive right to write a backup into a directory. It is a file, which destruction removes.
+class DirectoryClaim {
+ public:
+  // Creates the directory. Fails if it holds anything, such as another claim. `nonce` is random.
+  static Result<std::unique_ptr<DirectoryClaim>> acquire(FileSystem& file_system,
+                                                         const std::string& directory,
+                                                         std::uint64_t nonce);
+  ~DirectoryClaim() { std::ignore = file_system_.remove_path(path_); }
 
+ private:
+  DirectoryClaim(FileSystem& file_system, std::string path)
+      : file_system_(file_system), path_(std::move(path)) {}
+
+  FileSystem& file_system_;
+  std::string path_;
+};
+
+// Also reads the manifest back.
 Status write_manifest(FileSystem& file_system, const std::string& directory,
                       const Manifest& manifest);
 // Fails with not_found, corruption or unsupported_format.
@@ -43,8 +58,11 @@ class DocumentReader {
                                      const DocumentFile& expected);
 
   // Returns the next valid BSON documents, about 1 MiB of them. Returns none at the end of the
-  // file, but fails there with `corruption` unless the file matches its summary.
+  // file, but fails there with `corruption` unless the file matches its summary. With
+  // batch_checksums, it returns no document that it has not verified.
   Result<std::vector<std::string>> read_documents();
+  // Describes what has been read, with its batch_checksums.
+  const DocumentFile& get_summary() const { return actual_; }
 
  private:
   DocumentReader(std::unique_ptr<File> file, DocumentFile expected)

@@ -21,11 +21,16 @@ constexpr int max_attempts = 5;
 }  // namespace
 
 Task<Status> ClusterSnapshot::acquire() {
-  for (int attempt = 1;; ++attempt) {
+  for (int attempt = 1;;) {
+    catalog_ = {};
     CO_ASSIGN_OR_RETURN(const std::string reason, co_await try_acquire(attempt * first_margin));
     if (reason.empty()) co_return Status();
     co_await release();
-    if (attempt == max_attempts) {
+    // Sharding a large collection takes many attempts. An unavailable shard fails an attempt.
+    const bool is_rekeying = std::ranges::any_of(catalog_.collections, [](const auto& entry) {
+      return entry.second.record.state() == config::CollectionRecord::REKEYING;
+    });
+    if (!is_rekeying && attempt++ == max_attempts) {
       co_return make_error(ErrorCode::conflicting_operation_in_progress,
                            "found no consistent cut in {} attempts: {}", max_attempts, reason);
     }

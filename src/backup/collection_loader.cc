@@ -70,7 +70,10 @@ Task<Status> CollectionLoader::load_file(const std::string& directory, const Doc
   const DocumentHandler handler = [&](std::vector<std::string> documents) {
     return insert_documents(session, std::move(documents), guard);
   };
-  co_return co_await read_document_file(runtime, directory, file, progress, &handler);
+  CHECK(file.size() == 0 || !file.batch_checksums().empty(), "{} has not been verified",
+        file.name());
+  CO_RETURN_IF_ERROR(co_await read_document_file(runtime, directory, file, progress, &handler));
+  co_return Status();
 }
 
 Task<Status> CollectionLoader::insert_documents(Session& session,

@@ -16,9 +16,9 @@ Task<> record_failure(Task<Status> task, Status& first_failure) {
 
 }  // namespace
 
-Task<Status> read_document_file(Runtime& runtime, const std::string& directory,
-                                const DocumentFile& file, Progress& progress,
-                                const DocumentHandler* handler) {
+Task<Result<DocumentFile>> read_document_file(Runtime& runtime, const std::string& directory,
+                                              const DocumentFile& file, Progress& progress,
+                                              const DocumentHandler* handler) {
   FileSystem& file_system = runtime.get_file_system();
   CO_ASSIGN_OR_RETURN(
       DocumentReader opened,
@@ -30,7 +30,7 @@ Task<Status> read_document_file(Runtime& runtime, const std::string& directory,
     CO_ASSIGN_OR_RETURN(std::vector<std::string> documents,
                         co_await run_in_background(runtime, ThreadPool::read,
                                                    [reader] { return reader->read_documents(); }));
-    if (documents.empty()) co_return Status();
+    if (documents.empty()) co_return reader->get_summary();
     progress.document_count += documents.size();
     for (const std::string& document : documents) progress.byte_count += document.size();
     if (handler != nullptr) CO_RETURN_IF_ERROR(co_await (*handler)(std::move(documents)));

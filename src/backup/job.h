@@ -48,9 +48,10 @@ Task<Status> run_in_parallel(Runtime& runtime, std::vector<Task<Status>> tasks);
 using DocumentHandler = std::function<Task<Status>(std::vector<std::string> documents)>;
 
 // Passes the file's documents to `handler`, if there is one, in batches, and verifies the checksum.
-Task<Status> read_document_file(Runtime& runtime, const std::string& directory,
-                                const DocumentFile& file, Progress& progress,
-                                const DocumentHandler* handler);
+// Returns DocumentReader::get_summary.
+Task<Result<DocumentFile>> read_document_file(Runtime& runtime, const std::string& directory,
+                                              const DocumentFile& file, Progress& progress,
+                                              const DocumentHandler* handler);
 
 // Sends an idempotent request to a primary. Repeats it after every transient failure, until
 // `timeout` has passed.

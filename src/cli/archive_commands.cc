@@ -66,6 +66,7 @@ Status run_roll_forward(const Arguments& arguments) {
   RealRuntime runtime({.log_level = LogLevel::off});
   FileSystem& file_system = runtime.get_file_system();
   backup::RollForwardOptions options = arguments.options;
+  options.nonce = runtime.generate_random();
   ASSIGN_OR_RETURN(const backup::Manifest base,
                    backup::read_manifest(file_system, options.backup_directory));
   if (arguments.time_text.empty()) {

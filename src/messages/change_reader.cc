@@ -10,36 +10,78 @@ using replication::EntryPointer;
 using replication::LogIndex;
 using replication::Replica;
 
+// So that a silent member leaves time to ask the others.
+constexpr Duration member_timeout = 3s;
+
+// Whether this member will never be able to read the entry.
+bool is_missing_entry(const Error& error) {
+  return error.code == ErrorCode::log_trimmed || error.code == ErrorCode::corruption;
+}
+
+Error make_recovery_error(const Replica& replica) {
+  return make_error(ErrorCode::change_stream_history_lost,
+                    "{} recovered from a lost majority after the position to resume from, and may "
+                    "have lost writes",
+                    replica.get_replica_set().name());
+}
+
 Task<Result<HybridTime>> read_time(Replica& replica, LogIndex index) {
   CO_ASSIGN_OR_RETURN(const std::vector<EntryPointer> entries,
                       co_await replica.read_applied_entries(index, 1));
   co_return entries.front()->position.time;
 }
 
-// Returns the index of the first entry after `time`, which may follow the applied ones.
-Task<Result<LogIndex>> find_index_after(Replica& replica, HybridTime time) {
+// Returns the index of the first entry after request.after_time, which may follow the applied ones.
+Task<Result<LogIndex>> find_index_after(Replica& replica, const ChangesRequest& request,
+                                        ChangesReply& reply) {
+  const HybridTime time{request.after_time()};
   LogIndex high = replica.get_applied_index() + 1;
   if (replica.get_applied_time() <= time) co_return high;
-  const LogIndex first_index = replica.get_first_index();
-  LogIndex low = first_index;
+  LogIndex low = replica.get_first_index();
+  Result<HybridTime> predecessor = HybridTime{};
+  if (low > 1) predecessor = make_error(ErrorCode::log_trimmed, "the log starts at index {}", low);
   while (low < high) {
     const LogIndex middle = low + (high - low) / 2;
-    // The log may be trimmed during the search.
+    // The log may be trimmed during the search, and damage before `time` does not matter.
     const Result<HybridTime> middle_time = co_await read_time(replica, middle);
-    if (!middle_time.ok() && middle_time.error().code != ErrorCode::log_trimmed) {
-      co_return middle_time.error();
-    }
+    if (!middle_time.ok() && !is_missing_entry(middle_time.error())) co_return middle_time.error();
     if (!middle_time.ok() || *middle_time <= time) {
       low = middle + 1;
+      predecessor = middle_time;
     } else {
       high = middle;
     }
   }
   // Only a retained predecessor proves that no trimmed entry is after `time`.
-  if (low > 1 && low <= replica.get_first_index()) {
-    co_return make_error(ErrorCode::log_trimmed, "the log starts at index {}", low);
+  if (predecessor.ok()) co_return low;
+  if (!request.accepts_gap()) co_return predecessor.error();
+  // The first readable entry becomes that predecessor.
+  if (low > replica.get_applied_index()) {
+    reply.set_gap_end_time(to_underlying(replica.get_applied_time()));
+    co_return replica.get_applied_index() + 1;
   }
-  co_return low;
+  CO_ASSIGN_OR_RETURN(const HybridTime gap_end_time, co_await read_time(replica, low));
+  reply.set_gap_end_time(to_underlying(gap_end_time));
+  co_return low + 1;
+}
+
+// Fails if the reader's last entry is not in this log, because a recovery has given it up.
+Task<Status> check_same_history(const ChangeSource& source) {
+  auto& [runtime, replica, request] = source;
+  const LogIndex last_index = request.next_index() - 1;
+  if (last_index > replica.get_last_position().index && replica.is_primary()) {
+    // The log of a former primary may be shorter too.
+    CO_ASSIGN_OR_RETURN(const replication::Term term, replica.check_primary());
+    CO_RETURN_IF_ERROR(co_await replica.confirm_primary(term, get_request_deadline(runtime)));
+    co_return make_recovery_error(replica);
+  }
+  if (request.last_entry_time() == 0 || last_index > replica.get_applied_index())
+    co_return Status();
+  Result<HybridTime> time = replica.get_applied_time();
+  if (last_index < replica.get_applied_index()) time = co_await read_time(replica, last_index);
+  if (!time.ok()) co_return is_missing_entry(time.error()) ? Status() : time.error();
+  co_return *time == HybridTime{request.last_entry_time()} ? Status()
+                                                           : make_recovery_error(replica);
 }
 
 Task<Result<ChangesReply>> read_reply(const ChangeSource& source, ChangeDecoder decode) {
@@ -56,12 +98,16 @@ Task<Result<ChangesReply>> read_reply(const ChangeSource& source, ChangeDecoder 
   if (request.max_bytes() == 0) {
     index = replica.get_applied_index() + 1;
   } else if (index == 0) {
-    CO_ASSIGN_OR_RETURN(index,
-                        co_await find_index_after(replica, HybridTime{request.after_time()}));
+    CO_ASSIGN_OR_RETURN(index, co_await find_index_after(replica, request, reply));
+  } else {
+    CO_RETURN_IF_ERROR(co_await check_same_history(source));
   }
   if (index > replica.get_applied_index()) {
     reply.set_complete_time(to_underlying(std::max(replica.get_applied_time(), closed_time)));
     reply.set_next_index(index);
+    reply.set_last_entry_time(index - 1 == replica.get_applied_index()
+                                  ? to_underlying(replica.get_applied_time())
+                                  : request.last_entry_time());
     co_return reply;
   }
   const LogIndex applied_index = replica.get_applied_index();
@@ -93,31 +139,60 @@ Task<Result<ChangesReply>> read_reply(const ChangeSource& source, ChangeDecoder 
   reply.set_complete_time(
       to_underlying(reply.is_truncated() ? last.time : std::max(last.time, closed_time)));
   reply.set_next_index(last.index + 1);
+  reply.set_last_entry_time(to_underlying(last.time));
   co_return reply;
+}
+
+bool is_history_lost(const Error& error) {
+  return error.code == ErrorCode::change_stream_history_lost;
 }
 
 }  // namespace
 
 Task<Result<ChangesReply>> read_changes(ChangeSource source, ChangeDecoder decode) {
   Result<ChangesReply> reply = co_await read_reply(source, decode);
-  if (reply.ok() || reply.error().code != ErrorCode::log_trimmed) co_return reply;
-  // As a role refusal, it makes the caller try the next follower.
-  co_return make_error(
-      source.request.allows_follower() ? ErrorCode::follower_lagging
-                                       : ErrorCode::change_stream_history_lost,
-      "the log of {} no longer holds the changes to resume from; log_window_bytes limits it",
-      source.replica.get_replica_set().name());
+  if (reply.ok() || !is_missing_entry(reply.error())) co_return reply;
+  std::string cause = "log_window_bytes limits it";
+  if (reply.error().code == ErrorCode::corruption) {
+    cause = reply.error().message;
+    WAYBILL_LOG(source.runtime, warning, "log_history_damaged", "{}", cause);
+  }
+  // The routers of protocol version 2 try the next follower only after a role refusal.
+  co_return make_error(source.request.allows_follower() ? ErrorCode::follower_lagging
+                                                        : ErrorCode::change_stream_history_lost,
+                       "the log of {} no longer holds the changes to resume from; {}",
+                       source.replica.get_replica_set().name(), cause);
 }
 
-Task<Result<ChangesReply>> fetch_changes(replication::ReplicaSetClient& client,
-                                         ChangesRequest request, MonotonicTime deadline) {
+Task<Result<ChangesReply>> fetch_changes(Runtime& runtime, rpc::Client& client,
+                                         replication::ReplicaSetClient& set, ChangesRequest request,
+                                         MonotonicTime deadline) {
   Result<ChangesReply> reply =
-      co_await client.call_primary_idempotent(read_changes_method, request, deadline);
-  if (reply.ok() || reply.error().code != ErrorCode::change_stream_history_lost) co_return reply;
+      co_await set.call_primary_idempotent(read_changes_method, request, deadline);
+  if (reply.ok() || !(is_history_lost(reply.error()) || is_missing_entry(reply.error()) ||
+                      reply.error().code == ErrorCode::io_error)) {
+    co_return reply;
+  }
+  Error failure = std::move(reply).error();
   request.set_allows_follower(true);
-  Result<ChangesReply> follower_reply =
-      co_await client.call_follower(read_changes_method, request, deadline);
-  co_return follower_reply.ok() ? std::move(follower_reply) : std::move(reply);
+  const replication::ReplicaSet replica_set = set.get_replica_set();
+  std::optional<Error> uncertainty;
+  for (const replication::Member& member : replica_set.members()) {
+    const rpc::Peer peer{member.name(), member.address(), replica_set.id()};
+    reply = co_await client.call(read_changes_method, peer, request,
+                                 std::min(deadline, runtime.get_deadline_after(member_timeout)));
+    if (reply.ok() && reply->next_index() > request.next_index() &&
+        reply->complete_time() > request.after_time()) {
+      co_return reply;
+    }
+    if (!reply.ok() && is_history_lost(reply.error())) co_return reply;
+    if (!reply.ok() && reply.error().code == ErrorCode::follower_lagging) continue;
+    uncertainty =
+        make_error(ErrorCode::unavailable, "{}; {} may hold them, but: {}", failure.message,
+                   member.name(), reply.ok() ? "it is behind" : reply.error().message);
+  }
+  failure.code = ErrorCode::change_stream_history_lost;
+  co_return uncertainty.value_or(std::move(failure));
 }
 
 }  // namespace waybill::messages

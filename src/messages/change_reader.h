@@ -30,8 +30,22 @@ using ChangeDecoder = Task<Status> (*)(const ChangeSource& source, std::string_v
 
 Task<Result<ChangesReply>> read_changes(ChangeSource source, ChangeDecoder decode);
 
-// Calls the primary, and the followers if its log no longer reaches back far enough.
-Task<Result<ChangesReply>> fetch_changes(replication::ReplicaSetClient& client,
-                                         ChangesRequest request, MonotonicTime deadline);
+// Where a reader's next request continues.
+struct ChangeCursor {
+  void advance(const ChangesReply& reply) { *this = {reply.next_index(), reply.last_entry_time()}; }
+  void fill_request(ChangesRequest& request) const {
+    request.set_next_index(next_index);
+    request.set_last_entry_time(last_entry_time);
+  }
+
+  std::uint64_t next_index = 0;
+  std::uint64_t last_entry_time = 0;
+};
+
+// Calls the primary, and each member if the primary's log cannot supply the changes. Fails with
+// change_stream_history_lost only if every member has answered that it lacks them.
+Task<Result<ChangesReply>> fetch_changes(Runtime& runtime, rpc::Client& client,
+                                         replication::ReplicaSetClient& set, ChangesRequest request,
+                                         MonotonicTime deadline);
 
 }  // namespace waybill::messages

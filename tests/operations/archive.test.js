@@ -282,6 +282,12 @@ test('a gap or damage in the archive is an error, and a gap raises its metric', 
   const fixture = await startArchivedCluster(context, { settings: { log_window_bytes: 8 << 20 } });
   const { shipments } = fixture;
   await fixture.takeBackup();
+  await fixture.waitForArchive();
+  const fileName = (await readdir(fixture.archive, { recursive: true }))
+    .sort()
+    .findLast((name) => /^shard0.*changes$/.test(name));
+  // The frame that starts here is later than the backup, so a roll-forward needs it.
+  const frameOffset = (await readFile(path.join(fixture.archive, fileName))).length;
   await shipments.insertOne({ _id: 0, depot: 0 });
   await fixture.waitForArchive();
   await shipments.insertOne({ _id: 1, depot: 0 });
@@ -290,11 +296,8 @@ test('a gap or damage in the archive is an error, and a gap raises its metric', 
 
   const damaged = `${fixture.archive}-damaged`;
   await cp(fixture.archive, damaged, { recursive: true });
-  const fileName = (await readdir(damaged, { recursive: true }))
-    .sort()
-    .findLast((name) => /^shard0.*changes$/.test(name));
   const bytes = await readFile(path.join(damaged, fileName));
-  bytes[20] ^= 1;
+  bytes[frameOffset + 20] ^= 1;
   await writeFile(path.join(damaged, fileName), bytes);
   await assert.rejects(fixture.rollForward([], damaged), /is damaged/);
 

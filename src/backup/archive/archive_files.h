@@ -4,11 +4,7 @@
 //
 //   <archive>/<set name>-<set identifier>/<first after_time>-<random>.changes    (hexadecimal)
 //
-//   file  = frame*
-//   frame = format_version:u32 size:u32 checksum:u64 zstd(ArchiveFrame)          (little-endian)
-//
-// A file has one writer, and is never reopened, so a crash can tear only the last frame of a file.
-// Files may overlap in time.
+// Files may overlap in time. frame_file.h describes their content.
 
 #include <absl/functional/function_ref.h>
 
@@ -33,7 +29,8 @@ class ArchiveWriter {
   ArchiveWriter(FileSystem& file_system, std::string set_directory, std::uint64_t nonce)
       : file_system_(file_system), directory_(std::move(set_directory)), nonce_(nonce) {}
 
-  // The frame is durable on success. After a failure, the next frame starts a new file.
+  // The frame is durable, and has been read back, on success. After a failure, the next frame
+  // starts a new file.
   Status append_frame(const ArchiveFrame& frame);
 
  private:
@@ -42,24 +39,29 @@ class ArchiveWriter {
   FileSystem& file_system_;
   std::string directory_;
   std::uint64_t nonce_;
+  std::string path_;
   std::unique_ptr<File> file_;
   std::uint64_t file_bytes_ = 0;
   std::uint32_t file_start_seconds_ = 0;
 };
 
-// Returns the complete_time of the set's last frame, or zero if it has none.
-Result<HybridTime> find_archive_end(FileSystem& file_system, const std::string& set_directory);
+struct ArchiveEnd {
+  // The latest complete_time of any frame that could be read, or zero.
+  HybridTime time{};
+  // The first failure. The archive may then end later than `time`.
+  Status status;
+};
+
+// With `requires_durability`, syncs the frames that a writer may have left in the page cache.
+ArchiveEnd find_archive_end(FileSystem& file_system, const std::string& set_directory,
+                            bool requires_durability = false);
 
 // Visits the changes of every intact frame, whatever gaps and overlaps there are.
 Status visit_archive(FileSystem& file_system, const std::string& set_directory,
                      absl::FunctionRef<void(const messages::Change& change)> visitor);
 
-// Returns the size of the files that read_archive may read for `after_time`.
-Result<std::uint64_t> measure_archive(FileSystem& file_system, const std::string& set_directory,
-                                      HybridTime after_time);
-
 // Visits each change after `after_time` and up to `end_time` once, in order. Fails with
-// `corruption` if a frame is damaged or if the frames do not cover that interval.
+// `corruption` if the intact frames do not cover that interval, and names the unreadable files.
 Status read_archive(FileSystem& file_system, const std::string& set_directory,
                     HybridTime after_time, HybridTime end_time,
                     absl::FunctionRef<Status(messages::Change& change)> visitor);

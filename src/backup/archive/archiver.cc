@@ -22,6 +22,9 @@ constexpr std::uint32_t max_fetch_bytes = 2 * mebibyte;
 // and has no burst of bulk work that would end its pacing.
 constexpr std::size_t target_fetch_bytes = 256 * kibibyte;
 
+// How often a failure to read the archive defers a gap, because the archive may cover it.
+constexpr int max_unreadable_count = 30;
+
 class Archiver {
  public:
   Archiver(ClusterAccess cluster, std::string directory)
@@ -43,20 +46,23 @@ class Archiver {
     FileSystem& file_system = runtime_.get_file_system();
     const std::string config_directory =
         get_set_directory(directory_, config_set.name(), config_set.id());
-    CO_ASSIGN_OR_RETURN(const bool exists, file_system.path_exists(config_directory));
-    const bool is_new = !exists;
+    const auto names = file_system.list_directory(config_directory);
+    const bool is_new = !names.ok() && names.error().code == ErrorCode::not_found;
     CO_RETURN_IF_ERROR(file_system.create_directories(config_directory));
     CO_ASSIGN_OR_RETURN(cluster_time_, co_await read_cluster_time(cluster_));
-    add_source(0, config_set, is_new);
+    add_source(config_set, is_new).periods[0];
     for (const messages::ShardRecord& shard : listed.shards()) {
-      add_source(shard.id(), messages::make_replica_set(shard), is_new);
+      if (Period* period = add_shard(shard, is_new)) period->listed_time = listed_time;
     }
-    for (auto& [set_id, source] : sources_) source->listed_time = listed_time;
     start_time_ = listed_time;
     // A shard that has been removed is not listed, but may have changes left to archive.
-    CO_RETURN_IF_ERROR(visit_archive(file_system, config_directory,
-                                     [this](const Change& change) { observe_change(change); }));
-    while (true) {
+    for (bool is_visited = false;;) {
+      if (!is_visited) {
+        const Status status =
+            visit_archive(file_system, config_directory,
+                          [this](const Change& change) { observe_change(change); });
+        is_visited = report_unreadable(status);
+      }
       co_await sleep_for(runtime_, poll_interval);
       const Result<HybridTime> time = co_await read_cluster_time(cluster_);
       if (time.ok()) cluster_time_ = *time;
@@ -64,53 +70,108 @@ class Archiver {
   }
 
  private:
-  struct Source {
-    std::uint32_t shard_id;
-    replication::ReplicaSetClient client;
-    // False while the archive has yet to begin, at whatever time the log allows.
-    bool has_begun;
-    // The next frame starts at `position`, which is later than the last one's end after a gap.
-    HybridTime position{};
-    HybridTime written_time{};
-    std::uint64_t next_index = 0;
-    MonotonicTime last_fetch_time{};
-    MonotonicTime next_fetch_time{};
-    // The set was a shard at this time, so earlier removals and losses concern its predecessors.
+  // The time during which a replica set is one shard. A set that is added again has several.
+  struct Period {
+    // Zero if unknown.
+    HybridTime start_time{};
+    // The set was this shard at this time, so earlier losses concern its predecessors.
     HybridTime listed_time{};
     // When the shard was removed, or replaced after a loss.
     std::optional<HybridTime> end_time;
     bool is_lost = false;
   };
 
-  void add_source(std::uint32_t shard_id, const replication::ReplicaSet& replica_set, bool is_new) {
-    // The config service reports the identifier of a format 1 shard in a later change.
-    if (replica_set.id() == 0) return;
+  struct Source {
+    // Returns the first period that has changes left to archive, or null.
+    Period* find_unfinished_period() {
+      for (auto& [shard_id, period] : periods) {
+        if (!period.end_time || position < *period.end_time) return &period;
+      }
+      return nullptr;
+    }
+    void move_to(HybridTime time) {
+      position = time;
+      cursor = {};
+    }
+
+    replication::ReplicaSetClient client;
+    std::string directory;
+    // False while the archive has yet to begin, at whatever time the log allows.
+    bool has_begun;
+    // By shard identifier, which is the order of their times.
+    std::map<std::uint32_t, Period> periods;
+    // The next frame starts at `position`, which is later than the last one's end after a gap.
+    HybridTime position{};
+    HybridTime written_time{};
+    messages::ChangeCursor cursor;
+    MonotonicTime last_fetch_time{};
+    MonotonicTime next_fetch_time{};
+    int unreadable_count = 0;
+  };
+
+  Source& add_source(const replication::ReplicaSet& replica_set, bool is_new) {
     std::unique_ptr<Source>& source = sources_[replica_set.id()];
-    if (source) return source->client.update_replica_set(replica_set);
-    source.reset(new Source{shard_id, {runtime_, cluster_.client, replica_set}, !is_new});
-    tasks_.spawn(archive_source(*source, replica_set.name(), replica_set.id()));
+    if (source) {
+      source->client.update_replica_set(replica_set);
+      return *source;
+    }
+    source.reset(new Source{{runtime_, cluster_.client, replica_set},
+                            get_set_directory(directory_, replica_set.name(), replica_set.id()),
+                            !is_new});
+    tasks_.spawn(archive_source(*source));
+    return *source;
+  }
+
+  // Returns null without a set_id, which the config service reports later for a format 1 shard.
+  Period* add_shard(const messages::ShardRecord& shard, bool is_new) {
+    if (shard.set_id() == 0) return nullptr;
+    return &add_source(messages::make_replica_set(shard), is_new).periods[shard.id()];
   }
 
   void observe_change(const Change& change) {
     const messages::ShardRecord& shard = change.shard();
-    if (change.kind() == Change::SHARD) {
-      add_source(shard.id(), messages::make_replica_set(shard), false);
-      current_set_ids_[shard.id()] = shard.set_id();
-    }
-    if (change.kind() != Change::SHARD_REMOVAL && change.kind() != Change::SHARD_LOSS) return;
+    const HybridTime time{change.time()};
+    Period* named_period = add_shard(shard, false);
+    if (change.kind() == Change::SHARD) current_set_ids_[shard.id()] = shard.set_id();
+    if (named_period != nullptr && change.is_new_shard()) named_period->start_time = time;
+    const bool is_loss = change.kind() == Change::SHARD_LOSS;
+    if (change.kind() != Change::SHARD_REMOVAL && !is_loss) return;
     for (auto& [set_id, source] : sources_) {
-      const bool is_successor =
-          change.kind() == Change::SHARD_LOSS && set_id == current_set_ids_[shard.id()];
-      if (source->shard_id == shard.id() && !is_successor && !source->end_time &&
-          HybridTime{change.time()} > source->listed_time) {
-        source->end_time = HybridTime{change.time()};
-        source->is_lost = change.kind() == Change::SHARD_LOSS;
+      const auto found = source->periods.find(shard.id());
+      if (found == source->periods.end() || (is_loss && set_id == current_set_ids_[shard.id()])) {
+        continue;
       }
+      Period& period = found->second;
+      if (period.end_time || time <= period.listed_time) continue;
+      period.end_time = time;
+      period.is_lost = is_loss;
     }
   }
 
-  Task<> archive_source(Source& source, std::string name, std::uint64_t set_id) {
-    const std::string labels = fmt::format(R"(replica_set="{}",id="{:016x}")", name, set_id);
+  // Returns status.ok().
+  bool report_unreadable(const Status& status) {
+    if (!status.ok())
+      WAYBILL_LOG(runtime_, error, "archive_unreadable", "{}", status.error().message);
+    return status.ok();
+  }
+
+  // Moves the source to the end of its files, which another archiver may have extended.
+  Task<Status> skip_archived_changes(Source& source) {
+    const ArchiveEnd end = co_await run_in_background(
+        runtime_, ThreadPool::read,
+        [&file_system = runtime_.get_file_system(), directory = source.directory] {
+          return find_archive_end(file_system, directory, /*requires_durability=*/true);
+        });
+    if (end.time > source.position) source.move_to(source.written_time = end.time);
+    report_unreadable(end.status);
+    co_return end.status;
+  }
+
+  Task<> archive_source(Source& source) {
+    const replication::ReplicaSet replica_set = source.client.get_replica_set();
+    const std::string& name = replica_set.name();
+    const std::string labels =
+        fmt::format(R"(replica_set="{}",id="{:016x}")", name, replica_set.id());
     MetricsRegistry& metrics = runtime_.get_metrics();
     Gauge& complete_seconds = metrics.get_gauge(
         "waybill_archive_complete_timestamp_seconds",
@@ -118,50 +179,82 @@ class Archiver {
     Gauge& gap_seconds = metrics.get_gauge(
         "waybill_archive_gap_timestamp_seconds",
         "The end of the last gap that this process left in the archive, or 0", labels);
-    FileSystem& file_system = runtime_.get_file_system();
-    const std::string directory = get_set_directory(directory_, name, set_id);
-    const auto writer =
-        std::make_shared<ArchiveWriter>(file_system, directory, runtime_.generate_random());
-    const Result<HybridTime> end = co_await run_in_background(
-        runtime_, ThreadPool::read,
-        [&file_system, directory] { return find_archive_end(file_system, directory); });
-    if (!end.ok()) WAYBILL_LOG(runtime_, error, "archive_unreadable", "{}", end.error().message);
-    source.position = source.written_time = end.ok() ? *end : HybridTime{};
+    const auto writer = std::make_shared<ArchiveWriter>(
+        runtime_.get_file_system(), source.directory, runtime_.generate_random());
+    std::ignore = co_await skip_archived_changes(source);
 
-    while (!source.end_time || source.position < *source.end_time) {
-      const Status status = co_await archive_frame(source, writer);
+    while (true) {
+      const Period* period = source.find_unfinished_period();
+      complete_seconds.set_value(period != nullptr ? get_seconds(source.written_time)
+                                                   : std::numeric_limits<double>::infinity());
+      if (period == nullptr) {
+        co_await sleep_for(runtime_, poll_interval);
+        continue;
+      }
+      if (source.position < period->start_time) source.move_to(period->start_time);
+      Status status = co_await archive_frame(source, writer);
       if (!status.ok() && status.error().code == ErrorCode::change_stream_history_lost) {
-        if (std::exchange(source.has_begun, true)) report_gap(source, status.error(), gap_seconds);
-        source.position = cluster_time_;
-        source.next_index = 0;
-      } else if (!status.ok() && is_abandoned(source)) {
+        status = co_await skip_lost_history(source, status.error(), gap_seconds);
+      }
+      if (status.ok()) continue;
+      if (is_abandoned(source, *period)) {
         WAYBILL_LOG(runtime_, warning, "archive_source_gone", "replica_set={} complete_time={}",
                     name, format_time(source.position));
-        break;
-      } else if (!status.ok()) {
+        source.move_to(*period->end_time);
+      } else {
         WAYBILL_LOG(runtime_, warning, "archive_delayed", "replica_set={}: {}", name,
                     status.error().message);
+        co_await sleep_for(runtime_, poll_interval);
       }
-      complete_seconds.set_value(get_seconds(source.written_time));
     }
-    complete_seconds.set_value(std::numeric_limits<double>::infinity());
   }
 
   // Any other source is retried for good, and its metric shows that it is behind.
-  bool is_abandoned(const Source& source) const {
-    return source.is_lost || (source.end_time && source.end_time <= start_time_ &&
+  bool is_abandoned(const Source& source, const Period& period) const {
+    return period.is_lost || (period.end_time && period.end_time <= start_time_ &&
                               source.written_time == HybridTime{});
   }
 
-  void report_gap(const Source& source, const Error& cause, Gauge& gap_seconds) {
+  // Moves the source to the earliest time from which it can continue.
+  Task<Status> skip_lost_history(Source& source, Error cause, Gauge& gap_seconds) {
+    const HybridTime position = source.position;
+    const Status skipped = co_await skip_archived_changes(source);
+    if (source.position > position) co_return Status();
+    if (!skipped.ok() && ++source.unreadable_count < max_unreadable_count) co_return skipped;
+    source.unreadable_count = 0;
+    if (!source.has_begun) {
+      source.has_begun = true;
+      source.move_to(cluster_time_);
+      co_return Status();
+    }
+    messages::ChangesRequest request;
+    // Even if the log continues from `position`, the frames before it may be of a lost history.
+    request.set_after_time(to_underlying(position) + 1);
+    request.set_max_bytes(1);
+    request.set_accepts_gap(true);
+    const Result<messages::ChangesReply> reply = co_await fetch_changes(source, request);
+    // A primary of protocol version 2 does not know accepts_gap.
+    if (!reply.ok() && reply.error().code != cause.code) co_return reply.error();
+    source.move_to(std::max(HybridTime{request.after_time()},
+                            reply.ok() ? HybridTime{reply->gap_end_time()} : cluster_time_));
     WAYBILL_LOG(runtime_, error, "archive_gap", "from={} to={}; take a new backup: {}",
-                format_time(source.position), format_time(cluster_time_), cause.message);
-    gap_seconds.set_value(get_seconds(cluster_time_));
+                format_time(position), format_time(source.position), cause.message);
+    gap_seconds.set_value(get_seconds(source.position));
+    // The log may be trimmed further at any moment.
+    source.next_fetch_time = {};
+    co_return Status();
   }
 
-  // Appends the source's next changes to `frame`, and advances `next_index`. Returns their bytes.
+  Task<Result<messages::ChangesReply>> fetch_changes(Source& source,
+                                                     messages::ChangesRequest request) {
+    request.set_is_for_restore(true);
+    return messages::fetch_changes(runtime_, cluster_.client, source.client, std::move(request),
+                                   runtime_.get_deadline_after(request_timeout / 4));
+  }
+
+  // Appends the source's next changes to `frame`, and advances `cursor`. Returns their bytes.
   Task<Result<std::size_t>> extend_frame(Source& source, ArchiveFrame& frame,
-                                         std::uint64_t& next_index) {
+                                         messages::ChangeCursor& cursor) {
     co_await sleep_until(runtime_, source.next_fetch_time);
     const MonotonicTime now = runtime_.get_monotonic_time();
     const Duration elapsed =
@@ -169,21 +262,17 @@ class Archiver {
     source.next_fetch_time = now + poll_interval;
     messages::ChangesRequest request;
     request.set_after_time(frame.complete_time());
-    request.set_next_index(next_index);
-    request.set_through_time(
-        to_underlying(std::max(cluster_time_, source.end_time.value_or(HybridTime{}))));
+    cursor.fill_request(request);
+    const HybridTime end_time = source.periods.rbegin()->second.end_time.value_or(HybridTime{});
+    request.set_through_time(to_underlying(std::max(cluster_time_, end_time)));
     request.set_max_bytes(max_fetch_bytes);
-    request.set_is_for_restore(true);
-    CO_ASSIGN_OR_RETURN(
-        messages::ChangesReply reply,
-        co_await messages::fetch_changes(source.client, request,
-                                         runtime_.get_deadline_after(request_timeout / 4)));
+    CO_ASSIGN_OR_RETURN(messages::ChangesReply reply, co_await fetch_changes(source, request));
     if (reply.complete_time() <= frame.complete_time()) co_return 0;
     const std::size_t byte_count = reply.ByteSizeLong();
     const auto pause =
         elapsed * std::int64_t{target_fetch_bytes} / static_cast<std::int64_t>(byte_count);
     source.next_fetch_time = reply.is_truncated() ? now : now + std::min(pause, poll_interval);
-    next_index = reply.next_index();
+    cursor.advance(reply);
     frame.set_complete_time(reply.complete_time());
     for (Change& change : *reply.mutable_changes()) *frame.add_changes() = std::move(change);
     co_return byte_count;
@@ -193,11 +282,11 @@ class Archiver {
     ArchiveFrame frame;
     frame.set_after_time(to_underlying(source.position));
     frame.set_complete_time(frame.after_time());
-    std::uint64_t next_index = source.next_index;
+    messages::ChangeCursor cursor = source.cursor;
     const MonotonicTime end_time = source.last_fetch_time + poll_interval;
     std::size_t frame_bytes = 0;
     do {
-      const Result<std::size_t> byte_count = co_await extend_frame(source, frame, next_index);
+      const Result<std::size_t> byte_count = co_await extend_frame(source, frame, cursor);
       // The next frame meets a lasting failure again.
       if (!byte_count.ok() && frame_bytes == 0) co_return byte_count.error();
       if (!byte_count.ok()) break;
@@ -210,7 +299,7 @@ class Archiver {
         runtime_, ThreadPool::read,
         [writer, frame = std::move(frame)] { return writer->append_frame(frame); }));
     source.position = source.written_time = complete_time;
-    source.next_index = next_index;
+    source.cursor = cursor;
     source.has_begun = true;
     co_return Status();
   }

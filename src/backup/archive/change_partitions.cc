@@ -1,6 +1,7 @@
 #include "backup/archive/change_partitions.h"
 
 #include "backup/archive/document_replay.h"
+#include "base/bytes.h"
 #include "document/key_encoding.h"
 
 namespace waybill::backup {
@@ -32,7 +33,8 @@ Status ChangePartitions::flush_buffers() {
     ASSIGN_OR_RETURN(const auto file,
                      file_system_.open_file(get_path(index), OpenMode::read_write));
     RETURN_IF_ERROR(file->write_at(partition.file_bytes, block));
-    partition.file_bytes += partition.block_sizes.emplace_back(block.size());
+    partition.blocks.push_back({block.size(), compute_checksum(block)});
+    partition.file_bytes += block.size();
   }
   buffered_bytes_ = 0;
   return {};
@@ -55,9 +57,13 @@ Status ChangePartitions::drain_partition(std::size_t index,
     return {};
   };
   std::uint64_t offset = 0;
-  for (const std::size_t block_size : partition.block_sizes) {
+  for (const auto& [block_size, checksum] : partition.blocks) {
     ASSIGN_OR_RETURN(const auto file, file_system_.open_file(get_path(index), OpenMode::read_only));
     ASSIGN_OR_RETURN(const std::string block, file->read_at(offset, block_size));
+    if (block.size() != block_size || compute_checksum(block) != checksum) {
+      return make_error(ErrorCode::corruption, "{} is damaged at offset {}: checksum mismatch",
+                        get_path(index), offset);
+    }
     RETURN_IF_ERROR(visit_block(block));
     offset += block_size;
   }

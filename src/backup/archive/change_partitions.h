@@ -23,11 +23,15 @@ class ChangePartitions {
   Status drain_partition(std::size_t index, absl::FunctionRef<void(messages::Change)> visitor);
 
  private:
+  struct Block {
+    std::size_t size;
+    std::uint64_t checksum;
+  };
   struct Partition {
     // Serialized changes, each after its size.
     std::string buffer;
-    // Of the blocks in the file, each of which was once the buffer.
-    std::vector<std::size_t> block_sizes;
+    // The content of the file. Each block was once the buffer.
+    std::vector<Block> blocks;
     std::uint64_t file_bytes = 0;
   };
 

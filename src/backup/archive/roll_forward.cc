@@ -12,8 +12,8 @@ namespace {
 
 using messages::Change;
 
-// An estimate, which only decides the number of partitions.
-constexpr std::uint64_t compression_ratio = 8;
+// The memory that the replay of a document or a change takes beside its bytes.
+constexpr std::uint64_t replay_overhead_bytes = 400;
 
 std::string get_config_directory(const std::string& archive, const Manifest& manifest) {
   return get_set_directory(archive, "config", manifest.config_set_id());
@@ -25,9 +25,9 @@ std::string get_shard_directory(const std::string& archive, const CatalogReplay:
 
 Status check_same_cluster(FileSystem& file_system, const Manifest& manifest,
                           const std::string& archive) {
-  ASSIGN_OR_RETURN(const bool exists,
-                   file_system.path_exists(get_config_directory(archive, manifest)));
-  if (exists) return {};
+  const auto names = file_system.list_directory(get_config_directory(archive, manifest));
+  if (names.ok()) return {};
+  if (names.error().code != ErrorCode::not_found) return names.error();
   return make_error(ErrorCode::not_found,
                     "{} is not an archive of the backup's cluster, or the backup predates archives",
                     archive);
@@ -44,10 +44,13 @@ class RollForward {
         options_.end_time, [&](const Change& change) { return catalog_.apply_change(change); }));
     manifest_ = catalog_.make_manifest(options_.end_time);
     RETURN_IF_ERROR(select_collections());
-    RETURN_IF_ERROR(create_empty_directory(file_system_, options_.output_directory));
+    ASSIGN_OR_RETURN(
+        const auto claim,
+        DirectoryClaim::acquire(file_system_, options_.output_directory, options_.nonce));
     ASSIGN_OR_RETURN(const std::size_t partition_count, count_partitions());
     ChangePartitions partitions(file_system_, options_.output_directory, partition_count);
-    RETURN_IF_ERROR(add_changes(partitions));
+    RETURN_IF_ERROR(
+        visit_changes([&](const Change& change) { return partitions.add_change(change); }));
     RETURN_IF_ERROR(add_base_documents(partitions));
     for (std::size_t index = 0; index < partition_count; ++index) {
       RETURN_IF_ERROR(replay_partition(partitions, index));
@@ -72,49 +75,48 @@ class RollForward {
   }
 
   Result<std::size_t> count_partitions() const {
-    std::uint64_t total_bytes = count_bytes(base_);
-    for (const CatalogReplay::Shard& shard : catalog_.get_shards()) {
-      ASSIGN_OR_RETURN(const std::uint64_t archive_bytes,
-                       measure_archive(file_system_, get_shard_directory(options_.archive, shard),
-                                       shard.start_time));
-      total_bytes += archive_bytes * compression_ratio;
-    }
+    std::uint64_t total_bytes = count_bytes(base_) + count_documents(base_) * replay_overhead_bytes;
+    RETURN_IF_ERROR(visit_changes([&](const Change& change) {
+      total_bytes += change.ByteSizeLong() + replay_overhead_bytes;
+      return Status();
+    }));
     return total_bytes / options_.partition_bytes + 1;
   }
 
-  Status add_changes(ChangePartitions& partitions) const {
+  Status visit_changes(absl::FunctionRef<Status(const Change& change)> visitor) const {
     for (const CatalogReplay::Shard& shard : catalog_.get_shards()) {
       RETURN_IF_ERROR(read_archive(
           file_system_, get_shard_directory(options_.archive, shard), shard.start_time,
           shard.end_time.value_or(options_.end_time), [&](const Change& change) {
-            return outputs_.contains(change.incarnation()) ? partitions.add_change(change)
-                                                           : Status();
+            return outputs_.contains(change.incarnation()) ? visitor(change) : Status();
           }));
     }
     return {};
   }
 
   Status add_base_documents(ChangePartitions& partitions) const {
+    Change change;
+    const auto add_document = [&](std::string& document) {
+      change.set_document(std::move(document));
+      return partitions.add_change(change);
+    };
     for (const CollectionBackup& backup : base_.collections()) {
-      Change change;
       change.set_incarnation(backup.metadata().incarnation());
       if (!outputs_.contains(change.incarnation())) continue;
       for (const DocumentFile& file : backup.files())
-        RETURN_IF_ERROR(add_file(file, change, partitions));
+        RETURN_IF_ERROR(visit_documents(options_.backup_directory, file, add_document));
     }
     return {};
   }
 
-  Status add_file(const DocumentFile& file, Change& change, ChangePartitions& partitions) const {
-    ASSIGN_OR_RETURN(DocumentReader reader,
-                     DocumentReader::open(file_system_, options_.backup_directory, file));
+  // Fails at the end of a file that does not match its checksum.
+  Status visit_documents(const std::string& directory, const DocumentFile& file,
+                         absl::FunctionRef<Status(std::string& document)> visitor) const {
+    ASSIGN_OR_RETURN(DocumentReader reader, DocumentReader::open(file_system_, directory, file));
     while (true) {
       ASSIGN_OR_RETURN(std::vector<std::string> documents, reader.read_documents());
       if (documents.empty()) return {};
-      for (std::string& document : documents) {
-        change.set_document(std::move(document));
-        RETURN_IF_ERROR(partitions.add_change(change));
-      }
+      for (std::string& document : documents) RETURN_IF_ERROR(visitor(document));
     }
   }
 
@@ -153,8 +155,9 @@ class RollForward {
     ASSIGN_OR_RETURN(DocumentWriter writer,
                      DocumentWriter::create(file_system_, options_.output_directory, file));
     RETURN_IF_ERROR(writer.append_documents(values));
-    *output.add_files() = writer.get_summary();
-    return writer.sync();
+    RETURN_IF_ERROR(writer.sync());
+    file = *output.add_files() = writer.get_summary();
+    return visit_documents(options_.output_directory, file, [](std::string&) { return Status(); });
   }
 
   FileSystem& file_system_;
@@ -174,7 +177,9 @@ Result<ArchiveSummary> summarize_archive(FileSystem& file_system, const Manifest
   const HybridTime backup_time{manifest.time()};
   RETURN_IF_ERROR(check_same_cluster(file_system, manifest, archive));
   ArchiveSummary summary{.limiting_set_name = "config"};
-  ASSIGN_OR_RETURN(summary.end_time, find_archive_end(file_system, config_directory));
+  const ArchiveEnd config_end = find_archive_end(file_system, config_directory);
+  RETURN_IF_ERROR(config_end.status);
+  summary.end_time = config_end.time;
   CatalogReplay catalog(manifest);
   RETURN_IF_ERROR(read_archive(
       file_system, config_directory, backup_time, summary.end_time, [&](const Change& change) {
@@ -183,9 +188,9 @@ Result<ArchiveSummary> summarize_archive(FileSystem& file_system, const Manifest
         return catalog.apply_change(change);
       }));
   for (const CatalogReplay::Shard& shard : catalog.get_shards()) {
-    ASSIGN_OR_RETURN(HybridTime end_time,
-                     find_archive_end(file_system, get_shard_directory(archive, shard)));
-    end_time = std::max(end_time, shard.start_time);
+    const ArchiveEnd shard_end = find_archive_end(file_system, get_shard_directory(archive, shard));
+    RETURN_IF_ERROR(shard_end.status);
+    const HybridTime end_time = std::max(shard_end.time, shard.start_time);
     if (end_time >= summary.end_time || (shard.end_time && end_time >= *shard.end_time)) continue;
     summary.end_time = end_time;
     summary.limiting_set_name = shard.record.name();

@@ -37,8 +37,10 @@ struct RollForwardOptions {
   HybridTime end_time{};
   // If not empty, the result holds only the collection that has this name at `end_time`.
   std::string collection;
-  // About this many bytes of documents are replayed in memory at once.
+  // About this much memory holds the documents that are replayed at once.
   std::uint64_t partition_bytes = 256 << 20;
+  // A random number; see DirectoryClaim.
+  std::uint64_t nonce = 0;
 };
 
 // Writes the backup that would have been taken at options.end_time. Fails if the archive has a gap.

@@ -38,6 +38,11 @@ Task<Result<std::string>> look_up_document(Context& context, const Change& chang
     const ValueView operand = value.is_nullish() ? document::null_value : value;
     filter.begin_document(path).append_value("$eq", operand).end_nested();
   }
+  // Another document may have the same _id and a value in such a field.
+  if (!change.missing_key_fields().empty()) {
+    for (const auto& [path, value] : DocumentView(change.missing_key_fields()))
+      filter.append_null(path);
+  }
   QueryPlan plan{change.name()};
   plan.scan.set_filter(filter.finish());
   CO_ASSIGN_OR_RETURN(const std::unique_ptr<DocumentSource> source,

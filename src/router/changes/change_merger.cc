@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <ranges>
 
-#include "messages/change_reader.h"
+#include "messages/shard_record.h"
 #include "router/dispatch/config_calls.h"
 #include "runtime/backoff.h"
 
@@ -17,15 +17,18 @@ using messages::ChangesRequest;
 constexpr std::uint32_t config_source_id = 0;
 // Log bytes per call. A source decodes them in one piece, and a stream buffers twice as many.
 constexpr std::size_t max_fetch_bytes = 512 * kibibyte;
+// A removed shard that fails for this long has been stopped, and is not only electing a primary.
+constexpr Duration removed_shard_timeout = 2s;
 
 std::size_t get_size(const Change& change) {
   return sizeof(change) + change.document().size() + change.update_description().size();
 }
 
 Task<Result<ChangesReply>> call_source(Services& services, std::uint32_t source_id,
+                                       replication::ReplicaSetClient* client,
                                        ChangesRequest request, MonotonicTime deadline) {
-  replication::ReplicaSetClient* client = &services.config_client;
-  if (source_id != config_source_id) {
+  if (source_id == config_source_id) client = &services.config_client;
+  if (client == nullptr) {
     ShardState* shard = services.shards.find_shard(ShardId{source_id});
     if (shard == nullptr) {
       CO_RETURN_IF_ERROR(co_await services.shards.reload_shards(deadline));
@@ -33,7 +36,8 @@ Task<Result<ChangesReply>> call_source(Services& services, std::uint32_t source_
     }
     client = shard->client.get();
   }
-  co_return co_await messages::fetch_changes(*client, std::move(request), deadline);
+  co_return co_await messages::fetch_changes(services.runtime, services.rpc_client, *client,
+                                             std::move(request), deadline);
 }
 
 }  // namespace
@@ -99,20 +103,24 @@ Task<Status> ChangeMerger::fetch_from_source(Context& context, std::uint32_t sou
   Services& services = context.services;
   Source& source = sources_.at(source_id);
   ChangesRequest request;
-  request.set_after_time(to_underlying(after_time_));
-  request.set_next_index(source.next_index);
+  request.set_after_time(to_underlying(std::max(after_time_, source.start_time)));
+  source.cursor.fill_request(request);
   request.set_through_time(to_underlying(source.removal_time.value_or(through_time)));
   request.set_max_bytes(max_bytes);
   request.set_scope(scope_);
   const MonotonicTime deadline = context.get_deadline();
+  const MonotonicTime removal_deadline =
+      std::min(deadline, services.runtime.get_deadline_after(removed_shard_timeout));
   Backoff backoff(services.options.minimum_backoff, services.options.maximum_backoff);
   while (true) {
-    Result<ChangesReply> reply = co_await call_source(services, source_id, request, deadline);
+    Result<ChangesReply> reply =
+        co_await call_source(services, source_id, source.client.get(), request, deadline);
     if (source.is_finished()) co_return Status();
     if (reply.ok()) {
-      co_return accept_reply(source, *std::move(reply));
+      co_return accept_reply(services, source, *std::move(reply));
     }
-    if (source.removal_time && is_internal_code(reply.error().code)) {
+    if (source.removal_time && is_internal_code(reply.error().code) &&
+        services.runtime.get_monotonic_time() >= removal_deadline) {
       co_return make_error(ErrorCode::change_stream_history_lost,
                            "shard {} has been removed, and its last changes cannot be read: {}",
                            services.shards.get_shard_name(ShardId{source_id}),
@@ -124,22 +132,36 @@ Task<Status> ChangeMerger::fetch_from_source(Context& context, std::uint32_t sou
   }
 }
 
-Status ChangeMerger::accept_reply(Source& source, ChangesReply reply) {
+void ChangeMerger::accept_removal(Services& services, const Change& removal) {
+  // A concurrent fetch may refer to the source, so only fetch_changes erases it.
+  Source& source = sources_[removal.shard().id()];
+  const HybridTime time{removal.time()};
+  source.removal_time = time <= after_time_ ? HybridTime{} : time;
+  if (removal.shard().set_id() != 0 && !source.client) {
+    source.client = std::make_shared<replication::ReplicaSetClient>(
+        services.runtime, services.rpc_client, messages::make_replica_set(removal.shard()));
+  }
+  for (; !source.changes.empty() && source.changes.back().time() > removal.time();
+       source.changes.pop_back()) {
+    buffered_bytes_ -= get_size(source.changes.back());
+  }
+}
+
+Status ChangeMerger::accept_reply(Services& services, Source& source, ChangesReply reply) {
   source.complete_time = std::max(source.complete_time, HybridTime{reply.complete_time()});
-  source.next_index = reply.next_index();
+  source.cursor.advance(reply);
   source.is_truncated = reply.is_truncated();
   latest_time_ = std::max(latest_time_, source.complete_time);
   for (Change& change : *reply.mutable_changes()) {
     const HybridTime time{change.time()};
     if (change.kind() == Change::SHARD) {
-      sources_[change.shard().id()];
-    } else if (time <= after_time_) {
-      // A concurrent fetch may refer to the source, so only fetch_changes erases it.
-      if (change.kind() == Change::SHARD_REMOVAL) {
-        sources_[change.shard().id()].removal_time = HybridTime{};
-      }
+      Source& shard = sources_[change.shard().id()];
+      if (change.is_new_shard()) shard.start_time = time;
     } else if (change.kind() == Change::SHARD_REMOVAL) {
-      sources_[change.shard().id()].removal_time = time;
+      accept_removal(services, change);
+    } else if (time <= std::max(after_time_, source.start_time) ||
+               (source.removal_time && time > *source.removal_time)) {
+      continue;
     } else if (change.kind() == Change::SHARD_LOSS) {
       return make_error(ErrorCode::change_stream_history_lost,
                         "the data of shard {} was lost after the position to resume from",

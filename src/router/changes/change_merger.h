@@ -2,10 +2,11 @@
 
 #include <deque>
 #include <map>
+#include <memory>
 #include <optional>
 #include <string>
 
-#include "messages/changes.pb.h"
+#include "messages/change_reader.h"
 #include "router/changes/resume_token.h"
 #include "router/context.h"
 
@@ -47,10 +48,14 @@ class ChangeMerger {
     bool is_finished() const { return removal_time && complete_time >= *removal_time; }
 
     HybridTime complete_time{};
-    std::uint64_t next_index = 0;
+    messages::ChangeCursor cursor;
     bool is_truncated = false;
-    // Set once the shard has been removed from the cluster.
+    // A set that is removed and added again is two shards with one log. Each has only the changes
+    // after its start_time, which is zero if it precedes the stream, and up to its removal_time.
+    HybridTime start_time{};
     std::optional<HybridTime> removal_time;
+    // Of a removed shard, which the router's directory may not know.
+    std::shared_ptr<replication::ReplicaSetClient> client;
     std::deque<messages::Change> changes;
   };
 
@@ -59,7 +64,8 @@ class ChangeMerger {
                               std::optional<HybridTime> required_time = {});
   Task<Status> fetch_from_source(Context& context, std::uint32_t source_id, HybridTime through_time,
                                  std::size_t max_bytes);
-  Status accept_reply(Source& source, messages::ChangesReply reply);
+  Status accept_reply(Services& services, Source& source, messages::ChangesReply reply);
+  void accept_removal(Services& services, const messages::Change& removal);
 
   std::string scope_;
   // The argument of open. Earlier changes are never requested.

@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "messages/collection_metadata.h"
 #include "router/changes/change_event.h"
 #include "router/changes/change_stream_options.h"
 #include "router/read/query_plan.h"
@@ -27,12 +28,22 @@ class ChangeStream final : public DocumentSource {
   Task<Status> open(Context& context) {
     std::optional<HybridTime> after_time;
     if (options_.start) after_time = options_.start->get_complete_time();
-    CO_RETURN_IF_ERROR(co_await merger_.open(context, after_time));
-    position_ = options_.start.value_or(ResumeToken::make_after(merger_.get_complete_time()));
     // A start that a log no longer holds, or an invalid pipeline, fails the aggregate command.
     std::vector<std::string> output;
     CO_RETURN_IF_ERROR(co_await run_pipeline(context, {}, output));
-    co_return co_await merger_.fetch_changes(context, false);
+    const MonotonicTime deadline = context.get_deadline();
+    while (true) {
+      Status status = co_await merger_.open(context, after_time);
+      position_ = options_.start.value_or(ResumeToken::make_after(merger_.get_complete_time()));
+      if (status.ok()) status = co_await merger_.fetch_changes(context, false);
+      // A log may be trimmed past a start that the stream chose, while another shard is slow.
+      if (status.ok() || after_time ||
+          status.error().code != ErrorCode::change_stream_history_lost ||
+          context.services.runtime.get_monotonic_time() >= deadline) {
+        co_return status;
+      }
+      merger_ = ChangeMerger(options_.scope);
+    }
   }
 
   Task<Status> fetch_documents(Context& context, std::size_t requested_count,
@@ -76,6 +87,8 @@ class ChangeStream final : public DocumentSource {
            (requested_count == 0 || output.size() < requested_count)) {
       CO_ASSIGN_OR_RETURN(std::vector<std::string> events, co_await build_next_events(context));
       if (events.empty()) break;
+      // A causally consistent read after these events must see their writes.
+      context.observe_operation_time(to_underlying(position_.time));
       for (const std::string& event : events) batch_bytes += event.size();
       if (has_stages_) {
         CO_RETURN_IF_ERROR(co_await run_pipeline(context, std::move(events), output));
@@ -99,7 +112,7 @@ class ChangeStream final : public DocumentSource {
       is_invalidated_ = invalidates_stream(item->change);
       position_ = item->token;
       position_.is_invalidation = is_invalidated_;
-      if (is_new) return item;
+      if (is_new && !is_hidden(item->change)) return item;
     }
     return std::nullopt;
   }
@@ -127,6 +140,16 @@ class ChangeStream final : public DocumentSource {
       largest_event_bytes_ = std::ranges::max_element(events, {}, &std::string::size)->size();
     if (is_invalidated_) events.push_back(build_invalidation_event(position_));
     co_return events;
+  }
+
+  // As in MongoDB, a cluster's stream omits the system databases.
+  bool is_hidden(const Change& change) const {
+    const auto is_system_name = [](std::string_view name) {
+      const std::string_view database = messages::get_database_part(name);
+      return database == "admin" || database == "config" || database == "local";
+    };
+    return options_.scope.empty() && is_system_name(change.name()) &&
+           (change.kind() != Change::RENAME || is_system_name(change.new_name()));
   }
 
   bool invalidates_stream(const Change& change) const {

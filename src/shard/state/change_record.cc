@@ -36,6 +36,15 @@ void append_document_key(document::Builder& record, const Schema& schema, Docume
   }
   if (!has_id) record.append_value("_id", document.get("_id"));
   record.end_nested();
+  const auto is_missing = [&](const auto& field) {
+    return document.get_path(field.path).is_missing();
+  };
+  if (std::ranges::none_of(schema.pattern.get_fields(), is_missing)) return;
+  record.begin_document("m");
+  for (const auto& field : schema.pattern.get_fields()) {
+    if (is_missing(field)) record.append_null(field.path);
+  }
+  record.end_nested();
 }
 
 void append_fields(document::Builder& record, std::string_view document, const FieldChanges& fields,
@@ -85,6 +94,7 @@ void decode_record(DocumentView record, const MutationView& mutation, bool is_fo
   }
   const bool is_patch = mutation.kind == MutationKind::patch;
   if (change.kind() == Change::UPDATE && !is_for_restore) {
+    change.mutable_missing_key_fields()->assign(record.get("m").payload());
     change.set_update_description(
         build_update_description(record.get("u").as_document(), mutation.value));
   } else if (change.kind() != Change::DELETE) {

@@ -5,6 +5,7 @@
 //
 //   n  string    the collection's name
 //   k  document  the document's shard key fields and its _id, unless that is the _id of a put
+//   m  document  if there are any: a null for each shard key field that the document lacks
 //   r  null      marks a replacement
 //   u  document  for an update, by path: null if removed, else an int64 that locates the new value
 //                in the mutation's bytes, which are the document or its patch

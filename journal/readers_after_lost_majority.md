@@ -1,0 +1,21 @@
+# Streams and the archiver skipped writes after a lost majority
+
+Found by a tester of change streams and the archive (a model). After two members lost their disks, an open stream and the archiver
+missed as many new writes as the log had been shortened, without an error.
+
+## Cause
+
+Readers continued by log index alone, and the new history reused those indexes.
+
+## Fix
+
+A reader sends the time of its last entry with the index. A member whose entry has another time, or a confirmed primary whose log
+is shorter, fails with code 286. The time was chosen over the term because a member knows that of its last applied entry without a
+read. A reader that is behind costs one more entry read per call.
+
+After such an error the archiver leaves a gap of at least one tick, so that no roll-forward joins the two histories. It continues
+with the oldest readable entry and not with the present, so a backup taken just after the recovery can be rolled forward.
+
+## Test
+
+`tests/regressions/streams/readers_skip_writes_after_lost_majority.py` fails on commit 69cc460 and passes with the fix.

@@ -1,0 +1,116 @@
+#include "backup/archive/frame_file.h"
+
+#include <zstd.h>
+
+#include "base/bytes.h"
+
+namespace waybill::backup {
+namespace {
+
+constexpr std::uint32_t format_version = 1;
+constexpr std::size_t header_bytes = 16;
+constexpr std::size_t search_bytes = mebibyte;
+// The first bytes of every frame's body.
+constexpr std::string_view zstd_magic = "\x28\xb5\x2f\xfd";
+
+struct FrameReader {
+  // Requires offset + size <= file_bytes.
+  Result<std::string> read_exactly(std::uint64_t offset, std::size_t size) const {
+    ASSIGN_OR_RETURN(std::string bytes, file.read_at(offset, size));
+    if (bytes.size() == size) return bytes;
+    return make_error(ErrorCode::io_error, "{} returned {} of {} bytes at offset {}", path,
+                      bytes.size(), size, offset);
+  }
+
+  // Returns nullopt unless an intact frame starts at `offset`, and otherwise advances `offset`.
+  Result<std::optional<ArchiveFrame>> read_frame(std::uint64_t& offset) const {
+    const std::uint64_t body_offset = offset + header_bytes;
+    if (body_offset > file_bytes) return std::nullopt;
+    ASSIGN_OR_RETURN(const std::string header, read_exactly(offset, header_bytes));
+    const auto version = load_little_endian<std::uint32_t>(header.data());
+    const auto body_bytes = load_little_endian<std::uint32_t>(header.data() + 4);
+    if (body_offset + body_bytes > file_bytes || version == 0) return std::nullopt;
+    ASSIGN_OR_RETURN(const std::string body, read_exactly(body_offset, body_bytes));
+    if (compute_checksum(body, version) != load_little_endian<std::uint64_t>(header.data() + 8)) {
+      return std::nullopt;
+    }
+    if (version != format_version) {
+      return make_error(ErrorCode::unsupported_format,
+                        "{} has format version {}, but this release reads {}", path, version,
+                        format_version);
+    }
+    std::string bytes(ZSTD_getFrameContentSize(body.data(), body.size()), '\0');
+    ArchiveFrame frame;
+    if (ZSTD_decompress(bytes.data(), bytes.size(), body.data(), body.size()) != bytes.size() ||
+        !frame.ParseFromString(bytes)) {
+      return make_error(ErrorCode::io_error, "{} has a malformed frame at offset {}", path, offset);
+    }
+    offset = body_offset + body_bytes;
+    return frame;
+  }
+
+  // As read_frame, for the first intact frame at or after `offset`. Sets `frame_offset` to its
+  // start.
+  Result<std::optional<ArchiveFrame>> find_frame(std::uint64_t& offset,
+                                                 std::uint64_t& frame_offset) const {
+    for (std::uint64_t start = offset + header_bytes; start < file_bytes; start += search_bytes) {
+      ASSIGN_OR_RETURN(
+          const std::string bytes,
+          read_exactly(start, std::min(search_bytes + zstd_magic.size() - 1, file_bytes - start)));
+      for (std::size_t index = bytes.find(zstd_magic); index != std::string::npos;
+           index = bytes.find(zstd_magic, index + 1)) {
+        offset = frame_offset = start + index - header_bytes;
+        ASSIGN_OR_RETURN(std::optional<ArchiveFrame> frame, read_frame(offset));
+        if (frame) return frame;
+      }
+    }
+    return std::nullopt;
+  }
+
+  File& file;
+  const std::string& path;
+  std::uint64_t file_bytes;
+};
+
+}  // namespace
+
+std::string encode_frame(const ArchiveFrame& frame) {
+  const std::string content = frame.SerializeAsString();
+  std::string bytes(header_bytes + ZSTD_compressBound(content.size()), '\0');
+  const std::size_t size = ZSTD_compress(bytes.data() + header_bytes, bytes.size() - header_bytes,
+                                         content.data(), content.size(), /*compressionLevel=*/1);
+  CHECK(!ZSTD_isError(size), "{}", ZSTD_getErrorName(size));
+  bytes.resize(header_bytes + size);
+  store_little_endian(bytes.data(), format_version);
+  store_little_endian(bytes.data() + 4, static_cast<std::uint32_t>(size));
+  store_little_endian(
+      bytes.data() + 8,
+      compute_checksum(std::string_view(bytes).substr(header_bytes), format_version));
+  return bytes;
+}
+
+Status visit_frames(FileSystem& file_system, const std::string& path,
+                    absl::FunctionRef<bool(ArchiveFrame& frame)> visitor) {
+  const Result<std::unique_ptr<File>> file = file_system.open_file(path, OpenMode::read_only);
+  if (!file.ok()) return file.error().code == ErrorCode::not_found ? Status() : file.error();
+  ASSIGN_OR_RETURN(const std::uint64_t file_bytes, (*file)->get_size());
+  const FrameReader reader{**file, path, file_bytes};
+  Status damage;
+  for (std::uint64_t offset = 0; offset < file_bytes;) {
+    const std::uint64_t expected_offset = offset;
+    std::uint64_t frame_offset = offset;
+    ASSIGN_OR_RETURN(std::optional<ArchiveFrame> frame, reader.read_frame(offset));
+    if (!frame) {
+      ASSIGN_OR_RETURN(frame, reader.find_frame(offset, frame_offset));
+    }
+    if (!frame) break;
+    if (frame_offset != expected_offset) {
+      damage = make_error(ErrorCode::corruption, "{} is damaged from offset {} to {}", path,
+                          expected_offset, frame_offset);
+    }
+    if (!visitor(*frame)) break;
+  }
+  return damage;
+}
+
+}  // namespace waybill::backup
