@@ -3,12 +3,6 @@
 #include <algorithm>
 
 namespace waybill::storage {
-namespace {
-
-// A write may also need blocks for a directory entry, an extent and its partial ends.
-constexpr std::uint64_t write_overhead_bytes = 4 * direct_io_alignment;
-
-}  // namespace
 
 void Ballast::resize_file(std::uint64_t byte_count, std::uint64_t kept_free_bytes) {
   const std::scoped_lock lock(mutex_);
@@ -39,20 +33,9 @@ void Ballast::restore_released_bytes() {
       path_, std::min(unreleased_bytes_, file_bytes + *free_bytes - write_overhead_bytes));
 }
 
-std::unique_lock<std::mutex> Ballast::prepare_write(std::uint64_t byte_count, Priority priority) {
-  const auto has_room = [this](std::uint64_t needed_bytes) {
-    const Result<std::uint64_t> free_bytes = file_system_.get_free_bytes(directory_);
-    return !free_bytes.ok() || *free_bytes >= needed_bytes + write_overhead_bytes;
-  };
-  if (has_room(byte_count + min_free_bytes)) return {};
-  std::unique_lock lock(mutex_);
-  if (!has_room(byte_count)) release_bytes(byte_count, priority);
-  return lock;
-}
-
 bool Ballast::release_bytes(std::uint64_t byte_count, Priority priority) {
   const std::uint64_t file_bytes = measure_file();
-  const std::uint64_t kept_bytes = std::uint64_t(priority) * mebibyte;
+  const std::uint64_t kept_bytes = std::uint64_t(priority);
   if (file_bytes <= kept_bytes) return false;
   unreleased_bytes_ = std::max(unreleased_bytes_, file_bytes);
   const std::uint64_t released_bytes =

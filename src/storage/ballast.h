@@ -17,12 +17,14 @@ inline constexpr std::uint64_t min_free_bytes = 32 * mebibyte;
 // other program would take whatever is released earlier. Thread-safe; every method blocks.
 class Ballast {
  public:
-  // A write leaves this many mebibytes of the ballast to the writes of the higher priorities.
-  enum class Priority : std::uint8_t {
-    // What a member needs to restart and to elect a primary, without which it serves no reads.
+  // A write leaves this many bytes of the ballast to the writes of the higher priorities.
+  enum class Priority : std::uint32_t {
+    // What a member needs to restart and to vote.
     availability = 0,
-    log = 1,
-    table_file = 2,
+    // The log through a term's first entry, without which the set serves no reads.
+    election = 512 * kibibyte,
+    log = mebibyte,
+    table_file = 2 * mebibyte,
   };
   static constexpr std::uint64_t min_bytes = 4 * mebibyte;
 
@@ -34,16 +36,13 @@ class Ballast {
   void resize_file(std::uint64_t byte_count, std::uint64_t kept_free_bytes);
   // Takes back as much of what it has released as is free. Call it right after a deletion.
   void restore_released_bytes();
-  // Releases room for a write of `byte_count` if the disk has none. Hold the result during that
-  // write, so that the room is not taken back.
-  [[nodiscard]] std::unique_lock<std::mutex> prepare_write(std::uint64_t byte_count,
-                                                           Priority priority);
 
   // Zero if the file is missing.
   std::uint64_t measure_file() const;
 
   // Calls `write`, which returns a Status or a Result, again after each out_of_disk_space for which
-  // the ballast can release `byte_count`. `write` must be idempotent.
+  // the ballast can release room: `byte_count` at first, and more each time. `write` must be
+  // idempotent.
   template <typename Function>
   auto run_write(std::uint64_t byte_count, Priority priority, Function write) {
     auto result = write();
@@ -51,11 +50,15 @@ class Ballast {
       const std::scoped_lock lock(mutex_);
       if (!release_bytes(byte_count, priority)) break;
       result = write();
+      byte_count += byte_count / 2 + write_overhead_bytes;
     }
     return result;
   }
 
  private:
+  // A write may also need blocks for a directory entry, an extent and its partial ends.
+  static constexpr std::uint64_t write_overhead_bytes = 4 * direct_io_alignment;
+
   // Returns false if `priority` may take nothing more. Requires mutex_.
   bool release_bytes(std::uint64_t byte_count, Priority priority);
 

@@ -68,7 +68,6 @@ constexpr std::uint64_t cached_file_read_divisor = 4;
 constexpr std::uint64_t useful_page_cache_divisor = 4;
 constexpr std::uint64_t min_block_cache_bytes = 512 * kibibyte;
 constexpr std::size_t block_bytes = 16 * kibibyte;
-constexpr std::string_view current_file_name = "CURRENT";
 
 rocksdb::Options make_options(rocksdb::Env& environment,
                               std::shared_ptr<rocksdb::Cache> block_cache) {
@@ -288,8 +287,7 @@ class RocksDbEngine final : public Engine {
   // memtable.
   Status write(const EngineBatch& batch) override {
     const std::string path = fmt::format("{}/{}", database_->GetName(), batch_file_name);
-    // A failed write of the manifest leaves the database read-only until this call.
-    if (has_failed_ingestion_) database_->Resume().PermitUncheckedError();
+    RETURN_IF_ERROR(error_listener_->check_manifest());
     // After a crash, a leftover file may be a second link to a live table.
     if (unlink(path.c_str()) != 0 && errno != ENOENT) return make_system_error("unlink", path);
     const std::uint64_t min_bypassing_bytes =
@@ -297,19 +295,21 @@ class RocksDbEngine final : public Engine {
     policy_.bypasses_page_cache =
         policy_.has_direct_lookups ||
         (!batch.hints.is_read_expected && exceeds_size(batch, min_bypassing_bytes));
-    if (Status written = write_table_file(database_->GetOptions(), batch, path); !written.ok()) {
-      // The partial file may have taken the last free bytes.
+    const absl::Cleanup free_extents = [&] { policy_.batch_extents = {}; };
+    Status written = write_table_file(database_->GetOptions(), policy_, batch, path);
+    if (written.ok()) {
+      is_bulk_ = batch.hints.is_bulk;
+      if (is_bulk_) policy_.compaction_weight = 0;
+      wait_for_compaction(batch.hints);
+      written = ingest_file(path);
+    }
+    if (!written.ok()) {
+      // The file may have taken the last free bytes.
       unlink(path.c_str());
       if (policy_.ballast) policy_.ballast->restore_released_bytes();
-      return written;
     }
-    is_bulk_ = batch.hints.is_bulk;
-    if (is_bulk_) policy_.compaction_weight = 0;
-    wait_for_compaction(batch.hints);
-    Status ingested = ingest_file(path);
-    has_failed_ingestion_ = !ingested.ok();
     resize_block_cache();
-    return ingested;
+    return written;
   }
 
   std::unique_ptr<EngineSnapshot> create_snapshot() override {
@@ -337,6 +337,7 @@ class RocksDbEngine final : public Engine {
                                       std::uint64_t(count_level0_files()),
                                       get_property(Properties::kEstimatePendingCompactionBytes)};
     limit_trash();
+    error_listener_->resume_deletions(*database_);
     reclaimer_->reclaim_space(is_disk_full);
     choose_lookup_mode();
     is_bulk_ = is_bulk_ && statistics.pending_compaction_bytes > 0;
@@ -367,7 +368,9 @@ class RocksDbEngine final : public Engine {
     rocksdb::IngestExternalFileOptions options;
     options.move_files = true;
     options.write_global_seqno = false;
-    RETURN_IF_ERROR(convert_status(database_->IngestExternalFile({path}, options)));
+    const rocksdb::Status status = database_->IngestExternalFile({path}, options);
+    RETURN_IF_ERROR(error_listener_->check_manifest());
+    RETURN_IF_ERROR(convert_status(status));
     CHECK(database_->GetLatestSequenceNumber() > previous_number,
           "an ingested file got no sequence number above {}", previous_number);
     return {};
@@ -426,9 +429,10 @@ class RocksDbEngine final : public Engine {
     return std::max(0, step_count - compaction_trigger_file_count);
   }
 
-  // RocksDB's own write stalls do not apply to ingested files.
+  // RocksDB's own write stalls do not apply to ingested files. A compaction that fails is repeated
+  // without end, so waiting for it would block the report of its damage, and the repair.
   void wait_for_compaction(const WriteHints& hints) {
-    while (measure_backlog() > max_backlog &&
+    while (measure_backlog() > max_backlog && !error_listener_->is_compaction_failing() &&
            get_property(rocksdb::DB::Properties::kNumRunningCompactions) > 0) {
       policy_.compaction_weight = 0;
       if (hints.step_count != nullptr) ++*hints.step_count;
@@ -440,7 +444,7 @@ class RocksDbEngine final : public Engine {
   std::unique_ptr<rocksdb::Env> environment_ =
       rocksdb::NewCompositeEnv(make_table_file_system(policy_));
   std::shared_ptr<BackgroundErrorListener> error_listener_ =
-      std::make_shared<BackgroundErrorListener>();
+      std::make_shared<BackgroundErrorListener>(policy_);
   std::atomic<std::uint64_t> excess_cache_bytes_ = 0;
   // These five are set by open.
   std::uint64_t page_cache_bytes_ = 0;
@@ -450,7 +454,6 @@ class RocksDbEngine final : public Engine {
   std::optional<SpaceReclaimer> reclaimer_;
   // From a write with WriteHints::is_bulk until its compactions have ended.
   bool is_bulk_ = false;
-  bool has_failed_ingestion_ = false;
   // Since the last write.
   std::atomic<std::uint64_t> read_bytes_ = 0;
 };

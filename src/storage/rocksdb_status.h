@@ -1,26 +1,22 @@
 #pragma once
 
-#include <rocksdb/status.h>
+#include <rocksdb/io_status.h>
 
-#include <cerrno>
-#include <cstring>
+#include <string_view>
 
 #include "base/result.h"
 
 namespace waybill::storage {
 
-inline Status convert_status(const rocksdb::Status& status) {
-  if (status.ok()) return {};
-  if (status.IsIncomplete()) return Error{ErrorCode::unavailable};
-  ErrorCode code = ErrorCode::io_error;
-  // RocksDB keeps only the text of an errno.
-  const bool is_unreadable =
-      status.IsIOError() && status.ToString().find(std::strerror(EIO)) != std::string::npos;
-  if (status.IsCorruption() || status.IsPathNotFound() || is_unreadable) {
-    code = ErrorCode::corruption;
-  }
-  if (status.IsNoSpace()) code = ErrorCode::out_of_disk_space;
-  return make_error(code, "RocksDB: {}", status.ToString());
-}
+// Gives ErrorCode::corruption for damaged data, and for a file that the disk cannot deliver.
+Status convert_status(const rocksdb::Status& status);
+
+// Describes a failed read or look-up of `path`. The result is Corruption, unless `error_number`
+// shows that the process lacks a resource or a permission, which no repair would change.
+rocksdb::IOStatus make_read_status(std::string_view operation, std::string_view path,
+                                   int error_number);
+
+// True if `status` reports a failed sync, after which the file's durable content is unknown.
+bool is_sync_failure(const rocksdb::Status& status);
 
 }  // namespace waybill::storage

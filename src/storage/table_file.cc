@@ -1,6 +1,8 @@
 #include "storage/table_file.h"
 
+#include <fcntl.h>
 #include <rocksdb/filter_policy.h>
+#include <rocksdb/sst_file_reader.h>
 #include <rocksdb/sst_file_writer.h>
 #include <rocksdb/table.h>
 
@@ -8,9 +10,9 @@
 #include <thread>
 
 #include "base/prefetch.h"
+#include "runtime/real/posix.h"
 #include "storage/removed_range_collector.h"
 #include "storage/rocksdb_status.h"
-#include "storage/table_file_system.h"
 
 namespace waybill::storage {
 namespace {
@@ -42,7 +44,16 @@ Duration choose_write_interval(const EngineBatch& batch) {
                     max_paced_write_interval);
 }
 
-Status write_batch(rocksdb::SstFileWriter& writer, const EngineBatch& batch) {
+// The last data block is followed by the filter, the index and the other metadata.
+struct TableLayout {
+  // Zero if the first data block is also the last.
+  std::uint64_t first_block_bytes = 0;
+  std::uint64_t last_block_offset = 0;
+  std::uint64_t file_bytes = 0;
+};
+
+Result<TableLayout> write_batch(rocksdb::SstFileWriter& writer, const EngineBatch& batch) {
+  TableLayout layout;
   // A range tombstone does not cover the keys of its own file.
   for (const KeyRange& range : batch.removed_ranges) {
     RETURN_IF_ERROR(convert_status(writer.DeleteRange(range.begin, range.end)));
@@ -57,6 +68,9 @@ Status write_batch(rocksdb::SstFileWriter& writer, const EngineBatch& batch) {
     }
     const auto& [key, value] = batch.entries[index];
     RETURN_IF_ERROR(convert_status(value ? writer.Put(key, *value) : writer.Delete(key)));
+    // The size excludes the block that holds `key`.
+    layout.last_block_offset = writer.FileSize();
+    if (layout.first_block_bytes == 0) layout.first_block_bytes = layout.last_block_offset;
     if (batch.hints.step_count != nullptr)
       batch.hints.step_count->fetch_add(1, std::memory_order_relaxed);
     unpaced_bytes += get_entry_bytes(batch.entries[index]);
@@ -65,7 +79,39 @@ Status write_batch(rocksdb::SstFileWriter& writer, const EngineBatch& batch) {
       unpaced_bytes = 0;
     }
   }
-  return convert_status(writer.Finish());
+  rocksdb::ExternalSstFileInfo information;
+  RETURN_IF_ERROR(convert_status(writer.Finish(&information)));
+  layout.file_bytes = information.file_size;
+  return layout;
+}
+
+Result<FileExtents> load_file_ends(const std::string& path, const TableLayout& layout) {
+  const FileDescriptor file(open(path.c_str(), O_RDONLY | O_CLOEXEC));
+  if (!file.is_open()) return convert_status(make_read_status("open", path, errno)).error();
+  // Readahead would fetch mebibytes that nothing needs.
+  posix_fadvise(file.get(), 0, 0, POSIX_FADV_RANDOM);
+  FileExtents extents;
+  RETURN_IF_ERROR(
+      convert_status(extents.load_extent(file.get(), path, 0, layout.first_block_bytes)));
+  RETURN_IF_ERROR(convert_status(extents.load_extent(
+      file.get(), path, layout.last_block_offset, layout.file_bytes - layout.last_block_offset)));
+  return extents;
+}
+
+// Reads what an ingestion reads, but checks the status.
+Status verify_file_ends(const rocksdb::Options& options, const std::string& path) {
+  rocksdb::SstFileReader reader(options);
+  RETURN_IF_ERROR(convert_status(reader.Open(path)));
+  rocksdb::ReadOptions read_options;
+  read_options.fill_cache = false;
+  // At a run of removed keys, the iterator stops with Incomplete instead of reading further blocks.
+  read_options.max_skippable_internal_keys = 1;
+  for (const auto seek : {&rocksdb::Iterator::SeekToFirst, &rocksdb::Iterator::SeekToLast}) {
+    const std::unique_ptr<rocksdb::Iterator> iterator(reader.NewIterator(read_options));
+    ((*iterator).*seek)();
+    if (!iterator->status().IsIncomplete()) RETURN_IF_ERROR(convert_status(iterator->status()));
+  }
+  return {};
 }
 
 }  // namespace
@@ -78,20 +124,26 @@ bool exceeds_size(const EngineBatch& batch, std::uint64_t byte_count) {
   });
 }
 
-Status write_table_file(rocksdb::Options options, const EngineBatch& batch,
+Status write_table_file(rocksdb::Options options, TablePolicy& policy, const EngineBatch& batch,
                         const std::string& path) {
   options.compression = rocksdb::kNoCompression;
   // A request may wait for a write-back, so it must not yield its CPU after each block.
   options.table_properties_collector_factories = {make_removed_range_collector()};
   auto table = *options.table_factory->GetOptions<rocksdb::BlockBasedTableOptions>();
   table.filter_policy.reset(rocksdb::NewBloomFilterPolicy(filter_bits_per_key));
+  // The verification must read every block from the file.
+  table.block_cache = nullptr;
+  table.no_block_cache = true;
+  table.cache_index_and_filter_blocks = false;
   options.table_factory.reset(rocksdb::NewBlockBasedTableFactory(table));
   if (is_paced(batch)) {
     options.writable_file_max_buffer_size = options.bytes_per_sync = paced_write_bytes;
   }
   rocksdb::SstFileWriter writer(rocksdb::EnvOptions(options), options, nullptr, false);
   RETURN_IF_ERROR(convert_status(writer.Open(path)));
-  return write_batch(writer, batch);
+  ASSIGN_OR_RETURN(const TableLayout layout, write_batch(writer, batch));
+  ASSIGN_OR_RETURN(policy.batch_extents, load_file_ends(path, layout));
+  return verify_file_ends(options, path);
 }
 
 }  // namespace waybill::storage

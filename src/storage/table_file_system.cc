@@ -1,15 +1,18 @@
 #include "storage/table_file_system.h"
 
 #include <fcntl.h>
+#include <sys/stat.h>
 #include <sys/statvfs.h>
 #include <sys/uio.h>
 
 #include <algorithm>
+#include <filesystem>
 #include <utility>
 
 #include "runtime/real/posix.h"
 #include "runtime/real/thread_priority.h"
 #include "storage/block_read_batch.h"
+#include "storage/rocksdb_status.h"
 #include "storage/table_tail.h"
 
 namespace waybill::storage {
@@ -40,9 +43,12 @@ bool is_table_path(std::string_view path) {
 
 class TableFile final : public rocksdb::FSRandomAccessFile {
  public:
-  TableFile(FileDescriptor file, std::string path, const TablePolicy& policy)
+  TableFile(FileDescriptor file, std::string path, std::uint64_t file_bytes, FileExtents extents,
+            const TablePolicy& policy)
       : file_(std::make_shared<ReadableFile>(std::move(file))),
         path_(std::move(path)),
+        file_bytes_(file_bytes),
+        extents_(std::move(extents)),
         policy_(policy) {
     // RocksDB gives no such hint for a file that it is ingesting. The kernel's readahead would then
     // mark a page, and each read of a marked page starts the next 8 MiB, even on the loop thread.
@@ -53,6 +59,10 @@ class TableFile final : public rocksdb::FSRandomAccessFile {
                 rocksdb::Slice* result, char* buffer,
                 rocksdb::IODebugContext* /*context*/) const override {
     *result = {};
+    if (const std::optional<std::string_view> bytes = extents_.find_bytes(offset, size)) {
+      *result = {buffer, bytes->copy(buffer, size)};
+      return IOStatus::OK();
+    }
     if (NonblockingReadScope::is_set()) {
       if (!read_without_blocking(offset, size, buffer)) return make_would_block_status();
       *result = {buffer, size};
@@ -77,11 +87,12 @@ class TableFile final : public rocksdb::FSRandomAccessFile {
       const iovec rest{buffer + total, size - total};
       const ssize_t count =
           preadv2(file_->get_descriptor(), &rest, 1, off_t(offset + total), flags);
-      if (count == 0) break;
+      if (count == 0 && offset + total >= file_bytes_) break;
+      if (count == 0) return IOStatus::Corruption(path_ + " is damaged: it is truncated");
       if (count < 0 && errno == EOPNOTSUPP && flags != 0) {
         flags = 0;
       } else if (count < 0 && errno != EINTR) {
-        return IOStatus::IOError(make_system_error("read", path_).message);
+        return make_read_status("read", path_, errno);
       }
       if (count > 0) total += count;
     }
@@ -128,34 +139,51 @@ class TableFile final : public rocksdb::FSRandomAccessFile {
 
   std::shared_ptr<const ReadableFile> file_;
   std::string path_;
+  std::uint64_t file_bytes_;
+  FileExtents extents_;
   const TablePolicy& policy_;
 };
 
-// A failed append cannot be repeated, so the ballast makes room before each one.
+// Calls `write`, which must be idempotent, until it finds space or the ballast can release no more.
+template <typename Function>
+IOStatus run_with_ballast(const TablePolicy& policy, std::string_view path,
+                          std::uint64_t byte_count, Function write) {
+  if (!policy.ballast) return write();
+  const auto priority =
+      is_table_path(path) ? Ballast::Priority::table_file : Ballast::Priority::availability;
+  IOStatus status;
+  std::ignore = policy.ballast->run_write(byte_count, priority, [&] {
+    status = write();
+    return convert_status(status);
+  });
+  return status;
+}
+
+// Appends at explicit offsets, so that an append that found no space can be repeated.
 class BallastedFile final : public rocksdb::FSWritableFileOwnerWrapper {
  public:
-  BallastedFile(std::unique_ptr<rocksdb::FSWritableFile> file, Ballast& ballast,
-                Ballast::Priority priority)
-      : FSWritableFileOwnerWrapper(std::move(file)), ballast_(ballast), priority_(priority) {}
+  BallastedFile(std::unique_ptr<rocksdb::FSWritableFile> file, std::string path,
+                const TablePolicy& policy)
+      : FSWritableFileOwnerWrapper(std::move(file)), path_(std::move(path)), policy_(policy) {}
 
   using FSWritableFileOwnerWrapper::Append;
   using FSWritableFileOwnerWrapper::PositionedAppend;
 
   IOStatus Append(const rocksdb::Slice& bytes, const rocksdb::IOOptions& options,
                   rocksdb::IODebugContext* context) override {
-    const auto lock = ballast_.prepare_write(bytes.size(), priority_);
-    return FSWritableFileOwnerWrapper::Append(bytes, options, context);
+    return PositionedAppend(bytes, GetFileSize(options, context), options, context);
   }
   IOStatus PositionedAppend(const rocksdb::Slice& bytes, std::uint64_t offset,
                             const rocksdb::IOOptions& options,
                             rocksdb::IODebugContext* context) override {
-    const auto lock = ballast_.prepare_write(bytes.size(), priority_);
-    return FSWritableFileOwnerWrapper::PositionedAppend(bytes, offset, options, context);
+    return run_with_ballast(policy_, path_, bytes.size(), [&] {
+      return target()->PositionedAppend(bytes, offset, options, context);
+    });
   }
 
  private:
-  Ballast& ballast_;
-  Ballast::Priority priority_;
+  std::string path_;
+  const TablePolicy& policy_;
 };
 
 class TableFileSystem final : public rocksdb::FileSystemWrapper {
@@ -169,39 +197,53 @@ class TableFileSystem final : public rocksdb::FileSystemWrapper {
                                rocksdb::IODebugContext* /*context*/) override {
     if (NonblockingReadScope::is_set()) return make_would_block_status();
     FileDescriptor file(open(path.c_str(), O_RDONLY | O_CLOEXEC));
-    if (!file.is_open()) {
-      const Error error = make_system_error("open", path);
-      return error.code == ErrorCode::not_found ? IOStatus::PathNotFound(error.message)
-                                                : IOStatus::IOError(error.message);
-    }
-    const int file_descriptor = file.get();
-    auto table = std::make_unique<TableFile>(std::move(file), path, policy_);
+    if (!file.is_open()) return make_read_status("open", path, errno);
+    struct stat attributes{};
+    if (fstat(file.get(), &attributes) != 0) return make_read_status("stat", path, errno);
+    FileExtents extents = path.ends_with(batch_file_name) ? policy_.batch_extents : FileExtents();
     if (is_table_path(path)) {
-      const Status verified = verify_table_tail(file_descriptor, path);
-      if (!verified.ok()) return IOStatus::Corruption(verified.error().message);
+      IOStatus verified = verify_table_tail(file.get(), path, attributes.st_size, extents);
+      if (!verified.ok()) return verified;
     }
-    *result = std::move(table);
+    *result = std::make_unique<TableFile>(std::move(file), path, attributes.st_size,
+                                          std::move(extents), policy_);
     return IOStatus::OK();
+  }
+
+  // RocksDB's own takes some errors for a missing file, and aborts on others.
+  IOStatus FileExists(const std::string& path, const rocksdb::IOOptions& /*options*/,
+                      rocksdb::IODebugContext* /*context*/) override {
+    // No write-ahead log is ever archived, and a checkpoint aborts if this look-up fails.
+    if (path.ends_with("/archive")) return IOStatus::NotFound();
+    if (access(path.c_str(), F_OK) == 0) return IOStatus::OK();
+    if (errno == ENOENT) return IOStatus::NotFound();
+    // RocksDB asserts this code. convert_status finds the errno in the message.
+    return IOStatus::IOError(make_system_error("look up", path).message);
   }
 
   IOStatus NewWritableFile(const std::string& path, const rocksdb::FileOptions& options,
                            std::unique_ptr<rocksdb::FSWritableFile>* result,
                            rocksdb::IODebugContext* context) override {
-    IOStatus status = create_file(path, options, result, context);
-    if (status.ok() && policy_.ballast) {
-      *result = std::make_unique<BallastedFile>(
-          std::move(*result), *policy_.ballast,
-          is_table_path(path) ? Ballast::Priority::table_file : Ballast::Priority::availability);
-    }
+    IOStatus status =
+        create_entry(path, [&] { return create_file(path, options, result, context); });
+    if (status.ok()) *result = std::make_unique<BallastedFile>(std::move(*result), path, policy_);
     return status;
+  }
+
+  IOStatus LinkFile(const std::string& path, const std::string& new_path,
+                    const rocksdb::IOOptions& options, rocksdb::IODebugContext* context) override {
+    return create_entry(new_path,
+                        [&] { return target()->LinkFile(path, new_path, options, context); });
   }
 
   // A gradual deletion renames the file, reopens it for each truncation, and unlinks it.
   IOStatus RenameFile(const std::string& path, const std::string& new_path,
                       const rocksdb::IOOptions& options,
                       rocksdb::IODebugContext* context) override {
-    return run_unless_stopped(
-        [&] { return target()->RenameFile(path, new_path, options, context); });
+    return run_unless_stopped([&] {
+      return create_entry(new_path,
+                          [&] { return target()->RenameFile(path, new_path, options, context); });
+    });
   }
   IOStatus ReopenWritableFile(const std::string& path, const rocksdb::FileOptions& options,
                               std::unique_ptr<rocksdb::FSWritableFile>* result,
@@ -215,10 +257,23 @@ class TableFileSystem final : public rocksdb::FileSystemWrapper {
   }
   IOStatus DeleteFile(const std::string& path, const rocksdb::IOOptions& options,
                       rocksdb::IODebugContext* context) override {
-    return run_unless_stopped([&] { return target()->DeleteFile(path, options, context); });
+    return run_unless_stopped([&] {
+      return may_be_current_manifest(path) ? IOStatus::IOError("CURRENT may name " + path)
+                                           : target()->DeleteFile(path, options, context);
+    });
   }
 
  private:
+  // After RocksDB 7.8 has failed to switch to a new MANIFEST, it takes the old one for obsolete.
+  bool may_be_current_manifest(const std::filesystem::path& path) {
+    const std::string name = path.filename();
+    if (!name.starts_with("MANIFEST-")) return false;
+    std::string content;
+    const IOStatus status =
+        rocksdb::ReadFileToString(target(), path.parent_path() / current_file_name, &content);
+    return status.ok() ? content == name + "\n" : !status.IsPathNotFound();
+  }
+
   IOStatus create_file(const std::string& path, const rocksdb::FileOptions& options,
                        std::unique_ptr<rocksdb::FSWritableFile>* result,
                        rocksdb::IODebugContext* context) {
@@ -230,6 +285,14 @@ class TableFileSystem final : public rocksdb::FileSystemWrapper {
         return IOStatus::OK();
     }
     return target()->NewWritableFile(path, options, result, context);
+  }
+
+  // XFS needs hundreds of free kibibytes to create a directory entry, and uses few of them.
+  template <typename Function>
+  IOStatus create_entry(const std::string& path, Function create) {
+    IOStatus status = run_with_ballast(policy_, path, 0, create);
+    if (policy_.ballast) policy_.ballast->restore_released_bytes();
+    return status;
   }
 
   template <typename Function>

@@ -9,6 +9,7 @@
 
 #include "base/bytes.h"
 #include "storage/ballast.h"
+#include "storage/file_extents.h"
 #include "storage/rate_limiter.h"
 #include "storage/scoped_flag.h"
 
@@ -22,6 +23,8 @@ inline constexpr std::size_t burst_bytes = 256 * kibibyte;
 inline constexpr std::uint64_t deletion_step_bytes = mebibyte;
 // A table file that is not ingested yet.
 inline constexpr std::string_view batch_file_name = "batch.tmp";
+// Holds the name of the MANIFEST.
+inline constexpr std::string_view current_file_name = "CURRENT";
 
 // Any thread may change these.
 struct TablePolicy {
@@ -37,6 +40,9 @@ struct TablePolicy {
   // Both are constant, and `ballast` may be null.
   std::shared_ptr<RateLimiter> limiter;
   std::shared_ptr<Ballast> ballast;
+
+  // The parts of batch_file_name that an ingestion reads. Only the thread that writes uses it.
+  FileExtents batch_extents;
 
   // Held to use is_deletion_stopped, and during each step of a deletion.
   std::mutex deletion_mutex;

@@ -1,17 +1,16 @@
 #include "storage/table_tail.h"
 
+#include <fmt/core.h>
 #include <rocksdb/table.h>
-#include <sys/stat.h>
-#include <unistd.h>
 
-#include <cerrno>
-#include <cstring>
 #include <string_view>
 
 #include "base/bytes.h"
 
 namespace waybill::storage {
 namespace {
+
+using rocksdb::IOStatus;
 
 // RocksDB's format version 5. The footer is: checksum_type:1, the handles of the metaindex and the
 // index, zero padding, format_version:4, magic:8. Each block is followed by compression:1
@@ -41,68 +40,75 @@ std::uint64_t take_varint(std::string_view& bytes) {
 
 class TailReader {
  public:
-  TailReader(int file_descriptor, const std::string& path)
-      : file_descriptor_(file_descriptor), path_(path) {}
+  TailReader(int file_descriptor, const std::string& path, FileExtents& extents)
+      : file_descriptor_(file_descriptor), path_(path), extents_(extents) {}
 
-  Status verify() {
-    struct stat attributes{};
-    if (fstat(file_descriptor_, &attributes) != 0) return describe_damage(std::strerror(errno));
-    if (std::uint64_t(attributes.st_size) < footer_bytes) return describe_damage("it is truncated");
-    footer_offset_ = attributes.st_size - footer_bytes;
-    ASSIGN_OR_RETURN(const std::string footer, read_bytes(footer_offset_, footer_bytes));
-    if (footer[0] != rocksdb::kXXH3 || !footer.ends_with(footer_suffix)) {
+  IOStatus verify(std::uint64_t file_bytes) {
+    if (file_bytes < footer_bytes) return describe_damage("it is truncated");
+    footer_offset_ = file_bytes - footer_bytes;
+    const std::string footer = read_bytes(footer_offset_, footer_bytes, extents_);
+    if (!footer.ends_with(footer_suffix) || footer[0] != rocksdb::kXXH3) {
       return describe_damage("its footer is invalid");
     }
     std::string_view handles(footer.data() + 1, footer_bytes - 1 - footer_suffix.size());
-    ASSIGN_OR_RETURN(const std::string metaindex, read_block(handles));
-    RETURN_IF_ERROR(read_block(handles));
+    const std::string metaindex = read_block(handles, extents_);
+    // RocksDB verifies the index itself, so it need not stay in memory.
+    FileExtents index_extents = extents_;
+    read_block(handles, index_extents);
     if (handles.find_first_not_of('\0') != std::string_view::npos) {
       return describe_damage("its footer has nonzero padding");
     }
     const std::size_t key_offset = metaindex.find(properties_key);
     if (key_offset == std::string::npos) return describe_damage("it has no properties");
     handles = std::string_view(metaindex).substr(key_offset + properties_key.size());
-    RETURN_IF_ERROR(read_block(handles));
-    return {};
+    read_block(handles, extents_);
+    return status_;
   }
 
  private:
-  // Removes a handle from `handles`, and returns its verified block.
-  Result<std::string> read_block(std::string_view& handles) const {
+  // Removes a handle from `handles`, and returns its verified block, or nothing after a failure.
+  std::string read_block(std::string_view& handles, FileExtents& extents) {
     const BlockHandle handle{take_varint(handles), take_varint(handles)};
     if (handle.offset > footer_offset_ || handle.size > footer_offset_ - handle.offset) {
-      return describe_damage("a block lies outside the file");
+      describe_damage("a block lies outside the file");
     }
-    ASSIGN_OR_RETURN(std::string block, read_bytes(handle.offset, handle.size + trailer_bytes));
+    std::string block = read_bytes(handle.offset, handle.size + trailer_bytes, extents);
+    if (!status_.ok()) return {};
     const auto checksum = std::uint32_t(compute_checksum({block.data(), handle.size})) ^
                           (static_cast<std::uint8_t>(block[handle.size]) * compression_byte_factor);
     if (checksum != load_little_endian<std::uint32_t>(&block[handle.size + 1])) {
-      return describe_damage(fmt::format("block checksum mismatch at offset {}", handle.offset));
+      describe_damage(fmt::format("block checksum mismatch at offset {}", handle.offset));
+      return {};
     }
     block.resize(handle.size);
     return block;
   }
 
-  Result<std::string> read_bytes(std::uint64_t offset, std::size_t size) const {
-    std::string bytes(size, '\0');
-    const ssize_t count = pread(file_descriptor_, bytes.data(), size, off_t(offset));
-    if (count == ssize_t(size)) return bytes;
-    return describe_damage(count < 0 ? std::strerror(errno) : "it is truncated");
+  // Returns nothing after a failure.
+  std::string read_bytes(std::uint64_t offset, std::size_t size, FileExtents& extents) {
+    if (status_.ok()) status_ = extents.load_extent(file_descriptor_, path_, offset, size);
+    return std::string(status_.ok() ? extents.find_bytes(offset, size).value_or("") : "");
   }
 
-  Error describe_damage(std::string_view reason) const {
-    return make_error(ErrorCode::corruption, "{} is damaged: {}", path_, reason);
+  // Returns the first failure.
+  IOStatus describe_damage(std::string_view reason) {
+    if (status_.ok())
+      status_ = IOStatus::Corruption(fmt::format("{} is damaged: {}", path_, reason));
+    return status_;
   }
 
   int file_descriptor_;
   const std::string& path_;
+  FileExtents& extents_;
   std::uint64_t footer_offset_ = 0;
+  IOStatus status_;
 };
 
 }  // namespace
 
-Status verify_table_tail(int file_descriptor, const std::string& path) {
-  return TailReader(file_descriptor, path).verify();
+IOStatus verify_table_tail(int file_descriptor, const std::string& path, std::uint64_t file_bytes,
+                           FileExtents& extents) {
+  return TailReader(file_descriptor, path, extents).verify(file_bytes);
 }
 
 }  // namespace waybill::storage

@@ -242,7 +242,7 @@ Task<std::invoke_result_t<Job>> Log::run_until_written(std::uint64_t byte_count,
   while (true) {
     const bool starts_term = last_position_.term != get_durable_id().term;
     const auto priority =
-        starts_term ? storage::Ballast::Priority::availability : storage::Ballast::Priority::log;
+        starts_term ? storage::Ballast::Priority::election : storage::Ballast::Priority::log;
     auto result = co_await run_in_background(runtime_, ThreadPool::log,
                                              [ballast = ballast_, byte_count, priority, job] {
                                                return ballast->run_write(byte_count, priority, job);

@@ -1,0 +1,206 @@
+// Faults single system calls of RocksDB and of the engine, whose symbols this program overrides.
+
+#include <fcntl.h>
+#include <sys/syscall.h>
+#include <sys/uio.h>
+
+#include "storage/testing/rocksdb_fixture.h"
+
+namespace waybill::storage {
+namespace {
+
+enum class Operation : std::uint8_t { read, write, sync, look_up };
+
+// Applies to the thread that sets it.
+struct Fault {
+  Operation operation = Operation::read;
+  // Zero inverts a bit of a read instead.
+  int error_number = 0;
+  // The calls that succeed first. Negative once the fault has fired, or if there is none.
+  int skipped_count = -1;
+};
+thread_local Fault fault;
+
+template <typename... Arguments>
+long run_call(Operation operation, long number, Arguments... arguments) {
+  if (fault.skipped_count < 0 || operation != fault.operation) return syscall(number, arguments...);
+  if (fault.skipped_count-- > 0) return syscall(number, arguments...);
+  errno = fault.error_number;
+  return -1;
+}
+
+ssize_t run_read(int descriptor, const iovec* parts, int part_count, off_t offset, int flags) {
+  const long count =
+      run_call(Operation::read, SYS_preadv2, descriptor, parts, part_count, offset, 0L, flags);
+  if (count >= 0 || errno != 0) return count;
+  const ssize_t repeated_count = run_read(descriptor, parts, part_count, offset, flags);
+  if (repeated_count > 0) static_cast<char*>(parts->iov_base)[repeated_count / 2] ^= 1;
+  return repeated_count;
+}
+
+}  // namespace
+
+// The labels avoid conflicts with the C library's declarations.
+ssize_t intercept_preadv2(int, const iovec*, int, off_t, int) asm("preadv2");
+ssize_t intercept_pread(int, void*, std::size_t, off_t) asm("pread");
+ssize_t intercept_pwrite(int, const void*, std::size_t, off_t) asm("pwrite");
+int intercept_fdatasync(int) asm("fdatasync");
+int intercept_access(const char*, int) asm("access");
+
+[[gnu::used]] ssize_t intercept_preadv2(int descriptor, const iovec* parts, int part_count,
+                                        off_t offset, int flags) {
+  return run_read(descriptor, parts, part_count, offset, flags);
+}
+[[gnu::used]] ssize_t intercept_pread(int descriptor, void* buffer, std::size_t size,
+                                      off_t offset) {
+  const iovec part{buffer, size};
+  return run_read(descriptor, &part, 1, offset, 0);
+}
+[[gnu::used]] ssize_t intercept_pwrite(int descriptor, const void* buffer, std::size_t size,
+                                       off_t offset) {
+  return run_call(Operation::write, SYS_pwrite64, descriptor, buffer, size, offset);
+}
+[[gnu::used]] int intercept_fdatasync(int descriptor) {
+  return int(run_call(Operation::sync, SYS_fdatasync, descriptor));
+}
+[[gnu::used]] int intercept_access(const char* path, int mode) {
+  return int(run_call(Operation::look_up, SYS_faccessat, AT_FDCWD, path, mode));
+}
+
+namespace {
+
+class RocksDbFaultTest : public RocksDbStoreTest {
+ protected:
+  // Without its file, the ballast has nothing to release.
+  Result<std::unique_ptr<Engine>> open_engine() {
+    EngineResources resources{mebibyte};
+    resources.ballast = std::make_shared<Ballast>(get_file_system(), directory_ + "/absent");
+    return make_rocksdb_engine_factory("disable_auto_compactions=true")
+        .open_engine(directory_, resources);
+  }
+
+  // Changes every value of `content_`, which spans several blocks.
+  EngineBatch make_next_batch() {
+    ++version_;
+    for (int key = 100; key < 130; ++key) {
+      content_[std::to_string(key)] = fmt::format("{:2000}", version_);
+    }
+    EngineBatch batch{.removed_ranges = {{"110", "111"}}};
+    for (const auto& [key, value] : content_) batch.entries.push_back({key, value});
+    return batch;
+  }
+
+  void expect_content(Engine& engine) {
+    const auto snapshot = engine.create_snapshot();
+    for (const auto& [key, value] : content_) {
+      const Result<Value> stored = snapshot->get(key, ReadMode::blocking, CachePolicy::bypass);
+      ASSERT_TRUE(stored.ok() && to_optional(*stored) == value) << key;
+    }
+  }
+
+  // Calls `run_trial` with the fault at each call in turn. It must call end_fault.
+  template <typename Function>
+  void fault_each_call(Operation operation, int error_number, Function run_trial) {
+    int index = 0;
+    for (has_fired_ = true; has_fired_ && !HasFailure(); ++index) {
+      SCOPED_TRACE(fmt::format("error_number={} index={}", error_number, index));
+      run_trial(Fault{operation, error_number, index});
+    }
+    EXPECT_GT(index, 1);
+  }
+  void end_fault() { has_fired_ = std::exchange(fault, {}).skipped_count < 0; }
+
+  Model content_;
+  int version_ = 0;
+  bool has_fired_ = false;
+};
+
+TEST_F(RocksDbFaultTest, AWriteSucceedsOnlyIfItsKeysAreReadable) {
+  const auto engine = *open_engine();
+  const std::vector<Fault> kinds = {{Operation::read, EIO},
+                                    {Operation::read, EUCLEAN},
+                                    {Operation::read, 0},
+                                    {Operation::write, ENOSPC},
+                                    {Operation::write, EDQUOT}};
+  for (const Fault& kind : kinds) {
+    fault_each_call(kind.operation, kind.error_number, [&](const Fault& next_fault) {
+      const EngineBatch batch = make_next_batch();
+      fault = next_fault;
+      const Status status = engine->write(batch);
+      end_fault();
+      if (!status.ok()) {
+        EXPECT_TRUE(is_recoverable(status.error())) << status.error().to_string();
+        ASSERT_TRUE(engine->write(batch).ok());
+      }
+      expect_content(*engine);
+    });
+  }
+}
+
+TEST_F(RocksDbFaultTest, TheEngineReopensAfterAFailedSync) {
+  for (const int error_number : {EIO, ENOSPC}) {
+    fault_each_call(Operation::sync, error_number, [&](const Fault& next_fault) {
+      const EngineBatch batch = make_next_batch();
+      {
+        const auto engine = *open_engine();
+        fault = next_fault;
+        const Status status = engine->write(batch);
+        end_fault();
+        EXPECT_EQ(status.ok(), !has_fired_);
+      }
+      const Result<std::unique_ptr<Engine>> engine = open_engine();
+      ASSERT_TRUE(engine.ok()) << engine.error().to_string();
+      ASSERT_TRUE((*engine)->write(batch).ok());
+      expect_content(**engine);
+    });
+  }
+}
+
+TEST_F(RocksDbFaultTest, AFailedSwitchToANewManifestKeepsTheCurrentOne) {
+  fault_each_call(Operation::write, ENOSPC, [&](const Fault& next_fault) {
+    {
+      const auto engine = *make_rocksdb_engine_factory("max_manifest_file_size=1")
+                               .open_engine(directory_, {mebibyte});
+      const EngineBatch batch = make_next_batch();
+      ASSERT_TRUE(engine->write(batch).ok());
+      fault = next_fault;
+      std::ignore = engine->write(batch);
+      end_fault();
+    }
+    const Result<std::unique_ptr<Engine>> engine = open_engine();
+    ASSERT_TRUE(engine.ok()) << engine.error().to_string();
+    expect_content(**engine);
+  });
+}
+
+TEST_F(RocksDbFaultTest, AFailedLookUpOrReadAtTheStartLosesNothing) {
+  ASSERT_TRUE((*open_engine())->write(make_next_batch()).ok());
+  const std::vector<Fault> kinds = {
+      {Operation::look_up, EACCES}, {Operation::look_up, EUCLEAN}, {Operation::read, 0}};
+  for (const Fault& kind : kinds) {
+    fault_each_call(kind.operation, kind.error_number, [&](const Fault& next_fault) {
+      fault = next_fault;
+      Result<std::unique_ptr<Engine>> engine = open_engine();
+      end_fault();
+      if (!engine.ok()) engine = open_engine();
+      ASSERT_TRUE(engine.ok()) << engine.error().to_string();
+      expect_content(**engine);
+    });
+  }
+}
+
+TEST_F(RocksDbFaultTest, AFailedLookUpOfTheDamageMarkerCountsAsDamage) {
+  const std::string path = directory_ + "/store";
+  ASSERT_TRUE(get_file_system().create_directories(path + "/engine-1").ok());
+  ASSERT_TRUE(replace_file(get_file_system(), path + "/damaged-1", "").ok());
+  fault_each_call(Operation::look_up, EIO, [&](const Fault& next_fault) {
+    DataDirectory directory(get_file_system(), path, make_rocksdb_engine_factory(), {});
+    fault = next_fault;
+    const Result<OpenedEngine> opened = directory.open_current_engine();
+    end_fault();
+    EXPECT_TRUE(!opened.ok() || opened->open_error || opened->has_damage_marker);
+  });
+}
+
+}  // namespace
+}  // namespace waybill::storage
