@@ -1,7 +1,9 @@
 #include "node/node.h"
 
 #include "config/config_server.h"
+#include "messages/config_methods.h"
 #include "messages/node_methods.h"
+#include "messages/shard_record.h"
 #include "node/clock_monitor.h"
 #include "node/identity_file.h"
 #include "node/monitor.h"
@@ -64,6 +66,10 @@ Status Node::start_member(storage::EngineFactory engine_factory) {
     shard_server_ = std::make_unique<shard::ShardServer>(runtime_, std::move(options), *server_,
                                                          *client_, *store_);
     replica_ = &shard_server_->get_replica();
+    config_client_ = std::make_unique<replication::ReplicaSetClient>(runtime_, *client_,
+                                                                     make_config_set(settings_));
+    replica_->set_registry(
+        [this](MonotonicTime deadline) { return read_registered_members(deadline); });
     tasks_.spawn(await_recovery(shard_server_->start()));
   } else {
     config::Options options = settings_.config;
@@ -74,6 +80,18 @@ Status Node::start_member(storage::EngineFactory engine_factory) {
     tasks_.spawn(await_recovery(config_server_->start()));
   }
   return {};
+}
+
+Task<Result<replication::ReplicaSet>> Node::read_registered_members(MonotonicTime deadline) {
+  messages::ListShardsRequest request;
+  request.set_is_linearizable(true);
+  CO_ASSIGN_OR_RETURN(const messages::ListShardsReply reply,
+                      co_await config_client_->call_primary_idempotent(
+                          messages::config_methods::list_shards, request, deadline));
+  const auto shard = std::ranges::find(reply.shards(), client_->get_identity().set_name,
+                                       &messages::ShardRecord::name);
+  co_return shard == reply.shards().end() ? replication::ReplicaSet()
+                                          : messages::make_replica_set(*shard);
 }
 
 void Node::start_clock_monitor() {
@@ -93,6 +111,7 @@ replication::Options Node::make_replication_options() const {
   options.initial_set =
       settings_.role == Role::shard ? settings_.members : settings_.config_members;
   options.initial_set.set_name(make_identity(settings_).set_name);
+  options.is_initial_set_current = settings_.role == Role::config;
   options.directory = settings_.data_directory + "/replication";
   options.marker_path = get_marker_path(settings_);
   return options;
@@ -118,7 +137,8 @@ bool Node::is_ready() const {
   if (is_stopping_) return false;
   if (router_) return router_->is_ready();
   const replication::MemberStatus status = replica_->get_status();
-  return replica_->is_serving() && !status.primary_name().empty() && !status.is_late();
+  return replica_->is_serving() && !status.primary_name().empty() && !status.is_late() &&
+         !status.is_behind();
 }
 
 Task<> Node::shut_down() {

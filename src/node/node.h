@@ -12,6 +12,7 @@ class ConfigServer;
 }  // namespace waybill::config
 namespace waybill::replication {
 class Replica;
+class ReplicaSetClient;
 }  // namespace waybill::replication
 namespace waybill::router {
 class Router;
@@ -57,6 +58,7 @@ class Node {
 
   Status start_router();
   Status start_member(storage::EngineFactory engine_factory);
+  Task<Result<replication::ReplicaSet>> read_registered_members(MonotonicTime deadline);
   void start_clock_monitor();
   replication::Options make_replication_options() const;
   Task<Result<messages::NodeStatus>> describe_node();
@@ -66,6 +68,8 @@ class Node {
   Settings settings_;
   std::unique_ptr<storage::Store> store_;
   std::unique_ptr<rpc::Client> client_;
+  // Only for a shard's member, which it outlives.
+  std::unique_ptr<replication::ReplicaSetClient> config_client_;
   // Outlives the router, whose clusterStatus commands use it.
   std::unique_ptr<Monitor> monitor_;
   std::unique_ptr<rpc::Server> server_;

@@ -15,6 +15,15 @@ using LogIndex = std::uint64_t;
 enum class Term : std::uint64_t {};
 constexpr std::uint64_t format_as(Term term) { return to_underlying(term); }
 
+// After a recovery that may have lost entries, the term rises by at least this much, which ordinary
+// elections never do. An index and a term therefore identify one entry in all histories of a set.
+inline constexpr std::uint64_t min_recovery_term_step = 100'000;
+
+// True if such a recovery lies between the two terms. A power cut of the whole set counts as one.
+constexpr bool follows_recovery(Term previous_term, Term term) {
+  return to_underlying(term) >= to_underlying(previous_term) + min_recovery_term_step;
+}
+
 // Identifies an entry, and with it every earlier entry of the log.
 struct LogPosition {
   LogIndex index = 0;

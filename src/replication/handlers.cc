@@ -151,9 +151,12 @@ Task<Result<IndexReply>> serve_commit_index(LocalMember& member, const CommitReq
   co_return reply;
 }
 
-Task<Result<CheckpointManifest>> serve_checkpoint(CheckpointServer& checkpoints,
+Task<Result<CheckpointManifest>> serve_checkpoint(LocalMember& member,
                                                   const CheckpointRequest& request) {
-  return checkpoints.create_checkpoint(request);
+  if (member.get_consensus().get_core().may_have_diverged()) {
+    CO_RETURN_IF_ERROR(member.get_consensus().check_serving());
+  }
+  co_return co_await member.get_checkpoint_server().create_checkpoint(request);
 }
 
 Task<Result<ChunkReply>> serve_chunk(LocalMember& member, const ChunkRequest& request) {
@@ -197,7 +200,7 @@ void register_handlers(rpc::Server& server, Replica& replica, LocalMember& membe
   bind_handler(server, get_commit_index_method, member, serve_commit_index);
   bind_handler(server, announce_commit_method, member, serve_commit_announcement);
   CheckpointServer& checkpoints = member.get_checkpoint_server();
-  bind_handler(server, create_checkpoint_method, checkpoints, serve_checkpoint);
+  bind_handler(server, create_checkpoint_method, member, serve_checkpoint);
   bind_handler(server, read_chunk_method, member, serve_chunk);
   bind_handler(server, update_checkpoint_method, checkpoints, serve_update);
 }

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "replication/control/leadership_transfer.h"
+#include "replication/control/registry_watcher.h"
 #include "replication/log_trimmer.h"
 #include "replication/membership.h"
 
@@ -38,8 +39,10 @@ Task<Status> LocalMember::start() {
   CO_RETURN_IF_ERROR(validate_replica_set(context_.options.initial_set));
   CO_RETURN_IF_ERROR(co_await repair_.load_store());
   CO_RETURN_IF_ERROR(co_await logs_.open_active_log(context_.applied_position));
+  context_.awaits_registry = read_registry_ != nullptr;
   CO_RETURN_IF_ERROR(co_await consensus_.start());
   context_.is_started = true;
+  if (read_registry_) tasks_.spawn(watch_registry(context_, consensus_, logs_, read_registry_));
   applier_.start();
   repair_.start();
   tasks_.spawn(run_log_trimmer(context_, logs_, checkpoint_server_));

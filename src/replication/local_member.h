@@ -7,6 +7,7 @@
 #include "replication/leadership.h"
 #include "replication/loop_delay_filter.h"
 #include "replication/repair.h"
+#include "replication/replica.h"
 #include "replication/shipping/entry_receiver.h"
 #include "replication/shipping/lag_tracker.h"
 #include "runtime/delay_gauge.h"
@@ -23,6 +24,7 @@ class LocalMember final : Consensus::Listener {
               StateMachine& state_machine);
   ~LocalMember();
 
+  void set_registry(RegistryReader read_registry) { read_registry_ = std::move(read_registry); }
   Task<Status> start();
 
   MemberContext& get_context() { return context_; }
@@ -62,6 +64,7 @@ class LocalMember final : Consensus::Listener {
 
   MemberContext context_;
   StateMachine& state_machine_;
+  RegistryReader read_registry_;
   LogSet logs_;
   Consensus consensus_;
   Applier applier_;

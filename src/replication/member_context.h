@@ -18,8 +18,10 @@ struct MemberContext {
   storage::Store& store;
   const rpc::Server& server;
 
-  // Each has one writer: LocalMember, Rebuild, Repair and Applier.
+  // Each has one writer: LocalMember, watch_registry, Rebuild, Repair and Applier.
   bool is_started = false;
+  // The config service has not yet told this member which members its set has.
+  bool awaits_registry = false;
   bool is_rebuilding = false;
   // Why the applied state cannot be trusted.
   std::optional<Error> damage;

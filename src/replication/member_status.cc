@@ -10,7 +10,10 @@ namespace waybill::replication {
 const char* LocalMember::get_state_name() const {
   if (context_.is_rebuilding) return "rebuilding";
   if (context_.damage && !consensus_.is_primary()) return "damaged";
-  if (!context_.is_started || consensus_.get_core().is_recovering()) return "recovering";
+  if (!context_.is_started || consensus_.get_core().is_recovering() ||
+      consensus_.get_core().may_have_diverged()) {
+    return "recovering";
+  }
   if (consensus_.get_primary_name().empty()) return "candidate";
   return consensus_.is_primary() ? "primary" : "follower";
 }
@@ -23,11 +26,15 @@ std::string LocalMember::describe_wait() const {
   const std::string cause =
       core.is_recovering() ? " because " + core.get_disk_state().recovery_reason : "";
   if (!consensus_.get_primary_name().empty()) {
-    if (!core.is_recovering()) return {};
+    if (!core.is_recovering() && !core.may_have_diverged()) return {};
     return fmt::format("the log of {}, confirmed by a quorum{}", consensus_.get_primary_name(),
                        cause);
   }
   if (consensus_.is_primary()) return "a quorum to store the first entry of its term";
+  if (core.has_been_removed()) return "nothing, because it has been removed from its set; stop it";
+  if (context_.awaits_registry && core.is_recovering()) {
+    return "the config service to list the members of its set, or trust-disk" + cause;
+  }
   if (!is_voter(core.get_members(), context_.name)) return "a primary that lists it as a member";
   if (core.get_lost_index() > 0) {
     return fmt::format(
@@ -62,6 +69,9 @@ MemberStatus LocalMember::describe_status() {
   const Log& log = *logs_.get_active_log();
   status.set_term(to_underlying(core.get_term()));
   status.set_primary_name(consensus_.get_primary_name());
+  status.set_lost_index(core.get_lost_index());
+  status.set_is_trusted_by_operator(core.get_disk_state().is_trusted_by_operator);
+  status.set_is_behind(!consensus_.is_primary() && lag_tracker_.is_behind());
   if (const Primary* primary = core.find_primary_role())
     status.set_successor_name(primary->successor_name);
   status.set_first_index(log.get_term_index().get_base_index() + 1);

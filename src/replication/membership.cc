@@ -33,6 +33,25 @@ std::size_t count_voters(const ReplicaSet& replica_set) {
                        [](const Member& member) { return !member.is_learner(); });
 }
 
+bool is_removed(const ReplicaSet& replica_set, const std::string& name) {
+  return std::ranges::count(replica_set.removed_names(), name) > 0;
+}
+
+ReplicaSet merge_members(const ReplicaSet& logged, const ReplicaSet& newer) {
+  ReplicaSet merged = logged;
+  merged.set_version(newer.version());
+  *merged.mutable_members() = newer.members();
+  for (Member& member : *merged.mutable_members()) {
+    const Member* known = find_member(logged, member.name());
+    if (known != nullptr) member.set_address(known->address());
+    member.set_disk_epoch(get_disk_epoch(logged, member.name()));
+  }
+  for (const Member& member : logged.members()) {
+    if (find_member(newer, member.name()) == nullptr) merged.add_removed_names(member.name());
+  }
+  return merged;
+}
+
 std::string encode_first_membership(Runtime& runtime, ReplicaSet members) {
   while (members.id() == 0) members.set_id(runtime.generate_random());
   return members.SerializeAsString();

@@ -13,6 +13,8 @@ namespace waybill::replication {
 // to a recovering member could exclude a candidate that holds that member's forgotten vote.
 inline constexpr int max_member_count = 4;
 
+inline constexpr std::size_t expected_voter_count = 3;
+
 // Returns null if `name` is not a member.
 const Member* find_member(const ReplicaSet& replica_set, const std::string& name);
 bool is_voter(const ReplicaSet& replica_set, const std::string& name);
@@ -20,6 +22,11 @@ bool is_voter(const ReplicaSet& replica_set, const std::string& name);
 std::uint64_t get_disk_epoch(const ReplicaSet& replica_set, const std::string& name);
 void set_disk_epoch(ReplicaSet& replica_set, const std::string& name, std::uint64_t disk_epoch);
 std::size_t count_voters(const ReplicaSet& replica_set);
+
+bool is_removed(const ReplicaSet& replica_set, const std::string& name);
+
+// Returns the members and the version of `newer`, with the addresses and disk epochs of `logged`.
+ReplicaSet merge_members(const ReplicaSet& logged, const ReplicaSet& newer);
 
 inline std::size_t get_quorum_size(const ReplicaSet& replica_set) {
   return count_voters(replica_set) / 2 + 1;

@@ -60,6 +60,101 @@ TEST_F(MembershipTest, ReplacedPrimaryHandsOverAndNeverDisturbsTheSet) {
   EXPECT_TRUE(set_.check_commands().ok());
 }
 
+// d has replaced c, which was down meanwhile. Only d has the later commands.
+class RemovedMemberTest : public MembershipTest {
+ protected:
+  RemovedMemberTest() {
+    set_.kill_member("c");
+    set_.start_member("d");
+    members_ = *change_members("d", "c");
+    set_.write_commands(3);
+    set_.wait_until_converged();
+  }
+
+  Task<Result<ReplicaSet>> read_registry() {
+    if (!is_registry_available_) co_return make_error(ErrorCode::unavailable, "no config service");
+    co_return members_;
+  }
+
+  void enable_registry() {
+    set_.set_registry([this](MonotonicTime /*deadline*/) { return read_registry(); });
+  }
+
+  // Leaves c running with a and b, whose disks are empty, and d stopped.
+  void empty_two_members() {
+    for (const char* name : {"a", "b", "d"}) set_.kill_member(name);
+    for (const char* name : {"a", "b"}) set_.exchange_host(name, {});
+    for (const char* name : {"a", "b", "c"}) set_.start_member(name);
+  }
+
+  void expect_wait_for_successor() {
+    set_.get_world().run_for(10s);
+    ASSERT_EQ(set_.find_primary(), "");
+    set_.start_member("d");
+    EXPECT_EQ(set_.wait_for_primary(), "d");
+    set_.kill_member("c");
+    EXPECT_TRUE(set_.check_commands().ok());
+  }
+
+  ReplicaSet members_;
+  bool is_registry_available_ = true;
+};
+
+TEST_F(RemovedMemberTest, MemberRemembersTheRemovalThatItLearnedFromAPeer) {
+  set_.start_member("c");
+  set_.get_world().run_for(2s);
+  set_.cut_power("c");
+  empty_two_members();
+  expect_wait_for_successor();
+}
+
+TEST_F(RemovedMemberTest, EmptyMembersWaitForTheRegistryAndThenRefuseIt) {
+  enable_registry();
+  is_registry_available_ = false;
+  empty_two_members();
+  set_.get_world().run_for(10s);
+  is_registry_available_ = true;
+  expect_wait_for_successor();
+}
+
+TEST_F(RemovedMemberTest, EmptyMembersWithACurrentListRefuseIt) {
+  set_.get_options().is_initial_set_current = true;
+  for (const char* name : {"a", "b", "d"}) set_.kill_member(name);
+  set_.start_member("c");
+  *set_.get_options().initial_set.mutable_members(2) = make_member("d");
+  for (const char* name : {"a", "b"}) {
+    set_.exchange_host(name, {});
+    set_.start_member(name);
+  }
+  expect_wait_for_successor();
+}
+
+TEST_F(RemovedMemberTest, SetWithIntactDisksStartsWithoutTheRegistry) {
+  enable_registry();
+  is_registry_available_ = false;
+  for (const char* name : {"a", "b", "d"}) set_.cut_power(name);
+  for (const char* name : {"a", "b", "d"}) set_.start_member(name);
+  EXPECT_TRUE(set_.check_commands().ok());
+}
+
+TEST_F(MembershipTest, MemberThatMissedAReplacementRecoversWithTheRegisteredMembers) {
+  set_.kill_member("a");
+  set_.start_member("d");
+  const ReplicaSet members = *change_members("d", "c");
+  for (const char* name : {"b", "c", "d"}) {
+    set_.kill_member(name);
+    set_.exchange_host(name, {});
+  }
+  const auto read_registry = [](ReplicaSet registered) -> Task<Result<ReplicaSet>> {
+    co_return registered;
+  };
+  set_.set_registry([&](MonotonicTime /*deadline*/) { return read_registry(members); });
+  for (const char* name : {"a", "b", "d"}) set_.start_member(name);
+  EXPECT_TRUE(set_.check_commands().ok());
+  EXPECT_EQ(set_.get_replica("a").get_replica_set().version(), members.version());
+  EXPECT_TRUE(is_voter(set_.get_replica("a").get_replica_set(), "d"));
+}
+
 TEST_F(MembershipTest, AbsentLearnerDoesNotAffectWritesAndCanBeReplaced) {
   const std::string removed = set_.list_others(primary_)[0];
   set_.kill_member(removed);

@@ -14,6 +14,8 @@ struct Options {
   // The members at the set's first start, including this one. Ignored once the log has a
   // membership.
   ReplicaSet initial_set;
+  // Operators update initial_set after a replacement.
+  bool is_initial_set_current = false;
   // Holds the log, the vote and the files of a rebuild. Not the Store's directory.
   std::string directory;
   // A file outside the data directory, in memory-backed storage that does not survive a reboot,

@@ -316,6 +316,143 @@ TEST_F(RecoveryTest, MemberWithCommandsThatTrustDiskGaveUpStopsInsteadOfDivergin
               HasSubstr("lacks the committed entry"));
 }
 
+// laggard_ has missed several elections and commands, and the disks of the other two are away.
+class LostMajorityTest : public RecoveryTest {
+ protected:
+  LostMajorityTest() {
+    set_.kill_member(laggard_);
+    for (int count = 0; count < 3; ++count) {
+      const std::string primary = set_.wait_until_converged();
+      CHECK(set_.call_member(primary, step_down_method, Empty()).ok());
+      set_.write_commands(10);
+    }
+    set_.wait_until_converged();
+    lost_term_ = get_term(primary_);
+    set_.forget_commands();
+  }
+
+  Term get_term(const std::string& name) {
+    return Term{set_.get_replica(name).get_status().term()};
+  }
+
+  void empty_member(const std::string& name) {
+    set_.kill_member(name);
+    set_.exchange_host(name, {});
+    set_.start_member(name);
+  }
+
+  // Requires that `name` has stopped or adopted the new commands, and that the others hold them.
+  void expect_new_history(const std::string& name) {
+    get_world().run_for(5s);
+    if (set_.get_member(name).get_runtime().get_fatal_error()) set_.kill_member(name);
+    EXPECT_TRUE(set_.check_commands().ok());
+  }
+
+  Term lost_term_{};
+};
+
+TEST_F(LostMajorityTest, ElectionWithTwoEmptyDisksOutranksTheLostTerms) {
+  set_.kill_member(primary_);
+  const TestSet::HostImage lost_host = set_.exchange_host(primary_, {});
+  empty_member(holder_);
+  set_.start_member(primary_);
+  set_.start_member(laggard_);
+  set_.write_commands(50);
+  EXPECT_TRUE(follows_recovery(lost_term_, get_term(laggard_)));
+  set_.kill_member(primary_);
+  set_.exchange_host(primary_, lost_host);
+  set_.start_member(primary_);
+  expect_new_history(primary_);
+}
+
+TEST_F(LostMajorityTest, TrustDiskOutranksTheLostTermsAlsoAfterARestart) {
+  get_world().get_fabric().isolate_host(primary_);
+  empty_member(holder_);
+  get_world().run_for(1s);
+  ASSERT_TRUE(set_.call_member(holder_, trust_disk_method, Empty()).ok());
+  set_.kill_member(holder_);
+  set_.start_member(holder_);
+  set_.start_member(laggard_);
+  set_.write_commands(3);
+  EXPECT_TRUE(follows_recovery(lost_term_, get_term(laggard_)));
+  get_world().get_fabric().heal_all();
+  expect_new_history(primary_);
+}
+
+TEST_F(LostMajorityTest, LaterRecoveryOutranksOneOfWhichItKnowsNothing) {
+  set_.kill_member(primary_);
+  set_.kill_member(holder_);
+  set_.exchange_host(holder_, {capture_disk(holder_), {}});
+  set_.start_member(primary_);
+  set_.start_member(holder_);
+  get_world().run_for(1s);
+  ASSERT_TRUE(set_.call_member(holder_, trust_disk_method, Empty()).ok());
+  set_.write_commands(3);
+  lost_term_ = get_term(primary_);
+  set_.forget_commands();
+  get_world().get_fabric().isolate_host(primary_);
+  empty_member(holder_);
+  set_.start_member(laggard_);
+  get_world().run_for(1s);
+  ASSERT_TRUE(set_.call_member(holder_, trust_disk_method, Empty()).ok());
+  set_.write_commands(3);
+  EXPECT_GT(get_term(laggard_), lost_term_);
+  get_world().get_fabric().heal_all();
+  expect_new_history(primary_);
+}
+
+TEST(LostHistoryTest, MemberWhoseTrimmedLogIsLongerThanTheNewOneStops) {
+  TestSet set(make_small_log_options());
+  set.write_commands(3);
+  const std::string absent = set.wait_until_converged();
+  const std::string emptied = set.list_others(absent)[0];
+  const std::string survivor = set.list_others(absent)[1];
+  set.kill_member(survivor);
+  set.write_commands(300, 1000);
+  ASSERT_GT(set.get_replica(absent).get_first_index(), 50);
+  set.get_world().get_fabric().isolate_host(absent);
+  set.kill_member(emptied);
+  set.exchange_host(emptied, {});
+  set.start_member(emptied);
+  set.start_member(survivor);
+  set.get_world().run_for(1s);
+  ASSERT_TRUE(set.call_member(emptied, trust_disk_method, Empty()).ok());
+  set.write_commands(1);
+  set.get_world().get_fabric().heal_all();
+  Replica& replica = set.get_replica(absent);
+  const auto& runtime = set.get_member(absent).get_runtime();
+  ASSERT_TRUE(set.get_world().run_until(
+      [&] { return runtime.get_fatal_error().has_value() || replica.check_follower_read().ok(); }));
+  EXPECT_THAT(runtime.get_fatal_error().value_or(""), HasSubstr("lacks the committed entry"));
+}
+
+TEST_F(RecoveryTest, TrustDiskChangesNothingWhileTheSetHasAPrimary) {
+  const std::uint64_t term = set_.get_replica(primary_).get_status().term();
+  for (const std::string& name : {primary_, holder_}) {
+    EXPECT_TRUE(set_.call_member(name, trust_disk_method, Empty()).ok());
+    EXPECT_EQ(set_.get_replica(name).get_status().term(), term);
+    EXPECT_FALSE(set_.get_replica(name).get_status().is_trusted_by_operator());
+  }
+}
+
+TEST_F(RecoveryTest, TrustDiskOnAnIntactMemberAcceptsOnlyThePresentLoss) {
+  for (int count = 0; count < 2; ++count) {
+    set_.kill_member(laggard_);
+    set_.write_commands(3);
+    set_.wait_until_converged();
+    for (const std::string& name : {primary_, holder_}) {
+      set_.kill_member(name);
+      set_.wipe_disk(name);
+    }
+    for (const char* name : {"a", "b", "c"}) set_.start_member(name);
+    get_world().run_for(5s);
+    ASSERT_EQ(set_.find_primary(), "");
+    ASSERT_TRUE(set_.call_member(laggard_, trust_disk_method, Empty()).ok());
+    set_.wait_until_converged();
+    EXPECT_FALSE(set_.get_replica(laggard_).get_status().is_trusted_by_operator());
+  }
+}
+
 TEST_F(RecoveryTest, FailedSyncStopsTheMemberWithoutAnAcknowledgement) {
   set_.kill_member(laggard_);
   set_.get_disk(holder_).get_faults().sync_failure_count = 1;

@@ -153,7 +153,8 @@ bool Replica::is_serving() const {
   const MemberContext& context = member_->get_context();
   const Consensus& consensus = member_->get_consensus();
   return context.is_started && !context.is_rebuilding && !consensus.get_core().is_recovering() &&
-         (!context.damage || consensus.is_primary());
+         (!context.damage || consensus.is_primary()) && !consensus.get_core().may_have_diverged() &&
+         !consensus.get_core().has_been_removed();
 }
 
 LogIndex Replica::get_applied_index() const {
@@ -200,9 +201,27 @@ Task<Status> Replica::trust_disk() {
   if (!member_->get_context().is_started) {
     co_return consensus.make_refusal(ErrorCode::recovering, "is starting");
   }
+  const MemberContext& context = member_->get_context();
+  // A primary that has just lost its quorum steps down within this time.
+  const MonotonicTime deadline = context.runtime.get_deadline_after(
+      2 * context.options.idle_heartbeat_interval + 5 * context.options.election_timeout);
+  while (!consensus.describe_primary().primary_name().empty()) {
+    if (!consensus.get_core().is_recovering()) co_return Status();
+    if (context.runtime.get_monotonic_time() >= deadline) {
+      co_return make_error(ErrorCode::illegal_operation,
+                           "{} is recovering from the primary {}, and needs no trust-disk",
+                           context.name, consensus.get_primary_name());
+    }
+    co_await sleep_for(context.runtime, context.options.get_heartbeat_interval());
+  }
+  consensus.run_step([](Core& core) { core.start_recovery_term(); });
   co_await consensus.wait_for_hard_state_sync();
   consensus.run_step([](Core& core) { core.trust_disk(); });
   co_return Status();
+}
+
+void Replica::set_registry(RegistryReader read_registry) {
+  member_->set_registry(std::move(read_registry));
 }
 
 MemberStatus Replica::get_status() const { return member_->describe_status(); }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <string>
 #include <vector>
@@ -16,6 +17,9 @@ class Store;
 namespace waybill::replication {
 
 class LocalMember;
+
+// Returns the set's registered membership, or an empty one if it is not registered.
+using RegistryReader = std::function<Task<Result<ReplicaSet>>(MonotonicTime deadline)>;
 
 enum class Urgency : std::uint8_t {
   batched,
@@ -109,8 +113,12 @@ class Replica {
   // Completes pending writes, then hands leadership to a follower. Succeeds at once on a follower.
   // Fails with operation_failed, and stays primary, if no follower can take over.
   Task<Status> transfer_leadership(MonotonicTime deadline);
-  // Ends the recovering state at the operator's risk: acknowledged writes may be lost.
+  // Ends the recovering state at the operator's risk: acknowledged writes may be lost. Changes
+  // nothing while the set has a primary, and then fails if this member is still recovering.
   Task<Status> trust_disk();
+
+  // Call before start(), for a set that another service registers.
+  void set_registry(RegistryReader read_registry);
 
   MemberStatus get_status() const;
   // The last committed membership.

@@ -1,5 +1,6 @@
 #include "replication/control/consensus.h"
 
+#include "replication/control/removal_file.h"
 #include "replication/membership.h"
 
 namespace waybill::replication {
@@ -10,8 +11,12 @@ constexpr int vote_call_timeouts = 64;
 
 Core::Configuration make_configuration(const MemberContext& context) {
   const Options& options = context.options;
-  return {context.name, context.runtime.generate_random(), options.election_timeout,
-          options.get_heartbeat_interval(), options.idle_heartbeat_interval};
+  return {context.name,
+          context.runtime.generate_random(),
+          options.election_timeout,
+          options.get_heartbeat_interval(),
+          options.idle_heartbeat_interval,
+          options.is_initial_set_current};
 }
 
 }  // namespace
@@ -46,12 +51,14 @@ Task<Status> Consensus::start() {
     logged_set_id_ = established.id();
   }
   CO_RETURN_IF_ERROR(co_await hard_state_file_.open());
+  const std::optional<ReplicaSet> removal = co_await read_removal(context_);
   const HardState& hard_state = hard_state_file_.get_durable_state();
   CO_ASSIGN_OR_RETURN(DiskState disk, marker_.open(context_.options.marker_path, hard_state,
                                                    logs_.get_active_log()->get_term_index(),
                                                    context_.applied_position.index));
   core_.start(observe_local_state(), hard_state, std::move(disk));
   refresh_members();
+  if (removal) run_step([&](Core& core) { core.learn_members(*removal); });
   tasks_.spawn(run_hard_state_writes());
   tasks_.spawn(run_ticks());
   co_return Status();
@@ -60,12 +67,15 @@ Task<Status> Consensus::start() {
 LocalState Consensus::observe_local_state() const {
   const Log& log = *logs_.get_active_log();
   LocalState local{.now = context_.runtime.get_monotonic_time(),
+                   .wall_time = context_.runtime.get_wall_time(),
                    .hybrid_time = context_.runtime.get_hybrid_clock().get_time(),
+                   .set_id = get_set_id(),
                    .last_entry = to_entry_id(log.get_last_position()),
                    .durable_index = log.get_durable_index(),
                    .applied_index = context_.applied_position.index,
                    .log_generation = logs_.get_generation(),
-                   .is_staging = logs_.is_staging()};
+                   .is_staging = logs_.is_staging(),
+                   .awaits_registry = context_.awaits_registry};
   listener_.complete_local_state(local);
   return local;
 }
@@ -84,6 +94,7 @@ void Consensus::execute_effects() {
     marker_.update(hard_state_file_.get_durable_state(), logs_.get_active_log()->get_durable_id(),
                    core_.get_commit_index(), core_.get_disk_state());
   }
+  if (effects.removal) tasks_.spawn(write_removal(context_, *std::move(effects.removal)));
   publish_role();
   for (const ReplicaSet& members : effects.memberships) listener_.append_membership(members);
   for (Effects::Message& message : effects.messages) {
@@ -260,7 +271,8 @@ FindPrimaryReply Consensus::describe_primary() const {
   const Follower* follower = core_.find_follower_role();
   if (follower == nullptr || follower->is_primary_ready) reply.set_primary_name(get_primary_name());
   reply.set_term(to_underlying(core_.get_term()));
-  *reply.mutable_replica_set() = committed_members_;
+  *reply.mutable_replica_set() =
+      core_.has_been_removed() ? core_.get_members() : committed_members_;
   return reply;
 }
 
@@ -277,6 +289,10 @@ Status Consensus::check_serving() const {
   }
   if (!context_.is_started || core_.is_recovering()) {
     return make_refusal(ErrorCode::recovering, "is recovering");
+  }
+  if (core_.has_been_removed()) return make_refusal(ErrorCode::recovering, "has been removed");
+  if (core_.may_have_diverged()) {
+    return make_refusal(ErrorCode::recovering, "lacks the entries since its set's recovery");
   }
   return {};
 }

@@ -37,6 +37,7 @@ Result<std::optional<ReplicaSet>> plan_next_step(ReplicaSet members,
     added.set_disk_epoch(disk_epoch);
   } else if (removed != nullptr) {
     members = remove_member(std::move(members), request.removed_name());
+    members.add_removed_names(request.removed_name());
   } else {
     return std::optional<ReplicaSet>();
   }

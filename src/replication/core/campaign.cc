@@ -27,6 +27,7 @@ Duration Core::get_election_delay() const {
 }
 
 bool Core::can_campaign() const {
+  if (local_.awaits_registry && is_recovering() && local_.set_id != 0) return false;
   // A halted member cannot serve, but it may have to pass its log to the others.
   return is_voter(members_, get_name()) && !local_.is_installing &&
          (!local_.is_halted || has_refused_outdated_log_);
@@ -45,10 +46,53 @@ VoteReply Core::make_vote_reply(Term term, const std::string& candidate_name) co
 }
 
 VoteReply Core::handle_vote_request(const VoteRequest& request) {
+  // A member with an empty disk may never campaign, and so learn its last epoch only here.
+  const std::uint64_t epoch = get_disk_epoch(request.members(), get_name());
+  if (disk_.is_trusted_by_operator && epoch > disk_.epoch) observe_disk_epoch(epoch);
   VoteReply reply = make_vote_reply(Term{request.term()}, request.candidate_name());
+  const ReplicaSet* newer_members = find_newer_members(request);
+  if (newer_members != nullptr) *reply.mutable_newer_members() = *newer_members;
   reply.set_is_granted(grant_vote(request));
   reply.set_term(to_underlying(get_term()));
   return reply;
+}
+
+// Returns null unless this member knows a committed membership that the candidate does not.
+const ReplicaSet* Core::find_newer_members(const VoteRequest& request) const {
+  const auto is_newer = [&](const ReplicaSet& known) {
+    if (request.has_members()) {
+      return known.id() == request.members().id() && known.version() > request.members().version();
+    }
+    return known.version() > 0 && request.last_index() > 0 &&
+           find_member(known, request.candidate_name()) == nullptr;
+  };
+  // A log that the candidate's outranks may be of a history that was given up.
+  if (membership_index_ <= commit_index_ && is_newer(logged_members_) &&
+      logged_members_.version() >= members_.version() &&
+      !is_log_current({request.last_index(), Term{request.last_term()}}, local_.last_entry)) {
+    return &logged_members_;
+  }
+  return is_newer(learned_members_) ? &learned_members_ : nullptr;
+}
+
+// A removed member's log lists it for ever. Its comparison with the voters' logs reveals that only
+// while their disks are current.
+bool Core::accepts_members(const VoteRequest& request) const {
+  const ReplicaSet& members = request.members();
+  if (request.has_members() ? members.id() == 0 : request.last_index() == 0) return true;
+  if (find_newer_members(request) != nullptr) return false;
+  if (local_.awaits_registry && is_recovering()) return false;
+  // An empty member has only its configured list. That is the newer one if it lacks the candidate,
+  // and names a member of which the candidate has never heard.
+  const bool has_history = members.version() == 0 || !members.removed_names().empty();
+  if (!configuration_.is_configured_list_current || local_.last_entry.index > 0 ||
+      !request.has_members() || !has_history ||
+      find_member(logged_members_, request.candidate_name()) != nullptr) {
+    return true;
+  }
+  return std::ranges::all_of(logged_members_.members(), [&](const Member& member) {
+    return find_member(members, member.name()) != nullptr || is_removed(members, member.name());
+  });
 }
 
 bool Core::grant_vote(const VoteRequest& request) {
@@ -73,6 +117,7 @@ bool Core::grant_vote(const VoteRequest& request) {
     }
     return false;
   }
+  if (!accepts_members(request)) return false;
   if (request.is_pre_vote()) return true;
   if (voted_name.empty()) set_hard_state({term, request.candidate_name()});
   pre_vote_.reset();
@@ -87,6 +132,8 @@ void Core::request_votes(Term term, bool is_pre_vote) {
   request.set_last_index(local_.last_entry.index);
   request.set_last_term(to_underlying(local_.last_entry.term));
   request.set_is_pre_vote(is_pre_vote);
+  *request.mutable_members() = members_;
+  request.mutable_members()->set_id(local_.set_id);
   for (const Member& member : members_.members()) {
     if (member.name() == get_name() || member.is_learner()) continue;
     effects_.messages.push_back({member.name(), member.address(), request});
@@ -113,13 +160,13 @@ void Core::request_pre_votes() {
 }
 
 void Core::handle_take_over(Term term) {
-  if (find_follower_of(term) != nullptr && can_campaign()) become_candidate();
+  if (find_follower_of(term) != nullptr && can_campaign()) become_candidate(false);
 }
 
-void Core::become_candidate() {
-  set_hard_state({get_successor(get_term()), get_name()});
+void Core::become_candidate(bool is_recovery) {
+  set_hard_state({is_recovery ? choose_recovery_term() : get_successor(get_term()), get_name()});
   become_follower();
-  role_ = Candidate{local_.now};
+  role_ = Candidate{local_.now, is_recovery};
   set_contact_deadline(local_.now + configuration_.election_timeout);
   // This member's vote is synced while the others sync theirs. It counts only afterwards.
   request_votes(get_term(), false);
@@ -129,6 +176,7 @@ void Core::handle_vote_reply(const std::string& voter_name, const VoteRequest& r
                              std::optional<VoteReply> reply) {
   const Term term{request.term()};
   if (reply) observe_term(Term{reply->term()});
+  if (reply && reply->has_newer_members()) learn_members(reply->newer_members());
   Candidate* candidate = std::get_if<Candidate>(&role_);
   Votes* votes = nullptr;
   if (request.is_pre_vote() && pre_vote_ && term == get_successor(get_term())) {
@@ -160,15 +208,22 @@ Tally Core::count_votes(Votes votes) const {
 
 void Core::check_campaign() {
   if (!is_hard_state_durable_ || local_.is_installing) return;
+  // Members without any entry form a set with a new identifier, which has no earlier history.
+  const auto needs_recovery_term = [this](const Tally& tally) {
+    return tally.may_lose_entries && local_.last_entry.index > 0;
+  };
   if (const Candidate* candidate = std::get_if<Candidate>(&role_)) {
     const Tally tally = count_votes(candidate->votes);
-    if (tally.is_won) return become_primary(tally.is_unanimous ? Votes(candidate->votes) : Votes());
+    if (tally.is_won && (candidate->is_recovery || !needs_recovery_term(tally))) {
+      return become_primary(tally.is_unanimous ? Votes(candidate->votes) : Votes(),
+                            candidate->is_recovery);
+    }
   }
   if (!pre_vote_) return;
   const Tally tally = count_votes(pre_vote_->votes);
   pre_vote_->lost_index = tally.lost_index;
   if (tally.lost_index > 0) WAYBILL_PROBE(effects_, "marker_prevented_unanimous_election");
-  if (tally.is_won && can_campaign()) become_candidate();
+  if (tally.is_won && can_campaign()) become_candidate(needs_recovery_term(tally));
 }
 
 std::vector<std::string> Core::list_silent_voters() const {

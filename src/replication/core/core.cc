@@ -10,6 +10,7 @@ namespace waybill::replication {
 Core::Core(Configuration configuration, ReplicaSet members)
     : configuration_(std::move(configuration)),
       random_(configuration_.process_id),
+      logged_members_(members),
       members_(std::move(members)) {}
 
 void Core::start(const LocalState& local, HardState hard_state, DiskState disk) {
@@ -64,6 +65,17 @@ Duration Core::draw_duration(Duration maximum) {
   return Duration(random_() % (maximum.count() + 1));
 }
 
+// The terms of a lost history are unknown, but there is less than one election per microsecond, so
+// the time exceeds them. The hybrid time brings the voters' clocks. If all clocks are behind, the
+// step still exceeds the terms of ordinary elections, and the random part separates two recoveries.
+Term Core::choose_recovery_term() {
+  const Duration time = std::max<Duration>(local_.wall_time.time_since_epoch(),
+                                           std::chrono::seconds(get_seconds(local_.hybrid_time)));
+  const std::uint64_t minimum_term = to_underlying(get_term()) + min_recovery_term_step;
+  return Term{std::max<std::uint64_t>(time / 1us, minimum_term) +
+              random_() % min_recovery_term_step};
+}
+
 void Core::set_hard_state(HardState hard_state) {
   CHECK(hard_state.term > get_term() ||
             (hard_state.term == get_term() && hard_state_.voted_name.empty()),
@@ -89,11 +101,50 @@ void Core::handle_hard_state_sync(const HardState& durable) {
 }
 
 void Core::set_members(ReplicaSet members, LogIndex index) {
-  members_ = std::move(members);
+  logged_members_ = std::move(members);
   membership_index_ = index;
-  observe_disk_epoch(get_disk_epoch(members_, get_name()));
+  select_members();
+  observe_disk_epoch(get_disk_epoch(logged_members_, get_name()));
   if (Primary* primary = std::get_if<Primary>(&role_)) update_followers(*primary);
   advance_role();
+}
+
+void Core::learn_members(const ReplicaSet& members) {
+  const bool is_known =
+      members.id() == learned_members_.id() && members.version() <= learned_members_.version();
+  if (is_known || members.id() == 0 || find_primary_role() != nullptr) return;
+  learned_members_ = members;
+  const std::uint64_t version = members_.version();
+  select_members();
+  if (members_.version() == version) return;
+  // The votes so far were requested from other members.
+  if (std::holds_alternative<Candidate>(role_)) become_follower();
+  pre_vote_.reset();
+  if (!has_been_removed()) return;
+  WAYBILL_PROBE(effects_, "member_learned_its_removal");
+  write_log(LogLevel::warning, "member_removed", "membership version {} does not list {}",
+            members.version(), get_name());
+  effects_.removal = members;
+}
+
+void Core::select_members() {
+  const bool is_outdated = learned_members_.id() == local_.set_id &&
+                           learned_members_.version() > logged_members_.version();
+  members_ = is_outdated && find_primary_role() == nullptr
+                 ? merge_members(logged_members_, learned_members_)
+                 : logged_members_;
+}
+
+bool Core::has_been_removed() const {
+  return members_.version() > logged_members_.version() &&
+         find_member(logged_members_, get_name()) != nullptr &&
+         find_member(members_, get_name()) == nullptr;
+}
+
+bool Core::may_have_diverged() const {
+  const Follower* follower = find_follower_role();
+  return follower != nullptr && !follower->primary_name.empty() &&
+         follows_recovery(local_.last_entry.term, get_term());
 }
 
 std::uint64_t Core::get_known_epoch(const std::string& member_name) const {
@@ -125,11 +176,11 @@ void Core::end_recovery() {
 }
 
 void Core::trust_disk() {
-  if (!is_recovering()) return;
-  write_log(LogLevel::warning, "disk_trusted", "an operator ended the recovery at index {}",
+  write_log(LogLevel::warning, "disk_trusted", "an operator trusts the log through index {}",
             local_.last_entry.index);
   disk_.is_trusted_by_operator = true;
-  ++disk_.epoch;
+  // As the term does, this exceeds every epoch that the member has forgotten.
+  disk_.epoch = std::max(disk_.epoch + 1, to_underlying(get_term()));
   end_recovery();
   if (find_primary_role() != nullptr) append_disk_epoch(get_name(), disk_.epoch);
   if (const Follower* follower = find_follower_role()) send_report(*follower);

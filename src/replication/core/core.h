@@ -21,6 +21,8 @@ namespace waybill::replication {
 // 4. A member ends a recovery only when every other trusted voter has witnessed its new disk
 //    epoch, in the log or in the restart marker.
 // 5. No timeout affects safety, and none invalidates a reply that is on its way.
+// 6. An election that may lose entries has a term above those of every history that it gives up,
+//    although no voter may know them.
 class Core {
  public:
   struct Configuration {
@@ -30,6 +32,8 @@ class Core {
     Duration election_timeout{};
     Duration heartbeat_interval{};
     Duration idle_heartbeat_interval{};
+    // The configured list is updated after a replacement, as the config service's is.
+    bool is_configured_list_current = false;
   };
 
   Core(Configuration configuration, ReplicaSet members);
@@ -47,6 +51,11 @@ class Core {
   void handle_hard_state_sync(const HardState& durable);
   // `members` is the log's last membership, committed or not. `index` is zero if it was trimmed.
   void set_members(ReplicaSet members, LogIndex index);
+  // `members` is committed, and from outside this member's log. Until the log reaches its version,
+  // it decides elections.
+  void learn_members(const ReplicaSet& members);
+  // The first step of trust-disk. The new hard state must be durable before the second.
+  void start_recovery_term() { observe_term(choose_recovery_term()); }
   void trust_disk();
 
   // Inputs from other members. A granted real vote must not be sent before is_hard_state_durable.
@@ -95,6 +104,11 @@ class Core {
   const DiskState& get_disk_state() const { return disk_; }
   bool is_recovering() const { return disk_.is_recovering; }
   const ReplicaSet& get_members() const { return members_; }
+  // The log lists this member, but a newer committed membership does not.
+  bool has_been_removed() const;
+  // The followed primary's history began with a recovery, and this log has none of its entries yet.
+  // The applied state may then belong to a history that was given up.
+  bool may_have_diverged() const;
   LogIndex get_commit_index() const { return commit_index_; }
   // Each returns null in another role.
   const Follower* find_follower_role() const { return std::get_if<Follower>(&role_); }
@@ -127,7 +141,9 @@ class Core {
         {level, event, fmt::format(format, std::forward<Arguments>(arguments)...)});
   }
   Duration draw_duration(Duration maximum);
+  Term choose_recovery_term();
   void set_hard_state(HardState hard_state);
+  void select_members();
   std::uint64_t get_known_epoch(const std::string& member_name) const;
   void observe_disk_epoch(std::uint64_t epoch);
   void end_recovery();
@@ -146,16 +162,18 @@ class Core {
   void set_contact_deadline(MonotonicTime deadline);
   Duration get_election_delay() const;
   bool can_campaign() const;
+  const ReplicaSet* find_newer_members(const VoteRequest& request) const;
+  bool accepts_members(const VoteRequest& request) const;
   bool grant_vote(const VoteRequest& request);
   VoteReply make_vote_reply(Term term, const std::string& candidate_name) const;
   Tally count_votes(Votes votes) const;
   void request_votes(Term term, bool is_pre_vote);
   void request_pre_votes();
-  void become_candidate();
+  void become_candidate(bool is_recovery);
   void check_campaign();
 
   Primary& get_primary_role();
-  void become_primary(const Votes& unanimous_votes);
+  void become_primary(const Votes& unanimous_votes, bool is_recovery);
   void append_membership(ReplicaSet members);
   void append_disk_epoch(const std::string& member_name, std::uint64_t epoch);
   void update_followers(Primary& primary);
@@ -176,7 +194,11 @@ class Core {
   HardState hard_state_;
   bool is_hard_state_durable_ = true;
   DiskState disk_;
-  // Decides elections and quorums.
+  // The log's last membership, or without one the configured list.
+  ReplicaSet logged_members_;
+  // The newest argument of learn_members. It may belong to another set of this name.
+  ReplicaSet learned_members_;
+  // The newer of those two. Decides elections and quorums.
   ReplicaSet members_;
   LogIndex membership_index_ = 0;
   LogIndex commit_index_ = 0;

@@ -30,14 +30,17 @@ LogIndex find_lost_index(EntryId last_entry, const Votes& votes) {
 Tally count_votes(const ReplicaSet& members, const std::string& candidate_name, EntryId last_entry,
                   const Votes& votes) {
   std::size_t trusted_count = 0;
+  std::size_t intact_count = 0;
   std::size_t new_count = 0;
   for (const auto& [name, vote] : votes) {
     if (!vote.is_granted() || !is_voter(members, name)) continue;
     if (!vote.is_recovering()) ++trusted_count;
+    if (!vote.is_recovering() && !vote.is_trusted_by_operator()) ++intact_count;
     // A repeated grant could be for a term that the candidate won and then forgot.
     if (vote.is_new_term()) ++new_count;
   }
   Tally tally;
+  tally.may_lose_entries = intact_count < get_quorum_size(members);
   if (new_count == count_voters(members)) {
     tally.lost_index = find_lost_index(last_entry, votes);
     tally.is_unanimous = tally.lost_index == 0;

@@ -15,6 +15,8 @@ struct Tally {
   bool is_won = false;
   // Every voter granted its vote in a term above its own, and no marker shows a loss.
   bool is_unanimous = false;
+  // No quorum of the granted votes is from disks that are known to hold what they acknowledged.
+  bool may_lose_entries = false;
   // If only restart markers prevent a unanimous win: an index that the set has acknowledged and the
   // candidate lacks. Otherwise zero.
   LogIndex lost_index = 0;

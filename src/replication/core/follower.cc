@@ -37,6 +37,12 @@ void Core::handle_heartbeat(const Heartbeat& heartbeat) {
   if (heartbeat.admission().process_id() == configuration_.process_id) {
     follower->admission = heartbeat.admission();
   }
+  // The set serves without that membership, so a recovery has given it up.
+  if (heartbeat.notice().is_ready() && heartbeat.has_members() &&
+      heartbeat.members().version() < learned_members_.version()) {
+    learned_members_.Clear();
+    select_members();
+  }
   // The log of every primary has each epoch that a member has used, so none is forgotten here.
   if (heartbeat.membership_index() > follower->witnessed_index &&
       heartbeat.members().members_size() <= max_member_count) {
@@ -66,7 +72,8 @@ void Core::observe_notice(Follower& follower, const PrimaryNotice& notice) {
   follower.contact_time = local_.now;
   follower.failure_count = 0;
   follower.round = std::max(follower.round, notice.round());
-  if (notice.report_process_id() == configuration_.process_id && !is_recovering()) {
+  if (notice.report_process_id() == configuration_.process_id && !is_recovering() &&
+      !may_have_diverged()) {
     effects_.lag_sample = {MonotonicTime(Duration(notice.report_time_ns())),
                            HybridTime{notice.hybrid_time()}, notice.commit_index()};
   }

@@ -51,7 +51,7 @@ bool Core::is_available(const FollowerProgress& follower) const {
          follower.silent_since > local_.now - configuration_.election_timeout / 2;
 }
 
-void Core::become_primary(const Votes& unanimous_votes) {
+void Core::become_primary(const Votes& unanimous_votes, bool is_recovery) {
   CHECK(hard_state_.voted_name == get_name() && local_.last_entry.term < get_term(),
         "{} won term {} with vote='{}' and last_term={}", get_name(), get_term(),
         hard_state_.voted_name, local_.last_entry.term);
@@ -59,10 +59,14 @@ void Core::become_primary(const Votes& unanimous_votes) {
             local_.last_entry.index);
   if (is_recovering()) WAYBILL_PROBE(effects_, "recovered_by_unanimous_election");
   ReplicaSet members = members_;
-  set_disk_epoch(members, get_name(), disk_.epoch + (is_recovering() ? 1 : 0));
+  // A lost history may have assigned epochs that no voter knows.
+  const auto get_next_epoch = [&](std::uint64_t epoch) {
+    return std::max(epoch + 1, is_recovery ? to_underlying(get_term()) : 0);
+  };
+  set_disk_epoch(members, get_name(), is_recovering() ? get_next_epoch(disk_.epoch) : disk_.epoch);
   for (const auto& [name, vote] : unanimous_votes) {
     const std::uint64_t epoch = std::max(vote.disk_epoch(), get_disk_epoch(members, name));
-    set_disk_epoch(members, name, epoch + (vote.is_recovering() ? 1 : 0));
+    set_disk_epoch(members, name, vote.is_recovering() ? get_next_epoch(epoch) : epoch);
   }
   pre_vote_.reset();
   campaign_time_ = no_deadline;
@@ -89,7 +93,7 @@ void Core::step_down() {
 void Core::append_membership(ReplicaSet members) {
   local_.last_entry = {local_.last_entry.index + 1, get_term()};
   effects_.memberships.push_back(members);
-  members_ = std::move(members);
+  logged_members_ = members_ = std::move(members);
   membership_index_ = local_.last_entry.index;
   observe_disk_epoch(get_disk_epoch(members_, get_name()));
   update_followers(get_primary_role());

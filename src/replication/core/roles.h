@@ -40,6 +40,8 @@ struct Follower {
 // A member that asks for real votes. One that only asks for pre-votes keeps its role.
 struct Candidate {
   MonotonicTime start_time;
+  // Its term is from Core::choose_recovery_term.
+  bool is_recovery = false;
   Votes votes;
   bool has_refusal = false;
 };

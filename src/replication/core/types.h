@@ -50,7 +50,10 @@ struct DiskState {
 // The member's clocks, log and store at the start of a step.
 struct LocalState {
   MonotonicTime now;
+  WallTime wall_time;
   HybridTime hybrid_time{};
+  // See Consensus::get_set_id.
+  std::uint64_t set_id = 0;
   EntryId last_entry;
   LogIndex durable_index = 0;
   LogIndex applied_index = 0;
@@ -62,6 +65,8 @@ struct LocalState {
   bool is_installing = false;
   // A committed entry fails to apply.
   bool is_halted = false;
+  // See MemberContext::awaits_registry.
+  bool awaits_registry = false;
   // How long the member's own disk or store has delayed its oldest pending work.
   // Duration::max() while the store is damaged or being replaced.
   Duration stall{};
@@ -99,6 +104,8 @@ struct Effects {
   std::optional<LagSample> lag_sample;
   // The primary should transfer its leadership to this follower.
   std::optional<std::string> healthier_name;
+  // To store: a committed membership without this member, which its own log still lists.
+  std::optional<ReplicaSet> removal;
   std::vector<LogRecord> log_records;
   std::vector<std::size_t> probe_indexes;
 };

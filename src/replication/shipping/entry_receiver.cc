@@ -80,6 +80,11 @@ Task<> EntryReceiver::run_pulls(TaskGroup& session_tasks, bool is_first) {
       rebuild_.start(primary_);
       co_return;
     }
+    // The first fragment follows the last entry that both logs hold.
+    if (is_first && reply->previous_index() < get_committed_index()) {
+      stop_diverged_member(reply->previous_index() + 1);
+      co_return end_session();
+    }
     const std::optional<LogIndex> matched_index = accept_fragment(*reply);
     if (!matched_index) {
       WAYBILL_PROBE(context_.runtime, "pull_reply_out_of_order");
@@ -155,13 +160,24 @@ std::optional<LogIndex> EntryReceiver::accept_fragment(PullReply& reply) {
   return append_records(previous.index, std::exchange(partial_, {}).bytes);
 }
 
+LogIndex EntryReceiver::get_committed_index() const {
+  return std::max(logs_.get_pull_log().get_term_index().get_base_index(),
+                  logs_.is_staging() ? 0 : consensus_.get_core().get_commit_index());
+}
+
+void EntryReceiver::stop_diverged_member(LogIndex index) {
+  context_.runtime.stop_on_fatal_error(fmt::format(
+      "the log of primary {} lacks the committed entry {}, which a recovery from a lost majority "
+      "has given up; start this member with an empty data directory to adopt the primary's history",
+      primary_.name, index));
+  has_failed_ = true;
+}
+
 std::optional<LogIndex> EntryReceiver::append_records(LogIndex previous_index,
                                                       std::string_view records) {
   Log& log = logs_.get_pull_log();
   const TermIndex& term_index = log.get_term_index();
-  const LogIndex committed_index =
-      std::max(term_index.get_base_index(),
-               logs_.is_staging() ? 0 : consensus_.get_core().get_commit_index());
+  const LogIndex committed_index = get_committed_index();
   LogIndex index = previous_index;
   bool affects_members = false;
   RecordReader reader(records, 0, network_salt, index + 1);
@@ -171,11 +187,7 @@ std::optional<LogIndex> EntryReceiver::append_records(LogIndex previous_index,
       continue;
     }
     if (index <= committed_index) {
-      context_.runtime.stop_on_fatal_error(fmt::format(
-          "the log of primary {} lacks the committed entry {}, which trust-disk can cause; start "
-          "this member with an empty data directory to adopt the primary's history",
-          primary_.name, index));
-      has_failed_ = true;
+      stop_diverged_member(index);
       return std::nullopt;
     }
     const bool is_conflict = index <= log.get_last_index();

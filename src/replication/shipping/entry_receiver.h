@@ -33,6 +33,9 @@ class EntryReceiver {
   Task<> run_pulls(TaskGroup& session_tasks, bool is_first);
   bool is_session_current() const;
   void end_session();
+  // The pull log's entries through this index must equal the primary's.
+  LogIndex get_committed_index() const;
+  void stop_diverged_member(LogIndex index);
   PullRequest make_request(bool starts_session);
   // Each returns the last index at which the log now equals the primary's, or nullopt if the
   // fragment does not continue the log.

@@ -50,12 +50,19 @@ Duration LagTracker::measure_hybrid_lag() {
   return std::max<std::int64_t>(seconds - get_seconds(current_hybrid_time_) - 1, 0) * 1s;
 }
 
-Duration LagTracker::estimate_lag() {
+bool LagTracker::has_applied_commits() const {
   const Follower* follower = consensus_.get_core().find_follower_role();
-  const bool is_current = follower != nullptr && follower->is_primary_alive &&
-                          !context_.is_rebuilding &&
-                          context_.applied_position.index >= follower->primary_commit_index;
-  if (is_current) return Duration::zero();
+  return follower != nullptr && follower->is_primary_alive && !context_.is_rebuilding &&
+         context_.applied_position.index >= follower->primary_commit_index;
+}
+
+bool LagTracker::is_behind() {
+  return !has_applied_commits() &&
+         measure_lag().value_or(Duration::max()) > context_.options.max_follower_lag;
+}
+
+Duration LagTracker::estimate_lag() {
+  if (has_applied_commits()) return Duration::zero();
   return measure_lag().value_or(context_.runtime.get_monotonic_time() - start_time_);
 }
 

@@ -21,12 +21,17 @@ class LagTracker {
   // For operators: zero while the primary is in contact and all its commits are applied, which
   // measure_lag cannot prove in an idle set.
   Duration estimate_lag();
+  // True until the member has applied a commit index that it learned since its start, and while its
+  // lag exceeds max_follower_lag.
+  bool is_behind();
 
   // Asks the primary for a commit index that covers `time` and everything committed before the
   // call, and waits until it is applied. Concurrent callers share one request.
   Task<Status> catch_up(HybridTime time, MonotonicTime deadline);
 
  private:
+  // True if a live primary has announced no commit that this member has not applied.
+  bool has_applied_commits() const;
   void drop_applied_samples();
   Task<> run_requests();
   Task<Result<LogIndex>> request_commit_index();

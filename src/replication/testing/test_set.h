@@ -70,6 +70,10 @@ class TestSet {
   std::string get_state(const std::string& name) { return get_replica(name).get_status().state(); }
   simulated_runtime::Disk& get_disk(const std::string& name) { return world_.get_host(name).disk; }
 
+  // Both apply to the members that start from now on.
+  Options& get_options() { return options_; }
+  void set_registry(RegistryReader read_registry) { read_registry_ = std::move(read_registry); }
+
   void start_member(const std::string& name);
   void kill_member(const std::string& name);
   void cut_power(const std::string& name);
@@ -104,6 +108,8 @@ class TestSet {
   Task<Status> write_command(std::string command, Duration timeout = 10s);
   // Aborts unless all `count` commands are acknowledged.
   void write_commands(int count, std::size_t size = 10);
+  // Accepts the loss of the commands that have been acknowledged so far.
+  void forget_commands() { acknowledged_commands_.clear(); }
   // Requires every acknowledged command on every running member, and identical members.
   Status check_commands();
 
@@ -113,6 +119,7 @@ class TestSet {
   simulated_runtime::World world_;
   Options options_;
   storage::Options store_options_;
+  RegistryReader read_registry_;
   std::map<std::string, std::unique_ptr<TestMember>> members_;
   simulated_runtime::SimulatedRuntime client_runtime_;
   rpc::Client rpc_client_;

@@ -121,6 +121,7 @@ TestSet::TestSet(Options options, std::uint64_t seed, const storage::Options& st
 void TestSet::start_member(const std::string& name) {
   get_disk(name).get_faults().operations_until_crash = 0;
   members_.emplace(name, std::make_unique<TestMember>(world_, name, options_, store_options_));
+  get_replica(name).set_registry(read_registry_);
 }
 
 void TestSet::kill_member(const std::string& name) {

@@ -1,0 +1,16 @@
+#pragma once
+
+#include <optional>
+
+#include "replication/member_context.h"
+
+// The file in which a removed member keeps the membership that no longer lists it. Its log never
+// receives that entry. Without the file, the member learns of its removal again from a peer.
+namespace waybill::replication {
+
+// Returns nullopt if the file is missing or damaged.
+Task<std::optional<ReplicaSet>> read_removal(const MemberContext& context);
+// Logs a failure.
+Task<> write_removal(const MemberContext& context, ReplicaSet members);
+
+}  // namespace waybill::replication
