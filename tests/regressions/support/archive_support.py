@@ -30,12 +30,11 @@ class Archiver:
     def __exit__(self, *_):
         self.stop()
 
-    def start(self):
+    def start(self, binary=WAYBILL):
         command = [
-            WAYBILL,
+            binary,
             "archive",
-            "--directory",
-            self.cluster.directory,
+            *self.cluster.target_arguments,
             "--output",
             self.archive_directory,
         ]
@@ -81,9 +80,9 @@ class Archiver:
         wait_until(has_reached, f"the archive to reach {required_seconds}", timeout_s)
 
 
-def take_backup(cluster, name="backup"):
+def take_backup(cluster, name="backup", binary=None):
     directory = os.path.join(cluster.root, name)
-    run_waybill("backup", "--directory", cluster.directory, "--output", directory)
+    run_waybill("backup", *cluster.target_arguments, "--output", directory, binary=binary)
     return directory
 
 

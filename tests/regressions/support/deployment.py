@@ -23,7 +23,7 @@ class Node:
 
     def start(self):
         command = [
-            WAYBILL,
+            self.deployment.binary,
             self.role,
             "--name",
             self.name,
@@ -80,11 +80,16 @@ class Node:
 class Deployment:
     """Starts on entry. Exit kills every node and deletes its files, unless KEEP=1."""
 
-    def __init__(self, shard_count=1, router_count=1, uses_groups=False, **settings):
+    def __init__(
+        self, shard_count=1, router_count=1, uses_groups=False, binary=WAYBILL, **settings
+    ):
+        # Of the nodes that are started from now on.
+        self.binary = binary
         self.root = tempfile.mkdtemp(prefix="waybill-case-")
         self.marker_directory = tempfile.mkdtemp(prefix="waybill-case-", dir="/dev/shm")
         self.cluster_id, self.uses_groups = "case", uses_groups
         self.settings_file = os.path.join(self.root, "cluster.toml")
+        self.target_arguments = ["--settings", self.settings_file]
         self.settings = {
             "cache_bytes": "64MiB",
             "marker_directory": self.marker_directory,
