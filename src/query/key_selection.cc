@@ -134,7 +134,8 @@ std::optional<PointKey> select_point_key(DocumentView filter, const ShardKeyPatt
   for (std::size_t index = 0; index < fields.size(); ++index) {
     const ValueView operand = find_equality(filter, fields[index].path);
     if (operand.is_missing()) return std::nullopt;
-    pattern.append_field_key(point.key, index, operand);
+    if (point.key.size() <= document::max_key_bytes)
+      pattern.append_field_key(point.key, index, operand);
     if (!is_hashed_id(fields[index])) ++equality_count;
   }
   if (!point.is_document_key) {
@@ -145,6 +146,8 @@ std::optional<PointKey> select_point_key(DocumentView filter, const ShardKeyPatt
       ++equality_count;
     }
   }
+  if (point.key.size() > document::max_key_bytes)
+    point.key = point.key.substr(0, document::max_key_bytes + 1);
   // Two values can have one hash, so only a hashed `_id`, which the key repeats, is exact.
   const bool is_ambiguous = std::ranges::any_of(
       fields, [](const auto& field) { return field.is_hashed && !is_hashed_id(field); });

@@ -15,7 +15,8 @@
 namespace waybill::query {
 
 struct PointKey {
-  // The document key if is_document_key, otherwise the shard key.
+  // The document key if is_document_key, otherwise the shard key. It is cut after
+  // max_key_bytes + 1 bytes, since no document has a key of that length.
   std::string key;
   bool is_document_key = false;
   // True if the filter says nothing else: every document with this key matches, and the filter is

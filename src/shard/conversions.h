@@ -30,12 +30,13 @@ inline messages::Interval encode_interval(const KeyInterval& interval) {
 }
 
 // Returns a non-empty interval with short bounds that holds the same document keys as the non-empty
-// `interval`. A filter's bound can have megabytes, and a retry record's storage key contains one.
-inline KeyInterval decode_shortened_interval(const messages::Interval& interval) {
+// [min, max). A filter's bound can have megabytes, and a retry record's storage key contains one.
+inline KeyInterval shorten_interval(std::string_view min, std::string_view max) {
   // A comparison with a document key or a range's bound reads no further.
   constexpr std::size_t max_bytes = document::max_key_bytes + 1;
-  KeyInterval shortened{interval.min().substr(0, max_bytes), interval.max().substr(0, max_bytes)};
-  if (interval.max().size() > max_bytes) shortened.max.push_back('\0');
+  KeyInterval shortened{std::string(min.substr(0, max_bytes)),
+                        std::string(max.substr(0, max_bytes))};
+  if (max.size() > max_bytes) shortened.max.push_back('\0');
   return shortened;
 }
 
@@ -44,7 +45,8 @@ inline std::vector<KeyInterval> decode_intervals(const IntervalMessages& encoded
   std::vector<KeyInterval> intervals;
   intervals.reserve(encoded.size());
   for (const messages::Interval& interval : encoded) {
-    if (interval.min() < interval.max()) intervals.push_back(decode_shortened_interval(interval));
+    if (interval.min() < interval.max())
+      intervals.push_back(shorten_interval(interval.min(), interval.max()));
   }
   document::normalize_intervals(intervals);
   return intervals;

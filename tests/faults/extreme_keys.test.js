@@ -7,7 +7,7 @@ import { BSON, MaxKey } from 'mongodb';
 import { startCluster } from '../harness/cluster.js';
 import { runProcess, waybillBinary } from '../harness/process.js';
 import { createShardedCollection, listRanges, moveRange } from '../harness/sharding.js';
-import { encodeMessage, sendRawMessage } from '../harness/wire.js';
+import { encodeMessage, openCommandConnection, sendRawMessage } from '../harness/wire.js';
 import { encodeValue, RawValue } from '../hostile/encoding.js';
 
 let cluster;
@@ -191,4 +191,34 @@ test('a change stream looks up a document whose shard key is undefined', async (
   assert.equal(await stream.tryNext(), null);
   await collection.updateOne({ _id: 1 }, { $set: { status: 'sent' } });
   assert.equal((await stream.next()).fullDocument.status, 'sent');
+});
+
+test('the records of a multi-document write with many long keys fit the log', async () => {
+  const collection = client.db('test').collection('long_bounds');
+  await collection.insertOne({ _id: 'z' });
+  // A zero byte takes two bytes of a key, and a hint keeps the router from dividing the list.
+  const ids = listNumbers(2200).map((number) => String(number).padEnd(8100, '\0'));
+  const deletes = [{ q: { _id: { $in: [...ids, 'z'] } }, limit: 0, hint: { _id: 1 } }];
+  const command = encodeValue({ delete: 'long_bounds', deletes, $db: 'test' });
+  const reply = await sendRawMessage(cluster.basePort, encodeMessage(command), {
+    timeoutMs: 120_000,
+  });
+  assert.equal(BSON.deserialize(reply).n, 1);
+});
+
+test('the error of a write without the shard key is recorded for its retry', async (context) => {
+  const collection = await createShardedCollection(client, 'test.hinted', { k: 1 }, [{ k: 0 }]);
+  await collection.insertOne({ k: 1, label: 'a' });
+  const { socket, runCommand } = await openCommandConnection(cluster.basePort);
+  context.after(() => socket.destroy());
+  const command = {
+    delete: 'hinted',
+    deletes: [{ q: { label: 'a' }, limit: 1, hint: 'label_1' }],
+    lsid: { id: new BSON.UUID() },
+    txnNumber: BSON.Long.ONE,
+  };
+  assert.equal((await runCommand(command)).writeErrors[0].code, 2);
+  await collection.createIndex({ label: 1 });
+  assert.equal((await runCommand(command)).writeErrors?.[0].code, 2);
+  assert.equal(await collection.countDocuments(), 1);
 });

@@ -1,4 +1,5 @@
-// No reply exceeds MongoDB's limit of 16 MiB and 32 KiB, which the generator's client checks.
+// Only a list of upserted ids makes a reply exceed MongoDB's limit of 16 MiB and 32 KiB. The
+// generator's client checks that.
 import assert from 'node:assert/strict';
 import { after, before, test } from 'node:test';
 import { startCluster } from '../harness/cluster.js';
@@ -30,16 +31,27 @@ test('explain refuses a plan that does not fit', async () => {
   assert.equal((await client.runCommand({ explain: { find: 'parcels', filter } })).code, 10334);
 });
 
-test('upserts whose ids do not fit fail without the label NoWritesPerformed', async () => {
-  const updates = makeArray(1200, (index) => ({
-    q: { _id: String(index).padEnd(15_000, 'x') },
-    u: {},
-    upsert: true,
-  }));
-  const { code, errorLabels } = await client.runCommand({ update: 'upserted', updates });
-  assert.deepEqual([code, errorLabels], [10334, undefined]);
-  assert.equal((await client.requireCommand({ count: 'upserted' })).n, updates.length);
-});
+for (const ordered of [true, false]) {
+  test(`a reply lists each applied upsert, and the others fail (ordered: ${ordered})`, async () => {
+    const update = `upserted_${ordered}`;
+    const updates = makeArray(2600, (index) => ({
+      q: { _id: String(index).padEnd(15_000, 'x') },
+      u: {},
+      upsert: true,
+    }));
+    const { n, upserted, writeErrors } = await client.runCommand({ update, updates, ordered });
+    assert.ok(n > 2300, `n=${n}`);
+    assert.deepEqual(
+      upserted,
+      makeArray(n, (index) => ({ index, _id: updates[index].q._id })),
+    );
+    assert.deepEqual(
+      writeErrors.map(({ index, code }) => [index, code]),
+      makeArray(ordered ? 1 : updates.length - n, (offset) => [n + offset, 10334]),
+    );
+    assert.equal((await client.requireCommand({ count: update })).n, n);
+  });
+}
 
 test('findAndModify returns a document and an upserted id of the largest sizes', async () => {
   const { value, lastErrorObject } = await client.requireCommand({

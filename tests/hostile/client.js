@@ -74,7 +74,10 @@ export function findPayload(document, ...path) {
  * @returns {Reply}
  */
 export function checkReply(bytes, hasInvalidText) {
-  if (bytes.length > maxReplyBytes) throw new Finding('malformed reply', `${bytes.length} bytes`);
+  // The ids of applied upserts must be reported, so only they may take a reply past the limit.
+  const upsertedBytes = bytes.length > maxReplyBytes ? findPayload(bytes, 'upserted')?.length : 0;
+  if (bytes.length - (upsertedBytes ?? 0) > maxReplyBytes || bytes.length > 48_000_000 - 21)
+    throw new Finding('malformed reply', `${bytes.length} bytes`);
   let reply;
   try {
     reply = BSON.deserialize(bytes, {

@@ -34,6 +34,7 @@ Task<std::optional<ShardSizes>> request_sizes(Context& context, Dispatcher& disp
     DataSize& size = sizes[owners[index]];
     size.count = static_cast<std::int64_t>(replies[index]->document_count());
     size.bytes = static_cast<std::int64_t>(replies[index]->document_bytes());
+    size.max_excess_count = static_cast<std::int64_t>(replies[index]->max_excess_count());
     for (const auto& index_size : replies[index]->indexes()) {
       size.index_bytes[index_size.name()] = static_cast<std::int64_t>(index_size.entry_bytes());
     }
@@ -102,6 +103,7 @@ Task<Result<Documents>> run_data_distribution_stage(Context& context) {
 DataSize& DataSize::operator+=(const DataSize& other) {
   count += other.count;
   bytes += other.bytes;
+  max_excess_count += other.max_excess_count;
   for (const auto& [name, entry_bytes] : other.index_bytes) index_bytes[name] += entry_bytes;
   return *this;
 }

@@ -16,6 +16,8 @@ struct DataSize {
   std::int64_t bytes = 0;
   // By index name. Empty unless requested.
   std::map<std::string, std::int64_t> index_bytes;
+  // By how much `count` may be too high after a failover.
+  std::int64_t max_excess_count = 0;
 
   DataSize& operator+=(const DataSize& other);
   std::int64_t sum_index_bytes() const;

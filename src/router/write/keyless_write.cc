@@ -31,7 +31,8 @@ class KeylessAttempt {
 
  private:
   messages::LocateRequest make_locate_request(const IntervalSet& intervals) const;
-  // Returns true if every shard answered and none knows an outcome or a higher attempt.
+  // Returns true if every shard answered and none knows an outcome or a higher attempt. An answer
+  // may be statement_error_.
   Task<bool> locate_candidate(const IntervalSet& intervals);
   bool accept_location(Result<messages::LocateReply> reply);
   void set_target(const IntervalSet& intervals, messages::Statement& message);
@@ -48,6 +49,8 @@ class KeylessAttempt {
   std::uint64_t attempt_ = 0;
   // The match with the lowest sort key so far.
   std::optional<messages::LocateReply> candidate_;
+  // Such as a hint that names no index. It is the result only if no shard has a recorded one.
+  std::optional<Error> statement_error_;
 };
 
 Task<Status> KeylessAttempt::run_attempt() {
@@ -70,12 +73,15 @@ Task<Status> KeylessAttempt::run_attempt() {
   // The table changes in place, and a shard that gained its first range meanwhile was not asked.
   if (view_.table->get_position() != position_) co_return {};
   dispatcher_.exclude_attempt_time();
-  if (statement_.is_upsert) {
-    set_result(messages::make_failed_result(make_error(
+  if (statement_.is_upsert && !statement_error_) {
+    statement_error_ = make_error(
         ErrorCode::shard_key_not_found,
         "the filter of an upsert on {} must have an equality on each field of the shard key {}",
         context_.request.collection_name,
-        document::format_value(view_.pattern->get_document().as_value()))));
+        document::format_value(view_.pattern->get_document().as_value()));
+  }
+  if (statement_.is_upsert) {
+    set_result(messages::make_failed_result(*std::move(statement_error_)));
     co_return {};
   }
 
@@ -96,7 +102,11 @@ Task<Status> KeylessAttempt::run_attempt() {
     record_conflict("the document changed between its look-up and its write");
   } else {
     context_.observe_operation_time(reply->operation_time());
-    set_result(std::move(*reply->mutable_results(0)));
+    messages::StatementResult& result = *reply->mutable_results(0);
+    // See messages::Statement.error.
+    if (message.has_error() && !result.has_error() && result.count() == 0)
+      *result.mutable_error() = message.error();
+    set_result(std::move(result));
   }
   co_return {};
 }
@@ -144,11 +154,10 @@ bool KeylessAttempt::accept_location(Result<messages::LocateReply> reply) {
     const Error& error = reply.error();
     if (is_internal_code(error.code) || error.outcome_unknown || statement_.is_in_doubt) {
       dispatcher_.record_failure(std::move(reply).error());
-    } else {
-      // Such as a hint that names no index.
-      set_result(messages::make_failed_result(error));
+      return false;
     }
-    return false;
+    if (!statement_error_) statement_error_ = error;
+    return true;
   }
   context_.observe_operation_time(reply->operation_time());
   if (reply->higher_attempt() != 0) {
@@ -166,7 +175,9 @@ bool KeylessAttempt::accept_location(Result<messages::LocateReply> reply) {
 }
 
 void KeylessAttempt::set_target(const IntervalSet& intervals, messages::Statement& message) {
-  if (candidate_) {
+  // An error is recorded too, so that a delayed attempt of another router cannot apply after it.
+  if (statement_error_) *message.mutable_error() = messages::encode_write_error(*statement_error_);
+  if (candidate_ && !statement_error_) {
     message.set_key(candidate_->key());
   } else {
     message.set_kind(messages::STATEMENT_KIND_NO_MATCH);

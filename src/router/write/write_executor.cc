@@ -24,6 +24,19 @@ struct ShardBatch {
 };
 using ShardBatches = absl::InlinedVector<ShardBatch, 1>;
 
+// The reply must list the `_id` of each upsert. An upsert is refused once those of the earlier
+// statements exceed this, which leaves room for a write error of every statement.
+constexpr std::size_t max_upserted_bytes = 36'000'000;
+static_assert(max_upserted_bytes + 10 * mebibyte < wire::max_message_bytes);
+
+// Returns the size of the statement's element of `upserted`, or its estimated maximum.
+std::size_t count_upserted_bytes(const WriteStatement& statement) {
+  constexpr std::size_t element_overhead_bytes = 20;
+  if (!statement.result) return statement.is_upsert ? 2 * document::max_key_bytes : 0;
+  const std::string& id = statement.result->upserted_id();
+  return id.empty() ? 0 : id.size() + element_overhead_bytes;
+}
+
 // Returns the syntax error of an update or a delete. The order decides which one is reported, and
 // is MongoDB's.
 Status compile_statement(const messages::Statement& statement, const query::QueryContext& context) {
@@ -66,6 +79,8 @@ class WriteExecutor {
   // Moves first_pending_index_ past finished statements. Returns false if none remains to run.
   bool advance_to_pending();
   Result<ShardBatches> plan_round(const CollectionView& view);
+  // Fails the next pending upserts, for whose `_id`s the reply has no room.
+  Status refuse_upserts();
   // Returns the statement's owner, or nullopt if it needs a protocol across shards. Sets
   // needs_revalidation_ if it fails with an error that a current table may not give.
   Result<std::optional<ShardId>> target_statement(const CollectionView& view, std::size_t index,
@@ -88,6 +103,8 @@ class WriteExecutor {
   WriteCommand& command_;
   Dispatcher dispatcher_;
   std::size_t first_pending_index_ = 0;
+  // Of the statements before first_pending_index_.
+  std::size_t upserted_bytes_ = 0;
   messages::ErrorSizeLimit error_size_limit_;
   // Set once the first pending statement, if it is large, has waited for its turn.
   std::optional<LargeStatementQueues::Permit> large_permit_;
@@ -153,6 +170,7 @@ bool WriteExecutor::advance_to_pending() {
     large_permit_.reset();
     if (command_.is_ordered && statement.result->has_error()) return false;
     error_size_limit_.limit_error(*statement.result);
+    upserted_bytes_ += count_upserted_bytes(statement);
   }
   return false;
 }
@@ -165,9 +183,17 @@ Result<ShardBatches> WriteExecutor::plan_round(const CollectionView& view) {
   planned_bytes_ = 0;
   std::size_t statement_count = 0;
   std::size_t bytes = 0;
+  std::size_t upserted_bytes = upserted_bytes_;
   for (std::size_t index = first_pending_index_; index < command_.statements.size(); ++index) {
     WriteStatement& statement = command_.statements[index];
+    const bool is_reply_full = upserted_bytes > max_upserted_bytes;
+    upserted_bytes += count_upserted_bytes(statement);
     if (statement.result) continue;
+    // A refusal depends only on recorded results, so a retry refuses the same statements.
+    if (is_reply_full && statement.is_upsert) {
+      if (index == first_pending_index_) RETURN_IF_ERROR(refuse_upserts());
+      break;
+    }
     if (index > first_pending_index_ && is_large(statement)) break;
     auto message = std::make_unique<messages::Statement>();
     const Result<std::optional<ShardId>> target = target_statement(view, index, *message);
@@ -197,6 +223,24 @@ Result<ShardBatches> WriteExecutor::plan_round(const CollectionView& view) {
     }
   }
   return round;
+}
+
+Status WriteExecutor::refuse_upserts() {
+  const messages::StatementResult result = messages::make_failed_result(make_error(
+      ErrorCode::bson_object_too_large,
+      "the _id values of this command's earlier upserts exceed {} bytes; use smaller batches",
+      max_upserted_bytes));
+  const std::size_t end_index = std::min(
+      command_.statements.size(),
+      first_pending_index_ +
+          (command_.is_ordered ? 1 : context_.services.options.write_round_statement_count));
+  for (std::size_t index = first_pending_index_; index < end_index; ++index) {
+    WriteStatement& statement = command_.statements[index];
+    if (statement.result || !statement.is_upsert) continue;
+    if (statement.is_in_doubt) return make_doubt_error();
+    statement.result = result;
+  }
+  return {};
 }
 
 Result<std::optional<ShardId>> WriteExecutor::target_statement(const CollectionView& view,

@@ -47,7 +47,7 @@ Result<CompiledStatement::Effect> CompiledStatement::evaluate(const Schema& sche
   RETURN_IF_ERROR(compile());
   if (document) {
     if (input_ == Input::match) return apply_to_match(schema, document);
-    ASSIGN_OR_RETURN(const bool is_match, matcher_.matches(DocumentView(*document)));
+    ASSIGN_OR_RETURN(const bool is_match, match_candidate(schema, DocumentView(*document)));
     if (is_match) return apply_to_match(schema, document);
   }
   if (update_ && statement_->is_upsert()) return build_upsert(schema);
@@ -55,6 +55,18 @@ Result<CompiledStatement::Effect> CompiledStatement::evaluate(const Schema& sche
   // After a look-up another document may match, so "no match" is not this shard's to decide.
   effect.result.set_is_attempt_void(statement_->attempt() != 0);
   return effect;
+}
+
+Result<bool> CompiledStatement::match_candidate(const Schema& schema, DocumentView document) const {
+  if (!statement_->hint().empty()) {
+    ASSIGN_OR_RETURN(const Index* const index,
+                     schema.indexes.find_restricting_index(make_plan_request()));
+    if (index != nullptr) {
+      ASSIGN_OR_RETURN(const bool is_indexed, index->contains_document(document));
+      if (!is_indexed) return false;
+    }
+  }
+  return matcher_.matches(document);
 }
 
 Result<CompiledStatement::Effect> CompiledStatement::apply_to_match(

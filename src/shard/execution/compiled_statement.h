@@ -51,6 +51,8 @@ class CompiledStatement {
   Result<Effect> evaluate(const Schema& schema, const storage::Value& document);
 
  private:
+  // Evaluates the filter and the hint.
+  Result<bool> match_candidate(const Schema& schema, document::DocumentView document) const;
   Result<Effect> apply_to_match(const Schema& schema, const storage::Value& document) const;
   Result<Effect> build_upsert(const Schema& schema) const;
   Status return_document(const storage::Value& old_document, Effect& effect) const;

@@ -343,7 +343,8 @@ Status DocumentCursor::visit_document(Batch& batch, std::string_view key,
   std::optional<query::WorkBudget> budget;
   if (!batch.is_last_read && !has_fast_visits_) budget.emplace(Scheduler::get_quantum());
   const auto is_slow = [&] { return budget && query::WorkBudget::is_exhausted(); };
-  const Result<bool> is_match = matcher_.matches(DocumentView(document));
+  Result<bool> is_match = is_in_restricting_index(document);
+  if (is_match.ok() && *is_match) is_match = matcher_.matches(DocumentView(document));
   if (is_slow()) return batch.defer_slow_document();
   ++examined_document_count_;
   batch.byte_count += document.size();
@@ -355,6 +356,11 @@ Status DocumentCursor::visit_document(Batch& batch, std::string_view key,
   ASSIGN_OR_RETURN(const bool should_continue, std::move(visit));
   batch.is_ended = !should_continue;
   return {};
+}
+
+Result<bool> DocumentCursor::is_in_restricting_index(std::string_view document) const {
+  if (plan_.restricting_index == nullptr) return true;
+  return plan_.restricting_index->contains_document(DocumentView(document));
 }
 
 const std::vector<KeyInterval>& DocumentCursor::get_entry_intervals() const {
@@ -380,7 +386,8 @@ Result<bool> DocumentCursor::is_in_last_batch(std::string_view key,
     ASSIGN_OR_RETURN(entry, find_first_entry(key, document));
   }
   if (!entry || !remaining_before_batch_.contains(*entry)) return false;
-  return is_complete_ || !remaining_.contains(*entry);
+  if (!is_complete_ && remaining_.contains(*entry)) return false;
+  return is_in_restricting_index(document);
 }
 
 }  // namespace waybill::shard

@@ -123,6 +123,8 @@ class DocumentCursor {
                                    std::string_view document_key) const;
   Result<storage::Value> fetch_document(Batch& batch, std::string_view key) const;
   Status visit_document(Batch& batch, std::string_view key, std::string_view document);
+  // True if ScanPlan::restricting_index is null or has the document.
+  Result<bool> is_in_restricting_index(std::string_view document) const;
   const std::vector<KeyInterval>& get_entry_intervals() const;
   Result<std::optional<std::string>> find_first_entry(std::string_view key,
                                                       std::string_view document) const;

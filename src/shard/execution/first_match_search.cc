@@ -56,9 +56,14 @@ Result<FirstMatchSearch::Match> FirstMatchSearch::find_best_match() {
       const MatchBatch::Matches matches,
       batch_.get_latest_matches({}, std::bind_front(&FirstMatchSearch::match_document, this)));
   Match best = earlier_match_;
+  // Of equal sort keys, the one that the scan visits first is best, as in a find.
+  const bool is_descending = cursor_->get_plan().direction == document::Direction::descending;
   for (const auto& [key, document] : matches) {
     ASSIGN_OR_RETURN(std::string sort_key, sort_.get_sort_key(DocumentView(*document)));
-    if (best.key.empty() || sort_key < best.sort_key) best = {key, std::move(sort_key), document};
+    if (best.key.empty() || sort_key < best.sort_key ||
+        (is_descending && sort_key == best.sort_key && key > best.key)) {
+      best = {key, std::move(sort_key), document};
+    }
   }
   return best;
 }

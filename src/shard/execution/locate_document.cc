@@ -18,11 +18,14 @@ std::shared_ptr<const messages::WriteRequest> take_query(messages::LocateRequest
   return query;
 }
 
+// Sets `statement_status` if the statement fails. Like any reply, that asserts that the shard has
+// no record of the statement and refuses its lower attempts.
 Task<Result<messages::LocateReply>> search_document(WriteCommand& command,
                                                     const messages::LocateRequest& request,
-                                                    std::shared_ptr<CompiledStatement> statement) {
+                                                    std::shared_ptr<CompiledStatement> statement,
+                                                    Status& statement_status) {
   WriteContext& context = command.get_context();
-  CO_RETURN_IF_ERROR(co_await compile_statement(context, statement));
+  const Status syntax = co_await compile_statement(context, statement);
   FirstMatchSearch search(context, statement);
 
   // The attempt must reach every owner of every key, so any fence delays the request.
@@ -43,9 +46,14 @@ Task<Result<messages::LocateReply>> search_document(WriteCommand& command,
       return {};
     }
     session.raise_attempt(request.attempt());
-    ASSIGN_OR_RETURN(auto match,
-                     search.evaluate(command.get_write_batch(), collection, search_access));
-    if (match) {
+    auto outcome = syntax.ok()
+                       ? search.evaluate(command.get_write_batch(), collection, search_access)
+                       : syntax.error();
+    if (!outcome.ok()) {
+      if (!command.is_statement_error(outcome.error())) return std::move(outcome).error();
+      statement_status = std::move(outcome).error();
+      reply.emplace();
+    } else if (std::optional<FirstMatchSearch::Match>& match = *outcome) {
       reply.emplace().set_key(std::move(match->key));
       reply->set_sort_key(std::move(match->sort_key));
     }
@@ -71,8 +79,16 @@ Task<Result<messages::LocateReply>> locate_document(WriteContext& context,
   auto statement = std::make_shared<CompiledStatement>(
       std::shared_ptr<const messages::Statement>(query, &query->statements(0)),
       command.get_query_context(), CompiledStatement::Input::match);
-  Result<messages::LocateReply> reply = co_await search_document(command, request, statement);
+  Status statement_status;
+  Result<messages::LocateReply> reply =
+      co_await search_document(command, request, statement, statement_status);
   release_statement(context, statement);
+  if (reply.ok()) {
+    CO_RETURN_IF_ERROR(std::move(statement_status));
+  } else if (!is_internal_code(reply.error().code)) {
+    // The router would take it for the statement's error, although this shard may have a record.
+    reply.error().outcome_unknown = true;
+  }
   co_return reply;
 }
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <limits>
 
+#include "base/work_sizes.h"
 #include "messages/write_error.h"
 #include "query/work_budget.h"
 #include "shard/execution/document_writer.h"
@@ -38,16 +39,15 @@ class MultiWrite {
     const auto step = [&](const Collection& collection, WriteSession& session) {
       return run_step(collection, session, get_covered_intervals(collection, access));
     };
+    planning_status_ = co_await compile_statement(context_, compiled_);
     while (true) {
-      Status status = co_await command_.run_step(access, step);
-      if (status.ok() && cursor_.is_deferred()) {
+      CO_RETURN_IF_ERROR(co_await command_.run_step(access, step));
+      if (cursor_.is_deferred()) {
         planning_status_ = co_await cursor_.open_in_background();
-        if (planning_status_.ok()) continue;
+        continue;
       }
-      if (!planning_status_.ok()) co_return messages::make_failed_result(planning_status_.error());
-      CO_RETURN_IF_ERROR(std::move(status));
       if (result_) {
-        cursor_->add_profile(reply);
+        if (cursor_.is_open()) cursor_->add_profile(reply);
         co_return *std::move(result_);
       }
       if (std::exchange(is_batch_unfinished_, false)) continue;
@@ -69,12 +69,12 @@ class MultiWrite {
     const bool is_planned = cursor_.is_open_for(collection);
     if (is_planned && !has_batch_) return {};
     // Records cover document keys, so another order serves only if one batch finds every match.
-    if (!is_planned || (!cursor_->is_complete() && !is_in_key_order())) {
+    if (planning_status_.ok() && (!is_planned || (!cursor_->is_complete() && !is_in_key_order()))) {
       using enum StatementCursor::Order;
       planning_status_ = cursor_.open(collection, intervals, is_planned ? by_key : planned);
       has_batch_ = false;
       unrecorded_key_.clear();
-      return {};
+      if (planning_status_.ok()) return {};
     }
     ASSIGN_OR_RETURN(StatementResult result, apply_batch(collection, session, intervals));
     // The next step finds this one's counts in its records.
@@ -84,6 +84,7 @@ class MultiWrite {
 
   // Returns the latest matches. With a slow filter, every changed document is returned.
   Result<MatchBatch::Matches> find_candidates() {
+    RETURN_IF_ERROR(Status(planning_status_));
     const auto may_match = [&](const std::string& /*key*/,
                                const storage::Value& document) -> Result<bool> {
       if (is_filter_slow_) return true;
@@ -115,6 +116,11 @@ class MultiWrite {
 
     for (KeyInterval& piece : document::subtract_interval_sets(intervals, skipped)) {
       if (total.has_error()) break;
+      // Each piece has a record with its bounds, also if it has no match.
+      if (write_batch_.get_staged_bytes() >= work_sizes::batch_bytes) {
+        end = piece.min;
+        break;
+      }
       StatementResult result;
       const std::string piece_max = piece.max;
       if (!matches.ok()) result = messages::make_failed_result(matches.error());
@@ -178,6 +184,8 @@ class MultiWrite {
   MatchBatch batch_;
   // batch_ is of the current cursor.
   bool has_batch_ = false;
+  // A failure leaves the cursor closed. A step records it like a filter's, so that the result has
+  // the counts of earlier steps and requests, and no duplicate request writes more.
   Status planning_status_;
   bool is_filter_slow_ = false;
   std::optional<StatementResult> result_;
@@ -194,8 +202,6 @@ class MultiWrite {
 Task<Result<StatementResult>> execute_multi_write(WriteCommand& command,
                                                   std::shared_ptr<CompiledStatement> statement,
                                                   messages::WriteReply& reply) {
-  Status syntax = co_await compile_statement(command.get_context(), statement);
-  if (!syntax.ok()) co_return messages::make_failed_result(std::move(syntax).error());
   MultiWrite write(command, std::move(statement));
   co_return co_await write.execute(reply);
 }

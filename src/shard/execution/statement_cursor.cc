@@ -9,8 +9,7 @@ Result<DocumentCursor> open_cursor(const CompiledStatement& statement, const Col
                                    std::vector<KeyInterval> intervals,
                                    StatementCursor::Order order) {
   PlanRequest request = statement.make_plan_request();
-  if (order == StatementCursor::Order::by_key)
-    request = {.filter = request.filter, .required_index_id = 0};
+  request.requires_key_order = order == StatementCursor::Order::by_key;
   return DocumentCursor::open(collection, std::move(intervals), statement.get_matcher(), request);
 }
 

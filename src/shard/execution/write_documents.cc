@@ -39,6 +39,16 @@ Status validate_request(const messages::WriteRequest& request) {
   return {};
 }
 
+// For a statement by key, which has no plan. Fails unless `hint` is empty or names a usable index.
+Status check_hint(const Collection& collection, std::string_view hint) {
+  if (hint.empty()) return {};
+  const auto& building_ids = collection.record.building_index_ids();
+  RETURN_IF_ERROR(collection.schema->indexes.find_restricting_index(
+      {.hint = get_hint(hint),
+       .unusable_index_ids = {building_ids.data(), building_ids.data() + building_ids.size()}}));
+  return {};
+}
+
 // Executes the statements of one request, in order, in as few log entries as their sizes allow.
 class StatementBatch {
  public:
@@ -224,7 +234,10 @@ class StatementBatch {
       result.set_count(1);
     } else if (statement.kind() == messages::STATEMENT_KIND_RECORD_VALUE) {
       result.set_document(statement.document());
-    } else if (statement.kind() != messages::STATEMENT_KIND_NO_MATCH) {
+    } else if (statement.kind() == messages::STATEMENT_KIND_NO_MATCH) {
+      if (statement.has_error()) *result.mutable_error() = statement.error();
+    } else {
+      RETURN_IF_ERROR(check_hint(collection, statement.hint()));
       ASSIGN_OR_RETURN(storage::Value document,
                        write_batch_.read(collection.schema->make_document_key(key)));
       has_large_document_ = document && document->size() > context_.options.slice_bytes;

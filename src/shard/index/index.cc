@@ -30,7 +30,8 @@ constexpr ErrorCode array_in_hashed_index{16766};
 Result<std::string> encode_row(const query::IndexSpecification& index,
                                std::span<const ValueView> row) {
   std::string key;
-  for (std::size_t position = 0; position < row.size(); ++position) {
+  for (std::size_t position = 0; position < row.size() && key.size() <= document::max_key_bytes;
+       ++position) {
     const ValueView value = row[position];
     if (index.fields[position].is_hashed) {
       const std::int64_t hash =
@@ -185,6 +186,15 @@ Result<std::vector<std::string>> Index::get_keys(DocumentView document) const {
                    program_->pattern.extract_document_key(document));
   keys.emplace_back(multikey_marker_prefix).append(document_key);
   return keys;
+}
+
+Result<bool> Index::contains_document(DocumentView document) const {
+  ASSIGN_OR_RETURN(const bool is_included,
+                   query::MatchEvaluator().match_document(program_->partial_filter, document));
+  if (!is_included || !program_->specification.is_sparse) return is_included;
+  ASSIGN_OR_RETURN(const query::PathValues values,
+                   query::extract_path_values(document, program_->paths));
+  return !std::ranges::all_of(values.cells, &ValueView::is_missing);
 }
 
 std::optional<KeyDifference> Index::compare_array_keys(DocumentView old_document,

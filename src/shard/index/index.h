@@ -48,6 +48,8 @@ class Index {
   // Returns the index keys of `document`, sorted and distinct; none if the index omits it. No key
   // of an index is a prefix of another. Fails on parallel arrays or an oversized key.
   Result<std::vector<std::string>> get_keys(document::DocumentView document) const;
+  // True if the index has an entry of `document`.
+  Result<bool> contains_document(document::DocumentView document) const;
   // Returns the difference between the results of get_keys for two versions of a document, and
   // encodes only the keys that differ. Returns nullopt unless get_keys succeeds for both, and both
   // take their keys from an array in the same way.

@@ -89,7 +89,22 @@ Result<const Index*> IndexSet::resolve_hint(const PlanRequest& request) const {
                     document::format_value(request.hint));
 }
 
+Result<const Index*> IndexSet::find_restricting_index(const PlanRequest& request) const {
+  if (!has_hint(request.hint)) return nullptr;
+  ASSIGN_OR_RETURN(const Index* const index, resolve_hint(request));
+  if (index == nullptr) return nullptr;
+  const IndexSpecification& specification = index->get_specification();
+  return specification.is_sparse || !specification.partial_filter.empty() ? index : nullptr;
+}
+
 Result<ScanPlan> IndexSet::plan_scan(const PlanRequest& request) const {
+  if (request.requires_key_order) {
+    ASSIGN_OR_RETURN(ScanPlan plan, plan_scan({.filter = request.filter,
+                                               .unusable_index_ids = request.unusable_index_ids,
+                                               .required_index_id = 0}));
+    ASSIGN_OR_RETURN(plan.restricting_index, find_restricting_index(request));
+    return plan;
+  }
   const query::WorkBudget budget;
   const ValueView natural_direction = get_natural_direction(request.hint);
   ASSIGN_OR_RETURN(const query::Sort sort,

@@ -32,6 +32,9 @@ struct PlanRequest {
   // Set when a scan continues: the plan must use this index (zero: document key order), with the
   // bounds and direction of the first batch, or fail with query_plan_killed.
   std::optional<std::uint64_t> required_index_id;
+  // The plan must scan in ascending order of document keys. `sort` is ignored, and `hint` only sets
+  // ScanPlan::restricting_index.
+  bool requires_key_order = false;
   bool explain = false;
 };
 
@@ -53,6 +56,8 @@ struct ScanPlan {
   // Without an index: the branches of an $or, each with an index or with intervals of document
   // keys. Every match is found by one of them, so the scan may skip all other documents.
   std::vector<ScanPlan> branches;
+  // Without an index: a hinted sparse or partial index. The scan skips the documents that it omits.
+  const Index* restricting_index = nullptr;
   // BSON, if requested: the winning plan.
   std::string explanation;
 };
@@ -67,6 +72,10 @@ class IndexSet {
 
   // Depends only on the metadata and the request, so that all shards choose alike.
   Result<ScanPlan> plan_scan(const PlanRequest& request) const;
+
+  // Returns the index that `request.hint` names if it is sparse or partial, and otherwise null.
+  // Only its documents match the request. Fails if the hint names no usable index.
+  Result<const Index*> find_restricting_index(const PlanRequest& request) const;
 
   // Returns one filter (BSON) per TTL index: the documents that have expired at `now_ms`.
   std::vector<std::string> get_expiry_filters(std::int64_t now_ms) const;

@@ -115,7 +115,8 @@ void WriteSession::record_result(std::uint32_t statement_index, std::string_view
     is_changed_ = true;
     return;
   }
-  const KeyInterval interval{std::string(min), max.empty() ? get_next_key(min) : std::string(max)};
+  const KeyInterval interval =
+      max.empty() ? shorten_interval(min, get_next_key(min)) : shorten_interval(min, max);
   stage_record(make_record_id(statement_index), interval, result);
 }
 

@@ -76,6 +76,11 @@ std::optional<KeyInterval> SegmentMap::find_inherited(std::int64_t& budget_bytes
   return std::nullopt;
 }
 
+bool SegmentMap::has_inherited() const {
+  return std::ranges::any_of(segments_,
+                             [](const auto& entry) { return entry.second.is_inherited; });
+}
+
 Size SegmentMap::get_total() const {
   Size total;
   for (const auto& [min, segment] : segments_) total = total + segment.size;

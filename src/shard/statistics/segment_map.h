@@ -46,6 +46,7 @@ class SegmentMap {
   // Takes the highest, where increasing keys are inserted, and subtracts it from `budget_bytes`.
   std::optional<KeyInterval> find_inherited(std::int64_t& budget_bytes) const;
 
+  bool has_inherited() const;
   Size get_total() const;
   void export_segments(messages::CollectionStatistics& statistics) const;
   void import_segments(const messages::CollectionStatistics& statistics);

@@ -75,6 +75,14 @@ Task<Result<messages::CollectionSizeReply>> Statistics::get_collection_size(
                       co_await ownership_check_.admit_request(request.header(), access, deadline));
   const messages::CollectionStatistics statistics = describe_collection(*collection);
   messages::CollectionSizeReply reply;
+  const CollectionUsage* usage = find_usage(*collection);
+  if (usage != nullptr && usage->segments.has_inherited()) {
+    // A checkpoint lacks less than max_segment_bytes of changes, unless the collection is smaller.
+    const std::uint64_t part_count =
+        statistics.document_bytes() / context_.options.max_segment_bytes;
+    reply.set_max_excess_count(statistics.document_count() /
+                               std::max<std::uint64_t>(part_count, 1));
+  }
   if (request.includes_indexes()) {
     CO_ASSIGN_OR_RETURN(const auto sizes,
                         co_await estimate_index_sizes(context_, collection->schema, statistics));
