@@ -12,6 +12,8 @@ namespace {
 
 // Of one document's intermediate results in all stages.
 constexpr std::size_t max_intermediate_bytes = 400 * mebibyte;
+// A node of a filter or an expression has about 100 bytes, and its BSON as few as 10.
+constexpr std::size_t compiled_bytes_per_bson_byte = 10;
 
 // The last stage of every pipeline: appends to the caller's vector.
 class OutputStage final : public Stage {
@@ -94,6 +96,7 @@ Pipeline::~Pipeline() = default;
 Result<Pipeline> Pipeline::compile(DocumentView stages, const QueryContext& context,
                                    std::size_t memory_limit_bytes) {
   const WorkBudget budget;
+  const std::int64_t regex_budget_bytes = WorkBudget::get_remaining().regex_bytes;
   RETURN_IF_ERROR(validate_variables(context));
   ASSIGN_OR_RETURN(const std::string expanded, expand_stage_aliases(stages));
   ASSIGN_OR_RETURN(const std::vector<Field> fields, get_stage_fields(DocumentView(expanded)));
@@ -102,7 +105,11 @@ Result<Pipeline> Pipeline::compile(DocumentView stages, const QueryContext& cont
     ASSIGN_OR_RETURN(parsed.emplace_back(), parse_stage(remaining, context, memory_limit_bytes));
   }
   parsed.push_back(std::make_unique<OutputStage>(memory_limit_bytes));
-  return Pipeline(std::move(parsed));
+  Pipeline pipeline(std::move(parsed));
+  pipeline.compiled_bytes_ =
+      compiled_bytes_per_bson_byte * stages.bytes().size() +
+      static_cast<std::size_t>(regex_budget_bytes - WorkBudget::get_remaining().regex_bytes);
+  return pipeline;
 }
 
 Status Pipeline::push(DocumentView document, std::vector<std::string>& output) {

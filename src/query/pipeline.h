@@ -40,12 +40,15 @@ class Pipeline {
   bool reads_fields() const;
   // Returns the bytes that blocking stages hold. A shard ends its batch when this grows large.
   std::size_t get_memory_bytes() const;
+  // Estimates the memory of the compiled stages themselves.
+  std::size_t get_compiled_bytes() const { return compiled_bytes_; }
 
  private:
   explicit Pipeline(std::vector<std::unique_ptr<Stage>> stages);
   Status flush_first_holder();
 
   std::vector<std::unique_ptr<Stage>> stages_;
+  std::size_t compiled_bytes_ = 0;
 };
 
 // An aggregation as a scan, stages for the shards and stages for the router.

@@ -5,6 +5,7 @@
 #include <span>
 
 #include "document/builder.h"
+#include "query/sort.h"
 #include "query/test_support.h"
 
 namespace waybill::query {
@@ -129,6 +130,20 @@ TEST(PipelineTest, LimitsTheExpansionOfOneDocument) {
       "[{'$set': {'a': {'$range': [0, 999]}}}, {'$set': {'b': '$a', 'c': '$a', 'd': '$a'}}, "
       "{'$unwind': '$a'}, {'$unwind': '$b'}, {'$count': 'n'}]");
   EXPECT_EQ(run_stages(stages, make_shipments()).error().code, ErrorCode::exceeded_memory_limit);
+}
+
+TEST(PipelineTest, LimitsTheSortKeyOfOneDocument) {
+  std::string document = fmt::format("'{}'", std::string(4 * mebibyte, 'x'));
+  std::string path = "a";
+  std::string fields = "'a': 1";
+  for (int depth = 0; depth < 30; ++depth) {
+    document = fmt::format("{{'a': {}}}", document);
+    fields += fmt::format(", '{}': 1", path.append(".a"));
+  }
+  const Sort sort = Sort::compile(Json("{" + fields + "}")).value();
+  const Result<std::string> key = sort.get_sort_key(Json(document));
+  ASSERT_FALSE(key.ok());
+  EXPECT_EQ(key.error().code, ErrorCode::query_memory_limit_exceeded);
 }
 
 TEST(PipelineTest, EnforcesTheMemoryLimitAndRefusesUnsupportedStages) {

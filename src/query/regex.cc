@@ -75,7 +75,6 @@ struct Regex::Program {
   std::string pattern;
   std::string options;
   Handle<pcre2_code, pcre2_code_free> code;
-  Handle<pcre2_match_data, pcre2_match_data_free> match_data;
   Handle<pcre2_match_context, pcre2_match_context_free> match_context;
   MatchBudget budget;
 };
@@ -100,7 +99,6 @@ Result<Regex> Regex::compile(std::string_view pattern, std::string_view options)
     return make_error(ErrorCode{51091}, "Regular expression is invalid: {}",
                       get_error_text(error_code));
   }
-  program->match_data.reset(pcre2_match_data_create(1, nullptr));
   program->match_context.reset(pcre2_match_context_create(nullptr));
   pcre2_set_heap_limit(program->match_context.get(), max_heap_kibibytes);
   pcre2_set_callout(program->match_context.get(), charge_step, &program->budget);
@@ -111,15 +109,24 @@ Result<bool> Regex::matches(std::string_view subject) const {
   const WorkBudget budget;
   std::int64_t& remaining_steps = WorkBudget::get_remaining().regex_steps;
   program_->budget = {.remaining_steps = remaining_steps};
+  // Not part of the program, because it keeps the memory of a match: up to max_heap_kibibytes.
+  const Handle<pcre2_match_data, pcre2_match_data_free> match_data(
+      pcre2_match_data_create(1, nullptr));
   const int result =
       pcre2_match(program_->code.get(), reinterpret_cast<PCRE2_SPTR>(subject.data()),
-                  subject.size(), 0, 0, program_->match_data.get(), program_->match_context.get());
+                  subject.size(), 0, 0, match_data.get(), program_->match_context.get());
   remaining_steps = program_->budget.remaining_steps;
   if (result >= 0) return true;
   if (result >= PCRE2_ERROR_UTF8_ERR21) return false;
   return make_error(ErrorCode{51156},
                     "regular expression /{}/ exceeded its work limit on a string of {} bytes: {}",
                     program_->pattern, subject.size(), get_error_text(result));
+}
+
+std::size_t Regex::get_memory_bytes() const {
+  std::size_t code_bytes = 0;
+  pcre2_pattern_info(program_->code.get(), PCRE2_INFO_SIZE, &code_bytes);
+  return sizeof(Program) + program_->pattern.size() + code_bytes;
 }
 
 std::string_view Regex::get_pattern() const { return program_->pattern; }

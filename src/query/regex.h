@@ -22,6 +22,7 @@ class Regex {
   // A subject that is not UTF-8 does not match. Fails if the work limit is exceeded.
   Result<bool> matches(std::string_view subject) const;
 
+  std::size_t get_memory_bytes() const;
   std::string_view get_pattern() const;
   std::string_view get_options() const;
 

@@ -4,6 +4,7 @@
 
 #include "query/expression/expression.h"
 #include "query/path_values.h"
+#include "query/pipeline.h"
 #include "query/work_budget.h"
 
 namespace waybill::query {
@@ -55,6 +56,12 @@ Result<std::string> Sort::get_sort_key(DocumentView document) const {
     for (const SortField& field : fields_) {
       document::append_key(key, cell->is_missing() ? document::null_value : *cell, field.direction);
       ++cell;
+      // The paths of several fields can lead into one large value.
+      if (key.size() > default_pipeline_memory_bytes) {
+        return make_error(ErrorCode::query_memory_limit_exceeded,
+                          "the sort key of one document exceeds {} bytes",
+                          default_pipeline_memory_bytes);
+      }
     }
     // Each key repeats the fields outside the array.
     if (!least_key.empty())

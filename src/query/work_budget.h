@@ -26,12 +26,16 @@ class WorkBudget {
   // name that a filter, a projection or an update operator passes in search of another.
   static constexpr std::int64_t max_match_steps = 10'000'000;
 
+  // Of the compiled regular expressions that the filters of one compilation retain.
+  static constexpr std::int64_t max_regex_bytes = 64 << 20;
+
   static constexpr std::chrono::milliseconds max_duration{150};
 
   struct Steps {
     std::int64_t expression_steps = max_expression_steps;
     std::int64_t regex_steps = max_regex_steps;
     std::int64_t match_steps = max_match_steps;
+    std::int64_t regex_bytes = max_regex_bytes;
   };
 
   WorkBudget() {
@@ -43,7 +47,7 @@ class WorkBudget {
     is_attempt_ = true;
     const std::int64_t divisor = max_duration / duration;
     remaining_ = {max_expression_steps / divisor, max_regex_steps / divisor,
-                  max_match_steps / divisor};
+                  max_match_steps / divisor, max_regex_bytes / divisor};
   }
   WorkBudget(const WorkBudget&) = delete;
   WorkBudget& operator=(const WorkBudget&) = delete;
@@ -55,7 +59,7 @@ class WorkBudget {
   static Steps& get_remaining() { return remaining_; }
   static bool is_exhausted() {
     return remaining_.expression_steps <= 0 || remaining_.regex_steps <= 0 ||
-           remaining_.match_steps <= 0;
+           remaining_.match_steps <= 0 || remaining_.regex_bytes <= 0;
   }
   // For work that has no limit, but may not run on the loop thread. Returns false if an attempt's
   // budget is exhausted; the caller may then skip the work, since its result is discarded.
@@ -98,7 +102,7 @@ class WorkBudget {
 
   static inline constinit thread_local std::size_t depth_ = 0;
   static inline constinit thread_local bool is_attempt_ = false;
-  static inline constinit thread_local Steps remaining_{0, 0, 0};
+  static inline constinit thread_local Steps remaining_{0, 0, 0, 0};
 };
 
 }  // namespace waybill::query

@@ -36,7 +36,9 @@ class GroupStage final : public Stage {
     ASSIGN_OR_RETURN(const ValueView key,
                      evaluate_expression(specification_.key, document, storage));
     Group& group = find_group(key.is_missing() ? document::null_value : key);
-    for (std::size_t index = 0; index < group.accumulators.size(); ++index) {
+    // Each accumulator may copy a whole document, so the limit is checked between them.
+    for (std::size_t index = 0;
+         index < group.accumulators.size() && memory_bytes_ <= memory_limit_bytes_; ++index) {
       const GroupField& field = specification_.fields[index];
       Accumulator& accumulator = *group.accumulators[index];
       ASSIGN_OR_RETURN(const ValueView value, evaluate_expression(field.input, document, storage));

@@ -4,6 +4,7 @@
 #include "document/path.h"
 #include "query/aggregation/stage.h"
 #include "query/aggregation/transformation.h"
+#include "query/cancellation_scope.h"
 #include "query/expression/expression.h"
 #include "query/matcher.h"
 #include "query/work_budget.h"
@@ -88,7 +89,7 @@ std::string replace_value(DocumentView document, std::string_view path, ValueVie
   return output.finish();
 }
 
-// Consecutive $unwind stages multiply, and one document's expansion cannot be interrupted, so it is
+// Consecutive $unwind stages multiply, and one document's expansion cannot be suspended, so it is
 // limited. A small result is charged as min_unwound_document_bytes.
 constexpr std::uint64_t max_unwound_bytes = gibibyte;
 constexpr std::size_t min_unwound_document_bytes = 512;
@@ -135,6 +136,7 @@ class UnwindStage final : public Stage {
     std::int64_t index = 0;
     const std::uint64_t byte_limit = get_unwound_bytes() + max_unwound_bytes;
     for (const Field& element : value.as_document()) {
+      RETURN_IF_ERROR(CancellationScope::check_cancellation());
       const std::string unwound = replace_value(document, options_.path, element.value);
       extend_work_budget(std::ssize(unwound));
       RETURN_IF_ERROR(emit_with_index(DocumentView(unwound), Value::make_int64(index++)));

@@ -68,6 +68,8 @@ Result<Value> evaluate_call(const Expression& call, Scope& scope) {
     RETURN_IF_ERROR(check_value_size(stored_bytes));
   }
   for (const ValueView value : values) WorkBudget::charge_bytes(value.payload().size());
+  // An attempt on the loop thread must not build a large result that it then discards.
+  if (!WorkBudget::charge_attempt(0)) return Error{ErrorCode::cancelled};
   return call.definition->compute(Arguments(call, values));
 }
 

@@ -7,6 +7,7 @@
 #include "query/arithmetic.h"
 #include "query/match/match_node.h"
 #include "query/name_table.h"
+#include "query/work_budget.h"
 
 namespace waybill::query {
 namespace {
@@ -134,6 +135,13 @@ Result<MatchNode> parse_comparison(MatchKind kind, std::string_view path, ValueV
 Result<MatchNode> make_regex_node(std::string_view path, std::string_view pattern,
                                   std::string_view options) {
   ASSIGN_OR_RETURN(Regex regex, Regex::compile(pattern, options));
+  std::int64_t& remaining_bytes = WorkBudget::get_remaining().regex_bytes;
+  remaining_bytes -= static_cast<std::int64_t>(regex.get_memory_bytes());
+  if (remaining_bytes < 0) {
+    return make_error(ErrorCode::exceeded_memory_limit,
+                      "the compiled regular expressions of a query exceed {} bytes",
+                      WorkBudget::max_regex_bytes);
+  }
   return make_leaf(MatchKind::regex, path, {.regexes = {std::move(regex)}});
 }
 
@@ -409,10 +417,12 @@ bool has_value_operators(DocumentView condition) {
 }
 
 Result<MatchNode> parse_condition(std::string_view path, ValueView condition) {
+  const WorkBudget budget;
   return sort_tree(parse_field_condition(path, condition));
 }
 
 Result<MatchNode> parse_filter(DocumentView filter, ExpressionPolicy policy) {
+  const WorkBudget budget;
   return sort_tree(parse_clauses(filter, policy));
 }
 

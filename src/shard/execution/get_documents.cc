@@ -70,6 +70,8 @@ class Selection {
     return answers;
   }
 
+  bool has_projection() const { return !projection_.empty(); }
+
   bool is_large(const Options& options) const {
     return filter_.size() + projection_.size() + let_variables_.size() >=
                options.large_document_bytes ||
@@ -94,7 +96,10 @@ Task<Result<Documents>> select_documents(ReadContext& context, Selection selecti
     if (!query::WorkBudget::is_exhausted()) co_return answers;
   }
   set_work_class(runtime, WorkClass::bulk);
-  co_return co_await run_in_background(
+  const bool builds_results = selection.has_projection();
+  storage::LoadBudget::Permit permit;
+  if (builds_results) permit = co_await context.result_budget.acquire(result_permit_bytes);
+  Result<Documents> answers = co_await run_in_background(
       runtime, ThreadPool::compute,
       [&runtime, selection = std::move(selection), duration = context.options.scan_batch_duration] {
         const MonotonicTime end_time = runtime.get_deadline_after(duration);
@@ -105,6 +110,11 @@ Task<Result<Documents>> select_documents(ReadContext& context, Selection selecti
                  runtime.get_monotonic_time() >= end_time;
         });
       });
+  if (!answers.ok() || !builds_results) co_return answers;
+  for (storage::Value& answer : *answers) {
+    if (answer) answer = context.track_result(std::move(answer));
+  }
+  co_return answers;
 }
 
 }  // namespace

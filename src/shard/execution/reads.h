@@ -2,20 +2,32 @@
 
 // The handlers of read requests. Their contracts are in messages/shard.proto.
 
+#include "base/work_sizes.h"
 #include "messages/shard.pb.h"
 #include "rpc/shared_reply.h"
 #include "shard/state/contexts.h"
+#include "storage/load_budget.h"
 
 namespace waybill::shard {
 
 class OwnershipCheck;
 class Statistics;
 
+inline constexpr std::uint64_t result_permit_bytes = work_sizes::batch_bytes;
+
 // Reads see only the applied state, so they have no access to the pending writes.
 struct ReadContext : StoreContext {
   replication::Replica& replica;
   OwnershipCheck& ownership_check;
   Statistics& statistics;
+  // Bounds the results that background evaluations build, until they are sent. An evaluation holds
+  // a permit of result_permit_bytes, and track_result counts what it built.
+  storage::LoadBudget result_budget{runtime, 16 * result_permit_bytes};
+
+  storage::Value track_result(storage::Value result) {
+    if (result->size() <= options.slice_bytes) return result;
+    return result_budget.track_value(std::move(result));
+  }
 };
 
 Task<Result<rpc::SharedReply<messages::GetReply>>> get_documents(

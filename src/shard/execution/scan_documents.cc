@@ -38,6 +38,12 @@ struct Scan {
            request.let_variables().size() + request.sort().size();
   }
 
+  // A projection or a stage that builds a large result exceeds a quantum. Requires `plan`.
+  bool may_build_large_results() const {
+    return (is_slow && request.projection().size() + request.stages().size() > 0) ||
+           has_unwind_stage(DocumentView(request.stages()));
+  }
+
   bool is_planned_for(const Collection& collection) const {
     return cursor && cursor->get_schema() == collection.schema &&
            shard_version == collection.record.shard_version();
@@ -136,8 +142,13 @@ Task<Result<ScanOutput::Reply>> scan_documents(ReadContext& context,
   KeyAccess access = scan->get_access();
   access.is_follower = authority.is_follower();
   HybridTime operation_time{};
+  storage::LoadBudget::Permit result_permit;
   while (true) {
     CO_RETURN_IF_ERROR(co_await admit_scan(context, scan, access, deadline));
+    if (!result_permit && scan->may_build_large_results()) {
+      result_permit = co_await context.result_budget.acquire(result_permit_bytes);
+      continue;
+    }
     // The batch's snapshot is the state that admit_scan checked: nothing has suspended since.
     operation_time = context.replica.get_applied_time();
     const auto visit = [state = scan.get()](std::string_view key, std::string_view document) {
@@ -163,9 +174,10 @@ Task<Result<ScanOutput::Reply>> scan_documents(ReadContext& context,
           : co_await run_in_background(runtime, ThreadPool::compute, take_reply);
   if (!reply.ok()) co_return reply;
   reply->message.set_operation_time(to_underlying(operation_time));
-  if (context.store.has_large_values()) {
-    for (rpc::SharedField& field : reply->fields) {
-      for (storage::Value& part : field.parts) part = context.store.track_value(std::move(part));
+  for (rpc::SharedField& field : reply->fields) {
+    for (storage::Value& part : field.parts) {
+      if (result_permit) part = context.track_result(std::move(part));
+      if (context.store.has_large_values()) part = context.store.track_value(std::move(part));
     }
   }
   co_return reply;
