@@ -23,9 +23,12 @@ struct Arguments {
   backup::RollForwardOptions options;
 };
 
-Task<node::HttpResponse> serve_metrics(Runtime& runtime, const node::HttpRequest& request) {
+Task<node::HttpResponse> serve_metrics(cluster::Administrator& administrator,
+                                       const node::HttpRequest& request) {
+  if (auto refusal = node::check_token(request, administrator.get_monitoring_token()))
+    co_return *refusal;
   if (request.path != "/metrics") co_return node::HttpResponse{404, "not found\n"};
-  co_return node::HttpResponse{200, runtime.get_metrics().render_text()};
+  co_return node::HttpResponse{200, administrator.get_runtime().get_metrics().render_text()};
 }
 
 Status run_archive(const Arguments& arguments) {
@@ -34,8 +37,8 @@ Status run_archive(const Arguments& arguments) {
     runtime.get_logger().configure(LogLevel::warning, [](LogLevel, auto event, auto message) {
       fmt::print(stderr, "{}: {}\n", event, message);
     });
-    node::HttpServer server(runtime,
-                            [&](const auto& request) { return serve_metrics(runtime, request); });
+    node::HttpServer server(
+        runtime, [&](const auto& request) { return serve_metrics(administrator, request); });
     if (!arguments.metrics_address.empty())
       RETURN_IF_ERROR(server.listen(arguments.metrics_address));
     return runtime.run_task(

@@ -55,7 +55,10 @@ Result<std::unique_ptr<Administrator>> Administrator::connect(const node::Settin
   }
   std::unique_ptr<Administrator> administrator(new Administrator(settings));
   ASSIGN_OR_RETURN(const auto credentials, enable_credentials(administrator->runtime_, settings));
-  if (credentials) administrator->validity_ = credentials->validity;
+  if (credentials) {
+    administrator->validity_ = credentials->validity;
+    administrator->monitoring_token_ = credentials->monitoring_token;
+  }
   return administrator;
 }
 

@@ -21,6 +21,8 @@ class Administrator {
   RealRuntime& get_runtime() { return runtime_; }
   // Fails if no TLS connection can succeed at this host's time.
   Status check_certificates() { return check_validity(validity_, runtime_.read_host_clock()); }
+  // Empty without credentials.
+  const std::string& get_monitoring_token() const { return monitoring_token_; }
   rpc::Client& get_client() { return client_; }
   node::ClusterObserver& get_observer() { return observer_; }
 
@@ -46,6 +48,7 @@ class Administrator {
 
   RealRuntime runtime_;
   security::Validity validity_;
+  std::string monitoring_token_;
   rpc::Client client_;
   node::ClusterObserver observer_;
 };

@@ -1,10 +1,13 @@
 #include "node/http_server.h"
 
+#include <absl/strings/escaping.h>
+
 #include <boost/beast/http/empty_body.hpp>
 #include <boost/beast/http/parser.hpp>
 
 #include "base/bytes.h"
 #include "runtime/buffered_stream.h"
+#include "security/scram.h"
 
 namespace waybill::node {
 namespace {
@@ -55,7 +58,23 @@ HttpRequest convert_request(const Parser::value_type& message) {
           std::string(message[http::field::authorization])};
 }
 
+// Returns the token of "Bearer <token>", or the password of "Basic <base64 of user:password>".
+std::string extract_token(const std::string& authorization) {
+  std::string argument = authorization.substr(authorization.find(' ') + 1);
+  if (authorization.starts_with("Bearer ")) return argument;
+  std::string login;
+  if (!authorization.starts_with("Basic ") || !absl::Base64Unescape(argument, &login)) return {};
+  return login.substr(login.find(':') + 1);
+}
+
 }  // namespace
+
+std::optional<HttpResponse> check_token(const HttpRequest& request, const std::string& token) {
+  if (token.empty() || security::are_secrets_equal(extract_token(request.authorization), token)) {
+    return std::nullopt;
+  }
+  return HttpResponse{401, "the monitoring token is required\n"};
+}
 
 HttpServer::HttpServer(Runtime& runtime, Handler handler)
     : runtime_(runtime), handler_(std::move(handler)) {}

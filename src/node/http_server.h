@@ -3,6 +3,7 @@
 #include <functional>
 #include <list>
 #include <memory>
+#include <optional>
 #include <string>
 
 #include "runtime/network.h"
@@ -22,6 +23,10 @@ struct HttpResponse {
   std::string body;
   std::string content_type = "text/plain; charset=utf-8";
 };
+
+// Returns the refusal of `request`, unless it carries the monitoring token `token` or that is
+// empty.
+std::optional<HttpResponse> check_token(const HttpRequest& request, const std::string& token);
 
 // Serves GET and HEAD requests, one per connection. When too many connections are open, the oldest
 // is closed, so silent clients cannot block health checks.

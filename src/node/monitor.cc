@@ -1,6 +1,5 @@
 #include "node/monitor.h"
 
-#include <absl/strings/escaping.h>
 #include <absl/strings/numbers.h>
 
 #include "document/json.h"
@@ -8,19 +7,9 @@
 #include "node/status_page/files.h"
 #include "node/version.h"
 #include "replication/replica.h"
-#include "security/scram.h"
 
 namespace waybill::node {
 namespace {
-
-// Returns the token of "Bearer <token>", or the password of "Basic <base64 of user:password>".
-std::string extract_token(const std::string& authorization) {
-  std::string argument = authorization.substr(authorization.find(' ') + 1);
-  if (authorization.starts_with("Bearer ")) return argument;
-  std::string login;
-  if (!authorization.starts_with("Basic ") || !absl::Base64Unescape(argument, &login)) return {};
-  return login.substr(login.find(':') + 1);
-}
 
 void update_gauges(MetricsRegistry& metrics, Node& node) {
   metrics.get_gauge("waybill_node_ready", "1 if /ready succeeds.")
@@ -85,7 +74,8 @@ Task<HttpResponse> Monitor::handle_request(const HttpRequest& request) {
     if (node_.is_ready()) co_return HttpResponse{200, "ready\n"};
     co_return HttpResponse{503, "not ready\n"};
   }
-  if (!is_authorized(request)) co_return HttpResponse{401, "the monitoring token is required\n"};
+  if (auto refusal = check_token(request, node_.get_settings().monitoring_token))
+    co_return *refusal;
   if (request.path == "/metrics") {
     update_gauges(runtime_.get_metrics(), node_);
     co_return HttpResponse{200, runtime_.get_metrics().render_text(), "text/plain; version=0.0.4"};
@@ -106,11 +96,6 @@ Task<HttpResponse> Monitor::handle_request(const HttpRequest& request) {
         co_await placement_.describe_placement(IncarnationId{incarnation}));
   }
   co_return find_page_file(request.path).value_or(HttpResponse{404, "not found\n"});
-}
-
-bool Monitor::is_authorized(const HttpRequest& request) const {
-  const std::string& token = node_.get_settings().monitoring_token;
-  return token.empty() || security::are_secrets_equal(extract_token(request.authorization), token);
 }
 
 }  // namespace waybill::node

@@ -32,7 +32,6 @@ class Monitor {
 
  private:
   Task<HttpResponse> handle_request(const HttpRequest& request);
-  bool is_authorized(const HttpRequest& request) const;
 
   Runtime& runtime_;
   Node& node_;
