@@ -1,5 +1,10 @@
 #include "runtime/real/socket_network.h"
 
+#include <sys/resource.h>
+
+#include <algorithm>
+#include <vector>
+
 #include "base/bytes.h"
 #include "runtime/real/socket_readiness.h"
 
@@ -8,6 +13,15 @@ namespace {
 
 constexpr std::size_t read_buffer_bytes = 256 * kibibyte;
 constexpr Duration accept_retry_delay = 100ms;
+
+constexpr std::size_t handshake_slot_count = 16'384;
+
+// Peers without a certificate must not take the descriptors that a member needs for its files.
+std::size_t get_max_handshake_count() {
+  rlimit limit{};
+  if (::getrlimit(RLIMIT_NOFILE, &limit) != 0) return handshake_slot_count;
+  return std::clamp<rlim_t>(limit.rlim_cur / 4, 1, handshake_slot_count);
+}
 
 class SocketListener final : public Listener {
  public:
@@ -18,6 +32,8 @@ class SocketListener final : public Listener {
         channel_(channel),
         tls_context_(tls_context),
         handle_accept_(std::move(handle_accept)),
+        handshakes_(channel == Channel::internal && tls_context != nullptr ? handshake_slot_count
+                                                                           : 0),
         tasks_(environment.runtime) {
     // The handshake and the tasks that handle_accept spawns inherit the class.
     tasks_.spawn(accept_connections(),
@@ -31,6 +47,17 @@ class SocketListener final : public Listener {
   }
 
  private:
+  // Aborts the handshake that began get_max_handshake_count() connections earlier, if it has not
+  // ended.
+  void track_handshake(SocketStream& stream) {
+    if (handshakes_.empty()) return;
+    const std::size_t index = accepted_count_++ % handshake_slot_count;
+    auto& overdue = handshakes_[(index + handshake_slot_count - get_max_handshake_count()) %
+                                handshake_slot_count];
+    while (!overdue.empty()) overdue.front().abort_handshake();
+    handshakes_[index].push_back(stream);
+  }
+
   Task<> accept_connections() {
     Runtime& runtime = environment_.runtime;
     while (true) {
@@ -38,8 +65,10 @@ class SocketListener final : public Listener {
       FileDescriptor socket(
           ::accept4(socket_.get(), peer.get(), &peer.size, SOCK_NONBLOCK | SOCK_CLOEXEC));
       if (socket.is_open()) {
-        handle_accept_(std::make_unique<SocketStream>(environment_, std::move(socket),
-                                                      peer.to_string(), channel_, tls_context_));
+        auto stream = std::make_unique<SocketStream>(environment_, std::move(socket),
+                                                     peer.to_string(), channel_, tls_context_);
+        track_handshake(*stream);
+        handle_accept_(std::move(stream));
         co_await yield_if_needed(runtime);
       } else if (errno == EAGAIN || errno == ECONNABORTED) {
         co_await SocketReadiness::wait_until_ready(runtime, environment_.loop, socket_.get(),
@@ -58,6 +87,9 @@ class SocketListener final : public Listener {
   Channel channel_;
   const TlsContext* tls_context_;
   Network::AcceptHandler handle_accept_;
+  // A ring by accepted_count_. Empty if the handshakes are not limited.
+  std::vector<IntrusiveList<SocketStream, SocketStream>> handshakes_;
+  std::size_t accepted_count_ = 0;
   TaskGroup tasks_;
 };
 

@@ -69,7 +69,14 @@ SocketStream::~SocketStream() {
 
 Task<> SocketStream::run_setup(Task<Status> setup) {
   Status status = co_await setup;
+  ListHook<SocketStream>::unlink();
   if (!status.ok()) fail_stream(std::move(status).error());
+}
+
+void SocketStream::abort_handshake() {
+  ListHook<SocketStream>::unlink();
+  setup_tasks_.cancel_all();
+  fail_stream(make_error(ErrorCode::unavailable, "too many TLS handshakes are in progress"));
 }
 
 Task<Status> SocketStream::connect_socket(Channel channel, const TlsContext* tls_context) {

@@ -24,7 +24,8 @@ struct SocketEnvironment {
 void configure_socket(int socket);
 
 // A TCP connection, with TLS if `tls_context` is not null.
-class SocketStream final : Pollable, public Stream {
+// A listener may link it in a list, which it leaves when its TLS handshake ends.
+class SocketStream final : Pollable, public Stream, public ListHook<SocketStream> {
  public:
   // Wraps an accepted socket.
   SocketStream(const SocketEnvironment& environment, FileDescriptor socket,
@@ -39,6 +40,9 @@ class SocketStream final : Pollable, public Stream {
   bool was_connected() const override { return was_connected_; }
   void allow_pacing() override;
   void set_bulk(bool is_bulk) override;
+
+  // Closes an accepted stream that is still in its TLS handshake.
+  void abort_handshake();
 
  private:
   void request_flush() override { environment_.loop.request_end_of_turn(*this, has_priority_); }
