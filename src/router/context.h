@@ -7,6 +7,7 @@
 #include "document/builder.h"
 #include "messages/query_context.h"
 #include "router/auth/login.h"
+#include "router/auth/required_privilege.h"
 #include "router/operations/operation_profile.h"
 #include "router/operations/query_shape.h"
 #include "router/protocol/request.h"
@@ -101,6 +102,8 @@ struct Context {
   Condition interrupted;
   std::string_view interruption_cause;
   OperationProfile profile;
+  // auth::authorize adds each privilege that it grants. A cursor requires them again.
+  mutable auth::RequiredPrivileges required_privileges;
   // For a getMore, the shape of the query that opened the cursor.
   std::string cursor_shape;
   // For a getMore of a tailable cursor, how long it may wait for a first document.

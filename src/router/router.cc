@@ -46,7 +46,7 @@ bool Router::is_ready() const {
 void Router::accept_connection(std::unique_ptr<Stream> stream) {
   if (services_->connection_count >=
           services_->options.max_connection_count + max_refused_connection_count &&
-      !displace_connection(*services_, compute_host_checksum(stream->get_peer_address()))) {
+      !displace_connection(*services_, stream->get_peer_address())) {
     return;
   }
   connection_tasks_.spawn(

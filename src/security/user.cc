@@ -46,7 +46,8 @@ bool is_granted(const RoleGrant& grant, Privilege privilege, std::string_view da
   const Role* role = find_role(grant);
   if (role == nullptr) return false;
   const bool includes_privilege = (role->privilege_mask & make_mask(privilege)) != 0;
-  if (!role->is_global) return includes_privilege && grant.database() == database;
+  if (!role->is_global)
+    return includes_privilege && grant.database() == database && database != all_databases;
   // The config database describes the cluster, and its shard key bounds are users' data. The only
   // write that it accepts switches a collection's balancing.
   if (database == "config") {

@@ -23,6 +23,9 @@ enum class Privilege : std::uint8_t {
   user_admin,     // Users; independent of the database.
 };
 
+// A privilege on it requires a role that applies to every database. No database has this name.
+inline constexpr std::string_view all_databases = "*.*";
+
 bool has_privilege(const User& user, Privilege privilege, std::string_view database);
 
 // Fails with role_not_found unless `grant` names a built-in role on a database where it exists.

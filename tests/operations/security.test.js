@@ -170,6 +170,24 @@ test("a user cannot reach another database's data or names indirectly", async ()
   );
 });
 
+test('a getMore that is waiting when its role is revoked returns no event', async () => {
+  const roles = [{ role: 'read', db: 'tracking' }];
+  const client = await connectAsNewUser('watcher', roles);
+  const stream = client.db('tracking').collection('watched').watch([], { maxAwaitTimeMS: 60_000 });
+  const refusal = assert.rejects(stream.next(), { code: unauthorized });
+  const filter = { 'command.getMore': { $exists: true } };
+  await waitUntil(
+    'the getMore',
+    async () => (await root.db('admin').command({ currentOp: 1, ...filter })).inprog.length > 0,
+  );
+  await root.db('admin').command({ revokeRolesFromUser: 'watcher', roles });
+  await assert.rejects(client.db('tracking').collection('watched').findOne(), {
+    code: unauthorized,
+  });
+  await root.db('tracking').collection('watched').insertOne({});
+  await refusal;
+});
+
 test('a rename needs privileges on both databases', async () => {
   await root.db('tracking').collection('drafts').insertOne({});
   const rename = async (name, roles, to) =>

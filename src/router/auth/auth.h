@@ -10,6 +10,10 @@ namespace waybill::router::auth {
 // Succeeds if the router requires no authentication, or the connection's user has `privilege`.
 Status authorize(const Context& context, security::Privilege privilege, std::string_view database);
 
+// Removes the stored values that a failed command's `error` and details quote, unless the user may
+// read them.
+void redact_error(Context& context, Error& error);
+
 // Command handlers.
 Task<Status> run_sasl_start(Context& context);
 Task<Status> run_sasl_continue(Context& context);

@@ -35,10 +35,23 @@ Status authorize(const Context& context, security::Privilege privilege, std::str
     return make_error(ErrorCode::unauthorized, "Command {} requires authentication",
                       context.request.name);
   }
-  if (security::has_privilege(*user, privilege, database)) return {};
+  if (security::has_privilege(*user, privilege, database)) {
+    context.required_privileges.push_back({privilege, std::string(database)});
+    return {};
+  }
   return make_error(ErrorCode::unauthorized,
                     "user {} is not authorized on {} to execute command {}",
                     context.connection.user_name, database, context.request.name);
+}
+
+void redact_error(Context& context, Error& error) {
+  if (error.code != ErrorCode::duplicate_key) return;
+  const std::string_view name = context.request.get_namespace();
+  if (authorize(context, security::Privilege::read, name.substr(0, name.find('.'))).ok()) return;
+  error.message = fmt::format(
+      "E11000 duplicate key error collection: {}; the key is shown only to users who may read it",
+      name);
+  context.error_details.clear();
 }
 
 Task<Status> run_sasl_start(Context& context) {

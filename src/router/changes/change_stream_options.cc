@@ -20,8 +20,7 @@ Result<std::string> select_scope(Context& context, bool is_cluster_wide, bool ha
       return make_error(ErrorCode::invalid_options,
                         "allChangesForCluster requires {{aggregate: 1}} on the admin database");
     }
-    // No database has this name, so only a role for any database grants it.
-    RETURN_IF_ERROR(auth::authorize(context, security::Privilege::read, "*"));
+    RETURN_IF_ERROR(auth::authorize(context, security::Privilege::read, security::all_databases));
     return std::string();
   }
   if (request.database == "admin" || request.database == "config" || request.database == "local") {

@@ -24,10 +24,10 @@ constexpr std::array commands = std::to_array<Command>({
     {"insert", run_insert, Privilege::write, document_write},
     {"delete", run_delete, Privilege::write, document_write},
     {"findAndModify", run_find_and_modify, Privilege::write, document_write},
-    // A cursor belongs to the user who was allowed to open it.
+    // Requires the privileges of the command that opened the cursor.
     {"getMore", run_get_more, Privilege::authenticated},
     {"killCursors", run_kill_cursors, Privilege::authenticated},
-    // Requires Privilege::read, unless it begins with $currentOp.
+    // Its first stage decides the privilege.
     {"aggregate", run_aggregate, Privilege::authenticated},
     {"count", run_count, Privilege::read, collection},
     {"distinct", run_distinct, Privilege::read, collection},

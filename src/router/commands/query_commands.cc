@@ -49,8 +49,9 @@ Task<Result<std::int64_t>> count_documents(Context& context, const QueryPlan& pl
     CO_ASSIGN_OR_RETURN(
         const ShardSizes sizes,
         co_await measure_collection(context, plan.collection_name, /*includes_indexes=*/false));
-    const std::int64_t estimate = sum_sizes(sizes).count;
-    if (estimate >= context.services.options.min_estimated_count) co_return estimate;
+    const DataSize estimate = sum_sizes(sizes);
+    if (estimate.count - estimate.max_excess_count >= context.services.options.min_estimated_count)
+      co_return estimate.count;
   }
   CO_ASSIGN_OR_RETURN(const std::vector<std::string> documents,
                       co_await collect_documents(context, plan));
@@ -71,6 +72,21 @@ std::string remove_first_stage(DocumentView stages) {
   auto stage = stages.begin();
   for (++stage; stage != stages.end(); ++stage) rest.append_value("", stage->value);
   return rest.finish();
+}
+
+// Returns the first field of the pipeline's first element, or an empty field if there is none.
+document::Field get_first_stage(DocumentView stages) {
+  const ValueView stage = stages.get_first_field().value;
+  return stage.is_document() ? stage.as_document().get_first_field() : document::Field();
+}
+
+// $currentOp and $shardedDataDistribution check further privileges themselves.
+security::Privilege select_privilege(std::string_view first_stage_name, bool has_collection) {
+  using security::Privilege;
+  if (has_collection) return first_stage_name == "$collStats" ? Privilege::list : Privilege::read;
+  return first_stage_name == "$currentOp" || first_stage_name == "$shardedDataDistribution"
+             ? Privilege::authenticated
+             : Privilege::read;
 }
 
 }  // namespace
@@ -116,21 +132,22 @@ Task<Status> run_kill_cursors(Context& context) {
 Task<Status> run_aggregate(Context& context) {
   Request& request = context.request;
   Arguments& arguments = request.arguments;
-  const ValueView operation_options = request.body.get_path("pipeline.0.$currentOp");
-  const bool lists_operations = request.target.is_number() && !operation_options.is_missing();
-  const ValueView stream_options = request.body.get_path("pipeline.0.$changeStream");
-  if (!lists_operations) {
-    CO_RETURN_IF_ERROR(auth::authorize(context, security::Privilege::read, request.database));
-  }
   arguments.require_fields({"pipeline"});
-  if (arguments.get_boolean("explain")) co_return co_await explain_request(context, false);
+  DocumentView stages = arguments.get_array("pipeline");
+  const auto [stage_name, stage_options] = get_first_stage(stages);
+  const bool has_collection = !request.target.is_number();
+  const bool is_explain = arguments.get_boolean("explain");
+  CO_RETURN_IF_ERROR(auth::authorize(
+      context,
+      is_explain ? security::Privilege::read : select_privilege(stage_name, has_collection),
+      request.database));
+  if (is_explain) co_return co_await explain_request(context, false);
   if (arguments.get_value("cursor").is_missing()) {
     co_return make_error(
         ErrorCode::failed_to_parse,
         "The 'cursor' option is required, except for aggregate with the explain argument");
   }
   CO_ASSIGN_OR_RETURN(const CursorOptions options, read_cursor_options(arguments));
-  const bool has_collection = !request.target.is_number();
   if (has_collection) {
     CO_ASSIGN_OR_RETURN(request.collection_name,
                         make_collection_name(request.database, request.target));
@@ -138,20 +155,19 @@ Task<Status> run_aggregate(Context& context) {
     request.collection_name = fmt::format("{}.$cmd.aggregate", request.database);
   }
 
-  DocumentView stages = arguments.get_array("pipeline");
   const ValueView first_stage = stages.get_first_field().value;
-  if (!stream_options.is_missing() && first_stage.as_document().count_fields() == 1) {
+  if (stage_name == "$changeStream" && first_stage.as_document().count_fields() == 1) {
     CO_ASSIGN_OR_RETURN(
         std::unique_ptr<DocumentSource> stream,
-        co_await open_change_stream(context, stream_options,
+        co_await open_change_stream(context, stage_options,
                                     DocumentView(remove_first_stage(stages)), has_collection));
     co_return co_await reply_with_cursor(context, std::make_unique<Cursor>(std::move(stream)),
                                          options);
   }
   std::optional<std::vector<std::string>> input;
   std::string remaining_stages;
-  if (lists_operations) {
-    CO_ASSIGN_OR_RETURN(input, co_await run_current_operations_stage(context, operation_options));
+  if (!has_collection && stage_name == "$currentOp") {
+    CO_ASSIGN_OR_RETURN(input, co_await run_current_operations_stage(context, stage_options));
   } else if (first_stage.is_document()) {
     CO_ASSIGN_OR_RETURN(
         input, co_await run_source_stage(context, first_stage.as_document(), has_collection));
@@ -163,6 +179,8 @@ Task<Status> run_aggregate(Context& context) {
     remaining_stages = remove_first_stage(stages);
     stages = DocumentView(remaining_stages);
   }
+  if (!input)
+    CO_RETURN_IF_ERROR(auth::authorize(context, security::Privilege::read, request.database));
   CO_ASSIGN_OR_RETURN(const QueryPlan plan, co_await plan_aggregate(context, stages));
   if (!has_collection && !input) {
     co_return make_error(ErrorCode::invalid_namespace,

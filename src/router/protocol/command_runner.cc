@@ -46,7 +46,7 @@ Status check_capacity(const Command& command, Context& context) {
   ConnectionState& connection = context.connection;
   if (connection.is_over_limit) {
     connection.is_over_limit = context.services.connection_count > options.max_connection_count &&
-                               !displace_connection(context.services, connection.get_client_id());
+                               !displace_connection(context.services, connection);
   }
   if (connection.is_over_limit) {
     context.services.monitor.record_overload_refusal();
@@ -187,12 +187,18 @@ Error make_interruption_error(const Context& context) {
   return error;
 }
 
+// An applied write must be reported, and drivers accept any reply up to maxMessageSizeBytes.
+std::size_t get_max_reply_bytes(const Command& command) {
+  return command.has_trait(CommandTrait::writes_documents) ? wire::max_message_bytes
+                                                           : max_reply_bytes;
+}
+
 // The command has run, so a write must not be labelled NoWritesPerformed.
 Error make_reply_size_error(const Context& context) {
   Error error = make_error(ErrorCode::bson_object_too_large,
                            "{} was executed, but its reply of {} bytes exceeds the limit of {}",
                            context.command->name, context.reply.size() + reply_trailer_bytes,
-                           max_reply_bytes);
+                           get_max_reply_bytes(*context.command));
   error.outcome_unknown = true;
   return error;
 }
@@ -242,7 +248,7 @@ Task<CommandOutcome> run_command(Services& services, ConnectionState& connection
         co_await Interruptible(command->handler(context), context.interrupted.wait());
     status = result ? *std::move(result) : make_interruption_error(context);
   }
-  if (status.ok() && context.reply.size() > max_reply_bytes - reply_trailer_bytes) {
+  if (status.ok() && context.reply.size() > get_max_reply_bytes(*command) - reply_trailer_bytes) {
     status = make_reply_size_error(context);
   }
 
@@ -254,6 +260,7 @@ Task<CommandOutcome> run_command(Services& services, ConnectionState& connection
     if (services.stalls.is_isolated() && is_internal_code(status.error().code)) {
       status.error().code = ErrorCode::shutdown_in_progress;
     }
+    auth::redact_error(context, status.error());
     begin_reply(context, message, reply_id);
     append_failure(context, command, translate_error(status.error()), fault);
   }

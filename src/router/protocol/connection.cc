@@ -22,15 +22,31 @@ constexpr Duration over_limit_timeout = 1s;
 // of a deploy also send their first requests at once.
 constexpr Duration promotion_delay = 1s;
 
+// The handshake's metadata is the peer's choice, so before the login only its host identifies it.
+ConnectionLimiter::ClientKey get_client_key(const ConnectionState& connection) {
+  return {connection.is_trusted, connection.is_trusted
+                                     ? connection.get_client_id()
+                                     : compute_host_checksum(connection.peer_address)};
+}
+
+bool displace_member(Services& services, ConnectionLimiter::ClientKey key) {
+  return services.connection_limiter.displace_member(
+      key, services.runtime.get_monotonic_time() - over_limit_timeout);
+}
+
 }  // namespace
 
 std::uint64_t compute_host_checksum(std::string_view address) {
   return compute_checksum(address.substr(0, address.rfind(':')));
 }
 
-bool displace_connection(Services& services, std::uint64_t client_id) {
-  return services.connection_limiter.displace_member(
-      client_id, services.runtime.get_monotonic_time() - over_limit_timeout);
+bool displace_connection(Services& services, const ConnectionState& connection) {
+  return displace_member(services, get_client_key(connection));
+}
+
+bool displace_connection(Services& services, std::string_view peer_address) {
+  return displace_member(services,
+                         {!services.options.root_user, compute_host_checksum(peer_address)});
 }
 
 Connection::Connection(Services& services, std::unique_ptr<Stream> stream)
@@ -43,9 +59,9 @@ Connection::Connection(Services& services, std::unique_ptr<Stream> stream)
   state_.is_over_limit = services_.connection_count >= services_.options.max_connection_count;
   // The first request is due as if it had begun to arrive.
   partial_request_time_ = services_.runtime.get_monotonic_time();
-  request_time_ = *partial_request_time_;
+  accept_time_ = request_time_ = *partial_request_time_;
   state_.client_checksum = compute_host_checksum(state_.peer_address);
-  services_.connection_limiter.set_client(*this, state_.get_client_id());
+  services_.connection_limiter.set_client(*this, get_client_key(state_));
   services_.connections.push_back(*this);
   services_.monitor.set_connection_count(++services_.connection_count);
 }
@@ -81,6 +97,7 @@ Task<> Connection::serve() {
       co_await yield(services_.runtime);
     }
     if (frame_size_ > max_inline_bytes) co_await prepare_large_request();
+    if (is_evicted_) break;
     Result<wire::Message> message =
         state_.large_request ? state_.large_request->message : wire::parse_message(frame_);
     if (!message.ok()) {
@@ -94,7 +111,7 @@ Task<> Connection::serve() {
       const std::int32_t reply_id = allocate_reply_id();
       outcome = co_await run_command(services_, state_, *message, reply_id);
       if (outcome.should_close) close_connection("closed by the failCommand fail point");
-      if (!state_.is_closed) services_.connection_limiter.set_client(*this, state_.get_client_id());
+      if (!state_.is_closed) services_.connection_limiter.set_client(*this, get_client_key(state_));
       send_reply(std::move(outcome.frame));
       if (!state_.is_closed && stream_->get_unsent_bytes() > small_buffer_bytes) {
         co_await wait_until_sent();
@@ -284,10 +301,15 @@ void Connection::handle_drain() {
 }
 
 void Connection::handle_eviction() {
+  // An unacknowledged write would outlive the connection, and keep its request without a charge.
+  is_evicted_ = true;
+  if (state_.running_command != nullptr)
+    state_.running_command->interrupt("max_client_buffer_bytes");
   close_connection("the buffers of all clients exceed max_client_buffer_bytes");
 }
 
 MonotonicTime Connection::get_idle_start_time() const {
+  if (!state_.is_trusted) return accept_time_;
   return has_request_ ? no_deadline : request_time_;
 }
 

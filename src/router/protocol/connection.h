@@ -67,6 +67,7 @@ class Connection final : public ListHook<>,
   std::size_t required_capacity_ = 0;
   // When the first bytes of an incomplete request arrived.
   std::optional<MonotonicTime> partial_request_time_;
+  MonotonicTime accept_time_;
   // When the last request arrived, or else the connection was accepted.
   MonotonicTime request_time_;
   // Set once the connection is trusted: when its stream stops being bulk, and then no_deadline.
@@ -75,12 +76,15 @@ class Connection final : public ListHook<>,
   std::int32_t last_reply_id_ = 0;
   bool has_paused_stream_ = false;
   bool is_awaiting_drain_ = false;
+  bool is_evicted_ = false;
 };
 
 // Returns the checksum of the host in "host:port".
 std::uint64_t compute_host_checksum(std::string_view address);
 
-// Closes another connection in favour of a new one of `client_id`, or returns false.
-bool displace_connection(Services& services, std::uint64_t client_id);
+// Closes another connection in favour of the new `connection`, or returns false.
+bool displace_connection(Services& services, const ConnectionState& connection);
+// The same for a connection from `peer_address` that is about to be accepted.
+bool displace_connection(Services& services, std::string_view peer_address);
 
 }  // namespace waybill::router

@@ -8,6 +8,7 @@
 
 #include "base/time.h"
 #include "document/builder.h"
+#include "router/auth/required_privilege.h"
 #include "router/read/document_source.h"
 
 namespace waybill::router {
@@ -17,6 +18,9 @@ struct CursorOrigin {
   std::string shape;
   // What the batches so far have left of maxTimeMS.
   std::optional<Duration> remaining_time;
+  auth::RequiredPrivileges required_privileges;
+  // Stands for the sources' copies of its projection, stages and variables.
+  std::size_t command_bytes = 0;
 };
 
 // Applies skip and limit to a source and divides the result into batches.
@@ -40,7 +44,8 @@ class Cursor {
            (next_index_ == documents_.size() && (source_ == nullptr || source_->is_exhausted()));
   }
   std::size_t get_buffered_bytes() const {
-    return document_bytes_ + (source_ == nullptr ? 0 : source_->get_buffered_bytes());
+    return origin_.command_bytes + document_bytes_ +
+           (source_ == nullptr ? 0 : source_->get_buffered_bytes());
   }
 
   bool is_tailable() const { return source_ != nullptr && source_->is_tailable(); }

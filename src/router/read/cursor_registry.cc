@@ -80,7 +80,8 @@ Result<std::int64_t> CursorRegistry::add_cursor(std::unique_ptr<Cursor> cursor, 
 Result<CursorRegistry::Checkout> CursorRegistry::check_out_cursor(std::int64_t id,
                                                                   const CursorOwner& caller) {
   const auto found = entries_.find(id);
-  if (found == entries_.end() || found->second.owner.user_name != caller.user_name) {
+  if (found == entries_.end() || found->second.owner.user_name != caller.user_name ||
+      found->second.owner.user_id != caller.user_id) {
     return make_error(ErrorCode::cursor_not_found, "cursor id {} not found", id);
   }
   Entry& entry = found->second;

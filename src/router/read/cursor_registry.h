@@ -22,6 +22,8 @@ struct CursorOwner {
   std::uint64_t client_id = 0;
   // Zero once the connection has closed.
   std::int64_t connection_id = 0;
+  // security::User.id, which distinguishes a dropped user from a later one of the same name.
+  std::string user_id;
 };
 
 // The open cursors of one router. An idle cursor is closed after cursor_timeout.

@@ -1,5 +1,7 @@
 #include "router/read/cursor_reply.h"
 
+#include "router/auth/auth.h"
+
 namespace waybill::router {
 namespace {
 
@@ -12,9 +14,20 @@ std::size_t get_max_batch_bytes(const Context& context, bool is_size_requested) 
 }
 
 CursorOwner make_owner(const Context& context) {
-  return {context.request.collection_name, context.connection.user_name,
-          std::string(context.request.session_id), context.connection.get_client_id(),
-          context.connection.id};
+  const auto& user = context.connection.login.user;
+  return {context.request.collection_name,
+          context.connection.user_name,
+          std::string(context.request.session_id),
+          context.connection.get_client_id(),
+          context.connection.id,
+          user ? user->user.id() : std::string()};
+}
+
+Status authorize_cursor(const Context& context, const CursorOrigin& origin) {
+  for (const auto& [privilege, database] : origin.required_privileges) {
+    RETURN_IF_ERROR(auth::authorize(context, privilege, database));
+  }
+  return {};
 }
 
 void deduct_elapsed_time(const Context& context, CursorOrigin& origin) {
@@ -54,7 +67,8 @@ Task<Status> reply_with_cursor(Context& context, std::unique_ptr<Cursor> cursor,
   std::int64_t id = 0;
   if (!cursor->is_exhausted() && !options.is_single_batch) {
     cursor->get_origin() = {context.format_shape(),
-                            cursor->is_tailable() ? std::nullopt : context.request.max_time};
+                            cursor->is_tailable() ? std::nullopt : context.request.max_time,
+                            context.required_privileges, context.request.body.bytes().size()};
     deduct_elapsed_time(context, cursor->get_origin());
     CO_ASSIGN_OR_RETURN(id, context.services.cursors.add_cursor(
                                 std::move(cursor), make_owner(context), options.can_time_out));
@@ -70,6 +84,7 @@ Task<Status> reply_with_next_batch(Context& context, std::int64_t id,
   Cursor& cursor = checkout.get_cursor();
   CursorOrigin& origin = cursor.get_origin();
   context.cursor_shape = origin.shape;
+  CO_RETURN_IF_ERROR(authorize_cursor(context, origin));
   if (cursor.is_tailable()) {
     context.await_time = std::exchange(context.request.max_time, {}).value_or(default_await_time);
   }
@@ -83,6 +98,8 @@ Task<Status> reply_with_next_batch(Context& context, std::int64_t id,
   const std::size_t max_bytes = get_max_batch_bytes(context, batch_size.has_value());
   begin_batch(context.reply, next_batch_field);
   CO_RETURN_IF_ERROR(co_await cursor.append_batch(context, context.reply, batch_size, max_bytes));
+  // A stream waits for its batch as long as the client asks, and a role can be revoked meanwhile.
+  CO_RETURN_IF_ERROR(authorize_cursor(context, origin));
   finish_batch(context.reply, cursor.is_exhausted() ? 0 : id, context.request.collection_name,
                cursor.get_resume_token());
   deduct_elapsed_time(context, origin);

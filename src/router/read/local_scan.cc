@@ -7,6 +7,7 @@
 #include "query/projection.h"
 #include "query/sort.h"
 #include "router/context.h"
+#include "router/read/evaluation_step.h"
 #include "runtime/executor.h"
 
 namespace waybill::router {
@@ -26,6 +27,7 @@ class BoundedOutput {
                       limit_bytes_);
   }
 
+  std::size_t get_byte_count() const { return byte_count_; }
   std::vector<std::string> take_documents() { return std::move(documents_); }
 
  private:
@@ -34,51 +36,102 @@ class BoundedOutput {
   std::size_t limit_bytes_ = query::default_pipeline_memory_bytes;
 };
 
-Result<std::vector<std::string>> run_stages(DocumentView stages,
-                                            const query::QueryContext& query_context,
-                                            const std::vector<std::string>& documents) {
-  ASSIGN_OR_RETURN(query::Pipeline pipeline, query::Pipeline::compile(stages, query_context));
-  BoundedOutput output(documents);
-  for (std::size_t index = 0; index <= documents.size(); ++index) {
-    std::vector<std::string> results;
-    RETURN_IF_ERROR(index < documents.size()
-                        ? pipeline.push(DocumentView(documents[index]), results)
-                        : pipeline.finish(results));
-    for (std::string& result : results) RETURN_IF_ERROR(output.add_document(std::move(result)));
+// Evaluates the constant fields of a scan, as a shard would over a collection, one document at a
+// time.
+class ScanEvaluation {
+ public:
+  ScanEvaluation(messages::ScanRequest scan, const query::QueryContext& query_context,
+                 std::vector<std::string> documents)
+      : scan_(std::move(scan)),
+        query_context_(query_context),
+        documents_(std::move(documents)),
+        output_(documents_) {
+    query_context_.let_variables = DocumentView(scan_.let_variables());
   }
-  return output.take_documents();
-}
+
+  // Returns false once is_complete.
+  Result<bool> advance() {
+    if (!is_compiled_) {
+      RETURN_IF_ERROR(compile());
+    } else if (filtered_count_ < documents_.size()) {
+      RETURN_IF_ERROR(filter_document());
+    } else if (projected_count_ < order_.size()) {
+      RETURN_IF_ERROR(project_document());
+    } else if (pipeline_ && pipeline_->holds_documents()) {
+      std::vector<std::string> results;
+      RETURN_IF_ERROR(pipeline_->flush_document(results));
+      RETURN_IF_ERROR(add_results(std::move(results)));
+    } else {
+      is_complete_ = true;
+    }
+    return !is_complete_;
+  }
+
+  bool is_complete() const { return is_complete_; }
+  std::size_t get_memory_bytes() const {
+    return output_.get_byte_count() + (pipeline_ ? pipeline_->get_memory_bytes() : 0);
+  }
+  std::vector<std::string> take_documents() { return output_.take_documents(); }
+
+ private:
+  Status compile() {
+    const DocumentView filter(scan_.filter());
+    ASSIGN_OR_RETURN(matcher_, query::Matcher::compile(filter, query_context_));
+    ASSIGN_OR_RETURN(sort_, query::Sort::compile(DocumentView(scan_.sort())));
+    ASSIGN_OR_RETURN(projection_, query::Projection::compile(DocumentView(scan_.projection()),
+                                                             filter, query_context_));
+    if (!scan_.stages().empty()) {
+      ASSIGN_OR_RETURN(pipeline_,
+                       query::Pipeline::compile(DocumentView(scan_.stages()), query_context_));
+    }
+    is_compiled_ = true;
+    return {};
+  }
+
+  Status filter_document() {
+    const DocumentView document(documents_[filtered_count_]);
+    ASSIGN_OR_RETURN(const bool is_match, matcher_.matches(document));
+    if (is_match) {
+      ASSIGN_OR_RETURN(std::string sort_key, sort_.get_sort_key(document));
+      order_.emplace_back(std::move(sort_key), filtered_count_);
+    }
+    if (++filtered_count_ < documents_.size()) return {};
+    std::ranges::sort(order_);
+    if (scan_.limit() > 0 && order_.size() > scan_.limit()) order_.resize(scan_.limit());
+    return {};
+  }
+
+  Status project_document() {
+    const DocumentView document(documents_[order_[projected_count_++].second]);
+    ASSIGN_OR_RETURN(std::string projected, projection_.apply(document));
+    if (!pipeline_) return output_.add_document(std::move(projected));
+    std::vector<std::string> results;
+    RETURN_IF_ERROR(pipeline_->push(DocumentView(projected), results));
+    return add_results(std::move(results));
+  }
+
+  Status add_results(std::vector<std::string> results) {
+    for (std::string& result : results) RETURN_IF_ERROR(output_.add_document(std::move(result)));
+    return {};
+  }
+
+  messages::ScanRequest scan_;
+  query::QueryContext query_context_;
+  std::vector<std::string> documents_;
+  BoundedOutput output_;
+  query::Matcher matcher_;
+  query::Sort sort_;
+  query::Projection projection_;
+  std::optional<query::Pipeline> pipeline_;
+  // The sort key of each match, and its index in documents_.
+  std::vector<std::pair<std::string, std::size_t>> order_;
+  std::size_t filtered_count_ = 0;
+  std::size_t projected_count_ = 0;
+  bool is_compiled_ = false;
+  bool is_complete_ = false;
+};
 
 }  // namespace
-
-Result<std::vector<std::string>> evaluate_scan(const messages::ScanRequest& scan,
-                                               const query::QueryContext& query_context,
-                                               std::vector<std::string> documents) {
-  const DocumentView filter(scan.filter());
-  ASSIGN_OR_RETURN(const auto matcher, query::Matcher::compile(filter, query_context));
-  ASSIGN_OR_RETURN(const auto sort, query::Sort::compile(DocumentView(scan.sort())));
-  ASSIGN_OR_RETURN(
-      const auto projection,
-      query::Projection::compile(DocumentView(scan.projection()), filter, query_context));
-  std::vector<std::pair<std::string, std::size_t>> order;
-  for (std::size_t index = 0; index < documents.size(); ++index) {
-    const DocumentView document(documents[index]);
-    ASSIGN_OR_RETURN(const bool is_match, matcher.matches(document));
-    if (!is_match) continue;
-    ASSIGN_OR_RETURN(std::string sort_key, sort.get_sort_key(document));
-    order.emplace_back(std::move(sort_key), index);
-  }
-  std::ranges::sort(order);
-  if (scan.limit() > 0 && order.size() > scan.limit()) order.resize(scan.limit());
-
-  BoundedOutput output(documents);
-  for (const auto& [sort_key, index] : order) {
-    ASSIGN_OR_RETURN(std::string projected, projection.apply(DocumentView(documents[index])));
-    RETURN_IF_ERROR(output.add_document(std::move(projected)));
-  }
-  if (scan.stages().empty()) return output.take_documents();
-  return run_stages(DocumentView(scan.stages()), query_context, output.take_documents());
-}
 
 Task<Result<std::vector<std::string>>> filter_documents(Context& context, std::string filter,
                                                         std::vector<std::string> documents) {
@@ -93,16 +146,16 @@ Task<Result<std::vector<std::string>>> filter_documents(Context& context, std::s
 
 Task<Status> LocalScan::fetch_documents(Context& context, std::size_t /*requested_count*/,
                                         std::vector<std::string>& output) {
-  auto evaluate = [scan = std::move(scan_), query_context = context.make_query_context(),
-                   input = std::move(documents_)]() mutable {
-    query_context.let_variables = DocumentView(scan.let_variables());
-    return evaluate_scan(scan, query_context, std::move(input));
-  };
-  CO_ASSIGN_OR_RETURN(std::vector<std::string> documents,
-                      co_await run_in_background(context.services.runtime, ThreadPool::compute,
-                                                 std::move(evaluate)));
+  auto evaluation = std::make_shared<ScanEvaluation>(std::move(scan_), context.make_query_context(),
+                                                     std::move(documents_));
+  while (!evaluation->is_complete()) {
+    CO_RETURN_IF_ERROR(co_await run_evaluation_step(
+        context, std::bind_front(&ScanEvaluation::advance, evaluation)));
+    CO_RETURN_IF_ERROR(context.query_memory.raise_charge(evaluation->get_memory_bytes()));
+  }
   is_exhausted_ = true;
-  append_documents(std::move(documents), output);
+  append_documents(evaluation->take_documents(), output);
+  destroy_in_background(context.services.runtime, std::move(evaluation));
   co_return {};
 }
 

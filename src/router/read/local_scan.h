@@ -1,22 +1,16 @@
 #pragma once
 
 #include "messages/shard.pb.h"
-#include "query/query_context.h"
 #include "router/read/document_source.h"
 
 namespace waybill::router {
-
-// Evaluates the constant fields of `scan` over `documents`, as a shard would over a collection.
-// Also reports the syntax errors of a query on no documents.
-Result<std::vector<std::string>> evaluate_scan(const messages::ScanRequest& scan,
-                                               const query::QueryContext& query_context,
-                                               std::vector<std::string> documents);
 
 // Returns those of `documents` that match the BSON `filter`.
 Task<Result<std::vector<std::string>>> filter_documents(Context& context, std::string filter,
                                                         std::vector<std::string> documents);
 
-// A scan of documents that the router computed, such as those of config.chunks.
+// A scan of documents that the router computed, such as those of config.chunks. One fetch returns
+// all results. It reports a query's syntax errors also if there are no documents.
 class LocalScan final : public DocumentSource {
  public:
   LocalScan(messages::ScanRequest scan, std::vector<std::string> documents)

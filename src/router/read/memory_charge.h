@@ -24,7 +24,7 @@ class MemoryCharge {
     if (bytes <= bytes_) return {};
     if (total_bytes_ - bytes_ + bytes > limit_bytes_) {
       return make_error(ErrorCode::overloaded,
-                        "running sorts and groups would hold more than max_running_query_bytes={}",
+                        "running queries would hold more than max_running_query_bytes={}",
                         limit_bytes_);
     }
     total_bytes_ += bytes - bytes_;

@@ -2,27 +2,9 @@
 
 #include "router/context.h"
 #include "router/evaluation.h"
+#include "router/read/evaluation_step.h"
 
 namespace waybill::router {
-namespace {
-
-// A step ends once it has used this part of one document's limits, so that other jobs take turns.
-constexpr std::int64_t steps_per_budget = 16;
-
-// Returns how much of its limits the last evaluation on this thread used, in expression steps.
-std::int64_t count_used_steps() {
-  using query::WorkBudget;
-  const WorkBudget::Steps& remaining = WorkBudget::get_remaining();
-  const auto scale = [](std::int64_t remaining_count, std::int64_t limit) {
-    return std::max<std::int64_t>(limit - remaining_count, 0) /
-           (limit / WorkBudget::max_expression_steps);
-  };
-  return 1 + scale(remaining.expression_steps, WorkBudget::max_expression_steps) +
-         scale(remaining.regex_steps, WorkBudget::max_regex_steps) +
-         scale(remaining.match_steps, WorkBudget::max_match_steps);
-}
-
-}  // namespace
 
 PipelineSource::PipelineSource(Runtime& runtime, std::unique_ptr<DocumentSource> input,
                                query::Pipeline pipeline, std::size_t stage_bytes)
@@ -51,46 +33,34 @@ Task<Status> PipelineSource::fetch_documents(Context& context, std::size_t reque
       state.pending.push_back(std::move(document));
     }
     state.is_input_exhausted = input_->is_exhausted();
-  } else if (runtime_.get_monotonic_time() >= context.get_deadline()) {
-    // A step without a fetch reaches no shard, whose requests make this check.
-    co_return make_error(ErrorCode::max_time_ms_expired, "operation exceeded time limit");
   }
-  CO_RETURN_IF_ERROR(co_await run_in_background(
-      runtime_, ThreadPool::compute,
-      [state = state_, max_bytes = context.services.options.scan_round_bytes] {
-        return state->process_documents(max_bytes);
-      }));
+  CO_RETURN_IF_ERROR(context.query_memory.raise_charge(get_buffered_bytes()));
+  CO_RETURN_IF_ERROR(co_await run_evaluation_step(
+      context, std::bind_front(&State::process_document, state_,
+                               context.services.options.scan_round_bytes)));
+  const std::size_t output_bytes = std::exchange(state.output_bytes, 0);
   append_documents(std::exchange(state.output, {}), output);
   state_bytes_ = std::max(state_bytes_, state.pending_bytes + state.pipeline.get_memory_bytes());
   if (state.is_input_exhausted && !state.has_work()) input_.reset();
-  co_return context.query_memory.raise_charge(get_buffered_bytes());
+  co_return context.query_memory.raise_charge(get_buffered_bytes() + output_bytes);
 }
 
-Status PipelineSource::State::process_documents(std::size_t max_bytes) {
-  std::size_t output_bytes = 0;
-  std::int64_t step_count = 0;
-  while (true) {
-    if (pipeline.is_saturated()) {
-      is_input_exhausted = true;
-      pending.clear();
-      pending_bytes = first_offset = 0;
-    }
-    if (!has_work() || output_bytes >= max_bytes ||
-        step_count >= query::WorkBudget::max_expression_steps / steps_per_budget) {
-      return {};
-    }
-    const std::size_t first_index = output.size();
-    const query::WorkBudget budget;
-    if (pending.empty()) {
-      RETURN_IF_ERROR(pipeline.flush_document(output));
-    } else {
-      RETURN_IF_ERROR(push_first_document());
-    }
-    step_count += count_used_steps();
-    for (const std::string& result : std::span(output).subspan(first_index)) {
-      output_bytes += result.size();
-    }
+Result<bool> PipelineSource::State::process_document(std::size_t max_bytes) {
+  const std::size_t first_index = output.size();
+  if (!pending.empty()) {
+    RETURN_IF_ERROR(push_first_document());
+  } else if (has_work()) {
+    RETURN_IF_ERROR(pipeline.flush_document(output));
   }
+  for (const std::string& result : std::span(output).subspan(first_index)) {
+    output_bytes += result.size();
+  }
+  if (pipeline.is_saturated()) {
+    is_input_exhausted = true;
+    pending.clear();
+    pending_bytes = first_offset = 0;
+  }
+  return has_work() && output_bytes < max_bytes;
 }
 
 Status PipelineSource::State::push_first_document() {
@@ -106,7 +76,8 @@ Status PipelineSource::State::push_first_document() {
 
 std::size_t PipelineSource::get_buffered_bytes() const {
   if (input_ == nullptr) return 0;
-  return input_->get_buffered_bytes() + state_->pending_bytes + state_->pipeline.get_memory_bytes();
+  return input_->get_buffered_bytes() + state_->pending_bytes +
+         state_->pipeline.get_memory_bytes() + state_->pipeline.get_compiled_bytes();
 }
 
 }  // namespace waybill::router

@@ -26,9 +26,9 @@ class PipelineSource final : public DocumentSource {
  private:
   // Shared with the job of a step, which outlives this object if the command is cancelled.
   struct State {
-    // Pushes pending documents, and after the last one flushes the pipeline. Returns after a
-    // bounded amount of work, or when `output` has `max_bytes`.
-    Status process_documents(std::size_t max_bytes);
+    // Pushes a pending document, or after the last one flushes one from the pipeline. Returns false
+    // if no work remains or `output` has `max_bytes`.
+    Result<bool> process_document(std::size_t max_bytes);
     Status push_first_document();
     bool has_work() const {
       return !pending.empty() || (is_input_exhausted && pipeline.holds_documents());
@@ -42,6 +42,7 @@ class PipelineSource final : public DocumentSource {
     std::size_t first_offset = 0;
     bool is_input_exhausted = false;
     std::vector<std::string> output;
+    std::size_t output_bytes = 0;
   };
 
   Runtime& runtime_;
