@@ -1,0 +1,16 @@
+# Concurrent reads with large results exhausted memory
+
+**Found by** a tester of the other reports' leads (a model).
+
+**Symptom:** 600 projections of 10 MB took a member to 2.5 GiB, and 400 aggregations that unwind 90 MB took a router
+past 2.5 GiB.
+
+**Cause:** A member built results faster than it sent them. A router did not charge a stage's input or output.
+
+**Fix:** On a member, a slow projection or stage waits for a budget of 64 MiB. With that alone 16 to 23 of the 600 reads
+succeeded, because each first built its result on the loop and discarded it. An attempt on the loop now stops before an
+operator whose arguments exhaust its budget, and 596 and 600 succeeded in two runs, with members below 256 MiB. The
+budget does not cover a scan that first becomes slow in the background, nor a scan's unsent stage results. A router
+charges input and output to `max_running_query_bytes`.
+
+**Tests:** `tests/regressions/leads/concurrent_reads_exhaust_memory.py`.
