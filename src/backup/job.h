@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "backup/manifest.pb.h"
+#include "messages/catalog_command.h"
 #include "replication/replica_set_client.h"
 
 namespace waybill::backup {
@@ -61,10 +62,11 @@ Task<Result<Reply>> call_with_retries(Runtime& runtime, replication::ReplicaSetC
                                       const std::type_identity_t<Request>& request,
                                       Duration timeout = request_timeout) {
   const MonotonicTime deadline = runtime.get_deadline_after(timeout);
+  auto call = messages::make_repeatable_call(runtime, set, method, request);
   while (true) {
     const MonotonicTime attempt_deadline =
         std::min(deadline, runtime.get_deadline_after(request_timeout / 4));
-    Result<Reply> reply = co_await set.call_primary_idempotent(method, request, attempt_deadline);
+    Result<Reply> reply = co_await call.call_primary(attempt_deadline);
     if (reply.ok() || !is_internal_code(reply.error().code) ||
         reply.error().code == ErrorCode::stale_routing ||
         reply.error().code == ErrorCode::wrong_peer || runtime.get_monotonic_time() >= deadline) {

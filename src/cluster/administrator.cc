@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "cluster/node_process.h"
+#include "messages/catalog_command.h"
 #include "messages/config_methods.h"
 #include "messages/shard_record.h"
 #include "replication/membership.h"
@@ -117,9 +118,10 @@ Status Administrator::register_shard(const replication::ReplicaSet& shard, bool 
   request.set_accepts_data_loss(accepts_data_loss);
   request.set_name(shard.name());
   for (const auto& member : shard.members()) request.add_addresses(member.address());
-  const auto added = runtime_.run_task(observer_.get_config_client().call_primary_idempotent(
-      messages::config_methods::add_shard, request,
-      runtime_.get_deadline_after(operation_timeout)));
+  messages::CatalogCommand command(runtime_, observer_.get_config_client(),
+                                   messages::config_methods::add_shard, std::move(request));
+  const auto added =
+      runtime_.run_task(command.call_primary(runtime_.get_deadline_after(operation_timeout)));
   if (added.ok()) return {};
   if (added.error().code != ErrorCode::timeout) return added.error();
   std::vector<std::string> problems;

@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <map>
+#include <ranges>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -44,6 +45,12 @@ struct Catalog {
   const Collection* find_collection(std::string_view name) const;
   // Returns null unless `incarnation` is the name's current one.
   const Collection* find_collection(std::string_view name, IncarnationId incarnation) const;
+  // Returns the entries of `collections` that belong to `database`.
+  auto find_collections(const std::string& database) const {
+    // '/' follows '.' in ASCII.
+    return std::ranges::subrange(collections.lower_bound(database + '.'),
+                                 collections.lower_bound(database + '/'));
+  }
   // Fails with stale_routing if the reference is outdated.
   Result<const Collection*> resolve_collection(
       const messages::CollectionReference& reference) const;

@@ -51,6 +51,7 @@ Task<Status> decode_changes(const messages::ChangeSource& source, std::string_vi
   if (source.request.is_for_restore()) {
     entry.clear_marks();
     entry.clear_removed_marks();
+    if (entry.has_cluster()) entry.mutable_cluster()->clear_commands();
     add_change(Change::CATALOG, true).set_document(entry.SerializeAsString());
   }
   co_return Status();

@@ -3,6 +3,7 @@
 #include <utility>
 
 #include "config/catalog_storage.h"
+#include "config/command_records.h"
 #include "config/migration_history.h"
 
 namespace waybill::config {
@@ -79,6 +80,7 @@ Task<Result<Term>> CatalogLog::wait_until_writable(MonotonicTime deadline) {
 
 Result<replication::LogPosition> CatalogLog::append_change(CatalogChange change) {
   add_migration_outcomes(catalog_, runtime_.get_wall_time(), change);
+  add_command_outcomes(catalog_, change);
   auto position =
       replica_.append_entry(change.SerializeAsString(), replication::Urgency::immediate);
   has_uncommitted_change_ = position.ok();

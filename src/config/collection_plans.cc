@@ -181,28 +181,31 @@ Plan plan_drop(const Catalog& catalog, const messages::DropCollectionRequest& re
   return change;
 }
 
-Plan plan_database_drop(const Catalog& catalog, const messages::DropDatabaseRequest& request) {
+Plan plan_database_drop(const Catalog& catalog, const std::string& database,
+                        IncarnationId last_incarnation) {
   CatalogChange change;
-  bool is_dropping = false;
-  bool has_later_collection = false;
-  for (const auto& [name, collection] : catalog.collections) {
-    if (messages::get_database_part(name) != request.name()) continue;
-    if (collection.get_incarnation() > IncarnationId{request.last_incarnation()}) {
-      has_later_collection = true;
-    } else if (collection.record.state() == CollectionRecord::DROPPING ||
-               collection.record.state() == CollectionRecord::RENAMING ||
-               !collection.is_visible()) {
-      is_dropping = true;
+  const Collection* dropping = nullptr;
+  for (const auto& [name, collection] : catalog.find_collections(database)) {
+    const CollectionRecord::State state = collection.record.state();
+    // Nobody has seen a collection that is being created, so its creation follows the drop.
+    if (collection.get_incarnation() > last_incarnation || state == CollectionRecord::CREATING) {
+      continue;
+    }
+    if (state == CollectionRecord::RENAMING) RETURN_IF_ERROR(require_active(collection));
+    if (state == CollectionRecord::DROPPING) {
+      dropping = &collection;
     } else {
       start_drop(catalog, collection, change);
     }
   }
   if (!change.collections().empty()) return change;
-  if (is_dropping) return make_deferral("a shard has not confirmed the drop of {}", request.name());
-  if (!has_later_collection && catalog.databases.contains(request.name())) {
-    change.add_removed_databases(request.name());
-  }
+  if (dropping != nullptr) RETURN_IF_ERROR(require_active(*dropping));
+  if (is_database_empty(catalog, database)) change.add_removed_databases(database);
   return change;
+}
+
+bool is_database_empty(const Catalog& catalog, const std::string& database) {
+  return catalog.databases.contains(database) && catalog.find_collections(database).empty();
 }
 
 messages::CreateIncarnationRequest make_creation_request(const Collection& collection,

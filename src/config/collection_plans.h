@@ -29,8 +29,13 @@ Plan plan_sharding(const Catalog& catalog, const messages::ShardCollectionReques
 // Goal: the incarnation is gone.
 Plan plan_drop(const Catalog& catalog, const messages::DropCollectionRequest& request);
 
-// Goal: the named incarnations are gone, and so is the database's record if it has no collection.
-Plan plan_database_drop(const Catalog& catalog, const messages::DropDatabaseRequest& request);
+// Goal: the database's incarnations up to `last_incarnation` are gone, and so is its record if it
+// has no collection. One change starts all the drops.
+Plan plan_database_drop(const Catalog& catalog, const std::string& database,
+                        IncarnationId last_incarnation);
+
+// True if `database` has a record and no collection in any state.
+bool is_database_empty(const Catalog& catalog, const std::string& database);
 
 // Returns the change that ends a re-keying, which failed if there is an `error`.
 CatalogChange finish_rekeying(const Collection& collection,

@@ -52,10 +52,7 @@ TEST_F(CollectionPlansTest, RetriedDropsSpareTheSuccessor) {
   commit_plan(plan_creation(catalog_, name, HybridTime{}));
   activate_collection(name);
   EXPECT_TRUE(is_goal_reached(plan_incarnation_drop(1)));
-  messages::DropDatabaseRequest request;
-  request.set_name("tracking");
-  request.set_last_incarnation(1);
-  EXPECT_TRUE(is_goal_reached(plan_database_drop(catalog_, request)));
+  EXPECT_TRUE(is_goal_reached(plan_database_drop(catalog_, "tracking", IncarnationId{1})));
 }
 
 TEST_F(CollectionPlansTest, HashedCollectionStartsOnEveryShard) {

@@ -3,6 +3,7 @@
 #include <absl/cleanup/cleanup.h>
 
 #include <algorithm>
+#include <limits>
 #include <vector>
 
 #include "config/catalog_recovery.h"
@@ -40,7 +41,11 @@ KeyInterval resolve_interval(const routing::RoutingTable& table,
 
 CommandService::CommandService(const Context& context, rpc::Server& server,
                                const std::uint64_t& balancer_round_count)
-    : context_(context), catalog_(context.catalog), balancer_round_count_(balancer_round_count) {
+    : context_(context),
+      catalog_(context.catalog),
+      balancer_round_count_(balancer_round_count),
+      commands_(context) {
+  add_handler(server, methods::drop_database, &CommandService::drop_database);
   add_handler(server, methods::create_collection, &CommandService::create_collection);
   add_handler(server, methods::shard_collection, &CommandService::shard_collection);
   add_handler(server, methods::rename_collection, &CommandService::rename_collection);
@@ -57,10 +62,10 @@ CommandService::CommandService(const Context& context, rpc::Server& server,
   add_handler(server, methods::configure_balancer, &CommandService::configure_balancer);
   server.register_handler(methods::recover_catalog,
                           [this](auto&& request) { return recover_catalog(context_, request); });
-  add_planner(server, methods::drop_collection, &plan_drop);
-  add_planner(server, methods::drop_database, &plan_database_drop);
-  add_planner(server, methods::enable_sharding, &plan_database_creation);
-  add_planner(server, methods::change_user, &plan_user_change);
+  add_planner(server, methods::drop_collection, CommandKind::operation, &plan_drop);
+  add_planner(server, methods::enable_sharding, CommandKind::single_change,
+              &plan_database_creation);
+  add_planner(server, methods::change_user, CommandKind::single_change, &plan_user_change);
   // A fenced range waits for this answer, so it is never refused for load.
   server.register_handler(methods::decide_migration,
                           [this](auto&& request) { return decide_migration(request); });
@@ -77,9 +82,12 @@ void CommandService::add_handler(rpc::Server& server, rpc::Method<Request, Reply
 template <typename Request>
 void CommandService::add_planner(rpc::Server& server,
                                  rpc::Method<Request, messages::ConfigAcknowledgement> method,
+                                 CommandKind kind,
                                  Plan (*planner)(const Catalog&, const Request&)) {
-  server.register_handler(method, [this, planner](const Request& request) {
-    return admit_request(run_planner(planner, request));
+  server.register_handler(method, [this, kind, planner](const Request& request) {
+    return admit_request(
+        acknowledge_command({find_identity(request), kind,
+                             [this, planner, &request] { return planner(catalog_, request); }}));
   });
 }
 
@@ -94,107 +102,141 @@ Task<Result<Reply>> CommandService::admit_request(Task<Result<Reply>> handler) {
   co_return co_await handler;
 }
 
-template <typename Request>
-Task<Result<messages::ConfigAcknowledgement>> CommandService::run_planner(
-    Plan (*planner)(const Catalog&, const Request&), const Request& request) {
-  CO_RETURN_IF_ERROR(co_await context_.log.reach_goal(get_request_deadline(),
-                                                      [&] { return planner(catalog_, request); }));
+Task<Result<messages::ConfigAcknowledgement>> CommandService::acknowledge_command(
+    CommandRunner::Command command) {
+  CO_RETURN_IF_ERROR(co_await commands_.run_command(std::move(command)));
   co_return messages::ConfigAcknowledgement();
 }
 
-template <typename Planner>
 CommandService::ChangeReply CommandService::change_collection(const std::string& name,
-                                                              Planner planner) {
+                                                              CommandRunner::Command command) {
+  CO_RETURN_IF_ERROR(co_await commands_.run_command(std::move(command)));
   messages::CollectionChangeReply reply;
-  CO_RETURN_IF_ERROR(co_await context_.log.reach_goal(get_request_deadline(), [&] {
-    Plan plan = planner();
-    if (is_goal_reached(plan)) {
-      const routing::RoutingTable& table = catalog_.collections.at(name).get_table();
-      reply.set_incarnation(to_underlying(table.get_incarnation()));
-      reply.set_routing_version(to_underlying(table.get_version()));
-    }
-    return plan;
-  }));
+  if (const Collection* collection = catalog_.find_collection(name);
+      collection != nullptr && collection->is_visible()) {
+    reply.set_incarnation(to_underlying(collection->get_incarnation()));
+    reply.set_routing_version(to_underlying(collection->get_table().get_version()));
+  }
   co_return reply;
 }
 
-template <typename Planner>
-CommandService::ChangeReply CommandService::change_referenced(
-    const messages::CollectionReference& reference, Planner planner) {
-  co_return co_await change_collection(reference.name(), [&]() -> Plan {
-    ASSIGN_OR_RETURN(const Collection* collection, catalog_.resolve_collection(reference));
+template <typename Request, typename Planner>
+CommandService::ChangeReply CommandService::change_referenced(const Request& request,
+                                                              CommandKind kind, Planner planner,
+                                                              std::string found_key) {
+  const auto plan_referenced = [this, &request, planner]() -> Plan {
+    ASSIGN_OR_RETURN(const Collection* collection,
+                     catalog_.resolve_collection(request.collection()));
     return planner(*collection);
-  });
+  };
+  return change_collection(request.collection().name(), {.identity = find_identity(request),
+                                                         .kind = kind,
+                                                         .planner = plan_referenced,
+                                                         .found_key = std::move(found_key)});
+}
+
+Task<Result<messages::ConfigAcknowledgement>> CommandService::drop_database(
+    const messages::DropDatabaseRequest& request) {
+  const messages::CommandIdentity& identity = request.identity();
+  IncarnationId last_incarnation{identity.is_enforced() ? std::numeric_limits<std::uint64_t>::max()
+                                                        : request.last_incarnation()};
+  if (identity.is_continuation()) last_incarnation = {};
+  CommandRunner::Command command{
+      find_identity(request), CommandKind::database_drop,
+      [&] { return plan_database_drop(catalog_, request.name(), last_incarnation); }};
+  CO_RETURN_IF_ERROR(co_await commands_.run_command(std::move(command)));
+  // The record's removal needs a ticket of its own, or a late request could undo enableSharding.
+  if (!identity.is_continuation() && is_database_empty(catalog_, request.name())) {
+    co_return commands_.request_continuation(find_identity(request));
+  }
+  co_return messages::ConfigAcknowledgement();
 }
 
 CommandService::ChangeReply CommandService::create_collection(
     const messages::CreateCollectionRequest& request) {
-  co_return co_await change_collection(request.name(), [&] {
+  const auto planner = [this, &request] {
     return plan_creation(catalog_, request.name(), context_.runtime.generate_hybrid_time());
-  });
+  };
+  return change_collection(request.name(),
+                           {find_identity(request), CommandKind::operation, planner});
 }
 
 CommandService::ChangeReply CommandService::shard_collection(
     const messages::ShardCollectionRequest& request) {
-  std::uint64_t operation_id = 0;
-  co_return co_await change_collection(request.name(), [&] {
+  const auto planner = [this, &request, operation_id = std::uint64_t{0}]() mutable {
     return plan_sharding(catalog_, request, context_.runtime.generate_hybrid_time(), operation_id);
-  });
+  };
+  return change_collection(request.name(),
+                           {find_identity(request), CommandKind::operation, planner});
 }
 
 CommandService::ChangeReply CommandService::rename_collection(
     const messages::RenameCollectionRequest& request) {
-  co_return co_await change_collection(request.target(),
-                                       [&] { return plan_rename(catalog_, request); });
+  const auto planner = [this, &request]() -> Plan {
+    // This command has not started, so another one has renamed a source that is missing.
+    if (request.identity().is_enforced()) {
+      RETURN_IF_ERROR(catalog_.resolve_collection(request.collection()));
+    }
+    return plan_rename(catalog_, request);
+  };
+  return change_collection(request.target(),
+                           {find_identity(request), CommandKind::operation, planner});
 }
 
 CommandService::ChangeReply CommandService::create_indexes(
     const messages::CreateIndexesRequest& request) {
   std::uint64_t operation_id = 0;
-  co_return co_await change_referenced(request.collection(), [&](const Collection& collection) {
-    return plan_index_creation(catalog_, collection, request, operation_id);
-  });
+  co_return co_await change_referenced(
+      request, CommandKind::operation, [&](const Collection& collection) {
+        return plan_index_creation(catalog_, collection, request, operation_id);
+      });
 }
 
 CommandService::ChangeReply CommandService::drop_indexes(
     const messages::DropIndexesRequest& request) {
-  co_return co_await change_referenced(request.collection(), [&](const Collection& collection) {
-    return plan_index_removal(catalog_, collection, request);
-  });
+  co_return co_await change_referenced(request, CommandKind::operation,
+                                       [&](const Collection& collection) {
+                                         return plan_index_removal(catalog_, collection, request);
+                                       });
 }
 
 CommandService::ChangeReply CommandService::set_index_expiry(
     const messages::SetIndexExpiryRequest& request) {
-  co_return co_await change_referenced(request.collection(), [&](const Collection& collection) {
-    return plan_index_expiry(catalog_, collection, request);
-  });
+  co_return co_await change_referenced(request, CommandKind::operation,
+                                       [&](const Collection& collection) {
+                                         return plan_index_expiry(catalog_, collection, request);
+                                       });
 }
 
 CommandService::ChangeReply CommandService::split_ranges(
     const messages::SplitRangesRequest& request) {
   std::vector<std::string> keys(request.split_keys().begin(), request.split_keys().end());
+  std::string median_key = request.identity().found_key();
   if (request.has_find_key()) {
-    CO_ASSIGN_OR_RETURN(keys.emplace_back(), co_await find_median_key(request));
+    if (median_key.empty()) {
+      CO_ASSIGN_OR_RETURN(median_key, co_await find_median_key(request));
+    }
+    keys.push_back(median_key);
   }
   std::ranges::sort(keys);
-  co_return co_await change_referenced(request.collection(), [&](const Collection& collection) {
-    return plan_split(collection, keys);
-  });
+  co_return co_await change_referenced(
+      request, CommandKind::single_change,
+      [&](const Collection& collection) { return plan_split(collection, keys); }, median_key);
 }
 
 CommandService::ChangeReply CommandService::merge_ranges(
     const messages::MergeRangesRequest& request) {
   const KeyInterval interval{request.min(), request.max()};
-  co_return co_await change_referenced(request.collection(), [&](const Collection& collection) {
-    return plan_merge(catalog_, collection, interval);
-  });
+  co_return co_await change_referenced(
+      request, CommandKind::single_change,
+      [&](const Collection& collection) { return plan_merge(catalog_, collection, interval); });
 }
 
 CommandService::ChangeReply CommandService::move_range(const messages::MoveRangeRequest& request) {
-  // An aborted migration is followed by another, for as long as the request waits, unless the
-  // recipient's failure is permanent.
+  // An aborted migration is followed by another, under a new ticket, unless the recipient's failure
+  // is permanent.
   co_return co_await change_referenced(
-      request.collection(), [&](const Collection& collection) -> Plan {
+      request, CommandKind::operation, [&](const Collection& collection) -> Plan {
         ASSIGN_OR_RETURN(const messages::ShardRecord* recipient,
                          catalog_.resolve_shard(request.recipient()));
         return plan_move(catalog_, collection,
@@ -233,29 +275,34 @@ Task<Result<messages::AbsentWriteReply>> CommandService::record_absent_write(
 
 Task<Result<messages::ShardRecord>> CommandService::add_shard(
     const messages::AddShardRequest& request) {
-  return register_shard(context_, request);
+  return register_shard(context_, commands_, request);
 }
 
 Task<Result<messages::RemoveShardReply>> CommandService::remove_shard(
     const messages::RemoveShardRequest& request) {
   messages::RemoveShardReply reply;
-  CO_RETURN_IF_ERROR(co_await context_.log.commit_plan(get_request_deadline(), [&]() -> Plan {
+  const auto planner = [&]() -> Plan {
     ASSIGN_OR_RETURN(const messages::ShardRecord* shard, catalog_.resolve_shard(request.name()));
     if (shard->id() > request.max_shard_id()) {
       return make_error(ErrorCode::shard_not_found,
                         "shard '{}' was added after this removeShard began", request.name());
     }
     return plan_shard_removal(catalog_, request.name(), reply);
-  }));
+  };
+  CommandRunner::Command command{find_identity(request), CommandKind::single_change, planner,
+                                 &reply};
+  CO_RETURN_IF_ERROR(co_await commands_.run_command(std::move(command)));
   co_return reply;
 }
 
 Task<Result<messages::BalancerStatusReply>> CommandService::configure_balancer(
     const messages::ConfigureBalancerRequest& request) {
-  CO_RETURN_IF_ERROR(co_await context_.log.reach_goal(
-      get_request_deadline(), [&] { return plan_balancer_switch(catalog_, request); }));
+  CommandRunner::Command command{find_identity(request), CommandKind::single_change,
+                                 [&] { return plan_balancer_switch(catalog_, request); }};
+  CO_RETURN_IF_ERROR(co_await commands_.run_command(std::move(command)));
   messages::BalancerStatusReply reply;
   reply.set_is_enabled(catalog_.cluster.is_balancer_enabled());
+  reply.set_enforces_tickets(true);
   reply.set_round_count(balancer_round_count_);
   for (const auto& [id, migration] : catalog_.migrations) {
     if (migration.state() != MigrationRecord::UNDECIDED) continue;

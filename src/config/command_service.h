@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <string>
 
+#include "config/command_runner.h"
 #include "config/context.h"
 #include "rpc/server.h"
 
@@ -22,24 +23,23 @@ class CommandService {
   template <typename Request, typename Reply>
   void add_handler(rpc::Server& server, rpc::Method<Request, Reply> method,
                    Task<Result<Reply>> (CommandService::*handler)(const Request&));
-  // Registers a method that consists of a planner.
+  // Registers a command that consists of a planner.
   template <typename Request>
   void add_planner(rpc::Server& server,
-                   rpc::Method<Request, messages::ConfigAcknowledgement> method,
+                   rpc::Method<Request, messages::ConfigAcknowledgement> method, CommandKind kind,
                    Plan (*planner)(const Catalog&, const Request&));
   template <typename Reply>
   Task<Result<Reply>> admit_request(Task<Result<Reply>> handler);
-  template <typename Request>
-  Task<Result<messages::ConfigAcknowledgement>> run_planner(Plan (*planner)(const Catalog&,
-                                                                            const Request&),
-                                                            const Request& request);
-  // Reaches the goal of `planner()`, which leaves the collection `name` in existence.
-  template <typename Planner>
-  ChangeReply change_collection(const std::string& name, Planner planner);
-  // The same for `planner(const Collection&)`, while `reference` is current.
-  template <typename Planner>
-  ChangeReply change_referenced(const messages::CollectionReference& reference, Planner planner);
+  Task<Result<messages::ConfigAcknowledgement>> acknowledge_command(CommandRunner::Command command);
+  // Runs a command that leaves the collection `name` in existence.
+  ChangeReply change_collection(const std::string& name, CommandRunner::Command command);
+  // The same for `planner(const Collection&)`, if the request's reference is current at the start.
+  template <typename Request, typename Planner>
+  ChangeReply change_referenced(const Request& request, CommandKind kind, Planner planner,
+                                std::string found_key = {});
 
+  Task<Result<messages::ConfigAcknowledgement>> drop_database(
+      const messages::DropDatabaseRequest& request);
   ChangeReply create_collection(const messages::CreateCollectionRequest& request);
   ChangeReply shard_collection(const messages::ShardCollectionRequest& request);
   ChangeReply rename_collection(const messages::RenameCollectionRequest& request);
@@ -67,6 +67,7 @@ class CommandService {
   const Context& context_;
   const Catalog& catalog_;
   const std::uint64_t& balancer_round_count_;
+  CommandRunner commands_;
   std::uint32_t waiting_request_count_ = 0;
 };
 

@@ -41,6 +41,8 @@ struct Options {
 
   // A request whose operation is still in progress after this long fails with `timeout`.
   Duration request_wait = 1s;
+  // How long commands wait for the request of an earlier ticket before they revoke that ticket.
+  Duration ticket_wait = 250ms;
   // Most requests that may wait at once; others fail with `overloaded`.
   std::uint32_t max_waiting_requests = 4096;
   // How long a member that is behind a router's minimum version waits to catch up.

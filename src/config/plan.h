@@ -21,8 +21,25 @@ Error make_deferral(fmt::format_string<Arguments...> format, Arguments&&... argu
   return make_error(ErrorCode::timeout, format, std::forward<Arguments>(arguments)...);
 }
 
-inline bool is_deferral(const Plan& plan) {
-  return !plan.ok() && plan.error().code == ErrorCode::timeout;
+template <typename T>
+bool is_deferral(const Result<T>& result) {
+  return !result.ok() && result.error().code == ErrorCode::timeout;
+}
+
+inline Error add_awaited_shards(Error deferral, const auto& shards) {
+  AwaitedShards awaited;
+  for (const auto shard : shards) awaited.add_shard_ids(static_cast<std::uint32_t>(shard));
+  deferral.detail = awaited.SerializeAsString();
+  return deferral;
+}
+
+inline Error make_migration_deferral(const MigrationRecord& migration) {
+  const messages::MigrationDescription& description = migration.description();
+  return add_awaited_shards(
+      make_deferral("migration {} of {} from shard {} to shard {} has not finished",
+                    description.id(), description.collection().name(), description.donor().name(),
+                    description.recipient().name()),
+      migration.unfinished_shard_ids());
 }
 
 inline bool is_goal_reached(const Plan& plan) { return plan.ok() && plan->ByteSizeLong() == 0; }
@@ -30,8 +47,12 @@ inline bool is_goal_reached(const Plan& plan) { return plan.ok() && plan->ByteSi
 // Defers while another operation on `collection` is in progress.
 inline Status require_active(const Collection& collection) {
   if (collection.is_active()) return {};
-  return make_deferral("collection {} is in state {}", collection.get_name(),
-                       CollectionRecord::State_Name(collection.record.state()));
+  const CollectionRecord::State state = collection.record.state();
+  Error deferral = make_deferral("collection {} is in state {}", collection.get_name(),
+                                 CollectionRecord::State_Name(state));
+  // The other operations also involve former owners, and those of earlier incarnations.
+  if (state != CollectionRecord::INDEXING && state != CollectionRecord::REKEYING) return deferral;
+  return add_awaited_shards(std::move(deferral), collection.get_table().get_owners());
 }
 
 // Returns the cluster record of `change`, which starts as a copy of the catalog's.

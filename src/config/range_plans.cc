@@ -57,8 +57,7 @@ Status require_no_migration(const Catalog& catalog, const Collection& collection
   for (const auto& [id, migration] : catalog.migrations) {
     if (migration.state() != MigrationRecord::ABORTED &&
         is_migrating(migration, collection, interval)) {
-      return make_deferral("migration {} of {} is in progress", id,
-                           format_interval(collection, interval));
+      return make_migration_deferral(migration);
     }
   }
   return {};
@@ -203,8 +202,7 @@ Plan plan_move(const Catalog& catalog, const Collection& collection, const Move&
   if (Plan split = plan_split(collection, bounds); !is_goal_reached(split)) return split;
   for (const ShardId shard : {donor, move.recipient}) {
     if (const MigrationRecord* other = catalog.find_unfinished_migration(shard)) {
-      return make_deferral("shard {} has not finished migration {}",
-                           catalog.shards.at(shard).name(), other->description().id());
+      return make_migration_deferral(*other);
     }
   }
   return start_migration(catalog, collection, move, donor);

@@ -2,9 +2,11 @@
 
 #include <map>
 #include <memory>
+#include <optional>
 #include <type_traits>
 #include <vector>
 
+#include "base/scoped_count.h"
 #include "config/catalog.h"
 #include "config/options.h"
 #include "messages/node.pb.h"
@@ -41,9 +43,11 @@ class ShardConnections {
   Task<Result<Reply>> call_until_answered(ShardId shard, rpc::Method<Request, Reply> method,
                                           const std::type_identity_t<Request>& request,
                                           Duration shard_wait = {}) {
+    std::optional<ScopedCount> failing_call;
     for (std::uint64_t failure_count = 1;; ++failure_count) {
       Result<Reply> reply = co_await call_shard(shard, method, request, shard_wait);
       if (reply.ok() || reply.error().code == ErrorCode::shard_not_found) co_return reply;
+      if (!failing_call) failing_call.emplace(failing_call_counts_[shard]);
       log_failure(shard, method.id, reply.error(), failure_count);
       co_await sleep_for(runtime_, options_.retry_delay);
     }
@@ -58,6 +62,12 @@ class ShardConnections {
     calls.reserve(shards.size());
     for (const ShardId shard : shards) calls.push_back(call_until_answered(shard, method, request));
     co_await when_all(runtime_, std::move(calls));
+  }
+
+  // True while a call_until_answered to `shard` is being repeated after a failure.
+  bool has_failing_call(ShardId shard) const {
+    const auto found = failing_call_counts_.find(shard);
+    return found != failing_call_counts_.end() && found->second > 0;
   }
 
   // `peer` must outlive the task.
@@ -88,6 +98,7 @@ class ShardConnections {
   const Catalog& catalog_;
   rpc::SetIdSource get_config_set_id_;
   std::map<ShardId, Connection> connections_;
+  std::map<ShardId, std::size_t> failing_call_counts_;
   // The version of the catalog's shards that connections_ reflects.
   std::uint64_t shards_version_ = 0;
 };

@@ -81,9 +81,25 @@ bool has_removed_shard(const Catalog& catalog, std::uint32_t min_shard_id) {
   return false;
 }
 
+// Sets `shard` to the record that the catalog has after the plan.
+Plan plan_addition(const Catalog& catalog, const messages::AddShardRequest& request,
+                   const ReplicaSet& replica_set, messages::ShardRecord& shard) {
+  const auto registered = catalog.resolve_shard(request.name());
+  // After a removal, the operator stops the members and deletes their data.
+  if (!registered.ok() && has_removed_shard(catalog, request.min_shard_id())) {
+    return make_error(ErrorCode::conflicting_operation_in_progress,
+                      "a removeShard completed while shard '{}' was being added; run addShard "
+                      "again to add it",
+                      request.name());
+  }
+  ASSIGN_OR_RETURN(CatalogChange change, plan_shard_registration(catalog, replica_set));
+  shard = change.shards().empty() ? **registered : change.shards(0);
+  return change;
+}
+
 }  // namespace
 
-Task<Result<messages::ShardRecord>> register_shard(const Context& context,
+Task<Result<messages::ShardRecord>> register_shard(const Context& context, CommandRunner& commands,
                                                    const messages::AddShardRequest& request) {
   const Catalog& catalog = context.catalog;
   CO_RETURN_IF_ERROR(context.log.get_replica().check_primary());
@@ -97,25 +113,25 @@ Task<Result<messages::ShardRecord>> register_shard(const Context& context,
   CO_ASSIGN_OR_RETURN(const ReplicaSet replica_set,
                       co_await call_set(context, set, shard_methods::claim_shard,
                                         make_claim(context, is_new ? nullptr : *registered)));
-  if (request.accepts_data_loss()) {
-    CO_RETURN_IF_ERROR(co_await replace_lost_shard(context, replica_set));
-  }
   messages::ShardRecord shard;
-  const MonotonicTime deadline = context.runtime.get_deadline_after(context.options.request_wait);
-  CO_RETURN_IF_ERROR(co_await context.log.reach_goal(deadline, [&]() -> Plan {
-    // After a removal, the operator stops the members and deletes their data.
-    if (!catalog.resolve_shard(request.name()).ok() &&
-        has_removed_shard(catalog, request.min_shard_id())) {
-      return make_error(ErrorCode::conflicting_operation_in_progress,
-                        "a removeShard completed while shard '{}' was being added; run addShard "
-                        "again to add it",
-                        request.name());
-    }
-    Plan plan = plan_shard_registration(catalog, replica_set);
-    if (is_goal_reached(plan)) shard = **catalog.resolve_shard(request.name());
-    return plan;
-  }));
-  co_return std::move(shard);
+  const auto planner = [&] { return plan_addition(catalog, request, replica_set, shard); };
+  CommandRunner::Command command{find_identity(request), CommandKind::single_change, planner,
+                                 &shard};
+  if (!request.accepts_data_loss()) {
+    CO_RETURN_IF_ERROR(co_await commands.run_command(std::move(command)));
+    co_return shard;
+  }
+  // A replacement has several steps, which every repetition continues once its start is recorded.
+  command.planner = [&]() -> Plan {
+    CatalogChange change;
+    edit_cluster(catalog, change);
+    return change;
+  };
+  CO_RETURN_IF_ERROR(co_await commands.run_command(std::move(command)));
+  CO_RETURN_IF_ERROR(co_await replace_lost_shard(context, replica_set));
+  CO_RETURN_IF_ERROR(co_await context.log.reach_goal(
+      context.runtime.get_deadline_after(context.options.request_wait), planner));
+  co_return shard;
 }
 
 Task<Result<ReplicaSet>> claim_registered_shard(const Context& context, ShardId shard) {

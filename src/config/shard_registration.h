@@ -1,5 +1,6 @@
 #pragma once
 
+#include "config/command_runner.h"
 #include "config/context.h"
 
 namespace waybill::config {
@@ -20,7 +21,7 @@ Task<Result<Reply>> call_set(const Context& context, replication::ReplicaSetClie
 
 // Serves an AddShardRequest: the shard records this config service's identifier, and then the
 // catalog records the shard's.
-Task<Result<messages::ShardRecord>> register_shard(const Context& context,
+Task<Result<messages::ShardRecord>> register_shard(const Context& context, CommandRunner& commands,
                                                    const messages::AddShardRequest& request);
 
 // The same exchange for a registered shard whose record has no identifier. Returns its membership.

@@ -42,6 +42,31 @@ Result<messages::AddShardRequest> parse_connection_string(ValueView value) {
   return request;
 }
 
+Task<Status> set_collection_balancing(Context& context) {
+  CO_ASSIGN_OR_RETURN(const WriteCommand command, parse_update(context.request));
+  const WriteStatement& statement = command.statements.front();
+  const ValueView name = statement.filter.get("_id");
+  const ValueView is_disabled = statement.document.get_path("$set.noBalance");
+  if (command.statements.size() != 1 || !name.is_string() || !is_disabled.is_boolean() ||
+      statement.filter.count_fields() != 1 || statement.document.count_fields() != 1 ||
+      statement.document.get("$set").as_document().count_fields() != 1) {
+    co_return make_unsupported_error(
+        "an update of config.collections other than {$set: {noBalance}} by _id");
+  }
+  CO_ASSIGN_OR_RETURN(const auto catalog, co_await list_collections(context, "", name.as_string()));
+  const bool is_match = !name.as_string().empty() && !catalog.collections().empty();
+  const bool is_change =
+      is_match && catalog.collections(0).is_balancing_disabled() != is_disabled.as_boolean();
+  if (is_change) {
+    messages::ConfigureBalancerRequest request;
+    request.mutable_collection()->assign(name.as_string());
+    request.set_is_enabled(!is_disabled.as_boolean());
+    CO_RETURN_IF_ERROR(co_await call_config(context, methods::configure_balancer, request));
+  }
+  context.reply.append_int32("n", is_match ? 1 : 0).append_int32("nModified", is_change ? 1 : 0);
+  co_return {};
+}
+
 }  // namespace
 
 Task<Status> run_list_shards(Context& context) {
@@ -134,28 +159,7 @@ Task<Status> run_balancer_status(Context& context) {
 
 Task<Status> update_collection_balancing(Context& context) {
   CO_RETURN_IF_ERROR(auth::authorize(context, security::Privilege::cluster_admin, "admin"));
-  CO_ASSIGN_OR_RETURN(const WriteCommand command, parse_update(context.request));
-  const WriteStatement& statement = command.statements.front();
-  const ValueView name = statement.filter.get("_id");
-  const ValueView is_disabled = statement.document.get_path("$set.noBalance");
-  if (command.statements.size() != 1 || !name.is_string() || !is_disabled.is_boolean() ||
-      statement.filter.count_fields() != 1 || statement.document.count_fields() != 1 ||
-      statement.document.get("$set").as_document().count_fields() != 1) {
-    co_return make_unsupported_error(
-        "an update of config.collections other than {$set: {noBalance}} by _id");
-  }
-  CO_ASSIGN_OR_RETURN(const auto catalog, co_await list_collections(context, "", name.as_string()));
-  const bool is_match = !name.as_string().empty() && !catalog.collections().empty();
-  const bool is_change =
-      is_match && catalog.collections(0).is_balancing_disabled() != is_disabled.as_boolean();
-  if (is_change) {
-    messages::ConfigureBalancerRequest request;
-    request.mutable_collection()->assign(name.as_string());
-    request.set_is_enabled(!is_disabled.as_boolean());
-    CO_RETURN_IF_ERROR(co_await call_config(context, methods::configure_balancer, request));
-  }
-  context.reply.append_int32("n", is_match ? 1 : 0).append_int32("nModified", is_change ? 1 : 0);
-  co_return {};
+  co_return co_await run_catalog_command(context, set_collection_balancing);
 }
 
 }  // namespace waybill::router

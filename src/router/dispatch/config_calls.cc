@@ -4,6 +4,24 @@ namespace waybill::router {
 
 namespace methods = messages::config_methods;
 
+bool is_progress_report(const Error& error) {
+  messages::CommandStatus status;
+  return error.code == ErrorCode::timeout && status.ParseFromString(error.detail) &&
+         !status.is_stalled();
+}
+
+Task<Status> run_catalog_command(Context& context, Task<Status> (*handler)(Context&)) {
+  // A command without a change still revokes all earlier tickets.
+  const messages::ConfigureBalancerRequest status_request;
+  CO_ASSIGN_OR_RETURN(const messages::BalancerStatusReply reply,
+                      co_await call_config(context, methods::configure_balancer, status_request));
+  context.services.are_tickets_enforced = reply.enforces_tickets();
+  Status status = co_await handler(context);
+  // The failed request may have followed one that changed the catalog.
+  if (!status.ok()) status.error().outcome_unknown = true;
+  co_return status;
+}
+
 Task<Result<CollectionView>> revalidate_collection(Context& context, std::string name) {
   Result<routing::TablePointer> table = co_await context.services.routing_cache.revalidate_table(
       std::move(name), context.get_deadline());
@@ -16,7 +34,12 @@ Task<Result<messages::CollectionChangeReply>> create_collection(Context& context
   request.set_name(name);
   Result<messages::CollectionChangeReply> reply =
       co_await call_config(context, methods::create_collection, request);
-  if (reply.ok()) co_await observe_collection_change(context, std::move(name), *reply);
+  if (reply.ok()) {
+    co_await observe_collection_change(context, std::move(name), *reply);
+  } else {
+    // The write that needs the collection has not been sent.
+    reply.error().outcome_unknown = false;
+  }
   co_return reply;
 }
 

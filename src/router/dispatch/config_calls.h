@@ -4,32 +4,40 @@
 #include <string_view>
 #include <vector>
 
+#include "messages/catalog_command.h"
 #include "messages/config_methods.h"
 #include "router/context.h"
 
 namespace waybill::router {
 
-// Calls the config primary until it answers or the command's deadline passes. While the service
-// reports the operation as in progress, request_timeout starts again. `request` must be idempotent.
+// True for the timeout with which the config service says that a command's work is advancing.
+bool is_progress_report(const Error& error);
+
+// Calls the config primary until it answers or the command's deadline passes. A request with a
+// CommandIdentity takes effect at most once, and its request_timeout starts again while the service
+// reports progress. Any other request must be idempotent.
 template <typename Request, typename Reply>
 Task<Result<Reply>> call_config(Context& context, rpc::Method<Request, Reply> method,
                                 const Request& request) {
   Services& services = context.services;
+  auto call =
+      messages::make_repeatable_call(services.runtime, services.config_client, method, request);
+  constexpr bool is_command = messages::CommandRequest<Request>;
+  if constexpr (is_command) call.get_identity().set_is_enforced(services.are_tickets_enforced);
   MonotonicTime deadline = context.get_deadline();
   std::string cause;
   while (true) {
     const MonotonicTime start_time = services.runtime.get_monotonic_time();
     const MonotonicTime attempt_deadline =
         std::min(deadline, start_time + services.options.config_attempt_timeout);
-    Result<Reply> reply =
-        co_await services.config_client.call_primary_idempotent(method, request, attempt_deadline);
+    Result<Reply> reply = co_await call.call_primary(attempt_deadline);
     const MonotonicTime now = services.runtime.get_monotonic_time();
     context.profile.config_time += now - start_time;
     if (reply.ok() || !is_internal_code(reply.error().code) ||
         reply.error().code == ErrorCode::stale_routing) {
       co_return reply;
     }
-    if (reply.error().code == ErrorCode::timeout && now < attempt_deadline) {
+    if (is_command && now < attempt_deadline && is_progress_report(reply.error())) {
       deadline = context.get_deadline(now);
     } else {
       co_await sleep_until(services.runtime,
@@ -44,6 +52,10 @@ Task<Result<Reply>> call_config(Context& context, rpc::Method<Request, Reply> me
     }
   }
 }
+
+// Runs the `handler` of a command that may change the catalog. No command that a router has given
+// up earlier starts after the handler's reads, so even an answer such as "not found" stays true.
+Task<Status> run_catalog_command(Context& context, Task<Status> (*handler)(Context&));
 
 // Returns the collection as of a linearizable read.
 Task<Result<CollectionView>> revalidate_collection(Context& context, std::string name);
