@@ -6,6 +6,7 @@
 
 #include "router/auth/auth.h"
 #include "router/commands/handlers.h"
+#include "router/dispatch/config_calls.h"
 
 namespace waybill::router {
 namespace {
@@ -16,6 +17,11 @@ constexpr CommandTrait collection = CommandTrait::names_collection;
 constexpr CommandTrait document_write = collection | CommandTrait::writes_documents;
 constexpr CommandTrait admin = CommandTrait::admin_only;
 constexpr CommandTrait admin_namespace = admin | CommandTrait::names_namespace;
+
+template <CommandHandler handler>
+Task<Status> change_catalog(Context& context) {
+  return run_catalog_command(context, handler);
+}
 
 // Searched in order, so the most frequent commands come first.
 constexpr std::array commands = std::to_array<Command>({
@@ -53,33 +59,35 @@ constexpr std::array commands = std::to_array<Command>({
     {"configureFailPoint", run_configure_fail_point, Privilege::cluster_admin,
      admin | CommandTrait::test_only},
 
-    {"create", run_create, Privilege::define, collection},
-    {"drop", run_drop, Privilege::define, collection},
+    {"create", change_catalog<run_create>, Privilege::define, collection},
+    {"drop", change_catalog<run_drop>, Privilege::define, collection},
     // Checks the privileges on the databases of both names.
-    {"renameCollection", run_rename_collection, Privilege::authenticated, admin_namespace},
-    {"dropDatabase", run_drop_database, Privilege::db_admin},
+    {"renameCollection", change_catalog<run_rename_collection>, Privilege::authenticated,
+     admin_namespace},
+    {"dropDatabase", change_catalog<run_drop_database>, Privilege::db_admin},
     {"listCollections", run_list_collections, Privilege::list},
     // Lists only the databases that the user may list.
     {"listDatabases", run_list_databases, Privilege::authenticated, admin},
-    {"createIndexes", run_create_indexes, Privilege::define, collection},
-    {"dropIndexes", run_drop_indexes, Privilege::define, collection},
-    {"collMod", run_modify_collection, Privilege::define, collection},
+    {"createIndexes", change_catalog<run_create_indexes>, Privilege::define, collection},
+    {"dropIndexes", change_catalog<run_drop_indexes>, Privilege::define, collection},
+    {"collMod", change_catalog<run_modify_collection>, Privilege::define, collection},
     {"listIndexes", run_list_indexes, Privilege::list, collection},
     {"collStats", run_collection_statistics, Privilege::list, collection},
     {"dbStats", run_database_statistics, Privilege::list},
 
-    {"enableSharding", run_enable_sharding, Privilege::cluster_admin, admin},
-    {"shardCollection", run_shard_collection, Privilege::cluster_admin, admin_namespace},
-    {"split", run_split, Privilege::cluster_admin, admin_namespace},
-    {"mergeChunks", run_merge_chunks, Privilege::cluster_admin, admin_namespace},
-    {"moveRange", run_move_range, Privilege::cluster_admin, admin_namespace},
-    {"moveChunk", run_move_chunk, Privilege::cluster_admin, admin_namespace},
+    {"enableSharding", change_catalog<run_enable_sharding>, Privilege::cluster_admin, admin},
+    {"shardCollection", change_catalog<run_shard_collection>, Privilege::cluster_admin,
+     admin_namespace},
+    {"split", change_catalog<run_split>, Privilege::cluster_admin, admin_namespace},
+    {"mergeChunks", change_catalog<run_merge_chunks>, Privilege::cluster_admin, admin_namespace},
+    {"moveRange", change_catalog<run_move_range>, Privilege::cluster_admin, admin_namespace},
+    {"moveChunk", change_catalog<run_move_chunk>, Privilege::cluster_admin, admin_namespace},
     {"getShardVersion", run_get_shard_version, Privilege::cluster_admin, admin_namespace},
     {"listShards", run_list_shards, Privilege::cluster_admin, admin},
-    {"addShard", run_add_shard, Privilege::cluster_admin, admin},
-    {"removeShard", run_remove_shard, Privilege::cluster_admin, admin},
-    {"balancerStart", run_balancer_start, Privilege::cluster_admin, admin},
-    {"balancerStop", run_balancer_stop, Privilege::cluster_admin, admin},
+    {"addShard", change_catalog<run_add_shard>, Privilege::cluster_admin, admin},
+    {"removeShard", change_catalog<run_remove_shard>, Privilege::cluster_admin, admin},
+    {"balancerStart", change_catalog<run_balancer_start>, Privilege::cluster_admin, admin},
+    {"balancerStop", change_catalog<run_balancer_stop>, Privilege::cluster_admin, admin},
     {"balancerStatus", run_balancer_status, Privilege::cluster_admin, admin},
     // A router's tables need no flush, because shards refuse stale ones.
     {"flushRouterConfig", run_ping, Privilege::cluster_admin, admin},
@@ -87,11 +95,12 @@ constexpr std::array commands = std::to_array<Command>({
     {"saslStart", auth::run_sasl_start, Privilege::none},
     {"saslContinue", auth::run_sasl_continue, Privilege::none},
     {"connectionStatus", auth::run_connection_status, Privilege::none},
-    {"createUser", auth::run_create_user, Privilege::user_admin},
-    {"updateUser", auth::run_update_user, Privilege::user_admin},
-    {"grantRolesToUser", auth::run_grant_roles_to_user, Privilege::user_admin},
-    {"revokeRolesFromUser", auth::run_revoke_roles_from_user, Privilege::user_admin},
-    {"dropUser", auth::run_drop_user, Privilege::user_admin},
+    {"createUser", change_catalog<auth::run_create_user>, Privilege::user_admin},
+    {"updateUser", change_catalog<auth::run_update_user>, Privilege::user_admin},
+    {"grantRolesToUser", change_catalog<auth::run_grant_roles_to_user>, Privilege::user_admin},
+    {"revokeRolesFromUser", change_catalog<auth::run_revoke_roles_from_user>,
+     Privilege::user_admin},
+    {"dropUser", change_catalog<auth::run_drop_user>, Privilege::user_admin},
     {"usersInfo", auth::run_users_info, Privilege::user_admin},
 });
 

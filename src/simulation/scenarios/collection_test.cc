@@ -221,7 +221,11 @@ TEST_F(CollectionScenario, Bug29DropRequestsRepeatAfterRecreation) {
   wait_for_primary("config").kill();
 
   EXPECT_TRUE(repeat_request(config_methods::drop_collection, collection_drop, "config").ok());
-  EXPECT_TRUE(repeat_request(config_methods::drop_database, database_drop, "config").ok());
+  // The first request has no ticket, and the second has that of the finished command.
+  EXPECT_FALSE(repeat_request(config_methods::drop_database, database_drop, "config").ok());
+  const auto with_ticket =
+      parse_request(config_methods::drop_database, database_drop.get_matches().at(1));
+  EXPECT_TRUE(send_request(config_methods::drop_database, with_ticket, "config").ok());
   EXPECT_EQ(count_applications(write), 1);
 }
 
