@@ -7,6 +7,7 @@
 #include "document/validation.h"
 #include "messages/collection_metadata.h"
 #include "messages/config_methods.h"
+#include "messages/node_methods.h"
 
 namespace waybill::backup {
 namespace {
@@ -23,6 +24,18 @@ Task<Status> run_command(ClusterAccess cluster, rpc::Method<Request, Reply> meth
   CO_RETURN_IF_ERROR(
       co_await call_with_retries(cluster.runtime, cluster.config, method, request, timeout));
   co_return Status();
+}
+
+// Returns the time by which a TTL index would delete, or a later one.
+Task<Result<HybridTime>> read_expiry_time(ClusterAccess cluster) {
+  CO_ASSIGN_OR_RETURN(
+      const messages::ClockReply reply,
+      co_await call_with_retries(cluster.runtime, cluster.config, messages::read_clock_method, {}));
+  const HybridTime cluster_time = cluster.runtime.get_hybrid_clock().get_time();
+  if (!reply.is_unconfirmed()) co_return cluster_time;
+  // At most one of the two hosts' clocks is behind.
+  co_return std::max({cluster_time, make_hybrid_time(WallTime(Duration(reply.unix_ns()))),
+                      make_hybrid_time(cluster.runtime.read_host_clock())});
 }
 
 // Returns the bounds that divide the ranges into at most `part_count` runs of similar size.
@@ -61,7 +74,7 @@ class CollectionRestore {
     CO_RETURN_IF_ERROR(co_await loader_.refresh_routing());
 
     progress.step = "loading " + metadata_.name();
-    CO_ASSIGN_OR_RETURN(const HybridTime now, co_await read_cluster_time(cluster_));
+    CO_ASSIGN_OR_RETURN(const HybridTime now, co_await read_expiry_time(cluster_));
     CO_ASSIGN_OR_RETURN(ExpiryGuard guard, ExpiryGuard::create(metadata_, now));
     CO_RETURN_IF_ERROR(co_await loader_.load_files(directory, backup_, progress, &guard));
     CO_RETURN_IF_ERROR(apply_expiry_policy(guard.get_expired_count(), progress));

@@ -1,8 +1,11 @@
 #pragma once
 
+#include <cstdint>
+#include <functional>
 #include <optional>
 #include <vector>
 
+#include "base/hybrid_clock.h"
 #include "base/time.h"
 
 namespace waybill {
@@ -16,16 +19,40 @@ class AgreedClock {
 
   // Clocks agree if they differ by at most this, the resolution of hybrid time.
   static constexpr Duration tolerance = 1s;
+  // The most by which the agreed times of two nodes differ if both are right.
+  static constexpr Duration max_difference = 2 * tolerance;
 
   static Offset get_offset(WallTime wall_time, MonotonicTime monotonic_time) {
     return wall_time.time_since_epoch() - monotonic_time.time_since_epoch();
   }
 
+  static Offset get_offset(HybridTime time, MonotonicTime monotonic_time) {
+    return get_offset(WallTime(get_seconds(time) * 1s), monotonic_time);
+  }
+
   // Until this is called, the host's clock is trusted, as it is by tools and by unit tests.
   void require_agreement() { requires_agreement_ = true; }
 
-  // Takes one round of readings, one per host that answered, this host included.
-  void record_round(std::vector<Offset> offsets);
+  // Rounds are numbered from 1, and do not overlap. Call this before a round's first reading.
+  void begin_round() { ++started_round_; }
+  // Takes one round of readings, one per host that answered, this host included. `hybrid_offset` is
+  // that of this node's hybrid clock.
+  void record_round(std::vector<Offset> offsets, Offset hybrid_offset = {});
+
+  // `listener` is called by request_round.
+  void set_request_listener(std::function<void()> listener) { listener_ = std::move(listener); }
+  // Asks for a round without delay, and returns its number.
+  std::uint64_t request_round();
+  bool has_requested_round() const { return requested_round_ > started_round_; }
+  std::uint64_t get_finished_round() const { return finished_round_; }
+  // The last round whose result is the agreed time.
+  std::uint64_t get_confirming_round() const { return confirming_round_; }
+
+  // True if `hybrid_time`, which other nodes advance, has gained on the agreed time since the last
+  // confirming round, as it does while this host's clocks are stopped.
+  bool is_overtaken(HybridTime hybrid_time, MonotonicTime now) const {
+    return offset_ && get_offset(hybrid_time, now) > hybrid_offset_ + max_difference;
+  }
 
   // False until a round has found an agreement.
   bool is_confirmed() const { return offset_ || !requires_agreement_; }
@@ -48,6 +75,13 @@ class AgreedClock {
   std::optional<Offset> offset_;
   // The result of the last round that had one, whether or not it was adopted.
   Offset last_median_{};
+  // At the last confirming round, and at least offset_. Cluster time may lead the wall clocks.
+  Offset hybrid_offset_{};
+  std::uint64_t requested_round_ = 0;
+  std::uint64_t started_round_ = 0;
+  std::uint64_t finished_round_ = 0;
+  std::uint64_t confirming_round_ = 0;
+  std::function<void()> listener_;
 };
 
 }  // namespace waybill

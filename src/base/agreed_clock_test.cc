@@ -13,6 +13,7 @@ class AgreedClockTest : public testing::Test {
 
   void record_errors(std::vector<Duration> errors) {
     for (Duration& error : errors) error += true_offset;
+    clock_.begin_round();
     clock_.record_round(std::move(errors));
   }
 
@@ -55,6 +56,26 @@ TEST_F(AgreedClockTest, StepOfEveryClockIsAdoptedInTheSecondRound) {
   EXPECT_EQ(get_corrected_error(1h), 0s);
   record_errors({1h, 1h, 1h});
   EXPECT_EQ(get_corrected_error(1h), 1h);
+}
+
+TEST_F(AgreedClockTest, RequestedRoundConfirmsOnlyTheTimeThatItAdopts) {
+  record_errors({0s, 0s, 0s});
+  const std::uint64_t round = clock_.request_round();
+  EXPECT_TRUE(clock_.has_requested_round());
+  record_errors({0s, 1h, 1h});
+  EXPECT_EQ(clock_.get_finished_round(), round);
+  EXPECT_LT(clock_.get_confirming_round(), round);
+  record_errors({0s, 1h, 1h});
+  EXPECT_GT(clock_.get_confirming_round(), round);
+}
+
+TEST_F(AgreedClockTest, GossipRevealsStoppedClocksAlsoIfClusterTimeLeads) {
+  clock_.record_round({true_offset, true_offset}, true_offset + 1h);
+  const auto is_overtaken = [&](Duration lead) {
+    return clock_.is_overtaken(make_hybrid_time(WallTime(true_offset + lead)), MonotonicTime());
+  };
+  EXPECT_FALSE(is_overtaken(1h));
+  EXPECT_TRUE(is_overtaken(1h + 20s));
 }
 
 }  // namespace

@@ -110,7 +110,8 @@ namespace waybill {
   X(wrong_peer, 9000012, "WrongPeer")                                             \
   X(cancelled, 9000013, "Cancelled")                                              \
   X(log_trimmed, 9000014, "LogTrimmed")                                           \
-  X(migration_finished, 9000015, "MigrationFinished")
+  X(migration_finished, 9000015, "MigrationFinished")                             \
+  X(clock_unconfirmed, 9000030, "ClockUnconfirmed")
 
 // MongoDB's unnamed "Location" codes are written as ErrorCode{40324}.
 enum class ErrorCode : std::int32_t {

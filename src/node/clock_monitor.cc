@@ -1,5 +1,7 @@
 #include "node/clock_monitor.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include <bit>
 
 #include "messages/node_methods.h"
@@ -12,6 +14,8 @@ namespace {
 
 // Between rounds, the monotonic clock carries the agreed time.
 constexpr Duration round_interval = 5s;
+// Bounds the rate of the rounds that requests ask for.
+constexpr Duration min_round_interval = 20ms;
 
 AgreedClock::Offset read_host_offset(Runtime& runtime) {
   return AgreedClock::get_offset(runtime.read_host_clock(), runtime.get_monotonic_time());
@@ -20,6 +24,7 @@ AgreedClock::Offset read_host_offset(Runtime& runtime) {
 Task<Result<messages::ClockReply>> serve_clock(Runtime& runtime) {
   runtime.generate_hybrid_time();
   messages::ClockReply reply;
+  reply.set_is_unconfirmed(!runtime.get_agreed_clock().is_confirmed());
   reply.set_unix_ns(runtime.read_host_clock().time_since_epoch().count());
   co_return reply;
 }
@@ -42,6 +47,7 @@ Task<std::string> run_round(Runtime& runtime, rpc::Client& client,
                             const replication::ReplicaSet& peers) {
   std::string failure;
   std::vector<AgreedClock::Offset> offsets;
+  runtime.get_agreed_clock().begin_round();
   TaskGroup readings(runtime);
   for (const replication::Member& member : peers.members()) {
     if (member.name() == client.get_identity().member_name) continue;
@@ -52,7 +58,9 @@ Task<std::string> run_round(Runtime& runtime, rpc::Client& client,
   if (readings.get_task_count() == 0) offsets.push_back(read_host_offset(runtime));
   co_await readings.wait_until_empty();
   offsets.push_back(read_host_offset(runtime));
-  runtime.get_agreed_clock().record_round(std::move(offsets));
+  runtime.get_agreed_clock().record_round(
+      std::move(offsets),
+      AgreedClock::get_offset(runtime.get_hybrid_clock().get_time(), runtime.get_monotonic_time()));
   co_return failure;
 }
 
@@ -71,7 +79,10 @@ void register_clock_handler(Runtime& runtime, rpc::Server& server) {
 
 Task<> run_clock_monitor(Runtime& runtime, rpc::Client& client,
                          std::function<const replication::ReplicaSet&()> get_peers) {
-  const AgreedClock& clock = runtime.get_agreed_clock();
+  AgreedClock& clock = runtime.get_agreed_clock();
+  Condition round_requested(runtime);
+  clock.set_request_listener([&round_requested] { round_requested.notify_all(); });
+  const absl::Cleanup remove_listener = [&clock] { clock.set_request_listener({}); };
   Gauge& error_gauge = runtime.get_metrics().get_gauge(
       "waybill_clock_error_seconds", "The host's wall clock minus the agreed time; 0 within 1 s.");
   Gauge& confirmed_gauge = runtime.get_metrics().get_gauge(
@@ -98,7 +109,9 @@ Task<> run_clock_monitor(Runtime& runtime, rpc::Client& client,
     }
     error_gauge.set_value(error);
     confirmed_gauge.set_value(1);
-    co_await sleep_for(runtime, round_interval);
+    const MonotonicTime next_round_time = runtime.get_deadline_after(round_interval);
+    co_await sleep_for(runtime, min_round_interval);
+    if (!clock.has_requested_round()) co_await round_requested.wait(next_round_time);
   }
 }
 

@@ -119,6 +119,10 @@ struct Context {
   HybridTime operation_time{};
   // Set by an awaitable hello: the connection runs the command again after the reply.
   bool should_repeat = false;
+  // Of the clock that gave the command its $$NOW, if that is pinned.
+  std::optional<AgreedClock::Offset> pinned_clock_offset;
+  // Peers have confirmed that clock since the command began.
+  bool is_clock_verified = false;
 };
 
 }  // namespace waybill::router

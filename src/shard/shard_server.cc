@@ -10,6 +10,7 @@
 #include "shard/execution/document_writer.h"
 #include "shard/execution/key_prefetch.h"
 #include "shard/execution/reads.h"
+#include "shard/execution/time_check.h"
 #include "shard/execution/writes.h"
 #include "shard/migration/donor.h"
 #include "shard/migration/recipient.h"
@@ -86,6 +87,10 @@ class ShardServer::Components final : StateMachine::Listener {
     }
     const ScopedCount in_progress(request_count_);
     context_.store.run_prefetches();
+    if (!is_time_agreed(context_.runtime, request.header())) {
+      CO_RETURN_IF_ERROR(
+          co_await confirm_time(context_.runtime, request.header(), find_time_uses(request)));
+    }
     co_return co_await handler(context, request);
   }
 

@@ -38,7 +38,7 @@ void append_upserted_ids(document::Builder& reply, const WriteCommand& command) 
 }
 
 // Makes `command` refer to `storage` if its variables need one value on every shard.
-void pin_variables(const Context& context, WriteCommand& command, std::string& storage) {
+void pin_variables(Context& context, WriteCommand& command, std::string& storage) {
   if (command.statements.front().kind == messages::STATEMENT_KIND_INSERT) return;
   storage = make_let_variables(context, command.let_variables);
   if (!storage.empty()) command.let_variables = DocumentView(storage);

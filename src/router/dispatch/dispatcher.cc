@@ -1,11 +1,43 @@
 #include "router/dispatch/dispatcher.h"
 
+#include "runtime/clock_verification.h"
+
 namespace waybill::router {
 namespace {
 
 int get_significance(const Error& error) {
   if (!is_internal_code(error.code)) return 2;
-  return error.code == ErrorCode::stale_routing ? 1 : 0;
+  return error.code == ErrorCode::stale_routing || error.code == ErrorCode::clock_unconfirmed ? 1
+                                                                                              : 0;
+}
+
+void set_router_time(const Context& context, messages::RequestHeader& header) {
+  using Header = messages::RequestHeader;
+  Runtime& runtime = context.services.runtime;
+  header.set_router_time_ms(to_milliseconds(context.pinned_clock_offset
+                                                ? runtime.get_monotonic_time().time_since_epoch() +
+                                                      *context.pinned_clock_offset
+                                                : runtime.get_wall_time().time_since_epoch()));
+  if (context.is_clock_verified) {
+    header.set_router_clock(Header::CLOCK_VERIFIED);
+  } else if (runtime.get_agreed_clock().is_confirmed()) {
+    header.set_router_clock(Header::CLOCK_CONFIRMED);
+  }
+}
+
+// After a shard's clock_unconfirmed. Fails if the command's $$NOW is wrong: another shard may have
+// used it, so only a new command can take a new one.
+Task<Status> verify_command_time(Context& context, MonotonicTime deadline) {
+  Runtime& runtime = context.services.runtime;
+  if (context.is_clock_verified) co_return Status();
+  context.is_clock_verified = co_await verify_agreed_clock(runtime, deadline);
+  const AgreedClock::Offset offset =
+      AgreedClock::get_offset(runtime.get_wall_time(), runtime.get_monotonic_time());
+  const Duration error = context.pinned_clock_offset.value_or(offset) - offset;
+  if (std::chrono::abs(error) <= AgreedClock::max_difference) co_return Status();
+  co_return make_error(ErrorCode::clock_unconfirmed,
+                       "the router's time was off by {} ms when the command began",
+                       to_milliseconds(error));
 }
 
 }  // namespace
@@ -87,6 +119,7 @@ void Dispatcher::fill_header(const routing::RoutingTable& table, ShardId shard,
   const Duration queue_timeout = (attempt_deadline_ - attempt_start_time_) * 3 / 4;
   header.set_timeout_ms(std::max<std::int64_t>(1, to_milliseconds(queue_timeout)));
   header.set_allows_extension(!context_.request.max_time);
+  set_router_time(context_, header);
   ShardState* state = context_.services.shards.find_shard(shard);
   header.set_skips_queue(state != nullptr && state->is_full_for_retries() &&
                          retained_waits_.empty());
@@ -153,8 +186,7 @@ void Dispatcher::leave_gate(ShardId shard, Wait wait, const Error* error) {
   gate.record_call(attempt_start_time_, now, is_answered);
   context_.profile.record_call(shard, attempt_start_time_, now);
   if (is_answered) {
-    has_answer_ |=
-        error == nullptr || error->code != ErrorCode::stale_routing || error->outcome_unknown;
+    has_answer_ |= error == nullptr || !is_internal_code(error->code) || error->outcome_unknown;
     services.stalls.record_answer(now);
     return;
   }
@@ -229,6 +261,9 @@ Task<Status> Dispatcher::recover_from_failure(Error error) {
     co_return describe_expiry(std::move(table).error());
   }
 
+  if (error.code == ErrorCode::clock_unconfirmed) {
+    CO_RETURN_IF_ERROR(co_await verify_command_time(context_, deadline_));
+  }
   ++failure_count_;
   if (error.code == ErrorCode::timeout)
     attempt_timeout_ = std::min<Duration>(attempt_timeout_ * 2, 1min);

@@ -11,7 +11,7 @@ namespace waybill::router {
 
 // Returns the `let` document (or no bytes) that the shards and the router compile the current
 // command with, given the client's.
-inline std::string make_let_variables(const Context& context, DocumentView variables) {
+inline std::string make_let_variables(Context& context, DocumentView variables) {
   const auto has_variable = [](std::string_view bytes) {
     // Pinning is always correct, and cheaper than a long search.
     return bytes.size() > max_inline_bytes || bytes.find("$$") != std::string_view::npos;
@@ -20,7 +20,11 @@ inline std::string make_let_variables(const Context& context, DocumentView varia
   const bool needs_pinning =
       !variables.empty() || has_variable(request.body.bytes()) ||
       std::ranges::any_of(request.sequences, has_variable, &wire::DocumentSequence::documents);
-  return needs_pinning ? query::pin_variables(context.make_query_context(variables)) : "";
+  if (!needs_pinning) return "";
+  const query::QueryContext query_context = context.make_query_context(variables);
+  context.pinned_clock_offset = AgreedClock::get_offset(
+      WallTime(query_context.now_ms * 1ms), context.services.runtime.get_monotonic_time());
+  return query::pin_variables(query_context);
 }
 
 }  // namespace waybill::router

@@ -21,7 +21,7 @@ QueryPlan begin_plan(Request& request) {
   return plan;
 }
 
-void set_let_variables(const Context& context, DocumentView variables, QueryPlan& plan) {
+void set_let_variables(Context& context, DocumentView variables, QueryPlan& plan) {
   std::string bytes = make_let_variables(context, variables);
   if (!bytes.empty()) plan.scan.set_let_variables(std::move(bytes));
 }

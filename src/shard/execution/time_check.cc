@@ -1,0 +1,92 @@
+#include "shard/execution/time_check.h"
+
+#include <algorithm>
+#include <cstring>
+
+#include "runtime/clock_verification.h"
+
+namespace waybill::shard {
+namespace {
+
+using messages::RequestHeader;
+
+// memmem takes linear time for any input.
+bool contains_text(std::string_view bytes, std::string_view text) {
+  return memmem(bytes.data(), bytes.size(), text.data(), text.size()) != nullptr;
+}
+
+bool contains_now(std::initializer_list<std::string_view> documents) {
+  return std::ranges::any_of(documents, [](auto bytes) { return contains_text(bytes, "$$NOW"); });
+}
+
+// True if the router's time was this member's, `age` ago. A long delay of the request gives false.
+bool agrees_with_router(Runtime& runtime, const RequestHeader& header, Duration age) {
+  const bool is_confirmed = runtime.get_agreed_clock().is_confirmed();
+  // A router of an earlier release sends no time.
+  if (header.router_time_ms() == 0) return is_confirmed;
+  const std::int64_t own_time_ms =
+      to_milliseconds(runtime.get_wall_time().time_since_epoch() - age);
+  return (is_confirmed || header.router_clock() != RequestHeader::CLOCK_UNCONFIRMED) &&
+         std::abs(own_time_ms - header.router_time_ms()) <=
+             to_milliseconds(AgreedClock::max_difference);
+}
+
+}  // namespace
+
+TimeUses find_time_uses(const messages::GetRequest& request) {
+  return {contains_now({request.filter(), request.projection(), request.let_variables()})};
+}
+
+TimeUses find_time_uses(const messages::ScanRequest& request) {
+  return {contains_now(
+      {request.filter(), request.projection(), request.stages(), request.let_variables()})};
+}
+
+TimeUses find_time_uses(const messages::LocateRequest& request) {
+  return {contains_now({request.filter(), request.let_variables()})};
+}
+
+TimeUses find_time_uses(const messages::WriteRequest& request) {
+  TimeUses uses{contains_now({request.let_variables()})};
+  for (const messages::Statement& statement : request.statements()) {
+    if (statement.kind() == messages::STATEMENT_KIND_INSERT) continue;
+    uses.has_now |=
+        contains_now({statement.filter(), statement.array_filters(), statement.projection()});
+    if (statement.is_pipeline()) {
+      uses.has_now |= contains_now({statement.document()});
+    } else {
+      uses.has_current_date |= contains_text(statement.document(), "$currentDate");
+    }
+  }
+  return uses;
+}
+
+bool is_time_agreed(Runtime& runtime, const RequestHeader& header) {
+  // The router may share this host, and have been paused with it.
+  return agrees_with_router(runtime, header, Duration::zero()) &&
+         !runtime.get_agreed_clock().is_overtaken(runtime.get_hybrid_clock().get_time(),
+                                                  runtime.get_monotonic_time());
+}
+
+Task<Status> confirm_time(Runtime& runtime, const RequestHeader& header, TimeUses uses) {
+  const bool has_router_time = header.router_time_ms() != 0;
+  const bool needs_router_clock =
+      uses.has_now && has_router_time && header.router_clock() != RequestHeader::CLOCK_VERIFIED;
+  if (!needs_router_clock && !uses.has_current_date) co_return Status();
+  const MonotonicTime arrival_time = runtime.get_monotonic_time();
+  const MonotonicTime deadline = header.timeout_ms() == 0
+                                     ? get_request_deadline(runtime)
+                                     : arrival_time + header.timeout_ms() * 1ms;
+  const bool is_verified = co_await verify_agreed_clock(runtime, deadline);
+  if ((is_verified && !needs_router_clock) ||
+      agrees_with_router(runtime, header, runtime.get_monotonic_time() - arrival_time)) {
+    co_return Status();
+  }
+  co_return make_error(has_router_time ? ErrorCode::clock_unconfirmed : ErrorCode::unavailable,
+                       "no second clock confirms the time of {}: the router has {} ms and the "
+                       "shard {} ms",
+                       needs_router_clock ? "$$NOW" : "$currentDate", header.router_time_ms(),
+                       to_milliseconds(runtime.get_wall_time().time_since_epoch()));
+}
+
+}  // namespace waybill::shard
