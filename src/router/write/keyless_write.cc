@@ -151,8 +151,12 @@ Task<bool> KeylessAttempt::locate_candidate(const IntervalSet& intervals) {
 
 bool KeylessAttempt::accept_location(Result<messages::LocateReply> reply) {
   if (!reply.ok()) {
-    const Error& error = reply.error();
-    if (is_internal_code(error.code) || error.outcome_unknown || statement_.is_in_doubt) {
+    Error& error = reply.error();
+    const bool is_disk_full = error.code == ErrorCode::out_of_disk_space;
+    if (is_internal_code(error.code) || is_disk_full || error.outcome_unknown ||
+        statement_.is_in_doubt) {
+      // The shard has not looked for a record, but this attempt has written nothing.
+      if (is_disk_full) error.outcome_unknown = false;
       dispatcher_.record_failure(std::move(reply).error());
       return false;
     }

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "messages/write_error.h"
 #include "router/read/key_windows.h"
 #include "router/write/statement_encoding.h"
 
@@ -120,6 +121,12 @@ Task<bool> MultiWrite::run_batch(const routing::RoutingTable& table, PendingPart
   reply = check_write_reply(std::move(reply), request);
   if (!reply.ok()) {
     pending.is_in_doubt |= reply.error().outcome_unknown;
+    if (reply.error().code == ErrorCode::out_of_disk_space && !pending.is_in_doubt) {
+      // As the statement's error, it keeps the counts of the other parts.
+      if (!total_.has_error())
+        *total_.mutable_error() = messages::encode_write_error(std::move(reply).error());
+      co_return true;
+    }
     dispatcher_.record_failure(std::move(reply).error());
     co_return false;
   }

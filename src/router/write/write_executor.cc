@@ -461,6 +461,23 @@ bool may_have_been_applied(const WriteStatement& statement) {
   return statement.is_in_doubt || (statement.result && statement.result->count() > 0);
 }
 
+// If a full disk ended a command after some of its statements were applied, makes `error` the
+// result of the others. Requires a command that no other router can have sent.
+bool fail_pending_statements(WriteCommand& command, const Error& error) {
+  if (error.code != ErrorCode::out_of_disk_space || error.outcome_unknown ||
+      std::ranges::any_of(command.statements, &WriteStatement::is_in_doubt) ||
+      std::ranges::none_of(command.statements, may_have_been_applied)) {
+    return false;
+  }
+  messages::ErrorSizeLimit error_size_limit;
+  for (WriteStatement& statement : command.statements) {
+    if (!statement.result) statement.result = messages::make_failed_result(error);
+    if (command.is_ordered && statement.result->has_error()) break;
+    error_size_limit.limit_error(*statement.result);
+  }
+  return true;
+}
+
 }  // namespace
 
 Task<Status> execute_write(Context& context, WriteCommand& command) {
@@ -476,6 +493,7 @@ Task<Status> execute_write(Context& context, WriteCommand& command) {
   WriteExecutor executor(context, command);
   Status status = co_await executor.run_rounds();
   if (uses_pool) context.services.sessions.release_identity(std::move(command.identity));
+  if (!status.ok() && uses_pool && fail_pending_statements(command, status.error())) status = {};
   if (status.ok()) {
     CHECK(command.statements.front().result, "a write of {} statements succeeded without a result",
           command.statements.size());

@@ -91,7 +91,7 @@ class StatementBatch {
       status.error().outcome_unknown = true;
       co_return std::move(status).error();
     }
-    reply_.set_operation_time(to_underlying(context_.replica.get_applied_time()));
+    reply_.set_operation_time(to_underlying(write_batch_.get_operation_time()));
     co_return std::move(reply_);
   }
 

@@ -215,6 +215,11 @@ Task<Status> WriteBatch::commit_step(const Step& step) {
   co_return co_await wait_for_commit();
 }
 
+HybridTime WriteBatch::get_operation_time() const {
+  return has_appended() && !has_read_since_append_ ? last_position_.time
+                                                   : context_.replica.get_applied_time();
+}
+
 Task<Status> WriteBatch::wait_for_commit(MonotonicTime deadline) {
   if (has_read_since_append_) co_return co_await context_.replica.wait_for_barrier(term_, deadline);
   if (has_appended()) co_return co_await context_.replica.wait_for_commit(last_position_, deadline);

@@ -102,6 +102,10 @@ class WriteBatch {
   bool has_appended() const { return last_position_.index != 0; }
   replication::LogPosition get_last_position() const { return last_position_; }
 
+  // After wait_for_commit: a time at which all that this batch wrote or read had happened. If its
+  // last step wrote, that is the time of that step's change events.
+  HybridTime get_operation_time() const;
+
   // True if a step should wait_for_capacity first. Work of another class than point waits earlier.
   bool lacks_capacity() const;
   Task<Status> wait_for_capacity();
