@@ -3,8 +3,6 @@
 namespace waybill::router::auth {
 namespace {
 
-// After this, a login uses the cached users, so it works while the config service is down.
-constexpr Duration login_refresh_timeout = 1s;
 constexpr std::size_t nonce_bytes = 24;
 
 void append_step(Context& context, std::string_view payload, bool is_done) {
@@ -72,8 +70,8 @@ Task<Status> run_sasl_start(Context& context) {
   std::string user_key = make_user_key(context.request.database, server.get_user_name());
   std::shared_ptr<const CachedUser> user = services.users.find_user(user_key);
   if (!user || user->version != 0) {
-    const Status refreshed =
-        co_await services.users.refresh(services.runtime.get_deadline_after(login_refresh_timeout));
+    // A known user can log in while the config service is down.
+    const Status refreshed = co_await services.users.try_refresh();
     user = services.users.find_user(user_key);
     if (!user && !refreshed.ok()) co_return refreshed.error();
   }

@@ -3,8 +3,16 @@
 namespace waybill::router::auth {
 namespace {
 
-// Bounds how long a change made through another router takes to reach open connections.
-constexpr Duration poll_interval = 2s;
+// Together they bound how long a change made through another router takes to reach open
+// connections.
+constexpr Duration poll_interval = 1500ms;
+constexpr Duration max_poll_delay = 500ms;
+constexpr Duration load_timeout = 2s;
+// A load that has no answer asks a further shard after each such delay.
+constexpr Duration relay_delay = 250ms;
+constexpr Duration refresh_timeout = 1s;
+// Long enough to notice that an outage has ended.
+constexpr Duration outage_timeout = 200ms;
 constexpr Duration retry_delay = 100ms;
 
 }  // namespace
@@ -14,9 +22,10 @@ std::string make_user_key(std::string_view database, std::string_view name) {
 }
 
 UserCache::UserCache(Runtime& runtime, replication::ReplicaSetClient& config_client,
-                     const std::optional<security::User>& root_user)
+                     ShardDirectory& shards, const std::optional<security::User>& root_user)
     : runtime_(runtime),
       config_client_(config_client),
+      shards_(shards),
       load_(runtime, Backoff(retry_delay, retry_delay), [this] { return load_users(); }),
       tasks_(runtime) {
   if (!root_user) return;
@@ -36,22 +45,64 @@ Task<Status> UserCache::refresh(MonotonicTime deadline) {
   co_return {};
 }
 
+Task<Status> UserCache::try_refresh() {
+  return refresh(
+      runtime_.get_deadline_after(is_config_unreachable_ ? outage_timeout : refresh_timeout));
+}
+
+bool UserCache::has_missed_poll() const {
+  return is_poll_late_ ||
+         runtime_.get_scheduler().get_recent_time() - max_poll_delay > poll_wake_time_;
+}
+
 Task<> UserCache::poll_users() {
   while (true) {
-    co_await sleep_for(runtime_, poll_interval);
-    load_.request_load();
+    if (!has_missed_poll()) {
+      poll_wake_time_ = runtime_.get_deadline_after(poll_interval);
+      co_await sleep_until(runtime_, poll_wake_time_);
+    }
+    is_poll_late_ = has_missed_poll();
+    poll_wake_time_ = runtime_.get_deadline_after(refresh_timeout);
+    const bool is_loaded = co_await load_.wait_for_load(poll_wake_time_);
+    is_poll_late_ = false;
+    // A timeout during a pause says nothing about the config service.
+    if (!is_loaded && !has_missed_poll()) is_config_unreachable_ = true;
   }
 }
 
+Task<> UserCache::store_reply(Task<Result<messages::ListUsersReply>> call,
+                              std::optional<messages::ListUsersReply>& reply, Condition& answered) {
+  Result<messages::ListUsersReply> result = co_await call;
+  if (!result.ok()) co_return;
+  reply = *std::move(result);
+  answered.notify_all();
+}
+
 Task<Status> UserCache::load_users() {
+  using messages::config_methods::list_users;
   messages::ListUsersRequest request;
   request.set_known_version(version_);
   request.set_is_linearizable(true);
-  CO_ASSIGN_OR_RETURN(
-      const messages::ListUsersReply reply,
-      co_await config_client_.call_primary_idempotent(messages::config_methods::list_users, request,
-                                                      runtime_.get_deadline_after(poll_interval)));
-  if (reply.version() > version_) install_users(reply);
+  const MonotonicTime deadline = runtime_.get_deadline_after(load_timeout);
+  std::optional<messages::ListUsersReply> reply;
+  Condition answered(runtime_);
+  TaskGroup calls(runtime_);
+  calls.spawn(store_reply(config_client_.call_primary_idempotent(list_users, request, deadline),
+                          reply, answered));
+  while (true) {
+    co_await answered.wait(std::min(deadline, runtime_.get_deadline_after(relay_delay)));
+    if (reply) break;
+    if (runtime_.get_monotonic_time() >= deadline)
+      co_return make_error(ErrorCode::timeout, "neither the config service nor a shard answered");
+    auto& shards = shards_.get_shards();
+    if (shards.empty()) continue;
+    const auto shard =
+        std::next(shards.begin(), static_cast<std::ptrdiff_t>(relay_count_++ % shards.size()));
+    calls.spawn(store_reply(shard->second.client->call_any_member(list_users, request, deadline),
+                            reply, answered));
+  }
+  is_config_unreachable_ = false;
+  if (reply->version() > version_) install_users(*reply);
   co_return {};
 }
 

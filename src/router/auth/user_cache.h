@@ -8,6 +8,7 @@
 
 #include "messages/config_methods.h"
 #include "replication/replica_set_client.h"
+#include "router/dispatch/shard_directory.h"
 #include "runtime/coalesced_load.h"
 #include "security/user.h"
 
@@ -25,12 +26,13 @@ struct CachedUser {
 std::string make_user_key(std::string_view database, std::string_view name);
 
 // The built-in user and the users stored in the config service. From the first refresh on, it
-// polls for changes; while the config service is unreachable, it keeps what it has.
+// polls for changes. If the config service does not answer, it also asks through the shards, which
+// may still reach it. While nobody does, it keeps what it has.
 class UserCache {
  public:
   using Users = std::map<std::string, std::shared_ptr<CachedUser>, std::less<>>;
 
-  UserCache(Runtime& runtime, replication::ReplicaSetClient& config_client,
+  UserCache(Runtime& runtime, replication::ReplicaSetClient& config_client, ShardDirectory& shards,
             const std::optional<security::User>& root_user);
 
   // Returns null if the user is unknown.
@@ -40,16 +42,34 @@ class UserCache {
   // Suspends until the cache holds every change completed before the call. Concurrent calls share
   // one request. Fails with timeout.
   Task<Status> refresh(MonotonicTime deadline);
+  // The same for a caller that goes on with the cached users after a failure. It waits a second, or
+  // less in an outage.
+  Task<Status> try_refresh();
+  // True after the process has been paused, until a poll has ended. Call try_refresh before
+  // trusting a cached user.
+  bool has_missed_poll() const;
 
  private:
   Task<> poll_users();
   Task<Status> load_users();
+  // Sets `reply` if the call succeeds, and then notifies `answered`.
+  static Task<> store_reply(Task<Result<messages::ListUsersReply>> call,
+                            std::optional<messages::ListUsersReply>& reply, Condition& answered);
   void install_users(const messages::ListUsersReply& reply);
 
   Runtime& runtime_;
   replication::ReplicaSetClient& config_client_;
+  ShardDirectory& shards_;
   Users users_;
   std::uint64_t version_ = 0;
+  // When poll_users resumes at the latest.
+  MonotonicTime poll_wake_time_ = no_deadline;
+  // poll_users resumed late, and its next poll has not ended.
+  bool is_poll_late_ = false;
+  // The last poll timed out, and no load has succeeded since.
+  bool is_config_unreachable_ = false;
+  // Selects the next shard to ask.
+  std::size_t relay_count_ = 0;
   CoalescedLoad load_;
   TaskGroup tasks_;
 };

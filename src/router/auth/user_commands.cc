@@ -158,6 +158,32 @@ Task<Status> change_roles(Context& context, bool is_grant) {
   co_return co_await store_user(context, cached);
 }
 
+Task<Status> update_user(Context& context) {
+  CO_ASSIGN_OR_RETURN(CachedUser cached, co_await load_user(context));
+  co_return co_await define_user(context, std::move(cached));
+}
+
+Task<Status> drop_user(Context& context) {
+  CO_RETURN_IF_ERROR(context.request.arguments.finish());
+  CO_ASSIGN_OR_RETURN(CachedUser cached, co_await load_user(context));
+  cached.is_dropped = true;
+  co_return co_await store_user(context, cached);
+}
+
+// Runs `change_user`, which loads and stores a user, again while another command changes that user
+// in between.
+Task<Status> repeat_on_conflict(Context& context, Task<Status> (*change_user)(Context&)) {
+  const MonotonicTime deadline = context.get_deadline();
+  while (true) {
+    Status status = co_await change_user(context);
+    if (status.ok() || status.error().code != ErrorCode::conflicting_operation_in_progress ||
+        status.error().outcome_unknown ||
+        context.services.runtime.get_monotonic_time() >= deadline) {
+      co_return status;
+    }
+  }
+}
+
 // `selector` is 1, {forAllDBs: true}, a name, {user, db}, or an array of the last two.
 bool is_selected(const security::User& user, ValueView selector, std::string_view database) {
   if (selector.is_array()) {
@@ -198,21 +224,17 @@ Task<Status> run_create_user(Context& context) {
   co_return co_await define_user(context, std::move(cached));
 }
 
-Task<Status> run_update_user(Context& context) {
-  CO_ASSIGN_OR_RETURN(CachedUser cached, co_await load_user(context));
-  co_return co_await define_user(context, std::move(cached));
+Task<Status> run_update_user(Context& context) { return repeat_on_conflict(context, update_user); }
+
+Task<Status> run_grant_roles_to_user(Context& context) {
+  return repeat_on_conflict(context, [](Context& command) { return change_roles(command, true); });
 }
 
-Task<Status> run_grant_roles_to_user(Context& context) { return change_roles(context, true); }
-
-Task<Status> run_revoke_roles_from_user(Context& context) { return change_roles(context, false); }
-
-Task<Status> run_drop_user(Context& context) {
-  CO_RETURN_IF_ERROR(context.request.arguments.finish());
-  CO_ASSIGN_OR_RETURN(CachedUser cached, co_await load_user(context));
-  cached.is_dropped = true;
-  co_return co_await store_user(context, cached);
+Task<Status> run_revoke_roles_from_user(Context& context) {
+  return repeat_on_conflict(context, [](Context& command) { return change_roles(command, false); });
 }
+
+Task<Status> run_drop_user(Context& context) { return repeat_on_conflict(context, drop_user); }
 
 Task<Status> run_users_info(Context& context) {
   Request& request = context.request;
