@@ -100,7 +100,8 @@ Result<bool> parse_option(const Field& option, IndexSpecification& index,
     }
     index.expire_after_seconds = value.to_int64();
     normalized.append_integer(name, value.to_int64());
-  } else if (name == "collation" && is_simple_collation(value)) {
+  } else if (name == "dropDups" || (name == "collation" && is_simple_collation(value))) {
+    // MongoDB ignores the obsolete dropDups too.
     return true;
   } else if (name == "collation" || name == "storageEngine" || name == "wildcardProjection" ||
              name == "clustered" || name == "prepareUnique") {

@@ -178,10 +178,12 @@ Result<DocumentView> unwrap_legacy_command(const wire::Message& message, Request
   if (first.name == "$query" && first.value.is_document()) body = first.value.as_document();
   const std::string_view name = body.get_first_field().name;
   if (!message.query_namespace.ends_with(suffix) ||
-      (name != "hello" && name != "isMaster" && name != "ismaster")) {
-    return make_error(ErrorCode::unsupported_op_query_command,
-                      "OP_QUERY is supported only for hello, not for '{}'; upgrade the driver",
-                      name);
+      (name != "hello" && name != "isMaster" && name != "ismaster" && name != "buildInfo" &&
+       name != "buildinfo")) {
+    return make_error(
+        ErrorCode::unsupported_op_query_command,
+        "OP_QUERY is supported only for hello and buildInfo, not for '{}'; upgrade the driver",
+        name);
   }
   request.database = message.query_namespace;
   request.database.remove_suffix(suffix.size());

@@ -16,7 +16,8 @@ constexpr auto stable_commands =
                                      "endSessions",  "create",          "refreshSessions",
                                      "drop",         "listCollections", "listDatabases",
                                      "listIndexes",  "createIndexes",   "dropIndexes",
-                                     "dropDatabase", "saslStart",       "saslContinue"});
+                                     "dropDatabase", "saslStart",       "saslContinue",
+                                     "collMod"});
 
 // Pairs of a command and a field.
 constexpr auto unstable_fields = std::to_array<std::pair<std::string_view, std::string_view>>({
