@@ -13,4 +13,9 @@ operator whose arguments exhaust its budget, and 596 and 600 succeeded in two ru
 budget does not cover a scan that first becomes slow in the background, nor a scan's unsent stage results. A router
 charges input and output to `max_running_query_bytes`.
 
+**Open:** The router still peaked at 1,881 to 2,827 MiB in the case of `$unwind`, whose limit is the 2,560 MiB of its
+three budgets. One document's results are charged only when all of them exist. With two budgets lowered to 256 MiB the
+peak was 1,381 and 1,723 MiB. Starting no step while 32 MiB of results waited for the loop did not lower the peak (2,098
+to 2,724 MiB), and was not kept.
+
 **Tests:** `tests/regressions/leads/concurrent_reads_exhaust_memory.py`.
