@@ -1,6 +1,7 @@
 #include "simulation/simulation.h"
 
 #include "simulation/administration_workload.h"
+#include "simulation/catalog_workload.h"
 #include "simulation/cluster_parameters.h"
 #include "simulation/data_workload.h"
 #include "simulation/disaster_check.h"
@@ -38,7 +39,8 @@ class FaultSimulation {
         stream_workload_(cluster_, recorder_, source, collections_),
         restore_workload_(cluster_, recorder_, source, stream_workload_),
         administration_workload_(cluster_, recorder_, source, list_all_collections()),
-        fault_injector_(cluster_, recorder_, source, collections_) {
+        fault_injector_(cluster_, recorder_, source, collections_),
+        catalog_workload_(cluster_, recorder_, source) {
     source.draw_value("fault_phase_duration", fault_phase_duration_,
                       {4s, 4s, 8s, 8s, 8s, 12s, 12s, 30s});
     source.draw_value("first_start_fault_duration", first_start_fault_duration_, {0s, 0s, 0s, 1s});
@@ -65,6 +67,7 @@ class FaultSimulation {
       if (recorder_.get_lost_sets().empty()) {
         runtime.run_task(stream_workload_.finish());
         runtime.run_task(restore_workload_.finish());
+        runtime.run_task(catalog_workload_.finish());
       }
     } else {
       recorder_.add_violation("startup", started.error().to_string() + describe_members(cluster_));
@@ -90,12 +93,14 @@ class FaultSimulation {
     serial_workload_.start();
     data_workload_.start();
     administration_workload_.start();
+    catalog_workload_.start();
     fault_injector_.start_with_shards();
     world_.run_for(fault_phase_duration_);
     WAYBILL_LOG(cluster_.get_client_runtime(), warning, "recovery_started",
                 "all faults have ended");
     fault_injector_.stop();
     administration_workload_.stop();
+    catalog_workload_.stop();
     data_workload_.stop();
     serial_workload_.stop();
     index_workload_.stop();
@@ -115,6 +120,7 @@ class FaultSimulation {
   RestoreWorkload restore_workload_;
   AdministrationWorkload administration_workload_;
   FaultInjector fault_injector_;
+  CatalogWorkload catalog_workload_;
   Duration fault_phase_duration_{};
   Duration first_start_fault_duration_{};
 };
