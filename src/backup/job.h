@@ -55,18 +55,23 @@ Task<Result<DocumentFile>> read_document_file(Runtime& runtime, const std::strin
                                               const DocumentHandler* handler);
 
 // Sends an idempotent request to a primary. Repeats it after every transient failure, until
-// `timeout` has passed.
+// `timeout` has passed without progress of a catalog command.
 template <typename Request, typename Reply>
 Task<Result<Reply>> call_with_retries(Runtime& runtime, replication::ReplicaSetClient& set,
                                       rpc::Method<Request, Reply> method,
                                       const std::type_identity_t<Request>& request,
                                       Duration timeout = request_timeout) {
-  const MonotonicTime deadline = runtime.get_deadline_after(timeout);
+  MonotonicTime deadline = runtime.get_deadline_after(timeout);
   auto call = messages::make_repeatable_call(runtime, set, method, request);
   while (true) {
     const MonotonicTime attempt_deadline =
         std::min(deadline, runtime.get_deadline_after(request_timeout / 4));
     Result<Reply> reply = co_await call.call_primary(attempt_deadline);
+    if (messages::CommandRequest<Request> && !reply.ok() &&
+        runtime.get_monotonic_time() < attempt_deadline &&
+        messages::is_progress_report(reply.error())) {
+      deadline = runtime.get_deadline_after(timeout);
+    }
     if (reply.ok() || !is_internal_code(reply.error().code) ||
         reply.error().code == ErrorCode::stale_routing ||
         reply.error().code == ErrorCode::wrong_peer || runtime.get_monotonic_time() >= deadline) {

@@ -142,7 +142,10 @@ Plan plan_sharding(const Catalog& catalog, const messages::ShardCollectionReques
   if (collection == nullptr) return start_sharded_incarnation(catalog, pattern, request, now);
 
   const CollectionRecord& record = collection->record;
-  if (record.rekeyed_metadata().shard_key() == pattern.get_document().bytes()) {
+  // The failure of the same re-keying is this request's too.
+  if (record.state() == CollectionRecord::REKEYING &&
+      record.rekeyed_metadata().shard_key() == pattern.get_document().bytes() &&
+      record.rekeyed_metadata().is_shard_key_unique() == request.is_unique()) {
     operation_id = record.operation_id();
   }
   RETURN_IF_ERROR(require_active(*collection));

@@ -1,18 +1,16 @@
 #include "config/command_service.h"
 
-#include <absl/cleanup/cleanup.h>
-
 #include <algorithm>
 #include <limits>
 #include <vector>
 
+#include "base/scoped_count.h"
 #include "config/catalog_recovery.h"
 #include "config/cluster_plans.h"
 #include "config/collection_plans.h"
 #include "config/index_plans.h"
 #include "config/range_plans.h"
 #include "config/rename_plans.h"
-#include "config/session_marks.h"
 #include "config/shard_registration.h"
 #include "messages/config_methods.h"
 #include "messages/shard_methods.h"
@@ -44,7 +42,8 @@ CommandService::CommandService(const Context& context, rpc::Server& server,
     : context_(context),
       catalog_(context.catalog),
       balancer_round_count_(balancer_round_count),
-      commands_(context) {
+      commands_(context),
+      marks_(context) {
   add_handler(server, methods::drop_database, &CommandService::drop_database);
   add_handler(server, methods::create_collection, &CommandService::create_collection);
   add_handler(server, methods::shard_collection, &CommandService::shard_collection);
@@ -55,8 +54,14 @@ CommandService::CommandService(const Context& context, rpc::Server& server,
   add_handler(server, methods::split_ranges, &CommandService::split_ranges);
   add_handler(server, methods::merge_ranges, &CommandService::merge_ranges);
   add_handler(server, methods::move_range, &CommandService::move_range);
-  add_handler(server, methods::read_inherited_marks, &CommandService::read_inherited_marks);
-  add_handler(server, methods::record_absent_write, &CommandService::record_absent_write);
+  server.register_handler(methods::read_inherited_marks, [this](auto&& request) {
+    return admit_request(waiting_mark_request_count_,
+                         marks_.read_inherited_marks(request, get_request_deadline()));
+  });
+  server.register_handler(methods::record_absent_write, [this](auto&& request) {
+    return admit_request(waiting_mark_request_count_,
+                         marks_.record_absent_write(request, get_request_deadline()));
+  });
   add_handler(server, methods::add_shard, &CommandService::add_shard);
   add_handler(server, methods::remove_shard, &CommandService::remove_shard);
   add_handler(server, methods::configure_balancer, &CommandService::configure_balancer);
@@ -75,7 +80,7 @@ template <typename Request, typename Reply>
 void CommandService::add_handler(rpc::Server& server, rpc::Method<Request, Reply> method,
                                  Task<Result<Reply>> (CommandService::*handler)(const Request&)) {
   server.register_handler(method, [this, handler](const Request& request) {
-    return admit_request((this->*handler)(request));
+    return admit_request(waiting_command_count_, (this->*handler)(request));
   });
 }
 
@@ -86,19 +91,20 @@ void CommandService::add_planner(rpc::Server& server,
                                  Plan (*planner)(const Catalog&, const Request&)) {
   server.register_handler(method, [this, kind, planner](const Request& request) {
     return admit_request(
+        waiting_command_count_,
         acknowledge_command({find_identity(request), kind,
                              [this, planner, &request] { return planner(catalog_, request); }}));
   });
 }
 
 template <typename Reply>
-Task<Result<Reply>> CommandService::admit_request(Task<Result<Reply>> handler) {
-  if (waiting_request_count_ >= context_.options.max_waiting_requests) {
+Task<Result<Reply>> CommandService::admit_request(std::size_t& waiting_count,
+                                                  Task<Result<Reply>> handler) {
+  if (waiting_count >= context_.options.max_waiting_requests) {
     co_return make_error(ErrorCode::overloaded, "{} requests are waiting at the config service",
-                         waiting_request_count_);
+                         waiting_count);
   }
-  ++waiting_request_count_;
-  const absl::Cleanup release = [this] { --waiting_request_count_; };
+  const ScopedCount waiting(waiting_count);
   co_return co_await handler;
 }
 
@@ -172,6 +178,9 @@ CommandService::ChangeReply CommandService::shard_collection(
 
 CommandService::ChangeReply CommandService::rename_collection(
     const messages::RenameCollectionRequest& request) {
+  if (request.has_identity() && !request.identity().has_ticket()) {
+    CO_RETURN_IF_ERROR(co_await check_owners_answer(request.collection()));
+  }
   const auto planner = [this, &request]() -> Plan {
     // This command has not started, so another one has renamed a source that is missing.
     if (request.identity().is_enforced()) {
@@ -179,8 +188,8 @@ CommandService::ChangeReply CommandService::rename_collection(
     }
     return plan_rename(catalog_, request);
   };
-  return change_collection(request.target(),
-                           {find_identity(request), CommandKind::operation, planner});
+  CommandRunner::Command command{find_identity(request), CommandKind::operation, planner};
+  co_return co_await change_collection(request.target(), std::move(command));
 }
 
 CommandService::ChangeReply CommandService::create_indexes(
@@ -261,18 +270,6 @@ Task<Result<messages::MigrationDecision>> CommandService::decide_migration(
   co_return std::move(decision);
 }
 
-Task<Result<messages::ReadMarksReply>> CommandService::read_inherited_marks(
-    const messages::ReadInheritedMarksRequest& request) {
-  SessionMarks marks(context_);
-  co_return co_await marks.read_inherited_marks(request, get_request_deadline());
-}
-
-Task<Result<messages::AbsentWriteReply>> CommandService::record_absent_write(
-    const messages::AbsentWriteRequest& request) {
-  SessionMarks marks(context_);
-  co_return co_await marks.record_absent_write(request, get_request_deadline());
-}
-
 Task<Result<messages::ShardRecord>> CommandService::add_shard(
     const messages::AddShardRequest& request) {
   return register_shard(context_, commands_, request);
@@ -317,6 +314,32 @@ Task<Result<messages::BalancerStatusReply>> CommandService::configure_balancer(
     active.set_reason(migration.start_reason());
   }
   co_return std::move(reply);
+}
+
+// A rename stops the requests of every owner until all have logged it, and cannot be undone.
+Task<Status> CommandService::check_owners_answer(const messages::CollectionReference& reference) {
+  CO_RETURN_IF_ERROR(context_.log.get_replica().check_primary());
+  const Result<const Collection*> collection = catalog_.resolve_collection(reference);
+  if (!collection.ok()) co_return Status();
+  // An owner looks up the mark of any one session after a quorum exchange.
+  messages::ReadMarksRequest probe;
+  probe.set_incarnation(reference.incarnation());
+  probe.set_session("probe");
+  std::vector<Task<Result<messages::ReadMarksReply>>> calls;
+  for (const ShardId owner : (*collection)->get_table().get_owners()) {
+    calls.push_back(context_.shards.call_shard(owner, messages::shard_methods::read_marks, probe));
+  }
+  for (const auto& reply : co_await when_all(context_.runtime, std::move(calls))) {
+    if (reply.ok()) continue;
+    messages::CommandStatus status;
+    status.set_is_stalled(true);
+    co_return Error{
+        .code = ErrorCode::timeout,
+        .message = fmt::format("cannot rename {} while one of its shards does not answer: {}",
+                               reference.name(), reply.error().message),
+        .detail = status.SerializeAsString()};
+  }
+  co_return Status();
 }
 
 // The range's size is unknown, so its owner divides it into pieces, ever larger until they cover

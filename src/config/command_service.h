@@ -5,6 +5,7 @@
 
 #include "config/command_runner.h"
 #include "config/context.h"
+#include "config/session_marks.h"
 #include "rpc/server.h"
 
 namespace waybill::config {
@@ -29,7 +30,7 @@ class CommandService {
                    rpc::Method<Request, messages::ConfigAcknowledgement> method, CommandKind kind,
                    Plan (*planner)(const Catalog&, const Request&));
   template <typename Reply>
-  Task<Result<Reply>> admit_request(Task<Result<Reply>> handler);
+  Task<Result<Reply>> admit_request(std::size_t& waiting_count, Task<Result<Reply>> handler);
   Task<Result<messages::ConfigAcknowledgement>> acknowledge_command(CommandRunner::Command command);
   // Runs a command that leaves the collection `name` in existence.
   ChangeReply change_collection(const std::string& name, CommandRunner::Command command);
@@ -51,16 +52,13 @@ class CommandService {
   ChangeReply move_range(const messages::MoveRangeRequest& request);
   Task<Result<messages::MigrationDecision>> decide_migration(
       const messages::DecideMigrationRequest& request);
-  Task<Result<messages::ReadMarksReply>> read_inherited_marks(
-      const messages::ReadInheritedMarksRequest& request);
-  Task<Result<messages::AbsentWriteReply>> record_absent_write(
-      const messages::AbsentWriteRequest& request);
   Task<Result<messages::ShardRecord>> add_shard(const messages::AddShardRequest& request);
   Task<Result<messages::RemoveShardReply>> remove_shard(
       const messages::RemoveShardRequest& request);
   Task<Result<messages::BalancerStatusReply>> configure_balancer(
       const messages::ConfigureBalancerRequest& request);
 
+  Task<Status> check_owners_answer(const messages::CollectionReference& reference);
   Task<Result<std::string>> find_median_key(const messages::SplitRangesRequest& request);
   MonotonicTime get_request_deadline() const;
 
@@ -68,7 +66,10 @@ class CommandService {
   const Catalog& catalog_;
   const std::uint64_t& balancer_round_count_;
   CommandRunner commands_;
-  std::uint32_t waiting_request_count_ = 0;
+  SessionMarks marks_;
+  std::size_t waiting_command_count_ = 0;
+  // Clients' writes cause these requests, so they have a limit of their own.
+  std::size_t waiting_mark_request_count_ = 0;
 };
 
 }  // namespace waybill::config

@@ -43,7 +43,8 @@ struct Options {
   Duration request_wait = 1s;
   // How long commands wait for the request of an earlier ticket before they revoke that ticket.
   Duration ticket_wait = 250ms;
-  // Most requests that may wait at once; others fail with `overloaded`.
+  // Most commands, and most requests for session marks, that may wait at once. Others fail with
+  // `overloaded`.
   std::uint32_t max_waiting_requests = 4096;
   // How long a member that is behind a router's minimum version waits to catch up.
   Duration routing_wait = 50ms;

@@ -1,6 +1,7 @@
 #include "config/session_marks.h"
 
 #include <algorithm>
+#include <set>
 
 #include "config/catalog_storage.h"
 #include "config/rename_plans.h"
@@ -9,6 +10,7 @@
 namespace waybill::config {
 
 namespace shard_methods = messages::shard_methods;
+using messages::AbsentWriteReply;
 
 std::vector<UncollectedMarks> SessionMarks::find_uncollected_marks(
     std::string_view collection) const {
@@ -172,38 +174,88 @@ Task<Result<messages::ReadMarksReply>> SessionMarks::read_inherited_marks(
 Task<Result<messages::AbsentWriteReply>> SessionMarks::record_absent_write(
     const messages::AbsentWriteRequest& request, MonotonicTime deadline) {
   CO_RETURN_IF_ERROR(context_.log.get_replica().check_primary());
-  CO_ASSIGN_OR_RETURN(const ShardAnswers answers,
-                      co_await ask_shards(request.name(), request.session()));
-  CO_ASSIGN_OR_RETURN(const storage::Store::Pin pin,
+  CO_ASSIGN_OR_RETURN(ShardAnswers answers, co_await ask_shards(request.name(), request.session()));
+  CO_ASSIGN_OR_RETURN(storage::Store::Pin pin,
                       co_await pin_mark(request.name(), request.session()));
-  messages::AbsentWriteReply reply;
-  CO_RETURN_IF_ERROR(co_await context_.log.commit_plan(
-      deadline, [&] { return plan_absent_write(request, answers, reply); }));
+  const auto write = std::make_shared<AbsentWrite>(
+      AbsentWrite{request, std::move(answers), std::move(pin), Condition(context_.runtime)});
+  while (!write->outcome || is_deferral(*write->outcome)) {
+    CO_RETURN_IF_ERROR(context_.log.get_replica().check_primary());
+    if (const Status status = require_settled_name(request.name()); !status.ok()) {
+      const bool has_changed = co_await context_.log.wait_for_change(deadline);
+      if (!has_changed) co_return status.error();
+      continue;
+    }
+    absent_writes_.push_back(write);
+    if (tasks_.get_task_count() == 0) tasks_.spawn(commit_absent_writes(), WorkClass::point);
+    const bool has_finished = co_await write->finished.wait(deadline);
+    if (!has_finished) {
+      co_return make_error(ErrorCode::timeout,
+                           "the config service has not logged that {} is missing", request.name());
+    }
+  }
+  CO_RETURN_IF_ERROR(*write->outcome);
+  AbsentWriteReply reply;
+  reply.set_outcome(**write->outcome);
   co_return reply;
 }
 
-Plan SessionMarks::plan_absent_write(const messages::AbsentWriteRequest& request,
-                                     const ShardAnswers& answers,
-                                     messages::AbsentWriteReply& reply) const {
-  CatalogChange change;
-  const Collection* collection = context_.catalog.find_collection(request.name());
-  if (collection != nullptr && !collection->is_visible())
-    RETURN_IF_ERROR(require_active(*collection));
-  const bool has_later_drop = std::ranges::any_of(
-      find_uncollected_marks(request.name()), [&](const UncollectedMarks& source) {
-        return std::ranges::count(answers.incarnations, source.incarnation()) == 0;
-      });
-  if (collection != nullptr || has_later_drop) {
-    reply.set_outcome(messages::AbsentWriteReply::COLLECTION_EXISTS);
-    return change;
+Status SessionMarks::require_settled_name(const std::string& name) const {
+  const Collection* collection = context_.catalog.find_collection(name);
+  if (collection == nullptr) return require_no_rename_to(context_.catalog, name);
+  return collection->is_visible() ? Status() : require_active(*collection);
+}
+
+Task<> SessionMarks::commit_absent_writes() {
+  while (!absent_writes_.empty()) {
+    std::vector<std::shared_ptr<AbsentWrite>> batch;
+    const Status status = co_await context_.log.commit_plan(no_deadline, [&]() -> Plan {
+      CatalogChange change;
+      std::set<std::string> keys;
+      for (; !absent_writes_.empty() && batch.size() < context_.options.mark_chunk_size;
+           absent_writes_.pop_front()) {
+        const std::shared_ptr<AbsentWrite> write = absent_writes_.front().lock();
+        if (!write) continue;
+        // A session's second write must be compared with the stored mark of its first.
+        if (!keys.insert(make_mark_key(write->request.name(), write->request.session())).second)
+          break;
+        batch.push_back(write);
+        write->outcome = plan_absent_write(*write, change);
+      }
+      return change.marks().empty() ? change : add_cluster_record(std::move(change));
+    });
+    if (!status.ok()) {
+      for (const auto& waiting : std::exchange(absent_writes_, {})) {
+        if (auto write = waiting.lock()) batch.push_back(std::move(write));
+      }
+    }
+    for (const std::shared_ptr<AbsentWrite>& write : batch) {
+      if (!status.ok()) write->outcome = status.error();
+      write->finished.notify_all();
+    }
   }
-  RETURN_IF_ERROR(require_no_rename_to(context_.catalog, request.name()));
+}
+
+Result<AbsentWriteReply::Outcome> SessionMarks::plan_absent_write(const AbsentWrite& write,
+                                                                  CatalogChange& change) const {
+  const messages::AbsentWriteRequest& request = write.request;
   const std::int64_t number = request.transaction_number();
   const std::optional<MarkRecord> stored = find_stored_mark(request.name(), request.session());
-  if (stored && stored->transaction_number() == number && stored->is_absent_write()) return change;
-  if (answers.highest_number >= number || (stored && stored->transaction_number() >= number)) {
-    reply.set_outcome(messages::AbsentWriteReply::ALREADY_USED);
-    return change;
+  // Every later incarnation inherits this mark, and so refuses the number.
+  if (stored && stored->transaction_number() == number && stored->is_absent_write()) {
+    return AbsentWriteReply::NO_MATCH;
+  }
+  RETURN_IF_ERROR(require_settled_name(request.name()));
+  const bool has_later_drop = std::ranges::any_of(
+      find_uncollected_marks(request.name()), [&](const UncollectedMarks& source) {
+        return std::ranges::count(write.answers.incarnations, source.incarnation()) == 0;
+      });
+  if (context_.catalog.find_collection(request.name()) != nullptr || has_later_drop) {
+    return AbsentWriteReply::COLLECTION_EXISTS;
+  }
+  if (write.answers.highest_number >= number ||
+      (stored && stored->transaction_number() >= number)) {
+    return AbsentWriteReply::ALREADY_USED;
   }
   MarkRecord& mark = *change.add_marks();
   mark.set_collection(request.name());
@@ -211,7 +263,7 @@ Plan SessionMarks::plan_absent_write(const messages::AbsentWriteRequest& request
   mark.set_transaction_number(number);
   mark.set_write_time_ms(context_.log.get_logged_time_ms());
   mark.set_is_absent_write(true);
-  return add_cluster_record(std::move(change));
+  return AbsentWriteReply::NO_MATCH;
 }
 
 Task<> SessionMarks::run_expiry() {

@@ -1,11 +1,14 @@
 #pragma once
 
+#include <deque>
+#include <memory>
 #include <optional>
 #include <string>
 #include <vector>
 
 #include "config/context.h"
 #include "messages/shard_administration.pb.h"
+#include "runtime/task_group.h"
 #include "storage/range_reader.h"
 
 namespace waybill::config {
@@ -15,7 +18,7 @@ namespace waybill::config {
 // waits for all of them. Only for the primary.
 class SessionMarks {
  public:
-  explicit SessionMarks(const Context& context) : context_(context) {}
+  explicit SessionMarks(const Context& context) : context_(context), tasks_(context.runtime) {}
 
   // Stores the marks of an incarnation that takes no more writes under the name.
   Task<Status> collect_marks(UncollectedMarks source);
@@ -27,6 +30,7 @@ class SessionMarks {
   Task<Result<messages::ReadMarksReply>> read_inherited_marks(
       const messages::ReadInheritedMarksRequest& request, MonotonicTime deadline);
 
+  // The waiting requests share log entries, and together take one turn among the other changes.
   Task<Result<messages::AbsentWriteReply>> record_absent_write(
       const messages::AbsentWriteRequest& request, MonotonicTime deadline);
 
@@ -38,6 +42,15 @@ class SessionMarks {
   struct ShardAnswers {
     std::vector<std::uint64_t> incarnations;
     std::optional<std::int64_t> highest_number;
+  };
+
+  struct AbsentWrite {
+    messages::AbsentWriteRequest request;
+    ShardAnswers answers;
+    // Of the key of the session's mark.
+    storage::Store::Pin pin;
+    Condition finished;
+    std::optional<Result<messages::AbsentWriteReply::Outcome>> outcome;
   };
 
   std::vector<UncollectedMarks> find_uncollected_marks(std::string_view collection) const;
@@ -52,13 +65,19 @@ class SessionMarks {
                                              std::string_view session) const;
   Task<Result<messages::ReadMarksReply>> read_chunk(storage::RangeReader& reader);
   Task<Status> remove_expired_marks();
-  // Requires that the key of the session's mark is pinned.
-  Plan plan_absent_write(const messages::AbsentWriteRequest& request, const ShardAnswers& answers,
-                         messages::AbsentWriteReply& reply) const;
+  // Defers while a collection called `name` is about to appear or has not quite gone.
+  Status require_settled_name(const std::string& name) const;
+  Task<> commit_absent_writes();
+  // Adds the write's mark to `change` if it needs one.
+  Result<messages::AbsentWriteReply::Outcome> plan_absent_write(const AbsentWrite& write,
+                                                                CatalogChange& change) const;
   // Adds the cluster record, with the logged time and the next marks_version, to `change`.
   CatalogChange add_cluster_record(CatalogChange change) const;
 
   const Context& context_;
+  // Those that have not been planned. One expires with its request.
+  std::deque<std::weak_ptr<AbsentWrite>> absent_writes_;
+  TaskGroup tasks_;
 };
 
 }  // namespace waybill::config

@@ -2,6 +2,12 @@
 
 namespace waybill::messages {
 
+bool is_progress_report(const Error& error) {
+  CommandStatus status;
+  return error.code == ErrorCode::timeout && status.ParseFromString(error.detail) &&
+         !status.is_stalled();
+}
+
 void CommandProgress::set_start_deadline(CommandIdentity& identity, MonotonicTime deadline) const {
   if (identity.has_ticket()) {
     identity.set_start_deadline_us(issue_time_us_ + (deadline - receipt_time_) / 1us);

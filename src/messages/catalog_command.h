@@ -13,6 +13,9 @@ concept CommandRequest = requires(Request request) {
   { request.mutable_identity() } -> std::same_as<CommandIdentity*>;
 };
 
+// True for the timeout with which the config service says that a command's work is advancing.
+bool is_progress_report(const Error& error);
+
 // The sender's knowledge of one command of the config service. See CommandIdentity.
 class CommandProgress {
  public:

@@ -4,12 +4,6 @@ namespace waybill::router {
 
 namespace methods = messages::config_methods;
 
-bool is_progress_report(const Error& error) {
-  messages::CommandStatus status;
-  return error.code == ErrorCode::timeout && status.ParseFromString(error.detail) &&
-         !status.is_stalled();
-}
-
 Task<Status> run_catalog_command(Context& context, Task<Status> (*handler)(Context&)) {
   // A command without a change still revokes all earlier tickets.
   const messages::ConfigureBalancerRequest status_request;
@@ -34,12 +28,7 @@ Task<Result<messages::CollectionChangeReply>> create_collection(Context& context
   request.set_name(name);
   Result<messages::CollectionChangeReply> reply =
       co_await call_config(context, methods::create_collection, request);
-  if (reply.ok()) {
-    co_await observe_collection_change(context, std::move(name), *reply);
-  } else {
-    // The write that needs the collection has not been sent.
-    reply.error().outcome_unknown = false;
-  }
+  if (reply.ok()) co_await observe_collection_change(context, std::move(name), *reply);
   co_return reply;
 }
 

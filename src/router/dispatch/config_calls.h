@@ -10,9 +10,6 @@
 
 namespace waybill::router {
 
-// True for the timeout with which the config service says that a command's work is advancing.
-bool is_progress_report(const Error& error);
-
 // Calls the config primary until it answers or the command's deadline passes. A request with a
 // CommandIdentity takes effect at most once, and its request_timeout starts again while the service
 // reports progress. Any other request must be idempotent.
@@ -37,7 +34,7 @@ Task<Result<Reply>> call_config(Context& context, rpc::Method<Request, Reply> me
         reply.error().code == ErrorCode::stale_routing) {
       co_return reply;
     }
-    if (is_command && now < attempt_deadline && is_progress_report(reply.error())) {
+    if (is_command && now < attempt_deadline && messages::is_progress_report(reply.error())) {
       deadline = context.get_deadline(now);
     } else {
       co_await sleep_until(services.runtime,

@@ -31,6 +31,7 @@ class ScriptedCluster {
     register_script(config, messages::config_methods::list_shards, list_shards);
     register_script(config, messages::config_methods::get_routing, get_routing);
     register_script(config, messages::config_methods::reach_shard, reach_shard);
+    register_script(config, messages::config_methods::configure_balancer, configure_balancer);
     register_script(config, replication::get_status_method, get_status);
     for (const char* name : {"shard1", "shard2"}) {
       rpc::Server& shard = add_server(name);
@@ -78,6 +79,8 @@ class ScriptedCluster {
   Script<messages::ReachShardRequest, messages::ReachShardReply> reach_shard = [](const auto&) {
     return messages::ReachShardReply();
   };
+  Script<messages::ConfigureBalancerRequest, messages::BalancerStatusReply> configure_balancer =
+      [](const auto&) { return messages::BalancerStatusReply(); };
   std::function<bool(std::string_view shard, const messages::ProgressRequest&)> has_progress =
       [](auto, const auto&) { return true; };
 

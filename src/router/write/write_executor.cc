@@ -69,6 +69,9 @@ class WriteExecutor {
         dispatcher_(context, context.request.collection_name) {}
 
   Task<Status> run_rounds();
+  // A collection refuses the txnNumber of a command that found it missing, with `error`. Repeats
+  // the reply of that command, or returns `error` if this is not its retry.
+  Task<Status> repeat_absent_reply(Error error);
 
  private:
   // Such a statement begins a round, because its document is copied beforehand.
@@ -93,6 +96,8 @@ class WriteExecutor {
   Task<Status> run_alone(const CollectionView& view);
   Task<Status> agree_on_generated_values(const CollectionView& view);
   Task<Status> handle_absent_collection();
+  bool can_insert() const;
+  Task<> report_no_matches();
   // Has the config service log that a driver's write matched nothing, unless another router's
   // attempt preceded the drop. Returns false if the collection exists again.
   Task<Result<bool>> record_absent_write();
@@ -389,12 +394,7 @@ Task<Status> WriteExecutor::handle_absent_collection() {
     WAYBILL_PROBE(context_.services.runtime, "router_write_in_doubt_at_drop");
     co_return make_doubt_error();
   }
-  const bool can_insert =
-      std::ranges::any_of(command_.statements, [](const WriteStatement& statement) {
-        return !statement.result &&
-               (statement.kind == messages::STATEMENT_KIND_INSERT || statement.is_upsert);
-      });
-  if (can_insert) {
+  if (can_insert()) {
     CO_RETURN_IF_ERROR(co_await dispatcher_.wait_for_catalog(
         CatalogWait::creation, create_collection(context_, context_.request.collection_name)));
     co_return {};
@@ -403,6 +403,29 @@ Task<Status> WriteExecutor::handle_absent_collection() {
     CO_ASSIGN_OR_RETURN(const bool is_absent, co_await record_absent_write());
     if (!is_absent) co_return {};
   }
+  co_await report_no_matches();
+  co_return {};
+}
+
+Task<Status> WriteExecutor::repeat_absent_reply(Error error) {
+  const bool has_result = std::ranges::any_of(
+      command_.statements,
+      [](const WriteStatement& statement) { return statement.result.has_value(); });
+  if (has_result || can_insert()) co_return error;
+  const Result<bool> is_absent = co_await record_absent_write();
+  if (!is_absent.ok() || !*is_absent) co_return error;
+  co_await report_no_matches();
+  co_return {};
+}
+
+bool WriteExecutor::can_insert() const {
+  return std::ranges::any_of(command_.statements, [](const WriteStatement& statement) {
+    return !statement.result &&
+           (statement.kind == messages::STATEMENT_KIND_INSERT || statement.is_upsert);
+  });
+}
+
+Task<> WriteExecutor::report_no_matches() {
   while (advance_to_pending()) {
     WriteStatement& statement = command_.statements[first_pending_index_];
     const Status syntax = co_await check_syntax(statement);
@@ -410,7 +433,6 @@ Task<Status> WriteExecutor::handle_absent_collection() {
         syntax.ok() ? messages::StatementResult() : messages::make_failed_result(syntax.error());
     co_await yield_if_needed(context_.services.runtime);
   }
-  co_return {};
 }
 
 Task<Result<bool>> WriteExecutor::record_absent_write() {
@@ -492,6 +514,9 @@ Task<Status> execute_write(Context& context, WriteCommand& command) {
   command.generated_values.emplace(context.services, command.statements.size());
   WriteExecutor executor(context, command);
   Status status = co_await executor.run_rounds();
+  if (!uses_pool && !status.ok() && status.error().code == ErrorCode::query_plan_killed) {
+    status = co_await executor.repeat_absent_reply(status.error());
+  }
   if (uses_pool) context.services.sessions.release_identity(std::move(command.identity));
   if (!status.ok() && uses_pool && fail_pending_statements(command, status.error())) status = {};
   if (status.ok()) {

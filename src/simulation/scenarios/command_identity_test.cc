@@ -20,9 +20,11 @@ std::string format_rename(std::string_view source, std::string_view target) {
 
 class CommandScenario : public Scenario {
  protected:
+  using Scenario::Scenario;
+
   Task<CommandResult> send_command(Client& client, const std::string& json) {
     const bool is_administrative = std::ranges::any_of(
-        std::array{"rename", "shardCollection", "moveRange", "balancer"},
+        std::array{"rename", "shardCollection", "moveRange", "balancer", "removeShard"},
         [&](const char* name) { return json.starts_with(fmt::format("{{'{}", name)); });
     return client.administration.run_command(is_administrative ? "admin" : "depot", json);
   }
@@ -150,6 +152,17 @@ TEST_F(CommandScenario, RepeatedIndexCreationDoesNotRecreateRenamedCollection) {
                    {format_rename("depot.scans", "depot.archive")});
 }
 
+TEST_F(CommandScenario, RepeatedShardRemovalHasItsFirstReply) {
+  const std::string removal = "{'removeShard': 'shard2'}";
+  run_commands({removal});
+  const Pending<CommandResult> result = lose_reply(config_methods::remove_shard.id, removal);
+  wait_for_primary("config").kill();
+  cluster_.get_process("router-1").resume();
+  const CommandResult completion = finish_task(result);
+  ASSERT_TRUE(completion.is_ok);
+  EXPECT_EQ(completion.get_reply().get("state").as_string(), "completed");
+}
+
 TEST_F(CommandScenario, ForgottenOutcomeIsUnknown) {
   const Pending<CommandResult> result = lose_reply(config_methods::change_user.id, create_user);
   run_commands({"{'dropUser': 'ann'}"});
@@ -210,6 +223,21 @@ TEST_F(CommandScenario, DropAbortsIndexBuildForGood) {
   EXPECT_EQ(ErrorCode{indexes.error_code}, ErrorCode::namespace_not_found);
 }
 
+TEST_F(CommandScenario, DatabaseDropAbortsShardingForGood) {
+  run_commands({"{'create': 'scans'}"});
+  MessageRule& rekeying =
+      intercept_requests(shard_methods::rekey_collection.id, MessageAction::drop);
+  const auto sharding = start_task(
+      send_command(connect_client(1), "{'shardCollection': 'depot.scans', 'key': {'at': 1}}"));
+  wait_for_match(rekeying);
+  run_commands({"{'dropDatabase': 1}"});
+  rekeying.release();
+  EXPECT_EQ(ErrorCode{finish_task(sharding).error_code}, ErrorCode::query_plan_killed);
+  const CommandResult indexes =
+      run_task(send_command(connect_client(0), "{'listIndexes': 'scans'}"));
+  EXPECT_EQ(ErrorCode{indexes.error_code}, ErrorCode::namespace_not_found);
+}
+
 TEST_F(CommandScenario, CommandFailsWhenItsShardMakesNoProgress) {
   for (Process* member : cluster_.get_members("shard1")) member->kill();
   const auto creation =
@@ -217,6 +245,36 @@ TEST_F(CommandScenario, CommandFailsWhenItsShardMakesNoProgress) {
   world_.run_for(cluster_.get_settings().router.request_timeout + 5s);
   ASSERT_TRUE(creation->has_value());
   EXPECT_EQ(ErrorCode{(*creation)->error_code}, ErrorCode::exceeded_time_limit);
+}
+
+TEST_F(CommandScenario, RenameDoesNotStartWithoutEveryOwner) {
+  for (Process* member : cluster_.get_members("shard1")) member->kill();
+  const std::string rename = format_rename(database_name + "." + collection, "depot.scans");
+  EXPECT_FALSE(run_task(send_command(connect_client(0, single_attempt), rename)).is_ok);
+  save_event(1, resident_key);
+}
+
+class OverloadedConfigScenario : public CommandScenario {
+ protected:
+  OverloadedConfigScenario()
+      : CommandScenario([](node::Settings& settings) {
+          settings.config.max_waiting_requests = 1;
+          settings.config.request_wait = 20s;
+        }) {}
+};
+
+TEST_F(OverloadedConfigScenario, AppliedRenameIsNotReportedAsRefused) {
+  run_commands({"{'create': 'staging'}"});
+  const auto rename = lose_reply(config_methods::rename_collection.id,
+                                 format_rename("depot.staging", "depot.scans"));
+  MessageRule& build = intercept_requests(shard_methods::set_indexes.id, MessageAction::drop);
+  start_task(connect_client(0).administration.create_index(collection, "depot"));
+  wait_for_match(build);
+  cluster_.get_process("router-1").resume();
+  const CommandResult result = finish_task(rename);
+  EXPECT_THAT(std::string(result.get_reply().get("errmsg").as_string()),
+              testing::HasSubstr("requests are waiting"));
+  EXPECT_EQ(ErrorCode{result.error_code}, ErrorCode::exceeded_time_limit);
 }
 
 }  // namespace
