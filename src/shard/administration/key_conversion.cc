@@ -80,7 +80,7 @@ class KeyConversion {
     return make_error(ErrorCode::namespace_not_found, "incarnation {} was dropped", incarnation_);
   }
 
-  // Each change may be repeated, and a moved document is stored before its former key is removed.
+  // Each change may be repeated. One log entry moves the document, so a backup finds it once.
   Task<Status> convert_document(const AffectedDocument& entry) {
     CO_ASSIGN_OR_RETURN(const Collection* collection, find_collection());
     CO_ASSIGN_OR_RETURN(std::string key, collection->schema->pattern.extract_document_key(
@@ -92,19 +92,27 @@ class KeyConversion {
       key = entry.key;
     }
     if (key == entry.key) {
-      co_return co_await apply_change({key, entry.former_document, entry.document}, std::nullopt);
+      co_return co_await change_entries({key, entry.former_document, entry.document});
     }
-    CO_RETURN_IF_ERROR(
-        co_await apply_change({key, nullptr, entry.document}, MutationKind::put_uncached));
-    co_return co_await apply_change({entry.key, entry.former_document, nullptr},
-                                    MutationKind::put_uncached);
+    CO_RETURN_IF_ERROR(co_await change_entries({entry.key, entry.former_document, nullptr}));
+    const WriteBatch::Step move = [&] { return stage_move(entry, key); };
+    co_return co_await write_batch_.run_step(move, replication::Urgency::batched);
   }
 
-  Task<Status> apply_change(DocumentChange change, std::optional<MutationKind> put_kind) {
+  Status stage_move(const AffectedDocument& entry, std::string_view new_key) {
+    ASSIGN_OR_RETURN(const Collection* collection, find_collection());
+    RETURN_IF_ERROR(document_writer_.stage_change(
+        write_batch_, *collection, {new_key, nullptr, entry.document},
+        {.is_checked = false, .put_kind = MutationKind::put_uncached}));
+    write_batch_.remove(collection->schema->make_document_key(entry.key));
+    return {};
+  }
+
+  Task<Status> change_entries(DocumentChange change) {
     const WriteBatch::Step step = [&]() -> Status {
       ASSIGN_OR_RETURN(const Collection* collection, find_collection());
       return document_writer_.stage_change(write_batch_, *collection, change,
-                                           {.is_checked = false, .put_kind = put_kind});
+                                           {.is_checked = false, .put_kind = std::nullopt});
     };
     co_return co_await write_batch_.run_step(step, replication::Urgency::batched);
   }
