@@ -32,6 +32,16 @@ struct RoutingCache::Entry {
            (is_confirmed || !demand.needs_linearizable_read);
   }
 
+  // True if a full map at `position` is a later state of the name than `table`.
+  bool is_replaced_by(RoutingPosition position, const RoutingRequest& request,
+                      const RoutingReply& reply) const {
+    if (!table || position.incarnation == table->get_incarnation())
+      return position > get_position();
+    if (request.is_linearizable()) return true;
+    return position > get_position() &&
+           (reply.catalog_time() == 0 || reply.catalog_time() > catalog_time);
+  }
+
   bool has_unsatisfied_demand() const {
     return std::ranges::any_of(demands,
                                [&](const Demand& demand) { return !is_satisfied(demand); });
@@ -39,6 +49,8 @@ struct RoutingCache::Entry {
 
   std::string name;
   std::shared_ptr<RoutingTable> table;
+  // RoutingReply.catalog_time of the reply that created `table`.
+  std::uint64_t catalog_time = 0;
   IntrusiveList<Demand> demands;
   Condition changed;
   bool is_refreshing = false;
@@ -208,11 +220,10 @@ Status RoutingCache::install_reply(Entry& entry, const RoutingRequest& request,
                                    RoutingVersion{delta.to_version()}};
     if (entry.table && entry.table->can_apply(delta)) {
       RETURN_IF_ERROR(entry.table->apply_delta(delta));
-    } else if (position > entry.get_position() ||
-               (request.is_linearizable() &&
-                position.incarnation != entry.get_position().incarnation)) {
+    } else if (entry.is_replaced_by(position, request, reply)) {
       ASSIGN_OR_RETURN(RoutingTable table, RoutingTable::create(delta));
       entry.table = std::make_shared<RoutingTable>(std::move(table));
+      entry.catalog_time = reply.catalog_time();
     }
   }
   if (!request.is_linearizable()) return {};

@@ -112,6 +112,21 @@ TEST_F(RoutingCacheTest, LateReplyDoesNotOverwriteANewerTable) {
   EXPECT_EQ(cache_.find_table("a.b")->get_version(), RoutingVersion{5});
 }
 
+TEST_F(RoutingCacheTest, LaggingFollowerDoesNotRestoreTheTargetOfARename) {
+  RoutingReply renamed = make_reply(make_sample_full_map(7, 1));
+  renamed.set_catalog_time(20);
+  start_lookup();
+  send_reply(renamed);
+  const Outcome& outcome = start_refusal(2);
+  RoutingReply dropped = make_reply(make_sample_full_map(9, 1));
+  dropped.set_catalog_time(10);
+  send_reply(dropped);
+  EXPECT_FALSE(outcome.has_value());
+  EXPECT_TRUE(requests_.back().is_linearizable());
+  send_reply(make_reply(make_sample_move(7, 1, 2)));
+  EXPECT_EQ(outcome.value().value()->get_incarnation(), IncarnationId{7});
+}
+
 TEST_F(RoutingCacheTest, AbsenceNeedsALinearizableReadBegunAfterTheLookup) {
   const Outcome& first = start_lookup();
   send_reply({});
