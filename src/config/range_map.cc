@@ -20,6 +20,7 @@ void RangeMap::apply_delta(const RoutingDelta& delta) {
   for (const routing::RangeRun& run : delta.runs()) {
     table_.visit_ranges(run.bounds(0), *run.bounds().rbegin(), [&](const RangeView& range) {
       ranges_by_version_.erase({range.version, std::string(range.min)});
+      byte_count_ -= get_range_bytes(range.min);
       return true;
     });
   }
@@ -35,6 +36,7 @@ void RangeMap::index_ranges(const RoutingDelta& delta) {
     for (int index = 0; index < run.versions_size(); ++index) {
       ranges_by_version_.insert(ranges_by_version_.end(),
                                 {RoutingVersion{run.versions(index)}, run.bounds(index)});
+      byte_count_ += get_range_bytes(run.bounds(index));
     }
   }
 }

@@ -6,9 +6,16 @@
 #include <string>
 #include <utility>
 
+#include "base/bytes.h"
 #include "routing/routing_table.h"
 
 namespace waybill::config {
+
+// A full map must fit in one log entry, for a rename, and in one reply.
+inline constexpr std::size_t max_map_bytes = 64 * mebibyte;
+
+// Returns an upper bound of a range's size in an encoded map.
+inline std::size_t get_range_bytes(std::string_view lower_bound) { return lower_bound.size() + 16; }
 
 // The authoritative routing table of an incarnation, indexed by version. A delta is a query on the
 // current ranges, so no history is kept and no router is ever too stale for one.
@@ -18,6 +25,9 @@ class RangeMap {
   explicit RangeMap(const routing::RoutingDelta& full_map);
 
   const routing::RoutingTable& get_table() const { return table_; }
+
+  // The sum of get_range_bytes.
+  std::size_t get_byte_count() const { return byte_count_; }
 
   // Requires a valid delta that continues the table.
   void apply_delta(const routing::RoutingDelta& delta);
@@ -37,6 +47,7 @@ class RangeMap {
   routing::RoutingTable table_;
   // (version, lower bound) of every range.
   absl::btree_set<std::pair<RoutingVersion, std::string>> ranges_by_version_;
+  std::size_t byte_count_ = 0;
   // Empty until requested.
   mutable std::string encoded_full_map_;
   mutable std::string encoded_delta_;

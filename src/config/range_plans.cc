@@ -137,10 +137,19 @@ void abort_migration(const MigrationRecord& migration, std::string_view reason,
 
 }  // namespace
 
+Status check_map_size(const Collection& collection, std::size_t map_bytes) {
+  if (map_bytes <= max_map_bytes) return {};
+  return make_error(
+      ErrorCode::exceeded_memory_limit,
+      "the routing table of {} needs {} bytes, above the limit of {}; merge ranges first",
+      collection.get_name(), map_bytes, max_map_bytes);
+}
+
 Plan plan_split(const Collection& collection, std::span<const std::string> sorted_keys) {
   const RoutingTable& table = collection.get_table();
   RoutingDelta delta = start_next_version(table);
   const RoutingVersion version{delta.to_version()};
+  std::size_t map_bytes = collection.ranges.get_byte_count();
   for (auto key = sorted_keys.begin(); key != sorted_keys.end();) {
     if (is_bound(table, *key)) {
       ++key;
@@ -152,6 +161,7 @@ Plan plan_split(const Collection& collection, std::span<const std::string> sorte
       if (*key == piece.min) continue;
       append_range(delta, RangeView{piece.min, *key, piece.shard, version});
       piece.min = *key;
+      map_bytes += get_range_bytes(*key);
     }
     append_range(delta, piece);
   }
@@ -160,6 +170,7 @@ Plan plan_split(const Collection& collection, std::span<const std::string> sorte
     return make_error(ErrorCode::namespace_not_sharded, "collection {} is not sharded",
                       collection.get_name());
   }
+  RETURN_IF_ERROR(check_map_size(collection, map_bytes));
   RETURN_IF_ERROR(require_active(collection));
   return make_routing_change(collection, std::move(delta));
 }

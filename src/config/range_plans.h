@@ -13,6 +13,9 @@ namespace waybill::config {
 // Goal: each of `sorted_keys` is a bound of a range.
 Plan plan_split(const Collection& collection, std::span<const std::string> sorted_keys);
 
+// Fails if `map_bytes` exceeds max_map_bytes.
+Status check_map_size(const Collection& collection, std::size_t map_bytes);
+
 // Goal: `interval` is one range.
 Plan plan_merge(const Catalog& catalog, const Collection& collection,
                 const document::KeyInterval& interval);

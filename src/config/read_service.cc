@@ -20,6 +20,20 @@ Counter& get_request_counter(Runtime& runtime, std::string_view labels) {
                                            labels);
 }
 
+void add_summary(messages::CollectionSummary summary,
+                 const messages::ListCollectionsRequest& request,
+                 messages::ListCollectionsReply& reply) {
+  // One collection's definitions can take megabytes, so those of many would not fit in a reply.
+  if (request.name().empty()) {
+    summary.clear_building_indexes();
+    for (routing::IndexDefinition& index : *summary.mutable_metadata()->mutable_indexes()) {
+      index.clear_name();
+      index.clear_specification();
+    }
+  }
+  *reply.add_collections() = std::move(summary);
+}
+
 }  // namespace
 
 ReadService::ReadService(const Context& context, rpc::Server& server)
@@ -84,6 +98,7 @@ Task<Result<routing::RoutingReply>> ReadService::get_routing(
     co_await yield(context_.runtime);
     reply.Clear();
   }
+  reply.set_catalog_time(to_underlying(context_.log.get_store().get_applied_position().time));
   (is_full_map ? full_request_count_ : delta_request_count_).increment();
   reply_bytes_.increment(reply.ByteSizeLong());
   co_return std::move(reply);
@@ -109,12 +124,12 @@ Task<Result<messages::ListCollectionsReply>> ReadService::list_collections(
   reply.set_last_incarnation(catalog.cluster.last_incarnation());
   for (const auto& [name, collection] : catalog.collections) {
     if (is_listed(name) && collection.is_visible()) {
-      *reply.add_collections() = summarize_collection(collection);
+      add_summary(summarize_collection(collection), request, reply);
     }
     const messages::CollectionSummary* replaced = find_replaced_collection(collection.record);
     if (replaced != nullptr && is_listed(replaced->metadata().name()) &&
         find_table(replaced->metadata().name()) == nullptr) {
-      *reply.add_collections() = *replaced;
+      add_summary(*replaced, request, reply);
     }
   }
   auto& summaries = *reply.mutable_collections();

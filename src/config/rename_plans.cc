@@ -3,6 +3,7 @@
 #include "config/cluster_plans.h"
 #include "config/collection_plans.h"
 #include "config/index_plans.h"
+#include "config/range_plans.h"
 #include "routing/routing_delta.h"
 
 namespace waybill::config {
@@ -17,6 +18,7 @@ Plan plan_rename(const Catalog& catalog, const messages::RenameCollectionRequest
   }
   ASSIGN_OR_RETURN(const Collection* source, catalog.resolve_collection(request.collection()));
   RETURN_IF_ERROR(require_active(*source));
+  RETURN_IF_ERROR(check_map_size(*source, source->ranges.get_byte_count()));
   RETURN_IF_ERROR(require_no_rename_to(catalog, request.target()));
   if (target != nullptr) {
     RETURN_IF_ERROR(require_active(*target));
