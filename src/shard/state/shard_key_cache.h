@@ -18,7 +18,7 @@ class ShardKeyCache {
   explicit ShardKeyCache(std::size_t slot_count) : slot_count_(slot_count) {}
 
   bool empty() const { return slots_.empty(); }
-  void clear() { slots_ = {}; }
+  void clear() { *this = ShardKeyCache(slot_count_); }
 
   // Returns the key of the only document that can have `shard_key`, or null.
   const std::string* find_document_key(std::string_view shard_key) const {
@@ -31,15 +31,22 @@ class ShardKeyCache {
 
   void insert_entry(std::string_view shard_key, std::string_view document_key) {
     slots_.resize(slot_count_);
-    slots_[get_slot_index(shard_key)] = {std::string(document_key), shard_key.size()};
+    replace_slot(get_slot_index(shard_key), {std::string(document_key), shard_key.size()});
+    while (key_bytes_ > slot_count_ * mean_key_bytes) {
+      replace_slot(eviction_count_++ % slot_count_, {});
+    }
   }
 
   void observe_put(std::string_view shard_key, std::string_view document_key) {
     const std::string* known_key = find_document_key(shard_key);
-    if (known_key != nullptr && *known_key != document_key) slots_[get_slot_index(shard_key)] = {};
+    if (known_key != nullptr && *known_key != document_key)
+      replace_slot(get_slot_index(shard_key), {});
   }
 
  private:
+  // With longer keys, fewer slots are used.
+  static constexpr std::size_t mean_key_bytes = 64;
+
   struct Slot {
     std::string document_key;
     std::size_t shard_key_size = 0;
@@ -49,7 +56,16 @@ class ShardKeyCache {
     return compute_checksum(shard_key) % slot_count_;
   }
 
+  // An assignment of a short key would keep the old key's allocation.
+  void replace_slot(std::size_t index, Slot slot) {
+    key_bytes_ += slot.document_key.size() - slots_[index].document_key.size();
+    slots_[index].document_key.swap(slot.document_key);
+    slots_[index].shard_key_size = slot.shard_key_size;
+  }
+
   std::size_t slot_count_;
+  std::size_t key_bytes_ = 0;
+  std::size_t eviction_count_ = 0;
   // Allocated on first use, which a shard key that includes `_id` never reaches.
   std::vector<Slot> slots_;
 };
