@@ -16,6 +16,7 @@ constexpr std::uint32_t oldest_format_version = 1;
 constexpr std::uint32_t format_version = 2;
 constexpr std::size_t metadata_bytes = 28;
 constexpr std::string_view engine_prefix = "engine-";
+constexpr std::string_view discarded_prefix = "discarded-";
 
 Result<AppliedPosition> decode_metadata(std::string_view bytes, const std::string& path) {
   const auto version =
@@ -87,15 +88,16 @@ Result<OpenedEngine> DataDirectory::open_current_engine() {
   RETURN_IF_ERROR(file_system_.create_directories(path_));
   // The previous process may have died between a rename and its sync.
   RETURN_IF_ERROR(file_system_.sync_directory(path_));
-  RETURN_IF_ERROR(file_system_.remove_path(path_ + "/checkpoints"));
-  RETURN_IF_ERROR(file_system_.remove_path(path_ + "/installing"));
+  RETURN_IF_ERROR(discard_path(path_ + "/checkpoints"));
+  RETURN_IF_ERROR(discard_path(path_ + "/installing"));
   ASSIGN_OR_RETURN(const auto names, file_system_.list_directory(path_));
   for (const std::string& name : names) {
     generation_ = std::max(generation_, parse_generation(name).value_or(0));
   }
-  RETURN_IF_ERROR(remove_obsolete_generations());
+  const Status removed = remove_obsolete_files();
 
   Result<OpenedEngine> opened = open_generation();
+  if (opened.ok()) opened->removal_status = removed;
   if (opened.ok() || !is_recoverable(opened.error())) return opened;
   const auto engine = std::make_shared<FailedEngine>(opened.error());
   return OpenedEngine{.engine = engine,
@@ -112,7 +114,7 @@ Result<OpenedEngine> DataDirectory::open_generation() {
   if (!opened.ok() && opened.error().code == ErrorCode::corruption) {
     const Result<bool> is_empty = file_system_.path_exists(get_empty_marker_path());
     if (!is_empty.ok() || !*is_empty) return opened;
-    RETURN_IF_ERROR(file_system_.remove_path(path));
+    RETURN_IF_ERROR(discard_path(path));
     RETURN_IF_ERROR(file_system_.create_directories(path));
     opened = open_engine(path);
   }
@@ -149,7 +151,7 @@ Result<Checkpoint> DataDirectory::create_checkpoint(Engine& engine) {
 Status DataDirectory::open_staged_checkpoint(const AppliedPosition& position) {
   // Opening may rewrite files, so a resumed copy must not find them in the staging directory.
   const std::string path = path_ + "/installing";
-  RETURN_IF_ERROR(file_system_.remove_path(path));
+  RETURN_IF_ERROR(discard_path(path));
   RETURN_IF_ERROR(file_system_.sync_directory(get_staging_path()));
   RETURN_IF_ERROR(file_system_.rename_path(get_staging_path(), path));
   RETURN_IF_ERROR(file_system_.sync_directory(path_));
@@ -171,13 +173,36 @@ Result<OpenedEngine> DataDirectory::install_verified_checkpoint() {
   return open_generation();
 }
 
-Status DataDirectory::remove_obsolete_generations() {
+Status DataDirectory::remove_obsolete_files() {
   ASSIGN_OR_RETURN(const auto names, file_system_.list_directory(path_));
+  Status last_failure;
   for (const std::string& name : names) {
     const std::uint64_t generation = parse_generation(name).value_or(generation_);
-    if (generation >= generation_) continue;
-    RETURN_IF_ERROR(set_damage_marker(generation, false));
-    RETURN_IF_ERROR(file_system_.remove_path(get_engine_path(generation)));
+    if (generation >= generation_ && !name.starts_with(discarded_prefix)) continue;
+    // Only the current generation's marker has an effect.
+    if (generation < generation_) std::ignore = set_damage_marker(generation, false);
+    Status removed = file_system_.remove_path(path_ + "/" + name);
+    if (!removed.ok()) last_failure = std::move(removed);
+  }
+  return last_failure;
+}
+
+Result<std::unique_ptr<Engine>> DataDirectory::open_assembly_engine() const {
+  RETURN_IF_ERROR(file_system_.create_directories(get_assembly_path()));
+  // The ballast is for the current engine.
+  EngineResources resources = resources_;
+  resources.ballast = nullptr;
+  resources.cache_bytes = 0;
+  return engine_factory_.open_engine(get_assembly_path(), resources);
+}
+
+Status DataDirectory::discard_path(const std::string& path) const {
+  if (file_system_.remove_path(path).ok()) return {};
+  ASSIGN_OR_RETURN(const bool remains, file_system_.path_exists(path));
+  for (int number = 1; remains; ++number) {
+    const std::string new_path = fmt::format("{}/{}{}", path_, discarded_prefix, number);
+    ASSIGN_OR_RETURN(const bool is_taken, file_system_.path_exists(new_path));
+    if (!is_taken) return file_system_.rename_path(path, new_path);
   }
   return {};
 }

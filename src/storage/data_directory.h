@@ -28,6 +28,8 @@ struct OpenedEngine {
   std::optional<Error> open_error;
   // An earlier process found damage in this generation.
   bool has_damage_marker = false;
+  // Of the obsolete files, which only take space.
+  Status removal_status;
 };
 
 // True for the failures that a store outlasts, because they may end without a restart.
@@ -43,6 +45,8 @@ std::string encode_metadata(const AppliedPosition& position);
 //   engine-<generation>/   the highest generation is current, so a rename installs a checkpoint
 //     EMPTY                marks an engine at index 0, which is created again if it does not open
 //   staging/               a checkpoint that is being received
+//   assembling/            see StateAssembler
+//   discarded-<number>/    what could not be removed
 //   installing/            a received checkpoint that is being verified
 //   checkpoints/<number>/  checkpoints that are being sent
 //   ballast                see Ballast
@@ -58,6 +62,7 @@ class DataDirectory {
   Status prepare_write(const AppliedPosition& position);
   Result<Checkpoint> create_checkpoint(Engine& engine);
   std::string get_staging_path() const { return path_ + "/staging"; }
+  std::string get_assembly_path() const { return path_ + "/assembling"; }
   std::string get_engine_path(std::uint64_t generation) const;
   const std::string& get_path() const { return path_; }
   // Calls EngineFactory::verify_file. Thread-safe.
@@ -68,7 +73,12 @@ class DataDirectory {
   Status open_staged_checkpoint(const AppliedPosition& position);
   // Makes the verified checkpoint the current generation. After a failure, either may be current.
   Result<OpenedEngine> install_verified_checkpoint();
-  Status remove_obsolete_generations();
+  // Tries each older generation and each discarded directory, and returns the last failure.
+  Status remove_obsolete_files();
+  // Creates an empty engine at get_assembly_path(), which must not exist. Thread-safe.
+  Result<std::unique_ptr<Engine>> open_assembly_engine() const;
+  // Removes `path`, or renames it if it holds a file that cannot be removed. Thread-safe.
+  Status discard_path(const std::string& path) const;
   // Creates or removes the damage marker of `generation`. Thread-safe.
   Status set_damage_marker(std::uint64_t generation, bool is_damaged) const;
 

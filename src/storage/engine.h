@@ -97,6 +97,10 @@ class Engine {
   virtual Status create_checkpoint(const std::string& directory) = 0;
   // The files in the engine's directory that hold its current state.
   virtual std::vector<EngineFile> list_files() = 0;
+  // Verifies that the engine would find those files if it were opened again.
+  virtual Status verify_file_list() { return {}; }
+  // How long reads have been waiting for the disk without any of them ending. Does not block.
+  virtual Duration get_read_stall() const { return {}; }
   // Adapts the speed of compactions, and frees the space of removed data. Call it periodically,
   // never during a write.
   virtual EngineStatistics run_maintenance(bool /*is_disk_full*/) { return {}; }

@@ -23,11 +23,13 @@
 #include "storage/block_read_batch.h"
 #include "storage/block_read_monitor.h"
 #include "storage/info_log.h"
+#include "storage/key_sample_collector.h"
 #include "storage/removed_range_collector.h"
 #include "storage/rocksdb_status.h"
 #include "storage/space_reclaimer.h"
 #include "storage/table_file.h"
 #include "storage/table_file_system.h"
+#include "storage/table_set_checks.h"
 #include "storage/tombstone_limit.h"
 #include "storage/yielding_collector.h"
 
@@ -141,12 +143,9 @@ Status verify_file(const std::string& directory, const std::string& name,
     return convert_status(rocksdb::DB::ListColumnFamilies(options, directory, &families));
   }
   if (!name.ends_with(".sst")) return {};
-  rocksdb::BlockBasedTableOptions table;
-  table.no_block_cache = true;
-  options.table_factory.reset(rocksdb::NewBlockBasedTableFactory(table));
   const DirectReadScope direct_scope(true);
   const PacedReadScope paced_scope(true);
-  rocksdb::SstFileReader reader(options);
+  rocksdb::SstFileReader reader(make_uncached_options(options));
   RETURN_IF_ERROR(convert_status(reader.Open(fmt::format("{}/{}", directory, name))));
   rocksdb::ReadOptions read_options;
   read_options.readahead_size = burst_bytes;
@@ -185,7 +184,10 @@ class RocksDbSnapshot final : public EngineSnapshot {
       };
       BlockReadBatch batch;
       look_up_missing_keys();
-      batch.read_blocks(is_direct);
+      {
+        const ReadStallTimer::Read pending(policy_.read_stall_timer);
+        batch.read_blocks(is_direct);
+      }
       look_up_missing_keys();
     }
     return values;
@@ -269,13 +271,15 @@ class RocksDbEngine final : public Engine {
     RETURN_IF_ERROR(convert_status(rocksdb::GetOptionsFromString(
         make_options(*environment_, block_cache_), option_overrides, &options)));
     options.table_properties_collector_factories = {make_yielding_collector(policy_),
-                                                    make_removed_range_collector()};
+                                                    make_removed_range_collector(),
+                                                    make_key_sample_collector()};
     options.info_log = make_info_log(directory);
     options.listeners.push_back(error_listener_);
     RETURN_IF_ERROR(check_current_file(directory));
     rocksdb::DB* database = nullptr;
     RETURN_IF_ERROR(convert_status(rocksdb::DB::Open(options, directory, &database)));
     database_.reset(database);
+    RETURN_IF_ERROR(verify_key_ranges(*database));
     reclaimer_.emplace(*database, policy_.is_reclaiming);
     page_cache_bytes_ = resources.page_cache_bytes;
     choose_lookup_mode();
@@ -345,6 +349,10 @@ class RocksDbEngine final : public Engine {
     resize_block_cache();
     return statistics;
   }
+
+  Status verify_file_list() override { return verify_manifest_records(*database_); }
+
+  Duration get_read_stall() const override { return policy_.read_stall_timer.get_stall(); }
 
   Status take_background_damage() override { return error_listener_->take_damage(); }
 

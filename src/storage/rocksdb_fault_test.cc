@@ -1,6 +1,9 @@
 // Faults single system calls of RocksDB and of the engine, whose symbols this program overrides.
 
 #include <fcntl.h>
+#include <rocksdb/db.h>
+#include <rocksdb/sst_file_writer.h>
+#include <rocksdb/table.h>
 #include <sys/syscall.h>
 #include <sys/uio.h>
 
@@ -18,8 +21,11 @@ struct Fault {
   int error_number = 0;
   // The calls that succeed first. Negative once the fault has fired, or if there is none.
   int skipped_count = -1;
+  bool is_limited_to_offset_zero = false;
 };
 thread_local Fault fault;
+// If not empty, the thread cannot remove a path that ends with it.
+thread_local std::string_view undeletable_suffix;
 
 template <typename... Arguments>
 long run_call(Operation operation, long number, Arguments... arguments) {
@@ -30,6 +36,9 @@ long run_call(Operation operation, long number, Arguments... arguments) {
 }
 
 ssize_t run_read(int descriptor, const iovec* parts, int part_count, off_t offset, int flags) {
+  if (fault.is_limited_to_offset_zero && offset != 0) {
+    return syscall(SYS_preadv2, descriptor, parts, part_count, offset, 0L, flags);
+  }
   const long count =
       run_call(Operation::read, SYS_preadv2, descriptor, parts, part_count, offset, 0L, flags);
   if (count >= 0 || errno != 0) return count;
@@ -46,6 +55,8 @@ ssize_t intercept_pread(int, void*, std::size_t, off_t) asm("pread");
 ssize_t intercept_pwrite(int, const void*, std::size_t, off_t) asm("pwrite");
 int intercept_fdatasync(int) asm("fdatasync");
 int intercept_access(const char*, int) asm("access");
+int intercept_unlinkat(int, const char*, int) asm("unlinkat");
+int intercept_remove(const char*) asm("remove");
 
 [[gnu::used]] ssize_t intercept_preadv2(int descriptor, const iovec* parts, int part_count,
                                         off_t offset, int flags) {
@@ -62,6 +73,17 @@ int intercept_access(const char*, int) asm("access");
 }
 [[gnu::used]] int intercept_fdatasync(int descriptor) {
   return int(run_call(Operation::sync, SYS_fdatasync, descriptor));
+}
+[[gnu::used]] int intercept_unlinkat(int directory, const char* path, int flags) {
+  if (undeletable_suffix.empty() || !std::string_view(path).ends_with(undeletable_suffix)) {
+    return int(syscall(SYS_unlinkat, directory, path, flags));
+  }
+  errno = EUCLEAN;
+  return -1;
+}
+[[gnu::used]] int intercept_remove(const char* path) {
+  const int result = intercept_unlinkat(AT_FDCWD, path, 0);
+  return result != 0 && errno == EISDIR ? intercept_unlinkat(AT_FDCWD, path, AT_REMOVEDIR) : result;
 }
 [[gnu::used]] int intercept_access(const char* path, int mode) {
   return int(run_call(Operation::look_up, SYS_faccessat, AT_FDCWD, path, mode));
@@ -135,6 +157,70 @@ TEST_F(RocksDbFaultTest, AWriteSucceedsOnlyIfItsKeysAreReadable) {
       expect_content(*engine);
     });
   }
+}
+
+TEST_F(RocksDbFaultTest, AFileThatWasIngestedWithAWrongKeyRangeIsDamage) {
+  {
+    rocksdb::Options options;
+    options.create_if_missing = true;
+    rocksdb::BlockBasedTableOptions table;
+    table.checksum = rocksdb::kXXH3;
+    options.table_factory.reset(rocksdb::NewBlockBasedTableFactory(table));
+    const std::string path = directory_ + "/external";
+    rocksdb::SstFileWriter writer({}, options);
+    ASSERT_TRUE(writer.Open(path).ok() && writer.Put("key", std::string(mebibyte, 'x')).ok() &&
+                writer.Finish().ok());
+    rocksdb::DB* opened = nullptr;
+    ASSERT_TRUE(rocksdb::DB::Open(options, directory_, &opened).ok());
+    const std::unique_ptr<rocksdb::DB> database(opened);
+    fault = {Operation::read, EIO, 0, true};
+    const rocksdb::Status ingested = database->IngestExternalFile({path}, {});
+    end_fault();
+    ASSERT_TRUE(has_fired_ && ingested.ok());
+  }
+  const Result<std::unique_ptr<Engine>> engine = open_engine();
+  ASSERT_FALSE(engine.ok());
+  EXPECT_TRUE(engine.error().message.ends_with("outside its recorded range"));
+}
+
+TEST_F(RocksDbFaultTest, AScrubFindsAnyInvertedByteOrTruncationOfTheManifest) {
+  const auto engine = *open_engine();
+  ASSERT_TRUE(engine->write(make_next_batch()).ok());
+  const auto is_intact = [&] {
+    return make_rocksdb_engine_factory().verify_file(directory_, "CURRENT", {}).ok() &&
+           engine->verify_file_list().ok();
+  };
+  ASSERT_TRUE(is_intact());
+  std::string path = directory_ + "/" + *read_file(get_file_system(), directory_ + "/CURRENT");
+  path.pop_back();
+  const std::string content = *read_file(get_file_system(), path);
+  const auto file = *get_file_system().open_file(path, OpenMode::read_write);
+  for (std::size_t offset = 0; offset < content.size(); ++offset) {
+    ASSERT_TRUE(file->write_at(offset, std::string(1, char(~content[offset]))).ok());
+    EXPECT_FALSE(is_intact()) << offset;
+    ASSERT_TRUE(file->truncate(offset).ok());
+    EXPECT_FALSE(is_intact()) << offset;
+    ASSERT_TRUE(file->write_at(0, content).ok());
+  }
+}
+
+TEST_F(RocksDbFaultTest, AFileThatCannotBeRemovedDoesNotPreventTheStart) {
+  const std::string path = directory_ + "/store";
+  for (const char* name : {"/engine-1", "/engine-2", "/installing"}) {
+    ASSERT_TRUE(get_file_system().create_directories(path + name).ok());
+  }
+  for (const char* name : {"/engine-1/undeletable", "/engine-1/other", "/installing/undeletable"}) {
+    ASSERT_TRUE(replace_file(get_file_system(), path + name, "").ok());
+  }
+  DataDirectory directory(get_file_system(), path, make_rocksdb_engine_factory(), {});
+  undeletable_suffix = "undeletable";
+  const Result<OpenedEngine> opened = directory.open_current_engine();
+  undeletable_suffix = {};
+  ASSERT_TRUE(opened.ok()) << opened.error().to_string();
+  EXPECT_FALSE(opened->removal_status.ok());
+  EXPECT_FALSE(*get_file_system().path_exists(path + "/installing"));
+  EXPECT_EQ(*get_file_system().list_directory(path + "/engine-1"),
+            std::vector<std::string>{"undeletable"});
 }
 
 TEST_F(RocksDbFaultTest, TheEngineReopensAfterAFailedSync) {

@@ -117,7 +117,8 @@ Task<Status> Scrubber::run_pass(bool is_requested) {
     co_return verified;
   }
   damaged_name_.clear();
-  co_return Status();
+  co_return co_await run_in_background(runtime_, ThreadPool::maintenance,
+                                       [engine = engine_] { return engine->verify_file_list(); });
 }
 
 Task<std::vector<EngineFile>> Scrubber::list_files() {

@@ -24,6 +24,9 @@ struct ScanRequest {
   std::size_t max_bytes = mebibyte;
   // For bulk reads: not even the entries that are in memory are read on the loop thread.
   bool avoids_loop_thread = false;
+  // A scan that meets damage returns the entries before it, if there are any, as an incomplete
+  // result.
+  bool stops_before_damage = false;
 };
 
 struct KeyValue {

@@ -3,10 +3,13 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <system_error>
 
 #include "base/bytes.h"
 #include "base/time.h"
+#include "storage/key_sample_collector.h"
 #include "storage/removed_range_collector.h"
+#include "storage/table_file_system.h"
 
 namespace waybill::storage {
 namespace {
@@ -20,6 +23,12 @@ constexpr double full_disk_share = 0.01;
 // Less is worthwhile once in this interval: about one range of a large shard.
 constexpr double min_delayed_range_share = 0.001;
 constexpr Duration delayed_range_interval = 2min;
+// Each sample costs a disk read. These resolve min_key_share and full_disk_share.
+constexpr int key_sample_count = 256;
+constexpr int full_disk_key_sample_count = 1024;
+// The pause after a sampling is at least this, and a multiple of its duration.
+constexpr Duration min_sampling_pause = 10s;
+constexpr int sampling_pause_factor = 20;
 
 std::vector<KeyRange> merge_ranges(std::vector<KeyRange> ranges) {
   std::ranges::sort(ranges, {}, &KeyRange::begin);
@@ -51,6 +60,11 @@ struct SpaceReclaimer::Inventory {
     return merge_ranges(std::move(ranges));
   }
 
+  bool is_worthwhile(double byte_count, double min_share, bool is_disk_full) const {
+    if (is_disk_full) min_share = std::min(full_disk_share, min_share);
+    return byte_count >= min_reclaimed_bytes && byte_count >= double(total_bytes) * min_share;
+  }
+
   std::vector<rocksdb::LiveFileMetaData> files;
   std::vector<Tombstone> tombstones;
   std::uint64_t total_bytes = 0;
@@ -59,20 +73,34 @@ struct SpaceReclaimer::Inventory {
 };
 
 void SpaceReclaimer::reclaim_space(bool is_disk_full) {
-  if (is_running_ || is_cancelled_) return;
+  if (has_busy_thread_ || is_cancelled_) return;
   Inventory inventory = list_tombstones();
   std::vector<KeyRange> ranges = select_ranges(inventory, is_disk_full);
   // An operator requests a full compaction by creating this file.
   if (unlink((database_.GetName() + "/../compact").c_str()) == 0) ranges = {{}};
-  if (ranges.empty()) return;
+  if (ranges.empty() && !is_sampling_due(inventory, is_disk_full)) return;
   if (thread_.joinable()) thread_.join();
-  is_running_ = true;
-  start_time_ = std::chrono::steady_clock::now();
-  thread_ = std::thread([this, listed = std::move(inventory), selected = std::move(ranges)] {
-    delete_covered_files(listed);
-    compact_ranges(selected);
+  has_busy_thread_ = true;
+  try {
+    thread_ = std::thread(&SpaceReclaimer::run_thread, this, std::move(inventory),
+                          std::move(ranges), is_disk_full);
+  } catch (const std::system_error&) {
+    // The process is at its limit of threads or memory. The next call tries again.
+    has_busy_thread_ = false;
+  }
+}
+
+void SpaceReclaimer::run_thread(const Inventory& inventory, std::vector<KeyRange> ranges,
+                                bool is_disk_full) {
+  if (ranges.empty() && sample_removed_keys(inventory, is_disk_full)) ranges = {{}};
+  if (!ranges.empty()) {
+    is_running_ = true;
+    start_time_ = std::chrono::steady_clock::now();
+    delete_covered_files(inventory);
+    compact_ranges(std::move(ranges));
     is_running_ = false;
-  });
+  }
+  has_busy_thread_ = false;
 }
 
 void SpaceReclaimer::stop() {
@@ -108,12 +136,6 @@ SpaceReclaimer::Inventory SpaceReclaimer::list_tombstones() const {
 
 std::vector<KeyRange> SpaceReclaimer::select_ranges(const Inventory& inventory,
                                                     bool is_disk_full) const {
-  const auto total_bytes = double(inventory.total_bytes);
-  const auto is_worthwhile = [&](double byte_count, double min_share) {
-    return byte_count >= min_reclaimed_bytes &&
-           byte_count >=
-               total_bytes * (is_disk_full ? std::min(full_disk_share, min_share) : min_share);
-  };
   std::vector<KeyRange> ranges = inventory.get_ranges();
   std::uint64_t removed_bytes = 0;
   for (const KeyRange& range : ranges) {
@@ -122,13 +144,64 @@ std::vector<KeyRange> SpaceReclaimer::select_ranges(const Inventory& inventory,
     if (database_.GetApproximateSizes(&bounds, 1, &byte_count).ok()) removed_bytes += byte_count;
   }
   const bool is_due = std::chrono::steady_clock::now() - start_time_ >= delayed_range_interval;
-  if (is_worthwhile(double(removed_bytes), is_due ? min_delayed_range_share : min_range_share)) {
+  if (inventory.is_worthwhile(double(removed_bytes),
+                              is_due ? min_delayed_range_share : min_range_share, is_disk_full)) {
     return ranges;
   }
-  const double bytes_per_value = total_bytes / double(inventory.value_count + 1);
-  if (!is_worthwhile(double(inventory.removed_key_count) * bytes_per_value, min_key_share))
+  const double bytes_per_value = double(inventory.total_bytes) / double(inventory.value_count + 1);
+  if (!inventory.is_worthwhile(double(inventory.removed_key_count) * bytes_per_value, min_key_share,
+                               is_disk_full))
     return {};
   return {{}};
+}
+
+// The count of tombstones underestimates the bytes if the removed values are larger than the rest.
+bool SpaceReclaimer::is_sampling_due(const Inventory& inventory, bool is_disk_full) const {
+  return inventory.removed_key_count > 0 &&
+         std::chrono::steady_clock::now() >= next_sampling_time_ &&
+         sampled_state_ !=
+             std::tuple(inventory.total_bytes, inventory.removed_key_count, is_disk_full);
+}
+
+bool SpaceReclaimer::sample_removed_keys(const Inventory& inventory, bool is_disk_full) {
+  const auto start_time = std::chrono::steady_clock::now();
+  const double removed_bytes =
+      estimate_removed_bytes(is_disk_full ? full_disk_key_sample_count : key_sample_count);
+  const auto end_time = std::chrono::steady_clock::now();
+  next_sampling_time_ =
+      end_time +
+      std::max<Duration>(min_sampling_pause, sampling_pause_factor * (end_time - start_time));
+  if (inventory.is_worthwhile(removed_bytes, min_key_share, is_disk_full)) return true;
+  sampled_state_ = {inventory.total_bytes, inventory.removed_key_count, is_disk_full};
+  return false;
+}
+
+// Looks up about `sample_count` keys, at equal distances in the bytes of the files.
+double SpaceReclaimer::estimate_removed_bytes(int sample_count) const {
+  rocksdb::TablePropertiesCollection tables;
+  if (!database_.GetPropertiesOfAllTables(&tables).ok()) return 0;
+  double interval_bytes = 0;
+  for (const auto& [path, table] : tables)
+    interval_bytes += double(table->data_size) / sample_count;
+  const PacedReadScope paced_scope(true);
+  rocksdb::ReadOptions options;
+  options.fill_cache = false;
+  double removed_bytes = 0;
+  double pending_bytes = 0;
+  for (const auto& [path, table] : tables) {
+    for (const KeySample& sample : get_key_samples(*table)) {
+      pending_bytes += sample.file_bytes;
+      if (pending_bytes < interval_bytes) continue;
+      if (is_cancelled_) return 0;
+      rocksdb::PinnableSlice value;
+      if (database_.Get(options, database_.DefaultColumnFamily(), sample.key, &value)
+              .IsNotFound()) {
+        removed_bytes += pending_bytes;
+      }
+      pending_bytes = 0;
+    }
+  }
+  return removed_bytes;
 }
 
 // This needs no free space and no I/O. Of two levels that hold a key, the deeper one has its older

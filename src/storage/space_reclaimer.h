@@ -6,6 +6,7 @@
 #include <chrono>
 #include <cstdint>
 #include <thread>
+#include <tuple>
 #include <vector>
 
 #include "storage/types.h"
@@ -34,13 +35,24 @@ class SpaceReclaimer {
 
   Inventory list_tombstones() const;
   std::vector<KeyRange> select_ranges(const Inventory& inventory, bool is_disk_full) const;
+  bool is_sampling_due(const Inventory& inventory, bool is_disk_full) const;
+  // Returns true if the removed keys among a sample show that a full compaction is worthwhile.
+  bool sample_removed_keys(const Inventory& inventory, bool is_disk_full);
+  double estimate_removed_bytes(int sample_count) const;
+  // Samples first if `ranges` is empty.
+  void run_thread(const Inventory& inventory, std::vector<KeyRange> ranges, bool is_disk_full);
   void delete_covered_files(const Inventory& inventory);
   void compact_ranges(std::vector<KeyRange> ranges);
 
   rocksdb::DB& database_;
   std::atomic<bool>& is_running_;
   std::atomic<bool> is_cancelled_ = false;
+  // While it is true, only thread_ uses the three fields below.
+  std::atomic<bool> has_busy_thread_ = false;
   std::chrono::steady_clock::time_point start_time_ = std::chrono::steady_clock::now();
+  std::chrono::steady_clock::time_point next_sampling_time_;
+  // The total_bytes, removed_key_count and is_disk_full of the last sampling that found too little.
+  std::tuple<std::uint64_t, std::uint64_t, bool> sampled_state_;
   std::thread thread_;
 };
 

@@ -97,6 +97,22 @@ TEST_F(ReclamationTest, FreesKeysThatWereRemovedOneByOne) {
   EXPECT_TRUE(runtime_.run_task(wait_for_share(0.7)));
 }
 
+TEST_F(ReclamationTest, FreesAFewLargeValuesAmongManySmallOnes) {
+  std::mt19937_64 random(1);
+  WriteBatch removals;
+  for (int index = 0; index < key_count; index += 201) {
+    std::string value;
+    while (value.size() < 200'000) append_little_endian(value, random());
+    put_value(*store_, make_key(index) + "/large", value);
+    removals.remove(make_key(index) + "/large");
+  }
+  ASSERT_TRUE(runtime_.run_task(store_->flush()).ok());
+  ASSERT_GT(measure_files(), 1.9 * initial_bytes_);
+  store_->apply(std::move(removals), store_->get_applied_position());
+  ASSERT_TRUE(runtime_.run_task(store_->flush()).ok());
+  EXPECT_TRUE(runtime_.run_task(wait_for_share(1.1)));
+}
+
 // Small files, so that a range covers several of them.
 TEST_F(RocksDbStoreTest, DeletingCoveredFilesSparesSnapshotsAndLaterValues) {
   const auto engine = *make_rocksdb_engine_factory("target_file_size_base=65536")

@@ -290,6 +290,24 @@ Task<Status> Store::remove_path(std::string path) {
       [&file_system = runtime_.get_file_system(), path] { return file_system.remove_path(path); });
 }
 
+Task<Status> Store::add_staged_entries(std::vector<KeyValue> entries, AppliedPosition position) {
+  co_return co_await run_in_background(
+      runtime_, ThreadPool::bulk,
+      [assembler = assembler_, entries = std::move(entries), position]() mutable {
+        return assembler->add_entries(std::exchange(entries, {}), position);
+      });
+}
+
+Task<Status> Store::finish_staged_entries() {
+  co_return co_await run_in_background(
+      runtime_, ThreadPool::bulk, [assembler = assembler_] { return assembler->stage_state(); });
+}
+
+Task<Status> Store::remove_staged_files() {
+  co_return co_await run_in_background(
+      runtime_, ThreadPool::bulk, [assembler = assembler_] { return assembler->remove_files(); });
+}
+
 Task<Status> Store::verify_staged_files() {
   const std::string path = get_staging_directory();
   CO_ASSIGN_OR_RETURN(const std::vector<std::string> names,
@@ -313,7 +331,7 @@ Task<Status> Store::install_checkpoint(AppliedPosition position) {
       [directory = directory_, engine = engine_]() -> Result<OpenedEngine> {
         engine->stop_background_work();
         ASSIGN_OR_RETURN(OpenedEngine installed, directory->install_verified_checkpoint());
-        RETURN_IF_ERROR(directory->remove_obsolete_generations());
+        installed.removal_status = directory->remove_obsolete_files();
         return installed;
       });
   if (!opened.ok()) {
@@ -333,6 +351,10 @@ void Store::adopt_engine(OpenedEngine opened, const PinnedValues& pinned_values)
   scrubber_.watch_engine(opened);
   open_error_ = std::move(opened.open_error);
   if (open_error_) WAYBILL_LOG(runtime_, error, "store_not_opened", "{}", open_error_->to_string());
+  if (!opened.removal_status.ok()) {
+    WAYBILL_LOG(runtime_, warning, "file_removal_failed", "{}",
+                opened.removal_status.error().message);
+  }
   write_back_.reset();
   write_back_error_.reset();
   overload_time_.reset();

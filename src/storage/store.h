@@ -23,6 +23,7 @@
 #include "storage/read_batcher.h"
 #include "storage/scrubber.h"
 #include "storage/snapshot.h"
+#include "storage/state_assembler.h"
 #include "storage/tombstone_span.h"
 #include "storage/value_cache.h"
 #include "storage/write_batch.h"
@@ -87,8 +88,10 @@ class Store {
   // While has_headroom() is false: how long the write-back has made no progress on the disk. Call
   // it several times a second.
   Duration measure_write_back_hang();
-  // How long reads by key have been waiting for the disk without any of them ending.
-  Duration get_read_stall() const { return pending_reads_.get_stall(); }
+  // How long reads have been waiting for the disk without any of them ending.
+  Duration get_read_stall() const { return std::max(pending_reads_.get_stall(), get_disk_stall()); }
+  // The same for system calls alone, without the wait for a thread.
+  Duration get_disk_stall() const { return engine_->get_read_stall(); }
   // Fails with out_of_disk_space while only the disk's reserve is left. Call it before a change
   // that does not serve to free space.
   Status check_free_space() const { return disk_space_.check_free_space(); }
@@ -166,6 +169,13 @@ class Store {
   // Where the caller assembles another member's checkpoint. The caller creates, fills and clears
   // the directory; it survives restarts, so a copy can resume.
   std::string get_staging_directory() const { return directory_->get_staging_path(); }
+  // Fill the staging directory from keys and values instead. See StateAssembler.
+  Task<Status> add_staged_entries(std::vector<KeyValue> entries, AppliedPosition position);
+  Task<Status> finish_staged_entries();
+  // The size up to which the caller should collect entries for one add_staged_entries.
+  std::uint64_t get_staged_batch_bytes() const { return memtable_limit_bytes_; }
+  // Removes all that was staged in either way. It is ordered with the jobs of ThreadPool::bulk.
+  Task<Status> remove_staged_files();
   // Verifies every block in the staging directory.
   Task<Status> verify_staged_files();
   // Atomically and durably replaces the whole state with the checkpoint of `position` in the
@@ -243,6 +253,8 @@ class Store {
   Runtime& runtime_;
   std::shared_ptr<DataDirectory> directory_;
   Options options_;
+  std::shared_ptr<StateAssembler> assembler_ =
+      std::make_shared<StateAssembler>(directory_, options_.value_chunk_bytes);
   std::uint64_t memtable_limit_bytes_;
   // The size at which the active memtable is written back.
   std::uint64_t write_back_threshold_bytes_;

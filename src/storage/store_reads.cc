@@ -29,11 +29,14 @@ class ScanCollector {
     exclude_visited_keys();
     if (status.ok()) return !was_interrupted || is_full();
     if (mode == ReadMode::memory_only) return false;
+    has_stopped_ = request_.stops_before_damage && !entries_.empty() &&
+                   status.error().code == ErrorCode::corruption;
+    if (has_stopped_) return true;
     return std::move(status).error();
   }
 
   ScanResult take_result() {
-    const bool is_complete = !is_full();
+    const bool is_complete = !is_full() && !has_stopped_;
     return {std::move(entries_), is_complete, std::move(request_.range)};
   }
 
@@ -58,6 +61,7 @@ class ScanCollector {
   ScanRequest request_;
   std::vector<KeyValue> entries_;
   std::size_t byte_count_ = 0;
+  bool has_stopped_ = false;
 };
 
 // Completes `values`, which is empty or a result of get_many.

@@ -11,6 +11,7 @@
 
 #include "base/prefetch.h"
 #include "runtime/real/posix.h"
+#include "storage/key_sample_collector.h"
 #include "storage/removed_range_collector.h"
 #include "storage/rocksdb_status.h"
 
@@ -124,17 +125,21 @@ bool exceeds_size(const EngineBatch& batch, std::uint64_t byte_count) {
   });
 }
 
+rocksdb::Options make_uncached_options(rocksdb::Options options) {
+  rocksdb::BlockBasedTableOptions table;
+  table.no_block_cache = true;
+  options.table_factory.reset(rocksdb::NewBlockBasedTableFactory(table));
+  return options;
+}
+
 Status write_table_file(rocksdb::Options options, TablePolicy& policy, const EngineBatch& batch,
                         const std::string& path) {
   options.compression = rocksdb::kNoCompression;
   // A request may wait for a write-back, so it must not yield its CPU after each block.
-  options.table_properties_collector_factories = {make_removed_range_collector()};
+  options.table_properties_collector_factories = {make_removed_range_collector(),
+                                                  make_key_sample_collector()};
   auto table = *options.table_factory->GetOptions<rocksdb::BlockBasedTableOptions>();
   table.filter_policy.reset(rocksdb::NewBloomFilterPolicy(filter_bits_per_key));
-  // The verification must read every block from the file.
-  table.block_cache = nullptr;
-  table.no_block_cache = true;
-  table.cache_index_and_filter_blocks = false;
   options.table_factory.reset(rocksdb::NewBlockBasedTableFactory(table));
   if (is_paced(batch)) {
     options.writable_file_max_buffer_size = options.bytes_per_sync = paced_write_bytes;
@@ -143,7 +148,7 @@ Status write_table_file(rocksdb::Options options, TablePolicy& policy, const Eng
   RETURN_IF_ERROR(convert_status(writer.Open(path)));
   ASSIGN_OR_RETURN(const TableLayout layout, write_batch(writer, batch));
   ASSIGN_OR_RETURN(policy.batch_extents, load_file_ends(path, layout));
-  return verify_file_ends(options, path);
+  return verify_file_ends(make_uncached_options(options), path);
 }
 
 }  // namespace waybill::storage

@@ -13,6 +13,9 @@ namespace waybill::storage {
 // True if the keys and values of `batch` take more than `byte_count`.
 bool exceeds_size(const EngineBatch& batch, std::uint64_t byte_count);
 
+// Returns options for a table reader that reads every block from its file.
+rocksdb::Options make_uncached_options(rocksdb::Options options);
+
 // Writes `batch` to `path` as a synced table file that RocksDB can ingest. The file is not
 // compressed, which its first compaction does anyway. See journal/write_back.md.
 //

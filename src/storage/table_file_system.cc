@@ -70,6 +70,7 @@ class TableFile final : public rocksdb::FSRandomAccessFile {
     }
     bool is_direct = DirectReadScope::is_set();
     int flags = 0;
+    std::optional<ReadStallTimer::Read> pending;
     // Only compactions have a priority. Their input files are deleted next.
     if (options.rate_limiter_priority != rocksdb::Env::IO_TOTAL) {
       mark_thread_as_background();
@@ -80,6 +81,8 @@ class TableFile final : public rocksdb::FSRandomAccessFile {
       wait_for_compaction_budget(policy_, 2 * size);
     } else if (PacedReadScope::is_set()) {
       policy_.limiter->wait_for_bytes(IoConsumer::scrub, size);
+    } else {
+      pending.emplace(policy_.read_stall_timer);
     }
     std::size_t total =
         is_direct && size >= burst_bytes / 2 ? read_direct(offset, size, buffer) : 0;

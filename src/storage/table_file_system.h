@@ -11,6 +11,7 @@
 #include "storage/ballast.h"
 #include "storage/file_extents.h"
 #include "storage/rate_limiter.h"
+#include "storage/read_stall_timer.h"
 #include "storage/scoped_flag.h"
 
 // How RocksDB's table files use the disk, which they share with the log. See journal/write_back.md.
@@ -37,6 +38,8 @@ struct TablePolicy {
   std::atomic<double> compaction_weight = 1;
   // While a compaction frees removed data, it may take the last free bytes and the ballast.
   std::atomic<bool> is_reclaiming = false;
+  // Covers every blocking read but those of compactions and scrubs.
+  mutable ReadStallTimer read_stall_timer;
   // Both are constant, and `ballast` may be null.
   std::shared_ptr<RateLimiter> limiter;
   std::shared_ptr<Ballast> ballast;

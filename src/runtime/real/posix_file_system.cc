@@ -117,8 +117,16 @@ Status PosixFileSystem::rename_path(const std::string& source, const std::string
 Status PosixFileSystem::remove_path(const std::string& path) {
   std::error_code error;
   std::filesystem::remove_all(path, error);
-  if (error) return make_system_error("remove", path, error.value());
-  return {};
+  if (!error) return {};
+  // remove_all stops at the first file that it cannot remove. The others still free their space.
+  std::error_code ignored_error;
+  if (std::filesystem::is_directory(std::filesystem::symlink_status(path, ignored_error))) {
+    if (const Result<std::vector<std::string>> names = list_directory(path); names.ok()) {
+      for (const std::string& name : *names)
+        std::ignore = remove_path(fmt::format("{}/{}", path, name));
+    }
+  }
+  return make_system_error("remove", path, error.value());
 }
 
 Status PosixFileSystem::sync_directory(const std::string& path) {

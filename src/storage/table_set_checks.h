@@ -1,0 +1,20 @@
+#pragma once
+
+#include <rocksdb/db.h>
+
+#include "base/result.h"
+
+// Finds damage in RocksDB's list of table files that RocksDB itself accepts. Both functions block,
+// and give ErrorCode::corruption.
+namespace waybill::storage {
+
+// Verifies that the MANIFEST on the disk consists of whole records up to its committed size.
+// RocksDB takes a wrong length, zeros or a truncation near the end for an interrupted append, and
+// would open an older state.
+Status verify_manifest_records(rocksdb::DB& database);
+
+// Verifies that each ingested file's keys lie within its recorded range. Commit 69cc460 recorded a
+// wrong range after a failed read. A file that cannot be read passes: reads report that.
+Status verify_key_ranges(rocksdb::DB& database);
+
+}  // namespace waybill::storage
