@@ -12,6 +12,8 @@ namespace {
 constexpr std::uint64_t window_bytes = 8 * mebibyte;
 // In checkpoint timeouts. A source that answers updates but sends no chunk has a hung disk.
 constexpr int max_stall_timeouts = 12;
+// In update intervals. A silent primary is replaced, so only another source needs this limit.
+constexpr int max_silent_intervals = 3;
 
 Duration get_update_interval(const Options& options) { return options.checkpoint_timeout / 10; }
 
@@ -87,7 +89,8 @@ class CheckpointCopy::Destination {
 
 CheckpointCopy::CheckpointCopy(Runtime& runtime, const Options& options, rpc::Client& client,
                                rpc::Peer source, std::string directory, storage::IoBudget& budget,
-                               StagedIndexSource get_staged_index)
+                               StagedIndexSource get_staged_index,
+                               std::function<bool()> is_source_primary)
     : runtime_(runtime),
       options_(options),
       client_(client),
@@ -95,8 +98,10 @@ CheckpointCopy::CheckpointCopy(Runtime& runtime, const Options& options, rpc::Cl
       destination_(std::make_shared<Destination>(runtime.get_file_system(), std::move(directory))),
       budget_(budget),
       get_staged_index_(std::move(get_staged_index)),
+      is_source_primary_(std::move(is_source_primary)),
       checkpoint_id_(runtime.generate_random()),
       progress_time_(runtime.get_monotonic_time()),
+      update_time_(progress_time_),
       transferred_bytes_(
           runtime.get_metrics().get_counter("waybill_rebuild_transferred_bytes_total",
                                             "Checkpoint bytes received from other members")),
@@ -104,15 +109,21 @@ CheckpointCopy::CheckpointCopy(Runtime& runtime, const Options& options, rpc::Cl
   tasks_.spawn(run_updates());
 }
 
+bool CheckpointCopy::has_source_failed() const {
+  const MonotonicTime now = runtime_.get_monotonic_time();
+  const Duration silence = now - std::max(progress_time_, update_time_);
+  return now >= progress_time_ + max_stall_timeouts * options_.checkpoint_timeout ||
+         (silence >= max_silent_intervals * get_update_interval(options_) && !is_source_primary_());
+}
+
 template <typename Request, typename Reply>
 Task<Result<Reply>> CheckpointCopy::call_source(rpc::Method<Request, Reply> method,
                                                 const Request& request) {
-  const Duration stall_timeout = max_stall_timeouts * options_.checkpoint_timeout;
   while (true) {
     Reply reply;
     rpc::Client::PendingCall call(runtime_, reply);
     client_.start_call(call, method, source_, request, no_deadline);
-    while (!call.is_finished && runtime_.get_monotonic_time() < progress_time_ + stall_timeout) {
+    while (!call.is_finished && !has_source_failed()) {
       const MonotonicTime deadline = runtime_.get_deadline_after(get_update_interval(options_));
       if (!co_await call.finished.wait(deadline)) call.verify_delivery();
     }
@@ -189,7 +200,7 @@ Task<> CheckpointCopy::release_checkpoint(bool was_damaged) {
 Task<> CheckpointCopy::run_updates() {
   while (true) {
     co_await sleep_for(runtime_, get_update_interval(options_));
-    std::ignore = co_await send_update();
+    if ((co_await send_update()).ok()) update_time_ = runtime_.get_monotonic_time();
   }
 }
 

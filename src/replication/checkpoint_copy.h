@@ -28,7 +28,7 @@ class CheckpointCopy {
 
   CheckpointCopy(Runtime& runtime, const Options& options, rpc::Client& client, rpc::Peer source,
                  std::string directory, storage::IoBudget& budget,
-                 StagedIndexSource get_staged_index);
+                 StagedIndexSource get_staged_index, std::function<bool()> is_source_primary);
 
   // Asks the source to create a checkpoint of at least `minimum_index`.
   Task<Result<LogPosition>> request_checkpoint(const std::string& member_name,
@@ -48,6 +48,7 @@ class CheckpointCopy {
   // Used only by the jobs of one ordered thread pool, which may outlive the copy.
   class Destination;
 
+  bool has_source_failed() const;
   Task<> run_updates();
   Task<Result<CheckpointUpdateReply>> send_update(bool was_damaged = false);
   Task<Status> run_worker();
@@ -62,12 +63,15 @@ class CheckpointCopy {
   std::shared_ptr<Destination> destination_;
   storage::IoBudget& budget_;
   StagedIndexSource get_staged_index_;
+  std::function<bool()> is_source_primary_;
   std::uint64_t checkpoint_id_;
   CheckpointManifest manifest_;
   bool needs_files_ = true;
   bool is_released_ = false;
-  // Of the last reply of the source.
+  // Of the source's last reply, other than to an update.
   MonotonicTime progress_time_;
+  // Of its last reply to an update.
+  MonotonicTime update_time_;
   // The next chunk that no worker has taken.
   int next_file_index_ = 0;
   std::uint64_t next_offset_ = 0;

@@ -76,6 +76,8 @@ Task<Result<FindPrimaryReply>> serve_find_primary(LocalMember& member,
   while (is_notified && !is_answered()) {
     is_notified = co_await consensus.get_role_condition().wait(deadline);
   }
+  // The client then sends the reads that wait here to another member.
+  CO_RETURN_IF_ERROR(member.check_follower_disk());
   co_return consensus.describe_primary();
 }
 
@@ -106,11 +108,15 @@ Task<Result<rpc::SharedReply<PullReply>>> serve_pull(LocalMember& member,
 }
 
 Task<Result<VoteReply>> serve_vote(LocalMember& member, const VoteRequest& request) {
+  if (!member.get_context().is_started) member.get_repair().observe_members(request.members());
   CO_RETURN_IF_ERROR(check_started(member));
   co_return co_await member.get_consensus().handle_vote_request(request);
 }
 
 Task<Result<FollowerReport>> serve_heartbeat(LocalMember& member, const Heartbeat& heartbeat) {
+  if (!member.get_context().is_started) {
+    member.get_repair().observe_primary({heartbeat.primary_name(), heartbeat.primary_address()});
+  }
   CO_RETURN_IF_ERROR(check_started(member));
   co_return member.get_consensus().handle_heartbeat(heartbeat);
 }

@@ -33,6 +33,7 @@ class LocalMember final : Consensus::Listener {
   Applier& get_applier() { return applier_; }
   LagTracker& get_lag_tracker() { return lag_tracker_; }
   CheckpointServer& get_checkpoint_server() { return checkpoint_server_; }
+  Repair& get_repair() { return repair_; }
   // Of the last term that this member won, which may have ended. Null before the first.
   const std::shared_ptr<Leadership>& get_leadership() const { return leadership_; }
   // Fails with not_primary.
@@ -40,6 +41,9 @@ class LocalMember final : Consensus::Listener {
 
   // Suspends until the applied state covers `time` and all that was committed before the call.
   Task<Status> catch_up(HybridTime time, MonotonicTime deadline);
+
+  // Fails with follower_lagging on a follower whose disk has stopped completing reads.
+  Status check_follower_disk() const;
 
   MemberStatus describe_status();
 

@@ -51,6 +51,18 @@ std::string LocalMember::describe_wait() const {
   return fmt::format("a primary, an election by every member, or trust-disk{}{}", cause, silence);
 }
 
+Status LocalMember::check_follower_disk() const {
+  const Duration stall = context_.store.get_disk_stall();
+  const Duration timeout = 2 * context_.options.election_timeout;
+  if (stall < timeout || consensus_.is_primary() ||
+      loop_delay_filter_.subtract_loop_delay(stall) < timeout) {
+    return {};
+  }
+  return consensus_.make_refusal(
+      ErrorCode::follower_lagging,
+      fmt::format("has waited {} ms for its disk", to_milliseconds(stall)));
+}
+
 MemberStatus LocalMember::describe_status() {
   const Core& core = consensus_.get_core();
   MemberStatus status;

@@ -3,8 +3,15 @@
 #include <algorithm>
 
 #include "replication/membership.h"
+#include "replication/snapshot_merge.h"
 
 namespace waybill::replication {
+namespace {
+
+// In checkpoint timeouts.
+constexpr int abandonment_timeouts = 6;
+
+}  // namespace
 
 Rebuild::Rebuild(MemberContext& context, Consensus& consensus, LogSet& logs, Applier& applier)
     : context_(context),
@@ -40,19 +47,41 @@ rpc::Peer Rebuild::choose_source() {
 }
 
 void Rebuild::start_repair(const rpc::Peer& source, LogIndex minimum_index) {
-  if (copy_) return;
+  if (context_.is_rebuilding) return;
   is_repair_ = true;
   start_attempt(source, replace_state(minimum_index));
 }
 
+void Rebuild::start_merge(std::vector<rpc::Peer> sources, LogIndex minimum_index) {
+  if (context_.is_rebuilding) return;
+  is_repair_ = context_.is_rebuilding = true;
+  tasks_.spawn(run_merge(std::move(sources), minimum_index));
+}
+
+Task<> Rebuild::remove_abandoned_files() {
+  while (true) {
+    co_await sleep_for(context_.runtime,
+                       abandonment_timeouts * context_.options.checkpoint_timeout);
+    // Without a primary, a member cannot tell whether it needs a rebuild.
+    const bool has_primary = !consensus_.get_primary_name().empty();
+    if (std::exchange(has_recent_attempt_, !has_primary) || !has_primary || context_.is_rebuilding)
+      continue;
+    // The next round repeats a failed removal.
+    std::ignore = co_await context_.store.remove_staged_files();
+  }
+}
+
 void Rebuild::start_attempt(const rpc::Peer& source, Task<Status> attempt) {
   source_ = source;
-  copy_.emplace(context_.runtime, context_.options, bulk_client_, source_,
-                context_.store.get_staging_directory(), context_.store.get_io_budget(), [this] {
-                  const LogIndex staged_index =
-                      logs_.is_staging() ? logs_.get_pull_log().get_last_index() : 0;
-                  return is_repair_ ? std::nullopt : std::optional(staged_index);
-                });
+  copy_.emplace(
+      context_.runtime, context_.options, bulk_client_, source_,
+      context_.store.get_staging_directory(), context_.store.get_io_budget(),
+      [this] {
+        const LogIndex staged_index =
+            logs_.is_staging() ? logs_.get_pull_log().get_last_index() : 0;
+        return is_repair_ ? std::nullopt : std::optional(staged_index);
+      },
+      [this] { return consensus_.get_primary_name() == source_.name; });
   context_.is_rebuilding = true;
   tasks_.spawn(run_attempt(std::move(attempt)));
 }
@@ -67,6 +96,7 @@ bool Rebuild::cancel() {
 void Rebuild::finish_attempt() {
   if (logs_.is_staging()) logs_.set_staging_log(nullptr);
   copy_.reset();
+  has_recent_attempt_ = true;
   context_.is_rebuilding = false;
 }
 
@@ -77,11 +107,7 @@ Task<> Rebuild::run_attempt(Task<Status> attempt) {
   const Status status = co_await attempt;
   is_installing_ = false;
   if (status.ok()) {
-    WAYBILL_PROBE(runtime, "rebuild_completed");
-    if (is_repair_) WAYBILL_PROBE(runtime, "store_repaired");
-    WAYBILL_LOG(runtime, info, "rebuild_finished", "index={} bytes={}",
-                context_.store.get_applied_index(), copy_->get_total_bytes());
-    completed_count_.increment();
+    record_completion(copy_->get_total_bytes());
     co_await copy_->release_checkpoint(false);
   } else {
     WAYBILL_LOG(runtime, warning, "rebuild_failed", "{}", status.error().to_string());
@@ -94,6 +120,32 @@ Task<> Rebuild::run_attempt(Task<Status> attempt) {
   // The follower's next session shows whether it still needs a rebuild.
   if (!is_repair_ || std::exchange(is_rebuild_needed_, false)) logs_.set_staging_log(nullptr);
   finish_attempt();
+}
+
+Task<> Rebuild::run_merge(std::vector<rpc::Peer> sources, LogIndex minimum_index) {
+  Runtime& runtime = context_.runtime;
+  WAYBILL_LOG(runtime, info, "rebuild_started", "damaged_source_count={} applied_index={}",
+              sources.size(), context_.applied_position.index);
+  const Status status = co_await merge_state(std::move(sources), minimum_index);
+  is_installing_ = false;
+  if (status.ok()) {
+    record_completion(context_.store.get_file_bytes());
+  } else {
+    WAYBILL_LOG(runtime, warning, "rebuild_failed", "{}", status.error().to_string());
+    // A merge does not resume. remove_abandoned_files repeats a failed removal.
+    std::ignore = co_await context_.store.remove_staged_files();
+  }
+  if (std::exchange(is_rebuild_needed_, false)) logs_.set_staging_log(nullptr);
+  finish_attempt();
+}
+
+void Rebuild::record_completion(std::uint64_t byte_count) {
+  Runtime& runtime = context_.runtime;
+  WAYBILL_PROBE(runtime, "rebuild_completed");
+  if (is_repair_) WAYBILL_PROBE(runtime, "store_repaired");
+  WAYBILL_LOG(runtime, info, "rebuild_finished", "index={} bytes={}",
+              context_.store.get_applied_index(), byte_count);
+  completed_count_.increment();
 }
 
 Task<Status> Rebuild::replace_state_and_log() {
@@ -112,6 +164,24 @@ Task<Status> Rebuild::replace_state(LogIndex minimum_index) {
   CO_ASSIGN_OR_RETURN(const LogPosition position,
                       co_await copy_->request_checkpoint(context_.name, minimum_index));
   CO_RETURN_IF_ERROR(co_await copy_checkpoint());
+  co_return co_await install_repair(position);
+}
+
+Task<Status> Rebuild::merge_state(std::vector<rpc::Peer> sources, LogIndex minimum_index) {
+  const Mutex::Lock pause = co_await applier_.pause();
+  minimum_index = std::max(minimum_index, context_.applied_position.index);
+  SnapshotMerge merge(context_, bulk_client_, std::move(sources));
+  CO_ASSIGN_OR_RETURN(const LogPosition position, co_await merge.stage_state());
+  if (position.index < minimum_index) {
+    co_return make_error(ErrorCode::recovering, "the peers' index={} is below minimum_index={}",
+                         position.index, minimum_index);
+  }
+  CO_RETURN_IF_ERROR(co_await context_.store.verify_staged_files());
+  co_return co_await install_repair(position);
+}
+
+// Requires a paused applier.
+Task<Status> Rebuild::install_repair(LogPosition position) {
   // A member that has not started checks its log against the new state when it opens the log.
   while (context_.is_started &&
          !logs_.get_active_log()->get_term_index().contains(to_entry_id(position))) {

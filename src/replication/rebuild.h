@@ -1,6 +1,7 @@
 #pragma once
 
 #include <optional>
+#include <vector>
 
 #include "replication/applier.h"
 #include "replication/checkpoint_copy.h"
@@ -26,6 +27,10 @@ class Rebuild {
   // Starts to replace damaged data with a checkpoint of at least `minimum_index`, unless an attempt
   // is running.
   void start_repair(const rpc::Peer& source, LogIndex minimum_index);
+  // The same from `sources`, which are all damaged. See SnapshotMerge.
+  void start_merge(std::vector<rpc::Peer> sources, LogIndex minimum_index);
+  // Removes the files of an attempt that no other has resumed. Never returns.
+  Task<> remove_abandoned_files();
   Task<> wait_until_idle() { return tasks_.wait_until_empty(); }
   bool is_installing() const { return is_installing_; }
   // Returns false, and does nothing, once the install has begun.
@@ -39,6 +44,10 @@ class Rebuild {
   Task<> run_attempt(Task<Status> attempt);
   Task<Status> replace_state_and_log();
   Task<Status> replace_state(LogIndex minimum_index);
+  Task<> run_merge(std::vector<rpc::Peer> sources, LogIndex minimum_index);
+  Task<Status> merge_state(std::vector<rpc::Peer> sources, LogIndex minimum_index);
+  Task<Status> install_repair(LogPosition position);
+  void record_completion(std::uint64_t byte_count);
   Task<Status> open_staging_log(LogPosition position);
   Task<Status> copy_checkpoint();
   Task<Status> install_checkpoint(LogPosition position);
@@ -56,6 +65,8 @@ class Rebuild {
   rpc::Peer source_;
   std::optional<CheckpointCopy> copy_;
   bool is_repair_ = false;
+  // An attempt has ended since remove_abandoned_files last looked.
+  bool has_recent_attempt_ = false;
   bool is_installing_ = false;
   // start() was called during an install.
   bool is_rebuild_needed_ = false;

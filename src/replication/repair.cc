@@ -12,6 +12,10 @@
 namespace waybill::replication {
 namespace {
 
+// A merge fails every time while the peers lack the same block, and may read most of their data.
+constexpr Duration min_merge_delay = 1s;
+constexpr int max_merge_delay_doublings = 9;
+
 // Returns the last entry of the earliest state that the log in `directory` continues. It is
 // committed: the lost state was at or after it, and the log holds the rest. Its term is zero if
 // unknown. Without a log, any state but an empty one will do.
@@ -77,7 +81,8 @@ Task<> Repair::announce_commit(EntryId entry) {
   TermEnd request;
   request.set_index(entry.index);
   request.set_term(to_underlying(entry.term));
-  for (const Source& source : co_await find_sources(0)) {
+  const Sources sources = co_await find_sources(0);
+  for (const Source& source : sources.undamaged) {
     if (source.status.applied_index() >= entry.index) co_return;
     const MonotonicTime deadline =
         context_.runtime.get_deadline_after(context_.options.election_timeout);
@@ -90,6 +95,11 @@ Task<> Repair::announce_commit(EntryId entry) {
 void Repair::start() {
   tasks_.spawn_inline(watch_damage());
   tasks_.spawn(run_repairs());
+  tasks_.spawn(rebuild_.remove_abandoned_files());
+}
+
+void Repair::observe_members(const ReplicaSet& members) {
+  if (members.version() > reported_set_.version()) reported_set_ = members;
 }
 
 const Error* Repair::find_damage() const {
@@ -99,7 +109,11 @@ const Error* Repair::find_damage() const {
 
 void Repair::publish_damage(const Error* damage) {
   context_.damage = damage != nullptr ? std::optional(*damage) : std::nullopt;
-  if (damage == nullptr) context_.store.set_is_last_copy(false);
+  if (damage == nullptr) {
+    context_.store.set_is_last_copy(false);
+    merge_count_ = 0;
+    next_merge_time_ = MonotonicTime::min();
+  }
   damaged_gauge_.set_value(damage != nullptr ? 1 : 0);
 }
 
@@ -143,9 +157,10 @@ Task<> Repair::check_primary() {
 
 Task<> Repair::copy_from_peer(LogIndex minimum_index) {
   if (context_.runtime.get_monotonic_time() < next_copy_time_) co_return;
-  const std::vector<Source> sources = co_await find_sources(minimum_index);
+  const auto [sources, damaged_peers] = co_await find_sources(minimum_index);
   const bool is_needed = !context_.is_started || find_damage() != nullptr;
-  if (sources.empty() || !is_needed || consensus_.is_primary()) co_return;
+  if (!is_needed || consensus_.is_primary()) co_return;
+  if (sources.empty()) co_return co_await merge_damaged_peers(damaged_peers, minimum_index);
   rebuild_.start_repair(sources[attempt_count_++ % sources.size()].peer, minimum_index);
   co_await rebuild_.wait_until_idle();
   // Each copy costs its source a write-back, so failing ones are not repeated at once.
@@ -155,13 +170,34 @@ Task<> Repair::copy_from_peer(LogIndex minimum_index) {
   }
 }
 
-Task<std::vector<Repair::Source>> Repair::find_sources(LogIndex minimum_index) {
+Task<> Repair::merge_damaged_peers(std::vector<rpc::Peer> peers, LogIndex minimum_index) {
+  Runtime& runtime = context_.runtime;
+  if (peers.size() < 2 || runtime.get_monotonic_time() < next_merge_time_) co_return;
+  rebuild_.start_merge(std::move(peers), minimum_index);
+  co_await rebuild_.wait_until_idle();
+  if (find_damage() == nullptr) co_return;
+  // Two members that merge at once refuse each other, so the delay is random.
+  const Duration delay =
+      min_merge_delay * (1 << std::min(merge_count_++, max_merge_delay_doublings));
+  next_merge_time_ = runtime.get_deadline_after(runtime.generate_random_duration(delay, 2 * delay));
+}
+
+std::vector<rpc::Peer> Repair::list_peers() const {
   std::vector<rpc::Peer> peers;
   const ReplicaSet& members = consensus_.get_core().get_members();
   const bool is_outdated = !context_.is_started && reported_set_.version() > members.version();
   for (const Member& member : (is_outdated ? reported_set_ : members).members()) {
     if (member.name() != context_.name) peers.push_back(to_peer(member));
   }
+  if (!context_.is_started && observed_primary_ &&
+      std::ranges::count(peers, observed_primary_->name, &rpc::Peer::name) == 0) {
+    peers.push_back(*observed_primary_);
+  }
+  return peers;
+}
+
+Task<Repair::Sources> Repair::find_sources(LogIndex minimum_index) {
+  const std::vector<rpc::Peer> peers = list_peers();
   const Empty request;
   const MonotonicTime deadline = context_.runtime.get_deadline_after(ClientOptions().probe_timeout);
   std::vector<Task<Result<MemberStatus>>> calls;
@@ -173,20 +209,21 @@ Task<std::vector<Repair::Source>> Repair::find_sources(LogIndex minimum_index) {
   const auto replies = co_await when_all(context_.runtime, std::move(calls));
   context_.store.set_is_last_copy(std::ranges::all_of(
       replies, [](const auto& status) { return status.ok() && !status->damage().empty(); }));
-  std::vector<Source> sources;
+  Sources sources;
   for (std::size_t index = 0; index < peers.size(); ++index) {
     const Result<MemberStatus>& status = replies[index];
-    if (status.ok() && status->replica_set().version() > reported_set_.version()) {
-      reported_set_ = status->replica_set();
-    }
-    if (status.ok() && status->damage().empty() && status->state() != "rebuilding" &&
-        status->applied_index() >= minimum_index) {
-      sources.push_back({peers[index], *status});
+    if (!status.ok()) continue;
+    observe_members(status->replica_set());
+    if (status->state() == "rebuilding" || status->applied_index() < minimum_index) continue;
+    if (status->damage().empty()) {
+      sources.undamaged.push_back({peers[index], *status});
+    } else {
+      sources.damaged.push_back(peers[index]);
     }
   }
   // A copy loads its source, so a follower is tried first.
   std::ranges::stable_partition(
-      sources, [](const Source& source) { return source.status.state() != "primary"; });
+      sources.undamaged, [](const Source& source) { return source.status.state() != "primary"; });
   co_return sources;
 }
 

@@ -8,8 +8,8 @@
 namespace waybill::replication {
 
 // Reacts to a damaged Store or a halted Applier: a member that is not primary copies an undamaged
-// peer's checkpoint. Without such a peer it only waits, so the last copy is never discarded. The
-// progress rule makes a damaged primary hand over.
+// peer's checkpoint. Without such a peer it merges the intact parts of damaged ones, and keeps its
+// files unless that gives a whole state. The progress rule makes a damaged primary hand over.
 class Repair {
  public:
   Repair(MemberContext& context, Consensus& consensus, LogSet& logs, Applier& applier,
@@ -19,11 +19,19 @@ class Repair {
   // the log is opened, because that discards a log that does not continue the Store.
   Task<Status> load_store();
   void start();
+  // The settings may name only replaced members. So a member that is starting, and refuses
+  // heartbeats and votes, learns its peers from them.
+  void observe_primary(rpc::Peer primary) { observed_primary_ = std::move(primary); }
+  void observe_members(const ReplicaSet& members);
 
  private:
   struct Source {
     rpc::Peer peer;
     MemberStatus status;
+  };
+  struct Sources {
+    std::vector<Source> undamaged;
+    std::vector<rpc::Peer> damaged;
   };
 
   const Error* find_damage() const;
@@ -33,8 +41,10 @@ class Repair {
   Task<> check_primary();
   Task<> announce_commit(EntryId entry);
   Task<> copy_from_peer(LogIndex minimum_index);
-  // Returns the undamaged peers that have applied `minimum_index`.
-  Task<std::vector<Source>> find_sources(LogIndex minimum_index);
+  Task<> merge_damaged_peers(std::vector<rpc::Peer> peers, LogIndex minimum_index);
+  std::vector<rpc::Peer> list_peers() const;
+  // Returns the peers that have applied `minimum_index`.
+  Task<Sources> find_sources(LogIndex minimum_index);
 
   MemberContext& context_;
   Consensus& consensus_;
@@ -43,8 +53,12 @@ class Repair {
   Rebuild& rebuild_;
   // The newest membership that a peer has reported. The settings may name replaced members.
   ReplicaSet reported_set_;
+  std::optional<rpc::Peer> observed_primary_;
   std::size_t attempt_count_ = 0;
   MonotonicTime next_copy_time_ = MonotonicTime::min();
+  MonotonicTime next_merge_time_ = MonotonicTime::min();
+  // Since the damage began.
+  int merge_count_ = 0;
   Gauge& damaged_gauge_;
   TaskGroup tasks_;
 };

@@ -152,6 +152,44 @@ TEST_F(RepairTest, SetWhoseCopiesAreAllDamagedKeepsThemAndAcceptsWrites) {
   EXPECT_TRUE(set_.check_commands().ok());
 }
 
+TEST_F(RepairTest, MembersWithDifferentDamageRepairOneAnother) {
+  // The three values are adjacent, so that one reply of a scan would hold them all.
+  std::uint64_t offset = command_offset;
+  for (const char* name : member_names) {
+    set_.get_disk(name).corrupt_byte(table_path, std::exchange(offset, offset + 1100));
+    scrub_member(name);
+  }
+  for (int count = 0; count < 100 && count_repairs() < 3; ++count) {
+    set_.write_commands(1);
+    set_.get_world().run_for(500ms);
+  }
+  EXPECT_EQ(count_repairs(), 3);
+  EXPECT_TRUE(set_.check_commands().ok());
+}
+
+TEST_F(RepairTest, StoreThatDoesNotOpenIsMergedFromDamagedPeers) {
+  set_.kill_member(follower_);
+  set_.get_disk(follower_).corrupt_byte(table_path, metadata_offset);
+  std::uint64_t offset = command_offset;
+  for (const std::string& name : set_.list_others(follower_)) {
+    set_.get_disk(name).corrupt_byte(table_path, std::exchange(offset, offset + 1100));
+    scrub_member(name);
+  }
+  set_.start_member(follower_);
+  set_.get_world().run_for(1min);
+  EXPECT_EQ(count_repairs(), 3);
+  EXPECT_TRUE(set_.check_commands().ok());
+}
+
+TEST_F(RepairTest, FilesOfAnAbandonedCopyAreRemoved) {
+  FileSystem& file_system = set_.get_member(follower_).get_runtime().get_file_system();
+  const std::string staging = set_.get_member(follower_).get_store().get_staging_directory();
+  ASSERT_TRUE(file_system.create_directories(staging).ok());
+  ASSERT_TRUE(replace_file(file_system, staging + "/table", "partial").ok());
+  set_.get_world().run_for(3min);
+  EXPECT_FALSE(*file_system.path_exists(staging));
+}
+
 TEST_F(RepairTest, MemberOnWhichAnEntryFailsCopiesAStateAfterIt) {
   set_.get_member(follower_).reject_command("poison");
   ASSERT_TRUE(set_.get_client_runtime().run_task(set_.write_command("poison")).ok());

@@ -24,9 +24,10 @@ Duration choose_lag_bound(const Options& options, Duration max_lag) {
                                     : options.max_follower_lag;
 }
 
-Status check_follower(const Consensus& consensus) {
+Status check_follower(LocalMember& member) {
+  const Consensus& consensus = member.get_consensus();
   RETURN_IF_ERROR(consensus.check_serving());
-  if (!consensus.is_primary()) return {};
+  if (!consensus.is_primary()) return member.check_follower_disk();
   return consensus.make_refusal(ErrorCode::follower_lagging, "is the primary, not a follower");
 }
 
@@ -115,7 +116,7 @@ Task<Status> Replica::confirm_primary(Term term, MonotonicTime deadline, Urgency
 Status Replica::check_follower_read(Duration max_lag) {
   const MemberContext& context = member_->get_context();
   const Duration bound = choose_lag_bound(context.options, max_lag);
-  RETURN_IF_ERROR(check_follower(member_->get_consensus()));
+  RETURN_IF_ERROR(check_follower(*member_));
   const std::optional<Duration> lag = member_->get_lag_tracker().measure_lag();
   if (lag && *lag <= bound) return {};
   return member_->get_consensus().make_refusal(
@@ -128,7 +129,7 @@ Task<Status> Replica::prepare_follower_read(HybridTime after_time, MonotonicTime
   const MemberContext& context = member_->get_context();
   const Options& options = context.options;
   const Duration bound = choose_lag_bound(options, max_lag);
-  CO_RETURN_IF_ERROR(check_follower(member_->get_consensus()));
+  CO_RETURN_IF_ERROR(check_follower(*member_));
   LagTracker& lag_tracker = member_->get_lag_tracker();
   const std::optional<Duration> lag = lag_tracker.measure_lag();
   const bool is_behind_gossip = lag_tracker.measure_hybrid_lag() >= bound;

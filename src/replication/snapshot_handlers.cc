@@ -40,13 +40,20 @@ Task<Result<ScanSnapshotReply>> serve_scan(LocalMember& member,
                                            const ScanSnapshotRequest& request) {
   CO_ASSIGN_OR_RETURN(const storage::Snapshot snapshot,
                       co_await wait_for_snapshot(member, HybridTime{request.time()}));
+  if (member.get_consensus().get_core().may_have_diverged()) {
+    CO_RETURN_IF_ERROR(member.get_consensus().check_serving());
+  }
   storage::ScanRequest scan;
   scan.range = {request.begin(), request.end()};
   scan.max_entries = SIZE_MAX;
   scan.avoids_loop_thread = true;
+  scan.stops_before_damage = true;
   storage::Store& store = member.get_context().store;
   CO_ASSIGN_OR_RETURN(storage::ScanResult result, co_await store.scan(snapshot, scan));
   ScanSnapshotReply reply;
+  reply.set_applied_index(snapshot.get_position().index);
+  reply.set_applied_term(snapshot.get_position().term);
+  reply.set_applied_time(to_underlying(snapshot.get_position().time));
   std::uint64_t byte_count = 0;
   for (storage::KeyValue& entry : result.entries) {
     byte_count += entry.key.size() + entry.value.size();
