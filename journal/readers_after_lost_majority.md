@@ -16,6 +16,11 @@ read. A reader that is behind costs one more entry read per call.
 After such an error the archiver leaves a gap of at least one tick, so that no roll-forward joins the two histories. It continues
 with the oldest readable entry and not with the present, so a backup taken just after the recovery can be rolled forward.
 
+A resumed stream or a restarted archiver has only a time. A set closes no time beyond the reservation of its last entry, so a time that
+it once closed, and that now lies past the reservation of the entry before a recovery's term jump, proves a loss. Failing at every
+jump was rejected, because a power cut of the whole set causes one too. A position within that reservation, which is at most the rest of
+the surviving log's last second, proves nothing; such a reader continues with every later write.
+
 ## Test
 
-`tests/regressions/streams/readers_skip_writes_after_lost_majority.py` fails on commit 69cc460 and passes with the fix.
+`tests/regressions/streams/readers_skip_writes_after_lost_majority.py` fails on commit 69cc460 and passes with the fix, also with `--resumed`.

@@ -31,6 +31,17 @@ Task<Result<HybridTime>> read_time(Replica& replica, LogIndex index) {
   co_return entries.front()->position.time;
 }
 
+// Fails if a reader has seen the set complete `time` although this log, whose first later entry is
+// at `index`, never did. A recovery has then given up the entries that the reader saw.
+Task<Status> check_time_was_closed(Replica& replica, LogIndex index, HybridTime time) {
+  CO_ASSIGN_OR_RETURN(const auto before, co_await replica.read_applied_entries(index - 1, 1));
+  const replication::LogPosition& previous = before.front()->position;
+  if (time <= get_reservation_end(previous)) co_return Status();
+  CO_ASSIGN_OR_RETURN(const auto after, co_await replica.read_applied_entries(index, 1));
+  const bool is_lost = replication::follows_recovery(previous.term, after.front()->position.term);
+  co_return is_lost ? make_recovery_error(replica) : Status();
+}
+
 // Returns the index of the first entry after request.after_time, which may follow the applied ones.
 Task<Result<LogIndex>> find_index_after(Replica& replica, const ChangesRequest& request,
                                         ChangesReply& reply) {
@@ -51,6 +62,9 @@ Task<Result<LogIndex>> find_index_after(Replica& replica, const ChangesRequest& 
     } else {
       high = middle;
     }
+  }
+  if (predecessor.ok() && request.was_complete() && low > 1) {
+    CO_RETURN_IF_ERROR(co_await check_time_was_closed(replica, low, time));
   }
   // Only a retained predecessor proves that no trimmed entry is after `time`.
   if (predecessor.ok()) co_return low;

@@ -42,6 +42,14 @@ inline LogPosition to_log_position(const storage::AppliedPosition& position) {
   return {position.index, Term{position.term}, position.time};
 }
 
+// The ticks after an entry that only the primary of its term may use. See Replica::close_time.
+inline constexpr std::uint64_t reserved_tick_count = 1 << 15;
+
+// A primary closes no later time without appending another entry.
+constexpr HybridTime get_reservation_end(const LogPosition& position) {
+  return HybridTime{to_underlying(position.time) + reserved_tick_count};
+}
+
 enum class EntryKind : std::uint8_t {
   // The payload belongs to the state machine. Only these entries are passed to it.
   command = 1,

@@ -3,17 +3,6 @@
 #include <algorithm>
 
 namespace waybill::replication {
-namespace {
-
-// The ticks after an entry that only the primary of its term may use. See close_time.
-constexpr std::uint64_t reserved_tick_count = 1 << 15;
-
-HybridTime get_reservation_end(const LogPosition& position) {
-  return HybridTime{to_underlying(position.time) + reserved_tick_count};
-}
-
-}  // namespace
-
 Leadership::Leadership(MemberContext& context, Consensus& consensus, LogSet& logs, Applier& applier)
     : context_(context),
       consensus_(consensus),

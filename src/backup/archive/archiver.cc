@@ -263,6 +263,7 @@ class Archiver {
     messages::ChangesRequest request;
     request.set_after_time(frame.complete_time());
     cursor.fill_request(request);
+    request.set_was_complete(source.position == source.written_time);
     const HybridTime end_time = source.periods.rbegin()->second.end_time.value_or(HybridTime{});
     request.set_through_time(to_underlying(std::max(cluster_time_, end_time)));
     request.set_max_bytes(max_fetch_bytes);

@@ -61,17 +61,35 @@ class RollForward {
 
  private:
   Status select_collections() {
+    manifest_.set_is_selection(base_.is_selection() || !options_.collection.empty());
+    if (manifest_.is_selection()) {
+      manifest_.clear_users();
+      manifest_.clear_database_names();
+    }
     for (const auto& [incarnation, collection] : catalog_.get_collections()) {
       if (!options_.collection.empty() &&
           collection.backup.metadata().name() != options_.collection)
         continue;
+      if (base_.is_selection() && !is_in_base(incarnation)) continue;
       CollectionBackup& output = *manifest_.add_collections() = collection.backup;
       for (RangeSummary& range : *output.mutable_ranges()) range.clear_document_bytes();
       outputs_[incarnation] = &output;
     }
-    if (options_.collection.empty() || !outputs_.empty()) return {};
+    if (!manifest_.is_selection() || !outputs_.empty()) return {};
+    if (base_.is_selection()) {
+      return make_error(ErrorCode::namespace_not_found,
+                        "the input holds one collection, which is not the requested one at {}; "
+                        "start from a whole backup",
+                        format_time(options_.end_time));
+    }
     return make_error(ErrorCode::namespace_not_found, "{} did not exist at {}", options_.collection,
                       format_time(options_.end_time));
+  }
+
+  bool is_in_base(std::uint64_t incarnation) const {
+    return std::ranges::any_of(base_.collections(), [&](const CollectionBackup& backup) {
+      return backup.metadata().incarnation() == incarnation;
+    });
   }
 
   Result<std::size_t> count_partitions() const {

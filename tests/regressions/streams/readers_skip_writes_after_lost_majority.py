@@ -7,10 +7,12 @@ Expected: the roll-forward of the new backup holds them or fails, and an open st
 fails.
 Got: both skip all 100 without an error, a log line or a gap metric. They wait for the log index
 that they had reached before the loss.
+--resumed stops the archiver and closes the stream during the loss. Both must then report it.
 --control: the third member was not behind.
 """
 
 import os
+import sys
 
 from archive_support import (
     Archiver,
@@ -39,6 +41,13 @@ def case():
             collection.insert_one({"_id": f"before-{index}"})
         assert len(drain_stream(stream)) == 501
         archiver.wait_for_present()
+        is_resumed = "--resumed" in sys.argv
+        if is_resumed:
+            # A position within the survivor's last second cannot prove the loss.
+            collection.insert_one({"_id": "last"})
+            assert len(drain_stream(stream)) == 1
+            archiver.wait_for_present()
+            archiver.stop()
 
         for member in (primary, follower):
             cluster.kill_node(member)
@@ -46,6 +55,8 @@ def case():
             remove_data_and_marker(cluster, member)
         cluster.run("start")
         cluster.wait_for_members("shard0")
+        if is_resumed:
+            archiver.start()
         backup_directory = take_backup(cluster)
         for index in range(100):
             collection.insert_one({"_id": f"after-{index}"})
@@ -54,13 +65,18 @@ def case():
 
         violations = []
         try:
-            if (event_count := len(drain_stream(stream))) != 100:
+            if is_resumed:
+                stream = collection.watch(resume_after=stream.resume_token)
+            event_count = len(drain_stream(stream))
+            if event_count != 100 or (is_resumed and not IS_CONTROL):
                 violations.append(
                     f"the stream returned {event_count} of 100 inserts without an error"
                 )
         except OperationFailure as error:
             print("the stream failed:", error)
-        print("gap time:", archiver.read_gauges("waybill_archive_gap_timestamp_seconds"))
+        gap_times = archiver.read_gauges("waybill_archive_gap_timestamp_seconds")
+        if any(gap_times.values()) == IS_CONTROL:
+            violations.append(f"the archiver's gap metric is {gap_times}")
         output_directory = os.path.join(cluster.root, "rolled")
         result = roll_forward(backup_directory, archiver.archive_directory, output_directory)
         print(result.stdout, result.stderr)
