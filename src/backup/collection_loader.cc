@@ -9,6 +9,19 @@ namespace {
 
 constexpr int max_statements_per_request = 1000;
 
+bool is_duplicate_id(const messages::WriteError& error) {
+  if (error.details().empty()) return false;
+  const document::ValueView pattern = document::DocumentView(error.details()).get("keyPattern");
+  return pattern.is_document() && pattern.as_document().count_fields() == 1 &&
+         !pattern.as_document().get("_id").is_missing();
+}
+
+bool contains_key(const messages::LostRanges& ranges, const std::string& key) {
+  const auto interval =
+      std::ranges::upper_bound(ranges.intervals(), key, {}, &messages::Interval::max);
+  return interval != ranges.intervals().end() && interval->min() <= key;
+}
+
 }  // namespace
 
 Task<Status> CollectionLoader::refresh_routing() {
@@ -44,14 +57,6 @@ Task<Status> CollectionLoader::refresh_routing() {
   co_return Status();
 }
 
-Status CollectionLoader::restrict_to_shard(std::string_view shard_name) {
-  for (const auto& [id, shard] : shards_) {
-    if (shard.get_replica_set().name() == shard_name) only_shard_ = id;
-  }
-  if (only_shard_) return {};
-  return make_error(ErrorCode::shard_not_found, "shard '{}' does not exist", shard_name);
-}
-
 Task<Status> CollectionLoader::load_files(const std::string& directory,
                                           const CollectionBackup& backup, Progress& progress,
                                           ExpiryGuard* guard) {
@@ -85,7 +90,7 @@ Task<Status> CollectionLoader::insert_documents(Session& session,
   for (std::size_t index = 0; index < documents.size(); ++index) {
     CO_ASSIGN_OR_RETURN(std::string key,
                         pattern_.extract_document_key(document::DocumentView(documents[index])));
-    if (only_shard_ && table_->find_owner(key) != *only_shard_) continue;
+    if (lost_ranges_ != nullptr && !contains_key(*lost_ranges_, key)) continue;
     messages::Statement& statement = statements.emplace_back();
     statement.set_index(index);
     statement.set_key(std::move(key));
@@ -131,7 +136,11 @@ Task<Result<int>> CollectionLoader::send_statements(
   for (const messages::StatementResult& result : reply.results()) {
     if (!result.has_error()) {
       ++inserted_count_;
-    } else if (!only_shard_ || ErrorCode{result.error().code()} != ErrorCode::duplicate_key) {
+    } else if (lost_ranges_ != nullptr &&
+               ErrorCode{result.error().code()} == ErrorCode::duplicate_key) {
+      if (!is_duplicate_id(result.error()) && conflict_count_++ == 0)
+        first_conflict_ = result.error().message();
+    } else {
       co_return make_error(ErrorCode{result.error().code()}, "cannot insert into {}: {}", name_,
                            result.error().message());
     }

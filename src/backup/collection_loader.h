@@ -31,13 +31,17 @@ class CollectionLoader {
     return available_shard_names_;
   }
 
-  // From now on, skips the documents that another shard owns, and those with a duplicate key.
-  Status restrict_to_shard(std::string_view shard_name);
+  // From now on, skips the documents outside `lost`, which outlives the loader, those that exist,
+  // and those that a unique index refuses.
+  void restrict_to_ranges(const messages::LostRanges& lost) { lost_ranges_ = &lost; }
 
   // Inserts the documents of `backup`, and shows them to `guard` unless it is null.
   Task<Status> load_files(const std::string& directory, const CollectionBackup& backup,
                           Progress& progress, ExpiryGuard* guard);
   std::uint64_t get_inserted_count() const { return inserted_count_; }
+  // Of the documents that a unique index refused.
+  std::uint64_t get_conflict_count() const { return conflict_count_; }
+  const std::string& get_first_conflict() const { return first_conflict_; }
 
  private:
   // One sequence of insert_documents calls, with at most one in progress.
@@ -61,7 +65,9 @@ class CollectionLoader {
   std::optional<routing::RoutingTable> table_;
   std::map<ShardId, replication::ReplicaSetClient> shards_;
   std::vector<std::string> available_shard_names_;
-  std::optional<ShardId> only_shard_;
+  const messages::LostRanges* lost_ranges_ = nullptr;
+  std::uint64_t conflict_count_ = 0;
+  std::string first_conflict_;
   std::uint64_t inserted_count_ = 0;
 };
 

@@ -264,36 +264,4 @@ Task<Status> restore_backup(ClusterAccess cluster, const std::string& directory,
   co_return Status();
 }
 
-Task<Status> restore_shard(ClusterAccess cluster, const std::string& directory,
-                           const Manifest& manifest, std::string shard_name, Progress& progress) {
-  progress.start_step("checking the cluster", count_bytes(manifest));
-  CO_ASSIGN_OR_RETURN(
-      const messages::ListCollectionsReply listed,
-      co_await call_with_retries(cluster.runtime, cluster.config, methods::list_collections, {}));
-  for (const CollectionBackup& backup : manifest.collections()) {
-    const auto current = std::ranges::find_if(listed.collections(), [&](const auto& collection) {
-      return collection.metadata().incarnation() == backup.metadata().incarnation() &&
-             collection.metadata().shard_key() == backup.metadata().shard_key();
-    });
-    // Incarnations of format 1 are small numbers, which another cluster's backup has too.
-    if (current == listed.collections().end() ||
-        (current->metadata().name() != backup.metadata().name() &&
-         current->metadata().key_version() <= backup.metadata().key_version())) {
-      progress.notices.push_back(fmt::format(
-          "{} is skipped: it was dropped or sharded after the backup.", backup.metadata().name()));
-      continue;
-    }
-    const routing::CollectionMetadata& metadata = current->metadata();
-    progress.step = "loading " + metadata.name();
-    CO_ASSIGN_OR_RETURN(auto pattern, parse_shard_key(backup));
-    CollectionLoader loader(cluster, metadata.name(), std::move(pattern));
-    CO_RETURN_IF_ERROR(co_await loader.refresh_routing());
-    CO_RETURN_IF_ERROR(loader.restrict_to_shard(shard_name));
-    CO_RETURN_IF_ERROR(co_await loader.load_files(directory, backup, progress, nullptr));
-    progress.notices.push_back(fmt::format("{}: inserted {} documents on {}.", metadata.name(),
-                                           loader.get_inserted_count(), shard_name));
-  }
-  co_return Status();
-}
-
 }  // namespace waybill::backup

@@ -23,9 +23,4 @@ Task<Status> restore_backup(ClusterAccess cluster, const std::string& directory,
                             const Manifest& manifest, ExpiryPolicy expiry_policy,
                             Progress& progress);
 
-// Inserts the documents whose keys `shard_name` owns now into the existing collections, except for
-// those that the shard has. Skips a collection that was dropped or re-keyed since the backup.
-Task<Status> restore_shard(ClusterAccess cluster, const std::string& directory,
-                           const Manifest& manifest, std::string shard_name, Progress& progress);
-
 }  // namespace waybill::backup

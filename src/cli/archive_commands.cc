@@ -16,6 +16,8 @@
 namespace waybill::cli {
 namespace {
 
+constexpr Duration credentials_interval = 2s;
+
 struct Arguments {
   ClusterTarget target;
   std::string metrics_address;
@@ -31,6 +33,18 @@ Task<node::HttpResponse> serve_metrics(cluster::Administrator& administrator,
   co_return node::HttpResponse{200, administrator.get_runtime().get_metrics().render_text()};
 }
 
+// The archiver outlives a replacement of the credentials, which restarts only the nodes.
+Task<> follow_credentials(cluster::Administrator& administrator) {
+  while (true) {
+    co_await sleep_for(administrator.get_runtime(), credentials_interval);
+    const Status status = administrator.reload_credentials();
+    if (!status.ok()) {
+      WAYBILL_LOG(administrator.get_runtime(), warning, "credentials_unreadable", "{}",
+                  status.error().message);
+    }
+  }
+}
+
 Status run_archive(const Arguments& arguments) {
   return run_on_cluster(arguments.target, [&](cluster::Administrator& administrator) -> Status {
     RealRuntime& runtime = administrator.get_runtime();
@@ -41,6 +55,8 @@ Status run_archive(const Arguments& arguments) {
         runtime, [&](const auto& request) { return serve_metrics(administrator, request); });
     if (!arguments.metrics_address.empty())
       RETURN_IF_ERROR(server.listen(arguments.metrics_address));
+    TaskGroup reloads(runtime);
+    reloads.spawn(follow_credentials(administrator));
     return runtime.run_task(
         backup::run_archiver(get_cluster_access(administrator), arguments.options.archive));
   });

@@ -8,6 +8,7 @@
 #include "backup/backup_files.h"
 #include "backup/member_comparison.h"
 #include "backup/restore.h"
+#include "backup/shard_restore.h"
 #include "cli/cluster_target.h"
 #include "cli/commands.h"
 #include "document/value.h"

@@ -55,16 +55,22 @@ Result<std::unique_ptr<Administrator>> Administrator::connect(const node::Settin
                       "the settings 'cluster_id' and 'config_members' are required");
   }
   std::unique_ptr<Administrator> administrator(new Administrator(settings));
-  ASSIGN_OR_RETURN(const auto credentials, enable_credentials(administrator->runtime_, settings));
-  if (credentials) {
-    administrator->validity_ = credentials->validity;
-    administrator->monitoring_token_ = credentials->monitoring_token;
-  }
+  RETURN_IF_ERROR(administrator->reload_credentials());
   return administrator;
 }
 
+Status Administrator::reload_credentials() {
+  ASSIGN_OR_RETURN(const auto credentials, enable_credentials(runtime_, settings_));
+  if (credentials) {
+    validity_ = credentials->validity;
+    monitoring_token_ = credentials->monitoring_token;
+  }
+  return {};
+}
+
 Administrator::Administrator(const node::Settings& settings)
-    : runtime_({.log_level = LogLevel::off}),
+    : settings_(settings),
+      runtime_({.log_level = LogLevel::off}),
       client_(runtime_, {settings.cluster_id, "operator"}),
       observer_(runtime_, client_, node::make_config_set(settings)) {}
 

@@ -21,6 +21,8 @@ class Administrator {
   RealRuntime& get_runtime() { return runtime_; }
   // Fails if no TLS connection can succeed at this host's time.
   Status check_certificates() { return check_validity(validity_, runtime_.read_host_clock()); }
+  // Reads the credentials again, for the connections that are opened from now on.
+  Status reload_credentials();
   // Empty without credentials.
   const std::string& get_monitoring_token() const { return monitoring_token_; }
   rpc::Client& get_client() { return client_; }
@@ -46,6 +48,7 @@ class Administrator {
  private:
   explicit Administrator(const node::Settings& settings);
 
+  node::Settings settings_;
   RealRuntime runtime_;
   security::Validity validity_;
   std::string monitoring_token_;

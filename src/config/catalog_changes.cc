@@ -40,10 +40,16 @@ Task<Status> decode_changes(const messages::ChangeSource& source, std::string_vi
         .set_name(name);
   }
   for (const messages::ShardRecord& shard : entry.shards()) {
-    *add_change(Change::SHARD, true).mutable_shard() = shard;
+    Change& change = add_change(Change::SHARD, true);
+    *change.mutable_shard() = shard;
+    change.set_is_new_shard(std::ranges::count(entry.added_shards(), shard.id()) > 0);
   }
   for (const std::uint32_t id : entry.removed_shards()) {
-    add_change(Change::SHARD_REMOVAL, true).mutable_shard()->set_id(id);
+    messages::ShardRecord& shard = *add_change(Change::SHARD_REMOVAL, true).mutable_shard();
+    const auto& records = entry.removed_shard_records();
+    const auto record = std::ranges::find(records, id, &messages::ShardRecord::id);
+    if (record != records.end()) shard = *record;
+    shard.set_id(id);
   }
   for (const std::uint32_t id : entry.lost_shards()) {
     add_change(Change::SHARD_LOSS, true).mutable_shard()->set_id(id);

@@ -15,6 +15,7 @@ void put_shard(const Catalog& catalog, ShardRecord shard, CatalogChange& change)
   if (shard.id() == 0) {
     cluster.set_last_shard_id(cluster.last_shard_id() + 1);
     shard.set_id(cluster.last_shard_id());
+    change.add_added_shards(shard.id());
   }
   cluster.set_shards_version(cluster.shards_version() + 1);
   *change.add_shards() = std::move(shard);
@@ -127,6 +128,7 @@ Plan plan_shard_removal(const Catalog& catalog, std::string_view name,
   reply.set_state(messages::RemoveShardReply::COMPLETED);
   edit_cluster(catalog, change).set_shards_version(catalog.cluster.shards_version() + 1);
   change.add_removed_shards(shard->id());
+  *change.add_removed_shard_records() = *shard;
   return change;
 }
 

@@ -12,6 +12,7 @@
 #include "config/range_plans.h"
 #include "config/rename_plans.h"
 #include "config/shard_registration.h"
+#include "config/shard_reset.h"
 #include "messages/config_methods.h"
 #include "messages/shard_methods.h"
 
@@ -70,6 +71,8 @@ CommandService::CommandService(const Context& context, rpc::Server& server,
   add_planner(server, methods::drop_collection, CommandKind::operation, &plan_drop);
   add_planner(server, methods::enable_sharding, CommandKind::single_change,
               &plan_database_creation);
+  add_planner(server, methods::finish_restore, CommandKind::single_change,
+              &plan_restore_completion);
   add_planner(server, methods::change_user, CommandKind::single_change, &plan_user_change);
   // A fenced range waits for this answer, so it is never refused for load.
   server.register_handler(methods::decide_migration,

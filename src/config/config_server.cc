@@ -12,6 +12,7 @@
 #include "config/migration_coordinator.h"
 #include "config/read_service.h"
 #include "config/router_relay.h"
+#include "config/shard_reset.h"
 
 namespace waybill::config {
 namespace {
@@ -25,6 +26,7 @@ struct PrimaryTasks {
         tasks(context.runtime) {
     tasks.spawn(run_membership_monitor(context));
     tasks.spawn(run_primary_balancer(context));
+    tasks.spawn(retire_lost_sets(context));
   }
 
   CollectionCoordinator collections;
@@ -45,7 +47,7 @@ struct ConfigServer::Components {
                [this] { return log.get_replica().get_replica_set().id(); }),
         context{runtime, options, log, log.get_catalog(), shards},
         reads(context, server),
-        relay(runtime, server),
+        relay(runtime, server, log),
         commands(context, server, balancer_round_count) {}
 
   void handle_role_change(bool is_primary) {

@@ -7,7 +7,9 @@ namespace waybill::config {
 
 namespace relay = messages::router_relay;
 
-RouterRelay::RouterRelay(Runtime& runtime, rpc::Server& server) : runtime_(runtime) {
+RouterRelay::RouterRelay(Runtime& runtime, rpc::Server& server, CatalogLog& log)
+    : runtime_(runtime), log_(log), tasks_(runtime) {
+  tasks_.spawn(announce_shard_changes());
   server.register_handler(relay::poll, [this](auto&& request) { return serve_poll(request); });
   server.register_handler(relay::broadcast,
                           [this](auto&& request) { return serve_broadcast(request); });
@@ -31,10 +33,24 @@ Task<Result<messages::RouterInstruction>> RouterRelay::serve_poll(
     delivery.answered->notify_all();
     deliveries.pop_front();
   }
-  while (deliveries.empty()) {
-    if (!co_await subscriber->changed.wait(deadline)) co_return messages::RouterInstruction();
+  const auto has_new_shards = [&] {
+    return request.has_shards_version() && request.shards_version() < get_shards_version();
+  };
+  while (deliveries.empty() && !has_new_shards()) {
+    if (!co_await subscriber->changed.wait(deadline)) break;
   }
-  co_return *deliveries.front().instruction;
+  messages::RouterInstruction instruction;
+  if (!deliveries.empty()) instruction = *deliveries.front().instruction;
+  instruction.set_shards_version(get_shards_version());
+  co_return instruction;
+}
+
+Task<> RouterRelay::announce_shard_changes() {
+  while (true) {
+    const std::uint64_t version = get_shards_version();
+    while (get_shards_version() == version) co_await log_.wait_for_change();
+    for (const auto& [router_id, subscriber] : subscribers_) subscriber->changed.notify_all();
+  }
 }
 
 Task<Result<messages::BroadcastReply>> RouterRelay::serve_broadcast(

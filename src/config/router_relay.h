@@ -4,6 +4,7 @@
 #include <memory>
 #include <string>
 
+#include "config/catalog_log.h"
 #include "messages/router_relay_methods.h"
 #include "rpc/server.h"
 
@@ -12,7 +13,7 @@ namespace waybill::config {
 // Passes an instruction of one router to all the others, and collects their answers.
 class RouterRelay {
  public:
-  RouterRelay(Runtime& runtime, rpc::Server& server);
+  RouterRelay(Runtime& runtime, rpc::Server& server, CatalogLog& log);
 
  private:
   // One instruction for one router. The broadcast owns it, and withdraws it by destroying it.
@@ -36,10 +37,15 @@ class RouterRelay {
   Task<Result<messages::RouterInstruction>> serve_poll(messages::RouterPollRequest& request);
   Task<Result<messages::BroadcastReply>> serve_broadcast(const messages::BroadcastRequest& request);
   void remove_expired_subscribers();
+  // A router must not keep sending to a set that has been replaced, even if it sees no failure.
+  Task<> announce_shard_changes();
+  std::uint64_t get_shards_version() const { return log_.get_catalog().cluster.shards_version(); }
 
   Runtime& runtime_;
+  CatalogLog& log_;
   // By router_id. Shared with the polls in progress.
   std::map<std::string, std::shared_ptr<Subscriber>> subscribers_;
+  TaskGroup tasks_;
 };
 
 }  // namespace waybill::config

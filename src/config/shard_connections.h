@@ -10,6 +10,7 @@
 #include "config/catalog.h"
 #include "config/options.h"
 #include "messages/node.pb.h"
+#include "messages/shard_administration.pb.h"
 #include "replication/replica_set_client.h"
 
 namespace waybill::config {
@@ -33,6 +34,14 @@ class ShardConnections {
     if constexpr (requires { request.config_set_id(); })
       request.set_config_set_id(get_config_set_id_());
     CO_ASSIGN_OR_RETURN(const auto connection, get_connection(shard));
+    if constexpr (requires { request.config_set_id(); } &&
+                  !std::is_same_v<Request, messages::ClaimShardRequest>) {
+      // Until its claim, a format 1 shard may be a set that has formed from empty disks.
+      if (catalog_.shards.at(shard).set_id() == 0) {
+        co_return make_error(ErrorCode::unavailable, "the identity of {} is not confirmed",
+                             connection->get_replica_set().name());
+      }
+    }
     co_return co_await connection->call_primary_idempotent(
         method, request, runtime_.get_deadline_after(options_.shard_call_timeout + shard_wait));
   }

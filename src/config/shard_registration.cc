@@ -1,8 +1,7 @@
 #include "config/shard_registration.h"
 
 #include "config/cluster_plans.h"
-#include "config/collection_plans.h"
-#include "config/range_plans.h"
+#include "config/shard_reset.h"
 #include "messages/shard_methods.h"
 #include "messages/shard_record.h"
 
@@ -29,48 +28,20 @@ messages::ClaimShardRequest make_claim(const Context& context, const messages::S
   return claim;
 }
 
-// Gives `successor` the ownership and the tombstones that the lost shard had. They cannot change
-// meanwhile, because a migration needs the shard's answer, and the catalog still names the old set.
-Task<Status> recreate_collections(const Context& context, ShardId shard,
-                                  ReplicaSetClient& successor) {
-  std::vector<Task<Result<messages::Acknowledgement>>> calls;
-  for (const auto& [name, collection] : context.catalog.collections) {
-    if (std::ranges::count(collection.record.named_shard_ids(), to_underlying(shard)) == 0)
-      continue;
-    if (collection.record.state() == CollectionRecord::DROPPING) {
-      messages::DropIncarnationRequest drop;
-      drop.set_incarnation(to_underlying(collection.get_incarnation()));
-      calls.push_back(call_set(context, successor, shard_methods::drop_incarnation, drop));
-    } else {
-      calls.push_back(call_set(context, successor, shard_methods::create_incarnation,
-                               make_creation_request(collection, shard)));
-    }
-  }
-  for (auto& call : calls) CO_RETURN_IF_ERROR(co_await call);
+// A shard can be removed while it is down, without having logged the abort of an incoming move.
+Task<Status> abort_forgotten_migration(const Context& context, ReplicaSetClient& set) {
+  CO_ASSIGN_OR_RETURN(const messages::ShardCatalog shard,
+                      co_await call_set(context, set, shard_methods::read_catalog, {}));
+  if (!shard.has_migration() || shard.migration().is_fenced()) co_return Status();
+  // Another attempt may have added the shard, and its migration would then be a current one.
+  CO_RETURN_IF_ERROR(co_await context.log.prepare_linearizable_read(
+      context.runtime.get_deadline_after(context.options.request_wait)));
+  if (context.catalog.resolve_shard(shard.shard().name()).ok()) co_return Status();
+  messages::FinishMigrationRequest request;
+  request.mutable_decision()->set_id(shard.migration().id());
+  request.mutable_decision()->set_incarnation(shard.migration().incarnation());
+  CO_RETURN_IF_ERROR(co_await call_set(context, set, shard_methods::finish_migration, request));
   co_return Status();
-}
-
-Task<Status> replace_lost_shard(const Context& context, const ReplicaSet& replica_set) {
-  const Catalog& catalog = context.catalog;
-  CO_ASSIGN_OR_RETURN(const messages::ShardRecord* lost, catalog.resolve_shard(replica_set.name()));
-  if (lost->set_id() == replica_set.id()) co_return Status();
-  const ShardId shard{lost->id()};
-  WAYBILL_LOG(context.runtime, warning, "shard_loss_accepted",
-              "shard={} lost_id={:016x} id={:016x} ranges={}", lost->name(), lost->set_id(),
-              replica_set.id(), catalog.count_owned_ranges(shard));
-  CO_RETURN_IF_ERROR(co_await context.log.reach_goal(no_deadline, [&]() -> Plan {
-    CatalogChange change;
-    abort_shard_migration(catalog, shard, "the shard's data is lost", change);
-    // The balancer would mix the emptied ranges with intact ones before they are restored.
-    if (catalog.cluster.is_balancer_enabled()) {
-      edit_cluster(catalog, change).set_is_balancer_enabled(false);
-    }
-    return change;
-  }));
-  ReplicaSetClient successor = context.shards.connect_to_set(replica_set);
-  CO_RETURN_IF_ERROR(co_await recreate_collections(context, shard, successor));
-  co_return co_await context.log.reach_goal(
-      no_deadline, [&] { return plan_shard_replacement(catalog, replica_set); });
 }
 
 // Whether a shard with at least this identifier has been registered and then removed.
@@ -107,30 +78,18 @@ Task<Result<messages::ShardRecord>> register_shard(const Context& context, Comma
   // The member that answered may have reported an identifier that is not committed.
   discovered.clear_id();
   ReplicaSetClient set = context.shards.connect_to_set(std::move(discovered));
+  if (request.accepts_data_loss()) co_return co_await reset_shard(context, commands, request, set);
   const auto registered = catalog.resolve_shard(request.name());
-  if (request.accepts_data_loss()) CO_RETURN_IF_ERROR(registered);
-  const bool is_new = !registered.ok() || request.accepts_data_loss();
+  const messages::ClaimShardRequest claim =
+      make_claim(context, registered.ok() ? *registered : nullptr);
   CO_ASSIGN_OR_RETURN(const ReplicaSet replica_set,
-                      co_await call_set(context, set, shard_methods::claim_shard,
-                                        make_claim(context, is_new ? nullptr : *registered)));
+                      co_await call_set(context, set, shard_methods::claim_shard, claim));
+  if (claim.is_new()) CO_RETURN_IF_ERROR(co_await abort_forgotten_migration(context, set));
   messages::ShardRecord shard;
   const auto planner = [&] { return plan_addition(catalog, request, replica_set, shard); };
   CommandRunner::Command command{find_identity(request), CommandKind::single_change, planner,
                                  &shard};
-  if (!request.accepts_data_loss()) {
-    CO_RETURN_IF_ERROR(co_await commands.run_command(std::move(command)));
-    co_return shard;
-  }
-  // A replacement has several steps, which every repetition continues once its start is recorded.
-  command.planner = [&]() -> Plan {
-    CatalogChange change;
-    edit_cluster(catalog, change);
-    return change;
-  };
   CO_RETURN_IF_ERROR(co_await commands.run_command(std::move(command)));
-  CO_RETURN_IF_ERROR(co_await replace_lost_shard(context, replica_set));
-  CO_RETURN_IF_ERROR(co_await context.log.reach_goal(
-      context.runtime.get_deadline_after(context.options.request_wait), planner));
   co_return shard;
 }
 

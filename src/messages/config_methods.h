@@ -36,5 +36,6 @@ inline constexpr rpc::Method<RemoveShardRequest, RemoveShardReply> remove_shard{
 inline constexpr rpc::Method<ConfigureBalancerRequest, BalancerStatusReply> configure_balancer{332};
 inline constexpr rpc::Method<ChangeUserRequest, ConfigAcknowledgement> change_user{333};
 inline constexpr rpc::Method<RecoverCatalogRequest, RecoverCatalogReply> recover_catalog{334};
+inline constexpr rpc::Method<FinishRestoreRequest, ConfigAcknowledgement> finish_restore{335};
 
 }  // namespace waybill::messages::config_methods

@@ -8,6 +8,9 @@
 namespace waybill::messages {
 
 // Returns a record without an identifier.
+// In place of its config service's identifier, marks a set that reset-shard has replaced.
+inline constexpr std::uint64_t retired_config_set_id = UINT64_MAX;
+
 inline ShardRecord make_shard_record(const replication::ReplicaSet& replica_set) {
   ShardRecord shard;
   shard.set_name(replica_set.name());

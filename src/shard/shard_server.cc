@@ -81,6 +81,7 @@ class ShardServer::Components final : StateMachine::Listener {
   Task<Result<Reply>> serve_router(Handler<Context, Request, Reply> handler, Context& context,
                                    std::type_identity_t<Request>& request, Counter& request_total) {
     request_total.increment();
+    CO_RETURN_IF_ERROR(check_not_retired(context_));
     if (request_count_ >= options_.max_concurrent_requests) {
       overload_refusals_.increment();
       co_return make_error(ErrorCode::overloaded, "{} requests are in progress", request_count_);

@@ -103,6 +103,10 @@ test('an emptied shard fails every path, until it is reset and restored', async 
   assert.equal(await fresh.countDocuments({}, { hint: { depot: 1 } }), 99);
   assert.equal(await fresh.findOne({ _id: 0 }), null);
   assert.equal((await fresh.findOne({ _id: 50 })).depot, 'new');
+  await assert.rejects(
+    runTool(cluster, 'restore', '--input', backup, '--shard', 'shard1'),
+    /has been restored since/,
+  );
   await moveRange(client, namespace, ranges[1], 'shard0');
   await runTool(cluster, 'compare-members');
 });
@@ -129,7 +133,7 @@ test('reset-shard and addShard name a shard whose markers prevent an election', 
 
 test('reset-shard leaves an intact shard alone, and lets a lost one be removed', async (context) => {
   const { cluster, client, shipments } = await startLoadedCluster(context);
-  await cluster.runCommand('reset-shard', 'shard1', '--yes');
+  await assert.rejects(cluster.runCommand('reset-shard', 'shard1', '--yes'), /nothing was changed/);
   assert.equal(await shipments.countDocuments(), 100);
 
   await restartSet(cluster, 'shard1', removeData);

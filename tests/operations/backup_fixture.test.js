@@ -38,7 +38,8 @@ async function assertExtraCollections(client) {
 }
 
 /** Only a restore, of the cluster or of one shard, may exceed the limit on index entries. */
-async function assertOversizedDocument(client, { directory }) {
+async function assertOversizedDocument(client, cluster) {
+  const { directory } = cluster;
   const manifests = client.db('extras').collection('manifests');
   const { documents, indexes } = extraCollections.manifests;
   const assertIndexed = async () => {
@@ -54,6 +55,12 @@ async function assertOversizedDocument(client, { directory }) {
   assert.equal((await manifests.deleteMany()).deletedCount, 1);
   await assert.rejects(manifests.insertMany(documents), { code: 146 });
   for (const shard of ['shard0', 'shard1']) {
+    const members = await cluster.getMembers(shard);
+    await cluster.killNodes(...members);
+    await cluster.removeMarkers(...members);
+    for (const member of members) await rm(member.data_directory, { recursive: true });
+    for (const member of members) await cluster.startNode(member);
+    await cluster.runCommand('reset-shard', shard, '--yes');
     const command = ['restore', '--input', backup, '--directory', directory, '--shard', shard];
     await runProcess(waybillBinary, command);
   }

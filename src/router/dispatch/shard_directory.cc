@@ -34,7 +34,15 @@ Task<Status> ShardDirectory::load_shards() {
                           messages::config_methods::list_shards, request,
                           runtime_.get_deadline_after(options_.attempt_timeout)));
   install_shards(reply);
-  co_return {};
+  if (version_ >= announced_version_) co_return {};
+  co_return make_error(ErrorCode::follower_lagging, "a config member lacks shards_version={}",
+                       announced_version_);
+}
+
+void ShardDirectory::observe_version(std::uint64_t version) {
+  if (version <= std::max(version_, announced_version_)) return;
+  announced_version_ = version;
+  start_loading();
 }
 
 void ShardDirectory::install_shards(const messages::ListShardsReply& reply) {

@@ -49,6 +49,8 @@ class ShardDirectory {
 
   // Loads the shards in the background, repeating until the config service answers.
   void start_loading() { load_.request_load(); }
+  // Loads the shards in the background until they have at least this version.
+  void observe_version(std::uint64_t version);
   bool is_loaded() const { return load_.has_loaded(); }
 
   // Suspends until a load that began after this call has finished. Loads are coalesced.
@@ -90,6 +92,8 @@ class ShardDirectory {
   // Clients of earlier member lists, which calls may still use.
   std::vector<std::unique_ptr<replication::ReplicaSetClient>> replaced_clients_;
   // The version of the last installed reply.
+  // The highest version that a config member has announced.
+  std::uint64_t announced_version_ = 0;
   std::uint64_t version_ = 0;
   CoalescedLoad load_;
   std::set<std::string, std::less<>> refreshing_collections_;

@@ -41,6 +41,7 @@ Task<> PeerRouters::poll_member(int member_index) {
   messages::RouterPollRequest request;
   request.set_router_id(get_router_id());
   request.set_router_name(services_.rpc_client.get_identity().member_name);
+  request.set_shards_version(0);
   Backoff backoff(services_.options.maximum_backoff, relay::answer_timeout / 2);
   while (true) {
     const rpc::Peer member = get_member(member_index);
@@ -56,6 +57,8 @@ Task<> PeerRouters::poll_member(int member_index) {
       continue;
     }
     backoff.reset();
+    request.set_shards_version(instruction->shards_version());
+    services_.shards.observe_version(instruction->shards_version());
     if (!admit_instruction(*instruction)) continue;
     for (std::string& document : execute_instruction(services_, *instruction, nullptr)) {
       request.add_documents(std::move(document));

@@ -85,6 +85,13 @@ Task<Result<replication::ReplicaSet>> claim_shard(LogContext& context,
   co_return context.replica.get_replica_set();
 }
 
+Status check_not_retired(const LogContext& context) {
+  if (context.catalog.get_config_set_id() != messages::retired_config_set_id) return {};
+  return make_error(ErrorCode::wrong_peer, "reset-shard has replaced {} with id={:016x}",
+                    context.replica.get_replica_set().name(),
+                    context.replica.get_replica_set().id());
+}
+
 Status check_config_set_id(const LogContext& context, std::uint64_t config_set_id) {
   const std::uint64_t claimed_id = context.catalog.get_config_set_id();
   if (config_set_id == 0 || claimed_id == 0 || config_set_id == claimed_id) return {};
@@ -95,8 +102,10 @@ Task<Result<messages::ShardCatalog>> read_catalog(LogContext& context,
                                                   const messages::ReadCatalogRequest& request) {
   WriteBatch write_batch(context);
   const WriteBatch::Step claim = [&]() -> Status {
-    if (request.new_config_set_id() != 0)
-      stage_config_set_id(write_batch, request.new_config_set_id());
+    const std::uint64_t id = request.new_config_set_id();
+    if (id != 0 && id != messages::retired_config_set_id)
+      RETURN_IF_ERROR(check_not_retired(context));
+    if (id != 0) stage_config_set_id(write_batch, id);
     return {};
   };
   CO_RETURN_IF_ERROR(co_await write_batch.commit_step(claim));

@@ -15,4 +15,7 @@ Status check_config_set_id(const LogContext& context, std::uint64_t config_set_i
 Task<Result<messages::ShardCatalog>> read_catalog(LogContext& context,
                                                   const messages::ReadCatalogRequest& request);
 
+// Fails with wrong_peer if this set has a successor, so that a router asks for the shards again.
+Status check_not_retired(const LogContext& context);
+
 }  // namespace waybill::shard

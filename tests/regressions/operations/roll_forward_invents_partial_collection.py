@@ -1,17 +1,18 @@
-"""Rolling the output of `roll-forward --collection` further writes other collections without their older documents.
+"""Rolling the output of `roll-forward --collection` further writes other collections without their
+older documents.
 
-Steps: backup; `roll-forward --collection app.first --output A`; insert into app.second and split one of its ranges, as
-the balancer does; `roll-forward --input A --output B`.
+Steps: backup; `roll-forward --collection app.first --output A`; insert into app.second and split
+one of its ranges, as the balancer does; `roll-forward --input A --output B`.
 
 Expected: B holds app.second whole, or not at all, or the command fails (K10, K3).
-Got: exit 0, and B verifies and holds app.second with 10 of its 1,010 documents. --control omits --collection.
+Got: exit 0, and B verifies and holds app.second with 10 of its 1,010 documents. --control omits
+--collection.
 """
 
 import os
 
-from harness import BASE_PORT, IS_CONTROL, Cluster, run_case, run_waybill
-
 from archive_support import Archiver, read_backup_documents, roll_forward, take_backup
+from harness import BASE_PORT, IS_CONTROL, Cluster, run_case, run_waybill
 
 
 def case():

@@ -1,0 +1,216 @@
+#include "config/shard_reset.h"
+
+#include "config/cluster_plans.h"
+#include "config/collection_plans.h"
+#include "config/range_plans.h"
+#include "config/shard_registration.h"
+#include "messages/shard_methods.h"
+#include "messages/shard_record.h"
+#include "replication/methods.h"
+
+namespace waybill::config {
+namespace {
+
+namespace shard_methods = messages::shard_methods;
+using messages::ShardRecord;
+using replication::ReplicaSet;
+using replication::ReplicaSetClient;
+
+// Most lost sets never answer again, so only the latest are kept.
+constexpr int max_unretired_count = 16;
+constexpr Duration retirement_interval = 500ms;
+
+bool has_lost_ranges(const Catalog& catalog, std::uint64_t successor_set_id) {
+  return std::ranges::any_of(catalog.collections, [&](const auto& entry) {
+    return std::ranges::count(entry.second.record.lost_ranges(), successor_set_id,
+                              &messages::LostRanges::successor_set_id) > 0;
+  });
+}
+
+Task<Status> require_no_primary(const Context& context, ShardRecord shard) {
+  // Format 1 has no identifier by which to tell the registered set from its successor.
+  if (shard.set_id() == 0) co_return Status();
+  ReplicaSetClient set = context.shards.connect_to_set(messages::make_replica_set(shard));
+  const replication::Empty request;
+  const auto reply = co_await set.call_primary_idempotent(
+      replication::get_log_time_method, request,
+      context.runtime.get_deadline_after(context.options.request_wait));
+  if (!reply.ok()) co_return Status();
+  co_return make_error(ErrorCode::illegal_operation,
+                       "the registered members of {} have a primary, so its data is not lost; "
+                       "stop them first if it is to be discarded",
+                       shard.name());
+}
+
+// Records that `successor` was empty before it received any collection.
+Plan plan_succession(const Catalog& catalog, const std::string& name,
+                     const messages::ShardCatalog& successor) {
+  ASSIGN_OR_RETURN(const ShardRecord* shard, catalog.resolve_shard(name));
+  const std::uint64_t set_id = successor.shard().set_id();
+  CatalogChange change;
+  if (shard->set_id() == set_id || shard->successor_set_id() == set_id) return change;
+  const auto has_set_id = [&](const ShardRecord& former) { return former.set_id() == set_id; };
+  if (!successor.collections().empty() ||
+      std::ranges::any_of(catalog.cluster.unretired_sets(), has_set_id)) {
+    return make_error(ErrorCode::illegal_operation,
+                      "the members of {} with id={:016x} have been a shard before; start them with "
+                      "empty data directories",
+                      name, set_id);
+  }
+  (*change.add_shards() = *shard).set_successor_set_id(set_id);
+  edit_cluster(catalog, change).set_shards_version(catalog.cluster.shards_version() + 1);
+  return change;
+}
+
+// Gives `successor` the ownership and the tombstones that the lost shard had. They cannot change
+// meanwhile, because a migration needs the shard's answer, and the catalog still names the old set.
+Task<Status> recreate_collections(const Context& context, ShardId shard,
+                                  ReplicaSetClient& successor) {
+  std::vector<Task<Result<messages::Acknowledgement>>> calls;
+  for (const auto& [name, collection] : context.catalog.collections) {
+    if (std::ranges::count(collection.record.named_shard_ids(), to_underlying(shard)) == 0)
+      continue;
+    if (collection.record.state() == CollectionRecord::DROPPING) {
+      messages::DropIncarnationRequest drop;
+      drop.set_incarnation(to_underlying(collection.get_incarnation()));
+      calls.push_back(call_set(context, successor, shard_methods::drop_incarnation, drop));
+    } else {
+      calls.push_back(call_set(context, successor, shard_methods::create_incarnation,
+                               make_creation_request(collection, shard)));
+    }
+  }
+  for (auto& call : calls) CO_RETURN_IF_ERROR(co_await call);
+  co_return Status();
+}
+
+Plan plan_shard_reset(const Catalog& catalog, const ReplicaSet& successor, HybridTime now) {
+  ASSIGN_OR_RETURN(CatalogChange change, plan_shard_replacement(catalog, successor));
+  if (change.lost_shards().empty()) return change;
+  const ShardId shard{change.lost_shards(0)};
+  const ShardRecord& lost = catalog.shards.at(shard);
+  for (const auto& [name, collection] : catalog.collections) {
+    if (!collection.is_visible() || collection.get_table().get_range_count(shard) == 0) continue;
+    messages::LostRanges& ranges =
+        *edit_collection(collection, change).mutable_record()->add_lost_ranges();
+    ranges.set_shard_name(lost.name());
+    ranges.set_successor_set_id(successor.id());
+    ranges.set_reset_time(to_underlying(now));
+    *ranges.mutable_intervals() = make_creation_request(collection, shard).owned_intervals();
+  }
+  auto& unretired = *change.mutable_cluster()->mutable_unretired_sets();
+  if (lost.set_id() != 0) *unretired.Add() = lost;
+  if (unretired.size() > max_unretired_count) unretired.erase(unretired.begin());
+  return change;
+}
+
+Task<Status> replace_lost_shard(const Context& context, const ReplicaSet& replica_set) {
+  const Catalog& catalog = context.catalog;
+  CO_ASSIGN_OR_RETURN(const ShardRecord* lost, catalog.resolve_shard(replica_set.name()));
+  if (lost->set_id() == replica_set.id()) co_return Status();
+  const ShardId shard{lost->id()};
+  WAYBILL_LOG(context.runtime, warning, "shard_loss_accepted",
+              "shard={} lost_id={:016x} id={:016x} ranges={}", lost->name(), lost->set_id(),
+              replica_set.id(), catalog.count_owned_ranges(shard));
+  CO_RETURN_IF_ERROR(co_await context.log.reach_goal(no_deadline, [&]() -> Plan {
+    CatalogChange change;
+    abort_shard_migration(catalog, shard, "the shard's data is lost", change);
+    // The balancer would fill the emptied shard before its documents are restored.
+    if (catalog.cluster.is_balancer_enabled()) {
+      edit_cluster(catalog, change).set_is_balancer_enabled(false);
+    }
+    return change;
+  }));
+  ReplicaSetClient successor = context.shards.connect_to_set(replica_set);
+  CO_RETURN_IF_ERROR(co_await recreate_collections(context, shard, successor));
+  co_return co_await context.log.reach_goal(no_deadline, [&] {
+    return plan_shard_reset(catalog, replica_set, context.runtime.get_hybrid_clock().get_time());
+  });
+}
+
+Task<> retire_set(const Context& context, ShardRecord lost) {
+  ReplicaSetClient set = context.shards.connect_to_set(messages::make_replica_set(lost));
+  messages::ReadCatalogRequest request;
+  request.set_new_config_set_id(messages::retired_config_set_id);
+  const auto reply = co_await call_set(context, set, shard_methods::read_catalog, request);
+  if (!reply.ok()) co_return;
+  WAYBILL_LOG(context.runtime, warning, "lost_set_retired", "shard={} id={:016x}", lost.name(),
+              lost.set_id());
+  co_await context.commit_until_done([&]() -> Plan {
+    CatalogChange change;
+    auto& unretired = *edit_cluster(context.catalog, change).mutable_unretired_sets();
+    const auto found = std::ranges::find_if(
+        unretired, [&](const ShardRecord& shard) { return shard.set_id() == lost.set_id(); });
+    if (found != unretired.end()) unretired.erase(found);
+    return change;
+  });
+}
+
+}  // namespace
+
+Task<Result<ShardRecord>> reset_shard(const Context& context, CommandRunner& commands,
+                                      const messages::AddShardRequest& request,
+                                      ReplicaSetClient& set) {
+  const Catalog& catalog = context.catalog;
+  CO_ASSIGN_OR_RETURN(const messages::ShardCatalog successor,
+                      co_await call_set(context, set, shard_methods::read_catalog, {}));
+  const std::uint64_t set_id = successor.shard().set_id();
+  set.expect_set_id(set_id);
+  CO_ASSIGN_OR_RETURN(const ShardRecord* registered, catalog.resolve_shard(request.name()));
+  if (registered->set_id() != set_id) {
+    CO_RETURN_IF_ERROR(co_await require_no_primary(context, *registered));
+  }
+  const auto planner = [&]() -> Plan {
+    ASSIGN_OR_RETURN(const ShardRecord* shard, catalog.resolve_shard(request.name()));
+    if (shard->set_id() == set_id && !has_lost_ranges(catalog, set_id)) {
+      return make_error(ErrorCode::illegal_operation,
+                        "{} has its registered replica set and no ranges to restore; nothing was "
+                        "changed",
+                        request.name());
+    }
+    ASSIGN_OR_RETURN(CatalogChange change, plan_succession(catalog, request.name(), successor));
+    // Every repetition of the command continues the steps once its start is recorded.
+    edit_cluster(catalog, change);
+    return change;
+  };
+  CO_RETURN_IF_ERROR(
+      co_await commands.run_command({find_identity(request), CommandKind::single_change, planner}));
+  messages::ClaimShardRequest claim;
+  claim.set_config_set_id(context.log.get_replica().get_replica_set().id());
+  CO_ASSIGN_OR_RETURN(const ReplicaSet replica_set,
+                      co_await call_set(context, set, shard_methods::claim_shard, claim));
+  CO_RETURN_IF_ERROR(co_await replace_lost_shard(context, replica_set));
+  CO_ASSIGN_OR_RETURN(registered, catalog.resolve_shard(request.name()));
+  co_return *registered;
+}
+
+Plan plan_restore_completion(const Catalog& catalog,
+                             const messages::FinishRestoreRequest& request) {
+  const auto is_restored = [&](const messages::LostRanges& ranges) {
+    return std::ranges::count(request.successor_set_ids(), ranges.successor_set_id()) > 0;
+  };
+  CatalogChange change;
+  for (const auto& [name, collection] : catalog.collections) {
+    if (!collection.is_visible() ||
+        std::ranges::none_of(collection.record.lost_ranges(), is_restored)) {
+      continue;
+    }
+    auto& lost = *edit_collection(collection, change).mutable_record()->mutable_lost_ranges();
+    lost.erase(std::remove_if(lost.begin(), lost.end(), is_restored), lost.end());
+  }
+  return change;
+}
+
+Task<> retire_lost_sets(const Context& context) {
+  const Catalog& catalog = context.catalog;
+  while (true) {
+    while (catalog.cluster.unretired_sets().empty()) co_await context.log.wait_for_change();
+    TaskGroup calls(context.runtime);
+    for (const ShardRecord& lost : catalog.cluster.unretired_sets()) {
+      calls.spawn(retire_set(context, lost));
+    }
+    co_await calls.wait_until_empty();
+    co_await sleep_for(context.runtime, retirement_interval);
+  }
+}
+
+}  // namespace waybill::config
