@@ -22,3 +22,6 @@ still blocks the collection until it returns or is reset. A shard that answers p
 
 `tests/regressions/known/commands_wait_for_dead_shard.py`, `tests/regressions/operations/restore_times_out_behind_migration.py`,
 `CommandScenario.CommandFailsWhenItsShardMakesNoProgress` and `CommandScenario.RenameDoesNotStartWithoutEveryOwner`.
+
+`tests/regressions/routing/rename_applied_twice.py` prolonged its rename by pausing the source's shard, which now keeps the rename from
+starting. It pauses the target's shard instead, and still fails on commit 69cc460.

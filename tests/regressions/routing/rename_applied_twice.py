@@ -20,10 +20,14 @@ from pymongo.errors import PyMongoError
 
 
 def run_renames():
-    with Cluster(1, 2, balancer_enabled="false") as cluster:
+    with Cluster(2, 2, balancer_enabled="false") as cluster:
         first, second = cluster.connect(0), cluster.connect(1)
+        first.admin.command("enableSharding", "test", primaryShard="shard0")
         first.test.staging.insert_one({"_id": "staged"})
-        router, members = cluster.get_node("router-0"), cluster.wait_for_members("shard0")
+        # A rename starts only if the source's shard answers, and then waits for the target's.
+        first.admin.command("shardCollection", "test.live", key={"_id": 1})
+        first.admin.command("moveRange", "test.live", min={"_id": 0}, toShard="shard1")
+        router, members = cluster.get_node("router-0"), cluster.wait_for_members("shard1")
         outcomes = []
 
         def rename_staging():
