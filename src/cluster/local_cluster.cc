@@ -1,5 +1,8 @@
 #include "cluster/local_cluster.h"
 
+#include <fcntl.h>
+#include <sys/file.h>
+
 #include <algorithm>
 #include <csignal>
 #include <filesystem>
@@ -115,22 +118,36 @@ Result<LocalCluster> LocalCluster::start(const std::string& directory,
   }
   RETURN_IF_ERROR(file_system.create_directories(layout->directory));
   ASSIGN_OR_RETURN(LocalCluster cluster, connect(*std::move(layout)));
-  RETURN_IF_ERROR(cluster.start_and_register(cluster.layout_.nodes));
+  RETURN_IF_ERROR(cluster.administrator_->check_certificates());
+  RETURN_IF_ERROR(check_host(cluster.get_runtime(), cluster.layout_, cluster.layout_.nodes));
+  RETURN_IF_ERROR(save_layout(file_system, cluster.layout_));
+  RETURN_IF_ERROR(cluster.start_and_register(std::vector(cluster.layout_.nodes)));
   return cluster;
 }
 
+Status LocalCluster::update_layout(const std::function<Status()>& edit) {
+  const std::string directory = layout_.directory;
+  const FileDescriptor lock(::open(directory.c_str(), O_RDONLY | O_CLOEXEC));
+  if (!lock.is_open() || flock(lock.get(), LOCK_EX) != 0)
+    return make_system_error("lock", directory);
+  FileSystem& file_system = get_runtime().get_file_system();
+  ASSIGN_OR_RETURN(layout_, load_layout(file_system, directory));
+  RETURN_IF_ERROR(edit());
+  return save_layout(file_system, layout_);
+}
+
 Status LocalCluster::start_and_register(const std::vector<NodeLayout>& nodes) {
-  RETURN_IF_ERROR(administrator_->check_certificates());
-  RETURN_IF_ERROR(check_host(get_runtime(), layout_, nodes));
-  RETURN_IF_ERROR(save_layout(get_runtime().get_file_system(), layout_));
   RETURN_IF_ERROR(start_nodes(get_runtime(), layout_, nodes));
   RETURN_IF_ERROR(wait_until_serving(*administrator_, layout_, nodes));
   if (layout_.unregistered_shards.empty()) return {};
-  for (const std::string& name : layout_.unregistered_shards) {
+  const std::vector<std::string> names = layout_.unregistered_shards;
+  for (const std::string& name : names) {
     RETURN_IF_ERROR(administrator_->register_shard(layout_.get_replica_set(name)));
   }
-  layout_.unregistered_shards.clear();
-  return save_layout(get_runtime().get_file_system(), layout_);
+  return update_layout([&] {
+    for (const std::string& name : names) std::erase(layout_.unregistered_shards, name);
+    return Status();
+  });
 }
 
 std::string LocalCluster::describe_nodes() {
@@ -197,7 +214,11 @@ Status LocalCluster::restart_nodes(const std::vector<std::string>& assignments) 
     RETURN_IF_ERROR(layout_.add_setting(assignment));
   }
   RETURN_IF_ERROR(wait_until_ready(get_runtime(), layout_, layout_.nodes));
-  RETURN_IF_ERROR(save_layout(get_runtime().get_file_system(), layout_));
+  RETURN_IF_ERROR(update_layout([&]() -> Status {
+    for (const std::string& assignment : assignments)
+      RETURN_IF_ERROR(layout_.add_setting(assignment));
+    return {};
+  }));
   std::chrono::steady_clock::time_point next_router_time;
   for (const NodeLayout& node : layout_.nodes) {
     if (node.role == Role::router) std::this_thread::sleep_until(next_router_time);
@@ -234,9 +255,15 @@ Status LocalCluster::destroy() {
 }
 
 Result<replication::ReplicaSet> LocalCluster::add_shard(bool should_register) {
-  const std::string name = make_shard_name(layout_.get_replica_sets().size() - 1);
-  ASSIGN_OR_RETURN(const auto members, layout_.add_nodes(make_members(Role::shard, name)));
-  if (should_register) layout_.unregistered_shards.push_back(name);
+  RETURN_IF_ERROR(administrator_->check_certificates());
+  std::string name;
+  std::vector<NodeLayout> members;
+  RETURN_IF_ERROR(update_layout([&]() -> Status {
+    name = make_shard_name(layout_.get_replica_sets().size() - 1);
+    ASSIGN_OR_RETURN(members, layout_.add_nodes(make_members(Role::shard, name)));
+    if (should_register) layout_.unregistered_shards.push_back(name);
+    return check_host(get_runtime(), layout_, members);
+  }));
   RETURN_IF_ERROR(start_and_register(members));
   return layout_.get_replica_set(name);
 }
@@ -246,9 +273,11 @@ Result<NodeLayout> LocalCluster::replace_member(const std::string& name) {
   if (removed.role == Role::router) {
     return make_error(ErrorCode::illegal_operation, "{} is a router, not a member", name);
   }
-  ASSIGN_OR_RETURN(NodeLayout added, find_or_add_replacement(layout_, removed));
-  RETURN_IF_ERROR(check_host(get_runtime(), layout_, {added}));
-  RETURN_IF_ERROR(save_layout(get_runtime().get_file_system(), layout_));
+  NodeLayout added;
+  RETURN_IF_ERROR(update_layout([&]() -> Status {
+    ASSIGN_OR_RETURN(added, find_or_add_replacement(layout_, removed));
+    return check_host(get_runtime(), layout_, {added});
+  }));
   RETURN_IF_ERROR(start_nodes(get_runtime(), layout_, {added}));
 
   const replication::ReplicaSet replica_set = layout_.get_replica_set(removed.set_name);
@@ -258,9 +287,13 @@ Result<NodeLayout> LocalCluster::replace_member(const std::string& name) {
   RETURN_IF_ERROR(administrator_->replace_member(replica_set, name, member));
   RETURN_IF_ERROR(stop_nodes(layout_, {removed}, SIGTERM));
   RETURN_IF_ERROR(get_runtime().get_file_system().remove_path(layout_.get_data_directory(removed)));
-  std::erase_if(layout_.nodes, [&](const NodeLayout& node) { return node.name == name; });
-  std::ranges::find(layout_.nodes, added.name, &NodeLayout::name)->replaced_name.clear();
-  RETURN_IF_ERROR(save_layout(get_runtime().get_file_system(), layout_));
+  RETURN_IF_ERROR(update_layout([&] {
+    std::erase_if(layout_.nodes, [&](const NodeLayout& node) { return node.name == name; });
+    for (NodeLayout& node : layout_.nodes) {
+      if (node.name == added.name) node.replaced_name.clear();
+    }
+    return Status();
+  }));
   return added;
 }
 

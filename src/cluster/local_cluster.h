@@ -56,6 +56,8 @@ class LocalCluster {
 
   static Result<LocalCluster> connect(Layout layout);
   RealRuntime& get_runtime() { return administrator_->get_runtime(); }
+  // Applies `edit` to the stored layout, which another command may have changed, and saves it.
+  Status update_layout(const std::function<Status()>& edit);
   Status start_and_register(const std::vector<NodeLayout>& nodes);
 
   Layout layout_;

@@ -122,16 +122,16 @@ Task<Status> ChangeMerger::fetch_from_source(Context& context, std::uint32_t sou
     if (reply.ok()) {
       co_return accept_reply(services, source, *std::move(reply));
     }
-    if (source.removal_time && is_internal_code(reply.error().code) &&
-        services.runtime.get_monotonic_time() >= removal_deadline) {
+    if (!is_internal_code(reply.error().code)) co_return reply.error();
+    co_await backoff.wait(services.runtime, deadline);
+    const MonotonicTime now = services.runtime.get_monotonic_time();
+    if (source.removal_time && now >= removal_deadline) {
       co_return make_error(ErrorCode::change_stream_history_lost,
                            "shard {} has been removed, and its last changes cannot be read: {}",
                            services.shards.get_shard_name(ShardId{source_id}),
                            reply.error().message);
     }
-    if (!is_internal_code(reply.error().code)) co_return reply.error();
-    co_await backoff.wait(services.runtime, deadline);
-    if (services.runtime.get_monotonic_time() >= deadline) co_return reply.error();
+    if (now >= deadline) co_return reply.error();
   }
 }
 
