@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/bytes.h"
 #include "messages/write_error.h"
 
 namespace waybill::config {
@@ -10,8 +11,11 @@ namespace {
 
 using Operation = CommandRecord::Operation;
 
-// Every change of the cluster record repeats the recorded errors.
+// Every change of the cluster record repeats the recorded errors. Those of the latest commands,
+// whose requests may not have been answered yet, have a higher limit.
 constexpr std::size_t max_error_bytes = 512;
+constexpr std::size_t max_recent_error_bytes = 64 * kibibyte;
+constexpr std::uint64_t recent_command_count = 8;
 
 std::pair<std::uint64_t, std::uint64_t> get_order(const messages::CommandTicket& ticket) {
   return {ticket.term(), ticket.sequence()};
@@ -118,10 +122,19 @@ Result<CommandRecord> find_move_outcome(const Catalog& catalog, CommandRecord re
 void finish_command(ClusterRecord& cluster, CommandRecord& record) {
   cluster.set_finished_command_count(cluster.finished_command_count() + 1);
   record.set_finish_number(cluster.finished_command_count());
-  if (record.error().ByteSizeLong() <= max_error_bytes) return record.clear_operation();
-  messages::WriteError& error = *record.mutable_error();
-  error.set_message(error.message().substr(0, max_error_bytes));
-  error.clear_details();
+  if (record.error().ByteSizeLong() <= max_error_bytes) record.clear_operation();
+}
+
+void truncate_errors(ClusterRecord& cluster) {
+  for (CommandRecord& record : *cluster.mutable_commands()) {
+    const bool is_recent =
+        record.finish_number() + recent_command_count > cluster.finished_command_count();
+    if (record.error().ByteSizeLong() <= (is_recent ? max_recent_error_bytes : max_error_bytes))
+      continue;
+    messages::WriteError& error = *record.mutable_error();
+    error.set_message(error.message().substr(0, max_error_bytes));
+    error.clear_details();
+  }
 }
 
 void remove_old_commands(ClusterRecord& cluster) {
@@ -209,7 +222,9 @@ void add_command_outcomes(const Catalog& catalog, CatalogChange& change) {
       finish_command(cluster, *stored);
     }
   }
-  if (change.has_cluster()) remove_old_commands(*change.mutable_cluster());
+  if (!change.has_cluster()) return;
+  remove_old_commands(*change.mutable_cluster());
+  truncate_errors(*change.mutable_cluster());
 }
 
 }  // namespace waybill::config
