@@ -315,8 +315,8 @@ Task<Status> Log::open_segment() {
                             use_direct_io = options_.use_direct_io]() -> Result<NewFile> {
     // An earlier attempt may have renamed it.
     if (spare) {
-      ASSIGN_OR_RETURN(const bool exists, file_system.path_exists(spare->path));
-      if (exists) RETURN_IF_ERROR(file_system.rename_path(spare->path, path));
+      const Status renamed = file_system.rename_path(spare->path, path);
+      if (!renamed.ok() && renamed.error().code != ErrorCode::not_found) return renamed.error();
     }
     ASSIGN_OR_RETURN(auto file, SynchronousFile::open(file_system, path, use_direct_io));
     RETURN_IF_ERROR(file_system.sync_directory(directory));
