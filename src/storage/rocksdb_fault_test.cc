@@ -7,6 +7,8 @@
 #include <sys/syscall.h>
 #include <sys/uio.h>
 
+#include <thread>
+
 #include "storage/testing/rocksdb_fixture.h"
 
 namespace waybill::storage {
@@ -252,6 +254,9 @@ TEST_F(RocksDbFaultTest, AFailedSwitchToANewManifestKeepsTheCurrentOne) {
       fault = next_fault;
       std::ignore = engine->write(batch);
       end_fault();
+      // It deletes the files that RocksDB takes for obsolete.
+      engine->run_maintenance(false);
+      std::this_thread::sleep_for(50ms);
     }
     const Result<std::unique_ptr<Engine>> engine = open_engine();
     ASSERT_TRUE(engine.ok()) << engine.error().to_string();
