@@ -1,11 +1,13 @@
 #include "shard/shard_server.h"
 
 #include "base/scoped_count.h"
+#include "messages/config_methods.h"
 #include "messages/shard_methods.h"
 #include "shard/administration/incarnations.h"
 #include "shard/administration/key_conversion.h"
 #include "shard/administration/schema_changes.h"
 #include "shard/administration/shard_claim.h"
+#include "shard/administration/user_relay.h"
 #include "shard/execution/document_expiry.h"
 #include "shard/execution/document_writer.h"
 #include "shard/execution/key_prefetch.h"
@@ -51,6 +53,7 @@ class ShardServer::Components final : StateMachine::Listener {
         write_context_{context_,         ownership_check_,  statistics_,
                        document_writer_, mark_inheritance_, server},
         mark_inheritance_(context_, client),
+        user_relay_(context_, client),
         resolver_(context_, ownership_check_, client),
         cleaner_(context_, document_writer_),
         donor_(context_, resolver_),
@@ -126,6 +129,8 @@ class ShardServer::Components final : StateMachine::Listener {
     server.register_handler(methods::check_progress, [this](auto&& request) {
       return check_progress(context_.runtime, replica_, request);
     });
+    server.register_handler(messages::config_methods::list_users,
+                            [this](auto&& request) { return user_relay_.list_users(request); });
     server.register_handler(methods::get_collection_size, [this](auto&& request) {
       return statistics_.get_collection_size(request);
     });
@@ -230,6 +235,7 @@ class ShardServer::Components final : StateMachine::Listener {
   ReadContext read_context_;
   WriteContext write_context_;
   MarkInheritance mark_inheritance_;
+  UserRelay user_relay_;
   MigrationResolver resolver_;
   OrphanCleaner cleaner_;
   Donor donor_;
