@@ -111,8 +111,11 @@ void LocalMember::handle_healthier_follower(const std::string& member_name) {
 
 Task<> LocalMember::run_hand_over(std::shared_ptr<Leadership> leadership,
                                   std::string successor_name) {
-  const Status status = co_await hand_over(std::move(leadership), std::move(successor_name));
+  const Status status = co_await hand_over(leadership, successor_name);
   if (!status.ok()) {
+    if (leadership->is_active()) {
+      consensus_.run_step([&](Core& core) { core.record_failed_transfer(successor_name); });
+    }
     WAYBILL_LOG(context_.runtime, warning, "transfer_failed", "{}", status.error().message);
     co_await sleep_for(context_.runtime, context_.options.election_timeout);
   }

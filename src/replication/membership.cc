@@ -37,6 +37,16 @@ bool is_removed(const ReplicaSet& replica_set, const std::string& name) {
   return std::ranges::count(replica_set.removed_names(), name) > 0;
 }
 
+std::string describe_voter_repair(const ReplicaSet& replica_set) {
+  if (count_voters(replica_set) < expected_voter_count) {
+    return fmt::format("add one with 'replace-member {} --with NAME=HOST:PORT'",
+                       replica_set.name());
+  }
+  const Member& successor = *replica_set.members().rbegin();
+  return fmt::format("finish the replacement with 'replace-member NAME --with {}={}'",
+                     successor.name(), successor.address());
+}
+
 ReplicaSet merge_members(const ReplicaSet& logged, const ReplicaSet& newer) {
   ReplicaSet merged = logged;
   merged.set_version(newer.version());
@@ -55,6 +65,36 @@ ReplicaSet merge_members(const ReplicaSet& logged, const ReplicaSet& newer) {
 std::string encode_first_membership(Runtime& runtime, ReplicaSet members) {
   while (members.id() == 0) members.set_id(runtime.generate_random());
   return members.SerializeAsString();
+}
+
+Status check_member_change(const ReplicaSet& members, const ChangeMembersRequest& request) {
+  const std::string& added_name = request.added().name();
+  const std::string& removed_name = request.removed_name();
+  const Member* existing = find_member(members, added_name);
+  if (existing != nullptr && existing->address() != request.added().address()) {
+    return make_error(ErrorCode::invalid_replica_set_config,
+                      "{} is already a member at {}; a member at a new address needs a new name",
+                      existing->name(), existing->address());
+  }
+  if (!removed_name.empty() && find_member(members, removed_name) == nullptr &&
+      records_removals(members) && !is_removed(members, removed_name)) {
+    return make_error(ErrorCode::node_not_found, "'{}' is not a member of {}", removed_name,
+                      members.name());
+  }
+  const bool adds_voter = request.has_added() && !is_voter(members, added_name);
+  const bool removes_voter = is_voter(members, removed_name);
+  const std::size_t voter_count = count_voters(members);
+  const std::size_t final_count = voter_count + (adds_voter ? 1 : 0) - (removes_voter ? 1 : 0);
+  if (!(adds_voter && final_count > expected_voter_count) &&
+      !(removes_voter && final_count < expected_voter_count)) {
+    return {};
+  }
+  std::string advice =
+      adds_voter ? "name a voter to replace" : "the successor must be a new member";
+  if (voter_count != expected_voter_count) advice = "first " + describe_voter_repair(members);
+  return make_error(ErrorCode::invalid_replica_set_config,
+                    "{} would have {} voters, but needs {}; {}", members.name(), final_count,
+                    expected_voter_count, advice);
 }
 
 Status validate_replica_set(const ReplicaSet& replica_set) {

@@ -3,7 +3,7 @@
 #include <string>
 
 #include "base/result.h"
-#include "replication/replica_set.pb.h"
+#include "replication/administration.pb.h"
 #include "rpc/method.h"
 #include "runtime/runtime.h"
 
@@ -24,6 +24,13 @@ void set_disk_epoch(ReplicaSet& replica_set, const std::string& name, std::uint6
 std::size_t count_voters(const ReplicaSet& replica_set);
 
 bool is_removed(const ReplicaSet& replica_set, const std::string& name);
+// False if removed_names is empty although members have changed.
+inline bool records_removals(const ReplicaSet& replica_set) {
+  return replica_set.version() == 0 || !replica_set.removed_names().empty();
+}
+
+// Returns what an operator must do about a set that does not have expected_voter_count voters.
+std::string describe_voter_repair(const ReplicaSet& replica_set);
 
 // Returns the members and the version of `newer`, with the addresses and disk epochs of `logged`.
 ReplicaSet merge_members(const ReplicaSet& logged, const ReplicaSet& newer);
@@ -37,6 +44,9 @@ inline rpc::Peer to_peer(const Member& member) { return {member.name(), member.a
 // Returns `members` as the payload of a term's first entry. Assigns the set's identifier if no
 // earlier entry has one.
 std::string encode_first_membership(Runtime& runtime, ReplicaSet members);
+
+// Refuses a request that would not leave three voters. Only a set with fewer may grow toward that.
+Status check_member_change(const ReplicaSet& members, const ChangeMembersRequest& request);
 
 // Requires at least one voter, at most max_member_count members, and unique names and addresses.
 Status validate_replica_set(const ReplicaSet& replica_set);

@@ -18,7 +18,13 @@ void Fabric::heal_host(const std::string& host) {
   release_held_segments();
 }
 
+void Fabric::heal_connections(const std::string& source_host, const std::string& destination_host) {
+  blocked_connections_.erase({source_host, destination_host});
+  release_held_segments();
+}
+
 void Fabric::heal_all() {
+  blocked_connections_.clear();
   blocked_links_.clear();
   isolated_hosts_.clear();
   release_held_segments();
@@ -133,6 +139,11 @@ bool Fabric::is_blocked(const Segment& segment) const {
   if (source == nullptr || destination == nullptr) return false;
   if (!destination->has_power || destination->clock.is_frozen()) return true;
   if (source == destination) return false;
+  const auto& [client, server] = segment.connection->ends;
+  if (!blocked_connections_.empty() &&
+      blocked_connections_.contains({client.host->name, server.host->name})) {
+    return true;
+  }
   return isolated_hosts_.contains(source->name) || isolated_hosts_.contains(destination->name) ||
          (!blocked_links_.empty() && blocked_links_.contains({source->name, destination->name}));
 }

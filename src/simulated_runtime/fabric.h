@@ -43,6 +43,12 @@ class Fabric {
   LinkShaper& get_link_shaper() { return link_shaper_; }
   // Blocks one direction.
   void block_link(const std::string& source_host, const std::string& destination_host);
+  // Blocks the connections that `source_host` opens, or has opened, to `destination_host`, as a
+  // firewall rule on a port does. Those that `destination_host` opens still work.
+  void block_connections(const std::string& source_host, const std::string& destination_host) {
+    blocked_connections_.emplace(source_host, destination_host);
+  }
+  void heal_connections(const std::string& source_host, const std::string& destination_host);
   // Blocks both directions between `host` and every other host.
   void isolate_host(const std::string& host) { isolated_hosts_.insert(host); }
   void heal_link(const std::string& source_host, const std::string& destination_host);
@@ -87,6 +93,7 @@ class Fabric {
   Interceptor interceptor_;
   std::map<std::string, Binding> bindings_;
   std::set<std::pair<std::string, std::string>> blocked_links_;
+  std::set<std::pair<std::string, std::string>> blocked_connections_;
   std::set<std::string> isolated_hosts_;
   std::vector<Segment> held_segments_;
   std::uint64_t connection_count_ = 0;

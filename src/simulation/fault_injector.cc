@@ -26,6 +26,7 @@ FaultInjector::FaultInjector(Cluster& cluster, Recorder& recorder, ParameterSour
                        {"isolation", 6, &FaultInjector::isolate_process},
                        {"set_isolation", 8, &FaultInjector::isolate_from_replica_set},
                        {"one_way_partition", 6, &FaultInjector::block_one_direction},
+                       {"blocked_port", 3, &FaultInjector::block_port},
                        {"partition", 3, &FaultInjector::partition_cluster},
                        {"set_separation", 10, &FaultInjector::separate_replica_sets},
                        {"degraded_network", 3, &FaultInjector::degrade_network},

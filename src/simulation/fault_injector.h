@@ -75,6 +75,7 @@ class FaultInjector {
   Task<> isolate_process(Process& target);
   Task<> isolate_from_replica_set(Process& target);
   Task<> block_one_direction(Process& target);
+  Task<> block_port(Process& target);
   Task<> partition_cluster(Process& target);
   Task<> separate_replica_sets(Process& target);
   Task<> degrade_network(Process& target);

@@ -42,6 +42,7 @@ LoadFaults::LoadFaults(Cluster& cluster, Recorder& recorder, LoadGenerator& gene
                        {"read_only_shard", 1, &LoadFaults::hang_every_log},
                        {"blocked_drop", 1, &LoadFaults::block_drop},
                        {"unreachable_primary", 1, &LoadFaults::cut_primary_from_routers},
+                       {"blocked_primary_port", 1, &LoadFaults::block_primary_port},
                        {"disconnected_router", 1, &LoadFaults::cut_router_from_shards}}),
       fault_(faults_.choose_entry(random_)),
       client_(cluster, recorder),
@@ -252,6 +253,15 @@ Task<> LoadFaults::run_drop() {
 
 Task<StallLimits> LoadFaults::cut_primary_from_routers() {
   co_await disconnect_process(*primary_, cluster_.get_members(""));
+  co_return StallLimits{.max_stall = 1s};
+}
+
+Task<StallLimits> LoadFaults::block_primary_port() {
+  for (const Process& process : cluster_.get_processes()) {
+    fabric_.block_connections(process.get_name(), primary_->get_name());
+  }
+  co_await wait_for_fault_duration();
+  fabric_.heal_all();
   co_return StallLimits{.max_stall = 1s};
 }
 

@@ -68,6 +68,7 @@ class LoadFaults {
   Task<StallLimits> block_drop();
   Task<> run_drop();
   Task<StallLimits> cut_primary_from_routers();
+  Task<StallLimits> block_primary_port();
   Task<StallLimits> cut_router_from_shards();
   Task<> hang_jobs(std::vector<Process*> members, std::set<ThreadPool> pools);
   Task<> disconnect_process(Process& process, std::vector<Process*> peers);

@@ -49,6 +49,18 @@ Task<> FaultInjector::block_one_direction(Process& target) {
   return block_links(std::move(links));
 }
 
+// The target's own connections still work, in both directions.
+Task<> FaultInjector::block_port(Process& target) {
+  std::vector<std::string> sources;
+  const double source_probability = random_.choose_value({0.5, 1.0});
+  for (const Process& process : cluster_.get_processes()) {
+    if (random_.draw_boolean(source_probability)) sources.push_back(process.get_name());
+  }
+  for (const std::string& source : sources) fabric_.block_connections(source, target.get_name());
+  co_await wait_for_fault_duration();
+  for (const std::string& source : sources) fabric_.heal_connections(source, target.get_name());
+}
+
 Task<> FaultInjector::partition_cluster(Process& target) {
   std::vector<std::string> near_side;
   std::vector<std::string> far_side;

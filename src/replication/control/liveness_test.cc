@@ -241,6 +241,63 @@ TEST_P(LivenessTest, MemberThatReportedASlowDiskWinsIfNoOtherCan) {
   EXPECT_EQ(set_.find_primary(), slow_member);
 }
 
+TEST_P(LivenessTest, PrimaryWithABlockedPortIsReplacedOnce) {
+  const std::string primary = set_.wait_for_primary();
+  for (const char* name : {"a", "b", "c", "client"}) {
+    get_world().get_fabric().block_connections(name, primary);
+  }
+  EXPECT_LT(measure_failover(primary), 1s);
+  get_world().run_for(10s);
+  EXPECT_EQ(count_elections(), 1);
+}
+
+TEST_P(LivenessTest, PrimaryThatOnlyClientsReachIsReplaced) {
+  const std::string primary = set_.wait_for_primary();
+  for (const std::string& name : set_.list_others(primary)) {
+    get_world().get_fabric().block_connections(name, primary);
+  }
+  EXPECT_LT(measure_failover(primary), 2s);
+  set_.write_commands(1);
+}
+
+TEST_P(LivenessTest, PrimaryThatOneFollowerReachesKeepsItsRole) {
+  const std::string primary = set_.wait_for_primary();
+  get_world().get_fabric().block_connections(set_.list_others(primary)[0], primary);
+  get_world().run_for(10s);
+  EXPECT_EQ(count_elections(), 0);
+}
+
+TEST_P(LivenessTest, WinnerWithABlockedPortYieldsToTheOtherTwo) {
+  writers_.cancel_all();
+  const std::string primary = set_.wait_until_converged();
+  const std::string blocked = set_.list_others(primary)[0];
+  for (const char* name : {"a", "b", "c", "client"}) {
+    get_world().get_fabric().block_connections(name, blocked);
+  }
+  set_.kill_member(primary);
+  ASSERT_TRUE(get_world().run_until(
+      [&] { return set_.get_member(blocked).get_counter("waybill_elections_total") == 1; }));
+  set_.start_member(primary);
+  EXPECT_LT(measure_failover(blocked), 2s);
+  set_.write_commands(1);
+}
+
+TEST_P(LivenessTest, PrimaryThatClientsDoNotReachHandsOverToTheFollowerThatPulls) {
+  simulated_runtime::Fabric& fabric = get_world().get_fabric();
+  for (const std::size_t index : {0, 1}) {
+    const std::string primary = set_.wait_for_primary();
+    const std::vector<std::string> followers = set_.list_others(primary);
+    fabric.block_connections(followers[index], primary);
+    get_world().run_for(1s);
+    fabric.block_connections("client", primary);
+    EXPECT_LT(measure_failover(primary), 1s);
+    EXPECT_EQ(set_.find_primary(), followers[1 - index]);
+    fabric.heal_all();
+    // The members forget their stalls.
+    get_world().run_for(61s);
+  }
+}
+
 INSTANTIATE_TEST_SUITE_P(Seeds, LivenessTest, ::testing::Range<std::uint64_t>(1, 4));
 
 }  // namespace

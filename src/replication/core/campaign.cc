@@ -28,6 +28,7 @@ Duration Core::get_election_delay() const {
 
 bool Core::can_campaign() const {
   if (local_.awaits_registry && is_recovering() && local_.set_id != 0) return false;
+  if (local_.now < unreachable_until_) return false;
   // A halted member cannot serve, but it may have to pass its log to the others.
   return is_voter(members_, get_name()) && !local_.is_installing &&
          (!local_.is_halted || has_refused_outdated_log_);
@@ -46,6 +47,7 @@ VoteReply Core::make_vote_reply(Term term, const std::string& candidate_name) co
 }
 
 VoteReply Core::handle_vote_request(const VoteRequest& request) {
+  unreachable_until_ = MonotonicTime::min();
   // A member with an empty disk may never campaign, and so learn its last epoch only here.
   const std::uint64_t epoch = get_disk_epoch(request.members(), get_name());
   if (disk_.is_trusted_by_operator && epoch > disk_.epoch) observe_disk_epoch(epoch);
@@ -84,9 +86,8 @@ bool Core::accepts_members(const VoteRequest& request) const {
   if (local_.awaits_registry && is_recovering()) return false;
   // An empty member has only its configured list. That is the newer one if it lacks the candidate,
   // and names a member of which the candidate has never heard.
-  const bool has_history = members.version() == 0 || !members.removed_names().empty();
   if (!configuration_.is_configured_list_current || local_.last_entry.index > 0 ||
-      !request.has_members() || !has_history ||
+      !request.has_members() || !records_removals(members) ||
       find_member(logged_members_, request.candidate_name()) != nullptr) {
     return true;
   }

@@ -77,6 +77,8 @@ class Core {
   // Inputs for a follower of `term`; ignored by any other member.
   enum class Failure : std::uint8_t { connection_closed, connection_refused, not_primary };
   void handle_primary_failure(Term term, Failure failure);
+  // A pull has failed with its connection, or has been answered without a fragment.
+  void handle_stream_state(Term term, bool is_connected);
   // A fragment has arrived, and the pull log now equals the primary's through `matched_index`.
   void handle_fragment(Term term, LogIndex matched_index, const PrimaryNotice& notice);
   void handle_commit_index(Term term, LogIndex commit_index);
@@ -89,6 +91,8 @@ class Core {
   // Makes this follower the likely winner of the next election: it campaigns first, and gets every
   // batch at once unless it is slower than the other, so that its log is the longest.
   void set_successor(std::string member_name);
+  // The progress rule then prefers the other follower.
+  void record_failed_transfer(const std::string& member_name);
   // Starts the next quorum exchange, which every later notice carries.
   void start_round();
   // Sends a heartbeat to the follower that is likely to answer first, or to all.
@@ -154,6 +158,7 @@ class Core {
   Follower* find_follower_of(Term term);
   void advance_follower(Follower& follower);
   void observe_notice(Follower& follower, const PrimaryNotice& notice);
+  void measure_stream_silence(Follower& follower, const Heartbeat& heartbeat) const;
   void suspect_primary();
   void send_report(const Follower& follower);
   LogIndex get_acknowledged_index(const Follower& follower) const;
@@ -179,6 +184,7 @@ class Core {
   void update_followers(Primary& primary);
   void record_activity(Primary& primary) const;
   FollowerProgress* record_report(const FollowerReport& report);
+  void record_stream_state(FollowerProgress& follower, const FollowerReport& report) const;
   void record_acknowledgements(Primary& primary, FollowerProgress& follower,
                                const FollowerReport& report);
   void advance_primary(Primary& primary);
@@ -209,6 +215,9 @@ class Core {
   MonotonicTime contact_deadline_;
   // The next request for pre-votes.
   MonotonicTime campaign_time_ = no_deadline;
+  // After its followers could not connect to it, this member would win again with the longest log.
+  // It does not campaign until then, or until a peer's request arrives.
+  MonotonicTime unreachable_until_ = MonotonicTime::min();
   Duration election_jitter_{};
   std::optional<PreVote> pre_vote_;
   // In this term, a candidate's log was shorter than this member's.

@@ -23,6 +23,8 @@ void Core::handle_heartbeat(const Heartbeat& heartbeat) {
   if (term == get_term() && std::holds_alternative<Candidate>(role_)) become_follower();
   Follower* follower = find_follower_of(term);
   if (follower == nullptr) return;
+  unreachable_until_ = MonotonicTime::min();
+  measure_stream_silence(*follower, heartbeat);
   if (follower->primary_name.empty()) {
     const Member* member = find_member(members_, heartbeat.primary_name());
     follower->primary_name = heartbeat.primary_name();
@@ -56,12 +58,26 @@ void Core::handle_heartbeat(const Heartbeat& heartbeat) {
   observe_notice(*follower, heartbeat.notice());
 }
 
+// Only the time in which heartbeats do arrive counts, so that neither a partition nor a congested
+// link does. Pulls that wait for this member's disk are not open.
+void Core::measure_stream_silence(Follower& follower, const Heartbeat& heartbeat) const {
+  const MonotonicTime previous_time = std::exchange(follower.heartbeat_time, local_.now);
+  if (follower.primary_name.empty() || follower.matched_index >= heartbeat.last_index() ||
+      get_acknowledged_index(follower) < follower.matched_index) {
+    return;
+  }
+  follower.stream_silence +=
+      std::min(local_.now - previous_time, configuration_.heartbeat_interval);
+}
+
 void Core::handle_fragment(Term term, LogIndex matched_index, const PrimaryNotice& notice) {
   Follower* follower = find_follower_of(term);
   if (follower == nullptr) return;
   // On a congested link, heartbeats may queue behind the fragments.
   set_contact_deadline(std::max(contact_deadline_, local_.now + follower->timeout));
   follower->matched_index = std::max(follower->matched_index, matched_index);
+  follower->stream_silence = {};
+  follower->is_stream_disconnected = false;
   observe_notice(*follower, notice);
 }
 
@@ -129,6 +145,8 @@ FollowerReport Core::make_report() const {
   if (follower == nullptr) return report;
   report.set_durable_index(get_acknowledged_index(*follower));
   report.set_round(follower->round);
+  report.set_stream_silence_ns(follower->stream_silence.count());
+  report.set_is_stream_disconnected(follower->is_stream_disconnected);
   if (is_hard_state_durable_) report.set_witnessed_index(follower->witnessed_index);
   if (follower->last_complaint_time >= local_.now - 2 * configuration_.election_timeout) {
     report.set_client_cut_ns(
@@ -152,6 +170,13 @@ void Core::suspect_primary() {
   if (contact_deadline_ <= deadline) return;
   set_contact_deadline(deadline);
   send_report(*follower);
+}
+
+void Core::handle_stream_state(Term term, bool is_connected) {
+  Follower* follower = find_follower_of(term);
+  if (follower == nullptr) return;
+  follower->is_stream_disconnected = !is_connected;
+  if (is_connected) follower->stream_silence = {};
 }
 
 void Core::handle_primary_failure(Term term, Failure failure) {

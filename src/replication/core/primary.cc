@@ -11,6 +11,8 @@ namespace {
 constexpr int round_trip_decay_divisor = 8;
 // Of two equally fast followers, one loses this many times in a row with a probability of 1/256.
 constexpr int max_successor_loss_count = 8;
+// In election timeouts: enough for the other members to elect one of themselves.
+constexpr int unreachable_timeout_factor = 10;
 
 // Returns the highest value that a majority of the voters has reached. The primary is a voter with
 // `own_value`; each voting follower has its `field`.
@@ -173,9 +175,14 @@ FollowerProgress* Core::record_report(const FollowerReport& report) {
     follower->complaint_time = local_.now;
   follower->silent_since = no_deadline;
   if (follower->client_cut > Duration::zero()) record_activity(*primary);
-  // A member that recovers through a unanimous election needs only this primary to do so.
-  if (!follower->is_recovering || (follower->admission.index() == primary->first_index &&
-                                   follower->admission.process_id() == report.process_id())) {
+  record_stream_state(*follower, report);
+  if (follower->is_disconnected) {
+    // It has already been of no help for longer than the quorum's timeout.
+    follower->unsupportive_since = local_.now - 2 * configuration_.election_timeout;
+    // A member that recovers through a unanimous election needs only this primary to do so.
+  } else if (!follower->is_recovering ||
+             (follower->admission.index() == primary->first_index &&
+              follower->admission.process_id() == report.process_id())) {
     follower->unsupportive_since = no_deadline;
   }
   if (follower->is_recovering) {
@@ -188,6 +195,23 @@ FollowerProgress* Core::record_report(const FollowerReport& report) {
   advance_primary(*primary);
   if (follower->client_cut > Duration::zero()) apply_progress_rule(*primary);
   return follower;
+}
+
+// Heartbeats use this member's own connections, so they succeed while its port is blocked. A silent
+// stream alone may be a slow link or disk. It takes a failed connection, or routers' complaints
+// while no request at all arrives, to show that this member is unreachable.
+void Core::record_stream_state(FollowerProgress& follower, const FollowerReport& report) const {
+  const Duration timeout = configuration_.election_timeout;
+  const Duration silence = Duration(report.stream_silence_ns()) - follower.round_trip;
+  follower.is_stream_silent = silence >= timeout;
+  follower.is_disconnected = follower.is_stream_silent &&
+                             ((report.is_stream_disconnected() && silence >= 2 * timeout) ||
+                              (is_cut_off() && local_.now - local_.request_time >= 2 * timeout));
+}
+
+void Core::record_failed_transfer(const std::string& member_name) {
+  FollowerProgress* follower = find_follower(get_primary_role(), member_name);
+  if (follower != nullptr) follower->transfer_failure_time = local_.now;
 }
 
 void Core::set_successor(std::string member_name) {
@@ -331,6 +355,13 @@ void Core::tick_primary(Primary& primary) {
   if (local_.now >= get_quorum_deadline(primary)) {
     WAYBILL_PROBE(effects_, "primary_lost_quorum");
     write_log(LogLevel::warning, "quorum_lost", "term={}", get_term());
+    if (std::ranges::any_of(primary.followers, &FollowerProgress::is_disconnected)) {
+      WAYBILL_PROBE(effects_, "unreachable_primary_stepped_down");
+      write_log(LogLevel::warning, "primary_unreachable",
+                "the followers answer heartbeats, but cannot connect to this member");
+      unreachable_until_ =
+          local_.now + unreachable_timeout_factor * configuration_.election_timeout;
+    }
     return become_follower();
   }
   if (local_.now < primary.heartbeat_time) return;
@@ -346,12 +377,17 @@ void Core::tick_primary(Primary& primary) {
 void Core::apply_progress_rule(const Primary& primary) {
   const Duration stall = get_stall();
   if (stall < configuration_.election_timeout) return;
+  // A follower that cannot pull has no stall of its own.
+  const auto get_rank = [](const FollowerProgress& follower) {
+    return std::tuple(follower.is_stream_silent, follower.transfer_failure_time,
+                      follower.peak_stall);
+  };
   const FollowerProgress* healthiest = nullptr;
   for (const FollowerProgress& follower : primary.followers) {
     const bool is_reachable = !is_cut_off() || follower.client_cut > Duration::zero();
     if (follower.is_voter && is_available(follower) && is_reachable &&
         is_healthier(follower.peak_stall, stall) &&
-        (healthiest == nullptr || follower.peak_stall < healthiest->peak_stall)) {
+        (healthiest == nullptr || get_rank(follower) < get_rank(*healthiest))) {
       healthiest = &follower;
     }
   }

@@ -25,6 +25,10 @@ struct Follower {
   Duration timeout{};
   // Failed calls to the primary since contact_time.
   int failure_count = 0;
+  MonotonicTime heartbeat_time;
+  // See FollowerReport.
+  Duration stream_silence{};
+  bool is_stream_disconnected = false;
   // The log that is being pulled into equals the primary's through this index.
   LogIndex matched_index = 0;
   LogIndex primary_commit_index = 0;
@@ -66,6 +70,12 @@ struct FollowerProgress {
   Duration client_cut{};
   // When client_cut last changed.
   MonotonicTime complaint_time;
+  // FollowerReport::stream_silence_ns exceeds the election timeout and the round trip.
+  bool is_stream_silent = false;
+  // It answers heartbeats, but cannot connect to this member, and so helps no commit.
+  bool is_disconnected = false;
+  // When a hand-over to it last failed.
+  MonotonicTime transfer_failure_time = MonotonicTime::min();
   // The longest round trip of the recent heartbeats, which decays from round_trip_time on.
   Duration round_trip{};
   MonotonicTime round_trip_time;

@@ -71,12 +71,16 @@ Task<> EntryReceiver::run_pulls(TaskGroup& session_tasks, bool is_first) {
       WAYBILL_LOG(context_.runtime, debug, "pull_failed", "{}", reply.error().to_string());
       has_failed_ = true;
       end_session();
+      if (reply.error().code == ErrorCode::unavailable) {
+        consensus_.run_step([&](Core& core) { core.handle_stream_state(term_, false); });
+      }
       co_return consensus_.handle_primary_error(term_, reply.error());
     }
     has_received_fragment_ = true;
     clock_offset_ns =
         reply->send_time_ns() - context_.runtime.get_monotonic_time().time_since_epoch().count();
     if (reply->is_log_trimmed()) {
+      consensus_.run_step([&](Core& core) { core.handle_stream_state(term_, true); });
       rebuild_.start(primary_);
       co_return;
     }
