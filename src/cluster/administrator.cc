@@ -14,6 +14,7 @@ namespace {
 
 constexpr Duration operation_timeout = 30s;
 constexpr Duration progress_interval = 5s;
+constexpr Duration poll_interval = 100ms;
 
 Result<rpc::Peer> find_peer(const replication::ReplicaSet& replica_set, const std::string& name) {
   const replication::Member* member = replication::find_member(replica_set, name);
@@ -21,6 +22,8 @@ Result<rpc::Peer> find_peer(const replication::ReplicaSet& replica_set, const st
   return make_error(ErrorCode::node_not_found, "'{}' is not a member of {}", name,
                     replica_set.name());
 }
+
+Task<> pause_polling(Runtime& runtime) { co_await sleep_for(runtime, poll_interval); }
 
 template <typename T>
 Status discard_value(Result<T> result) {
@@ -45,6 +48,42 @@ Status check_failure_domain(std::vector<node::MemberReport> members,
                     "{} and {} would both be in the failure domain {}, whose loss would stop {}; "
                     "choose another host, or pass --allow-shared-domain",
                     added.peer.name, neighbour->peer.name, domain, neighbour->set_name);
+}
+
+std::vector<std::string> list_problems(const std::vector<node::MemberReport>& reports) {
+  std::vector<std::string> problems;
+  for (node::Problem& problem : node::find_problems(reports, nullptr)) {
+    problems.push_back(std::move(problem.message));
+  }
+  return problems;
+}
+
+void print_copy_progress(const replication::MemberStatus& status) {
+  if (status.rebuild_total_bytes() == 0) return;
+  fmt::print(stderr, "{} has copied {} of {} MiB\n", status.name(),
+             status.rebuild_copied_bytes() / mebibyte, status.rebuild_total_bytes() / mebibyte);
+}
+
+bool is_primary(const node::MemberReport& report) {
+  return report.status.ok() && report.status->state() == "primary";
+}
+
+// A member that is not recovering votes anyway. Its trust only accepts a loss that markers prove.
+Status check_trust_needed(const std::vector<node::MemberReport>& reports, const std::string& name) {
+  std::vector<std::string> recovering_names;
+  for (const node::MemberReport& report : reports) {
+    if (!report.status.ok()) continue;
+    const replication::MemberStatus& status = *report.status;
+    if (is_primary(report) || status.lost_index() > 0) return {};
+    if (report.peer.name == name && (status.is_recovering() || status.is_trusted_by_operator())) {
+      return {};
+    }
+    if (status.is_recovering()) recovering_names.push_back(report.peer.name);
+  }
+  return make_error(ErrorCode::illegal_operation,
+                    "{} is not recovering, so trust-disk would have no effect on it{}{}", name,
+                    recovering_names.empty() ? "" : "; the recovering members are ",
+                    fmt::join(recovering_names, ", "));
 }
 
 }  // namespace
@@ -112,13 +151,35 @@ Result<replication::ReplicaSet> Administrator::find_replica_set(const std::strin
                     name);
 }
 
+Result<messages::ListShardsReply> Administrator::list_current_shards() {
+  messages::ListShardsRequest request;
+  request.set_is_linearizable(true);
+  return runtime_.run_task(observer_.get_config_client().call_primary_idempotent(
+      messages::config_methods::list_shards, request,
+      runtime_.get_deadline_after(operation_timeout)));
+}
+
 Status Administrator::register_shard(const replication::ReplicaSet& shard, bool accepts_data_loss) {
-  messages::ListShardsRequest list_request;
-  list_request.set_is_linearizable(true);
-  ASSIGN_OR_RETURN(const messages::ListShardsReply list,
-                   runtime_.run_task(observer_.get_config_client().call_primary_idempotent(
-                       messages::config_methods::list_shards, list_request,
-                       runtime_.get_deadline_after(operation_timeout))));
+  ASSIGN_OR_RETURN(const messages::ListShardsReply list, list_current_shards());
+  return send_registration(shard, list, accepts_data_loss);
+}
+
+Status Administrator::update_registration(const replication::ReplicaSet& shard) {
+  const auto is_listed = [&](const messages::ListShardsReply& list) {
+    return std::ranges::count(list.shards(), shard.name(), &messages::ShardRecord::name) > 0;
+  };
+  ASSIGN_OR_RETURN(const messages::ListShardsReply list, list_current_shards());
+  if (!is_listed(list)) return {};
+  Status status = send_registration(shard, list, false);
+  if (status.ok()) return status;
+  // The config service refuses the request if the listed shard has been removed since.
+  const Result<messages::ListShardsReply> later_list = list_current_shards();
+  return later_list.ok() && !is_listed(*later_list) ? Status() : status;
+}
+
+Status Administrator::send_registration(const replication::ReplicaSet& shard,
+                                        const messages::ListShardsReply& list,
+                                        bool accepts_data_loss) {
   messages::AddShardRequest request;
   request.set_min_shard_id(messages::get_min_shard_id(list, shard.name()));
   request.set_accepts_data_loss(accepts_data_loss);
@@ -130,10 +191,7 @@ Status Administrator::register_shard(const replication::ReplicaSet& shard, bool 
       runtime_.run_task(command.call_primary(runtime_.get_deadline_after(operation_timeout)));
   if (added.ok()) return {};
   if (added.error().code != ErrorCode::timeout) return added.error();
-  std::vector<std::string> problems;
-  for (node::Problem& problem : node::find_problems(query_members({shard}), nullptr)) {
-    problems.push_back(std::move(problem.message));
-  }
+  const std::vector<std::string> problems = list_problems(query_members({shard}));
   if (problems.empty()) return added.error();
   return make_error(ErrorCode::timeout, "{}{}", fmt::join(problems, "\n  "),
                     accepts_data_loss ? "\nTo discard the shard's former data, stop its members, "
@@ -145,9 +203,53 @@ Status Administrator::register_shard(const replication::ReplicaSet& shard, bool 
 Status Administrator::trust_disk(const replication::ReplicaSet& replica_set,
                                  const std::string& member_name) {
   ASSIGN_OR_RETURN(const rpc::Peer member, find_peer(replica_set, member_name));
-  return discard_value(
+  const std::vector<node::MemberReport> reports = query_members({replica_set});
+  RETURN_IF_ERROR(std::ranges::find(reports, member, &node::MemberReport::peer)->status);
+  RETURN_IF_ERROR(check_trust_needed(reports, member_name));
+  RETURN_IF_ERROR(
       runtime_.run_task(client_.call(replication::trust_disk_method, member, replication::Empty(),
                                      runtime_.get_deadline_after(operation_timeout))));
+  return wait_for_election(replica_set);
+}
+
+Status Administrator::wait_for_election(const replication::ReplicaSet& replica_set) {
+  const MonotonicTime deadline = runtime_.get_deadline_after(operation_timeout);
+  while (true) {
+    const std::vector<node::MemberReport> reports = query_members({replica_set});
+    if (std::ranges::any_of(reports, is_primary)) return {};
+    const auto is_running = [](const auto& report) { return report.status.ok(); };
+    const auto can_vote = [](const auto& report) {
+      return report.status.ok() && !report.status->is_recovering();
+    };
+    const std::string problems = fmt::to_string(fmt::join(list_problems(reports), "\n  "));
+    if (!std::ranges::all_of(reports, is_running) &&
+        2 * std::ranges::count_if(reports, can_vote) <= std::ssize(reports)) {
+      fmt::print(stderr, "An election needs another member to start or be trusted: {}\n", problems);
+      return {};
+    }
+    if (runtime_.get_monotonic_time() >= deadline) {
+      return make_error(ErrorCode::timeout, "the disk is trusted, but {}", problems);
+    }
+    runtime_.run_task(pause_polling(runtime_));
+  }
+}
+
+Result<node::MemberReport> Administrator::query_successor(
+    const replication::ReplicaSet& replica_set, const replication::Member& added) {
+  replication::ReplicaSet added_set;
+  added_set.set_name(replica_set.name());
+  *added_set.add_members() = added;
+  node::MemberReport report = query_members({added_set}).front();
+  if (!report.status.ok()) {
+    return make_error(ErrorCode::unavailable, "the new member {} must be running at {}: {}",
+                      added.name(), added.address(), report.status.error().message);
+  }
+  const std::uint64_t id = report.status->replica_set().id();
+  if (id == 0 || id == replica_set.id()) return report;
+  return make_error(ErrorCode::invalid_replica_set_config,
+                    "{} holds the data of a set with id={:016x}, but {} has id={:016x}; start it "
+                    "with an empty data directory",
+                    added.name(), id, replica_set.name(), replica_set.id());
 }
 
 Status Administrator::step_down(const replication::ReplicaSet& replica_set) {
@@ -160,31 +262,30 @@ Status Administrator::step_down(const replication::ReplicaSet& replica_set) {
 Status Administrator::replace_member(const replication::ReplicaSet& replica_set,
                                      const std::string& removed_name,
                                      const replication::Member& added, bool allows_shared_domain) {
-  // After an interruption the set may have finished, while the config service has yet to learn it.
-  if (!replication::is_voter(replica_set, added.name())) {
-    RETURN_IF_ERROR(find_peer(replica_set, removed_name));
-  }
-  replication::ReplicaSet added_set;
-  *added_set.add_members() = added;
-  if (!allows_shared_domain) {
-    RETURN_IF_ERROR(check_failure_domain(query_members({replica_set}), removed_name,
-                                         query_members({added_set}).front()));
-  }
+  replication::ReplicaSetClient members(runtime_, client_, replica_set);
+  ASSIGN_OR_RETURN(const replication::LogTimeReply log,
+                   runtime_.run_task(members.call_primary_idempotent(
+                       replication::get_log_time_method, replication::Empty(),
+                       runtime_.get_deadline_after(operation_timeout))));
+  const replication::ReplicaSet& current_set = log.replica_set();
   replication::ChangeMembersRequest request;
   *request.mutable_added() = added;
-  request.set_removed_name(removed_name);
+  if (removed_name != current_set.name()) request.set_removed_name(removed_name);
   request.set_timeout_ms(to_milliseconds(progress_interval));
-  replication::ReplicaSetClient members(runtime_, client_, replica_set);
-  while (true) {
-    const node::MemberReport report = query_members({added_set}).front();
-    if (!report.status.ok()) {
-      return make_error(ErrorCode::unavailable, "the new member {} must be running at {}: {}",
-                        added.name(), added.address(), report.status.error().message);
+  // A primary of protocol version 2 does not check this.
+  RETURN_IF_ERROR(replication::check_member_change(current_set, request));
+  // A promoted successor may have died, and must not prevent the removal of the fourth voter.
+  const bool is_promoted = replication::is_voter(current_set, added.name());
+  if (!is_promoted) {
+    ASSIGN_OR_RETURN(const node::MemberReport report, query_successor(current_set, added));
+    if (!allows_shared_domain) {
+      RETURN_IF_ERROR(check_failure_domain(query_members({current_set}), removed_name, report));
     }
-    if (report.status->rebuild_total_bytes() > 0) {
-      fmt::print(stderr, "{} has copied {} of {} MiB\n", added.name(),
-                 report.status->rebuild_copied_bytes() / mebibyte,
-                 report.status->rebuild_total_bytes() / mebibyte);
+  }
+  while (true) {
+    if (!is_promoted) {
+      ASSIGN_OR_RETURN(const node::MemberReport report, query_successor(current_set, added));
+      print_copy_progress(*report.status);
     }
     const MonotonicTime deadline = runtime_.get_deadline_after(operation_timeout);
     auto changed = runtime_.run_task(
@@ -194,7 +295,7 @@ Status Administrator::replace_member(const replication::ReplicaSet& replica_set,
                                 runtime_.get_monotonic_time() < deadline;
     if (is_in_progress) continue;
     RETURN_IF_ERROR(changed);
-    return changed->name() == node::config_set_name ? Status() : register_shard(*changed);
+    return changed->name() == node::config_set_name ? Status() : update_registration(*changed);
   }
 }
 

@@ -36,17 +36,30 @@ class Administrator {
 
   // See AddShardRequest for `accepts_data_loss`.
   Status register_shard(const replication::ReplicaSet& shard, bool accepts_data_loss = false);
-  // `member_name` is a member of `replica_set`.
+  // `member_name` is a member of `replica_set`. Refuses a member on which it would have no effect,
+  // and waits for the election if enough members can then vote.
   Status trust_disk(const replication::ReplicaSet& replica_set, const std::string& member_name);
   // Makes the set's primary hand its leadership to a follower.
   Status step_down(const replication::ReplicaSet& replica_set);
   // Adds the running member `added`, waits until it has caught up, and removes `removed_name`.
   // Unless `allows_shared_domain`, refuses a member in the failure domain of one that remains.
+  // If `removed_name` is the name of the set, which must lack a voter, it removes no member.
   Status replace_member(const replication::ReplicaSet& replica_set, const std::string& removed_name,
                         const replication::Member& added, bool allows_shared_domain = false);
 
  private:
   explicit Administrator(const node::Settings& settings);
+
+  Result<messages::ListShardsReply> list_current_shards();
+  // Tells the config service the members of `shard`. Never registers one that it does not list.
+  Status update_registration(const replication::ReplicaSet& shard);
+  // `list` is from the start of the command.
+  Status send_registration(const replication::ReplicaSet& shard,
+                           const messages::ListShardsReply& list, bool accepts_data_loss);
+  Status wait_for_election(const replication::ReplicaSet& replica_set);
+  // Fails unless `added` runs as a member of `replica_set`, or with an empty disk for it.
+  Result<node::MemberReport> query_successor(const replication::ReplicaSet& replica_set,
+                                             const replication::Member& added);
 
   node::Settings settings_;
   RealRuntime runtime_;

@@ -15,7 +15,9 @@ constexpr Duration handshake_time_per_set = 30ms;
 
 ClusterObserver::ClusterObserver(Runtime& runtime, rpc::Client& client,
                                  replication::ReplicaSet config_set)
-    : runtime_(runtime), client_(client), config_client_(runtime, client, std::move(config_set)) {}
+    : runtime_(runtime), client_(client), config_client_(runtime, client, std::move(config_set)) {
+  config_client_.follow_members();
+}
 
 Task<Result<messages::ListShardsReply>> ClusterObserver::list_shards() {
   const messages::ListShardsRequest request;

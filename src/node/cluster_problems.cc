@@ -6,6 +6,7 @@
 #include <set>
 
 #include "node/settings.h"
+#include "replication/membership.h"
 
 namespace waybill::node {
 namespace {
@@ -28,6 +29,16 @@ std::string describe_state(const MemberReport& report) {
                      waiting_for.empty() ? "" : ", waiting for " + waiting_for);
 }
 
+// A fourth voter is normal for a moment during a replacement.
+void check_voter_count(const replication::ReplicaSet& replica_set, std::vector<Problem>& problems) {
+  const std::size_t voter_count = replication::count_voters(replica_set);
+  if (voter_count == replication::expected_voter_count) return;
+  problems.push_back({voter_count < replication::expected_voter_count,
+                      fmt::format("{} has {} voters, but needs {}; {}", replica_set.name(),
+                                  voter_count, replication::expected_voter_count,
+                                  replication::describe_voter_repair(replica_set))});
+}
+
 // `expected_id` is absent without a catalog, and zero in a format 1 record.
 void check_set(Reports members, std::optional<std::uint64_t> expected_id,
                std::vector<Problem>& problems) {
@@ -46,6 +57,7 @@ void check_set(Reports members, std::optional<std::uint64_t> expected_id,
                                           "replica set' in operations.md",
                                           set_name, id, *expected_id)});
   }
+  if (primary != members.end()) check_voter_count(primary->status->replica_set(), problems);
   for (const MemberReport& member : members) {
     if (member.status.ok() && !member.status->damage().empty()) {
       problems.push_back({true, fmt::format("{} has damaged data: {}", member.peer.name,

@@ -21,6 +21,8 @@ class ClusterProblemsTest : public testing::Test {
       for (int index = 0; index < 3; ++index) {
         replication::MemberStatus status;
         status.mutable_replica_set()->set_id(1);
+        status.mutable_replica_set()->set_name(set_name);
+        for (int count = 0; count < 3; ++count) status.mutable_replica_set()->add_members();
         status.set_state(index == 0 ? "primary" : "follower");
         reports_.push_back({set_name,
                             {fmt::format("{}-{}", set_name, index), fmt::format("host{}:1", index)},
@@ -47,6 +49,13 @@ TEST_F(ClusterProblemsTest, LostFollowerIsWarningAndLostPrimaryIsCritical) {
 TEST_F(ClusterProblemsTest, DamageIsCriticalEvenOnPrimary) {
   reports_[3].status->set_damage("checksum mismatch");
   EXPECT_THAT(find(), ElementsAre(FieldsAre(true, HasSubstr("checksum mismatch"))));
+}
+
+TEST_F(ClusterProblemsTest, SetWithOtherThanThreeVotersIsReported) {
+  reports_[0].status->mutable_replica_set()->add_members();
+  reports_[3].status->mutable_replica_set()->mutable_members(2)->set_is_learner(true);
+  EXPECT_THAT(find(), ElementsAre(FieldsAre(true, HasSubstr("shard0 has 2 voters")),
+                                  FieldsAre(false, HasSubstr("config has 4 voters"))));
 }
 
 TEST_F(ClusterProblemsTest, ShardOutsideTheCatalogIsIgnored) {

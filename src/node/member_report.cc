@@ -16,6 +16,11 @@ Task<MemberReport> query_member(rpc::Client& client, std::string set_name, rpc::
                                 MonotonicTime deadline) {
   const replication::Empty request;
   auto status = co_await client.call(replication::get_status_method, peer, request, deadline);
+  if (status.ok() && (status->name() != peer.name || status->replica_set().name() != set_name)) {
+    status =
+        make_error(ErrorCode::wrong_peer, "the node at {} is {} of {}, not {} of {}", peer.address,
+                   status->name(), status->replica_set().name(), peer.name, set_name);
+  }
   MemberReport report{std::move(set_name), std::move(peer), std::move(status)};
   if (!report.status.ok()) co_return report;
   auto node = co_await client.call(messages::get_node_status_method, report.peer, {}, deadline);

@@ -52,10 +52,23 @@ Task<Result<Empty>> serve_set_successor(LocalMember& member, const TransferReque
   co_return Empty();
 }
 
+Task<FindPrimaryReply> wait_for_members(LocalMember& member, const FindPrimaryRequest& request) {
+  Consensus& consensus = member.get_consensus();
+  const MonotonicTime deadline = member.get_context().runtime.get_deadline_after(
+      std::min<Duration>(request.wait_ms() * 1ms, membership_poll_duration));
+  bool is_notified = true;
+  while (is_notified &&
+         consensus.describe_primary().replica_set().version() <= request.known_version()) {
+    is_notified = co_await consensus.get_members_condition().wait(deadline);
+  }
+  co_return consensus.describe_primary();
+}
+
 Task<Result<FindPrimaryReply>> serve_find_primary(LocalMember& member,
                                                   const FindPrimaryRequest& request) {
   const MemberContext& context = member.get_context();
   Consensus& consensus = member.get_consensus();
+  if (request.has_known_version()) co_return co_await wait_for_members(member, request);
   if (const auto& leadership = member.get_leadership()) leadership->record_request();
   if (context.is_started) {
     const bool is_primary_silent =

@@ -160,24 +160,69 @@ TEST_F(MembershipTest, AbsentLearnerDoesNotAffectWritesAndCanBeReplaced) {
   set_.kill_member(removed);
   EXPECT_EQ(change_members("d", removed).error().code, ErrorCode::timeout);
   set_.write_commands(3);
-  ASSERT_TRUE(change_members("", "d").ok());
   set_.start_member("e");
+  EXPECT_EQ(change_members("e", "d").error().code, ErrorCode::invalid_replica_set_config);
   EXPECT_EQ(change_members("e", removed)->members_size(), 3);
 }
 
-TEST_F(MembershipTest, RemovalThatWouldLeaveNoLiveQuorumWaits) {
+TEST_F(MembershipTest, LiveMemberIsNotRemovedWithoutASuccessor) {
   const std::vector<std::string> followers = set_.list_others(primary_);
   set_.kill_member(followers[0]);
   set_.write_commands(1);
-  EXPECT_EQ(change_members("", followers[1]).error().code, ErrorCode::timeout);
+  EXPECT_EQ(change_members("", followers[1]).error().code, ErrorCode::invalid_replica_set_config);
+  EXPECT_EQ(change_members("e", followers[1]).error().code, ErrorCode::timeout);
+  EXPECT_TRUE(is_voter(set_.get_replica(primary_).get_replica_set(), followers[1]));
   set_.write_commands(1);
 }
 
 TEST_F(MembershipTest, InvalidChangesAreRefused) {
   EXPECT_EQ(change_members("b", "b").error().code, ErrorCode::invalid_replica_set_config);
   set_.start_member("d");
-  ASSERT_TRUE(change_members("d", "").ok());
-  EXPECT_EQ(change_members("e", "").error().code, ErrorCode::invalid_replica_set_config);
+  EXPECT_EQ(change_members("d", "").error().code, ErrorCode::invalid_replica_set_config);
+  EXPECT_EQ(change_members("a", "b").error().code, ErrorCode::invalid_replica_set_config);
+  EXPECT_EQ(change_members("a", "x").error().code, ErrorCode::node_not_found);
+  EXPECT_EQ(set_.get_replica(primary_).get_replica_set().version(), 0);
+  ASSERT_TRUE(change_members("d", "c").ok());
+  EXPECT_EQ(change_members("d", "b").error().code, ErrorCode::invalid_replica_set_config);
+  EXPECT_EQ(change_members("d", "c")->version(), 3);
+}
+
+TEST_F(MembershipTest, LearnerThatAnswersIsNotRemovedForAnother) {
+  const std::string removed = set_.list_others(primary_)[0];
+  set_.start_member("d");
+  set_.get_world().run_for(1s);
+  set_.get_world().get_host("d").hung_pools = {ThreadPool::log};
+  EXPECT_EQ(change_members("d", removed).error().code, ErrorCode::timeout);
+  set_.start_member("e");
+  EXPECT_EQ(change_members("e", removed).error().code, ErrorCode::invalid_replica_set_config);
+  set_.kill_member("d");
+  EXPECT_EQ(count_voters(*change_members("e", removed)), 3);
+}
+
+TEST(SmallSetTest, SetWithTwoVotersGrowsToThree) {
+  TestSet set;
+  for (const char* name : {"a", "b", "c"}) set.kill_member(name);
+  set.get_options().initial_set.mutable_members()->RemoveLast();
+  for (const char* name : {"a", "b", "c"}) set.start_member(name);
+  const std::string primary = set.wait_for_primary();
+  ChangeMembersRequest request;
+  *request.mutable_added() = make_member("c");
+  request.set_timeout_ms(3000);
+  EXPECT_EQ(count_voters(*set.call_member(primary, change_members_method, request)), 3);
+}
+
+TEST_F(MembershipTest, ClientWithoutCallsFollowsTheReplacementOfEveryMember) {
+  auto& runtime = set_.get_client_runtime();
+  rpc::Client rpc_client(runtime, {"cluster", "idle", ""});
+  ReplicaSetClient client(runtime, rpc_client, set_.get_options().initial_set);
+  client.follow_members();
+  for (const auto& [added, removed] : {std::pair("d", "a"), {"e", "b"}, {"f", "c"}}) {
+    set_.start_member(added);
+    ASSERT_TRUE(change_members(added, removed).ok());
+    set_.kill_member(removed);
+    set_.get_world().run_for(1s);
+  }
+  EXPECT_EQ(client.get_replica_set().version(), 9);
 }
 
 }  // namespace

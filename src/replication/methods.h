@@ -1,5 +1,6 @@
 #pragma once
 
+#include "base/time.h"
 #include "replication/administration.pb.h"
 #include "rpc/method.h"
 
@@ -11,6 +12,8 @@ inline constexpr rpc::Method<Empty, MemberStatus> get_status_method{100};
 // inherit a backlog of requests.
 inline constexpr rpc::Method<FindPrimaryRequest, FindPrimaryReply> find_primary_method{
     101, WorkClass::control};
+// The longest delay of a FindPrimaryRequest with known_version.
+inline constexpr Duration membership_poll_duration = 5s;
 // Calls Replica::trust_disk.
 inline constexpr rpc::Method<Empty, Empty> trust_disk_method{102};
 inline constexpr rpc::Method<HoldSnapshotRequest, Empty> hold_snapshot_method{105};

@@ -338,6 +338,26 @@ Task<> ReplicaSetClient::probe_member(MemberPointer member) {
   member->silent_since = no_deadline;
 }
 
+// The members take turns, because one that was removed may never learn of a later change.
+Task<> ReplicaSetClient::poll_members() {
+  for (std::size_t index = next_follower_index_; !members_.empty(); ++index) {
+    const rpc::Peer peer = members_[index % members_.size()]->peer;
+    FindPrimaryRequest request;
+    request.set_known_version(replica_set_.version());
+    request.set_wait_ms(to_milliseconds(membership_poll_duration));
+    const MonotonicTime start_time = runtime_.get_monotonic_time();
+    const MonotonicTime end_time = start_time + membership_poll_duration;
+    const Result<FindPrimaryReply> reply = co_await client_.call(find_primary_method, peer, request,
+                                                                 end_time + options_.probe_timeout);
+    if (reply.ok() && reply->replica_set().name() == replica_set_.name()) {
+      update_replica_set(reply->replica_set());
+    }
+    if (replica_set_.version() > request.known_version()) continue;
+    // A member of protocol version 2 answers early.
+    co_await sleep_until(runtime_, reply.ok() ? end_time : start_time + options_.probe_timeout);
+  }
+}
+
 void ReplicaSetClient::start_watching(Watcher& watcher) {
   watchers_.push_back(watcher);
   start_probes();

@@ -16,7 +16,8 @@
 namespace waybill::replication {
 
 // Sends requests to the right member of one replica set. It finds the primary on demand, learns
-// membership changes from the members, and sends nothing while it has no calls.
+// membership changes from the members, and sends nothing while it has no calls, unless
+// follow_members was called.
 //
 // It must outlive its calls, and `request` must stay valid until the call's task completes. Every
 // call fails with `timeout` at its deadline, or earlier with `unavailable` if no member answers,
@@ -83,6 +84,9 @@ class ReplicaSetClient {
   const ReplicaSet& get_replica_set() const { return replica_set_; }
   // Adopts `replica_set` if its version is higher.
   void update_replica_set(const ReplicaSet& replica_set);
+  // Keeps one request open at a member from now on, which answers when the membership changes. For
+  // a long-lived client of a set whose members no catalog lists. Call it once.
+  void follow_members() { probes_.spawn(poll_members()); }
   // From now on, only the set with this identifier answers. No effect if it is zero.
   void expect_set_id(std::uint64_t set_id);
 
@@ -177,6 +181,7 @@ class ReplicaSetClient {
   Task<Status> finish_attempt(Attempt& attempt, MonotonicTime deadline, bool requires_primary);
   Task<Status> discover_primary(MonotonicTime deadline);
   Task<> probe_member(MemberPointer member);
+  Task<> poll_members();
   void connect_next_follower();
   Task<> connect_member(MemberPointer member);
 

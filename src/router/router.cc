@@ -33,6 +33,7 @@ Status Router::start(const std::string& address) {
                                     accept_connection(std::move(stream));
                                   }));
   port_ = listener_->get_port();
+  services_->config_client.follow_members();
   services_->shards.start_loading();
   services_->stalls.start();
   services_->peers.start();

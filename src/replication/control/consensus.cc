@@ -35,6 +35,7 @@ Consensus::Consensus(MemberContext& context, const rpc::Identity& identity, LogS
       hard_state_changed_(context.runtime),
       hard_state_synced_(context.runtime),
       role_changed_(context.runtime),
+      members_changed_(context.runtime),
       commit_advanced_(context.runtime),
       progress_changed_(context.runtime),
       tasks_(context.runtime, WorkClass::control) {
@@ -94,7 +95,10 @@ void Consensus::execute_effects() {
     marker_.update(hard_state_file_.get_durable_state(), logs_.get_active_log()->get_durable_id(),
                    core_.get_commit_index(), core_.get_disk_state());
   }
-  if (effects.removal) tasks_.spawn(write_removal(context_, *std::move(effects.removal)));
+  if (effects.removal) {
+    tasks_.spawn(write_removal(context_, *std::move(effects.removal)));
+    members_changed_.notify_all();
+  }
   publish_role();
   for (const ReplicaSet& members : effects.memberships) listener_.append_membership(members);
   for (Effects::Message& message : effects.messages) {
@@ -253,6 +257,7 @@ Result<ReplicaSet> Consensus::parse_members(const std::string& payload) const {
 
 Status Consensus::set_committed_members(const std::string& payload) {
   ASSIGN_OR_RETURN(committed_members_, parse_members(payload));
+  members_changed_.notify_all();
   return {};
 }
 

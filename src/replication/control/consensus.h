@@ -96,6 +96,8 @@ class Consensus {
 
   // Notified when the term, the role or get_primary_name changes.
   Condition& get_role_condition() { return role_changed_; }
+  // Notified when the membership of describe_primary may have changed.
+  Condition& get_members_condition() { return members_changed_; }
   Condition& get_commit_condition() { return commit_advanced_; }
   // Notified after each step of a primary, and at the end of that role.
   Condition& get_progress_condition() { return progress_changed_; }
@@ -139,6 +141,7 @@ class Consensus {
   Condition hard_state_changed_;
   Condition hard_state_synced_;
   Condition role_changed_;
+  Condition members_changed_;
   Condition commit_advanced_;
   Condition progress_changed_;
   TaskGroup tasks_;

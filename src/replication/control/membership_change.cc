@@ -17,33 +17,55 @@ ReplicaSet remove_member(ReplicaSet members, const std::string& name) {
   return members;
 }
 
+// Returns a learner that an earlier request has left, if `request` needs room for its own.
+const Member* find_other_learner(const ReplicaSet& members, const ChangeMembersRequest& request) {
+  const auto learner = std::ranges::find_if(members.members(), &Member::is_learner);
+  const bool is_needed =
+      request.has_added() && find_member(members, request.added().name()) == nullptr;
+  return is_needed && learner != members.members().end() ? &*learner : nullptr;
+}
+
 // Returns the membership after the next step of `request`, or nullopt if none remains.
 Result<std::optional<ReplicaSet>> plan_next_step(ReplicaSet members,
                                                  const ChangeMembersRequest& request) {
-  const Member* existing = find_member(members, request.added().name());
-  if (existing != nullptr && existing->address() != request.added().address()) {
-    return make_error(ErrorCode::invalid_replica_set_config,
-                      "{} is already a member at {}; a member at a new address needs a new name",
-                      existing->name(), existing->address());
-  }
-  const Member* removed = find_member(members, request.removed_name());
-  if (request.has_added() && (existing == nullptr || existing->is_learner()) &&
-      (removed == nullptr || !removed->is_learner())) {
-    const bool is_learner = existing == nullptr;
+  RETURN_IF_ERROR(check_member_change(members, request));
+  const Member* other_learner = find_other_learner(members, request);
+  const std::string removed_name =
+      other_learner != nullptr ? other_learner->name() : request.removed_name();
+  if (other_learner == nullptr && request.has_added() &&
+      !is_voter(members, request.added().name())) {
+    const bool is_learner = find_member(members, request.added().name()) == nullptr;
     const std::uint64_t disk_epoch = get_disk_epoch(members, request.added().name());
     members = remove_member(std::move(members), request.added().name());
     Member& added = *members.add_members() = request.added();
     added.set_is_learner(is_learner);
     added.set_disk_epoch(disk_epoch);
-  } else if (removed != nullptr) {
-    members = remove_member(std::move(members), request.removed_name());
-    members.add_removed_names(request.removed_name());
+  } else if (find_member(members, removed_name) != nullptr) {
+    members = remove_member(std::move(members), removed_name);
+    members.add_removed_names(removed_name);
   } else {
     return std::optional<ReplicaSet>();
   }
   members.set_version(members.version() + 1);
   RETURN_IF_ERROR(validate_replica_set(members));
   return std::optional(std::move(members));
+}
+
+// Fails if the learner answers, because two replacements would remove each other's learners in
+// turn.
+Task<Status> check_learner_stopped(Leadership& leadership, std::string learner_name) {
+  Consensus& consensus = leadership.get_consensus();
+  const MemberContext& context = leadership.get_context();
+  const FollowerProgress* progress = consensus.get_core().find_progress(learner_name);
+  const std::int64_t report_time_ns = progress->report_time_ns;
+  // This ends a pause of the heartbeats.
+  consensus.run_step([](Core& core) { core.handle_discovery(false); });
+  co_await sleep_for(context.runtime, 2 * context.options.election_timeout);
+  progress = consensus.get_core().find_progress(learner_name);
+  if (progress == nullptr || progress->report_time_ns == report_time_ns) co_return Status();
+  co_return make_error(ErrorCode::invalid_replica_set_config,
+                       "{} is still joining {}; repeat its replace-member, or stop it",
+                       learner_name, consensus.get_core().get_members().name());
 }
 
 // True if a quorum of `members` is healthy and holds `index`, and so does every promoted learner.
@@ -70,6 +92,7 @@ Task<Status> change_members(std::shared_ptr<Leadership> leadership,
   Runtime& runtime = context.runtime;
   Consensus& consensus = leadership->get_consensus();
   const Core& core = consensus.get_core();
+  std::string stopped_learner_name;
   // The followers must hold what was committed when the current attempt began.
   LogIndex commit_index = 0;
   MonotonicTime attempt_deadline = MonotonicTime::min();
@@ -79,6 +102,12 @@ Task<Status> change_members(std::shared_ptr<Leadership> leadership,
     CO_ASSIGN_OR_RETURN(const std::optional<ReplicaSet> next,
                         plan_next_step(core.get_members(), request));
     if (!next) co_return co_await leadership->confirm_leadership(deadline);
+    const Member* learner = find_other_learner(core.get_members(), request);
+    if (learner != nullptr && learner->name() != stopped_learner_name) {
+      stopped_learner_name = learner->name();
+      CO_RETURN_IF_ERROR(co_await check_learner_stopped(*leadership, stopped_learner_name));
+      continue;
+    }
     if (!is_voter(*next, context.name)) {
       // The successor removes this member when the client repeats the request.
       CO_RETURN_IF_ERROR(co_await transfer_leadership(leadership, deadline));

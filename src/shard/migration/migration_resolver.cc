@@ -11,7 +11,9 @@ MigrationResolver::MigrationResolver(LogContext& context, OwnershipCheck& owners
     : context_(context),
       ownership_check_(ownership_check),
       config_(context.runtime, client, context.options.config_set, context.options.client),
-      tasks_(context.runtime, WorkClass::point) {}
+      tasks_(context.runtime, WorkClass::point) {
+  config_.follow_members();
+}
 
 Status MigrationResolver::stage_decision(WriteBatch& write_batch,
                                          const messages::MigrationDecision& decision) const {

@@ -53,7 +53,9 @@ Task<Status> store_marks(LogContext& context, IncarnationId incarnation,
 
 MarkInheritance::MarkInheritance(LogContext& context, rpc::Client& client)
     : context_(context),
-      config_(context.runtime, client, context.options.config_set, context.options.client) {}
+      config_(context.runtime, client, context.options.config_set, context.options.client) {
+  config_.follow_members();
+}
 
 Task<Result<std::optional<HighWaterMark>>> MarkInheritance::read_mark(
     std::shared_ptr<const Schema> schema, std::string session, MonotonicTime deadline) {
