@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "document/path.h"
 #include "query/value_bounds.h"
 
 namespace waybill::query {
@@ -21,14 +22,38 @@ ValueView get_equality_operand(ValueView condition) {
   return operand.is_array() || operand.type() == BsonType::undefined ? ValueView() : operand;
 }
 
-ValueView find_equality(DocumentView filter, std::string_view path) {
+// Returns the value that a condition on `name` implies for `path`, or a missing value.
+ValueView get_implied_operand(std::string_view name, ValueView condition, std::string_view path) {
+  if (!document::has_path_prefix(path, name)) return {};
+  ValueView operand = get_equality_operand(condition);
+  if (operand.is_missing() && is_operator_document(condition)) {
+    const ValueView list = condition.as_document().get("$in");
+    if (!list.is_array() || list.as_document().count_fields() != 1) return {};
+    operand = list.as_document().get_first_field().value;
+    if (operand.type() == BsonType::regex) return {};
+  }
+  for (std::string_view tail = path.substr(name.size()); !tail.empty();) {
+    if (!operand.is_document()) return {};
+    const std::string_view component = document::split_path(tail.substr(1)).head;
+    operand = operand.as_document().get(component);
+    tail.remove_prefix(component.size() + 1);
+  }
+  return operand.is_array() || operand.type() == BsonType::undefined ? ValueView() : operand;
+}
+
+// Sets `is_implied` if the value comes from $in or from an equality on a parent of `path`.
+ValueView find_equality(DocumentView filter, std::string_view path, bool& is_implied) {
   for (const auto& [name, value] : filter) {
     if (name == path && !get_equality_operand(value).is_missing())
       return get_equality_operand(value);
+    if (const ValueView operand = get_implied_operand(name, value, path); !operand.is_missing()) {
+      is_implied = true;
+      return operand;
+    }
     if (name != "$and" || !value.is_array()) continue;
     for (const auto& [index, clause] : value.as_document()) {
       if (!clause.is_document()) continue;
-      const ValueView operand = find_equality(clause.as_document(), path);
+      const ValueView operand = find_equality(clause.as_document(), path, is_implied);
       if (!operand.is_missing()) return operand;
     }
   }
@@ -131,15 +156,16 @@ std::optional<PointKey> select_point_key(DocumentView filter, const ShardKeyPatt
   const std::span<const ShardKeyPattern::KeyField> fields = pattern.get_fields();
   PointKey point{.is_document_key = pattern.includes_ranged_id()};
   std::size_t equality_count = 0;
+  bool is_implied = false;
   for (std::size_t index = 0; index < fields.size(); ++index) {
-    const ValueView operand = find_equality(filter, fields[index].path);
+    const ValueView operand = find_equality(filter, fields[index].path, is_implied);
     if (operand.is_missing()) return std::nullopt;
     if (point.key.size() <= document::max_key_bytes)
       pattern.append_field_key(point.key, index, operand);
     if (!is_hashed_id(fields[index])) ++equality_count;
   }
   if (!point.is_document_key) {
-    const ValueView id = find_equality(filter, "_id");
+    const ValueView id = find_equality(filter, "_id", is_implied);
     point.is_document_key = !id.is_missing();
     if (point.is_document_key) {
       document::append_key(point.key, id);
@@ -151,7 +177,7 @@ std::optional<PointKey> select_point_key(DocumentView filter, const ShardKeyPatt
   // Two values can have one hash, so only a hashed `_id`, which the key repeats, is exact.
   const bool is_ambiguous = std::ranges::any_of(
       fields, [](const auto& field) { return field.is_hashed && !is_hashed_id(field); });
-  point.is_exact = !is_ambiguous && has_only_equalities(filter, equality_count);
+  point.is_exact = !is_ambiguous && !is_implied && has_only_equalities(filter, equality_count);
   return point;
 }
 

@@ -157,5 +157,17 @@ TEST(PipelineTest, EnforcesTheMemoryLimitAndRefusesUnsupportedStages) {
   EXPECT_TRUE(split_pipeline(Json("[{'$lookup': {}}]")).error().message.ends_with("'$lookup'"));
 }
 
+TEST(PipelineTest, GroupsAMissingFieldWithNullInAKeyOfOneField) {
+  check_plan(*split_pipeline(Json("[{'$group': {'_id': {'kg': '$kg'}, 'n': {'$sum': 1}}}, "
+                                  "{'$limit': 1}]")),
+             "[{'_id': {'kg': null}, 'n': 2}]");
+  check_plan(*split_pipeline(Json("[{'$group': {'_id': {'kg': '$$REMOVE'}}}]")),
+             "[{'_id': {'kg': null}}]");
+  check_plan(*split_pipeline(Json("[{'$group': {'_id': {'a': '$a', 'b': '$b'}}}]")),
+             "[{'_id': {}}]");
+  EXPECT_EQ(split_pipeline(Json("[{'$group': {'_id': {'a': '$a', 'b': true}}}]")).error().code,
+            ErrorCode{17390});
+}
+
 }  // namespace
 }  // namespace waybill::query

@@ -37,8 +37,9 @@ void compile_and_apply_update(benchmark::State& state) {
       "[{'sequence': 17, 'hub': 'HUB-7', 'note': 'departed'}], '$slice': -16}}}");
   const document::ShardKeyPattern pattern;
   for ([[maybe_unused]] auto iteration : state) {
+    UpdateApplication application;
     benchmark::DoNotOptimize(
-        *Update::compile({filter, update})->apply(DocumentView(shipment), pattern));
+        *Update::compile({filter, update})->apply(DocumentView(shipment), pattern, application));
   }
 }
 BENCHMARK(compile_and_apply_update);

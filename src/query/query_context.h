@@ -22,12 +22,14 @@ struct QueryContext {
   DocumentView let_variables;
   // Wall-clock time in Unix milliseconds: $$NOW and $currentDate.
   std::int64_t now_ms = 0;
-  // The BSON timestamp of $$CLUSTER_TIME and of $currentDate with $type "timestamp".
+  // The BSON timestamp of $$CLUSTER_TIME.
   std::uint64_t cluster_time = 0;
   // Seeds $sample and $rand.
   std::uint64_t random_seed = 0;
   // How many $rand were compiled with this context; each has its own sequence.
   mutable std::uint64_t random_count = 0;
+  // An expression of constants then fails only if it is evaluated, as in an update's pipeline.
+  bool defers_constant_errors = false;
 };
 
 // The most paths of one update or projection.

@@ -86,8 +86,9 @@ void check_filter(DocumentView filter, DocumentView stored,
 void check_update(const UpdateStatement& statement, DocumentView stored) {
   const Result<Update> update = Update::compile(statement);
   if (!update.ok()) return;
-  check_result(update->apply(stored, document::ShardKeyPattern()));
-  check_result(update->build_upsert(document::null_value));
+  UpdateApplication application;
+  check_result(update->apply(stored, document::ShardKeyPattern(), application));
+  check_result(update->build_upsert(document::null_value, application));
 }
 
 std::vector<std::string> run_stages(std::string_view stages,

@@ -28,7 +28,6 @@ struct UpdateProgram {
   // False if the operators are too small to reach max_stored_depth.
   bool can_exceed_depth = true;
   std::int64_t now_ms = 0;
-  std::uint64_t cluster_time = 0;
 };
 
 namespace {
@@ -82,9 +81,14 @@ Status check_dollar_fields(const UpdateProgram& program, DocumentView original,
 }
 
 Result<std::string> transform_document(const UpdateProgram& program, DocumentView original,
-                                       bool is_insert) {
+                                       bool is_insert, UpdateApplication& application) {
   if (program.form == Form::operators) {
-    UpdateInput input{original, is_insert, std::nullopt, program.now_ms, program.cluster_time};
+    UpdateInput input{original,
+                      is_insert,
+                      std::nullopt,
+                      program.now_ms,
+                      application.timestamp,
+                      &application.assigned_offsets};
     if (program.tree.has_positional_operator && !is_insert) {
       ASSIGN_OR_RETURN(input.matched_index, program.matcher.find_matched_index(original));
     }
@@ -135,7 +139,6 @@ Result<Update> Update::compile(const UpdateStatement& statement, const QueryCont
   program->filter = copy_document(statement.filter);
   program->update = copy_document(statement.update);
   program->now_ms = context.now_ms;
-  program->cluster_time = context.cluster_time;
   if (statement.is_pipeline) {
     if (!statement.array_filters.empty()) {
       return make_error(ErrorCode::failed_to_parse,
@@ -156,10 +159,11 @@ Result<Update> Update::compile(const UpdateStatement& statement, const QueryCont
   return Update(std::move(program));
 }
 
-Result<std::string> Update::apply(DocumentView document,
-                                  const document::ShardKeyPattern& pattern) const {
+Result<std::string> Update::apply(DocumentView document, const document::ShardKeyPattern& pattern,
+                                  UpdateApplication& application) const {
   const WorkBudget budget;
-  ASSIGN_OR_RETURN(std::string result, transform_document(*program_, document, false));
+  ASSIGN_OR_RETURN(std::string result, transform_document(*program_, document, false, application));
+  std::ranges::sort(application.assigned_offsets);
   const DocumentView updated(result);
   RETURN_IF_ERROR(check_dollar_fields(*program_, document, updated));
   RETURN_IF_ERROR(check_id(*program_, document, updated));
@@ -178,10 +182,12 @@ Result<std::string> Update::apply(DocumentView document,
   return result;
 }
 
-Result<std::string> Update::build_upsert(ValueView default_id) const {
+Result<std::string> Update::build_upsert(ValueView default_id,
+                                         UpdateApplication& application) const {
   const WorkBudget budget;
   ASSIGN_OR_RETURN(const std::string seed, build_upsert_seed(program_->filter, is_replacement()));
-  ASSIGN_OR_RETURN(std::string result, transform_document(*program_, DocumentView(seed), true));
+  ASSIGN_OR_RETURN(std::string result,
+                   transform_document(*program_, DocumentView(seed), true, application));
   RETURN_IF_ERROR(check_id(*program_, DocumentView(seed), DocumentView(result)));
   if (!document::has_leading_id(DocumentView(result))) {
     result = document::move_id_first(DocumentView(result), default_id);

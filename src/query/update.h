@@ -2,6 +2,7 @@
 
 #include <memory>
 #include <string>
+#include <vector>
 
 #include "base/result.h"
 #include "document/shard_key_pattern.h"
@@ -20,6 +21,15 @@ struct UpdateStatement {
   DocumentView array_filters;
 };
 
+// The inputs and outputs of one application of an update, beside the documents.
+struct UpdateApplication {
+  // The value of $currentDate with $type "timestamp".
+  std::uint64_t timestamp = 0;
+  // Output: the ascending offsets, in the old document, of the subdocuments and arrays that an
+  // operator such as $set assigned as a whole.
+  std::vector<std::size_t> assigned_offsets;
+};
+
 struct UpdateProgram;
 
 // A compiled update. Results are ready to store: `_id` first, size and depth checked.
@@ -30,11 +40,12 @@ class Update {
   // Returns the updated form of `document`, which must match the filter. The document counts as
   // modified if the bytes differ. Changing `_id` or a shard key value fails with immutable_field,
   // so the document key never changes.
-  Result<std::string> apply(DocumentView document, const document::ShardKeyPattern& pattern) const;
+  Result<std::string> apply(DocumentView document, const document::ShardKeyPattern& pattern,
+                            UpdateApplication& application) const;
 
   // Returns the document that an upsert inserts. Its `_id` is `default_id` unless the filter or the
   // update sets one. Its shard key can differ from the filter's; take its key from the result.
-  Result<std::string> build_upsert(ValueView default_id) const;
+  Result<std::string> build_upsert(ValueView default_id, UpdateApplication& application) const;
 
   bool is_replacement() const;
 

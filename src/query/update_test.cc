@@ -20,8 +20,10 @@ Result<std::string> run_update(const UpdateCase& test) {
   ASSIGN_OR_RETURN(const Update update,
                    Update::compile({Json(test.filter), Json(test.update), test.update[0] == '[',
                                     Json(test.array_filters)}));
-  if (test.document == nullptr) return update.build_upsert(Value::make_int32(7));
-  return update.apply(Json(test.document), *document::ShardKeyPattern::parse(Json("{'k': 1}")));
+  UpdateApplication application;
+  if (test.document == nullptr) return update.build_upsert(Value::make_int32(7), application);
+  return update.apply(Json(test.document), *document::ShardKeyPattern::parse(Json("{'k': 1}")),
+                      application);
 }
 
 void check_cases(std::initializer_list<UpdateCase> cases) {
@@ -124,6 +126,40 @@ TEST(UpdateTest, UpsertSeedsOnlyEqualities) {
       {nullptr, "{'a': 1}", "{'_id': 3, 'a': 1}", "{'b': 2, '_id': 3}"},
       {nullptr, "{'$set': {'c': 1}}", "error 54", "{'a': 1, 'a.b': 2}"},
   });
+}
+
+// The expected results are those of MongoDB 7.0, except for the conflict.
+TEST(UpdateTest, NamesWithLeadingDigits) {
+  check_cases({
+      {"{}", "{'$set': {'10': 1, '9': 1, '1a': 1, '09': 1, '99': 1, '0': 1, '010': 1}}",
+       "{'0': 1, '010': 1, '09': 1, '9': 1, '10': 1, '1a': 1, '99': 1}"},
+      {"{'a': [0, 1, 2]}", "{'$set': {'a.02': 9, 'a.1': 5}}", "{'a': [0, 5, 9]}"},
+      {"{'a': [0, 1, 2]}", "{'$unset': {'a.01': 1}}", "{'a': [0, null, 2]}"},
+      {"{'a': [0, 1]}", "{'$rename': {'a.01': 'b'}}", "error 2"},
+      {"{'a': [0, 1]}", "{'$inc': {'a.01': 9, 'a.1': 5}}", "error 40"},
+  });
+}
+
+TEST(UpdateTest, PipelineFailsOnlyForAConstantThatItEvaluates) {
+  check_cases({
+      {"{}", "[{'$set': {'z': {'$cond': ['$h', {'$size': null}, 0]}}}]", "{'z': 0}"},
+      {"{'h': 1}", "[{'$set': {'z': {'$cond': ['$h', {'$size': null}, 0]}}}]", "error 17124"},
+  });
+}
+
+TEST(UpdateTest, ReportsTheContainersThatItAssignsWhole) {
+  const Json stored("{'a': {'b': {'c': 1}}, 'd': [{'e': 1}, {'e': 2}], 'f': [1], 'g': 1}");
+  const DocumentView document = stored;
+  const Result<Update> update = Update::compile(
+      {.update = Json("{'$set': {'a.b': {'c': 2}, 'd.1': {}, 'g': {}}, '$push': {'f': 2}}")});
+  UpdateApplication application;
+  ASSERT_TRUE(update->apply(document, {}, application).ok());
+  const auto get_offset = [&](ValueView value) {
+    return static_cast<std::size_t>(value.payload().data() - document.bytes().data());
+  };
+  EXPECT_EQ(application.assigned_offsets,
+            (std::vector{get_offset(document.get_path("a.b")),
+                         get_offset(document.get("d").as_document().get("1"))}));
 }
 
 }  // namespace

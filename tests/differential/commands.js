@@ -126,6 +126,7 @@ function generateGroup(random, accumulators) {
     generateKey,
     () => null,
     () => ({ p: '$k', q: generateKey() }),
+    () => ({ p: generateKey() }),
   );
   const generateField = () => ({
     [random.choose(accumulators)]: generateSafeExpression(random, 2),

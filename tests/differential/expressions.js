@@ -62,6 +62,13 @@ export function generateSafeExpression(random, depth = 0) {
   );
 }
 
+/** @param {Random} random */
+function generateIsoDate(random) {
+  const day = random.choose(['2024-02-29', '2023-02-29', '20240115', '2020-W53-5', '2024-060']);
+  const time = random.choose(['', 'T10', 'T10:30', 'T10:30:05.25', 'T103005']);
+  return day + time + (time && random.choose(['', 'Z', '+02', '-03:30', '+0100']));
+}
+
 /**
  * The generators of one call of an operator. Each operand is a field of the returned document, so
  * that no server evaluates it while it optimizes the pipeline, and usually has a suitable type.
@@ -224,6 +231,7 @@ class CallGenerator {
     return random.callOne(
       () => this.makeCall('$toBool $toInt $toLong $toDouble $toDecimal $toString', addAny()),
       () => this.makeCall('$toDate $toObjectId', random.callOne(this.addDate, this.addNumber)),
+      () => ({ $toDate: this.addOperand(generateIsoDate(random)) }),
       () => ({
         $convert: {
           input: addAny(),

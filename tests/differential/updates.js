@@ -13,6 +13,9 @@ import {
 /** @typedef {import('./random.js').Random} Random */
 /** @typedef {import('mongodb').Document} Document */
 
+// No two name one array element: MongoDB aborts on an update of both `a.1` and `a.01`.
+const numericNames = ['02', '004', '9', '10', '1a'];
+
 /** @param {Random} random */
 function generatePushOperand(random) {
   if (random.drawChance(40)) return generateValue(random);
@@ -62,6 +65,7 @@ export function generateOperatorUpdate(random, positionalField) {
   const generateSuffix = () => (random.drawChance(50) ? `.${generatePath(random)}` : '');
   const generateTarget = () => {
     if (positionalField && random.drawChance(60)) return `${positionalField}.$${generateSuffix()}`;
+    if (random.drawChance(3)) return `${random.choose(fieldNames)}.${random.choose(numericNames)}`;
     if (random.drawChance(85)) return generatePath(random);
     const identifier = random.choose(['', 'x', 'y']);
     if (identifier) {

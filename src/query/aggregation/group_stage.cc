@@ -19,6 +19,8 @@ struct GroupField {
 
 struct GroupSpecification {
   Expression key;
+  // If `key` is a document of one field: that document with null, which stands for a missing value.
+  std::string empty_key_replacement;
   std::vector<GroupField> fields;
   // Whether the output, or the input, holds accumulator states in place of values.
   bool emits_states = false;
@@ -35,7 +37,7 @@ class GroupStage final : public Stage {
     Value storage;
     ASSIGN_OR_RETURN(const ValueView key,
                      evaluate_expression(specification_.key, document, storage));
-    Group& group = find_group(key.is_missing() ? document::null_value : key);
+    Group& group = find_group(replace_missing_key(key));
     // Each accumulator may copy a whole document, so the limit is checked between them.
     for (std::size_t index = 0;
          index < group.accumulators.size() && memory_bytes_ <= memory_limit_bytes_; ++index) {
@@ -90,6 +92,13 @@ class GroupStage final : public Stage {
     std::vector<std::unique_ptr<Accumulator>> accumulators;
   };
 
+  ValueView replace_missing_key(ValueView key) const {
+    if (key.is_missing()) return document::null_value;
+    const std::string& replacement = specification_.empty_key_replacement;
+    const bool is_replaced = !replacement.empty() && key.is_document() && key.as_document().empty();
+    return is_replaced ? DocumentView(replacement).as_value() : key;
+  }
+
   Group& find_group(ValueView key) {
     if (!groups_.empty() && groups_.back().key.view().is_identical(key)) return groups_.back();
     encoded_key_.clear();
@@ -113,6 +122,25 @@ class GroupStage final : public Stage {
   std::string encoded_key_;
   std::size_t memory_bytes_ = 0;
 };
+
+Status parse_group_key(ValueView key, const QueryContext& context,
+                       GroupSpecification& specification) {
+  const DocumentView fields = key.is_document() ? key.as_document() : DocumentView();
+  const std::string_view first_name = fields.get_first_field().name;
+  if (!first_name.starts_with('$')) {
+    for (const auto& [name, value] : fields) {
+      if (!value.is_number() && !value.is_boolean()) continue;
+      return make_error(ErrorCode{17390},
+                        "$group does not support inclusion-style expressions, such as '{}' in _id",
+                        name);
+    }
+    if (fields.count_fields() == 1) {
+      specification.empty_key_replacement = document::Builder().append_null(first_name).finish();
+    }
+  }
+  ASSIGN_OR_RETURN(specification.key, parse_expression(key, context));
+  return {};
+}
 
 Result<GroupField> parse_group_field(const Field& field, const QueryContext& context) {
   const auto& [name, value] = field;
@@ -156,7 +184,7 @@ Result<StagePointer> parse_group_stage(const Field& stage, const QueryContext& c
                                    .merges_states = stage.name == merge_groups_stage};
   for (const Field& field : stage.value.as_document()) {
     if (field.name == "_id") {
-      ASSIGN_OR_RETURN(specification.key, parse_expression(field.value, context));
+      RETURN_IF_ERROR(parse_group_key(field.value, context, specification));
     } else {
       ASSIGN_OR_RETURN(specification.fields.emplace_back(), parse_group_field(field, context));
     }

@@ -87,14 +87,17 @@ Result<Transformation> parse_transformation(const Field& stage, const QueryConte
 Result<std::vector<Transformation>> parse_update_pipeline(DocumentView stages,
                                                           const QueryContext& context) {
   ASSIGN_OR_RETURN(const std::vector<Field> fields, get_stage_fields(stages));
+  QueryContext update_context = context;
+  update_context.defers_constant_errors = true;
   std::vector<Transformation> transformations;
   for (const Field& stage : fields) {
     if (!is_transformation_stage(stage.name)) {
       return make_error(ErrorCode::invalid_options, "{} is not allowed to be used within an update",
                         stage.name);
     }
-    ASSIGN_OR_RETURN(transformations.emplace_back(), parse_transformation(stage, context));
+    ASSIGN_OR_RETURN(transformations.emplace_back(), parse_transformation(stage, update_context));
   }
+  context.random_count = update_context.random_count;
   return transformations;
 }
 

@@ -8,6 +8,7 @@
 
 #include "document/json.h"
 #include "query/arithmetic.h"
+#include "query/expression/iso_date.h"
 #include "query/expression/operator.h"
 
 namespace waybill::query {
@@ -51,21 +52,8 @@ std::optional<Decimal> convert_to_decimal(ValueView value) {
   return value.is_number() ? std::optional(Decimal::from_number(value)) : std::nullopt;
 }
 
-// Accepts ISO 8601 dates, with an optional time and offset.
-std::optional<std::int64_t> parse_date(std::string_view text) {
-  for (const char* format :
-       {"%Y-%m-%dT%H:%M:%E*S%Ez", "%Y-%m-%dT%H:%M:%E*S", "%Y-%m-%d %H:%M:%E*S%Ez",
-        "%Y-%m-%d %H:%M:%E*S", "%Y-%m-%dT%H:%M%Ez", "%Y-%m-%dT%H:%M", "%Y-%m-%d"}) {
-    absl::Time time;
-    if (text.find('-') == 4 && absl::ParseTime(format, std::string(text), &time, nullptr)) {
-      return absl::ToUnixMillis(time);
-    }
-  }
-  return std::nullopt;
-}
-
 std::optional<std::int64_t> convert_to_date(ValueView value) {
-  if (value.is_string()) return parse_date(value.as_string());
+  if (value.is_string()) return parse_iso_date(value.as_string());
   if (value.is_number()) {
     return value.type() == BsonType::int32 ? std::nullopt : truncate_to_int64(value);
   }

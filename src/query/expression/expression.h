@@ -39,7 +39,8 @@ struct Expression {
   mutable std::uint64_t random_state = 0;
 };
 
-// Constant subexpressions are evaluated here, so their errors do not depend on any document.
+// Constant subexpressions are evaluated here, so their errors do not depend on any document,
+// unless context.defers_constant_errors is set.
 Result<Expression> parse_expression(ValueView specification, const QueryContext& context);
 
 // Checks the command's `let` variables, including those that no expression uses.

@@ -24,11 +24,13 @@ bool is_constant(const Expression& expression) {
 }
 
 // Replaces an expression of constants by its value.
-Result<Expression> fold_constants(Expression expression) {
+Result<Expression> fold_constants(Expression expression, const QueryContext& context) {
   if (!std::ranges::all_of(expression.children, is_constant)) return expression;
   Scope scope;
-  ASSIGN_OR_RETURN(Value value, evaluate_value(expression, scope));
-  return Expression{.constant = std::move(value)};
+  Result<Value> value = evaluate_value(expression, scope);
+  if (value.ok()) return Expression{.constant = *std::move(value)};
+  if (context.defers_constant_errors && !WorkBudget::is_exhausted()) return expression;
+  return std::move(value).error();
 }
 
 Status validate_variable_name(std::string_view name) {
@@ -175,7 +177,7 @@ class ExpressionParser {
       ASSIGN_OR_RETURN(container.children.emplace_back(), parse(value));
       container.children.back().field_name = name;
     }
-    return fold_constants(std::move(container));
+    return fold_constants(std::move(container), context_);
   }
 
   Result<Expression> parse_call(std::string_view name, ValueView operand) {
@@ -206,7 +208,7 @@ class ExpressionParser {
       }
       RETURN_IF_ERROR(parse_children(call, values));
     }
-    return fold_constants(std::move(call));
+    return fold_constants(std::move(call), context_);
   }
 
   Status parse_children(Expression& call, std::span<const ValueView> values) {

@@ -116,7 +116,7 @@ Status apply_operator(const UpdateNode& leaf, std::string_view name, ValueView c
       output.append_date(name, input.now_ms);
       return {};
     case UpdateKind::current_timestamp:
-      output.append_timestamp(name, input.cluster_time);
+      output.append_timestamp(name, input.timestamp);
       return {};
     case UpdateKind::increment:
     case UpdateKind::multiply:

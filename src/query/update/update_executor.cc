@@ -67,6 +67,43 @@ Status charge_visit(const UpdateNode& node) {
                                         node.name.size() / name_bytes_per_step);
 }
 
+// Unlike a filter, an update accepts leading zeros.
+std::optional<std::uint32_t> parse_element_index(std::string_view name) {
+  while (name.size() > 1 && name.front() == '0') name.remove_prefix(1);
+  return document::parse_array_index(name);
+}
+
+struct ElementUpdate {
+  // Absent if the node's name is no index.
+  std::optional<std::uint32_t> index;
+  const UpdateNode* node = nullptr;
+};
+using ElementUpdates = absl::InlinedVector<ElementUpdate, 4>;
+
+// Returns the children of `parent`, those with an index in the order of their elements.
+Result<ElementUpdates> list_element_updates(const UpdateNode& parent) {
+  ElementUpdates updates;
+  bool has_leading_zero = false;
+  for (const UpdateNode& child : parent.children) {
+    updates.push_back({parse_element_index(child.name), &child});
+    has_leading_zero |= child.name.size() > 1 && child.name.front() == '0';
+  }
+  if (!has_leading_zero) return updates;
+  std::ranges::stable_sort(updates, {}, &ElementUpdate::index);
+  const auto repeated = std::ranges::adjacent_find(
+      updates,
+      [](const auto& left, const auto& right) { return left.index && left.index == right.index; });
+  if (repeated == updates.end()) return updates;
+  return make_error(ErrorCode::conflicting_update_operators,
+                    "The paths '{}' and '{}' name the same array element", repeated->node->path,
+                    std::next(repeated)->node->path);
+}
+
+bool assigns_whole_value(UpdateKind kind) {
+  return kind == UpdateKind::set || kind == UpdateKind::minimum || kind == UpdateKind::maximum ||
+         kind == UpdateKind::rename_target;
+}
+
 class UpdateExecutor {
  public:
   explicit UpdateExecutor(const UpdateInput& input) : input_(input) {
@@ -87,13 +124,15 @@ class UpdateExecutor {
     bool is_in_array = false;
     for (std::optional<std::string_view> path = leaf.path; path && !value.is_missing();) {
       const auto [name, tail] = document::split_path(*path);
-      if (!value.is_document() && !(value.is_array() && document::parse_array_index(name))) {
+      if (!value.is_document() && !(value.is_array() && parse_element_index(name))) {
         return make_error(ErrorCode::path_not_viable,
                           "cannot use the part ({} of {}) to traverse the element", name,
                           leaf.path);
       }
       is_in_array = is_in_array || value.is_array();
-      value = WorkBudget::find_field(value.as_document(), name);
+      const std::optional<std::uint32_t> index =
+          value.is_array() ? parse_element_index(name) : std::nullopt;
+      value = WorkBudget::find_field(value.as_document(), index ? std::to_string(*index) : name);
       path = tail;
     }
     if (value.is_missing() || (!is_in_array && array_depth_ == 0)) return value;
@@ -167,6 +206,10 @@ class UpdateExecutor {
     if (leaf.kind == UpdateKind::unset || leaf.kind == UpdateKind::rename_source) {
       if (is_element) output_.append_null(leaf.name);
       return {};
+    }
+    if (current.is_container() && assigns_whole_value(leaf.kind)) {
+      input_.assigned_offsets->push_back(
+          static_cast<std::size_t>(current.payload().data() - input_.document.bytes().data()));
     }
     if (leaf.kind != UpdateKind::rename_target) {
       return apply_operator(leaf, leaf.name, current, input_, output_);
@@ -249,8 +292,9 @@ class UpdateExecutor {
   Status write_indexed_elements(const UpdateNode& node, DocumentView array) {
     auto element = array.begin();
     std::uint32_t size = 0;
-    for (const UpdateNode& child : node.children) {
-      const std::optional<std::uint32_t> index = document::parse_array_index(child.name);
+    ASSIGN_OR_RETURN(const ElementUpdates updates, list_element_updates(node));
+    for (const auto& [index, child_node] : updates) {
+      const UpdateNode& child = *child_node;
       for (; index && size < *index && element != array.end(); ++element, ++size) {
         output_.append_field(*element);
       }

@@ -64,7 +64,8 @@ struct UpdateTree {
 // Parses a document of update operators.
 Result<UpdateTree> parse_update_operators(DocumentView update, DocumentView array_filters);
 
-// The order of children: bytewise, except that two numbers compare numerically.
+// The order of children: bytewise, except that of two names that start with 1 to 9 the shorter is
+// first.
 bool precedes_update_name(std::string_view left, std::string_view right);
 
 // Adds the paths of `source` to `target`. Fails with conflicting_update_operators if they overlap.
@@ -79,7 +80,9 @@ struct UpdateInput {
   // The value of `$`.
   std::optional<std::uint32_t> matched_index;
   std::int64_t now_ms = 0;
-  std::uint64_t cluster_time = 0;
+  std::uint64_t timestamp = 0;
+  // Receives UpdateApplication::assigned_offsets, in any order.
+  std::vector<std::size_t>* assigned_offsets = nullptr;
 };
 
 // Returns input.document with the operators of `root` applied.

@@ -270,11 +270,9 @@ Status UpdateParser::add_leaf(std::string_view path, UpdateNode leaf) {
 
 bool precedes_update_name(std::string_view left, std::string_view right) {
   const auto get_order_key = [](std::string_view name) {
-    // Numbers sort together, where the name "0" would, so that the order stays transitive.
-    const bool is_number = !name.empty() && name.front() >= '0' && name.front() <= '9' &&
-                           document::parse_array_index(name).has_value();
-    return is_number ? std::tuple(std::string_view("0"), name.size(), name)
-                     : std::tuple(name, std::size_t{0}, std::string_view());
+    const bool is_numeric = !name.empty() && name.front() >= '1' && name.front() <= '9';
+    return is_numeric ? std::tuple(std::string_view("1"), name.size(), name)
+                      : std::tuple(name, std::size_t{0}, std::string_view());
   };
   return get_order_key(left) < get_order_key(right);
 }

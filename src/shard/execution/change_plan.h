@@ -3,6 +3,7 @@
 // Turns a change of one document into mutations. It reads no state, so any thread may run it.
 
 #include <optional>
+#include <span>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -22,6 +23,8 @@ struct DocumentChange {
   bool is_replacement = false;
   // The followers probably hold old_document in memory, so a patch costs them no disk read.
   bool is_recently_written = false;
+  // See query::UpdateApplication.
+  std::span<const std::size_t> assigned_offsets;
 };
 
 // The defaults are those of a client's write.

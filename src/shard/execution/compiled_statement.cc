@@ -7,6 +7,19 @@ namespace waybill::shard {
 
 using document::DocumentView;
 
+CompiledStatement::CompiledStatement(std::shared_ptr<const messages::Statement> statement,
+                                     const query::QueryContext& context, Input input)
+    : statement_(std::move(statement)), context_(context), input_(input) {
+  // The statements of a request share `context`, and each needs its own values of $rand.
+  context_.random_seed += std::uint64_t{statement_->index()} << 32;
+}
+
+bool CompiledStatement::may_need_timestamp() const {
+  const DocumentView update(statement_->document());
+  return !statement_->is_pipeline() && !query::is_replacement_update(update) &&
+         !update.get("$currentDate").is_missing();
+}
+
 std::size_t CompiledStatement::get_byte_count() const {
   return statement_->document().size() + statement_->filter().size() +
          statement_->array_filters().size() + statement_->projection().size() +
@@ -43,15 +56,17 @@ Status CompiledStatement::compile() {
 }
 
 Result<CompiledStatement::Effect> CompiledStatement::evaluate(const Schema& schema,
-                                                              const storage::Value& document) {
+                                                              const storage::Value& document,
+                                                              HybridTime timestamp) {
   RETURN_IF_ERROR(compile());
+  Effect effect{.application = {.timestamp = to_underlying(timestamp)}};
   if (document) {
-    if (input_ == Input::match) return apply_to_match(schema, document);
+    if (input_ == Input::match) return apply_to_match(schema, document, std::move(effect));
     ASSIGN_OR_RETURN(const bool is_match, match_candidate(schema, DocumentView(*document)));
-    if (is_match) return apply_to_match(schema, document);
+    if (is_match) return apply_to_match(schema, document, std::move(effect));
   }
-  if (update_ && statement_->is_upsert()) return build_upsert(schema);
-  Effect effect{.new_document = document};
+  if (update_ && statement_->is_upsert()) return build_upsert(schema, std::move(effect));
+  effect.new_document = document;
   // After a look-up another document may match, so "no match" is not this shard's to decide.
   effect.result.set_is_attempt_void(statement_->attempt() != 0);
   return effect;
@@ -69,12 +84,13 @@ Result<bool> CompiledStatement::match_candidate(const Schema& schema, DocumentVi
   return matcher_.matches(document);
 }
 
-Result<CompiledStatement::Effect> CompiledStatement::apply_to_match(
-    const Schema& schema, const storage::Value& document) const {
-  Effect effect;
+Result<CompiledStatement::Effect> CompiledStatement::apply_to_match(const Schema& schema,
+                                                                    const storage::Value& document,
+                                                                    Effect effect) const {
   effect.result.set_count(1);
   if (update_) {
-    ASSIGN_OR_RETURN(std::string updated, update_->apply(DocumentView(*document), schema.pattern));
+    ASSIGN_OR_RETURN(std::string updated,
+                     update_->apply(DocumentView(*document), schema.pattern, effect.application));
     const bool is_modified = updated != *document;
     effect.new_document = is_modified ? storage::make_value(std::move(updated)) : document;
     effect.result.set_modified_count(is_modified ? 1 : 0);
@@ -84,10 +100,11 @@ Result<CompiledStatement::Effect> CompiledStatement::apply_to_match(
   return effect;
 }
 
-Result<CompiledStatement::Effect> CompiledStatement::build_upsert(const Schema& schema) const {
+Result<CompiledStatement::Effect> CompiledStatement::build_upsert(const Schema& schema,
+                                                                  Effect effect) const {
   const document::ValueView default_id(document::BsonType::object_id, statement_->default_id());
-  ASSIGN_OR_RETURN(std::string upserted, update_->build_upsert(default_id));
-  Effect effect{.new_document = storage::make_value(std::move(upserted))};
+  ASSIGN_OR_RETURN(std::string upserted, update_->build_upsert(default_id, effect.application));
+  effect.new_document = storage::make_value(std::move(upserted));
   const DocumentView view(*effect.new_document);
 
   ASSIGN_OR_RETURN(effect.upserted_key, schema.pattern.extract_document_key(view));

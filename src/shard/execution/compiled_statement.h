@@ -3,6 +3,7 @@
 #include <memory>
 #include <optional>
 
+#include "base/hybrid_clock.h"
 #include "messages/shard.pb.h"
 #include "query/matcher.h"
 #include "query/projection.h"
@@ -22,6 +23,7 @@ class CompiledStatement {
     // Not empty if new_document is upserted, and does not replace the evaluated document.
     std::string upserted_key;
     bool is_replacement = false;
+    query::UpdateApplication application;
   };
 
   // What `evaluate` receives: the only document that can match, or one that a search has matched.
@@ -30,8 +32,7 @@ class CompiledStatement {
 
   // `context` must view only memory that `statement` keeps alive.
   CompiledStatement(std::shared_ptr<const messages::Statement> statement,
-                    const query::QueryContext& context, Input input)
-      : statement_(std::move(statement)), context_(context), input_(input) {}
+                    const query::QueryContext& context, Input input);
 
   const messages::Statement& get_statement() const { return *statement_; }
   Input get_input() const { return input_; }
@@ -40,6 +41,8 @@ class CompiledStatement {
   // Of the BSON that `compile` reads.
   std::size_t get_byte_count() const;
   PlanRequest make_plan_request() const;
+  // False if `evaluate` does not use its `timestamp`.
+  bool may_need_timestamp() const;
 
   // Does nothing after its first success.
   Status compile();
@@ -47,14 +50,16 @@ class CompiledStatement {
   // Requires a successful `compile`.
   const query::Matcher& get_matcher() const { return matcher_; }
 
-  // `document` is null if there is none. Compiles first.
-  Result<Effect> evaluate(const Schema& schema, const storage::Value& document);
+  // `document` is null if there is none. Compiles first. `timestamp` is the value of $currentDate.
+  Result<Effect> evaluate(const Schema& schema, const storage::Value& document,
+                          HybridTime timestamp);
 
  private:
   // Evaluates the filter and the hint.
   Result<bool> match_candidate(const Schema& schema, document::DocumentView document) const;
-  Result<Effect> apply_to_match(const Schema& schema, const storage::Value& document) const;
-  Result<Effect> build_upsert(const Schema& schema) const;
+  Result<Effect> apply_to_match(const Schema& schema, const storage::Value& document,
+                                Effect effect) const;
+  Result<Effect> build_upsert(const Schema& schema, Effect effect) const;
   Status return_document(const storage::Value& old_document, Effect& effect) const;
 
   std::shared_ptr<const messages::Statement> statement_;

@@ -19,13 +19,19 @@ struct WriteInput {
   DocumentChange change;
   std::shared_ptr<CompiledStatement> statement;
   ChangeRules rules;
+  // For the statement's $currentDate; no other write of this replica set has it.
+  HybridTime timestamp{};
 };
 
 struct PreparedWrite {
   DocumentChange get_change(const WriteInput& input) const {
     if (!effect.upserted_key.empty()) return {effect.upserted_key, nullptr, effect.new_document};
-    return {input.change.key, input.change.old_document, effect.new_document, effect.is_replacement,
-            input.change.is_recently_written};
+    return {input.change.key,
+            input.change.old_document,
+            effect.new_document,
+            effect.is_replacement,
+            input.change.is_recently_written,
+            effect.application.assigned_offsets};
   }
 
   CompiledStatement::Effect effect;
@@ -56,8 +62,8 @@ Result<std::optional<PreparedWrite>> prepare_write(const WriteInput& input,
                                                    const PlanLimits& limits) {
   PreparedWrite write;
   if (input.statement) {
-    ASSIGN_OR_RETURN(write.effect,
-                     input.statement->evaluate(*input.schema, input.change.old_document));
+    ASSIGN_OR_RETURN(write.effect, input.statement->evaluate(
+                                       *input.schema, input.change.old_document, input.timestamp));
   } else {
     write.effect.new_document = input.change.new_document;
   }
@@ -102,16 +108,8 @@ Result<PreparedWrite> prepare_in_background(const WriteInput& input, PlanLimits 
 }
 
 Error describe_duplicate_id(const Schema& schema, document::DocumentView document) {
-  const document::ValueView id = document.get("_id");
-  Error error = make_error(ErrorCode::duplicate_key,
-                           "E11000 duplicate key error collection: {} index: _id_ dup key: "
-                           "{{ _id: {} }}",
-                           schema.name, document::format_value(id));
-  document::Builder details;
-  details.begin_document("keyPattern").append_int32("_id", 1).end_nested();
-  details.begin_document("keyValue").append_value("_id", id).end_nested();
-  error.detail = details.finish();
-  return error;
+  const query::IndexSpecification index = query::make_id_index();
+  return make_duplicate_key_error(schema.name, index, std::array{document.get("_id")});
 }
 
 Status check_absent(WriteBatch& write_batch, const Schema& schema, std::string_view key,
@@ -273,6 +271,9 @@ Result<StatementResult> stage_write(DocumentWriter::State& state, WriteBatch& wr
                                     const Collection& collection, WriteInput input) {
   LogContext& context = write_batch.get_context();
   const std::string_view key = input.change.key;
+  if (input.statement && input.statement->may_need_timestamp()) {
+    input.timestamp = context.runtime.generate_hybrid_time();
+  }
   // This file creates every Preparation.
   auto* deferred = static_cast<DeferredWrite*>(write_batch.get_preparation());
   if (deferred != nullptr && deferred->get_key() != key) deferred = nullptr;

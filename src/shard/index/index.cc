@@ -4,6 +4,7 @@
 
 #include "document/builder.h"
 #include "document/json.h"
+#include "document/text.h"
 #include "query/match/match_node.h"
 #include "query/path_values.h"
 #include "shard/index/array_comparison.h"
@@ -238,24 +239,44 @@ std::size_t Index::estimate_key_count(DocumentView document) const {
 Error Index::describe_duplicate(std::string_view collection_name, std::string_view index_key,
                                 DocumentView document) const {
   const query::IndexSpecification& specification = program_->specification;
-  document::Builder details;
-  details.append_document("keyPattern", specification.get_key_pattern()).begin_document("keyValue");
-  std::string description;
   const Result<query::PathValues> values = query::extract_path_values(document, program_->paths);
   const std::span<const ValueView> row = values.ok()
                                              ? find_row(specification, values->cells, index_key)
                                              : std::span<const ValueView>();
-  for (std::size_t position = 0; position < row.size(); ++position) {
-    const std::string& path = specification.fields[position].path;
-    const ValueView value = row[position].is_missing() ? document::null_value : row[position];
-    details.append_value(path, value);
-    description +=
-        fmt::format("{}{}: {}", position == 0 ? "" : ", ", path, document::format_value(value));
+  return make_duplicate_key_error(collection_name, specification, row);
+}
+
+Error make_duplicate_key_error(std::string_view collection_name,
+                               const query::IndexSpecification& index,
+                               std::span<const ValueView> values) {
+  document::Builder details;
+  details.append_document("keyPattern", index.get_key_pattern()).begin_document("keyValue");
+  std::string description;
+  std::vector<bool> are_encoded;
+  for (std::size_t position = 0; position < values.size(); ++position) {
+    const std::string& path = index.fields[position].path;
+    const ValueView value = values[position].is_missing() ? document::null_value : values[position];
+    description += fmt::format("{}{}: ", position == 0 ? "" : ", ", path);
+    are_encoded.push_back(!document::has_valid_text(value));
+    if (are_encoded.back()) {
+      const std::string text = to_hex(value.is_string() ? value.as_string() : value.payload());
+      details.append_string(path, text);
+      description += document::format_value(document::Value::make_string("0x" + text));
+    } else {
+      details.append_value(path, value);
+      description += document::format_value(value);
+    }
+  }
+  details.end_nested();
+  if (std::ranges::count(are_encoded, true) > 0) {
+    details.begin_array("hexEncoded");
+    for (const bool is_encoded : are_encoded) details.append_boolean("", is_encoded);
+    details.end_nested();
   }
   Error error = make_error(ErrorCode::duplicate_key,
                            "E11000 duplicate key error collection: {} index: {} dup key: {{ {} }}",
-                           collection_name, specification.name, description);
-  error.detail = details.end_nested().finish();
+                           collection_name, index.name, description);
+  error.detail = details.finish();
   return error;
 }
 

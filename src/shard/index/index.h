@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <memory>
 #include <optional>
+#include <span>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -33,6 +34,12 @@ struct KeyDifference {
   std::size_t new_key_bytes = 0;
 };
 
+// Returns duplicate_key for one value of each field of `index`. Error::detail is BSON with
+// keyPattern and keyValue, in which a value with text that is not UTF-8 is hexadecimal.
+Error make_duplicate_key_error(std::string_view collection_name,
+                               const query::IndexSpecification& index,
+                               std::span<const document::ValueView> values);
+
 // An index that has entries. Copies share the compiled form, which any thread may use.
 class Index {
  public:
@@ -58,8 +65,7 @@ class Index {
                                                   ArrayComparisonCache& cache) const;
   // Returns about as many as get_keys, at a fraction of its cost.
   std::size_t estimate_key_count(document::DocumentView document) const;
-  // Returns duplicate_key for `index_key`, which is a key of `document`. Error::detail is BSON with
-  // keyPattern and keyValue.
+  // Returns make_duplicate_key_error for `index_key`, which is a key of `document`.
   Error describe_duplicate(std::string_view collection_name, std::string_view index_key,
                            document::DocumentView document) const;
 

@@ -22,8 +22,11 @@ constexpr std::size_t element_record_bytes = 16;
 // Each function returns false if its container must be reported whole.
 class Comparison {
  public:
-  Comparison(DocumentView old_document, DocumentView new_document)
-      : old_begin_(old_document.bytes().data()), new_begin_(new_document.bytes().data()) {}
+  Comparison(DocumentView old_document, DocumentView new_document,
+             std::span<const std::size_t> assigned_offsets)
+      : old_begin_(old_document.bytes().data()),
+        new_begin_(new_document.bytes().data()),
+        assigned_offsets_(assigned_offsets) {}
 
   bool compare_documents(DocumentView old_document, DocumentView new_document) {
     auto new_field = new_document.begin();
@@ -92,6 +95,11 @@ class Comparison {
     }
   }
 
+  bool is_assigned(ValueView old_value) const {
+    const auto offset = static_cast<std::size_t>(old_value.payload().data() - old_begin_);
+    return std::ranges::binary_search(assigned_offsets_, offset);
+  }
+
   // Requires values that are not identical.
   bool add_change(std::string_view name, ValueView old_value, ValueView new_value) {
     const bool is_ambiguous = name.empty() || name.find('.') != std::string_view::npos;
@@ -102,7 +110,7 @@ class Comparison {
     const std::size_t span_count = spans_.size();
     path_.append(name).push_back('.');
     const bool is_described =
-        old_value.type() == new_value.type() &&
+        old_value.type() == new_value.type() && !is_assigned(old_value) &&
         (old_value.is_document()
              ? compare_documents(old_value.as_document(), new_value.as_document())
              : old_value.is_array() &&
@@ -119,6 +127,7 @@ class Comparison {
 
   const char* old_begin_;
   const char* new_begin_;
+  std::span<const std::size_t> assigned_offsets_;
   // Of the container that is being compared, with a trailing dot.
   std::string path_;
   FieldChanges changes_;
@@ -129,8 +138,9 @@ class Comparison {
 }  // namespace
 
 std::optional<UpdateDescription> describe_update(DocumentView old_document,
-                                                 DocumentView new_document) {
-  Comparison comparison(old_document, new_document);
+                                                 DocumentView new_document,
+                                                 std::span<const std::size_t> assigned_offsets) {
+  Comparison comparison(old_document, new_document, assigned_offsets);
   if (!comparison.compare_documents(old_document, new_document)) return std::nullopt;
   return comparison.take_description();
 }

@@ -3,6 +3,7 @@
 #include <absl/container/inlined_vector.h>
 
 #include <optional>
+#include <span>
 #include <string>
 
 #include "document/bson.h"
@@ -26,8 +27,10 @@ struct UpdateDescription {
 };
 
 // Returns nullopt if top-level fields were reordered or cannot be named by a path, or if the
-// changes are too many to be a summary.
-std::optional<UpdateDescription> describe_update(document::DocumentView old_document,
-                                                 document::DocumentView new_document);
+// changes are too many to be a summary. The containers at the ascending `assigned_offsets` of
+// `old_document` are reported whole.
+std::optional<UpdateDescription> describe_update(
+    document::DocumentView old_document, document::DocumentView new_document,
+    std::span<const std::size_t> assigned_offsets = {});
 
 }  // namespace waybill::shard

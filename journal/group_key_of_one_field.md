@@ -1,0 +1,13 @@
+# `$group` by a document of one field separated missing from null
+
+**Found by** a tester of clients and queries (a model).
+
+**Symptom:** `_id: {hub: "$hub"}` gave an additional group `{}`, and the mistaken `_id: {hub: 1}` silently gave one group.
+
+**Cause:** The key was parsed as an ordinary object expression. The differential test generated only key documents of two fields.
+
+**Fix:** An empty key of a one-field document becomes that field with null. `$ifNull` around the field was rejected, because it
+would also replace undefined. Numbers and booleans at the first level fail with code 17390.
+
+**Tests:** `tests/regressions/clients/command_differences.py group_by_one_field_document group_by_inclusion_style_key`,
+`src/query/pipeline_test.cc`, and the differential test, which now generates that form.

@@ -1,0 +1,119 @@
+#include "query/expression/iso_date.h"
+
+#include <absl/strings/ascii.h>
+#include <absl/time/civil_time.h>
+
+#include <algorithm>
+
+namespace waybill::query {
+namespace {
+
+constexpr std::int64_t ms_per_second = 1000;
+
+// Each method consumes its part of the text. A malformed part clears is_valid_.
+class IsoDateParser {
+ public:
+  explicit IsoDateParser(std::string_view text) : text_(text) {}
+
+  std::optional<std::int64_t> parse() {
+    const absl::CivilDay day = read_day();
+    std::int64_t unix_ms = (absl::CivilSecond(day) - absl::CivilSecond(1970)) * ms_per_second;
+    if (consume_any("Tt ")) unix_ms += read_time_ms();
+    while (consume_any(" ")) {
+    }
+    unix_ms -= read_offset_seconds() * ms_per_second;
+    return is_valid_ && text_.empty() ? std::optional(unix_ms) : std::nullopt;
+  }
+
+ private:
+  std::size_t count_digits() const {
+    return std::min(text_.find_first_not_of("0123456789"), text_.size());
+  }
+
+  bool consume_any(std::string_view characters) {
+    if (text_.empty() || characters.find(text_.front()) == std::string_view::npos) return false;
+    text_.remove_prefix(1);
+    return true;
+  }
+
+  // Reads between one and `max_digit_count` digits.
+  int read_number(std::size_t max_digit_count, int minimum, int maximum) {
+    const std::size_t digit_count = std::min(count_digits(), max_digit_count);
+    int number = 0;
+    for (const char digit : text_.substr(0, digit_count)) number = number * 10 + (digit - '0');
+    text_.remove_prefix(digit_count);
+    is_valid_ &= digit_count > 0 && number >= minimum && number <= maximum;
+    return number;
+  }
+
+  absl::CivilDay read_day() {
+    const int sign = text_.starts_with('-') ? -1 : 1;
+    const bool is_expanded = consume_any("+-");
+    is_valid_ &= count_digits() >= 4;
+    const int year = sign * read_number(is_expanded ? 6 : 4, 0, 999'999);
+    const bool is_extended = consume_any("-");
+    if (consume_any("W")) return read_week_day(year, is_extended);
+    if (count_digits() == 3) {
+      const absl::CivilDay day = absl::CivilDay(year) + (read_number(3, 1, 366) - 1);
+      is_valid_ &= day.year() == year;
+      return day;
+    }
+    is_valid_ &= is_extended || count_digits() == 4;
+    const int month = read_number(2, 1, 12);
+    const bool has_day = !is_extended || consume_any("-");
+    const absl::CivilDay day(year, month, has_day ? read_number(2, 1, 31) : 1);
+    is_valid_ &= day.month() == month;
+    return day;
+  }
+
+  absl::CivilDay read_week_day(int year, bool is_extended) {
+    is_valid_ &= count_digits() >= 2;
+    const int week = read_number(2, 1, 53);
+    const bool has_day = is_extended ? consume_any("-") : count_digits() > 0;
+    const int weekday = has_day ? read_number(1, 0, 7) : 1;
+    // The first week of a year holds 4 January.
+    const absl::CivilDay first_monday =
+        absl::PrevWeekday(absl::CivilDay(year, 1, 5), absl::Weekday::monday);
+    return first_monday + ((week - 1) * 7 + weekday - 1);
+  }
+
+  std::int64_t read_time_ms() {
+    const bool is_basic = count_digits() == 4 || count_digits() == 6;
+    const auto has_next_field = [&] { return is_basic ? count_digits() > 0 : consume_any(":"); };
+    std::int64_t seconds = std::int64_t{read_number(2, 0, 23)} * 3600;
+    if (!has_next_field()) return seconds * ms_per_second;
+    seconds += std::int64_t{read_number(2, 0, 59)} * 60;
+    if (!has_next_field()) return seconds * ms_per_second;
+    seconds += read_number(2, 0, 59);
+    return seconds * ms_per_second + (!is_basic && consume_any(".") ? read_fraction_ms() : 0);
+  }
+
+  int read_fraction_ms() {
+    const std::size_t digit_count = count_digits();
+    int milliseconds = read_number(3, 0, 999);
+    for (std::size_t count = digit_count; count < 3; ++count) milliseconds *= 10;
+    text_.remove_prefix(count_digits());
+    return milliseconds;
+  }
+
+  std::int64_t read_offset_seconds() {
+    const std::int64_t sign = text_.starts_with('-') ? -1 : 1;
+    if (consume_any("Zz") || !consume_any("+-")) return 0;
+    is_valid_ &= count_digits() == 2 || count_digits() == 4;
+    const int hours = read_number(2, 0, 23);
+    const int minutes = consume_any(":") || count_digits() > 0 ? read_number(2, 0, 59) : 0;
+    return sign * (hours * 3600 + minutes * 60);
+  }
+
+  std::string_view text_;
+  bool is_valid_ = true;
+};
+
+}  // namespace
+
+std::optional<std::int64_t> parse_iso_date(std::string_view text) {
+  const absl::string_view stripped = absl::StripAsciiWhitespace({text.data(), text.size()});
+  return IsoDateParser({stripped.data(), stripped.size()}).parse();
+}
+
+}  // namespace waybill::query
