@@ -30,7 +30,9 @@ bool ShardScan::is_exhausted() const {
 
 std::size_t ShardScan::get_buffered_bytes() const {
   std::size_t bytes = filter_.size() + windows_.get_bytes();
-  for (const ScanStream& stream : streams_) bytes += stream.buffer.get_bytes();
+  for (const ScanStream& stream : streams_) {
+    bytes += stream.buffer.get_bytes() + (stream.position ? stream.position->ByteSizeLong() : 0);
+  }
   return bytes;
 }
 

@@ -65,12 +65,16 @@ void DocumentCursor::set_position(std::string position) {
 }
 
 Task<Status> DocumentCursor::read_batch(StoreContext& context, Visitor visitor,
-                                        std::shared_ptr<void> visitor_state) {
+                                        std::shared_ptr<void> visitor_state,
+                                        std::optional<storage::Snapshot> snapshot) {
   Runtime& runtime = context.runtime;
   const Options& options = context.options;
+  // Reads on the loop thread use the store's current values.
+  avoids_loop_thread_ |=
+      snapshot && snapshot->get_position() != context.store.get_applied_position();
   Batch batch{.store = &context.store,
               .first_entries = context.first_entries,
-              .snapshot = context.store.get_snapshot(),
+              .snapshot = snapshot ? *std::exchange(snapshot, {}) : context.store.get_snapshot(),
               .visitor = std::move(visitor),
               .visitor_state = std::move(visitor_state),
               .max_entries = options.inline_scan_entries,
@@ -238,6 +242,10 @@ Status DocumentCursor::read_entries(Batch& batch) {
   if (!batch.is_multikey) {
     ASSIGN_OR_RETURN(batch.is_multikey, has_multikey_marker(batch, plan_));
   }
+  if (includes_unvisited_) {
+    RETURN_IF_ERROR(visit_unvisited_documents(batch));
+    if (batch.is_ended || batch.entry_count >= batch.max_entries) return {};
+  }
   const std::vector<KeyInterval>& index_intervals =
       *batch.is_multikey ? plan_.multikey_intervals : plan_.intervals;
   const std::vector<KeyInterval>& key_intervals = batch.candidates ? *batch.candidates : intervals_;
@@ -253,6 +261,17 @@ Status DocumentCursor::read_entries(Batch& batch) {
     ++batch.entry_count;
   }
   is_complete_ = true;
+  return {};
+}
+
+Status DocumentCursor::visit_unvisited_documents(Batch& batch) {
+  while (const std::optional<std::string> key = moved_documents_.take_unvisited_key()) {
+    // After a migration, the position is that of a larger part of the collection.
+    if (!document::interval_set_contains(intervals_, *key)) continue;
+    ASSIGN_OR_RETURN(const storage::Value document, fetch_document(batch, *key));
+    if (document) RETURN_IF_ERROR(visit_document(batch, *key, *document));
+    if (!batch.count_entry(false) || batch.is_ended) break;
+  }
   return {};
 }
 
@@ -288,6 +307,7 @@ Status DocumentCursor::visit_index_entry(Batch& batch, std::string_view key,
   if (!document::interval_set_contains(intervals_, document_key)) return {};
   const bool is_exact = plan_.is_exact && !*batch.is_multikey;
   if (is_exact && !needs_documents_) {
+    if (moved_documents_.take_visited_key(document_key)) return {};
     ASSIGN_OR_RETURN(const bool should_continue, batch.visitor(document_key, {}));
     batch.is_ended = !should_continue;
     return {};
@@ -309,6 +329,7 @@ Status DocumentCursor::visit_index_entry(Batch& batch, std::string_view key,
       return {};
     }
   }
+  if (moved_documents_.take_visited_key(document_key)) return {};
   return visit_document(batch, document_key, *document);
 }
 
@@ -376,6 +397,19 @@ Result<std::optional<std::string>> DocumentCursor::find_first_entry(
     if (document::interval_set_contains(intervals, entry.append(key))) return std::move(entry);
   }
   return std::nullopt;
+}
+
+bool DocumentCursor::covers_entry(std::string_view document_key, std::string_view entry) const {
+  return document::interval_set_contains(intervals_, document_key) &&
+         document::interval_set_contains(get_entry_intervals(), entry);
+}
+
+Result<std::vector<std::string>> DocumentCursor::list_entries(std::string_view key,
+                                                              std::string_view document) const {
+  ASSIGN_OR_RETURN(std::vector<std::string> entries, plan_.index->get_keys(DocumentView(document)));
+  for (std::string& entry : entries) entry.append(key);
+  std::erase_if(entries, [&](const std::string& entry) { return !covers_entry(key, entry); });
+  return entries;
 }
 
 Result<bool> DocumentCursor::is_in_last_batch(std::string_view key,

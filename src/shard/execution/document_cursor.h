@@ -8,6 +8,7 @@
 
 #include "query/matcher.h"
 #include "runtime/executor.h"
+#include "shard/execution/moved_documents.h"
 #include "shard/ownership/catalog.h"
 #include "shard/state/contexts.h"
 
@@ -37,6 +38,17 @@ class DocumentCursor {
   const std::string& get_position() const;
   void set_position(std::string position);
   bool is_complete() const { return is_complete_; }
+
+  // These require a plan with an index. An entry is an index key followed by a document key.
+  bool covers_entry(std::string_view document_key, std::string_view entry) const;
+  bool has_passed_entry(std::string_view entry) const { return !remaining_.contains(entry); }
+  // Returns the covered entries of a document.
+  Result<std::vector<std::string>> list_entries(std::string_view key,
+                                                std::string_view document) const;
+  MovedDocuments& get_moved_documents() { return moved_documents_; }
+  // The next batch first visits the documents that moved behind the position, out of order.
+  void include_unvisited_documents() { includes_unvisited_ = avoids_loop_thread_ = true; }
+
   // Lets the cursor pass zero bytes for a document if the index proves that it matches.
   void omit_documents() { needs_documents_ = false; }
 
@@ -55,9 +67,11 @@ class DocumentCursor {
   // Reads one batch from the state that is applied when the task starts. A small batch of cached
   // data is read without suspending. A large one makes a request bulk work, and maintenance
   // pays the I/O budget. `visitor_state` owns all
-  // that `visitor` uses, because a background job can outlive the caller.
+  // that `visitor` uses, because a background job can outlive the caller. A `snapshot` replaces the
+  // applied state.
   Task<Status> read_batch(StoreContext& context, Visitor visitor,
-                          std::shared_ptr<void> visitor_state);
+                          std::shared_ptr<void> visitor_state,
+                          std::optional<storage::Snapshot> snapshot = {});
   // True if the last batch failed because the visitor evaluated expressions for longer than a
   // quantum. Repeat it with a new cursor and visitor, after avoid_loop_thread.
   bool was_visit_interrupted() const { return was_visit_interrupted_; }
@@ -113,6 +127,7 @@ class DocumentCursor {
   Task<Status> read_in_background(StoreContext& context, ThreadPool pool, Batch& batch);
   Status read_single_document(StoreContext& context, Batch& batch);
   Status read_entries(Batch& batch);
+  Status visit_unvisited_documents(Batch& batch);
   Status read_interval(Batch& batch, const KeyInterval& interval);
   Result<bool> has_multikey_marker(const Batch& batch, const ScanPlan& plan) const;
   // Returns nullopt if the branches have more than batch.max_entries index entries.
@@ -133,6 +148,8 @@ class DocumentCursor {
   std::vector<KeyInterval> intervals_;
   query::Matcher matcher_;
   ScanPlan plan_;
+  MovedDocuments moved_documents_;
+  bool includes_unvisited_ = false;
   // Multiplies the limits of a batch. Each request plans again, which must not dominate its time.
   std::size_t batch_scale_ = 1;
   bool needs_documents_ = true;

@@ -62,7 +62,10 @@ struct Scan {
         cursor, DocumentCursor::open(collection, get_covered_intervals(collection, get_access()),
                                      std::move(matcher), plan_request));
     shard_version = collection.record.shard_version();
-    if (request.has_position()) cursor->set_position(request.position().key());
+    if (request.has_position()) {
+      cursor->set_position(request.position().key());
+      cursor->get_moved_documents() = MovedDocuments(request.position());
+    }
     ASSIGN_OR_RETURN(output, ScanOutput::compile(request, query_context, max_bytes,
                                                  cursor->get_plan().is_sorted));
     cursor->allow_empty_batches();
@@ -84,6 +87,12 @@ struct Scan {
       messages::ScanPosition& position = *reply.message.mutable_next_position();
       position.set_index_id(scan_plan.index != nullptr ? scan_plan.index->get_id() : 0);
       position.set_key(cursor->get_position());
+      if (scan_plan.index != nullptr) {
+        position.set_replica_set_id(replica_set_id);
+        position.set_log_index(log_position.index);
+        position.set_log_time(to_underlying(log_position.time));
+        cursor->get_moved_documents().fill_position(position);
+      }
     }
     cursor->add_profile(reply.message);
     if (!scan_plan.explanation.empty()) reply.message.set_plan(scan_plan.explanation);
@@ -100,6 +109,9 @@ struct Scan {
   std::optional<DocumentCursor> cursor;
   std::optional<ScanOutput> output;
   std::string first_key;
+  // Of the state that the batch reads.
+  std::uint64_t replica_set_id = 0;
+  storage::AppliedPosition log_position;
 };
 
 // Completes when the scan is planned for the state that has just passed the ownership check.
@@ -121,6 +133,56 @@ Task<Status> admit_scan(ReadContext& context, const std::shared_ptr<Scan>& scan,
         co_await run_in_background(context.runtime, ThreadPool::compute,
                                    [scan, planned = *collection] { return scan->plan(planned); }));
   }
+}
+
+// Brings the cursor's moved documents from the state of the last batch to `snapshot`.
+Task<Status> find_moved_documents(ReadContext& context, const std::shared_ptr<Scan>& scan,
+                                  storage::Snapshot snapshot, MonotonicTime request_deadline) {
+  Runtime& runtime = context.runtime;
+  // The batch itself must complete, or the scan would never end.
+  const MonotonicTime deadline =
+      runtime.get_deadline_after((request_deadline - runtime.get_monotonic_time()) / 2);
+  IndexChanges changes =
+      co_await read_index_changes(runtime, context.replica, *scan->cursor, scan->request.position(),
+                                  snapshot.get_position().time, deadline);
+  if (changes.empty()) co_return Status();
+  Status status = co_await run_in_background(
+      runtime, ThreadPool::scan,
+      [&runtime, scan, snapshot, deadline, changes = std::move(changes)]() mutable -> Status {
+        DocumentCursor& cursor = *scan->cursor;
+        for (const auto& [key, entries] : std::exchange(changes, {})) {
+          if (runtime.get_monotonic_time() >= deadline) break;
+          RETURN_IF_ERROR(
+              cursor.get_moved_documents().apply_changes(cursor, snapshot, key, entries));
+        }
+        return {};
+      });
+  if (!status.ok()) context.store.report_read_error(snapshot, status.error());
+  co_return status;
+}
+
+// Reads the state that is applied when the task starts.
+Task<Status> read_batch(ReadContext& context, const std::shared_ptr<Scan>& scan,
+                        MonotonicTime deadline) {
+  scan->replica_set_id = context.replica.get_replica_set().id();
+  scan->log_position = context.store.get_applied_position();
+  const HybridTime last_batch_time{scan->request.position().log_time()};
+  std::optional<storage::Snapshot> snapshot;
+  DocumentCursor& cursor = *scan->cursor;
+  if (last_batch_time != HybridTime{} && last_batch_time < scan->log_position.time &&
+      cursor.get_plan().index != nullptr) {
+    snapshot = context.store.get_snapshot();
+    CO_RETURN_IF_ERROR(co_await find_moved_documents(context, scan, *snapshot, deadline));
+  }
+  // If the index gives the sort order, a late visit would violate it.
+  if (cursor.get_moved_documents().has_unvisited_keys() &&
+      (DocumentView(scan->request.sort()).empty() || !cursor.get_plan().is_sorted)) {
+    cursor.include_unvisited_documents();
+  }
+  const auto visit = [state = scan.get()](std::string_view key, std::string_view document) {
+    return state->add_match(key, document);
+  };
+  co_return co_await cursor.read_batch(context, visit, scan, std::move(snapshot));
 }
 
 }  // namespace
@@ -151,10 +213,7 @@ Task<Result<ScanOutput::Reply>> scan_documents(ReadContext& context,
     }
     // The batch's snapshot is the state that admit_scan checked: nothing has suspended since.
     operation_time = context.replica.get_applied_time();
-    const auto visit = [state = scan.get()](std::string_view key, std::string_view document) {
-      return state->add_match(key, document);
-    };
-    Status status = co_await scan->cursor->read_batch(context, visit, scan);
+    Status status = co_await read_batch(context, scan, deadline);
     if (status.ok()) break;
     if (!scan->cursor->was_visit_interrupted()) co_return std::move(status).error();
     scan->is_slow = true;

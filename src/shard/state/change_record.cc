@@ -3,6 +3,7 @@
 #include "document/builder.h"
 #include "runtime/executor.h"
 #include "shard/state/storage_keys.h"
+#include "storage/sorted_run.h"
 
 namespace waybill::shard {
 namespace {
@@ -117,6 +118,46 @@ void decode_records(std::span<const MutationView> mutations,
   }
 }
 
+// Appends the entries of `document_key` in `mutation`, whose key starts with `index_prefix`.
+void add_entry_changes(const MutationView& mutation, std::string_view index_prefix,
+                       std::string_view document_key, messages::ChangesReply& reply) {
+  const auto add_entry = [&](const storage::SortedRun::Entry& entry) {
+    if (!entry.key.ends_with(document_key)) return;
+    Change& change = *reply.add_changes();
+    change.set_kind(entry.is_removal() ? Change::DELETE : Change::INSERT);
+    change.mutable_document_key()->assign(document_key);
+    change.mutable_document()->assign(entry.key.substr(index_prefix.size()));
+  };
+  if (mutation.kind != MutationKind::put_run) return add_entry({mutation.key, mutation.value});
+  for (std::string_view run = mutation.value; !run.empty();) {
+    const storage::SortedRun::Entry entry = storage::SortedRun::load_entry(run.data());
+    add_entry(entry);
+    run.remove_prefix(storage::SortedRun::get_encoded_size(entry));
+  }
+}
+
+// A write logs its index entries directly before its document.
+void decode_updated_entries(std::span<const MutationView> mutations,
+                            const messages::ChangesRequest& request, std::uint32_t& /*ordinal*/,
+                            messages::ChangesReply& reply) {
+  // The byte of the layout precedes a document key.
+  constexpr std::size_t layout_bytes = 1;
+  for (std::size_t index = 2; index < mutations.size(); ++index) {
+    if (mutations[index].kind != MutationKind::change_record) continue;
+    for (std::size_t entry = index - 1; entry-- > 0 &&
+                                        mutations[entry].key.starts_with(index_tag) &&
+                                        mutations[entry].kind != MutationKind::change_record;) {
+      if (!mutations[entry].key.starts_with(request.scope())) continue;
+      const DocumentView record(mutations[index].key);
+      if (record.get("u").is_missing() && record.get("r").is_missing()) break;
+      const std::string_view key = split_key(document_tag, mutations[index - 1].key).suffix;
+      add_entry_changes(mutations[entry], request.scope(), key.substr(layout_bytes), reply);
+    }
+  }
+}
+
+using RecordDecoder = decltype(&decode_records);
+
 struct Fragment {
   replication::EntryPointer entry;
   std::string_view bytes;
@@ -134,14 +175,41 @@ Task<Result<Fragment>> read_fragment(replication::Replica& replica, MutationView
 
 // The fragments hold one large write. Its ordinal is `ordinal` + 1, whether or not it is a
 // client's.
-messages::ChangesReply decode_fragments(const std::vector<Fragment>& fragments,
+messages::ChangesReply decode_fragments(RecordDecoder decode,
+                                        const std::vector<Fragment>& fragments,
                                         const messages::ChangesRequest& request,
                                         std::uint32_t ordinal) {
   std::string payload;
   for (const Fragment& fragment : fragments) payload.append(fragment.bytes);
   messages::ChangesReply reply;
-  decode_records(view_payload(payload).value(), request, ordinal, reply);
+  decode(view_payload(payload).value(), request, ordinal, reply);
   return reply;
+}
+
+Task<Status> decode_payload_records(RecordDecoder decode, const messages::ChangeSource& source,
+                                    std::string_view payload, messages::ChangesReply& reply) {
+  CO_ASSIGN_OR_RETURN(const std::vector<MutationView> mutations, view_payload(payload));
+  const messages::ChangesRequest& request = source.request;
+  const auto is_consumption = [](const MutationView& mutation) {
+    return mutation.kind == MutationKind::consume_fragment;
+  };
+  auto next = std::ranges::find_if(mutations, is_consumption);
+  std::uint32_t ordinal = 0;
+  decode({mutations.begin(), next}, request, ordinal, reply);
+  if (next == mutations.end()) co_return Status();
+
+  std::vector<Fragment> fragments;
+  for (; next != mutations.end() && is_consumption(*next); ++next) {
+    CO_ASSIGN_OR_RETURN(fragments.emplace_back(), co_await read_fragment(source.replica, *next));
+  }
+  messages::ChangesReply large =
+      co_await run_in_background(source.runtime, ThreadPool::compute,
+                                 [decode, fragments = std::move(fragments), request, ordinal] {
+                                   return decode_fragments(decode, fragments, request, ordinal);
+                                 });
+  for (Change& change : *large.mutable_changes()) *reply.add_changes() = std::move(change);
+  decode({next, mutations.end()}, request, ++ordinal, reply);
+  co_return Status();
 }
 
 }  // namespace
@@ -164,27 +232,12 @@ std::string encode_change_record(const Schema& schema, const Mutation& mutation,
 
 Task<Status> decode_changes(const messages::ChangeSource& source, std::string_view payload,
                             messages::ChangesReply& reply) {
-  CO_ASSIGN_OR_RETURN(const std::vector<MutationView> mutations, view_payload(payload));
-  const messages::ChangesRequest& request = source.request;
-  const auto is_consumption = [](const MutationView& mutation) {
-    return mutation.kind == MutationKind::consume_fragment;
-  };
-  auto next = std::ranges::find_if(mutations, is_consumption);
-  std::uint32_t ordinal = 0;
-  decode_records({mutations.begin(), next}, request, ordinal, reply);
-  if (next == mutations.end()) co_return Status();
+  return decode_payload_records(decode_records, source, payload, reply);
+}
 
-  std::vector<Fragment> fragments;
-  for (; next != mutations.end() && is_consumption(*next); ++next) {
-    CO_ASSIGN_OR_RETURN(fragments.emplace_back(), co_await read_fragment(source.replica, *next));
-  }
-  messages::ChangesReply large = co_await run_in_background(
-      source.runtime, ThreadPool::compute, [fragments = std::move(fragments), request, ordinal] {
-        return decode_fragments(fragments, request, ordinal);
-      });
-  for (Change& change : *large.mutable_changes()) *reply.add_changes() = std::move(change);
-  decode_records({next, mutations.end()}, request, ++ordinal, reply);
-  co_return Status();
+Task<Status> decode_entry_changes(const messages::ChangeSource& source, std::string_view payload,
+                                  messages::ChangesReply& reply) {
+  return decode_payload_records(decode_updated_entries, source, payload, reply);
 }
 
 }  // namespace waybill::shard

@@ -28,4 +28,10 @@ std::string encode_change_record(const Schema& schema, const Mutation& mutation,
 Task<Status> decode_changes(const messages::ChangeSource& source, std::string_view payload,
                             messages::ChangesReply& reply);
 
+// A messages::ChangeDecoder for the index entries that clients' updates and replacements add (as
+// INSERT) or remove (as DELETE). The request's `scope` is the storage prefix of one index. A change
+// has the encoded document key in `document_key`, and the rest of the entry's key in `document`.
+Task<Status> decode_entry_changes(const messages::ChangeSource& source, std::string_view payload,
+                                  messages::ChangesReply& reply);
+
 }  // namespace waybill::shard
