@@ -26,7 +26,7 @@ class OutputStage final : public Stage {
   }
 
   Status push(DocumentView document) override {
-    RETURN_IF_ERROR(check_result_size(document.bytes()));
+    RETURN_IF_ERROR(check_result_size(document.bytes(), max_returned_document_bytes));
     // $unwind can turn one document into very many.
     output_bytes_ += document.bytes().size() + sizeof(std::string);
     if (output_bytes_ > 2 * memory_limit_bytes_)
@@ -48,6 +48,7 @@ Result<StagePointer> parse_stage(std::span<const Field> stages, const QueryConte
   if (name == "$group" || name == partial_group_stage || name == merge_groups_stage) {
     return parse_group_stage(stage, context, memory_limit_bytes);
   }
+  if (name == merge_distinct_stage) return make_merge_distinct_stage(memory_limit_bytes);
   if (name == "$sort" || name == "$sample" || name == partial_sample_stage ||
       name == merge_samples_stage) {
     return parse_ordering_stage(stage, context, get_needed_count(stages.subspan(1)),

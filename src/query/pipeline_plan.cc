@@ -98,16 +98,13 @@ Result<PipelinePlan> plan_distinct(DocumentView filter, std::string_view path) {
     return make_error(ErrorCode{31032}, "Key field cannot contain an embedded null byte");
   }
   static const std::string group = document::make_document("{'_id': '$value'}");
-  static const std::string sort = document::make_document("{'key': 1}");
-  // A sort looks inside an array, but not inside a document that holds one.
-  static const std::string add_key = document::make_document("{'key': {'value': '$_id'}}");
   const Value path_value = Value::make_string(path);
-  const Value key_name = Value::make_string("key");
-  return plan_stages(
-      std::array{Field{"$match", filter.as_value()}, Field{distinct_values_stage, path_value},
-                 Field{"$group", DocumentView(group).as_value()},
-                 Field{"$set", DocumentView(add_key).as_value()},
-                 Field{"$sort", DocumentView(sort).as_value()}, Field{"$unset", key_name}});
+  PipelinePlan plan = plan_stages(std::array{Field{"$match", filter.as_value()},
+                                             Field{distinct_values_stage, path_value},
+                                             Field{"$group", DocumentView(group).as_value()}});
+  plan.router_stages =
+      encode_stages(std::array{Field{merge_distinct_stage, DocumentView().as_value()}});
+  return plan;
 }
 
 }  // namespace waybill::query

@@ -37,12 +37,16 @@ inline constexpr std::size_t max_path_count = 10'000;
 // Among more paths with one parent, a field's name is found by its hash.
 inline constexpr std::size_t max_linear_search_count = 16;
 
+// As in MongoDB, the result of a pipeline, such as a change event, may exceed a stored document.
+inline constexpr std::size_t max_returned_document_bytes =
+    document::max_document_bytes + 16 * kibibyte;
+
 // Fails if a computed document is too large to return.
-inline Status check_result_size(std::string_view result) {
-  if (result.size() <= document::max_document_bytes) return {};
+inline Status check_result_size(std::string_view result,
+                                std::size_t max_bytes = document::max_document_bytes) {
+  if (result.size() <= max_bytes) return {};
   return make_error(ErrorCode::bson_object_too_large,
-                    "a result of {} bytes exceeds the limit of {}", result.size(),
-                    document::max_document_bytes);
+                    "a result of {} bytes exceeds the limit of {}", result.size(), max_bytes);
 }
 
 }  // namespace waybill::query

@@ -71,17 +71,19 @@ Result<std::string> Sort::get_sort_key(DocumentView document) const {
   return least_key;
 }
 
-std::optional<Direction> Sort::get_scan_direction(const document::ShardKeyPattern& pattern) const {
+std::optional<Direction> Sort::get_scan_direction(const document::ShardKeyPattern& pattern,
+                                                  std::size_t fixed_field_count) const {
   if (fields_.empty()) return natural_direction_;
   const auto key_fields = pattern.get_fields();
   const std::size_t key_field_count = key_fields.size() + (pattern.includes_ranged_id() ? 0 : 1);
   // A document key is unique, so sort fields after its last one cannot change the order.
-  for (std::size_t index = 0; index < std::min(fields_.size(), key_field_count); ++index) {
-    const bool is_key_field =
-        index < key_fields.size()
-            ? !key_fields[index].is_hashed && key_fields[index].path == fields_[index].path
-            : fields_[index].path == "_id";
-    if (!is_key_field || fields_[index].direction != fields_.front().direction) return std::nullopt;
+  for (std::size_t index = fixed_field_count;
+       index < std::min(fixed_field_count + fields_.size(), key_field_count); ++index) {
+    const SortField& field = fields_[index - fixed_field_count];
+    const bool is_key_field = index < key_fields.size() ? !key_fields[index].is_hashed &&
+                                                              key_fields[index].path == field.path
+                                                        : field.path == "_id";
+    if (!is_key_field || field.direction != fields_.front().direction) return std::nullopt;
   }
   return fields_.front().direction;
 }

@@ -32,8 +32,9 @@ class Sort {
   Result<std::string> get_sort_key(DocumentView document) const;
 
   // Returns the direction in which a scan by document key yields this order, if there is one.
-  std::optional<document::Direction> get_scan_direction(
-      const document::ShardKeyPattern& pattern) const;
+  // The first `fixed_field_count` fields of the key have one value in all scanned documents.
+  std::optional<document::Direction> get_scan_direction(const document::ShardKeyPattern& pattern,
+                                                        std::size_t fixed_field_count = 0) const;
 
  private:
   std::vector<SortField> fields_;

@@ -98,3 +98,22 @@ test('a scan finds the updates that follow a migration', async () => {
   await moveRange(client, 'scans.migration', range, recipient);
   assert.deepEqual(listIds(await readWhileMoving(parcels, cursor)), allIds);
 });
+
+test('the shard key sorts after one value of its prefix, and not after several', async () => {
+  const chunks = await createShardedCollection(client, 'scans.chunks', { file: 1, part: 1 }, [
+    { file: 1, part: 50 },
+  ]);
+  await chunks.insertMany(allIds.map((_id) => ({ file: _id % 3, part: computeRank(_id) % 100 })));
+  const manyFiles = Array.from({ length: 50_000 }, (_, index) => (index === 0 ? 0 : index + 1));
+  for (const [file, count] of [
+    [1, 200],
+    [{ $in: [0, 2] }, 400],
+    [{ $in: manyFiles }, 400],
+  ]) {
+    const cursor = chunks.find({ file }, { sort: { part: 1 }, batchSize: 7 });
+    const parts = await cursor.map(({ part }) => part).toArray();
+    assert.deepEqual([parts.length, parts], [count, sortNumbers(parts)]);
+  }
+  const { queryPlanner } = await chunks.find({ file: 1 }, { sort: { part: 1 } }).explain();
+  assert.doesNotMatch(JSON.stringify(queryPlanner), /"stage":"SORT"/);
+});

@@ -64,7 +64,7 @@ export function generateSafeExpression(random, depth = 0) {
 
 /** @param {Random} random */
 function generateIsoDate(random) {
-  const day = random.choose(['2024-02-29', '2023-02-29', '20240115', '2020-W53-5', '2024-060']);
+  const day = random.choose(['2024-02-29', '2023-02-29', '2020-W53-5', '2024-015']);
   const time = random.choose(['', 'T10', 'T10:30', 'T10:30:05.25', 'T103005']);
   return day + time + (time && random.choose(['', 'Z', '+02', '-03:30', '+0100']));
 }

@@ -20,6 +20,8 @@ inline constexpr std::string_view partial_sample_stage = "$_partialSample";
 inline constexpr std::string_view merge_samples_stage = "$_mergeSamples";
 // Emits {value: <value>} for each value that the distinct command finds at a path.
 inline constexpr std::string_view distinct_values_stage = "$_distinctValues";
+// Emits the distinct `_id` values of its input as {_id: <value>}, in ascending order.
+inline constexpr std::string_view merge_distinct_stage = "$_mergeDistinct";
 
 // One step of a pipeline. It passes its results to the next stage.
 class Stage {
@@ -73,6 +75,8 @@ Result<StagePointer> parse_streaming_stage(const Field& stage, const QueryContex
 // $group and its halves.
 Result<StagePointer> parse_group_stage(const Field& stage, const QueryContext& context,
                                        std::size_t memory_limit_bytes);
+
+StagePointer make_merge_distinct_stage(std::size_t memory_limit_bytes);
 
 // $sort, $sample and its halves. A $sort keeps only its first `needed_count` documents, if given.
 Result<StagePointer> parse_ordering_stage(const Field& stage, const QueryContext& context,

@@ -23,8 +23,13 @@ class ProjectionExecutor {
     if (mode_ != Mode::inclusion) output_.reserve(document_.bytes().size());
     RETURN_IF_ERROR(write_fields(root, document_));
     std::string result = output_.finish();
-    if (root.has_computed_fields)
-      RETURN_IF_ERROR(document::validate_stored_depth(DocumentView(result)));
+    if (!root.has_computed_fields) return result;
+    Status depth_status = document::validate_stored_depth(DocumentView(result));
+    // A change event is deeper than the stored document that it holds.
+    if (!depth_status.ok() && !document::validate_stored_depth(document_).ok()) {
+      depth_status = document::validate_document(result);
+    }
+    RETURN_IF_ERROR(std::move(depth_status));
     return result;
   }
 

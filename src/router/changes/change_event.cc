@@ -30,35 +30,6 @@ void append_namespace(document::Builder& event, std::string_view field, std::str
   event.end_nested();
 }
 
-// Returns no bytes if the document or its incarnation is gone.
-Task<Result<std::string>> look_up_document(Context& context, const Change& change) {
-  document::Builder filter;
-  for (const auto& [path, value] : DocumentView(change.document_key())) {
-    // A filter cannot hold undefined, which null matches too.
-    const ValueView operand = value.is_nullish() ? document::null_value : value;
-    filter.begin_document(path).append_value("$eq", operand).end_nested();
-  }
-  // Another document may have the same _id and a value in such a field.
-  if (!change.missing_key_fields().empty()) {
-    for (const auto& [path, value] : DocumentView(change.missing_key_fields()))
-      filter.append_null(path);
-  }
-  QueryPlan plan{change.name()};
-  plan.scan.set_filter(filter.finish());
-  CO_ASSIGN_OR_RETURN(const std::unique_ptr<DocumentSource> source,
-                      co_await open_source(context, plan));
-  std::vector<std::string> documents;
-  while (documents.empty() && !source->is_exhausted()) {
-    CO_RETURN_IF_ERROR(co_await source->fetch_documents(context, 1, documents));
-  }
-  const routing::TablePointer table = context.services.routing_cache.find_table(change.name());
-  if (documents.empty() || table == nullptr ||
-      table->get_incarnation() != IncarnationId{change.incarnation()}) {
-    co_return std::string();
-  }
-  co_return std::move(documents.front());
-}
-
 }  // namespace
 
 std::string build_change_event(const ChangeMerger::Item& item, ValueView current_document) {
@@ -84,11 +55,38 @@ std::string build_change_event(const ChangeMerger::Item& item, ValueView current
   return event.finish();
 }
 
-Task<Result<std::string>> build_event_with_lookup(Context& context, ChangeMerger::Item item) {
-  if (item.change.kind() != Change::UPDATE) co_return build_change_event(item);
-  CO_ASSIGN_OR_RETURN(const std::string current, co_await look_up_document(context, item.change));
-  co_return build_change_event(
-      item, current.empty() ? document::null_value : DocumentView(current).as_value());
+Task<Result<std::string>> look_up_document(Context& context, const Change& change,
+                                           std::optional<std::size_t> max_bytes) {
+  document::Builder filter;
+  for (const auto& [path, value] : DocumentView(change.document_key())) {
+    // A filter cannot hold undefined, which null matches too.
+    const ValueView operand = value.is_nullish() ? document::null_value : value;
+    filter.begin_document(path).append_value("$eq", operand).end_nested();
+  }
+  // Another document may have the same _id and a value in such a field.
+  if (!change.missing_key_fields().empty()) {
+    for (const auto& [path, value] : DocumentView(change.missing_key_fields()))
+      filter.append_null(path);
+  }
+  if (max_bytes) {
+    filter.begin_document("$expr").begin_array("$lte");
+    filter.begin_document("").append_string("$bsonSize", "$$ROOT").end_nested();
+    filter.append_int64("", static_cast<std::int64_t>(*max_bytes)).end_nested().end_nested();
+  }
+  QueryPlan plan{change.name()};
+  plan.scan.set_filter(filter.finish());
+  CO_ASSIGN_OR_RETURN(const std::unique_ptr<DocumentSource> source,
+                      co_await open_source(context, plan));
+  std::vector<std::string> documents;
+  while (documents.empty() && !source->is_exhausted()) {
+    CO_RETURN_IF_ERROR(co_await source->fetch_documents(context, 1, documents));
+  }
+  const routing::TablePointer table = context.services.routing_cache.find_table(change.name());
+  if (documents.empty() || table == nullptr ||
+      table->get_incarnation() != IncarnationId{change.incarnation()}) {
+    co_return std::string();
+  }
+  co_return std::move(documents.front());
 }
 
 std::string build_invalidation_event(const ResumeToken& token) {

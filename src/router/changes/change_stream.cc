@@ -1,5 +1,6 @@
 #include "router/changes/change_stream.h"
 
+#include <deque>
 #include <set>
 
 #include "messages/collection_metadata.h"
@@ -14,6 +15,10 @@ using messages::Change;
 
 // Events that are built together. Their look-ups overlap.
 constexpr std::size_t chunk_event_count = 64;
+// The size of a looked-up document is unknown beforehand, so only this many look-ups at a time
+// accept one above max_small_document_bytes.
+constexpr std::size_t large_lookup_count = 2;
+constexpr std::size_t max_small_document_bytes = 256 * kibibyte;
 // Between two fetches of a stream that has caught up. It is half of the target for the p99 delay.
 constexpr Duration poll_interval = 50ms;
 
@@ -52,7 +57,12 @@ class ChangeStream final : public DocumentSource {
     const MonotonicTime await_deadline = context.start_time + context.await_time;
     for (bool is_first_fetch = true;; is_first_fetch = false) {
       CO_RETURN_IF_ERROR(co_await release_events(context, requested_count, output));
-      if (!output.empty() || is_invalidated_) co_return Status();
+      if (!output.empty() || is_exhausted()) co_return Status();
+      if (!pending_events_.empty()) {
+        // The stages dropped a whole batch.
+        if (runtime.get_monotonic_time() > await_deadline) co_return Status();
+        continue;
+      }
       if (!merger_.is_behind()) {
         if (!is_first_fetch && get_next_fetch_time() > await_deadline) break;
         co_await sleep_until(runtime, get_next_fetch_time());
@@ -68,12 +78,27 @@ class ChangeStream final : public DocumentSource {
     co_return Status();
   }
 
-  bool is_exhausted() const override { return is_invalidated_; }
-  std::size_t get_buffered_bytes() const override { return merger_.get_buffered_bytes(); }
+  bool is_exhausted() const override { return is_invalidated_ && pending_events_.empty(); }
+  std::size_t get_buffered_bytes() const override {
+    std::size_t byte_count = merger_.get_buffered_bytes();
+    for (const PendingEvent& event : pending_events_) {
+      byte_count += event.item.change.ByteSizeLong() + event.current_document.size();
+    }
+    return byte_count;
+  }
   bool is_tailable() const override { return true; }
-  std::string get_resume_token() const override { return position_.to_document(); }
+  std::string get_resume_token() const override {
+    return (pending_events_.empty() ? position_ : last_built_token_).to_document();
+  }
 
  private:
+  struct PendingEvent {
+    ChangeMerger::Item item;
+    bool needs_lookup = false;
+    // Of a completed look-up; no bytes if the document is gone.
+    std::string current_document;
+  };
+
   // A change that waits for another busy log needs two fetches, which share one interval.
   MonotonicTime get_next_fetch_time() const {
     return last_fetch_time_ + poll_interval / (merger_.get_buffered_bytes() > 0 ? 2 : 1);
@@ -83,7 +108,7 @@ class ChangeStream final : public DocumentSource {
   Task<Status> release_events(Context& context, std::size_t requested_count,
                               std::vector<std::string>& output) {
     std::size_t batch_bytes = 0;
-    while (!is_invalidated_ && batch_bytes < context.services.options.default_batch_bytes &&
+    while (!is_exhausted() && batch_bytes < context.services.options.default_batch_bytes &&
            (requested_count == 0 || output.size() < requested_count)) {
       CO_ASSIGN_OR_RETURN(std::vector<std::string> events, co_await build_next_events(context));
       if (events.empty()) break;
@@ -117,28 +142,61 @@ class ChangeStream final : public DocumentSource {
     return std::nullopt;
   }
 
-  Task<Result<std::vector<std::string>>> build_next_events(Context& context) {
-    Runtime& runtime = context.services.runtime;
-    const std::size_t event_count = std::clamp<std::size_t>(
-        context.services.options.default_batch_bytes / largest_event_bytes_, 1, chunk_event_count);
-    std::vector<std::string> events;
-    std::vector<Task<Result<std::string>>> builds;
-    while (events.size() + builds.size() < event_count) {
+  // Fills pending_events_ with the next released changes, and looks up their small documents.
+  Task<Status> take_next_changes(Context& context) {
+    while (pending_events_.size() < chunk_event_count) {
       std::optional<ChangeMerger::Item> item = pop_next_change();
       if (!item) break;
-      if (options_.looks_up_updates) {
-        builds.push_back(build_event_with_lookup(context, *std::move(item)));
-      } else {
-        events.push_back(build_change_event(*item));
-        co_await yield_if_needed(runtime, count_work_units(events.back().size()));
+      const bool needs_lookup = options_.looks_up_updates && item->change.kind() == Change::UPDATE;
+      pending_events_.push_back({*std::move(item), needs_lookup});
+    }
+    co_return co_await look_up_documents(context, chunk_event_count, max_small_document_bytes);
+  }
+
+  // Looks up the documents of the first `max_count` pending events that need one.
+  Task<Status> look_up_documents(Context& context, std::size_t max_count,
+                                 std::optional<std::size_t> max_bytes) {
+    std::vector<PendingEvent*> events;
+    std::vector<Task<Result<std::string>>> lookups;
+    for (PendingEvent& event : pending_events_) {
+      if (!event.needs_lookup || events.size() == max_count) continue;
+      events.push_back(&event);
+      lookups.push_back(look_up_document(context, event.item.change, max_bytes));
+    }
+    std::vector<Result<std::string>> results =
+        co_await when_all(context.services.runtime, std::move(lookups));
+    for (std::size_t index = 0; index < events.size(); ++index) {
+      PendingEvent& event = *events[index];
+      CO_ASSIGN_OR_RETURN(event.current_document, std::move(results[index]));
+      event.needs_lookup = max_bytes && event.current_document.empty();
+    }
+    co_return Status();
+  }
+
+  std::string build_event(const PendingEvent& event) const {
+    if (!options_.looks_up_updates || event.item.change.kind() != Change::UPDATE) {
+      return build_change_event(event.item);
+    }
+    const std::string& current = event.current_document;
+    return build_change_event(
+        event.item, current.empty() ? document::null_value : DocumentView(current).as_value());
+  }
+
+  // The events exceed default_batch_bytes by at most the last.
+  Task<Result<std::vector<std::string>>> build_next_events(Context& context) {
+    if (pending_events_.empty()) CO_RETURN_IF_ERROR(co_await take_next_changes(context));
+    std::vector<std::string> events;
+    std::size_t byte_count = 0;
+    while (!pending_events_.empty() && byte_count < context.services.options.default_batch_bytes) {
+      if (pending_events_.front().needs_lookup) {
+        CO_RETURN_IF_ERROR(co_await look_up_documents(context, large_lookup_count, std::nullopt));
       }
+      byte_count += events.emplace_back(build_event(pending_events_.front())).size();
+      last_built_token_ = pending_events_.front().item.token;
+      pending_events_.pop_front();
+      co_await yield_if_needed(context.services.runtime, count_work_units(events.back().size()));
     }
-    for (Result<std::string>& event : co_await when_all(runtime, std::move(builds))) {
-      CO_ASSIGN_OR_RETURN(events.emplace_back(), std::move(event));
-    }
-    if (!events.empty())
-      largest_event_bytes_ = std::ranges::max_element(events, {}, &std::string::size)->size();
-    if (is_invalidated_) events.push_back(build_invalidation_event(position_));
+    if (is_exhausted()) events.push_back(build_invalidation_event(position_));
     co_return events;
   }
 
@@ -183,11 +241,11 @@ class ChangeStream final : public DocumentSource {
   const QueryPlan plan_;
   const bool has_stages_;
   ChangeMerger merger_;
-  // Every event up to this position has been returned or filtered out.
+  // Every event up to this position has been returned or filtered out, or is pending.
   ResumeToken position_;
   MonotonicTime last_fetch_time_{};
-  // Of the last chunk. A look-up can return a large document for a small change.
-  std::size_t largest_event_bytes_ = document::max_document_bytes;
+  std::deque<PendingEvent> pending_events_;
+  ResumeToken last_built_token_;
   bool is_invalidated_ = false;
 };
 

@@ -12,8 +12,7 @@ namespace {
 constexpr std::uint64_t unlimited_count = std::numeric_limits<std::uint64_t>::max();
 // The type, the index and its terminator of an array element.
 constexpr std::size_t element_overhead_bytes = 10;
-// A computed document may exceed the stored limit by this much, as in MongoDB.
-constexpr std::size_t max_result_bytes = document::max_document_bytes + 16 * kibibyte;
+constexpr std::size_t max_result_bytes = query::max_returned_document_bytes;
 
 }  // namespace
 

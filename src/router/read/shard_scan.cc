@@ -278,23 +278,42 @@ Task<Status> ShardScan::get_batch(Dispatcher& dispatcher, ScanStream& stream) {
   co_return {};
 }
 
+Task<> ShardScan::sort_buffer(ScanStream& stream) {
+  const std::uint64_t limit = scan_.limit();
+  if (stream.buffer.get_bytes() <= max_inline_bytes) {
+    stream.buffer.sort_entries(limit);
+    co_return;
+  }
+  stream.buffer = co_await run_in_background(
+      runtime_, ThreadPool::compute, [buffer = std::exchange(stream.buffer, {}), limit]() mutable {
+        buffer.sort_entries(limit);
+        return std::move(buffer);
+      });
+}
+
+ScanStream* ShardScan::combine_buffers() {
+  ScanStream* target = nullptr;
+  for (ScanStream& stream : streams_) {
+    if (!stream.needs_sort && !stream.is_complete) continue;
+    if (target == nullptr) target = &stream;
+    while (target != &stream && !stream.buffer.empty())
+      target->buffer.append_entry(stream.buffer.take_first_entry());
+  }
+  return target;
+}
+
 Task<Status> ShardScan::sort_buffers(Context& context) {
   const std::uint64_t limit = scan_.limit();
   for (ScanStream& stream : streams_) {
     const bool has_surplus = limit > 0 && stream.buffer.size() / 2 >= limit;
     const bool is_final = stream.is_complete && windows_.empty();
     if (!stream.needs_sort || (!is_final && !has_surplus)) continue;
-    if (stream.buffer.get_bytes() <= max_inline_bytes) {
-      stream.buffer.sort_entries(limit);
-    } else {
-      stream.buffer =
-          co_await run_in_background(runtime_, ThreadPool::compute,
-                                     [buffer = std::exchange(stream.buffer, {}), limit]() mutable {
-                                       buffer.sort_entries(limit);
-                                       return std::move(buffer);
-                                     });
-    }
+    co_await sort_buffer(stream);
     stream.needs_sort = !is_final;
+  }
+  // Only now, because the order of ties then depends on the batches.
+  if (limit > 0 && get_buffered_bytes() > context.services.options.query_memory_bytes) {
+    if (ScanStream* const stream = combine_buffers()) co_await sort_buffer(*stream);
   }
   if (get_buffered_bytes() > context.services.options.query_memory_bytes) {
     co_return make_error(ErrorCode::query_memory_limit_exceeded,

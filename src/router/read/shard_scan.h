@@ -64,6 +64,9 @@ class ShardScan final : public DocumentSource {
     return windows_.is_divided() ? window_filter_ : filter_;
   }
   ReadSettings get_read_settings(const ScanStream& stream) const;
+  Task<> sort_buffer(ScanStream& stream);
+  // Moves the documents that a merge does not need in their own stream into one, and returns it.
+  ScanStream* combine_buffers();
   Task<Status> sort_buffers(Context& context);
   void move_documents(std::size_t max_bytes, std::vector<std::string>& output);
 

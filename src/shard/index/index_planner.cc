@@ -223,14 +223,30 @@ std::optional<std::size_t> IndexPlanner::find_sort_start(
   return start;
 }
 
-ScoredPlan IndexPlanner::plan_key_scan(const document::ShardKeyPattern& pattern) const {
+// True if the sort continues the document key after fields that the filter fixes. A descending sort
+// does not qualify: a member of protocol version 2 would continue that scan in ascending order.
+bool IndexPlanner::is_ascending_after_equalities(const document::ShardKeyPattern& pattern,
+                                                 std::span<const IndexField> fields) const {
+  for (std::size_t count = 1; count < fields.size(); ++count) {
+    if (sort_.get_scan_direction(pattern, count) != Direction::ascending) continue;
+    const query::CompoundBounds bounds = get_single_key_bounds(fields.first(count)).bounds;
+    return bounds.point_field_count == count && bounds.intervals.size() == 1;
+  }
+  return false;
+}
+
+ScoredPlan IndexPlanner::plan_key_scan(const document::ShardKeyPattern& pattern,
+                                       bool is_partial_filter) const {
   std::vector<IndexField> fields;
   for (const auto& [path, is_hashed] : pattern.get_fields()) {
     fields.push_back({path, Direction::ascending, is_hashed});
   }
   if (!pattern.includes_ranged_id()) fields.push_back({"_id"});
   query::CompoundBounds bounds = get_single_key_bounds(fields).bounds;
-  const std::optional<Direction> direction = sort_.get_scan_direction(pattern);
+  std::optional<Direction> direction = sort_.get_scan_direction(pattern);
+  if (!direction && !is_partial_filter && is_ascending_after_equalities(pattern, fields)) {
+    direction = Direction::ascending;
+  }
   return {{.intervals = std::move(bounds.intervals),
            .direction = direction.value_or(Direction::ascending),
            .is_sorted = direction.has_value()},

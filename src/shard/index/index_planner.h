@@ -41,7 +41,10 @@ class IndexPlanner {
 
   // The plan's intervals are of document keys. Only a branch needs them: the router has already
   // restricted a scan to the filter's keys.
-  ScoredPlan plan_key_scan(const document::ShardKeyPattern& pattern) const;
+  // With `is_partial_filter`, the filter is one window of a longer list of keys, whose documents
+  // the router must sort together.
+  ScoredPlan plan_key_scan(const document::ShardKeyPattern& pattern,
+                           bool is_partial_filter = false) const;
   ScoredPlan plan_index_scan(const Index& index) const;
   // False if a sparse or partial index can lack matching documents, or if the proof that it
   // cannot exceeds the live query::WorkBudget.
@@ -68,6 +71,8 @@ class IndexPlanner {
       const query::IndexSpecification& specification) const;
   std::optional<std::size_t> find_sort_start(const query::IndexSpecification& index,
                                              std::span<const query::ValueBounds> bounds) const;
+  bool is_ascending_after_equalities(const document::ShardKeyPattern& pattern,
+                                     std::span<const query::IndexField> fields) const;
   std::optional<ScoredPlan> plan_union(const Index& index) const;
 
   const query::MatchNode& filter_;

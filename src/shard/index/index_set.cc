@@ -111,12 +111,13 @@ Result<ScanPlan> IndexSet::plan_scan(const PlanRequest& request) const {
                    query::Sort::compile(natural_direction.is_number() && request.sort.empty()
                                             ? request.hint.as_document()
                                             : request.sort));
-  const bool needs_filter = !indexes_.empty() || request.explain;
+  const bool needs_filter = !indexes_.empty() || request.explain || !sort.empty();
   ASSIGN_OR_RETURN(
       const query::MatchNode filter,
       query::parse_filter_for_planning(needs_filter ? request.filter : DocumentView()));
   const IndexPlanner planner(filter, sort);
-  ScoredPlan best = planner.plan_key_scan(pattern_);
+  // A router sends each window of keys with this hint.
+  ScoredPlan best = planner.plan_key_scan(pattern_, natural_direction.is_number());
   const bool has_key_bounds = best.score.selectivity > 0 || best.score.provides_sort;
   if (request.required_index_id.value_or(0) != 0) {
     const auto index = std::ranges::find(indexes_, *request.required_index_id, &Index::get_id);

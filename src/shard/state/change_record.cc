@@ -144,14 +144,15 @@ void decode_updated_entries(std::span<const MutationView> mutations,
   constexpr std::size_t layout_bytes = 1;
   for (std::size_t index = 2; index < mutations.size(); ++index) {
     if (mutations[index].kind != MutationKind::change_record) continue;
-    for (std::size_t entry = index - 1; entry-- > 0 &&
-                                        mutations[entry].key.starts_with(index_tag) &&
-                                        mutations[entry].kind != MutationKind::change_record;) {
-      if (!mutations[entry].key.starts_with(request.scope())) continue;
+    for (std::size_t end = index - 1; end > 0; --end) {
+      const MutationView& mutation = mutations[end - 1];
+      if (mutation.kind == MutationKind::change_record || !mutation.key.starts_with(index_tag))
+        break;
+      if (!mutation.key.starts_with(request.scope())) continue;
       const DocumentView record(mutations[index].key);
       if (record.get("u").is_missing() && record.get("r").is_missing()) break;
       const std::string_view key = split_key(document_tag, mutations[index - 1].key).suffix;
-      add_entry_changes(mutations[entry], request.scope(), key.substr(layout_bytes), reply);
+      add_entry_changes(mutation, request.scope(), key.substr(layout_bytes), reply);
     }
   }
 }
