@@ -26,7 +26,8 @@ scan pool.
 violate the order, and neither the log nor the store has its old one; a fix needs old versions on every member. Updates on a donor
 between the last batch and a migration are not in the recipient's log as updates; a fix would have the router ask the donor.
 Beyond the bounds in `docs/queries.md`, the scan continues as before instead of failing, since MongoDB continues too. The search
-of a single-document write has its own cursor and is unchanged.
+of a single-document write is unchanged:
+by reading, it already watches the documents that change behind its cursor.
 
 **Tests:** `tests/regressions/clients/index_scan_misses_changed_document.py`; `tests/cluster/index_scans.test.js`, all five of
 which fail on 69cc460. `tests/regressions/clients/index_scan_misses_moved_document.py` shows the first two open cases.

@@ -23,7 +23,9 @@ Task<Status> decode_changes(const messages::ChangeSource& source, std::string_vi
   for (const CollectionChange& collection : entry.collections()) {
     if (!collection.record().has_tombstones()) continue;
     const std::string& name = collection.record().metadata().name();
-    add_change(Change::DROP, messages::is_in_scope(source.request.scope(), name)).set_name(name);
+    Change& drop = add_change(Change::DROP, messages::is_in_scope(source.request.scope(), name));
+    drop.set_name(name);
+    drop.set_is_rename_target(collection.record().is_rename_target());
   }
   for (const std::string& name : entry.removed_collections()) {
     if (entry.collections().empty()) continue;

@@ -27,6 +27,7 @@ Plan plan_rename(const Catalog& catalog, const messages::RenameCollectionRequest
                         request.target());
     }
     start_drop(catalog, *target, change);
+    change.mutable_collections()->rbegin()->mutable_record()->set_is_rename_target(true);
   }
   CollectionRecord& record = start_operation(catalog, *source, CollectionRecord::RENAMING, change);
   if (target != nullptr) {

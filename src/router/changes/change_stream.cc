@@ -134,6 +134,8 @@ class ChangeStream final : public DocumentSource {
       }
       if (item->token < position_) continue;
       const bool is_new = item->token > position_;
+      // Only a router of protocol version 2 returns this token, and `invalidate` must follow it.
+      if (is_new && item->change.is_rename_target()) continue;
       is_invalidated_ = invalidates_stream(item->change);
       position_ = item->token;
       position_.is_invalidation = is_invalidated_;
