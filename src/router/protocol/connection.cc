@@ -22,11 +22,12 @@ constexpr Duration over_limit_timeout = 1s;
 // of a deploy also send their first requests at once.
 constexpr Duration promotion_delay = 1s;
 
-// The handshake's metadata is the peer's choice, so before the login only its host identifies it.
+// The handshake's metadata is the peer's choice, so before the login the host is what counts.
 ConnectionLimiter::ClientKey get_client_key(const ConnectionState& connection) {
-  return {connection.is_trusted, connection.is_trusted
-                                     ? connection.get_client_id()
-                                     : compute_host_checksum(connection.peer_address)};
+  return {connection.is_trusted,
+          connection.is_trusted ? connection.get_client_id()
+                                : compute_host_checksum(connection.peer_address),
+          connection.client_checksum};
 }
 
 bool displace_member(Services& services, ConnectionLimiter::ClientKey key) {
@@ -45,8 +46,8 @@ bool displace_connection(Services& services, const ConnectionState& connection) 
 }
 
 bool displace_connection(Services& services, std::string_view peer_address) {
-  return displace_member(services,
-                         {!services.options.root_user, compute_host_checksum(peer_address)});
+  const std::uint64_t checksum = compute_host_checksum(peer_address);
+  return displace_member(services, {!services.options.root_user, checksum, checksum});
 }
 
 Connection::Connection(Services& services, std::unique_ptr<Stream> stream)

@@ -11,13 +11,17 @@ namespace waybill::router {
 // Counts each client's connections. At the limit, a new connection displaces one of the client that
 // has most, so no client can lock out another.
 //
-// Anybody can open unauthenticated connections, from any number of hosts. They are displaced first,
-// unless they are so few that they may all be drivers' monitors, which never log in.
+// Drivers' monitors never log in, so each authenticated connection accounts for two unauthenticated
+// ones with its host and metadata. Anybody can open the others, which are *surplus*. While those
+// are many, they are displaced first.
 class ConnectionLimiter {
  public:
   struct ClientKey {
     bool is_authenticated = true;
+    // Unless is_authenticated, it identifies only the host.
     std::uint64_t id = 0;
+    // Of the host and the handshake's metadata.
+    std::uint64_t checksum = 0;
 
     auto operator<=>(const ClientKey&) const = default;
   };
@@ -46,7 +50,8 @@ class ConnectionLimiter {
     Client& client = clients_[key];
     client.members.push_back(member);
     ++client.member_count;
-    ++(key.is_authenticated ? authenticated_count_ : unauthenticated_count_);
+    ++member_count_;
+    if (key.is_authenticated) ++authenticated_counts_[key.checksum];
   }
   // Has no effect unless `member` was added.
   void remove_member(Member& member);
@@ -61,10 +66,19 @@ class ConnectionLimiter {
     std::size_t member_count = 0;
   };
 
+  using Clients = std::map<ClientKey, Client>;
+
+  std::size_t count_surplus(const Clients::value_type& unauthenticated_client) const;
+  // Returns the client with the oldest surplus connection of the host that has most of them, or the
+  // end of clients_ if all hosts together have few.
+  Clients::iterator find_surplus_client();
+  static Member& select_idle_member(Client& client);
+
   // The unauthenticated clients come first.
-  std::map<ClientKey, Client> clients_;
-  std::size_t authenticated_count_ = 0;
-  std::size_t unauthenticated_count_ = 0;
+  Clients clients_;
+  // By ClientKey::checksum.
+  std::map<std::uint64_t, std::size_t> authenticated_counts_;
+  std::size_t member_count_ = 0;
 };
 
 }  // namespace waybill::router

@@ -37,7 +37,7 @@ ClientKey find_displaced_client(int user_connection_count,
   for (int index = 0; index < user_connection_count; ++index)
     connections.emplace_back(limiter, ClientKey{true, 0});
   for (std::uint64_t host = 0; host < unauthenticated_host_count; ++host)
-    connections.emplace_back(limiter, ClientKey{false, host});
+    connections.emplace_back(limiter, ClientKey{false, host, host + 1});
   CHECK(limiter.displace_member({false, 0}, no_deadline));
   return std::ranges::find_if(connections, &IdleConnection::is_displaced)->key;
 }
