@@ -50,7 +50,9 @@ class Archiver {
     const bool is_new = !names.ok() && names.error().code == ErrorCode::not_found;
     CO_RETURN_IF_ERROR(file_system.create_directories(config_directory));
     CO_ASSIGN_OR_RETURN(cluster_time_, co_await read_cluster_time(cluster_));
-    add_source(config_set, is_new).periods[0];
+    Source& config_source = add_source(config_set, is_new);
+    config_source.periods[0];
+    config_source.client.follow_members();
     for (const messages::ShardRecord& shard : listed.shards()) {
       if (Period* period = add_shard(shard, is_new)) period->listed_time = listed_time;
     }
