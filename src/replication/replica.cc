@@ -125,14 +125,16 @@ Status Replica::check_follower_read(Duration max_lag) {
 }
 
 Task<Status> Replica::prepare_follower_read(HybridTime after_time, MonotonicTime deadline,
-                                            Duration max_lag) {
+                                            Duration max_lag, WallTime caller_time) {
   const MemberContext& context = member_->get_context();
   const Options& options = context.options;
   const Duration bound = choose_lag_bound(options, max_lag);
   CO_RETURN_IF_ERROR(check_follower(*member_));
   LagTracker& lag_tracker = member_->get_lag_tracker();
   const std::optional<Duration> lag = lag_tracker.measure_lag();
-  const bool is_behind_gossip = lag_tracker.measure_hybrid_lag() >= bound;
+  const bool is_behind_gossip =
+      lag_tracker.measure_hybrid_lag() >= bound ||
+      (lag && *lag <= bound && lag_tracker.measure_wall_lag(caller_time) > bound);
   // The slack keeps the bound from passing between this check and the one after the read.
   if (lag && *lag <= bound / 2 && !is_behind_gossip && get_applied_time() >= after_time) {
     co_return Status();

@@ -86,9 +86,10 @@ class Replica {
   // A positive `max_lag` lowers that bound.
   Status check_follower_read(Duration max_lag = {});
   // Suspends until check_follower_read succeeds and get_applied_time() >= `after_time`, asking the
-  // primary to advance an idle log. Refuses early if the primary does not answer.
+  // primary to advance an idle log. Refuses early if the primary does not answer. The lag
+  // must also be within its bound at `caller_time`, in case this host's clocks had stopped.
   Task<Status> prepare_follower_read(HybridTime after_time, MonotonicTime deadline,
-                                     Duration max_lag = {});
+                                     Duration max_lag = {}, WallTime caller_time = {});
   // False while the member starts, recovers or rebuilds; its applied state must not be served then.
   bool is_serving() const;
 

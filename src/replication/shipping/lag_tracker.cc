@@ -25,14 +25,19 @@ void LagTracker::add_sample(const LagSample& sample) {
   if (unapplied_samples_.size() == max_sample_count) unapplied_samples_.pop_back();
   const auto next = std::ranges::upper_bound(unapplied_samples_, sample.commit_index, {},
                                              &LagSample::commit_index);
-  unapplied_samples_.insert(next, sample);
+  const Duration age = context_.runtime.get_monotonic_time() - sample.request_time;
+  unapplied_samples_.insert(next, {sample, context_.runtime.get_wall_time() - age});
 }
 
 void LagTracker::drop_applied_samples() {
   while (!unapplied_samples_.empty() &&
          unapplied_samples_.front().commit_index <= context_.applied_position.index) {
-    current_time_ = std::max(current_time_, std::optional(unapplied_samples_.front().request_time));
-    current_hybrid_time_ = std::max(current_hybrid_time_, unapplied_samples_.front().hybrid_time);
+    const Sample& sample = unapplied_samples_.front();
+    if (sample.request_time >= current_time_) {
+      current_time_ = sample.request_time;
+      current_wall_time_ = sample.wall_time;
+    }
+    current_hybrid_time_ = std::max(current_hybrid_time_, sample.hybrid_time);
     unapplied_samples_.pop_front();
   }
 }

@@ -18,6 +18,9 @@ class LagTracker {
   // Returns the least time by which this node's hybrid clock is ahead of the last applied sample.
   // Requests carry the hybrid time, so this reveals a pause during which all local clocks stopped.
   Duration measure_hybrid_lag();
+  // Returns the lag at `wall_time`, which is from another host's clock and reveals such a pause
+  // too. Requires that measure_lag has just returned a value.
+  Duration measure_wall_lag(WallTime wall_time) const { return wall_time - current_wall_time_; }
   // For operators: zero while the primary is in contact and all its commits are applied, which
   // measure_lag cannot prove in an idle set.
   Duration estimate_lag();
@@ -30,6 +33,11 @@ class LagTracker {
   Task<Status> catch_up(HybridTime time, MonotonicTime deadline);
 
  private:
+  struct Sample : LagSample {
+    // request_time on the agreed clock.
+    WallTime wall_time;
+  };
+
   // True if a live primary has announced no commit that this member has not applied.
   bool has_applied_commits() const;
   void drop_applied_samples();
@@ -40,8 +48,10 @@ class LagTracker {
   Consensus& consensus_;
   Applier& applier_;
   MonotonicTime start_time_;
-  std::deque<LagSample> unapplied_samples_;
+  std::deque<Sample> unapplied_samples_;
   std::optional<MonotonicTime> current_time_;
+  // Sample::wall_time of current_time_.
+  WallTime current_wall_time_;
   HybridTime current_hybrid_time_{};
 
   HybridTime requested_time_{};

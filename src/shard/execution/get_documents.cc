@@ -123,7 +123,7 @@ Task<Result<Reply>> get_documents(ReadContext& context, const messages::GetReque
   if (request.keys_size() == 1) prevent_demotion(context.runtime);
   const MonotonicTime deadline = context.ownership_check.get_deadline(request.header());
   ReadAuthority authority(context.replica, request.options(), deadline);
-  CO_RETURN_IF_ERROR(co_await authority.acquire());
+  CO_RETURN_IF_ERROR(co_await authority.acquire(request.header().router_time_ms()));
 
   KeyAccess access{.is_follower = authority.is_follower()};
   for (const std::string& key : request.keys()) {

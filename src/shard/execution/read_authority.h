@@ -22,10 +22,11 @@ class ReadAuthority {
 
   // A follower waits for the session's time here, so the ownership check that follows sees every
   // fence and tombstone that precedes that time.
-  Task<Status> acquire() {
+  Task<Status> acquire(std::int64_t router_time_ms = 0) {
     if (is_follower_) {
       co_return co_await replica_.prepare_follower_read(HybridTime{options_.after_time()},
-                                                        deadline_, options_.max_lag_ms() * 1ms);
+                                                        deadline_, options_.max_lag_ms() * 1ms,
+                                                        WallTime(router_time_ms * 1ms));
     }
     CO_ASSIGN_OR_RETURN(term_, replica_.check_primary());
     co_return Status();

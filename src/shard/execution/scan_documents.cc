@@ -199,7 +199,7 @@ Task<Result<ScanOutput::Reply>> scan_documents(ReadContext& context,
   scan->is_slow = scan->get_expression_bytes() >= context.options.large_document_bytes;
   const MonotonicTime deadline = context.ownership_check.get_deadline(scan->request.header());
   ReadAuthority authority(context.replica, scan->request.options(), deadline);
-  CO_RETURN_IF_ERROR(co_await authority.acquire());
+  CO_RETURN_IF_ERROR(co_await authority.acquire(scan->request.header().router_time_ms()));
 
   KeyAccess access = scan->get_access();
   access.is_follower = authority.is_follower();
