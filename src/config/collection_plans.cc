@@ -20,6 +20,19 @@ constexpr std::size_t default_hashed_ranges_per_shard = 2;
 // Incarnations follow the time, so that a catalog that was lost or rolled back cannot allocate one
 // under which a shard still stores documents. They stay below 2^53, which JSON numbers can hold.
 constexpr std::uint64_t incarnations_per_second = 1 << 20;
+// Well below the limit of a log entry.
+constexpr std::size_t max_drop_bytes = 32 * mebibyte;
+
+// A drop cannot be undone, and needs no index definition.
+void omit_built_indexes(CatalogChange& change) {
+  for (CollectionChange& dropped : *change.mutable_collections()) {
+    CollectionRecord& record = *dropped.mutable_record();
+    auto& indexes = *record.mutable_metadata()->mutable_indexes();
+    indexes.DeleteSubrange(0, indexes.size() - static_cast<int>(record.building_index_count()));
+    record.clear_rekeyed_metadata();
+    record.clear_pending_metadata();
+  }
+}
 
 // Returns a full map at the key version. The ranges between `split_keys` go to `owners` in
 // contiguous blocks.
@@ -201,6 +214,7 @@ Plan plan_database_drop(const Catalog& catalog, const std::string& database,
       start_drop(catalog, collection, change);
     }
   }
+  if (change.ByteSizeLong() > max_drop_bytes) omit_built_indexes(change);
   if (!change.collections().empty()) return change;
   if (dropping != nullptr) RETURN_IF_ERROR(require_active(*dropping));
   if (is_database_empty(catalog, database)) change.add_removed_databases(database);
