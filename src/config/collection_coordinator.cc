@@ -54,7 +54,7 @@ Task<> CollectionCoordinator::run_dispatch() {
   while (true) {
     std::erase_if(steps_, [&](const auto& entry) { return !find_collection_at(entry.first); });
     for (const auto& [name, collection] : context_.catalog.collections) {
-      if (collection.is_active() && !has_suspended_expiry(collection.record.metadata())) continue;
+      if (collection.is_active() && !has_suspended_index(collection.record.metadata())) continue;
       std::unique_ptr<TaskGroup>& group = steps_[get_step(collection)];
       if (group) continue;
       group = std::make_unique<TaskGroup>(context_.runtime);
@@ -87,7 +87,7 @@ Task<> CollectionCoordinator::run_step(Step step) {
 Task<Status> CollectionCoordinator::attempt_step(const Step& step) {
   switch (step.state) {
     case CollectionRecord::ACTIVE:
-      return start_expiry_resumption(step);
+      return start_index_resumption(step);
     case CollectionRecord::CREATING:
       return create_incarnation(step);
     case CollectionRecord::REKEYING:
@@ -211,11 +211,12 @@ Task<Status> CollectionCoordinator::change_indexes(const Step& step) {
   co_return Status();
 }
 
-// A recovery of the catalog, or a primary of an earlier release, can leave expiry suspended.
-Task<Status> CollectionCoordinator::start_expiry_resumption(const Step& step) {
+// A recovery of the catalog, or a primary of an earlier release, can leave an index suspended.
+Task<Status> CollectionCoordinator::start_index_resumption(const Step& step) {
   co_await finish_step(step, [this](const Collection& suspended) {
     CatalogChange change;
-    resume_expiry(start_operation(context_.catalog, suspended, CollectionRecord::INDEXING, change));
+    resume_indexes(
+        start_operation(context_.catalog, suspended, CollectionRecord::INDEXING, change));
     return change;
   });
   co_return Status();

@@ -44,7 +44,7 @@ class CollectionCoordinator {
   Task<Status> rekey_collection(const Step& step);
   Task<Status> rename_collection(const Step& step);
   Task<Status> change_indexes(const Step& step);
-  Task<Status> start_expiry_resumption(const Step& step);
+  Task<Status> start_index_resumption(const Step& step);
   Task<Status> drop_incarnation(const Step& step);
 
   // Commits `finish(const Collection&)` unless the collection has left `step`.

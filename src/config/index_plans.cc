@@ -70,6 +70,7 @@ bool has_pending_metadata(const CollectionRecord& record) {
 void clear_suspensions(CollectionMetadata& metadata) {
   for (routing::IndexDefinition& index : *metadata.mutable_indexes()) {
     index.clear_is_expiry_suspended();
+    index.clear_is_build_uncommitted();
   }
 }
 
@@ -116,6 +117,7 @@ Plan plan_index_creation(const Catalog& catalog, const Collection& collection,
   for (int count = 1; count <= *added_count; ++count) {
     routing::IndexDefinition& added = *metadata.mutable_indexes(metadata.indexes_size() - count);
     added.set_is_restored(request.is_restore());
+    added.set_is_build_uncommitted(true);
     suspend_index_expiry(added);
   }
   CollectionRecord& record =
@@ -176,7 +178,7 @@ CatalogChange finish_index_change(const Collection& collection,
     *record.mutable_metadata() = get_built_metadata(collection.record);
     record.mutable_metadata()->set_index_version(record.metadata().index_version() + 1);
   } else {
-    resume_expiry(record);
+    resume_indexes(record);
   }
   return change;
 }
@@ -185,13 +187,15 @@ void suspend_expiry(CollectionMetadata& metadata) {
   std::ranges::for_each(*metadata.mutable_indexes(), suspend_index_expiry);
 }
 
-bool has_suspended_expiry(const CollectionMetadata& metadata) {
-  return std::ranges::any_of(metadata.indexes(), &routing::IndexDefinition::is_expiry_suspended);
+bool has_suspended_index(const CollectionMetadata& metadata) {
+  return std::ranges::any_of(metadata.indexes(), [](const routing::IndexDefinition& index) {
+    return index.is_expiry_suspended() || index.is_build_uncommitted();
+  });
 }
 
-void resume_expiry(CollectionRecord& record) {
+void resume_indexes(CollectionRecord& record) {
   CollectionMetadata& metadata = *record.mutable_metadata();
-  const bool is_suspended = has_suspended_expiry(metadata);
+  const bool is_suspended = has_suspended_index(metadata);
   record.set_state(is_suspended ? CollectionRecord::INDEXING : CollectionRecord::ACTIVE);
   if (has_pending_metadata(record)) {
     *metadata.mutable_indexes() = record.pending_metadata().indexes();

@@ -5,7 +5,7 @@
 // An owner deletes by a TTL index only while the catalog lists that index with that expiry, under
 // the name that the owner has. So an operation that involves a TTL index has two rounds: the owners
 // first suspend the index's expiry, one change then commits the operation, and the owners receive
-// the result.
+// the result. So has every build, because the failure of a build must end no scan.
 
 #include <cstdint>
 #include <optional>
@@ -35,11 +35,12 @@ CatalogChange finish_index_change(const Collection& collection,
 
 // Suspends the expiry of every TTL index.
 void suspend_expiry(routing::CollectionMetadata& metadata);
-bool has_suspended_expiry(const routing::CollectionMetadata& metadata);
+// True if the owners hold back an index until a second round.
+bool has_suspended_index(const routing::CollectionMetadata& metadata);
 
 // Commits an operation and any pending indexes: makes `record` ACTIVE, or INDEXING if the owners
 // must first resume expiry.
-void resume_expiry(CollectionRecord& record);
+void resume_indexes(CollectionRecord& record);
 
 // Defers while the owners are told of a change of the indexes, except a build.
 Status require_no_index_change(const Collection& collection);

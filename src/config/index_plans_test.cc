@@ -118,9 +118,9 @@ TEST_F(IndexPlansTest, DropIsCompletedAfterAnEarlierReleaseEndedItsFirstRound) {
   const std::uint64_t id = get_last_index_id();
   commit_plan(plan_removal(id));
   activate_collection(name);
-  ASSERT_TRUE(has_suspended_expiry(get_collection().record.metadata()));
+  ASSERT_TRUE(has_suspended_index(get_collection().record.metadata()));
   CatalogChange change;
-  resume_expiry(start_operation(catalog_, get_collection(), CollectionRecord::INDEXING, change));
+  resume_indexes(start_operation(catalog_, get_collection(), CollectionRecord::INDEXING, change));
   commit_plan(change);
   finish_round();
   EXPECT_TRUE(is_goal_reached(plan_removal(id)));

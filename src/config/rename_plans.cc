@@ -76,7 +76,7 @@ CatalogChange finish_rename(const Catalog& catalog, const Collection& collection
   *record.mutable_metadata() = renamed;
   record.clear_rekeyed_metadata();
   record.clear_replaced_collection();
-  resume_expiry(record);
+  resume_indexes(record);
 
   routing::RoutingDelta& full_map = *changed.mutable_delta() = table.make_full_map();
   *full_map.mutable_metadata() = renamed;

@@ -29,7 +29,9 @@ bool is_usable(const Index& index, const PlanRequest& request) {
 
 // Returns `best`, or the plan of an index with a higher score.
 ScoredPlan select_best_plan(const IndexPlanner& planner, ScoredPlan best,
-                            std::span<const Index> indexes, const PlanRequest& request) {
+                            std::span<const Index> indexes,
+                            std::span<const std::uint64_t> uncommitted_ids,
+                            const PlanRequest& request) {
   // Each index on the field of a long $in encodes all of its values again, with the same
   // selectivity.
   constexpr std::size_t max_rejected_interval_count = 10 * query::max_combination_count;
@@ -38,6 +40,7 @@ ScoredPlan select_best_plan(const IndexPlanner& planner, ScoredPlan best,
     if (!query::WorkBudget::charge_attempt(0) ||
         rejected_interval_count >= max_rejected_interval_count)
       break;
+    if (std::ranges::count(uncommitted_ids, index.get_id()) > 0) continue;
     if (!is_usable(index, request) || !planner.is_index_complete(index)) continue;
     ScoredPlan candidate = planner.plan_index_scan(index);
     if (candidate.score > best.score) {
@@ -68,6 +71,7 @@ Result<IndexSet> IndexSet::compile(const routing::CollectionMetadata& metadata) 
                      IndexSpecification::parse(DocumentView(definition.specification())));
     if (definition.is_expiry_suspended()) specification.expire_after_seconds.reset();
     RETURN_IF_ERROR(add_index(definition.id(), specification));
+    if (definition.is_build_uncommitted()) set.uncommitted_ids_.push_back(definition.id());
   }
   std::ranges::sort(set.indexes_, {}, &Index::get_id);
   return set;
@@ -129,7 +133,7 @@ Result<ScanPlan> IndexSet::plan_scan(const PlanRequest& request) const {
     ASSIGN_OR_RETURN(const Index* const index, resolve_hint(request));
     if (index != nullptr) best = planner.plan_index_scan(*index);
   } else if (!request.required_index_id && request.sort.get("$natural").is_missing()) {
-    best = select_best_plan(planner, std::move(best), indexes_, request);
+    best = select_best_plan(planner, std::move(best), indexes_, uncommitted_ids_, request);
   }
   if (best.plan.index == nullptr && best.score.selectivity == 0 && !has_hint(request.hint)) {
     best.plan.branches = plan_branches(filter, request);
@@ -147,8 +151,8 @@ std::vector<ScanPlan> IndexSet::plan_branches(const query::MatchNode& filter,
     std::vector<ScanPlan> branches;
     for (const query::MatchNode& branch : predicate.children) {
       const IndexPlanner planner(branch, no_sort, branch_limit);
-      ScoredPlan best =
-          select_best_plan(planner, planner.plan_key_scan(pattern_), indexes_, request);
+      ScoredPlan best = select_best_plan(planner, planner.plan_key_scan(pattern_), indexes_,
+                                         uncommitted_ids_, request);
       if (best.score.selectivity == 0) break;
       branches.push_back(std::move(best.plan));
     }

@@ -92,6 +92,8 @@ class IndexSet {
 
   document::ShardKeyPattern pattern_;
   std::vector<Index> indexes_;
+  // See IndexDefinition.is_build_uncommitted.
+  std::vector<std::uint64_t> uncommitted_ids_;
   // Of every index, also those that the order of document keys serves.
   std::vector<query::IndexSpecification> specifications_;
 };
