@@ -200,6 +200,15 @@ Plan plan_drop(const Catalog& catalog, const messages::DropCollectionRequest& re
 Plan plan_database_drop(const Catalog& catalog, const std::string& database,
                         IncarnationId last_incarnation) {
   CatalogChange change;
+  // The target that a rename replaces is listed until the rename is complete.
+  for (const auto& [name, source] : catalog.collections) {
+    const messages::CollectionSummary* replaced = find_replaced_collection(source.record);
+    if (replaced != nullptr &&
+        messages::get_database_part(replaced->metadata().name()) == database &&
+        IncarnationId{replaced->metadata().incarnation()} <= last_incarnation) {
+      RETURN_IF_ERROR(require_active(source));
+    }
+  }
   const Collection* dropping = nullptr;
   for (const auto& [name, collection] : catalog.find_collections(database)) {
     const CollectionRecord::State state = collection.record.state();
