@@ -35,7 +35,7 @@ class AgreedClock {
 
   // Rounds are numbered from 1, and do not overlap. Call this before a round's first reading.
   void begin_round() { ++started_round_; }
-  // Takes one round of readings, one per host that answered, this host included. `hybrid_offset` is
+  // Takes one round of readings, at most one per host. `hybrid_offset` is
   // that of this node's hybrid clock.
   void record_round(std::vector<Offset> offsets, Offset hybrid_offset = {});
 

@@ -19,16 +19,17 @@ bool contains_now(std::initializer_list<std::string_view> documents) {
   return std::ranges::any_of(documents, [](auto bytes) { return contains_text(bytes, "$$NOW"); });
 }
 
-// True if the router's time was this member's, `age` ago. A long delay of the request gives false.
-bool agrees_with_router(Runtime& runtime, const RequestHeader& header, Duration age) {
+// True if the router's time was this member's between `age` + `max_delay` and `age` ago.
+bool agrees_with_router(Runtime& runtime, const RequestHeader& header, Duration age = {},
+                        Duration max_delay = {}) {
   const bool is_confirmed = runtime.get_agreed_clock().is_confirmed();
   // A router of an earlier release sends no time.
   if (header.router_time_ms() == 0) return is_confirmed;
-  const std::int64_t own_time_ms =
-      to_milliseconds(runtime.get_wall_time().time_since_epoch() - age);
+  const std::int64_t delay_ms =
+      to_milliseconds(runtime.get_wall_time().time_since_epoch() - age) - header.router_time_ms();
   return (is_confirmed || header.router_clock() != RequestHeader::CLOCK_UNCONFIRMED) &&
-         std::abs(own_time_ms - header.router_time_ms()) <=
-             to_milliseconds(AgreedClock::max_difference);
+         delay_ms >= -to_milliseconds(AgreedClock::max_difference) &&
+         delay_ms <= to_milliseconds(AgreedClock::max_difference + max_delay);
 }
 
 }  // namespace
@@ -63,29 +64,39 @@ TimeUses find_time_uses(const messages::WriteRequest& request) {
 
 bool is_time_agreed(Runtime& runtime, const RequestHeader& header) {
   // The router may share this host, and have been paused with it.
-  return agrees_with_router(runtime, header, Duration::zero()) &&
+  return agrees_with_router(runtime, header) &&
          !runtime.get_agreed_clock().is_overtaken(runtime.get_hybrid_clock().get_time(),
                                                   runtime.get_monotonic_time());
 }
 
 Task<Status> confirm_time(Runtime& runtime, const RequestHeader& header, TimeUses uses) {
   const bool has_router_time = header.router_time_ms() != 0;
-  const bool needs_router_clock =
-      uses.has_now && has_router_time && header.router_clock() != RequestHeader::CLOCK_VERIFIED;
-  if (!needs_router_clock && !uses.has_current_date) co_return Status();
+  const bool is_router_verified = header.router_clock() == RequestHeader::CLOCK_VERIFIED;
   const MonotonicTime arrival_time = runtime.get_monotonic_time();
+  // A router waits for no request longer than the call's timeout.
+  const Duration max_delay =
+      is_router_verified ? std::min<Duration>(get_request_deadline(runtime) - arrival_time, 1min)
+                         : Duration();
+  const auto is_now_confirmed = [&](Duration age) {
+    return !uses.has_now || !has_router_time || agrees_with_router(runtime, header, age, max_delay);
+  };
+  if (!uses.has_current_date && (!uses.has_now || (is_router_verified && is_now_confirmed({})))) {
+    co_return Status();
+  }
   const MonotonicTime deadline = header.timeout_ms() == 0
                                      ? get_request_deadline(runtime)
                                      : arrival_time + header.timeout_ms() * 1ms;
   const bool is_verified = co_await verify_agreed_clock(runtime, deadline);
-  if ((is_verified && !needs_router_clock) ||
-      agrees_with_router(runtime, header, runtime.get_monotonic_time() - arrival_time)) {
-    co_return Status();
-  }
+  const Duration age = runtime.get_monotonic_time() - arrival_time;
+  // Two verified times that differ leave open which one is right.
+  const bool allows_now = is_now_confirmed(age) || (is_router_verified && !is_verified);
+  const bool allows_current_date =
+      !uses.has_current_date || is_verified || agrees_with_router(runtime, header, age);
+  if (allows_now && allows_current_date) co_return Status();
   co_return make_error(has_router_time ? ErrorCode::clock_unconfirmed : ErrorCode::unavailable,
                        "no second clock confirms the time of {}: the router has {} ms and the "
                        "shard {} ms",
-                       needs_router_clock ? "$$NOW" : "$currentDate", header.router_time_ms(),
+                       allows_now ? "$currentDate" : "$$NOW", header.router_time_ms(),
                        to_milliseconds(runtime.get_wall_time().time_since_epoch()));
 }
 

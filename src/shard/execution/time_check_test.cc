@@ -26,7 +26,7 @@ class TimeCheckTest : public ShardFixture {
     return statement;
   }
 
-  // Returns the error code, or nullopt. No round of clock readings takes place in this fixture.
+  // Returns the error code, or nullopt. The fixture has no clock monitor.
   std::optional<ErrorCode> send_from_router(const messages::Statement& statement,
                                             Duration router_lead, RequestHeader::ClockState state) {
     messages::WriteRequest request = make_write(statement);
@@ -54,6 +54,22 @@ TEST_F(TimeCheckTest, FilterUsesADifferentTimeOnlyIfTheRouterHasVerifiedIt) {
   EXPECT_EQ(send_from_router(make_deletion_by_time(), 1min, RequestHeader::CLOCK_VERIFIED),
             std::nullopt);
   EXPECT_EQ(read_counter(0, 0).value(), -1);
+}
+
+TEST_F(TimeCheckTest, VerifiedTimeOfTheRouterYieldsToThatOfTheShard) {
+  AgreedClock& clock = shards_[0]->get_runtime().get_agreed_clock();
+  const AgreedClock::Offset offset = AgreedClock::get_offset(
+      shards_[0]->get_runtime().get_wall_time(), shards_[0]->get_runtime().get_monotonic_time());
+  clock.set_request_listener([&] {
+    clock.begin_round();
+    clock.record_round({offset, offset});
+  });
+  EXPECT_EQ(send_from_router(make_deletion_by_time(), -1h, RequestHeader::CLOCK_VERIFIED),
+            ErrorCode::clock_unconfirmed);
+  EXPECT_EQ(send_from_router(make_stamp(), -1h, RequestHeader::CLOCK_VERIFIED), std::nullopt);
+  // As a request that was delayed.
+  EXPECT_EQ(send_from_router(make_deletion_by_time(), -5s, RequestHeader::CLOCK_VERIFIED),
+            std::nullopt);
 }
 
 TEST_F(TimeCheckTest, TwoUnconfirmedClocksMayBeOneHosts) {
