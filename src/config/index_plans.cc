@@ -105,8 +105,14 @@ Plan plan_index_creation(const Catalog& catalog, const Collection& collection,
                          std::uint64_t& operation_id) {
   ASSIGN_OR_RETURN(std::vector<IndexSpecification> indexes, parse_request(collection, request));
   CollectionMetadata metadata = collection.record.metadata();
+  // The running build's failure is this request's too only if it asks for all of that build.
+  const bool includes_build =
+      collection.record.building_index_count() > 0 &&
+      std::ranges::all_of(get_building_indexes(collection.record), [&](const auto& building) {
+        return std::ranges::count(indexes, building.name(), &IndexSpecification::name) > 0;
+      });
   const Result<int> added_count = add_indexes(std::move(indexes), metadata, request.is_restore());
-  if (collection.record.building_index_count() > 0 && added_count.ok() && *added_count == 0) {
+  if (includes_build && added_count.ok() && *added_count == 0) {
     operation_id = collection.record.operation_id();
   }
   RETURN_IF_ERROR(require_active(collection));
