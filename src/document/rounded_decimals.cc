@@ -37,6 +37,15 @@ void append_replaced_fields(Builder& builder, DocumentView document) {
 
 }  // namespace
 
+bool has_rounded_double(DocumentView document) {
+  return std::ranges::any_of(document, [](const Field& field) {
+    if (field.value.is_container()) return has_rounded_double(field.value.as_document());
+    if (!field.value.is_number()) return false;
+    const Decimal decimal = Decimal::from_double(field.value.to_double());
+    return decimal.is_finite() && !decimal.is_exact_double();
+  });
+}
+
 std::optional<std::string> replace_rounded_decimals(DocumentView document) {
   if (!has_rounded_decimal(document)) return std::nullopt;
   Builder builder;

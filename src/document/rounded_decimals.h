@@ -14,4 +14,7 @@ namespace waybill::document {
 // are the format 1 keys of `document`. Returns nullopt if it has none.
 std::optional<std::string> replace_rounded_decimals(DocumentView document);
 
+// True if `document` holds a double that has a rounded decimal.
+bool has_rounded_double(DocumentView document);
+
 }  // namespace waybill::document

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "messages/key_conversion.pb.h"
 #include "messages/migration.pb.h"
 #include "messages/shard.pb.h"
 #include "messages/shard_administration.pb.h"
@@ -42,5 +43,9 @@ inline constexpr rpc::Method<ClaimShardRequest, replication::ReplicaSet> claim_s
 // Recipient to donor.
 inline constexpr rpc::Method<BeginTransferRequest, BeginTransferReply> begin_transfer{240};
 inline constexpr rpc::Method<FetchChunkRequest, FetchChunkReply> fetch_chunk{241};
+
+// Between shards that convert keys.
+inline constexpr rpc::Method<AdoptDocumentRequest, Acknowledgement> adopt_document{260};
+inline constexpr rpc::Method<CheckConversionRequest, CheckConversionReply> check_conversion{261};
 
 }  // namespace waybill::messages::shard_methods

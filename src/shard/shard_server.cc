@@ -60,6 +60,7 @@ class ShardServer::Components final : StateMachine::Listener {
         recipient_(context_, document_writer_, statistics_, server.get_identity(), resolver_,
                    cleaner_),
         schema_changes_(context_, document_writer_),
+        key_converter_(context_, document_writer_, statistics_, server, client),
         overload_refusals_(
             runtime.get_metrics().get_counter("waybill_shard_overload_refusals_total",
                                               "Requests refused at max_concurrent_requests.")),
@@ -198,7 +199,7 @@ class ShardServer::Components final : StateMachine::Listener {
   }
 
   Task<> start_document_tasks() {
-    co_await convert_format_1_keys(context_, document_writer_);
+    co_await key_converter_.convert_collections();
     primary_tasks_.spawn(cleaner_.run_cleanup());
     primary_tasks_.spawn(run_document_expiry(context_, document_writer_));
   }
@@ -241,6 +242,7 @@ class ShardServer::Components final : StateMachine::Listener {
   Donor donor_;
   Recipient recipient_;
   SchemaChanges schema_changes_;
+  KeyConverter key_converter_;
   std::size_t request_count_ = 0;
   Counter& overload_refusals_;
   TaskGroup primary_tasks_;

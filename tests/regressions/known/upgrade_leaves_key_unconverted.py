@@ -41,6 +41,8 @@ def case():
         print("key_not_converted is logged:", "key_not_converted" in logs)
         print("cluster status exits with", cluster.run("status", check=False).returncode)
         failures = []
+        if (count := prices.estimated_document_count()) != 1:
+            failures.append(f"count is {count}")
         if prices.find_one({"_id": KEY}) is None:
             failures.append("find by _id returns nothing")
         try:
