@@ -39,6 +39,7 @@ Task<Status> Cursor::append_batch(Context& context, document::Builder& reply,
       continue;
     }
     const std::string_view document = get_next_document();
+    if (source_ != nullptr) CO_RETURN_IF_ERROR(source_->check_document(document));
     if (document.size() > max_result_bytes) {
       co_return make_error(ErrorCode::bson_object_too_large,
                            "a result of {} bytes exceeds the limit of {}", document.size(),

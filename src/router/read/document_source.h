@@ -42,6 +42,9 @@ class DocumentSource {
   virtual bool is_tailable() const { return false; }
   // For a tailable source, returns the position after the fetched documents as BSON.
   virtual std::string get_resume_token() const { return {}; }
+  // Fails if a fetched document stands for an error, which counts only if the client is to receive
+  // it.
+  virtual Status check_document(std::string_view /*document*/) const { return {}; }
   virtual bool is_exhausted() const = 0;
   virtual std::size_t get_buffered_bytes() const = 0;
 };

@@ -16,7 +16,22 @@ ShardScan::ShardScan(Runtime& runtime, std::string collection_name, ReadSettings
       collection_name_(std::move(collection_name)),
       read_(read),
       scan_(std::move(scan)),
-      filter_(std::exchange(*scan_.mutable_filter(), {})) {}
+      filter_(std::exchange(*scan_.mutable_filter(), {})) {
+  // Random, so that no stored document has this field.
+  if (!scan_.projection().empty())
+    scan_.set_projection_error_field(fmt::format("${:016x}", runtime.generate_random()));
+}
+
+Status ShardScan::check_document(std::string_view document) const {
+  if (scan_.projection_error_field().empty()) return {};
+  const auto [name, value] = DocumentView(document).get_first_field();
+  if (name != scan_.projection_error_field() || !value.is_string()) return {};
+  messages::WriteError error;
+  if (!error.ParseFromString(std::string(value.as_string()))) {
+    return make_error(ErrorCode::protocol_error, "a shard sent a malformed projection error");
+  }
+  return Error{ErrorCode{error.code()}, error.message()};
+}
 
 ShardScan::~ShardScan() {
   if (get_buffered_bytes() <= max_inline_bytes) return;

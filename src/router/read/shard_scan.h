@@ -32,6 +32,7 @@ class ShardScan final : public DocumentSource {
   Task<Status> fetch_documents(Context& context, std::size_t requested_count,
                                std::vector<std::string>& output) override;
   void allow_packing() override { allows_packing_ = true; }
+  Status check_document(std::string_view document) const override;
   bool is_exhausted() const override;
   std::size_t get_buffered_bytes() const override;
 

@@ -4,6 +4,8 @@
 #include <limits>
 
 #include "base/work_sizes.h"
+#include "document/builder.h"
+#include "messages/write_error.h"
 
 namespace waybill::shard {
 namespace {
@@ -37,6 +39,7 @@ Result<ScanOutput> ScanOutput::compile(const messages::ScanRequest& request,
                    query::Projection::compile(DocumentView(request.projection()),
                                               DocumentView(request.filter()), context));
   ASSIGN_OR_RETURN(output.sort_, query::Sort::compile(DocumentView(request.sort())));
+  output.projection_error_field_ = request.projection_error_field();
   output.has_projection_ = !request.projection().empty();
   output.max_bytes_ = lower_limit(output.max_bytes_, request.max_bytes());
   output.max_documents_ = lower_limit(std::numeric_limits<std::size_t>::max(), request.limit());
@@ -45,12 +48,23 @@ Result<ScanOutput> ScanOutput::compile(const messages::ScanRequest& request,
   return output;
 }
 
+// The router may skip the document, or select others for its limit.
+Result<std::string> ScanOutput::project_document(std::string_view document) const {
+  Result<std::string> projected = projection_.apply(DocumentView(document));
+  if (projected.ok() || projection_error_field_.empty() || is_internal_code(projected.error().code))
+    return projected;
+  const messages::WriteError error = messages::encode_write_error(projected.error());
+  return document::Builder()
+      .append_string(projection_error_field_, error.SerializeAsString())
+      .finish();
+}
+
 Result<bool> ScanOutput::add_match(std::string_view document) {
   if (pipeline_) return push_to_pipeline(document);
   if (is_packed_) return add_packed_match(document);
   ASSIGN_OR_RETURN(std::string sort_key, sort_.get_sort_key(DocumentView(document)));
   if (!is_sorted_) return add_unsorted_match(std::move(sort_key), document);
-  ASSIGN_OR_RETURN(std::string projected, projection_.apply(DocumentView(document)));
+  ASSIGN_OR_RETURN(std::string projected, project_document(document));
   byte_count_ += sort_key.size() + projected.size();
   add_row(std::move(sort_key), std::move(projected));
   return byte_count_ < max_bytes_ && std::cmp_less(reply_.documents_size(), max_documents_);
@@ -59,7 +73,7 @@ Result<bool> ScanOutput::add_match(std::string_view document) {
 Result<bool> ScanOutput::add_packed_match(std::string_view document) {
   std::string projected;
   if (has_projection_) {
-    ASSIGN_OR_RETURN(projected, projection_.apply(DocumentView(document)));
+    ASSIGN_OR_RETURN(projected, project_document(document));
     document = projected;
   }
   std::string& packed = packed_documents_;
@@ -98,7 +112,7 @@ Result<bool> ScanOutput::add_unsorted_match(std::string sort_key, std::string_vi
     byte_count_ -= last->first.size() + last->second.size();
     unsorted_rows_.erase(last);
   }
-  ASSIGN_OR_RETURN(std::string projected, projection_.apply(DocumentView(document)));
+  ASSIGN_OR_RETURN(std::string projected, project_document(document));
   byte_count_ += sort_key.size() + projected.size();
   unsorted_rows_.emplace(std::move(sort_key), std::move(projected));
   return byte_count_ < max_bytes_;

@@ -35,6 +35,7 @@ class ScanOutput {
  private:
   ScanOutput() = default;
 
+  Result<std::string> project_document(std::string_view document) const;
   Result<bool> push_to_pipeline(std::string_view document);
   Result<bool> add_unsorted_match(std::string sort_key, std::string_view document);
   Result<bool> add_packed_match(std::string_view document);
@@ -42,6 +43,7 @@ class ScanOutput {
   void add_row(std::string sort_key, std::string document);
 
   query::Projection projection_;
+  std::string projection_error_field_;
   query::Sort sort_;
   std::optional<query::Pipeline> pipeline_;
   bool is_sorted_ = true;
