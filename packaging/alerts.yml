@@ -33,6 +33,13 @@ groups:
         annotations:
           summary: 'No config member of {{ $labels.job }} reports that it is the primary.'
 
+      - alert: WaybillCatalogLost
+        expr: min by (job) (waybill_catalog_available) == 0
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: 'The catalog of {{ $labels.job }} is empty or outdated; run `waybill cluster status`.'
+
       - alert: WaybillShardStalled
         expr: max by (job, shard, kind) (waybill_shard_stalled) == 1
         for: 1m

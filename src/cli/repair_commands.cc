@@ -73,8 +73,8 @@ Status reset_shard(const ClusterArguments& arguments) {
 Result<messages::RecoverCatalogRequest> make_recovery_request(const ClusterArguments& arguments,
                                                               const backup::Manifest& manifest) {
   messages::RecoverCatalogRequest request;
-  request.mutable_discarded_collections()->Assign(arguments.discarded_collections.begin(),
-                                                  arguments.discarded_collections.end());
+  request.mutable_discarded_names()->Assign(arguments.discarded_collections.begin(),
+                                            arguments.discarded_collections.end());
   for (const std::string& text : arguments.shards) {
     const std::size_t slash = text.find('/');
     if (slash == std::string::npos) {
@@ -114,7 +114,10 @@ Status recover_config(const ClusterArguments& arguments) {
     }
     ASSIGN_OR_RETURN(const auto request, make_recovery_request(arguments, manifest));
     std::vector<std::string> names;
-    for (const auto& shard : request.shards()) names.push_back(shard.name());
+    for (const auto& shard : request.shards()) {
+      if (std::ranges::count(request.discarded_names(), shard.name()) == 0)
+        names.push_back(shard.name());
+    }
     RETURN_IF_ERROR(confirm_action(
         arguments,
         fmt::format(
@@ -175,8 +178,8 @@ void register_recovery_command(ClusterCommands& commands) {
       ->type_name("NAME/HOST:PORT,...");
   recover
       .add_option("--discard", commands.get_arguments().discarded_collections,
-                  "Drop this collection")
-      ->type_name("DATABASE.NAME");
+                  "A shard whose data is lost, or a collection to drop if its ranges have a gap")
+      ->type_name("SHARD|DATABASE.NAME");
   commands.add_yes_flag(recover);
 }
 

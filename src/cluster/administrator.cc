@@ -153,6 +153,8 @@ Result<replication::ReplicaSet> Administrator::find_replica_set(const std::strin
 
 Result<messages::ListShardsReply> Administrator::list_current_shards() {
   messages::ListShardsRequest request;
+  // The registration waits for that, except for a lost shard.
+  request.set_skips_verification(true);
   request.set_is_linearizable(true);
   return runtime_.run_task(observer_.get_config_client().call_primary_idempotent(
       messages::config_methods::list_shards, request,
@@ -161,7 +163,16 @@ Result<messages::ListShardsReply> Administrator::list_current_shards() {
 
 Status Administrator::register_shard(const replication::ReplicaSet& shard, bool accepts_data_loss) {
   ASSIGN_OR_RETURN(const messages::ListShardsReply list, list_current_shards());
-  return send_registration(shard, list, accepts_data_loss);
+  messages::AddShardRequest request;
+  request.set_accepts_data_loss(accepts_data_loss);
+  return send_registration(shard, list, std::move(request));
+}
+
+Status Administrator::register_first_shard(const replication::ReplicaSet& shard) {
+  ASSIGN_OR_RETURN(const messages::ListShardsReply list, list_current_shards());
+  messages::AddShardRequest request;
+  request.set_is_new_cluster(true);
+  return send_registration(shard, list, std::move(request));
 }
 
 Status Administrator::update_registration(const replication::ReplicaSet& shard) {
@@ -170,7 +181,7 @@ Status Administrator::update_registration(const replication::ReplicaSet& shard) 
   };
   ASSIGN_OR_RETURN(const messages::ListShardsReply list, list_current_shards());
   if (!is_listed(list)) return {};
-  Status status = send_registration(shard, list, false);
+  Status status = send_registration(shard, list, {});
   if (status.ok()) return status;
   // The config service refuses the request if the listed shard has been removed since.
   const Result<messages::ListShardsReply> later_list = list_current_shards();
@@ -179,10 +190,9 @@ Status Administrator::update_registration(const replication::ReplicaSet& shard) 
 
 Status Administrator::send_registration(const replication::ReplicaSet& shard,
                                         const messages::ListShardsReply& list,
-                                        bool accepts_data_loss) {
-  messages::AddShardRequest request;
+                                        messages::AddShardRequest request) {
+  const bool accepts_data_loss = request.accepts_data_loss();
   request.set_min_shard_id(messages::get_min_shard_id(list, shard.name()));
-  request.set_accepts_data_loss(accepts_data_loss);
   request.set_name(shard.name());
   for (const auto& member : shard.members()) request.add_addresses(member.address());
   messages::CatalogCommand command(runtime_, observer_.get_config_client(),

@@ -36,6 +36,8 @@ class Administrator {
 
   // See AddShardRequest for `accepts_data_loss`.
   Status register_shard(const replication::ReplicaSet& shard, bool accepts_data_loss = false);
+  // For a cluster that has never had a shard.
+  Status register_first_shard(const replication::ReplicaSet& shard);
   // `member_name` is a member of `replica_set`. Refuses a member on which it would have no effect,
   // and waits for the election if enough members can then vote.
   Status trust_disk(const replication::ReplicaSet& replica_set, const std::string& member_name);
@@ -55,7 +57,8 @@ class Administrator {
   Status update_registration(const replication::ReplicaSet& shard);
   // `list` is from the start of the command.
   Status send_registration(const replication::ReplicaSet& shard,
-                           const messages::ListShardsReply& list, bool accepts_data_loss);
+                           const messages::ListShardsReply& list,
+                           messages::AddShardRequest request);
   Status wait_for_election(const replication::ReplicaSet& replica_set);
   // Fails unless `added` runs as a member of `replica_set`, or with an empty disk for it.
   Result<node::MemberReport> query_successor(const replication::ReplicaSet& replica_set,

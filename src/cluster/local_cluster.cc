@@ -141,8 +141,13 @@ Status LocalCluster::start_and_register(const std::vector<NodeLayout>& nodes) {
   RETURN_IF_ERROR(wait_until_serving(*administrator_, layout_, nodes));
   if (layout_.unregistered_shards.empty()) return {};
   const std::vector<std::string> names = layout_.unregistered_shards;
+  // The other set is the config service.
+  const bool is_new_cluster = names.size() + 1 == layout_.get_replica_sets().size();
   for (const std::string& name : names) {
-    RETURN_IF_ERROR(administrator_->register_shard(layout_.get_replica_set(name)));
+    const replication::ReplicaSet shard = layout_.get_replica_set(name);
+    RETURN_IF_ERROR(is_new_cluster && name == names.front()
+                        ? administrator_->register_first_shard(shard)
+                        : administrator_->register_shard(shard));
   }
   return update_layout([&] {
     for (const std::string& name : names) std::erase(layout_.unregistered_shards, name);

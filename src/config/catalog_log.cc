@@ -2,6 +2,7 @@
 
 #include <utility>
 
+#include "config/catalog_history.h"
 #include "config/catalog_storage.h"
 #include "config/command_records.h"
 #include "config/migration_history.h"
@@ -60,6 +61,7 @@ Task<Status> CatalogLog::apply_entry(const replication::Entry& entry) {
 void CatalogLog::handle_step_up(Term /*term*/) {
   has_uncommitted_change_ = false;
   logged_time_origin_ = runtime_.get_monotonic_time() - catalog_.cluster.logged_time_ms() * 1ms;
+  epoch_id_ = runtime_.generate_random();
   role_listener_(true);
 }
 
@@ -81,6 +83,7 @@ Task<Result<Term>> CatalogLog::wait_until_writable(MonotonicTime deadline) {
 Result<replication::LogPosition> CatalogLog::append_change(CatalogChange change) {
   add_migration_outcomes(catalog_, runtime_.get_wall_time(), change);
   add_command_outcomes(catalog_, change);
+  add_catalog_version(catalog_, epoch_id_, change);
   auto position =
       replica_.append_entry(change.SerializeAsString(), replication::Urgency::immediate);
   has_uncommitted_change_ = position.ok();

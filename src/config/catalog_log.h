@@ -89,6 +89,8 @@ class CatalogLog final : private replication::StateMachine {
   bool has_uncommitted_change_ = false;
   // The monotonic time that corresponds to logged time zero in this term.
   MonotonicTime logged_time_origin_;
+  // Of this term's changes. See messages.CatalogHistory.
+  std::uint64_t epoch_id_ = 0;
   Condition changed_;
   replication::Replica replica_;
 };

@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "config/catalog_verifier.h"
 #include "config/recovery_plan.h"
 #include "config/shard_registration.h"
 #include "messages/shard_methods.h"
@@ -16,7 +17,8 @@ using messages::ShardCatalog;
 Status require_no_shards(const Catalog& catalog) {
   if (catalog.shards.empty()) return {};
   return make_error(ErrorCode::already_initialized,
-                    "the config service lists {} shards; only an empty one can be recovered",
+                    "the config service lists {} shards; only an empty one can be recovered, see "
+                    "'A lost config service' in operations.md",
                     catalog.shards.size());
 }
 
@@ -33,7 +35,7 @@ Task<Result<ShardCatalog>> read_shard_catalog(const Context& context,
 Task<Result<std::vector<ShardCatalog>>> discover_shards(
     const Context& context, const messages::RecoverCatalogRequest& request) {
   std::vector<ShardCatalog> shards;
-  std::set<std::string> names;
+  std::set<std::string> names(request.discarded_names().begin(), request.discarded_names().end());
   for (const messages::AddShardRequest& shard : request.shards()) {
     if (!names.insert(shard.name()).second) continue;
     CO_ASSIGN_OR_RETURN(replication::ReplicaSet discovered,
@@ -41,9 +43,67 @@ Task<Result<std::vector<ShardCatalog>>> discover_shards(
     discovered.clear_id();
     CO_ASSIGN_OR_RETURN(shards.emplace_back(),
                         co_await read_shard_catalog(context, std::move(discovered), 0));
+    if (shards.back().config_set_id() == messages::retired_config_set_id) {
+      co_return make_error(ErrorCode::illegal_operation,
+                           "reset-shard has replaced {} with id={:016x}; name its successor",
+                           shard.name(), shards.back().shard().set_id());
+    }
   }
   if (shards.empty()) co_return make_error(ErrorCode::invalid_options, "no shard is named");
   co_return shards;
+}
+
+Task<Status> read_catalogs_again(const Context& context, std::vector<ShardCatalog>& shards) {
+  const std::uint64_t config_set_id = context.log.get_replica().get_replica_set().id();
+  for (ShardCatalog& shard : shards) {
+    CO_ASSIGN_OR_RETURN(
+        shard, co_await read_shard_catalog(context, messages::make_replica_set(shard.shard()),
+                                           config_set_id));
+  }
+  co_return Status();
+}
+
+// Fails if a shard that still has its data is discarded, or is unknown to all of `shards`.
+Task<Status> check_other_shards(const Context& context, std::span<const ShardCatalog> shards,
+                                std::span<const std::string> discarded_names) {
+  const std::vector<messages::ShardRecord> missing = find_missing_shards(shards);
+  for (const messages::ShardRecord& shard : missing) {
+    // The plan refuses it.
+    if (std::ranges::count(discarded_names, shard.name()) == 0) continue;
+    for (const messages::ShardMember& member : shard.members()) {
+      const rpc::Peer peer{member.name(), member.address()};
+      const auto status = co_await context.shards.get_member_status(peer);
+      if (!status.ok() || status->replica_set().id() != shard.set_id()) continue;
+      co_return make_error(
+          ErrorCode::illegal_operation,
+          "{} is not lost: {} runs with its data. Name it with --shard, or stop it", shard.name(),
+          member.name());
+    }
+  }
+  CO_RETURN_IF_ERROR(co_await context.verifier.wait_for_claim_reports());
+  for (const messages::ReportClaimRequest& claim : context.verifier.list_foreign_claims()) {
+    const auto has_name = [&](const messages::ShardRecord& shard) {
+      return shard.name() == claim.shard_name();
+    };
+    if (std::ranges::any_of(shards, has_name, &ShardCatalog::shard) ||
+        std::ranges::any_of(missing, has_name)) {
+      continue;
+    }
+    co_return make_error(ErrorCode::illegal_operation,
+                         "{} owns ranges of {}, which is not among these shards. Name every shard",
+                         claim.member_name(), claim.shard_name());
+  }
+  co_return Status();
+}
+
+void add_users(const Catalog& catalog, const messages::RecoverCatalogRequest& request,
+               CatalogChange& change) {
+  for (const messages::UserRecord& user : request.users()) {
+    if (catalog.users.contains(user.name())) continue;
+    ClusterRecord& cluster = edit_cluster(catalog, change);
+    cluster.set_users_version(cluster.users_version() + 1);
+    (*change.add_users() = user).set_version(cluster.users_version());
+  }
 }
 
 Task<Status> apply_shard_recovery(const Context& context, const messages::ShardRecord& shard,
@@ -85,41 +145,63 @@ Task<Result<RecoveryPlan>> plan_on_primary(const Context& context,
   co_return plan_recovery(catalog.cluster, shards, discarded_names);
 }
 
+// Returns the notices.
+Task<Result<std::vector<std::string>>> rebuild_catalog(
+    const Context& context, const messages::RecoverCatalogRequest& request,
+    std::uint64_t checksum) {
+  const Catalog& catalog = context.catalog;
+  CO_RETURN_IF_ERROR(require_no_shards(catalog));
+  const std::vector<std::string> discarded(request.discarded_names().begin(),
+                                           request.discarded_names().end());
+  CO_ASSIGN_OR_RETURN(std::vector<ShardCatalog> shards, co_await discover_shards(context, request));
+  // A failure here leaves the shards to their former config service, whose disks may yet return.
+  CO_RETURN_IF_ERROR(co_await check_other_shards(context, shards, discarded));
+  CO_RETURN_IF_ERROR(co_await plan_on_primary(context, shards, discarded));
+
+  // No catalog is final until every shard refuses the former config service.
+  for (int pass = 0; pass < 2; ++pass)
+    CO_RETURN_IF_ERROR(co_await read_catalogs_again(context, shards));
+  CO_ASSIGN_OR_RETURN(const RecoveryPlan plan,
+                      co_await plan_on_primary(context, shards, discarded));
+  for (std::size_t index = 0; index < shards.size(); ++index) {
+    CO_RETURN_IF_ERROR(
+        co_await apply_shard_recovery(context, shards[index].shard(), plan.shards[index]));
+  }
+  // The plan's drops and renames have ended further names.
+  std::vector<ShardCatalog> recovered_shards = shards;
+  CO_RETURN_IF_ERROR(co_await read_catalogs_again(context, recovered_shards));
+  CO_RETURN_IF_ERROR(co_await context.log.commit_plan(no_deadline, [&]() -> Plan {
+    RETURN_IF_ERROR(require_no_shards(catalog));
+    // The cluster record may have changed.
+    ASSIGN_OR_RETURN(RecoveryPlan final_plan, plan_recovery(catalog.cluster, shards, discarded));
+    CatalogChange& change = final_plan.change;
+    change.mutable_cluster()->set_recovery_checksum(checksum);
+    add_uncollected_marks(recovered_shards, *change.mutable_cluster());
+    add_users(catalog, request, change);
+    return std::move(change);
+  }));
+  WAYBILL_LOG(context.runtime, warning, "catalog_recovered", "shards={} collections={}",
+              shards.size(), plan.change.collections_size());
+  co_return plan.notices;
+}
+
 }  // namespace
 
 Task<Result<messages::RecoverCatalogReply>> recover_catalog(
     const Context& context, const messages::RecoverCatalogRequest& request) {
   CO_RETURN_IF_ERROR(context.log.get_replica().check_primary());
-  CO_RETURN_IF_ERROR(require_no_shards(context.catalog));
-  const std::vector<std::string> discarded(request.discarded_collections().begin(),
-                                           request.discarded_collections().end());
-  CO_ASSIGN_OR_RETURN(std::vector<ShardCatalog> shards, co_await discover_shards(context, request));
-  // A failure here leaves the shards to their former config service, whose disks may yet return.
-  CO_RETURN_IF_ERROR(co_await plan_on_primary(context, shards, discarded));
-
-  const std::uint64_t config_set_id = context.log.get_replica().get_replica_set().id();
-  // No catalog is final until every shard refuses the former config service.
-  for (int pass = 0; pass < 2; ++pass) {
-    for (ShardCatalog& shard : shards) {
-      CO_ASSIGN_OR_RETURN(
-          shard, co_await read_shard_catalog(context, messages::make_replica_set(shard.shard()),
-                                             config_set_id));
-    }
-  }
-  CO_ASSIGN_OR_RETURN(RecoveryPlan plan, co_await plan_on_primary(context, shards, discarded));
-  for (std::size_t index = 0; index < shards.size(); ++index) {
-    CO_RETURN_IF_ERROR(
-        co_await apply_shard_recovery(context, shards[index].shard(), plan.shards[index]));
-  }
-  CO_RETURN_IF_ERROR(co_await context.log.commit_plan(no_deadline, [&]() -> Plan {
-    RETURN_IF_ERROR(require_no_shards(context.catalog));
-    plan.change.mutable_cluster()->set_users_version(context.catalog.cluster.users_version());
-    return plan.change;
-  }));
-  WAYBILL_LOG(context.runtime, warning, "catalog_recovered", "shards={} collections={}",
-              shards.size(), plan.change.collections_size());
+  const std::uint64_t checksum = compute_checksum(request.SerializeAsString()) | 1;
   messages::RecoverCatalogReply reply;
-  reply.mutable_notices()->Assign(plan.notices.begin(), plan.notices.end());
+  reply.set_has_stored_users(true);
+  if (context.catalog.cluster.recovery_checksum() == checksum) {
+    CO_RETURN_IF_ERROR(co_await context.verifier.wait_until_verified(
+        context.runtime.get_deadline_after(context.options.request_wait)));
+    reply.add_notices("The same command has already rebuilt this catalog.");
+    co_return reply;
+  }
+  CO_ASSIGN_OR_RETURN(const std::vector<std::string> notices,
+                      co_await rebuild_catalog(context, request, checksum));
+  reply.mutable_notices()->Assign(notices.begin(), notices.end());
   co_return reply;
 }
 

@@ -21,6 +21,10 @@ std::vector<ShardId> get_named_shards(const Catalog& catalog, const Collection& 
   return shards;
 }
 
+std::pair<std::uint64_t, std::string> get_source_key(const UncollectedMarks& source) {
+  return {source.incarnation(), source.collection()};
+}
+
 UncollectedMarks describe_marks(const Collection& collection, const std::vector<ShardId>& shards) {
   UncollectedMarks marks;
   marks.set_collection(collection.get_name());
@@ -61,7 +65,7 @@ Task<> CollectionCoordinator::run_dispatch() {
       group->spawn(run_step(get_step(collection)));
     }
     for (const UncollectedMarks& source : context_.catalog.cluster.uncollected_marks()) {
-      if (collected_incarnations_.insert(source.incarnation()).second) {
+      if (collected_sources_.insert(get_source_key(source)).second) {
         tasks_.spawn(run_mark_collection(source), WorkClass::maintenance);
       }
     }
@@ -254,19 +258,15 @@ Task<> CollectionCoordinator::run_mark_collection(UncollectedMarks source) {
                 source.collection(), status.error().to_string());
     co_await sleep_for(context_.runtime, context_.options.retry_delay);
   }
-  // The catalog holds every mark now, so a successor that repeats this task needs none of them.
-  for (const std::uint32_t id : source.shard_ids()) {
-    tasks_.spawn(purge_marks(ShardId{id}, IncarnationId{source.incarnation()}));
-  }
+  // The shards keep their marks until they expire, in case the config service is lost.
   co_await context_.commit_until_done([&]() -> Plan {
     CatalogChange change;
     auto& sources = *edit_cluster(context_.catalog, change).mutable_uncollected_marks();
-    const auto found =
-        std::ranges::find(sources, source.incarnation(), &UncollectedMarks::incarnation);
+    const auto found = std::ranges::find(sources, get_source_key(source), get_source_key);
     if (found != sources.end()) sources.erase(found);
     return change;
   });
-  collected_incarnations_.erase(source.incarnation());
+  collected_sources_.erase(get_source_key(source));
 }
 
 template <typename Request>
@@ -295,13 +295,6 @@ Task<std::optional<messages::WriteError>> CollectionCoordinator::poll_shards(
     running = std::move(still_running);
   }
   co_return std::nullopt;
-}
-
-// One attempt suffices, because the marks also expire on the shard.
-Task<> CollectionCoordinator::purge_marks(ShardId shard, IncarnationId incarnation) {
-  messages::PurgeMarksRequest request;
-  request.set_incarnation(to_underlying(incarnation));
-  std::ignore = co_await context_.shards.call_shard(shard, shard_methods::purge_marks, request);
 }
 
 bool CollectionCoordinator::has_owner_in_migration(const Collection& collection) const {

@@ -57,14 +57,13 @@ class CollectionCoordinator {
       Request request);
   Task<Status> prepare_inheritance(const Step& step);
   Task<> run_mark_collection(UncollectedMarks source);
-  Task<> purge_marks(ShardId shard, IncarnationId incarnation);
   bool has_owner_in_migration(const Collection& collection) const;
 
   const Context& context_;
   SessionMarks marks_;
   std::map<Step, std::unique_ptr<TaskGroup>> steps_;
   // The incarnations whose marks a task is collecting.
-  std::set<std::uint64_t> collected_incarnations_;
+  std::set<std::pair<std::uint64_t, std::string>> collected_sources_;
   TaskGroup tasks_;
 };
 

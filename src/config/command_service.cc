@@ -6,6 +6,7 @@
 
 #include "base/scoped_count.h"
 #include "config/catalog_recovery.h"
+#include "config/catalog_verifier.h"
 #include "config/cluster_plans.h"
 #include "config/collection_plans.h"
 #include "config/index_plans.h"
@@ -63,7 +64,10 @@ CommandService::CommandService(const Context& context, rpc::Server& server,
     return admit_request(waiting_mark_request_count_,
                          marks_.record_absent_write(request, get_request_deadline()));
   });
-  add_handler(server, methods::add_shard, &CommandService::add_shard);
+  server.register_handler(methods::add_shard, [this](auto&& request) {
+    if (request.accepts_data_loss()) context_.verifier.exclude_lost_shard(request.name());
+    return admit_request(waiting_command_count_, add_shard(request));
+  });
   add_handler(server, methods::remove_shard, &CommandService::remove_shard);
   add_handler(server, methods::configure_balancer, &CommandService::configure_balancer);
   server.register_handler(methods::recover_catalog,
@@ -108,6 +112,11 @@ Task<Result<Reply>> CommandService::admit_request(std::size_t& waiting_count,
                          waiting_count);
   }
   const ScopedCount waiting(waiting_count);
+  Status status = co_await context_.verifier.wait_until_verified(get_request_deadline());
+  // As for the reads of a catalog without shards.
+  if (!status.ok() && !is_internal_code(status.error().code) && catalog_.shards.empty())
+    status.error().code = ErrorCode::shard_not_found;
+  CO_RETURN_IF_ERROR(status);
   co_return co_await handler;
 }
 
@@ -260,6 +269,7 @@ CommandService::ChangeReply CommandService::move_range(const messages::MoveRange
 
 Task<Result<messages::MigrationDecision>> CommandService::decide_migration(
     const messages::DecideMigrationRequest& request) {
+  CO_RETURN_IF_ERROR(co_await context_.verifier.wait_until_verified(get_request_deadline()));
   const MigrationId id{request.id()};
   messages::MigrationDecision decision;
   CO_RETURN_IF_ERROR(co_await context_.log.reach_goal(get_request_deadline(), [&] {
@@ -275,7 +285,14 @@ Task<Result<messages::MigrationDecision>> CommandService::decide_migration(
 
 Task<Result<messages::ShardRecord>> CommandService::add_shard(
     const messages::AddShardRequest& request) {
-  return register_shard(context_, commands_, request);
+  // The first shard makes the catalog answer that other collections do not exist.
+  if (catalog_.shards.empty() && !request.is_new_cluster()) {
+    // Each timeout tells the router that the command is in progress.
+    CO_RETURN_IF_ERROR(co_await context_.verifier.wait_for_claim_reports(
+        context_.runtime.get_deadline_after(context_.options.retry_delay)));
+    CO_RETURN_IF_ERROR(context_.verifier.check_catalog());
+  }
+  co_return co_await register_shard(context_, commands_, request);
 }
 
 Task<Result<messages::RemoveShardReply>> CommandService::remove_shard(

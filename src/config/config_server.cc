@@ -1,10 +1,12 @@
 #include "config/config_server.h"
 
+#include <functional>
 #include <optional>
 #include <utility>
 
 #include "config/balancer/balancer.h"
 #include "config/balancer/primary_balancer.h"
+#include "config/catalog_verifier.h"
 #include "config/cluster_plans.h"
 #include "config/collection_coordinator.h"
 #include "config/command_service.h"
@@ -43,19 +45,24 @@ struct ConfigServer::Components {
       : options(std::move(server_options)),
         log(runtime, options.replication, server, store,
             [this](bool is_primary) { handle_role_change(is_primary); }),
-        shards(runtime, options, client, log.get_catalog(),
-               [this] { return log.get_replica().get_replica_set().id(); }),
-        context{runtime, options, log, log.get_catalog(), shards},
+        shards(
+            runtime, options, client, log.get_catalog(),
+            [this] { return log.get_replica().get_replica_set().id(); },
+            std::bind_front(&CatalogVerifier::wait_for_shard, &verifier)),
+        context{runtime, options, log, log.get_catalog(), shards, verifier},
+        verifier(context, server),
         reads(context, server),
         relay(runtime, server, log),
         commands(context, server, balancer_round_count) {}
 
   void handle_role_change(bool is_primary) {
     primary_tasks.reset();
+    verifier.stop_tasks();
     if (!is_primary) return;
     if (context.catalog.cluster.format_version() == 0) {
       log.append_first_change(make_initialization(context.catalog, options));
     }
+    verifier.start_tasks();
     primary_tasks.emplace(context, balancer_round_count);
   }
 
@@ -63,6 +70,7 @@ struct ConfigServer::Components {
   CatalogLog log;
   ShardConnections shards;
   Context context;
+  CatalogVerifier verifier;
   std::uint64_t balancer_round_count = 0;
   ReadService reads;
   RouterRelay relay;

@@ -6,6 +6,8 @@
 
 namespace waybill::config {
 
+class CatalogVerifier;
+
 // What the parts of one config member share. Everything here outlives them.
 struct Context {
   Runtime& runtime;
@@ -13,6 +15,7 @@ struct Context {
   CatalogLog& log;
   const Catalog& catalog;
   ShardConnections& shards;
+  CatalogVerifier& verifier;
 
   // For the primary's own tasks, which a step-down cancels: commits one change of `planner`, and
   // retries while a leadership transfer refuses it. The planner must not fail.

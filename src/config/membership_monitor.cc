@@ -4,6 +4,7 @@
 
 #include <set>
 
+#include "config/catalog_verifier.h"
 #include "config/cluster_plans.h"
 #include "config/shard_registration.h"
 #include "replication/methods.h"
@@ -13,6 +14,7 @@ namespace waybill::config {
 namespace {
 
 constexpr const char* availability_metric = "waybill_shard_available";
+constexpr const char* catalog_metric = "waybill_catalog_available";
 
 Task<Result<replication::ReplicaSet>> fetch_membership(const Context& context, ShardId shard) {
   const auto record = context.catalog.shards.find(shard);
@@ -49,6 +51,10 @@ Task<> update_membership(const Context& context, ShardId shard, std::set<ShardId
 // A dead shard's own series vanish, so the config primary reports on it.
 void publish_availability(const Context& context, const std::set<ShardId>& unavailable) {
   MetricsRegistry& metrics = context.runtime.get_metrics();
+  metrics
+      .get_gauge(catalog_metric,
+                 "0 if the catalog has no shard, or a shard has shown it to be wrong.")
+      .set_value(double(!context.catalog.shards.empty() && context.verifier.check_catalog().ok()));
   metrics.remove_family(availability_metric);
   for (const auto& [id, shard] : context.catalog.shards) {
     metrics
@@ -67,6 +73,7 @@ Task<> run_membership_monitor(const Context& context) {
   Backoff backoff(options.retry_delay, options.membership_poll_interval);
   const absl::Cleanup withdraw = [&metrics = context.runtime.get_metrics()] {
     metrics.remove_family(availability_metric);
+    metrics.remove_family(catalog_metric);
   };
   while (true) {
     if (std::ranges::any_of(context.catalog.shards, lacks_identifier)) {

@@ -1,6 +1,7 @@
 #include "config/read_service.h"
 
 #include "config/catalog_changes.h"
+#include "config/catalog_verifier.h"
 #include "config/cluster_plans.h"
 #include "config/index_plans.h"
 #include "config/rename_plans.h"
@@ -34,6 +35,23 @@ void add_summary(messages::CollectionSummary summary,
   *reply.add_collections() = std::move(summary);
 }
 
+// Fails if a stream has reached a time before the config service's first entry. Its token is then
+// from another cluster, such as the one whose backup was restored here.
+Task<Status> check_resume_position(replication::Replica& replica,
+                                   const messages::ChangesRequest& request) {
+  if (!request.was_complete() || request.next_index() != 0 || !replica.is_serving() ||
+      replica.get_first_index() != 1 || replica.get_applied_index() == 0) {
+    co_return Status();
+  }
+  const auto first = co_await replica.read_applied_entries(1, 1);
+  // Without that entry, messages::read_changes finds no predecessor of an earlier position.
+  if (!first.ok() || first->front()->position.time <= HybridTime{request.after_time()})
+    co_return Status();
+  co_return make_error(ErrorCode::change_stream_history_lost,
+                       "the position to resume from precedes the start of this cluster's config "
+                       "service");
+}
+
 }  // namespace
 
 ReadService::ReadService(const Context& context, rpc::Server& server)
@@ -49,10 +67,8 @@ ReadService::ReadService(const Context& context, rpc::Server& server)
                           [this](auto&& request) { return list_collections(request); });
   server.register_handler(methods::list_shards,
                           [this](auto&& request) { return list_shards(request); });
-  server.register_handler(messages::read_changes_method, [this](auto&& request) {
-    return messages::read_changes({context_.runtime, context_.log.get_replica(), request},
-                                  decode_changes);
-  });
+  server.register_handler(messages::read_changes_method,
+                          [this](auto&& request) { return read_changes(request); });
   server.register_handler(methods::reach_shard,
                           [this](auto&& request) { return context_.shards.reach_shard(request); });
   server.register_handler(methods::list_migrations,
@@ -144,8 +160,11 @@ Task<Result<messages::ListCollectionsReply>> ReadService::list_collections(
 
 Task<Result<messages::ListShardsReply>> ReadService::list_shards(
     const messages::ListShardsRequest& request) {
-  CO_RETURN_IF_ERROR(co_await prepare_read(request.is_linearizable()));
+  CO_RETURN_IF_ERROR(
+      co_await prepare_read(request.is_linearizable(), request.skips_verification()));
   messages::ListShardsReply reply;
+  if (const Status status = context_.verifier.check_catalog(); !status.ok())
+    reply.set_refusal(status.error().message);
   reply.set_version(context_.catalog.cluster.shards_version());
   reply.set_last_shard_id(context_.catalog.cluster.last_shard_id());
   reply.set_config_set_id(context_.log.get_replica().get_replica_set().id());
@@ -174,7 +193,24 @@ Task<Result<messages::ListMigrationsReply>> ReadService::list_migrations() {
   co_return std::move(reply);
 }
 
-Task<Status> ReadService::prepare_read(bool is_linearizable) {
+Task<Result<messages::ChangesReply>> ReadService::read_changes(
+    const messages::ChangesRequest& request) {
+  replication::Replica& replica = context_.log.get_replica();
+  if (replica.is_primary()) CO_RETURN_IF_ERROR(co_await wait_until_verified());
+  CO_RETURN_IF_ERROR(co_await check_resume_position(replica, request));
+  co_return co_await messages::read_changes({context_.runtime, replica, request}, decode_changes);
+}
+
+Task<Status> ReadService::wait_until_verified() {
+  // Such a catalog refuses reads of collections anyway, and the root user must be able to log in.
+  if (context_.catalog.shards.empty()) co_return Status();
+  co_return co_await context_.verifier.wait_until_verified(
+      context_.runtime.get_deadline_after(context_.options.request_wait));
+}
+
+// Any member's answer may be stale, so only a linearizable read needs a verified catalog.
+Task<Status> ReadService::prepare_read(bool is_linearizable, bool skips_verification) {
+  if (is_linearizable && !skips_verification) CO_RETURN_IF_ERROR(co_await wait_until_verified());
   const MonotonicTime deadline = context_.runtime.get_deadline_after(context_.options.request_wait);
   if (is_linearizable) co_return co_await context_.log.prepare_linearizable_read(deadline);
   if (!context_.log.get_replica().is_serving() || context_.catalog.cluster.format_version() == 0) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "config/context.h"
+#include "messages/changes.pb.h"
 #include "rpc/server.h"
 
 namespace waybill::config {
@@ -18,7 +19,9 @@ class ReadService {
   Task<Result<messages::ListUsersReply>> list_users(const messages::ListUsersRequest& request);
 
   Task<Result<messages::ListMigrationsReply>> list_migrations();
-  Task<Status> prepare_read(bool is_linearizable);
+  Task<Result<messages::ChangesReply>> read_changes(const messages::ChangesRequest& request);
+  Task<Status> wait_until_verified();
+  Task<Status> prepare_read(bool is_linearizable, bool skips_verification = false);
   // Keeps readers from finding no collection between the drop of a rename's target and the rename.
   // The caller must read the catalog before it suspends again.
   Task<Status> wait_until_readable(std::string_view name, bool waits_for_index_change = false);

@@ -76,6 +76,16 @@ bool has_built_index(const Part& part, std::uint64_t index_id) {
          std::ranges::count(part.collection.building_index_ids(), index_id) == 0;
 }
 
+Error make_missing_shard_error(const messages::ShardRecord& shard) {
+  std::vector<std::string> addresses;
+  for (const messages::ShardMember& member : shard.members()) addresses.push_back(member.address());
+  return make_error(ErrorCode::illegal_operation,
+                    "the cluster also had {0} with id={1:016x}, which is not among these shards. "
+                    "Name every shard, this one with --shard {0}/{2}; or pass --discard {0} if its "
+                    "data is lost too",
+                    shard.name(), shard.set_id(), fmt::join(addresses, ","));
+}
+
 class RecoveryPlanner {
  public:
   RecoveryPlanner(const ClusterRecord& cluster, std::span<const ShardCatalog> shards)
@@ -83,6 +93,8 @@ class RecoveryPlanner {
         version_(cluster.recovery_version()),
         cluster_(*plan_.change.mutable_cluster() = cluster) {
     plan_.shards.resize(shards.size());
+    // Ends the change streams that began under the former config service.
+    plan_.change.add_lost_shards(0);
     cluster_.set_is_balancer_enabled(false);
     cluster_.set_last_shard_id(shards.size());
     cluster_.set_shards_version(cluster.shards_version() + 1);
@@ -90,6 +102,7 @@ class RecoveryPlanner {
   }
 
   Result<RecoveryPlan> finish(std::span<const std::string> discarded_names) && {
+    RETURN_IF_ERROR(discard_missing_shards(discarded_names));
     for (const auto& [incarnation, parts] : parts_) {
       cluster_.set_last_incarnation(std::max(cluster_.last_incarnation(), incarnation));
       // Shards without ranges hear of no change. Among owners, a rename may be half done.
@@ -98,22 +111,46 @@ class RecoveryPlanner {
             const CollectionMetadata& own = part.collection.metadata();
             return std::tuple(!part.owned.empty(), own.key_version(), own.index_version());
           })->collection.metadata();
-      if (dropped_.contains(incarnation) ||
-          std::ranges::count(discarded_names, metadata.name()) > 0) {
-        for (const Part& part : parts)
-          plan_.shards[part.shard_index].drops.push_back(IncarnationId{incarnation});
-        plan_.notices.push_back(fmt::format("{} {}.", metadata.name(),
-                                            dropped_.contains(incarnation)
-                                                ? "was being dropped; the drop is complete"
-                                                : "is discarded"));
+      const std::string& name = metadata.name();
+      const bool is_discarded = std::ranges::count(discarded_names, name) > 0;
+      const bool has_owner =
+          std::ranges::any_of(parts, [](const Part& part) { return !part.owned.empty(); });
+      if (dropped_.contains(incarnation)) {
+        drop_parts(parts, fmt::format("{} was being dropped; the drop is complete.", name));
+      } else if (!has_owner && !cluster_.discarded_shard_names().empty()) {
+        drop_parts(parts, fmt::format("A collection that was once named {} had all its ranges on "
+                                      "the discarded shards.",
+                                      name));
+      } else if (is_discarded && !make_map(metadata, parts).ok()) {
+        drop_parts(parts, fmt::format("{} is discarded.", name));
       } else {
         RETURN_IF_ERROR(add_collection(metadata, parts));
+        if (is_discarded) plan_.notices.push_back(fmt::format("The intact {} is kept.", name));
       }
     }
     return std::move(plan_);
   }
 
  private:
+  Status discard_missing_shards(std::span<const std::string> discarded_names) {
+    for (const messages::ShardRecord& shard : find_missing_shards(shards_)) {
+      if (std::ranges::count(discarded_names, shard.name()) == 0)
+        return make_missing_shard_error(shard);
+      cluster_.add_discarded_shard_names(shard.name());
+      plan_.notices.push_back(
+          fmt::format("{} is discarded, with the collections that only it held.", shard.name()));
+    }
+    return {};
+  }
+
+  void drop_parts(const std::vector<Part>& parts, std::string notice) {
+    for (const Part& part : parts) {
+      plan_.shards[part.shard_index].drops.push_back(
+          IncarnationId{part.collection.metadata().incarnation()});
+    }
+    plan_.notices.push_back(std::move(notice));
+  }
+
   void add_shard(std::size_t index) {
     const ShardCatalog& shard = shards_[index];
     (*plan_.change.add_shards() = shard.shard()).set_id(index + 1);
@@ -244,6 +281,50 @@ std::uint64_t choose_recovery_version(std::span<const ShardCatalog> shards) {
       version = std::max(version, collection.shard_version());
   }
   return version + unlogged_change_margin;
+}
+
+std::vector<messages::ShardRecord> find_missing_shards(std::span<const ShardCatalog> shards) {
+  // The versions of different config services cannot be compared.
+  std::map<std::uint64_t, const messages::ShardList*> latest_lists;
+  for (const ShardCatalog& shard : shards) {
+    const messages::ShardList*& latest = latest_lists[shard.shard_list().config_set_id()];
+    if (latest == nullptr || latest->version() < shard.shard_list().version())
+      latest = &shard.shard_list();
+  }
+  std::vector<messages::ShardRecord> missing;
+  for (const auto& [config_set_id, list] : latest_lists) {
+    for (const messages::ShardRecord& listed : list->shards()) {
+      const auto is_listed_set = [&](const ShardCatalog& shard) {
+        return shard.shard().name() == listed.name() &&
+               (listed.set_id() == 0 || shard.shard().set_id() == listed.set_id());
+      };
+      if (std::ranges::none_of(shards, is_listed_set)) missing.push_back(listed);
+    }
+  }
+  return missing;
+}
+
+void add_uncollected_marks(std::span<const ShardCatalog> shards, ClusterRecord& cluster) {
+  std::map<std::pair<std::uint64_t, std::string>, std::vector<std::uint32_t>> shard_ids;
+  for (std::uint32_t index = 0; index < shards.size(); ++index) {
+    for (const ShardCatalog::FormerNames& former : shards[index].former_names()) {
+      for (const std::string& name : former.names())
+        shard_ids[{former.incarnation(), name}].push_back(index + 1);
+    }
+  }
+  // A collection that has returned to a former name must not inherit its own marks.
+  for (const ShardCatalog& shard : shards) {
+    for (const ShardCatalog::Collection& collection : shard.collections()) {
+      if (collection.owned_intervals().empty()) continue;
+      shard_ids.erase({collection.metadata().incarnation(), collection.metadata().name()});
+    }
+  }
+  for (const auto& [source, ids] : shard_ids) {
+    UncollectedMarks& marks = *cluster.add_uncollected_marks();
+    marks.set_incarnation(source.first);
+    marks.set_collection(source.second);
+    marks.mutable_shard_ids()->Assign(ids.begin(), ids.end());
+  }
 }
 
 Result<RecoveryPlan> plan_recovery(const ClusterRecord& cluster,

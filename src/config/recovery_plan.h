@@ -31,9 +31,17 @@ struct RecoveryPlan {
 // Returns a routing version above any that a router may hold.
 std::uint64_t choose_recovery_version(std::span<const messages::ShardCatalog> shards);
 
+// Returns the shards that the latest list on `shards` names, but whose replica set is not among
+// them.
+std::vector<messages::ShardRecord> find_missing_shards(
+    std::span<const messages::ShardCatalog> shards);
+
+// Makes the catalog collect the marks of the writes that preceded drops and renames.
+void add_uncollected_marks(std::span<const messages::ShardCatalog> shards, ClusterRecord& cluster);
+
 // `cluster` has its recovery_version. After any part of a plan has been logged, planning again
-// yields the same catalog. Fails if the ranges of a collection that is not in `discarded_names`
-// have a gap or overlap.
+// yields the same catalog. Fails if a shard is missing, or the ranges of a collection have a gap or
+// overlap, unless its name is in `discarded_names`. An intact collection is never discarded.
 Result<RecoveryPlan> plan_recovery(const ClusterRecord& cluster,
                                    std::span<const messages::ShardCatalog> shards,
                                    std::span<const std::string> discarded_names);

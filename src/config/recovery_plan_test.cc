@@ -97,5 +97,31 @@ TEST_F(RecoveryPlanTest, GapOrOverlapIsRefusedUnlessTheCollectionIsDiscarded) {
   }
 }
 
+TEST_F(RecoveryPlanTest, DiscardKeepsAnIntactCollectionOfTheSameName) {
+  *shards_[2].add_collections() = get_part(2);
+  shards_[2].mutable_collections(1)->mutable_metadata()->set_incarnation(6);
+  EXPECT_EQ(plan().error().code, ErrorCode::illegal_operation);
+  const RecoveryPlan recovery = plan({"tracking.shipments"}).value();
+  EXPECT_EQ(recovery.change.collections(0).record().metadata().incarnation(), 7);
+  EXPECT_TRUE(recovery.shards[0].drops.empty());
+  EXPECT_EQ(recovery.shards[2].drops, std::vector{IncarnationId{6}});
+}
+
+TEST_F(RecoveryPlanTest, LatestListOfShardsDecidesWhichIsMissing) {
+  shards_[0].mutable_shard()->set_name("present");
+  shards_[0].mutable_shard()->set_set_id(1);
+  shards_[0].mutable_shard_list()->add_shards()->set_name("removed");
+  messages::ShardList& latest = *shards_[1].mutable_shard_list();
+  latest.set_version(2);
+  *latest.add_shards() = shards_[0].shard();
+  EXPECT_TRUE(plan().ok());
+  latest.add_shards()->set_name("omitted");
+  EXPECT_EQ(plan().error().code, ErrorCode::illegal_operation);
+  EXPECT_TRUE(plan({"omitted"}).ok());
+  // An emptied replica set has another identifier.
+  shards_[0].mutable_shard()->set_set_id(2);
+  EXPECT_EQ(plan({"omitted"}).error().code, ErrorCode::illegal_operation);
+}
+
 }  // namespace
 }  // namespace waybill::config

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <map>
 #include <memory>
 #include <optional>
@@ -18,19 +19,38 @@ namespace waybill::config {
 // Calls the primaries of the catalog's shards.
 class ShardConnections {
  public:
+  // See CatalogVerifier::wait_for_shard.
+  using ShardWaiter = std::function<Task<Status>(ShardId shard, bool needs_current_version)>;
+
   ShardConnections(Runtime& runtime, const Options& options, rpc::Client& client,
-                   const Catalog& catalog, rpc::SetIdSource get_config_set_id)
+                   const Catalog& catalog, rpc::SetIdSource get_config_set_id,
+                   ShardWaiter wait_for_shard)
       : runtime_(runtime),
         options_(options),
         client_(client),
         catalog_(catalog),
-        get_config_set_id_(std::move(get_config_set_id)) {}
+        get_config_set_id_(std::move(get_config_set_id)),
+        wait_for_shard_(std::move(wait_for_shard)) {}
 
   // Sends an idempotent request. `shard_wait` is how long the shard
   // may take beyond the ordinary timeout. Fails with shard_not_found if the shard was removed.
   template <typename Request, typename Reply>
   Task<Result<Reply>> call_shard(ShardId shard, rpc::Method<Request, Reply> method,
                                  std::type_identity_t<Request> request, Duration shard_wait = {}) {
+    // A shard logs a change of the catalog before its effect. A fenced range does not wait for
+    // that.
+    constexpr bool needs_current_version = requires {
+      request.config_set_id();
+    } && !std::is_same_v<Request, messages::FinishMigrationRequest>;
+    CO_RETURN_IF_ERROR(co_await wait_for_shard_(shard, needs_current_version));
+    co_return co_await send_request(shard, method, std::move(request), shard_wait);
+  }
+
+  // As call_shard, but also to a shard that has not confirmed the catalog.
+  template <typename Request, typename Reply>
+  Task<Result<Reply>> send_request(ShardId shard, rpc::Method<Request, Reply> method,
+                                   std::type_identity_t<Request> request,
+                                   Duration shard_wait = {}) {
     if constexpr (requires { request.config_set_id(); })
       request.set_config_set_id(get_config_set_id_());
     CO_ASSIGN_OR_RETURN(const auto connection, get_connection(shard));
@@ -106,6 +126,7 @@ class ShardConnections {
   rpc::Client& client_;
   const Catalog& catalog_;
   rpc::SetIdSource get_config_set_id_;
+  ShardWaiter wait_for_shard_;
   std::map<ShardId, Connection> connections_;
   std::map<ShardId, std::size_t> failing_call_counts_;
   // The version of the catalog's shards that connections_ reflects.

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "base/time.h"
 #include "messages/config.pb.h"
 #include "rpc/method.h"
 
@@ -13,6 +14,12 @@ inline constexpr rpc::Method<ListShardsRequest, ListShardsReply> list_shards{302
 inline constexpr rpc::Method<ListUsersRequest, ListUsersReply> list_users{303};
 inline constexpr rpc::Method<ListMigrationsRequest, ListMigrationsReply> list_migrations{380};
 inline constexpr rpc::Method<ReachShardRequest, ReachShardReply> reach_shard{309};
+// From protocol version 3.
+inline constexpr rpc::Method<ReportClaimRequest, ConfigAcknowledgement> report_claim{
+    360, WorkClass::point, rpc::Cancellation::at_any_time};
+inline constexpr Duration claim_report_interval = 500ms;
+inline constexpr Duration claim_report_timeout = 750ms;
+inline constexpr Duration claim_report_retry_delay = 100ms;
 
 inline constexpr rpc::Method<CreateCollectionRequest, CollectionChangeReply> create_collection{310};
 inline constexpr rpc::Method<ShardCollectionRequest, CollectionChangeReply> shard_collection{311};

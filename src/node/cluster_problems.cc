@@ -115,6 +115,7 @@ std::vector<Problem> find_problems(Reports reports, const messages::ListShardsRe
     set_ids.emplace(config_set_name, catalog->config_set_id());
     for (const messages::ShardRecord& shard : catalog->shards())
       set_ids[shard.name()] = shard.set_id();
+    if (!catalog->refusal().empty()) problems.push_back({true, catalog->refusal()});
     if (catalog->shards().empty()) {
       problems.push_back({true, "the config service lists no shard"});
     }

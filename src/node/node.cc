@@ -85,6 +85,7 @@ Status Node::start_member(storage::EngineFactory engine_factory) {
 Task<Result<replication::ReplicaSet>> Node::read_registered_members(MonotonicTime deadline) {
   messages::ListShardsRequest request;
   request.set_is_linearizable(true);
+  request.set_skips_verification(true);
   CO_ASSIGN_OR_RETURN(const messages::ListShardsReply reply,
                       co_await config_client_->call_primary_idempotent(
                           messages::config_methods::list_shards, request, deadline));

@@ -145,8 +145,10 @@ Task<Result<TablePointer>> RoutingCache::wait_for_table(std::string name, Routin
       co_return make_error(ErrorCode::timeout, "timed out refreshing the routing table of {}{}",
                            name, status.ok() ? "" : ": " + status.error().to_string());
     }
-    if (!status.ok() && status.error().code == ErrorCode::shard_not_found &&
-        entry->last_finished_round >= demand.first_round) {
+    // The config service has lost its catalog, or some of it.
+    const bool is_refused = !status.ok() && (status.error().code == ErrorCode::shard_not_found ||
+                                             status.error().code == ErrorCode::illegal_operation);
+    if (is_refused && entry->last_finished_round >= demand.first_round) {
       co_return status.error();
     }
   }

@@ -3,6 +3,7 @@
 #include "base/scoped_count.h"
 #include "messages/config_methods.h"
 #include "messages/shard_methods.h"
+#include "shard/administration/claim_reporter.h"
 #include "shard/administration/incarnations.h"
 #include "shard/administration/key_conversion.h"
 #include "shard/administration/schema_changes.h"
@@ -64,7 +65,9 @@ class ShardServer::Components final : StateMachine::Listener {
         overload_refusals_(
             runtime.get_metrics().get_counter("waybill_shard_overload_refusals_total",
                                               "Requests refused at max_concurrent_requests.")),
-        primary_tasks_(runtime, WorkClass::maintenance) {
+        primary_tasks_(runtime, WorkClass::maintenance),
+        member_tasks_(runtime) {
+    member_tasks_.spawn(run_claim_reports(context_, client));
     register_router_methods(server);
     register_config_methods(server);
     server.register_handler(methods::begin_transfer, [this](auto&& request) {
@@ -246,6 +249,7 @@ class ShardServer::Components final : StateMachine::Listener {
   std::size_t request_count_ = 0;
   Counter& overload_refusals_;
   TaskGroup primary_tasks_;
+  TaskGroup member_tasks_;
 };
 
 ShardServer::ShardServer(Runtime& runtime, Options options, rpc::Server& server,

@@ -130,8 +130,7 @@ Task<> AdministrationWorkload::toggle_balancer(Client& client, std::string /*col
 }
 
 Task<> AdministrationWorkload::add_shard(Client& /*client*/, std::string /*collection*/) {
-  if (recorder_.get_lost_sets().contains(config_set_name) || std::exchange(has_added_shard_, true))
-    co_return;
+  if (std::exchange(has_added_shard_, true)) co_return;
   const MonotonicTime deadline = cluster_.get_client_runtime().get_deadline_after(5s);
   // If the faults prevent it, the shard runs without being registered.
   std::ignore = co_await cluster_.register_shard(cluster_.start_shard(), deadline);

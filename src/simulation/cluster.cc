@@ -61,6 +61,7 @@ std::string Cluster::start_shard() {
 Task<Status> Cluster::register_shard(std::string name, MonotonicTime deadline) {
   messages::AddShardRequest request;
   request.set_name(name);
+  request.set_is_new_cluster(registered_names_.empty());
   request.set_min_shard_id(registered_names_.size() + 1);
   const replication::ReplicaSet replica_set = make_initial_set(name);
   for (const replication::Member& member : replica_set.members()) {

@@ -33,7 +33,6 @@ class Cluster {
   // Starts the members of another shard and returns its name.
   std::string start_shard();
   Task<Status> register_shard(std::string name, MonotonicTime deadline);
-  bool was_registered(const std::string& name) const { return registered_names_.contains(name); }
   // Starts an empty node that waits to be added to the set.
   Process& start_spare_member(const std::string& set_name);
 

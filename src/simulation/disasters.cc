@@ -9,14 +9,7 @@ Task<> FaultInjector::empty_replica_set() {
   const std::string set_name = co_await reserve_replica_set(cluster_.get_set_names());
   WAYBILL_LOG(runtime_, warning, "set_emptied", "set={}", set_name);
   recorder_.add_lost_set(set_name, SetLoss::emptied);
-  if (set_name == config_set_name) {
-    recorder_.permit_error(ErrorCode::shard_not_found);
-    // An unused shard and an empty config service would rightly form a new, empty cluster.
-    for (const std::string& shard_name : cluster_.get_shard_names()) {
-      if (cluster_.was_registered(shard_name)) continue;
-      for (Process* member : cluster_.get_members(shard_name)) member->retire();
-    }
-  }
+  if (set_name == config_set_name) recorder_.permit_error(ErrorCode::shard_not_found);
   const std::vector<Process*> members = cluster_.get_members(set_name);
   const bool loses_power = random_.draw_boolean();
   for (Process* member : members) {

@@ -188,7 +188,11 @@ test('recover-config rebuilds the catalog with every write, and fences the forme
   const recover = (...options) =>
     runProcess(waybillBinary, ['cluster', 'recover-config', '--yes', ...target, ...options]);
   const [{ port }] = await cluster.getMembers('shard0');
-  await assert.rejects(recover('--shard', `shard0/127.0.0.1:${port}`), /have a gap/);
+  await assert.rejects(recover('--shard', `shard0/127.0.0.1:${port}`), /also had shard1/);
+  await assert.rejects(
+    recover('--shard', `shard0/127.0.0.1:${port}`, '--discard', 'shard1'),
+    /shard1 is not lost/,
+  );
   assert.equal(await shipments.countDocuments(), 101);
   const output = await recover('--backup', backup);
   assert.match(output, /Recovered 3 collections from 2 shards, and 1 users/);
@@ -222,7 +226,7 @@ test('recover-config rebuilds the catalog with every write, and fences the forme
   assert.equal(await last.db('tracking').collection('shipments').countDocuments(), 101);
 });
 
-test("a config service that was rolled back gives no new collection an old one's documents", async (context) => {
+test('a config service that was rolled back creates no collection', async (context) => {
   const { cluster, client } = await startLoadedCluster(context);
   const createCollection = async (owner, database) => {
     await owner.db('admin').command({ enableSharding: database, primaryShard: 'shard0' });
@@ -230,12 +234,12 @@ test("a config service that was rolled back gives no new collection an old one's
   };
   await restartSet(cluster, 'config', saveData);
   await (await createCollection(client, 'first')).insertOne({ _id: 'first' });
-  const creationSecond = Math.floor(Date.now() / 1000);
-  await waitUntil('the second has passed', () => Date.now() / 1000 >= creationSecond + 1);
   await restartSet(cluster, 'config', restoreData);
 
-  const parcels = await createCollection(await connectToRestartedRouter(cluster), 'second');
-  assert.deepEqual(await parcels.find().toArray(), []);
+  const fresh = await connectToRestartedRouter(cluster);
+  await assert.rejects(createCollection(fresh, 'second'), /catalog is outdated/);
+  await assert.rejects(fresh.db('second').collection('parcels').findOne(), /catalog is outdated/);
+  await assert.rejects(cluster.runCommand('status'), /catalog is outdated/);
 });
 
 test('format 1 sets get identifiers, unless one was emptied before the upgrade', async (context) => {

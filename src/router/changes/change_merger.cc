@@ -166,9 +166,11 @@ Status ChangeMerger::accept_reply(Services& services, Source& source, ChangesRep
                (source.removal_time && time > *source.removal_time)) {
       continue;
     } else if (change.kind() == Change::SHARD_LOSS) {
-      return make_error(ErrorCode::change_stream_history_lost,
-                        "the data of shard {} was lost after the position to resume from",
-                        change.shard().id());
+      const std::uint32_t id = change.shard().id();
+      return make_error(
+          ErrorCode::change_stream_history_lost,
+          "the data of {} was lost after the position to resume from",
+          id == config_source_id ? "the config service" : fmt::format("shard {}", id));
     } else {
       latest_change_time_ = std::max(latest_change_time_, time);
       buffered_bytes_ += get_size(change);

@@ -8,9 +8,19 @@
 namespace waybill::shard {
 namespace {
 
+constexpr int max_former_name_count = 64;
+
 Status check_dropped(const Catalog& catalog, IncarnationId incarnation) {
   if (catalog.is_dropped(incarnation)) return {};
   return make_error(ErrorCode::shard_behind, "incarnation {} has no tombstone", incarnation);
+}
+
+// Lets the recovery of a lost config service find the marks of the writes under `name`.
+void add_former_name(CollectionRecord& record, const std::string& name) {
+  auto& names = *record.mutable_former_names();
+  names.erase(std::remove(names.begin(), names.end(), name), names.end());
+  if (names.size() >= max_former_name_count) names.erase(names.begin());
+  record.add_former_names(name);
 }
 
 }  // namespace
@@ -62,6 +72,8 @@ Task<Status> rename_incarnation(LogContext& context,
       return {};
     RETURN_IF_ERROR(Schema::compile(metadata));
     CollectionRecord record = collection->record;
+    if (record.metadata().name() != metadata.name())
+      add_former_name(record, record.metadata().name());
     *record.mutable_metadata() = metadata;
     record.set_shard_version(metadata.key_version());
     record.clear_recent_changes();
@@ -80,6 +92,10 @@ Task<Status> drop_incarnation(LogContext& context,
     if (context.catalog.is_dropped(incarnation)) return {};
     CollectionRecord tombstone;
     tombstone.set_is_dropped(true);
+    if (const Collection* collection = context.catalog.find_collection(incarnation)) {
+      *tombstone.mutable_former_names() = collection->record.former_names();
+      add_former_name(tombstone, collection->record.metadata().name());
+    }
     stage_collection(write_batch, incarnation, tombstone);
     for (const std::string_view tag : {owned_interval_tag, document_tag, index_tag, record_tag}) {
       write_batch.remove_range(make_incarnation_range(tag, incarnation));

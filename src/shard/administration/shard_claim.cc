@@ -1,8 +1,10 @@
 #include "shard/administration/shard_claim.h"
 
 #include "messages/shard_record.h"
+#include "shard/administration/config_record.h"
 #include "shard/conversions.h"
 #include "shard/ownership/catalog_changes.h"
+#include "storage/range_reader.h"
 
 namespace waybill::shard {
 namespace {
@@ -15,11 +17,27 @@ Error make_foreign_config_error(const LogContext& context, std::uint64_t config_
                     config_set_id);
 }
 
-void stage_config_set_id(WriteBatch& write_batch, std::uint64_t config_set_id) {
-  if (write_batch.get_context().catalog.get_config_set_id() == config_set_id) return;
-  std::string value;
-  append_little_endian(value, config_set_id);
-  write_batch.put(std::string(config_set_id_key), std::move(value), MutationKind::put_uncached);
+// Visits each incarnation that has a session mark.
+Task<Status> describe_former_names(const LogContext& context, messages::ShardCatalog& description) {
+  storage::KeyRange range = storage::make_prefix_range(high_water_mark_tag);
+  while (true) {
+    storage::RangeReader reader(context.store, range, 1);
+    std::vector<storage::KeyValue> marks;
+    while (marks.empty() && !reader.is_complete()) {
+      CO_ASSIGN_OR_RETURN(marks, co_await reader.read_chunk());
+    }
+    if (marks.empty()) co_return Status();
+    const IncarnationId incarnation = split_key(high_water_mark_tag, marks.front().key).incarnation;
+    range.begin = make_incarnation_range(high_water_mark_tag, incarnation).end;
+    const std::string key = make_key(collection_tag, incarnation);
+    CO_ASSIGN_OR_RETURN(const storage::Value value, co_await context.store.get(key));
+    if (!value) continue;
+    CO_ASSIGN_OR_RETURN(const CollectionRecord record, parse_record<CollectionRecord>(*value));
+    if (record.former_names().empty()) continue;
+    messages::ShardCatalog::FormerNames& added = *description.add_former_names();
+    added.set_incarnation(to_underlying(incarnation));
+    *added.mutable_names() = record.former_names();
+  }
 }
 
 messages::ShardCatalog describe_catalog(const LogContext& context) {
@@ -78,8 +96,8 @@ Task<Result<replication::ReplicaSet>> claim_shard(LogContext& context,
   WriteBatch write_batch(context);
   const WriteBatch::Step step = [&]() -> Status {
     RETURN_IF_ERROR(check_claim(context, request));
-    stage_config_set_id(write_batch, request.config_set_id());
-    return {};
+    if (request.has_history()) return stage_catalog_version(write_batch, request);
+    return stage_config_set_id(write_batch, request.config_set_id());
   };
   CO_RETURN_IF_ERROR(co_await write_batch.commit_step(step));
   co_return context.replica.get_replica_set();
@@ -95,7 +113,7 @@ Status check_not_retired(const LogContext& context) {
 Status check_config_set_id(const LogContext& context, std::uint64_t config_set_id) {
   const std::uint64_t claimed_id = context.catalog.get_config_set_id();
   if (config_set_id == 0 || claimed_id == 0 || config_set_id == claimed_id) return {};
-  return make_foreign_config_error(context, config_set_id);
+  return mark_catalog_outdated(make_foreign_config_error(context, config_set_id));
 }
 
 Task<Result<messages::ShardCatalog>> read_catalog(LogContext& context,
@@ -103,18 +121,20 @@ Task<Result<messages::ShardCatalog>> read_catalog(LogContext& context,
   WriteBatch write_batch(context);
   const WriteBatch::Step claim = [&]() -> Status {
     const std::uint64_t id = request.new_config_set_id();
-    if (id != 0 && id != messages::retired_config_set_id)
-      RETURN_IF_ERROR(check_not_retired(context));
-    if (id != 0) stage_config_set_id(write_batch, id);
-    return {};
+    if (id == 0) return {};
+    if (id != messages::retired_config_set_id) RETURN_IF_ERROR(check_not_retired(context));
+    return stage_config_set_id(write_batch, id);
   };
   CO_RETURN_IF_ERROR(co_await write_batch.commit_step(claim));
   messages::ShardCatalog description;
   const WriteBatch::Step read = [&]() -> Status {
+    ASSIGN_OR_RETURN(const ConfigRecord record, read_config_record(write_batch));
     description = describe_catalog(context);
+    if (record.has_shard_list()) *description.mutable_shard_list() = record.shard_list();
     return {};
   };
   CO_RETURN_IF_ERROR(co_await write_batch.commit_step(read));
+  CO_RETURN_IF_ERROR(co_await describe_former_names(context, description));
   co_return description;
 }
 

@@ -5,7 +5,7 @@
 //   "cc" incarnation                              CollectionRecord
 //   "cm"                                          MigrationRecord
 //   "co" incarnation min                          max of an owned interval
-//   "cs"                                          the config service's ReplicaSet.id
+//   "cs"                                          the config service's ReplicaSet.id, ConfigRecord
 //   "ct"                                          logged time in milliseconds
 //   "d" incarnation layout document_key           BSON
 //   "f" term write_number fragment_number         a part of the payload of a large write

@@ -84,6 +84,7 @@ TEST_F(ConfigRecoveryScenario, InterruptedRecoveryIsRepeated) {
   EXPECT_FALSE(rule.get_matches().empty());
   for (Process* member : cluster_.get_members("config")) member->kill();
   for (Process* member : cluster_.get_members("config")) member->start();
+  wait_for_primary("config");
   rule.release();
   recover_and_check("shard2");
 }
@@ -92,6 +93,38 @@ TEST_F(ConfigRecoveryScenario, MissingShardIsRefused) {
   lose_config_service();
   EXPECT_EQ(recover_catalog({"shard0", "shard2"}).error().code, ErrorCode::illegal_operation);
   recover_and_check("shard0");
+}
+
+TEST_F(ConfigRecoveryScenario, ShardWithoutRangesMustBeNamedToo) {
+  lose_config_service();
+  EXPECT_THAT(recover_catalog({"shard0", "shard1"}).error().message,
+              testing::HasSubstr("also had shard2"));
+  recover_and_check("shard0");
+  EXPECT_TRUE(recover_catalog(cluster_.get_shard_names()).ok());
+}
+
+TEST_F(ConfigRecoveryScenario, FormerNameKeepsTheMarksOfARenamedCollection) {
+  const auto rename_collection = [&](const std::string& from, const std::string& to) {
+    return run_task(connect_client(0).administration.run_command(
+        "admin", fmt::format("{{'renameCollection': '{0}.{1}', 'to': '{0}.{2}'}}", database_name,
+                             from, to)));
+  };
+  MessageRule& writes =
+      intercept_requests(shard_methods::write_documents.id, MessageAction::observe);
+  save_event(1, moved_key);
+  const auto write = parse_request(shard_methods::write_documents, writes.get_matches().at(0));
+  ASSERT_TRUE(rename_collection(collection, "renamed").is_ok);
+  lose_config_service();
+  ASSERT_TRUE(recover_catalog(cluster_.get_shard_names()).ok());
+
+  messages::AbsentWriteRequest retry;
+  retry.set_name(fmt::format("{}.{}", database_name, collection));
+  retry.set_session(write.identity().session());
+  retry.set_transaction_number(write.identity().transaction_number());
+  EXPECT_EQ(send_request(config_methods::record_absent_write, retry, "config").value().outcome(),
+            messages::AbsentWriteReply::ALREADY_USED);
+  for (Process* router : cluster_.get_members("")) router->start();
+  ASSERT_TRUE(rename_collection("renamed", collection).is_ok);
 }
 
 }  // namespace

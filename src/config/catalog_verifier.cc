@@ -1,0 +1,282 @@
+#include "config/catalog_verifier.h"
+
+#include <algorithm>
+
+#include "messages/config_methods.h"
+#include "messages/shard_methods.h"
+
+namespace waybill::config {
+namespace {
+
+namespace methods = messages::config_methods;
+
+constexpr Duration report_lifetime = 10s;
+// After a power cut, a shard's report times out, and a second later it replaces the connection.
+constexpr Duration first_report_timeout = 2s;
+
+bool proves_outdated_catalog(const Error& error) {
+  messages::ClaimRefusal refusal;
+  return error.code == ErrorCode::illegal_operation && refusal.ParseFromString(error.detail) &&
+         refusal.is_catalog_outdated();
+}
+
+// Whether the registered replica set no longer serves the shard.
+bool is_lost_shard(const Status& status) {
+  return !status.ok() && (status.error().code == ErrorCode::wrong_peer ||
+                          status.error().code == ErrorCode::illegal_operation);
+}
+
+}  // namespace
+
+CatalogVerifier::CatalogVerifier(const Context& context, rpc::Server& server)
+    : context_(context),
+      start_time_(context.runtime.get_monotonic_time()),
+      changed_(context.runtime),
+      tasks_(context.runtime) {
+  server.register_handler(methods::report_claim,
+                          [this](auto&& request) { return record_claim(request); });
+}
+
+void CatalogVerifier::start_tasks() {
+  const replication::Term verified_term{context_.catalog.cluster.verified_term()};
+  const replication::Term term = context_.log.get_replica().get_last_position().term;
+  is_verified_ = !replication::follows_recovery(verified_term, term);
+  tasks_.spawn(run_dispatch());
+  if (!is_verified_) tasks_.spawn(run_verification());
+}
+
+void CatalogVerifier::stop_tasks() {
+  tasks_.cancel_all();
+  shards_.clear();
+  is_verified_ = is_refuted_ = false;
+  changed_.notify_all();
+}
+
+Status CatalogVerifier::check_catalog() const {
+  if (const std::string& cause = context_.catalog.cluster.outdated_cause(); !cause.empty()) {
+    return make_error(ErrorCode::illegal_operation, "the config service's catalog is outdated: {}",
+                      cause);
+  }
+  for (const messages::ReportClaimRequest& claim : list_foreign_claims()) {
+    if (is_superseded(claim)) continue;
+    return make_error(ErrorCode::illegal_operation,
+                      "{} owns ranges of the config service with id={:016x}, not of this one with "
+                      "id={:016x}; see 'A lost replica set' in operations.md",
+                      claim.member_name(), claim.config_set_id(), get_config_set_id());
+  }
+  return {};
+}
+
+Task<Status> CatalogVerifier::wait_until_verified(MonotonicTime deadline) {
+  while (true) {
+    CO_RETURN_IF_ERROR(context_.log.get_replica().check_primary());
+    CO_RETURN_IF_ERROR(check_catalog());
+    if (is_verified_ && !is_refuted_) co_return Status();
+    if (!co_await changed_.wait(deadline)) break;
+  }
+  Error timeout = make_error(ErrorCode::timeout,
+                             "the config service may have lost changes, and waits for {} to "
+                             "confirm its catalog",
+                             fmt::join(list_awaited_shards(), ", "));
+  messages::CommandStatus status;
+  status.set_is_stalled(true);
+  timeout.detail = status.SerializeAsString();
+  co_return timeout;
+}
+
+void CatalogVerifier::exclude_lost_shard(std::string_view name) {
+  const auto record = context_.catalog.resolve_shard(name);
+  const auto state = record.ok() ? shards_.find(ShardId{(*record)->id()}) : shards_.end();
+  if (state == shards_.end()) return;
+  state->second.is_excluded = true;
+  changed_.notify_all();
+}
+
+Task<Status> CatalogVerifier::wait_for_shard(ShardId shard, bool needs_current_version) {
+  const std::uint64_t version = needs_current_version ? get_catalog_version() : 0;
+  const MonotonicTime deadline =
+      context_.runtime.get_deadline_after(context_.options.shard_call_timeout);
+  while (true) {
+    if (!context_.catalog.cluster.outdated_cause().empty()) co_return check_catalog();
+    const auto record = context_.catalog.shards.find(shard);
+    // The call reports a removed shard. One of format 1 has logged no version.
+    if (record == context_.catalog.shards.end() || record->second.set_id() == 0) co_return Status();
+    const auto found = shards_.find(shard);
+    if (found == shards_.end()) {
+      CO_RETURN_IF_ERROR(context_.log.get_replica().check_primary());
+    } else if (ShardState& state = found->second; state.version >= version) {
+      co_return Status();
+    } else if (is_lost_shard(state.last_status)) {
+      co_return state.last_status;
+    } else if (state.required_version < version) {
+      state.required_version = version;
+      changed_.notify_all();
+    }
+    if (!co_await changed_.wait(deadline)) break;
+  }
+  const auto found = shards_.find(shard);
+  if (found != shards_.end()) CO_RETURN_IF_ERROR(found->second.last_status);
+  co_return make_error(ErrorCode::timeout, "shard {} has not confirmed the catalog", shard);
+}
+
+Task<Status> CatalogVerifier::wait_for_claim_reports(MonotonicTime deadline) {
+  const MonotonicTime end_time = start_time_ + first_report_timeout;
+  co_await sleep_until(context_.runtime, std::min(deadline, end_time));
+  if (end_time <= deadline) co_return Status();
+  co_return make_error(ErrorCode::timeout, "the config service waits for reports of former shards");
+}
+
+std::vector<messages::ReportClaimRequest> CatalogVerifier::list_foreign_claims() const {
+  std::vector<messages::ReportClaimRequest> claims;
+  const std::uint64_t config_set_id = get_config_set_id();
+  for (const auto& [key, report] : reports_) {
+    if (config_set_id != 0 && report.request.config_set_id() != config_set_id &&
+        context_.runtime.get_monotonic_time() < report.expiry_time) {
+      claims.push_back(report.request);
+    }
+  }
+  return claims;
+}
+
+Task<Result<messages::ConfigAcknowledgement>> CatalogVerifier::record_claim(
+    const messages::ReportClaimRequest& request) {
+  const MonotonicTime now = context_.runtime.get_monotonic_time();
+  std::erase_if(reports_, [now](const auto& entry) { return entry.second.expiry_time <= now; });
+  if (request.config_set_id() != get_config_set_id()) {
+    reports_[request.member_name()] = {request, now + report_lifetime};
+  } else {
+    reports_.erase(request.member_name());
+  }
+  co_await sleep_for(context_.runtime, methods::claim_report_interval);
+  co_return messages::ConfigAcknowledgement();
+}
+
+// True if a recovery has taken over a shard of that name, or was told that it is lost.
+bool CatalogVerifier::is_superseded(const messages::ReportClaimRequest& claim) const {
+  const ClusterRecord& cluster = context_.catalog.cluster;
+  return cluster.recovery_version() != 0 &&
+         (context_.catalog.resolve_shard(claim.shard_name()).ok() ||
+          std::ranges::count(cluster.discarded_shard_names(), claim.shard_name()) > 0);
+}
+
+Task<> CatalogVerifier::run_dispatch() {
+  while (true) {
+    for (const auto& [id, shard] : context_.catalog.shards) {
+      if (shards_.try_emplace(id).second) tasks_.spawn(run_shard_updates(id));
+    }
+    changed_.notify_all();
+    co_await context_.log.wait_for_change();
+  }
+}
+
+Task<> CatalogVerifier::run_verification() {
+  const Options& options = context_.options;
+  const auto has_confirmed = [](const auto& entry) { return entry.second.version.has_value(); };
+  std::optional<MonotonicTime> first_confirmation_time;
+  while (true) {
+    const std::size_t awaited_count = list_awaited_shards().size();
+    if (is_refuted_) co_return;
+    if (awaited_count == 0) break;
+    if (!first_confirmation_time && std::ranges::any_of(shards_, has_confirmed))
+      first_confirmation_time = context_.runtime.get_monotonic_time();
+    MonotonicTime deadline = no_deadline;
+    if (first_confirmation_time) {
+      deadline = *first_confirmation_time + (awaited_count == 1 ? options.last_confirmation_timeout
+                                                                : options.confirmation_timeout);
+    }
+    if (context_.runtime.get_monotonic_time() >= deadline) break;
+    co_await changed_.wait(deadline);
+  }
+  is_verified_ = true;
+  changed_.notify_all();
+  co_await context_.commit_until_done([&]() -> Plan {
+    CatalogChange change;
+    edit_cluster(context_.catalog, change)
+        .set_verified_term(to_underlying(context_.log.get_replica().get_last_position().term));
+    return change;
+  });
+}
+
+Task<> CatalogVerifier::run_shard_updates(ShardId shard) {
+  Runtime& runtime = context_.runtime;
+  const Catalog& catalog = context_.catalog;
+  ShardState& state = shards_.at(shard);
+  // A shard of protocol version 2 ignores the version, and needs it again after its upgrade.
+  MonotonicTime refresh_time;
+  while (catalog.shards.contains(shard) && catalog.cluster.outdated_cause().empty()) {
+    if (runtime.get_monotonic_time() >= refresh_time) {
+      state.shards_version.reset();
+      refresh_time = runtime.get_deadline_after(context_.options.membership_poll_interval);
+    }
+    if (catalog.shards.at(shard).set_id() == 0 ||
+        (state.shards_version && state.version == get_catalog_version())) {
+      co_await context_.log.wait_for_change(refresh_time);
+      continue;
+    }
+    const std::uint64_t set_id = catalog.shards.at(shard).set_id();
+    Status status = co_await send_version(shard, state);
+    // A set that has been replaced meanwhile rightly refuses.
+    if (!catalog.shards.contains(shard) || catalog.shards.at(shard).set_id() != set_id) continue;
+    state.last_status = std::move(status);
+    changed_.notify_all();
+    if (!state.last_status.ok() && proves_outdated_catalog(state.last_status.error())) {
+      co_return co_await record_outdated_catalog(state.last_status.error().message);
+    }
+    const MonotonicTime next_time =
+        runtime.get_deadline_after(context_.options.catalog_version_interval);
+    while (!state.last_status.ok() || state.version >= state.required_version) {
+      if (!co_await changed_.wait(next_time)) break;
+    }
+  }
+}
+
+Task<Status> CatalogVerifier::send_version(ShardId shard, ShardState& state) {
+  const Catalog& catalog = context_.catalog;
+  const std::uint64_t version = get_catalog_version();
+  const std::uint64_t shards_version = catalog.cluster.shards_version();
+  messages::ClaimShardRequest request;
+  *request.mutable_history() = catalog.cluster.history();
+  if (state.shards_version != shards_version) {
+    messages::ShardList& list = *request.mutable_shard_list();
+    list.set_config_set_id(get_config_set_id());
+    list.set_version(shards_version);
+    for (const auto& [id, record] : catalog.shards) *list.add_shards() = record;
+  }
+  CO_RETURN_IF_ERROR(co_await context_.shards.send_request(
+      shard, messages::shard_methods::claim_shard, std::move(request)));
+  state.version = version;
+  state.shards_version = shards_version;
+  co_return Status();
+}
+
+Task<> CatalogVerifier::record_outdated_catalog(std::string cause) {
+  is_refuted_ = true;
+  co_await context_.commit_until_done([&]() -> Plan {
+    CatalogChange change;
+    edit_cluster(context_.catalog, change).set_outdated_cause(cause);
+    return change;
+  });
+  WAYBILL_LOG(context_.runtime, error, "catalog_outdated", "{}", cause);
+}
+
+std::vector<std::string> CatalogVerifier::list_awaited_shards() const {
+  std::vector<std::string> names;
+  for (const auto& [id, shard] : context_.catalog.shards) {
+    const auto state = shards_.find(id);
+    const bool has_answered =
+        state != shards_.end() && (state->second.version || state->second.is_excluded ||
+                                   is_lost_shard(state->second.last_status));
+    if (!has_answered && shard.set_id() != 0) names.push_back(shard.name());
+  }
+  return names;
+}
+
+std::uint64_t CatalogVerifier::get_catalog_version() const {
+  return context_.catalog.cluster.history().version();
+}
+
+std::uint64_t CatalogVerifier::get_config_set_id() const {
+  return context_.log.get_replica().get_replica_set().id();
+}
+
+}  // namespace waybill::config

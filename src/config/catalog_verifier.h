@@ -1,0 +1,90 @@
+#pragma once
+
+#include <map>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "config/context.h"
+#include "rpc/server.h"
+
+namespace waybill::config {
+
+// Keeps a config service whose catalog was rolled back, lost or superseded from using it.
+//
+// Every shard logs the catalog's latest version, and refuses a history that lacks it. In each term,
+// a shard gets no other request until it has accepted the history. After an election that may have
+// lost entries, clients wait for the shards too. An emptied catalog names no shard, so the shards
+// also report by themselves to which config service they belong.
+class CatalogVerifier {
+ public:
+  CatalogVerifier(const Context& context, rpc::Server& server);
+
+  // Bracket a term as primary.
+  void start_tasks();
+  void stop_tasks();
+
+  // On any member. Fails with illegal_operation if a shard has shown that the catalog is wrong.
+  Status check_catalog() const;
+  // On the primary: check_catalog, once enough shards have answered. Fails with timeout.
+  Task<Status> wait_until_verified(MonotonicTime deadline);
+  // Ends the wait for a shard whose data is lost.
+  void exclude_lost_shard(std::string_view name);
+
+  // Suspends until `shard` has accepted the history in this term and, with `needs_current_version`,
+  // has logged the version at the time of the call.
+  Task<Status> wait_for_shard(ShardId shard, bool needs_current_version);
+
+  // Suspends until the running shards have had time to report to this process.
+  // Fails with timeout.
+  Task<Status> wait_for_claim_reports(MonotonicTime deadline = no_deadline);
+  // Returns the running shards that own ranges of another config service.
+  std::vector<messages::ReportClaimRequest> list_foreign_claims() const;
+
+ private:
+  struct ShardState {
+    // The last catalog version that the shard has logged in this term.
+    std::optional<std::uint64_t> version;
+    // The version of the last list of shards that it has logged, unless that is to be sent again.
+    std::optional<std::uint64_t> shards_version;
+    // The highest version for which a request has waited.
+    std::uint64_t required_version = 0;
+    Status last_status;
+    // The shard cannot say which version it has logged.
+    bool is_excluded = false;
+  };
+
+  struct ClaimReport {
+    messages::ReportClaimRequest request;
+    MonotonicTime expiry_time;
+  };
+
+  Task<Result<messages::ConfigAcknowledgement>> record_claim(
+      const messages::ReportClaimRequest& request);
+  bool is_superseded(const messages::ReportClaimRequest& claim) const;
+
+  Task<> run_dispatch();
+  Task<> run_verification();
+  Task<> run_shard_updates(ShardId shard);
+  Task<Status> send_version(ShardId shard, ShardState& state);
+  Task<> record_outdated_catalog(std::string cause);
+  std::vector<std::string> list_awaited_shards() const;
+  std::uint64_t get_catalog_version() const;
+  std::uint64_t get_config_set_id() const;
+
+  const Context& context_;
+  MonotonicTime start_time_;
+  // By member name.
+  std::map<std::string, ClaimReport> reports_;
+
+  // The rest describes the current term as primary.
+  std::map<ShardId, ShardState> shards_;
+  bool is_verified_ = false;
+  // A shard has refused the history. That is final only once this primary has committed it, because
+  // a deposed one gets the same answer.
+  bool is_refuted_ = false;
+  Condition changed_;
+  TaskGroup tasks_;
+};
+
+}  // namespace waybill::config

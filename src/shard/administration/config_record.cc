@@ -1,0 +1,75 @@
+#include "shard/administration/config_record.h"
+
+#include <ranges>
+
+#include "shard/conversions.h"
+#include "shard/ownership/catalog.h"
+#include "shard/state/storage_keys.h"
+
+namespace waybill::shard {
+namespace {
+
+// Protocol version 2 reads only the identifier, and stores the rest unchanged.
+void stage_config_record(WriteBatch& write_batch, std::uint64_t config_set_id,
+                         const ConfigRecord& record) {
+  std::string value;
+  append_little_endian(value, config_set_id);
+  record.AppendToString(&value);
+  write_batch.put(std::string(config_set_id_key), std::move(value), MutationKind::put_uncached);
+}
+
+// True also for a version that precedes the epochs that `history` retains.
+bool contains_version(const messages::CatalogHistory& history, const ConfigRecord& record) {
+  if (record.catalog_version() > history.version()) return false;
+  for (const auto& epoch : history.epochs() | std::views::reverse) {
+    if (epoch.first_version() <= record.catalog_version()) return epoch.id() == record.epoch_id();
+  }
+  return true;
+}
+
+}  // namespace
+
+Result<ConfigRecord> read_config_record(WriteBatch& write_batch) {
+  ASSIGN_OR_RETURN(const storage::Value value, write_batch.read(config_set_id_key));
+  if (!value) return ConfigRecord();
+  return parse_record<ConfigRecord>(std::string_view(*value).substr(sizeof(std::uint64_t)));
+}
+
+Status stage_config_set_id(WriteBatch& write_batch, std::uint64_t config_set_id) {
+  if (write_batch.get_context().catalog.get_config_set_id() == config_set_id) return {};
+  ASSIGN_OR_RETURN(ConfigRecord record, read_config_record(write_batch));
+  record.clear_catalog_version();
+  record.clear_epoch_id();
+  stage_config_record(write_batch, config_set_id, record);
+  return {};
+}
+
+Status stage_catalog_version(WriteBatch& write_batch, const messages::ClaimShardRequest& request) {
+  const LogContext& context = write_batch.get_context();
+  const messages::CatalogHistory& history = request.history();
+  ASSIGN_OR_RETURN(ConfigRecord record, read_config_record(write_batch));
+  if (!contains_version(history, record)) {
+    return mark_catalog_outdated(make_error(
+        ErrorCode::illegal_operation,
+        "{} has logged catalog_version={} of epoch={:016x}, which this config service with "
+        "catalog_version={} has lost; see 'A lost replica set' in operations.md",
+        context.replica.get_replica_set().name(), record.catalog_version(), record.epoch_id(),
+        history.version()));
+  }
+  const std::string previous = record.SerializeAsString();
+  record.set_catalog_version(history.version());
+  if (!history.epochs().empty()) record.set_epoch_id(history.epochs().rbegin()->id());
+  if (request.has_shard_list()) *record.mutable_shard_list() = request.shard_list();
+  if (record.SerializeAsString() != previous)
+    stage_config_record(write_batch, request.config_set_id(), record);
+  return {};
+}
+
+Error mark_catalog_outdated(Error refusal) {
+  messages::ClaimRefusal detail;
+  detail.set_is_catalog_outdated(true);
+  refusal.detail = detail.SerializeAsString();
+  return refusal;
+}
+
+}  // namespace waybill::shard

@@ -1,0 +1,23 @@
+#pragma once
+
+// The value of config_set_id_key. Call the functions that take a WriteBatch only inside its steps.
+
+#include "messages/shard_administration.pb.h"
+#include "shard/records.pb.h"
+#include "shard/state/write_batch.h"
+
+namespace waybill::shard {
+
+Result<ConfigRecord> read_config_record(WriteBatch& write_batch);
+
+// Passes the shard to `config_set_id`. It keeps the list of shards of the former config service.
+Status stage_config_set_id(WriteBatch& write_batch, std::uint64_t config_set_id);
+
+// Logs the request's catalog version and list of shards. Fails if its history lacks the version
+// that the shard has logged.
+Status stage_catalog_version(WriteBatch& write_batch, const messages::ClaimShardRequest& request);
+
+// Adds the messages.ClaimRefusal that tells a config service to stop serving.
+Error mark_catalog_outdated(Error refusal);
+
+}  // namespace waybill::shard

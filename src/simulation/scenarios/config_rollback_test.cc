@@ -1,0 +1,90 @@
+// The config members restart without their markers, on their current disks or on older copies.
+
+#include "simulation/scenarios/scenario.h"
+
+namespace waybill::simulation {
+namespace {
+
+using testing::HasSubstr;
+
+class ConfigRollbackScenario : public Scenario {
+ protected:
+  using Disks = std::vector<simulated_runtime::DiskImage>;
+
+  // Cuts the power of the config members, and starts them on `disks` unless that is empty. Returns
+  // their former disks.
+  Disks reboot_config(const Disks& disks = {}) {
+    const std::vector<Process*> members = cluster_.get_members("config");
+    Disks former_disks;
+    for (Process* member : members) member->lose_power();
+    for (std::size_t index = 0; index < members.size(); ++index) {
+      former_disks.push_back(members[index]->capture_disk());
+      if (!disks.empty()) members[index]->restore_disk(disks[index]);
+      members[index]->start();
+    }
+    wait_for_primary("config");
+    return former_disks;
+  }
+
+  Status list_collections() {
+    const auto reply = send_request(config_methods::list_collections, {}, "config");
+    return reply.ok() ? Status() : reply.error();
+  }
+};
+
+TEST_F(ConfigRollbackScenario, OldCatalogServesNothingAndRemovesNoShard) {
+  const Disks old_disks = reboot_config();
+  recorder_.add_lost_set("config", SetLoss::emptied);
+  ASSERT_TRUE(run_task(move_range(moved_min, "shard2")).is_ok);
+  MessageRule& claims = intercept_requests(shard_methods::claim_shard.id, MessageAction::drop);
+  const Disks current_disks = reboot_config(old_disks);
+  EXPECT_THAT(list_collections().error().message, HasSubstr("to confirm its catalog"));
+  claims.release();
+  world_.run_for(3s);
+  EXPECT_THAT(list_collections().error().message, HasSubstr("catalog is outdated"));
+
+  // In the old catalog, shard2 owns nothing.
+  messages::RemoveShardRequest removal;
+  removal.set_name("shard2");
+  removal.set_max_shard_id(3);
+  EXPECT_EQ(send_request(config_methods::remove_shard, removal, "config").error().code,
+            ErrorCode::illegal_operation);
+  // The refusal outlasts the primary, and needs no shard.
+  MessageRule& later_claims =
+      intercept_requests(shard_methods::claim_shard.id, MessageAction::drop);
+  reboot_config();
+  EXPECT_THAT(list_collections().error().message, HasSubstr("catalog is outdated"));
+  later_claims.release();
+  reboot_config(current_disks);
+  EXPECT_EQ(count_documents(run_task(scan_collection(connect_client(1)))), key_count);
+}
+
+TEST_F(ConfigRollbackScenario, ShardRefusesAHigherVersionOfAnotherHistory) {
+  messages::ClaimShardRequest claim;
+  claim.set_config_set_id(wait_for_primary("config").get_status().replica_set().id());
+  claim.mutable_history()->set_version(1'000'000);
+  claim.mutable_history()->add_epochs()->set_first_version(1);
+  EXPECT_EQ(send_request(shard_methods::claim_shard, claim, "shard0").error().code,
+            ErrorCode::illegal_operation);
+}
+
+TEST_F(ConfigRollbackScenario, CurrentCatalogIsServedWhileOneShardIsDown) {
+  for (Process* member : cluster_.get_members("shard1")) member->kill();
+  reboot_config();
+  world_.run_for(1500ms);
+  EXPECT_TRUE(list_collections().ok());
+}
+
+TEST_F(ConfigRollbackScenario, OrdinaryFailoverWaitsForNoShard) {
+  reboot_config();
+  ASSERT_TRUE(list_collections().ok());
+  wait_for_convergence();
+  intercept_requests(shard_methods::claim_shard.id, MessageAction::drop);
+  Process& primary = wait_for_primary("config");
+  primary.kill();
+  wait_for_primary("config", &primary);
+  EXPECT_TRUE(list_collections().ok());
+}
+
+}  // namespace
+}  // namespace waybill::simulation
