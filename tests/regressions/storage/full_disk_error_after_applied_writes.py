@@ -2,7 +2,8 @@
 some of their statements were applied.
 
 The members of shard1 share a tmpfs (private mount namespace; needs root) that another program
-fills. `--control` does not fill it.
+fills. `--control` does not fill it. `retryable` sends the insert and the update with a `txnNumber`,
+as drivers do by default.
 """
 
 import os
@@ -11,6 +12,7 @@ import subprocess
 import sys
 import threading
 
+from bson import Int64
 from harness import IS_CONTROL, Cluster, run_case, wait_until
 
 if os.environ.get("IS_IN_MOUNT_NAMESPACE") != "1":
@@ -76,7 +78,9 @@ def check_commands(client, directory, finished):
         ),
     ]
     violations = []
-    for command, is_applied in cases:
+    for number, (command, is_applied) in enumerate(cases, 1):
+        if "retryable" in sys.argv and "delete" not in command:
+            command["txnNumber"] = Int64(1000 + number)
         reply = database.command(command, check=False)
         print(
             {

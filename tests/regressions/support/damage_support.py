@@ -6,11 +6,11 @@ import os
 DOCUMENT_COUNT = 2000
 
 
-def load_documents(cluster, document_count=DOCUMENT_COUNT):
+def load_documents(cluster, document_count=DOCUMENT_COUNT, label_bytes=2000):
     """Stores the documents in table files and stops the cluster. Returns the members and each
     document's random label.
     """
-    labels = [os.urandom(2000) for _ in range(document_count)]
+    labels = [os.urandom(label_bytes) for _ in range(document_count)]
     cluster.connect().test.parcels.insert_many(
         {"_id": key, "label": label} for key, label in enumerate(labels)
     )
