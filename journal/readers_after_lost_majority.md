@@ -21,6 +21,11 @@ it once closed, and that now lies past the reservation of the entry before a rec
 jump was rejected, because a power cut of the whole set causes one too. A position within that reservation, which is at most the rest of
 the surviving log's last second, proves nothing; such a reader continues with every later write.
 
+I first applied that test to every set of a resumed stream. A tester of this change (a model) showed a false code 286 after a plain
+reboot: the new primary completes the whole outage, so the tokens of other sets' events fall there too. It now applies only to the set of
+the token's own event, and to the archiver, whose position is each set's own. A stream that resumes from any other token still misses the
+loss (`--resumed --batch-token`, open); that needs the recovery's entry to say whether entries may be lost.
+
 ## Test
 
 `tests/regressions/streams/readers_skip_writes_after_lost_majority.py` fails on commit 69cc460 and passes with the fix, also with `--resumed`.

@@ -88,8 +88,13 @@ Task<Status> CollectionLoader::insert_documents(Session& session,
   ++session.transaction_number;
   std::vector<messages::Statement> statements;
   for (std::size_t index = 0; index < documents.size(); ++index) {
-    CO_ASSIGN_OR_RETURN(std::string key,
-                        pattern_.extract_document_key(document::DocumentView(documents[index])));
+    Result<std::string> extracted =
+        pattern_.extract_document_key(document::DocumentView(documents[index]));
+    if (!extracted.ok() && lost_ranges_ != nullptr) {
+      if (conflict_count_++ == 0) first_conflict_ = extracted.error().message;
+      continue;
+    }
+    CO_ASSIGN_OR_RETURN(std::string key, std::move(extracted));
     if (lost_ranges_ != nullptr && !contains_key(*lost_ranges_, key)) continue;
     messages::Statement& statement = statements.emplace_back();
     statement.set_index(index);

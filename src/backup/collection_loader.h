@@ -39,7 +39,7 @@ class CollectionLoader {
   Task<Status> load_files(const std::string& directory, const CollectionBackup& backup,
                           Progress& progress, ExpiryGuard* guard);
   std::uint64_t get_inserted_count() const { return inserted_count_; }
-  // Of the documents that a unique index refused.
+  // Of the documents that a unique index or the shard key refused.
   std::uint64_t get_conflict_count() const { return conflict_count_; }
   const std::string& get_first_conflict() const { return first_conflict_; }
 

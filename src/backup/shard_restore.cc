@@ -38,13 +38,25 @@ Task<Status> check_same_cluster(ClusterAccess cluster, const Manifest& manifest,
                        "each collection with --collection and --as");
 }
 
-// Returns the number of documents that a unique index refused.
-Task<Result<std::uint64_t>> load_lost_ranges(ClusterAccess cluster, const std::string& directory,
-                                             const CollectionBackup& backup,
-                                             const routing::CollectionMetadata& current,
-                                             const messages::LostRanges& lost, Progress& progress) {
+bool covers_all_keys(const messages::LostRanges& lost) {
+  return lost.intervals_size() == 1 && lost.intervals(0).min() == document::key_space_min &&
+         lost.intervals(0).max() == document::key_space_max;
+}
+
+// Returns false, after a notice, if it left out documents that may have been lost.
+Task<Result<bool>> load_lost_ranges(ClusterAccess cluster, const std::string& directory,
+                                    const CollectionBackup& backup,
+                                    const routing::CollectionMetadata& current,
+                                    const messages::LostRanges& lost, Progress& progress) {
   progress.step = "loading " + current.name();
-  // The collection may have been sharded since the backup.
+  // Until the collection was sharded, the fields of its shard key could still change.
+  if (backup.metadata().shard_key() != current.shard_key() && !covers_all_keys(lost)) {
+    progress.notices.push_back(fmt::format(
+        "{} was sharded after the backup, which cannot tell the lost documents from the others. "
+        "Roll the backup forward, or restore it with --collection and --as.",
+        current.name()));
+    co_return false;
+  }
   CO_ASSIGN_OR_RETURN(
       auto pattern, document::ShardKeyPattern::parse(document::DocumentView(current.shard_key())));
   CollectionLoader loader(cluster, current.name(), std::move(pattern));
@@ -62,11 +74,12 @@ Task<Result<std::uint64_t>> load_lost_ranges(ClusterAccess cluster, const std::s
   progress.notices.push_back(fmt::format("{}: inserted {} documents on {}.", current.name(),
                                          loader.get_inserted_count(), lost.shard_name()));
   if (loader.get_conflict_count() > 0) {
-    progress.notices.push_back(fmt::format("{}: a unique index refused {} documents, first with {}",
-                                           current.name(), loader.get_conflict_count(),
-                                           loader.get_first_conflict()));
+    progress.notices.push_back(
+        fmt::format("{}: a unique index or the shard key refused {} documents, first with: {}. "
+                    "Remove the cause, and repeat the command.",
+                    current.name(), loader.get_conflict_count(), loader.get_first_conflict()));
   }
-  co_return loader.get_conflict_count();
+  co_return loader.get_conflict_count() == 0;
 }
 
 }  // namespace
@@ -79,44 +92,44 @@ Task<Status> restore_shard(ClusterAccess cluster, const std::string& directory,
       co_await call_with_retries(cluster.runtime, cluster.config, methods::list_collections, {}));
   CO_RETURN_IF_ERROR(co_await check_same_cluster(cluster, manifest, listed));
   messages::FinishRestoreRequest completion;
-  bool has_earlier_loss = false;
-  std::uint64_t conflict_count = 0;
+  completion.set_backup_time(manifest.time());
+  std::string_view refusal = "has not been reset";
+  bool has_loss = false;
+  std::vector<std::string> incomplete_names;
   for (const messages::CollectionSummary& collection : listed.collections()) {
     const routing::CollectionMetadata& current = collection.metadata();
+    const CollectionBackup* backup = find_backup(manifest, current);
+    bool is_complete = true;
     for (const messages::LostRanges& lost : collection.lost_ranges()) {
       if (lost.shard_name() != shard_name) continue;
       if (lost.reset_time() < manifest.time()) {
-        has_earlier_loss = true;
-        continue;
-      }
-      completion.add_successor_set_ids(lost.successor_set_id());
-      if (const CollectionBackup* backup = find_backup(manifest, current)) {
-        CO_ASSIGN_OR_RETURN(
-            const std::uint64_t count,
-            co_await load_lost_ranges(cluster, directory, *backup, current, lost, progress));
-        conflict_count += count;
-      } else {
+        refusal = "was reset before this backup was taken; use an earlier one";
+      } else if (lost.restored_time() >= manifest.time()) {
+        refusal = "has been restored since its reset, from this backup or a later one";
+      } else if (backup == nullptr) {
+        has_loss = true;
         progress.notices.push_back(fmt::format(
             "{} is not in the backup; its documents on {} stay lost.", current.name(), shard_name));
+      } else {
+        has_loss = true;
+        completion.add_successor_set_ids(lost.successor_set_id());
+        CO_ASSIGN_OR_RETURN(
+            const bool is_loaded,
+            co_await load_lost_ranges(cluster, directory, *backup, current, lost, progress));
+        is_complete = is_complete && is_loaded;
       }
     }
+    if (!is_complete) incomplete_names.push_back(current.name());
+    if (is_complete && backup != nullptr) completion.add_incarnations(current.incarnation());
   }
-  if (completion.successor_set_ids().empty()) {
-    co_return make_error(ErrorCode::illegal_operation, "shard '{}' {}", shard_name,
-                         has_earlier_loss
-                             ? "was reset before this backup was taken; use an earlier one"
-                             : "has not been reset, or has been restored since");
-  }
-  if (conflict_count > 0) {
-    co_return make_error(
-        ErrorCode::duplicate_key,
-        "{} documents conflict with others in a unique index, and all the rest are "
-        "restored. To restore them too, drop that index and repeat the command",
-        conflict_count);
+  if (!has_loss) {
+    co_return make_error(ErrorCode::illegal_operation, "shard '{}' {}", shard_name, refusal);
   }
   CO_RETURN_IF_ERROR(co_await call_with_retries(cluster.runtime, cluster.config,
                                                 methods::finish_restore, completion));
-  co_return Status();
+  if (incomplete_names.empty()) co_return Status();
+  co_return make_error(ErrorCode::operation_failed, "everything is restored but documents of {}",
+                       fmt::join(incomplete_names, ", "));
 }
 
 }  // namespace waybill::backup

@@ -22,8 +22,9 @@ constexpr Duration retirement_interval = 500ms;
 
 bool has_lost_ranges(const Catalog& catalog, std::uint64_t successor_set_id) {
   return std::ranges::any_of(catalog.collections, [&](const auto& entry) {
-    return std::ranges::count(entry.second.record.lost_ranges(), successor_set_id,
-                              &messages::LostRanges::successor_set_id) > 0;
+    return std::ranges::any_of(entry.second.record.lost_ranges(), [&](const auto& ranges) {
+      return ranges.successor_set_id() == successor_set_id && ranges.restored_time() == 0;
+    });
   });
 }
 
@@ -186,16 +187,21 @@ Task<Result<ShardRecord>> reset_shard(const Context& context, CommandRunner& com
 Plan plan_restore_completion(const Catalog& catalog,
                              const messages::FinishRestoreRequest& request) {
   const auto is_restored = [&](const messages::LostRanges& ranges) {
-    return std::ranges::count(request.successor_set_ids(), ranges.successor_set_id()) > 0;
+    return std::ranges::count(request.successor_set_ids(), ranges.successor_set_id()) > 0 &&
+           ranges.restored_time() < request.backup_time();
   };
   CatalogChange change;
   for (const auto& [name, collection] : catalog.collections) {
     if (!collection.is_visible() ||
+        std::ranges::count(request.incarnations(), to_underlying(collection.get_incarnation())) ==
+            0 ||
         std::ranges::none_of(collection.record.lost_ranges(), is_restored)) {
       continue;
     }
     auto& lost = *edit_collection(collection, change).mutable_record()->mutable_lost_ranges();
-    lost.erase(std::remove_if(lost.begin(), lost.end(), is_restored), lost.end());
+    for (messages::LostRanges& ranges : lost) {
+      if (is_restored(ranges)) ranges.set_restored_time(request.backup_time());
+    }
   }
   return change;
 }

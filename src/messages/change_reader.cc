@@ -19,10 +19,13 @@ bool is_missing_entry(const Error& error) {
 }
 
 Error make_recovery_error(const Replica& replica) {
-  return make_error(ErrorCode::change_stream_history_lost,
-                    "{} recovered from a lost majority after the position to resume from, and may "
-                    "have lost writes",
-                    replica.get_replica_set().name());
+  Error error =
+      make_error(ErrorCode::change_stream_history_lost,
+                 "{} recovered from a lost majority after the position to resume from, and may "
+                 "have lost writes",
+                 replica.get_replica_set().name());
+  error.detail = recovery_detail;
+  return error;
 }
 
 Task<Result<HybridTime>> read_time(Replica& replica, LogIndex index) {

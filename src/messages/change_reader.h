@@ -12,6 +12,10 @@ namespace waybill::messages {
 inline constexpr rpc::Method<ChangesRequest, ChangesReply> read_changes_method{
     180, WorkClass::bulk, rpc::Cancellation::at_any_time};
 
+// The Error::detail of a change_stream_history_lost whose reader has seen entries that were given
+// up.
+inline constexpr std::string_view recovery_detail = "recovery";
+
 // Whether ChangesRequest.scope selects the collection `name`.
 inline bool is_in_scope(std::string_view scope, std::string_view name) {
   const bool is_database = scope.find('.') + 1 == scope.size();

@@ -26,13 +26,14 @@ struct ArchiveFile {
 };
 
 // Returns the files in the order of their first frames.
-Result<std::vector<ArchiveFile>> list_files(FileSystem& file_system, const std::string& directory) {
+Result<std::vector<ArchiveFile>> list_files(FileSystem& file_system, const std::string& directory,
+                                            std::string_view suffix = ".changes") {
   std::vector<ArchiveFile> files;
   const Result<std::vector<std::string>> names = file_system.list_directory(directory);
   if (!names.ok() && names.error().code == ErrorCode::not_found) return files;
   RETURN_IF_ERROR(names);
   for (const std::string& name : *names) {
-    if (!name.ends_with(".changes")) continue;
+    if (!name.ends_with(suffix)) continue;
     std::uint64_t time = 0;
     std::from_chars(name.data(), name.data() + name.size(), time, 16);
     files.push_back({fmt::format("{}/{}", directory, name), HybridTime{time}});
@@ -88,6 +89,12 @@ Status ArchiveWriter::write_frame(const ArchiveFrame& frame) {
   return {};
 }
 
+Status mark_history_end(FileSystem& file_system, const std::string& set_directory,
+                        HybridTime time) {
+  return replace_file(file_system,
+                      fmt::format("{}/{:016x}.end", set_directory, to_underlying(time)), "");
+}
+
 ArchiveEnd find_archive_end(FileSystem& file_system, const std::string& set_directory,
                             bool requires_durability) {
   const Result<std::vector<ArchiveFile>> files = list_files(file_system, set_directory);
@@ -128,6 +135,14 @@ Status read_archive(FileSystem& file_system, const std::string& set_directory,
                     HybridTime after_time, HybridTime end_time,
                     absl::FunctionRef<Status(messages::Change& change)> visitor) {
   ASSIGN_OR_RETURN(const std::vector<ArchiveFile> files, list_files(file_system, set_directory));
+  ASSIGN_OR_RETURN(const std::vector<ArchiveFile> ends,
+                   list_files(file_system, set_directory, ".end"));
+  for (const ArchiveFile& end : ends) {
+    if (end.start_time < after_time || end.start_time >= end_time) continue;
+    return make_error(ErrorCode::corruption,
+                      "{} has a gap: the set gave up its last changes up to {}", set_directory,
+                      format_time(end.start_time));
+  }
   HybridTime position = after_time;
   HybridTime gap_end_time = end_time;
   std::vector<std::string> failures;

@@ -3,6 +3,8 @@
 // The files of an archive. Every function blocks.
 //
 //   <archive>/<set name>-<set identifier>/<first after_time>-<random>.changes    (hexadecimal)
+//   <archive>/<set name>-<set identifier>/<time>.end                           (see
+//   mark_history_end)
 //
 // Files may overlap in time. frame_file.h describes their content.
 
@@ -44,6 +46,10 @@ class ArchiveWriter {
   std::uint64_t file_bytes_ = 0;
   std::uint32_t file_start_seconds_ = 0;
 };
+
+// Records that the frames up to `time` hold changes that the set has given up. read_archive then
+// refuses to pass that time, even if another writer's frames cover it.
+Status mark_history_end(FileSystem& file_system, const std::string& set_directory, HybridTime time);
 
 struct ArchiveEnd {
   // The latest complete_time of any frame that could be read, or zero.

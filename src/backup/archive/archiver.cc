@@ -50,6 +50,7 @@ class Archiver {
     const bool is_new = !names.ok() && names.error().code == ErrorCode::not_found;
     CO_RETURN_IF_ERROR(file_system.create_directories(config_directory));
     CO_ASSIGN_OR_RETURN(cluster_time_, co_await read_cluster_time(cluster_));
+    first_cluster_time_ = cluster_time_;
     Source& config_source = add_source(config_set, is_new);
     config_source.periods[0];
     config_source.client.follow_members();
@@ -195,6 +196,12 @@ class Archiver {
       }
       if (source.position < period->start_time) source.move_to(period->start_time);
       Status status = co_await archive_frame(source, writer);
+      if (!status.ok() && !std::exchange(source.has_begun, true)) {
+        // A new archive needs no older changes, so it does not wait for a member that may hold
+        // them.
+        source.move_to(std::max(source.position, first_cluster_time_));
+        continue;
+      }
       if (!status.ok() && status.error().code == ErrorCode::change_stream_history_lost) {
         status = co_await skip_lost_history(source, status.error(), gap_seconds);
       }
@@ -224,11 +231,6 @@ class Archiver {
     if (source.position > position) co_return Status();
     if (!skipped.ok() && ++source.unreadable_count < max_unreadable_count) co_return skipped;
     source.unreadable_count = 0;
-    if (!source.has_begun) {
-      source.has_begun = true;
-      source.move_to(cluster_time_);
-      co_return Status();
-    }
     messages::ChangesRequest request;
     // Even if the log continues from `position`, the frames before it may be of a lost history.
     request.set_after_time(to_underlying(position) + 1);
@@ -237,6 +239,13 @@ class Archiver {
     const Result<messages::ChangesReply> reply = co_await fetch_changes(source, request);
     // A primary of protocol version 2 does not know accepts_gap.
     if (!reply.ok() && reply.error().code != cause.code) co_return reply.error();
+    if (cause.detail == messages::recovery_detail) {
+      CO_RETURN_IF_ERROR(co_await run_in_background(
+          runtime_, ThreadPool::read,
+          [&file_system = runtime_.get_file_system(), directory = source.directory, position] {
+            return mark_history_end(file_system, directory, position);
+          }));
+    }
     source.move_to(std::max(HybridTime{request.after_time()},
                             reply.ok() ? HybridTime{reply->gap_end_time()} : cluster_time_));
     WAYBILL_LOG(runtime_, error, "archive_gap", "from={} to={}; take a new backup: {}",
@@ -311,6 +320,7 @@ class Archiver {
   Runtime& runtime_;
   std::string directory_;
   HybridTime start_time_{};
+  HybridTime first_cluster_time_{};
   HybridTime cluster_time_{};
   // By the identifier of the replica set.
   std::map<std::uint64_t, std::unique_ptr<Source>> sources_;

@@ -38,6 +38,8 @@ Status CatalogReplay::apply_change(const messages::Change& change) {
   }
   for (Shard& shard : shards_) {
     if (std::ranges::count(entry.removed_shards(), shard.record.id()) > 0) shard.end_time = time;
+    if (!shard.reset_time && std::ranges::count(entry.lost_shards(), shard.record.id()) > 0)
+      shard.reset_time = time;
   }
   return {};
 }

@@ -28,6 +28,8 @@ class CatalogReplay {
     // It has no change before `start_time` or after `end_time`.
     HybridTime start_time{};
     std::optional<HybridTime> end_time;
+    // When reset-shard replaced the set. Its changes do not lead to any later state.
+    std::optional<HybridTime> reset_time;
   };
 
   explicit CatalogReplay(const Manifest& manifest);

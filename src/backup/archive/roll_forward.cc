@@ -103,6 +103,10 @@ class RollForward {
 
   Status visit_changes(absl::FunctionRef<Status(const Change& change)> visitor) const {
     for (const CatalogReplay::Shard& shard : catalog_.get_shards()) {
+      if (shard.reset_time) {
+        return make_error(ErrorCode::corruption, "the archive has a gap: {} was reset at {}",
+                          shard.record.name(), format_time(*shard.reset_time));
+      }
       RETURN_IF_ERROR(read_archive(
           file_system_, get_shard_directory(options_.archive, shard), shard.start_time,
           shard.end_time.value_or(options_.end_time), [&](const Change& change) {
@@ -208,7 +212,9 @@ Result<ArchiveSummary> summarize_archive(FileSystem& file_system, const Manifest
   for (const CatalogReplay::Shard& shard : catalog.get_shards()) {
     const ArchiveEnd shard_end = find_archive_end(file_system, get_shard_directory(archive, shard));
     RETURN_IF_ERROR(shard_end.status);
-    const HybridTime end_time = std::max(shard_end.time, shard.start_time);
+    HybridTime end_time = std::max(shard_end.time, shard.start_time);
+    if (shard.reset_time)
+      end_time = std::min(end_time, HybridTime{to_underlying(*shard.reset_time) - 1});
     if (end_time >= summary.end_time || (shard.end_time && end_time >= *shard.end_time)) continue;
     summary.end_time = end_time;
     summary.limiting_set_name = shard.record.name();

@@ -29,8 +29,9 @@ class ChangeMerger {
 
   // Starts with the changes after `after_time`. Without one, starts between the writes that were
   // acknowledged before the call and those that begin after it.
-  // `is_resumed`: a stream has reached `after_time` before.
-  Task<Status> open(Context& context, std::optional<HybridTime> after_time, bool is_resumed);
+  // `event_source_id` is the source that had a change just after `after_time`, if one is known.
+  Task<Status> open(Context& context, std::optional<HybridTime> after_time,
+                    std::optional<std::uint32_t> event_source_id);
 
   // Reads from each source whose changes may be needed next. With `advances_idle_logs`, also
   // raises get_complete_time() when no change is waiting for that.
@@ -71,7 +72,7 @@ class ChangeMerger {
   std::string scope_;
   // The argument of open. Earlier changes are never requested.
   HybridTime after_time_{};
-  bool is_resumed_ = false;
+  std::optional<std::uint32_t> event_source_id_;
   // The latest time that any source has reported, and that of any fetched change.
   HybridTime latest_time_{};
   HybridTime latest_change_time_{};

@@ -30,15 +30,17 @@ class ChangeStream final : public DocumentSource {
         has_stages_(has_stages),
         merger_(options_.scope) {}
 
-  Task<Status> open(Context& context, bool is_resumed) {
+  Task<Status> open(Context& context) {
     std::optional<HybridTime> after_time;
+    std::optional<std::uint32_t> event_source_id;
+    if (options_.start) event_source_id = options_.start->source_id;
     if (options_.start) after_time = options_.start->get_complete_time();
     // A start that a log no longer holds, or an invalid pipeline, fails the aggregate command.
     std::vector<std::string> output;
     CO_RETURN_IF_ERROR(co_await run_pipeline(context, {}, output));
     const MonotonicTime deadline = context.get_deadline();
     while (true) {
-      Status status = co_await merger_.open(context, after_time, is_resumed);
+      Status status = co_await merger_.open(context, after_time, event_source_id);
       position_ = options_.start.value_or(ResumeToken::make_after(merger_.get_complete_time()));
       if (status.ok()) status = co_await merger_.fetch_changes(context, false);
       // A log may be trimmed past a start that the stream chose, while another shard is slow.
@@ -261,11 +263,9 @@ Task<Result<std::unique_ptr<DocumentSource>>> open_change_stream(Context& contex
                       read_change_stream_options(context, options, has_collection));
   CO_ASSIGN_OR_RETURN(QueryPlan plan, co_await plan_aggregate(context, stages));
   CO_RETURN_IF_ERROR(check_change_stream_stages(stages));
-  const bool is_resumed =
-      stream_options.start && options.as_document().get("startAtOperationTime").is_missing();
   auto stream =
       std::make_unique<ChangeStream>(std::move(stream_options), std::move(plan), !stages.empty());
-  CO_RETURN_IF_ERROR(co_await stream->open(context, is_resumed));
+  CO_RETURN_IF_ERROR(co_await stream->open(context));
   co_return stream;
 }
 

@@ -8,6 +8,7 @@ fails.
 Got: both skip all 100 without an error, a log line or a gap metric. They wait for the log index
 that they had reached before the loss.
 --resumed stops the archiver and closes the stream during the loss. Both must then report it.
+--batch-token then resumes from the last empty batch's token, and not from the last event's.
 --control: the third member was not behind.
 """
 
@@ -45,7 +46,8 @@ def case():
         if is_resumed:
             # A position within the survivor's last second cannot prove the loss.
             collection.insert_one({"_id": "last"})
-            assert len(drain_stream(stream)) == 1
+            (event,) = drain_stream(stream)
+            token = stream.resume_token if "--batch-token" in sys.argv else event["_id"]
             archiver.wait_for_present()
             archiver.stop()
 
@@ -66,7 +68,7 @@ def case():
         violations = []
         try:
             if is_resumed:
-                stream = collection.watch(resume_after=stream.resume_token)
+                stream = collection.watch(resume_after=token)
             event_count = len(drain_stream(stream))
             if event_count != 100 or (is_resumed and not IS_CONTROL):
                 violations.append(
