@@ -85,10 +85,9 @@ Task<Status> check_other_shards(const Context& context, std::span<const ShardCat
     const auto has_name = [&](const messages::ShardRecord& shard) {
       return shard.name() == claim.shard_name();
     };
-    if (std::ranges::any_of(shards, has_name, &ShardCatalog::shard) ||
-        std::ranges::any_of(missing, has_name)) {
-      continue;
-    }
+    const bool is_refused_by_plan = std::ranges::any_of(missing, has_name) &&
+                                    std::ranges::count(discarded_names, claim.shard_name()) == 0;
+    if (is_refused_by_plan || std::ranges::any_of(shards, has_name, &ShardCatalog::shard)) continue;
     co_return make_error(ErrorCode::illegal_operation,
                          "{} owns ranges of {}, which is not among these shards. Name every shard",
                          claim.member_name(), claim.shard_name());

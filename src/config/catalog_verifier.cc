@@ -10,6 +10,7 @@ namespace {
 
 namespace methods = messages::config_methods;
 
+constexpr Duration publication_timeout = 300ms;
 constexpr Duration report_lifetime = 10s;
 // After a power cut, a shard's report times out, and a second later it replaces the connection.
 constexpr Duration first_report_timeout = 2s;
@@ -24,6 +25,20 @@ bool proves_outdated_catalog(const Error& error) {
 bool is_lost_shard(const Status& status) {
   return !status.ok() && (status.error().code == ErrorCode::wrong_peer ||
                           status.error().code == ErrorCode::illegal_operation);
+}
+
+// Leaves the identifier and the version unset.
+messages::ShardList make_shard_list(const Catalog& catalog) {
+  messages::ShardList list;
+  for (const auto& [id, record] : catalog.shards) *list.add_shards() = record;
+  for (const auto& [name, collection] : catalog.collections) {
+    for (const messages::LostRanges& ranges : collection.record.lost_ranges()) {
+      messages::ShardList::PendingRestore& restore = *list.add_pending_restores();
+      restore.set_incarnation(collection.record.metadata().incarnation());
+      restore.set_lost_ranges(ranges.SerializeAsString());
+    }
+  }
+  return list;
 }
 
 }  // namespace
@@ -119,6 +134,16 @@ Task<Status> CatalogVerifier::wait_for_shard(ShardId shard, bool needs_current_v
   co_return make_error(ErrorCode::timeout, "shard {} has not confirmed the catalog", shard);
 }
 
+Task<> CatalogVerifier::publish_shard_list() {
+  std::vector<Task<Status>> waits;
+  waits.reserve(context_.catalog.shards.size());
+  for (const auto& [id, shard] : context_.catalog.shards) waits.push_back(wait_for_shard(id, true));
+  // A shard that is down gets the list when it returns.
+  std::ignore =
+      co_await run_with_deadline(context_.runtime, when_all(context_.runtime, std::move(waits)),
+                                 context_.runtime.get_deadline_after(publication_timeout));
+}
+
 Task<Status> CatalogVerifier::wait_for_claim_reports(MonotonicTime deadline) {
   const MonotonicTime end_time = start_time_ + first_report_timeout;
   co_await sleep_until(context_.runtime, std::min(deadline, end_time));
@@ -205,11 +230,11 @@ Task<> CatalogVerifier::run_shard_updates(ShardId shard) {
   MonotonicTime refresh_time;
   while (catalog.shards.contains(shard) && catalog.cluster.outdated_cause().empty()) {
     if (runtime.get_monotonic_time() >= refresh_time) {
-      state.shards_version.reset();
+      state.list_checksum.reset();
       refresh_time = runtime.get_deadline_after(context_.options.membership_poll_interval);
     }
     if (catalog.shards.at(shard).set_id() == 0 ||
-        (state.shards_version && state.version == get_catalog_version())) {
+        (state.list_checksum && state.version == get_catalog_version())) {
       co_await context_.log.wait_for_change(refresh_time);
       continue;
     }
@@ -233,19 +258,19 @@ Task<> CatalogVerifier::run_shard_updates(ShardId shard) {
 Task<Status> CatalogVerifier::send_version(ShardId shard, ShardState& state) {
   const Catalog& catalog = context_.catalog;
   const std::uint64_t version = get_catalog_version();
-  const std::uint64_t shards_version = catalog.cluster.shards_version();
   messages::ClaimShardRequest request;
   *request.mutable_history() = catalog.cluster.history();
-  if (state.shards_version != shards_version) {
-    messages::ShardList& list = *request.mutable_shard_list();
+  messages::ShardList list = make_shard_list(catalog);
+  const std::uint64_t list_checksum = compute_checksum(list.SerializeAsString());
+  if (state.list_checksum != list_checksum) {
     list.set_config_set_id(get_config_set_id());
-    list.set_version(shards_version);
-    for (const auto& [id, record] : catalog.shards) *list.add_shards() = record;
+    list.set_version(version);
+    *request.mutable_shard_list() = std::move(list);
   }
   CO_RETURN_IF_ERROR(co_await context_.shards.send_request(
       shard, messages::shard_methods::claim_shard, std::move(request)));
   state.version = version;
-  state.shards_version = shards_version;
+  state.list_checksum = list_checksum;
   co_return Status();
 }
 

@@ -35,6 +35,9 @@ class CatalogVerifier {
   // has logged the version at the time of the call.
   Task<Status> wait_for_shard(ShardId shard, bool needs_current_version);
 
+  // Waits briefly for every shard to log the current list of shards, which a recovery relies on.
+  Task<> publish_shard_list();
+
   // Suspends until the running shards have had time to report to this process.
   // Fails with timeout.
   Task<Status> wait_for_claim_reports(MonotonicTime deadline = no_deadline);
@@ -45,8 +48,8 @@ class CatalogVerifier {
   struct ShardState {
     // The last catalog version that the shard has logged in this term.
     std::optional<std::uint64_t> version;
-    // The version of the last list of shards that it has logged, unless that is to be sent again.
-    std::optional<std::uint64_t> shards_version;
+    // Of the last list of shards that it has logged, unless that is to be sent again.
+    std::optional<std::uint64_t> list_checksum;
     // The highest version for which a request has waited.
     std::uint64_t required_version = 0;
     Status last_status;

@@ -292,7 +292,9 @@ Task<Result<messages::ShardRecord>> CommandService::add_shard(
         context_.runtime.get_deadline_after(context_.options.retry_delay)));
     CO_RETURN_IF_ERROR(context_.verifier.check_catalog());
   }
-  co_return co_await register_shard(context_, commands_, request);
+  Result<messages::ShardRecord> shard = co_await register_shard(context_, commands_, request);
+  if (shard.ok()) co_await context_.verifier.publish_shard_list();
+  co_return shard;
 }
 
 Task<Result<messages::RemoveShardReply>> CommandService::remove_shard(
@@ -309,6 +311,8 @@ Task<Result<messages::RemoveShardReply>> CommandService::remove_shard(
   CommandRunner::Command command{find_identity(request), CommandKind::single_change, planner,
                                  &reply};
   CO_RETURN_IF_ERROR(co_await commands_.run_command(std::move(command)));
+  if (reply.state() == messages::RemoveShardReply::COMPLETED)
+    co_await context_.verifier.publish_shard_list();
   co_return reply;
 }
 

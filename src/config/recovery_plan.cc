@@ -76,6 +76,19 @@ bool has_built_index(const Part& part, std::uint64_t index_id) {
          std::ranges::count(part.collection.building_index_ids(), index_id) == 0;
 }
 
+// By the identifier of their config service.
+std::map<std::uint64_t, const messages::ShardList*> find_latest_lists(
+    std::span<const ShardCatalog> shards) {
+  // The versions of different config services cannot be compared.
+  std::map<std::uint64_t, const messages::ShardList*> latest_lists;
+  for (const ShardCatalog& shard : shards) {
+    const messages::ShardList*& latest = latest_lists[shard.shard_list().config_set_id()];
+    if (latest == nullptr || latest->version() < shard.shard_list().version())
+      latest = &shard.shard_list();
+  }
+  return latest_lists;
+}
+
 Error make_missing_shard_error(const messages::ShardRecord& shard) {
   std::vector<std::string> addresses;
   for (const messages::ShardMember& member : shard.members()) addresses.push_back(member.address());
@@ -200,12 +213,25 @@ class RecoveryPlanner {
       renamed.set_key_version(version_);
     }
     reconcile_indexes(parts, record);
+    RETURN_IF_ERROR(add_lost_ranges(record));
     ASSIGN_OR_RETURN(*added.mutable_delta(), make_map(metadata, parts));
     const std::string database(messages::get_database_part(metadata.name()));
     if (database_names_.insert(database).second) {
       messages::DatabaseRecord& database_record = *plan_.change.add_databases();
       database_record.set_name(database);
       database_record.set_primary_shard_id(added.delta().runs(0).shard_ids(0));
+    }
+    return {};
+  }
+
+  Status add_lost_ranges(CollectionRecord& record) const {
+    for (const auto& [config_set_id, list] : find_latest_lists(shards_)) {
+      for (const messages::ShardList::PendingRestore& restore : list->pending_restores()) {
+        if (restore.incarnation() != record.metadata().incarnation()) continue;
+        if (record.add_lost_ranges()->ParseFromString(restore.lost_ranges())) continue;
+        return make_error(ErrorCode::corruption, "cannot parse the lost ranges of {}",
+                          record.metadata().name());
+      }
     }
     return {};
   }
@@ -284,15 +310,8 @@ std::uint64_t choose_recovery_version(std::span<const ShardCatalog> shards) {
 }
 
 std::vector<messages::ShardRecord> find_missing_shards(std::span<const ShardCatalog> shards) {
-  // The versions of different config services cannot be compared.
-  std::map<std::uint64_t, const messages::ShardList*> latest_lists;
-  for (const ShardCatalog& shard : shards) {
-    const messages::ShardList*& latest = latest_lists[shard.shard_list().config_set_id()];
-    if (latest == nullptr || latest->version() < shard.shard_list().version())
-      latest = &shard.shard_list();
-  }
   std::vector<messages::ShardRecord> missing;
-  for (const auto& [config_set_id, list] : latest_lists) {
+  for (const auto& [config_set_id, list] : find_latest_lists(shards)) {
     for (const messages::ShardRecord& listed : list->shards()) {
       const auto is_listed_set = [&](const ShardCatalog& shard) {
         return shard.shard().name() == listed.name() &&
