@@ -47,6 +47,8 @@ Status check_member_digests(const std::vector<MemberDigest>& digests) {
   for (const MemberDigest& member : digests) {
     if (!member.reply.ok()) {
       const bool is_damaged = member.reply.error().code == ErrorCode::corruption;
+      // Damage matters more than a member that has just restarted.
+      if (!status.ok() && !is_damaged) continue;
       status = make_error(ErrorCode::unavailable, "{} could not be compared{}", member.member_name,
                           is_damaged ? ", because its data is damaged" : "");
       continue;

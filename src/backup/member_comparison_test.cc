@@ -25,5 +25,14 @@ TEST(MemberComparisonTest, DifferenceOutranksAnUnreachableMember) {
       ErrorCode::corruption);
 }
 
+TEST(MemberComparisonTest, DamageOutranksAMemberWithoutASnapshot) {
+  const MemberDigest damaged{"a", "first", Error{ErrorCode::corruption}};
+  const MemberDigest restarted{"a", "second", Error{ErrorCode::recovering}};
+  for (const auto& digests : {std::vector{damaged, restarted}, std::vector{restarted, damaged}}) {
+    EXPECT_EQ(check_member_digests(digests).error().message,
+              "first could not be compared, because its data is damaged");
+  }
+}
+
 }  // namespace
 }  // namespace waybill::backup
