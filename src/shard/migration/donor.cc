@@ -1,5 +1,6 @@
 #include "shard/migration/donor.h"
 
+#include "base/work_sizes.h"
 #include "shard/ownership/catalog_changes.h"
 
 namespace waybill::shard {
@@ -101,17 +102,39 @@ Task<Status> Donor::commit_fence(const std::shared_ptr<Transfer>& transfer) {
   co_return Status();
 }
 
+Status Donor::check_fenced_duration(Transfer& transfer) const {
+  const Options& options = context_.options;
+  const MonotonicTime now = context_.runtime.get_monotonic_time();
+  // A longer gap is a fault, after which another attempt can succeed.
+  transfer.fenced_duration += std::min<Duration>(now - transfer.last_fetch_time.value_or(now),
+                                                 options.fence_decision_delay);
+  transfer.last_fetch_time = now;
+  const Duration max_duration = options.request_timeout / 2;
+  if (transfer.fenced_duration <= max_duration) return {};
+  // The config service does not repeat a migration that fails with this code.
+  return make_error(ErrorCode::exceeded_memory_limit,
+                    "the changes during migration {} exceed what the recipient applies in {} ms",
+                    transfer.request.migration_id(), to_milliseconds(max_duration));
+}
+
 Task<Status> Donor::produce_chunk(const std::shared_ptr<Transfer>& transfer,
                                   const messages::FetchChunkRequest& request) {
   if (request.requires_fence() && !transfer->is_fenced) {
     CO_RETURN_IF_ERROR(co_await commit_fence(transfer));
   }
+  if (transfer->is_fenced) CO_RETURN_IF_ERROR(check_fenced_duration(*transfer));
   co_await context_.replica.wait_for_maintenance_turn();
   MigrationSource::Chunk chunk;
   if (transfer->retained_bytes < context_.options.migration_window_bytes) {
-    CO_ASSIGN_OR_RETURN(chunk, co_await transfer->source.take_chunk(request.chunk_bytes()));
+    // The recipient must apply each chunk after the fence within fence_decision_delay.
+    const std::uint64_t max_bytes =
+        transfer->is_fenced
+            ? std::min<std::uint64_t>(request.chunk_bytes(), work_sizes::slice_bytes)
+            : request.chunk_bytes();
+    CO_ASSIGN_OR_RETURN(chunk, co_await transfer->source.take_chunk(max_bytes));
   }
   CO_RETURN_IF_ERROR(check_current(transfer));
+  if (transfer->is_fenced && chunk.byte_count > 0) resolver_.record_progress();
   messages::FetchChunkReply& message = chunk.reply.message;
   message.set_is_final(transfer->is_fenced && message.is_caught_up());
   message.set_logged_time_ms(context_.catalog.get_logged_time_ms());

@@ -2,6 +2,7 @@
 
 #include <map>
 #include <memory>
+#include <optional>
 #include <span>
 
 #include "messages/migration.pb.h"
@@ -45,12 +46,17 @@ class Donor {
     bool is_producing = false;
     Condition changed;
     bool is_fenced = false;
+    // After the fence: when the last chunk was requested, and how long the recipient has worked.
+    std::optional<MonotonicTime> last_fetch_time;
+    Duration fenced_duration{};
   };
 
   Result<const Collection*> check_transfer(const messages::BeginTransferRequest& request) const;
   Status check_current(const std::shared_ptr<Transfer>& transfer) const;
   Task<Status> produce_chunk(const std::shared_ptr<Transfer>& transfer,
                              const messages::FetchChunkRequest& request);
+  // Fails once the fenced transfer has taken so long that the waiting requests could time out.
+  Status check_fenced_duration(Transfer& transfer) const;
   Task<Status> commit_fence(const std::shared_ptr<Transfer>& transfer);
 
   LogContext& context_;

@@ -84,7 +84,11 @@ void MigrationResolver::start_tasks() {
 
 Task<> MigrationResolver::resolve_migration(std::uint64_t id, bool should_commit,
                                             std::string reason, Duration delay) {
-  if (delay > Duration()) co_await sleep_for(context_.runtime, delay);
+  if (delay > Duration()) {
+    co_await sleep_for(context_.runtime, delay);
+    while (context_.runtime.get_monotonic_time() < progress_time_ + delay)
+      co_await sleep_until(context_.runtime, progress_time_ + delay);
+  }
   // The pending change may be the entry by which the shard joins.
   while (context_.catalog.has_pending_change()) co_await context_.catalog.wait_for_change();
 

@@ -22,6 +22,8 @@ class MigrationResolver {
   // it as proposed unless it is decided, and follow the answer.
   void propose_commit(std::uint64_t id);
   void propose_abort(std::uint64_t id, std::string reason, Duration delay = {});
+  // The fenced transfer has advanced: restarts the `delay` of propose_abort.
+  void record_progress() { progress_time_ = context_.runtime.get_monotonic_time(); }
 
   // Proposes to abort a migration that an earlier primary left undecided.
   void start_tasks();
@@ -35,6 +37,7 @@ class MigrationResolver {
   LogContext& context_;
   OwnershipCheck& ownership_check_;
   replication::ReplicaSetClient config_;
+  MonotonicTime progress_time_;
   TaskGroup tasks_;
 };
 
