@@ -50,7 +50,7 @@ class ShardServer::Components final : StateMachine::Listener {
         state_machine_(runtime, context_, *this),
         replica_(runtime, options_.replication, server, store, state_machine_),
         context_{{runtime, options_, store, shard_key_cache_}, replica_, catalog_, overlay_},
-        read_context_{context_, replica_, ownership_check_, statistics_},
+        read_context_{context_, replica_, ownership_check_, statistics_, server},
         write_context_{context_,         ownership_check_,  statistics_,
                        document_writer_, mark_inheritance_, server},
         mark_inheritance_(context_, client),

@@ -4,6 +4,7 @@
 
 #include "base/work_sizes.h"
 #include "messages/shard.pb.h"
+#include "rpc/server.h"
 #include "rpc/shared_reply.h"
 #include "shard/state/contexts.h"
 #include "storage/load_budget.h"
@@ -20,6 +21,7 @@ struct ReadContext : StoreContext {
   replication::Replica& replica;
   OwnershipCheck& ownership_check;
   Statistics& statistics;
+  rpc::Server& server;
   // Bounds the results that background evaluations build, until they are sent. An evaluation holds
   // a permit of result_permit_bytes, and track_result counts what it built.
   storage::LoadBudget result_budget{runtime, 16 * result_permit_bytes};

@@ -1,7 +1,10 @@
 #include <absl/cleanup/cleanup.h>
 
+#include <atomic>
+
 #include "messages/query_context.h"
 #include "query/work_budget.h"
+#include "runtime/task_group.h"
 #include "shard/execution/compiled_statement.h"
 #include "shard/execution/document_cursor.h"
 #include "shard/execution/read_authority.h"
@@ -75,12 +78,20 @@ struct Scan {
     return {};
   }
 
+  // Sets is_evaluating, and returns the function that clears it.
+  auto begin_evaluation() {
+    is_evaluating.store(true, std::memory_order_relaxed);
+    return [this] { is_evaluating.store(false, std::memory_order_relaxed); };
+  }
+
   Result<bool> add_match(std::string_view key, std::string_view document) {
     if (first_key.empty()) first_key = key;
+    const absl::Cleanup end_evaluation = begin_evaluation();
     return output->add_match(document);
   }
 
   Result<ScanOutput::Reply> take_reply() {
+    const absl::Cleanup end_evaluation = begin_evaluation();
     ASSIGN_OR_RETURN(ScanOutput::Reply reply, output->take_reply());
     const ScanPlan& scan_plan = cursor->get_plan();
     if (!cursor->is_complete()) {
@@ -105,6 +116,8 @@ struct Scan {
   query::QueryContext query_context;
   // Compiling or evaluating the expressions takes longer than a quantum.
   bool is_slow = false;
+  // A thread is running the stages. That work is bounded, and waits for no disk and no queue.
+  std::atomic<bool> is_evaluating = false;
   std::uint64_t shard_version = 0;
   std::optional<DocumentCursor> cursor;
   std::optional<ScanOutput> output;
@@ -113,6 +126,20 @@ struct Scan {
   std::uint64_t replica_set_id = 0;
   storage::AppliedPosition log_position;
 };
+
+// A batch cannot end within a document, and a retry would begin that document again. So running
+// the stages is progress, which restarts the request's timeout.
+Task<> extend_deadline_during_evaluation(ReadContext& context, std::shared_ptr<const Scan> scan) {
+  const MonotonicTime deadline = get_request_deadline(context.runtime);
+  if (!scan->request.header().allows_extension() || deadline == no_deadline) co_return;
+  const Duration timeout = deadline - context.runtime.get_monotonic_time();
+  if (timeout <= Duration()) co_return;
+  while (true) {
+    co_await sleep_for(context.runtime, timeout / 4);
+    if (context.runtime.get_monotonic_time() >= get_request_deadline(context.runtime)) co_return;
+    if (scan->is_evaluating) context.server.extend_request_deadline(timeout);
+  }
+}
 
 // Completes when the scan is planned for the state that has just passed the ownership check.
 Task<Status> admit_scan(ReadContext& context, const std::shared_ptr<Scan>& scan,
@@ -205,9 +232,11 @@ Task<Result<ScanOutput::Reply>> scan_documents(ReadContext& context,
   access.is_follower = authority.is_follower();
   HybridTime operation_time{};
   storage::LoadBudget::Permit result_permit;
+  TaskGroup extension_task(runtime);
   while (true) {
     CO_RETURN_IF_ERROR(co_await admit_scan(context, scan, access, deadline));
     if (!result_permit && scan->may_build_large_results()) {
+      extension_task.spawn_subrequest(extend_deadline_during_evaluation(context, scan));
       result_permit = co_await context.result_budget.acquire(result_permit_bytes);
       continue;
     }
