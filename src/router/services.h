@@ -17,6 +17,7 @@
 #include "router/protocol/connection_limiter.h"
 #include "router/protocol/fail_point.h"
 #include "router/read/cursor_registry.h"
+#include "router/write/conflict_queues.h"
 #include "router/write/contended_keys.h"
 #include "router/write/large_statement.h"
 #include "router/write/session_limiter.h"
@@ -68,6 +69,7 @@ struct Services {
   SessionLimiter session_limiter;
   LargeStatementQueues large_statements{runtime, shards};
   ContendedKeys contended_keys;
+  ConflictQueues conflict_queues{runtime};
   CursorRegistry cursors;
   auth::UserCache users;
   FailPoint fail_point;

@@ -63,3 +63,18 @@ for (const shardKey of [undefined, { _id: 'hashed' }]) {
     assert.ok(outcome.code === exceededTimeLimitCode || outcome._id === 0, outcome);
   });
 }
+
+test('consumers that sort without an index each claim another document', async () => {
+  const jobs = await createCollection('claimed');
+  // The search takes several batches, during which other consumers claim its best matches.
+  const filter = { isClaimed: null, $expr: { $eq: [repeat(5000), 0] } };
+  await jobs.updateMany({}, [{ $set: { due: '$_id' } }]);
+  const claimJob = () =>
+    jobs.findOneAndUpdate(filter, { $set: { isClaimed: true } }, { sort: { due: 1 } });
+  const consumerCount = 24;
+  const claimedJobs = await Promise.all(makeList(consumerCount, claimJob));
+  assert.deepEqual(
+    claimedJobs.map(({ _id }) => _id).sort((left, right) => left - right),
+    makeList(consumerCount, (_id) => _id),
+  );
+});

@@ -58,6 +58,12 @@ void Dispatcher::record_progress() {
   failure_count_ = 0;
 }
 
+void Dispatcher::record_partial_progress() {
+  if (!unanswered_time_) return record_progress();
+  attempt_start_time_ = *unanswered_time_;
+  exclude_attempt_time();
+}
+
 void Dispatcher::exclude_attempt_time() {
   const MonotonicTime now = context_.services.runtime.get_monotonic_time();
   progress_time_ += now - std::exchange(attempt_start_time_, now);
@@ -78,6 +84,7 @@ void Dispatcher::skip_retry() {
 
 Task<Result<CollectionView>> Dispatcher::begin_attempt() {
   Services& services = context_.services;
+  unanswered_time_.reset();
   if (!attempt_status_.ok()) {
     Error failure = std::exchange(attempt_status_, {}).error();
     const MonotonicTime failure_time = services.runtime.get_monotonic_time();
@@ -190,6 +197,7 @@ void Dispatcher::leave_gate(ShardId shard, Wait wait, const Error* error) {
     services.stalls.record_answer(now);
     return;
   }
+  unanswered_time_ = now;
   if (is_refused_) return;
   // A timeout may be the request's own cost, which is no reason to refuse others.
   if (error->code != ErrorCode::timeout && !wait.overdue_permit && !gate.is_full_for_retries() &&

@@ -40,6 +40,10 @@ class Dispatcher {
   void record_failure(Error error);
   // Part of the operation is done: restarts request_timeout and the back-off.
   void record_progress();
+  // Some of the attempt's calls have advanced the operation. That is record_progress if every shard
+  // answered, also with a refusal as stale. Otherwise the time until the last unanswered call ended
+  // counts toward request_timeout, so that other shards' work does not hide an unavailable one.
+  void record_partial_progress();
   // The attempt's calls so far have succeeded, and it makes another. Their time does not count
   // toward request_timeout, but that of earlier failures does.
   void exclude_attempt_time();
@@ -173,6 +177,8 @@ class Dispatcher {
   // another member can serve. A request that has reached the primary is awaited until deadline_,
   // because a copy would only queue behind it.
   MonotonicTime attempt_deadline_;
+  // When the attempt's last unanswered call ended.
+  std::optional<MonotonicTime> unanswered_time_;
   Duration attempt_timeout_;
   Backoff backoff_;
   routing::RoutingPosition attempt_position_;

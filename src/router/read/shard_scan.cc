@@ -199,16 +199,15 @@ Task<Status> ShardScan::run_round(Context& context, Dispatcher& dispatcher,
                                   : scan_batch(dispatcher, *stream, limits));
   }
   std::vector<Status> results = co_await await_calls(context.services.runtime, std::move(calls));
-  bool has_failure = false;
+  const bool has_progress = results.empty() || std::ranges::any_of(results, &Status::ok);
   for (std::size_t index = 0; index < results.size(); ++index) {
     Status& result = results[index];
     streams[index]->has_failed = !result.ok() && result.error().code != ErrorCode::stale_routing;
     if (result.ok()) continue;
     if (!is_internal_code(result.error().code)) co_return result;
-    has_failure = true;
     dispatcher.record_failure(std::move(result).error());
   }
-  if (!has_failure) dispatcher.record_progress();
+  if (has_progress) dispatcher.record_partial_progress();
   for (const ScanStream& stream : streams_) {
     operation_time_ = std::max(operation_time_, stream.operation_time);
   }

@@ -15,26 +15,54 @@ constexpr int attempt_random_bits = 40;
 constexpr std::uint64_t max_round = UINT64_MAX >> attempt_random_bits;
 static_assert(max_round > 100 * max_statement_count);
 
+// A shorter search is repeated whole, because recording its intervals takes time proportional to
+// the collection's ranges.
+constexpr Duration min_retained_search_duration = 50ms;
+
+// Statements that differ only in their filters' values, such as the current time, share a queue.
+std::string make_queue_name(std::string_view collection_name, const WriteStatement& statement) {
+  constexpr std::size_t max_name_bytes = 1024;
+  std::string name(collection_name);
+  for (const document::Field& field : statement.filter) {
+    if (name.size() >= max_name_bytes) break;
+    name.append(1, '\0').append(field.name.substr(0, max_name_bytes));
+  }
+  return name.append(get_optional_bytes(statement.sort).substr(0, max_name_bytes));
+}
+
+void keep_best_match(std::optional<messages::LocateReply>& best,
+                     const messages::LocateReply& reply) {
+  if (!reply.key().empty() && (!best || std::tie(reply.sort_key(), reply.key()) <
+                                            std::tie(best->sort_key(), best->key()))) {
+    best = reply;
+  }
+}
+
 class KeylessAttempt {
  public:
   KeylessAttempt(Context& context, Dispatcher& dispatcher, const CollectionView& view,
-                 WriteCommand& command, std::size_t index)
+                 WriteCommand& command, std::size_t index, KeylessState& state)
       : context_(context),
         dispatcher_(dispatcher),
         view_(view),
         command_(command),
         index_(index),
         statement_(command.statements[index]),
+        state_(state),
         position_(view.table->get_position()) {}
 
   Task<Status> run_attempt();
 
  private:
   messages::LocateRequest make_locate_request(const IntervalSet& intervals) const;
-  // Returns true if every shard answered and none knows an outcome or a higher attempt. An answer
-  // may be statement_error_.
+  // Returns true if every shard answered under the current table, and none knows an outcome or a
+  // higher attempt. An answer may be statement_error_.
   Task<bool> locate_candidate(const IntervalSet& intervals);
-  bool accept_location(Result<messages::LocateReply> reply);
+  bool accept_location(const Result<messages::LocateReply>& reply);
+  // Adds a shard's search of `part` to state_.search. Returns false if that adds no keys.
+  bool retain_search(const ShardPart& part, const messages::LocateReply& reply);
+  // Returns true if earlier writes of the statement's queue have completed, which is progress.
+  Task<bool> wait_for_turn();
   void set_target(const IntervalSet& intervals, messages::Statement& message);
   void set_result(messages::StatementResult result);
   void record_conflict(std::string_view reason);
@@ -45,6 +73,7 @@ class KeylessAttempt {
   WriteCommand& command_;
   std::size_t index_;
   WriteStatement& statement_;
+  KeylessState& state_;
   routing::RoutingPosition position_;
   std::uint64_t attempt_ = 0;
   // The match with the lowest sort key so far.
@@ -54,6 +83,13 @@ class KeylessAttempt {
 };
 
 Task<Status> KeylessAttempt::run_attempt() {
+  const ConflictQueues& queues = context_.services.conflict_queues;
+  if (!state_.ticket && !queues.empty() &&
+      queues.is_contended(make_queue_name(context_.request.collection_name, statement_))) {
+    const bool has_advanced = co_await wait_for_turn();
+    if (!has_advanced) dispatcher_.exclude_attempt_time();
+    co_return {};
+  }
   if (++command_.locate_round > max_round) {
     co_return make_error(ErrorCode::unavailable, "a write without the shard key failed {} attempts",
                          max_round);
@@ -68,10 +104,16 @@ Task<Status> KeylessAttempt::run_attempt() {
     context_.profile.selects_all_keys |= keys.has_all_keys();
     intervals = keys.take_window(document::Direction::ascending);
   }
-  const bool can_write = co_await locate_candidate(intervals);
+  if (state_.search && !view_.has_same_keys(state_.search->view)) state_.search.reset();
+  IntervalSet unsearched_intervals;
+  if (state_.search) {
+    candidate_ = state_.search->candidate;
+    unsearched_intervals =
+        document::subtract_interval_sets(intervals, state_.search->searched_intervals);
+  }
+  const IntervalSet& pending_intervals = state_.search ? unsearched_intervals : intervals;
+  const bool can_write = co_await locate_candidate(pending_intervals);
   if (!can_write) co_return {};
-  // The table changes in place, and a shard that gained its first range meanwhile was not asked.
-  if (view_.table->get_position() != position_) co_return {};
   dispatcher_.exclude_attempt_time();
   if (statement_.is_upsert && !statement_error_) {
     statement_error_ = make_error(
@@ -99,7 +141,10 @@ Task<Status> KeylessAttempt::run_attempt() {
     statement_.is_in_doubt |= reply.error().outcome_unknown;
     dispatcher_.record_failure(std::move(reply).error());
   } else if (reply->results(0).is_attempt_void()) {
-    record_conflict("the document changed between its look-up and its write");
+    state_.search.reset();
+    if (state_.ticket) state_.ticket->record_loss();
+    const bool has_advanced = co_await wait_for_turn();
+    if (!has_advanced) record_conflict("the document changed between its look-up and its write");
   } else {
     context_.observe_operation_time(reply->operation_time());
     messages::StatementResult& result = *reply->mutable_results(0);
@@ -116,6 +161,7 @@ messages::LocateRequest KeylessAttempt::make_locate_request(const IntervalSet& i
   fill_identity(command_.identity, *request.mutable_identity());
   request.set_statement_index(index_);
   request.set_attempt(attempt_);
+  request.set_allows_stale_search(true);
   copy_intervals(intervals, *request.mutable_intervals());
   request.mutable_filter()->assign(get_optional_bytes(statement_.filter));
   request.mutable_sort()->assign(get_optional_bytes(statement_.sort));
@@ -125,6 +171,10 @@ messages::LocateRequest KeylessAttempt::make_locate_request(const IntervalSet& i
 }
 
 Task<bool> KeylessAttempt::locate_candidate(const IntervalSet& intervals) {
+  Runtime& runtime = context_.services.runtime;
+  const MonotonicTime start_time = runtime.get_monotonic_time();
+  const std::vector<ShardPart> parts =
+      context_.services.partitioner.partition_intervals(*view_.table, intervals);
   const std::vector<ShardId> owners = view_.table->get_owners();
   std::vector<messages::LocateRequest> requests(owners.size(), make_locate_request(intervals));
   std::vector<Task<Result<messages::LocateReply>>> calls;
@@ -134,7 +184,7 @@ Task<bool> KeylessAttempt::locate_candidate(const IntervalSet& intervals) {
                                              owners[position], requests[position]));
   }
   std::vector<Result<messages::LocateReply>> replies =
-      co_await await_calls(context_.services.runtime, std::move(calls));
+      co_await await_calls(runtime, std::move(calls));
   // A recorded outcome stands, whatever the other shards answered.
   for (Result<messages::LocateReply>& reply : replies) {
     if (!reply.ok() || !reply->has_recorded_result()) continue;
@@ -143,21 +193,65 @@ Task<bool> KeylessAttempt::locate_candidate(const IntervalSet& intervals) {
     set_result(std::move(*reply->mutable_recorded_result()));
     co_return false;
   }
-  bool can_write = true;
-  for (Result<messages::LocateReply>& reply : replies)
-    can_write &= accept_location(std::move(reply));
-  co_return can_write;
+  // The table changes in place, and a shard that gained its first range meanwhile was not asked.
+  bool can_write = view_.table->get_position() == position_;
+  for (const Result<messages::LocateReply>& reply : replies) can_write &= accept_location(reply);
+  if (can_write || runtime.get_monotonic_time() - start_time < min_retained_search_duration)
+    co_return can_write;
+
+  bool has_progress = false;
+  for (const ShardPart& part : parts) {
+    const auto& reply = replies[std::ranges::find(owners, part.shard) - owners.begin()];
+    if (reply.ok() && reply->higher_attempt() == 0) has_progress |= retain_search(part, *reply);
+  }
+  if (has_progress) dispatcher_.record_partial_progress();
+  co_return false;
 }
 
-bool KeylessAttempt::accept_location(Result<messages::LocateReply> reply) {
+bool KeylessAttempt::retain_search(const ShardPart& part, const messages::LocateReply& reply) {
+  IntervalSet intervals = part.get_exact_intervals();
+  if (reply.is_stale()) {
+    IntervalSet owned_intervals;
+    for (const messages::Interval& interval : reply.owned_intervals())
+      owned_intervals.push_back({interval.min(), interval.max()});
+    intervals = document::intersect_interval_sets(intervals, owned_intervals);
+  }
+  // A best match that has moved away says nothing about the remaining keys.
+  if (intervals.empty() ||
+      (!reply.key().empty() && !document::interval_set_contains(intervals, reply.key()))) {
+    return false;
+  }
+  if (!state_.search) state_.search = KeylessState::Search{.view = view_};
+  std::ranges::move(intervals, std::back_inserter(state_.search->searched_intervals));
+  document::normalize_intervals(state_.search->searched_intervals);
+  keep_best_match(state_.search->candidate, reply);
+  return true;
+}
+
+Task<bool> KeylessAttempt::wait_for_turn() {
+  Services& services = context_.services;
+  if (!state_.ticket) {
+    state_.ticket.emplace(services.conflict_queues,
+                          make_queue_name(context_.request.collection_name, statement_));
+  }
+  const MonotonicTime deadline = context_.request.max_time || context_.request.write_timeout
+                                     ? context_.get_deadline()
+                                     : no_deadline;
+  const bool has_advanced =
+      co_await state_.ticket->wait_until_first(services.options.attempt_timeout, deadline);
+  if (has_advanced) dispatcher_.record_progress();
+  co_return has_advanced;
+}
+
+bool KeylessAttempt::accept_location(const Result<messages::LocateReply>& reply) {
   if (!reply.ok()) {
-    Error& error = reply.error();
+    Error error = reply.error();
     const bool is_disk_full = error.code == ErrorCode::out_of_disk_space;
     if (is_internal_code(error.code) || is_disk_full || error.outcome_unknown ||
         statement_.is_in_doubt) {
       // The shard has not looked for a record, but this attempt has written nothing.
       if (is_disk_full) error.outcome_unknown = false;
-      dispatcher_.record_failure(std::move(reply).error());
+      dispatcher_.record_failure(std::move(error));
       return false;
     }
     if (!statement_error_) statement_error_ = error;
@@ -170,12 +264,9 @@ bool KeylessAttempt::accept_location(Result<messages::LocateReply> reply) {
     record_conflict("another router is running the same statement");
     return false;
   }
-  if (!reply->key().empty() &&
-      (!candidate_ || std::tie(reply->sort_key(), reply->key()) <
-                          std::tie(candidate_->sort_key(), candidate_->key()))) {
-    candidate_ = std::move(*reply);
-  }
-  return true;
+  keep_best_match(candidate_, *reply);
+  // The shard refuses the next attempt at once, which refreshes the table.
+  return !reply->is_stale();
 }
 
 void KeylessAttempt::set_target(const IntervalSet& intervals, messages::Statement& message) {
@@ -195,6 +286,7 @@ void KeylessAttempt::set_target(const IntervalSet& intervals, messages::Statemen
 void KeylessAttempt::set_result(messages::StatementResult result) {
   statement_.result = std::move(result);
   statement_.is_in_doubt = false;
+  if (state_.ticket) state_.ticket->record_completion();
   dispatcher_.record_progress();
 }
 
@@ -212,8 +304,8 @@ bool is_keyless_upsert(const WriteStatement& statement, const CollectionView& vi
 
 Task<Status> attempt_keyless_write(Context& context, Dispatcher& dispatcher,
                                    const CollectionView& view, WriteCommand& command,
-                                   std::size_t index) {
-  KeylessAttempt attempt(context, dispatcher, view, command, index);
+                                   std::size_t index, KeylessState& state) {
+  KeylessAttempt attempt(context, dispatcher, view, command, index, state);
   co_return co_await attempt.run_attempt();
 }
 

@@ -9,12 +9,32 @@ namespace waybill::router {
 // could insert on different shards, so attempt_keyless_write refuses it.
 bool is_keyless_upsert(const WriteStatement& statement, const CollectionView& view);
 
+// What the attempts of one statement keep for the next.
+struct KeylessState {
+  // The part of the search that need not be repeated.
+  struct Search {
+    CollectionView view;
+    IntervalSet searched_intervals;
+    // The best match in searched_intervals.
+    std::optional<messages::LocateReply> candidate;
+  };
+
+  void clear() {
+    search.reset();
+    ticket.reset();
+  }
+
+  std::optional<Search> search;
+  // Set once the statement has lost a document to another write, or has found its queue contended.
+  std::optional<ConflictQueues::Ticket> ticket;
+};
+
 // Makes one attempt at the single-document statement `index`, whose candidates span shards: looks
 // the document up on every shard, then writes it by key (see LocateRequest in shard.proto). Sets
 // the statement's result, or else leaves it to another attempt and records any failure in
 // `dispatcher`.
 Task<Status> attempt_keyless_write(Context& context, Dispatcher& dispatcher,
                                    const CollectionView& view, WriteCommand& command,
-                                   std::size_t index);
+                                   std::size_t index, KeylessState& state);
 
 }  // namespace waybill::router

@@ -65,7 +65,8 @@ Task<Status> MultiWrite::run_batches(CollectionView view) {
     for (PendingPart& pending : parts_) batches.push_back(run_batch(*view.table, pending));
     const std::vector<bool> successes =
         co_await await_calls(context_.services.runtime, std::move(batches));
-    if (std::ranges::count(successes, false) == 0) dispatcher_.record_progress();
+    if (successes.empty() || std::ranges::count(successes, true) > 0)
+      dispatcher_.record_partial_progress();
     // After an error, only batches in doubt are repeated, so that the counts are exact.
     std::erase_if(parts_, [&](const PendingPart& pending) {
       return pending.part.intervals.empty() || (total_.has_error() && !pending.is_in_doubt);

@@ -113,6 +113,8 @@ class WriteExecutor {
   messages::ErrorSizeLimit error_size_limit_;
   // Set once the first pending statement, if it is large, has waited for its turn.
   std::optional<LargeStatementQueues::Permit> large_permit_;
+  // Of the first pending statement.
+  KeylessState keyless_state_;
   std::optional<ScopedCount> key_write_count_;
   bool needs_revalidation_ = false;
   // Of the filters that this round has parsed, and of their intervals. It bounds the round's time.
@@ -173,6 +175,7 @@ bool WriteExecutor::advance_to_pending() {
     WriteStatement& statement = command_.statements[first_pending_index_];
     if (!statement.result) return true;
     large_permit_.reset();
+    keyless_state_.clear();
     if (command_.is_ordered && statement.result->has_error()) return false;
     error_size_limit_.limit_error(*statement.result);
     upserted_bytes_ += count_upserted_bytes(statement);
@@ -315,11 +318,11 @@ Task<> WriteExecutor::send_batches(ShardBatches& batches) {
   }
   std::vector<Result<messages::WriteReply>> replies =
       co_await when_all(context_.services.runtime, std::move(calls));
-  bool is_complete = true;
+  bool has_progress = false;
   for (std::size_t index = 0; index < batches.size(); ++index) {
-    is_complete &= accept_reply(batches[index], std::move(replies[index]));
+    has_progress |= accept_reply(batches[index], std::move(replies[index]));
   }
-  if (is_complete) dispatcher_.record_progress();
+  if (has_progress) dispatcher_.record_partial_progress();
 }
 
 bool WriteExecutor::accept_reply(const ShardBatch& batch, Result<messages::WriteReply> reply) {
@@ -359,7 +362,7 @@ Task<Status> WriteExecutor::run_alone(const CollectionView& view) {
   }
   if (!statement.is_multi || is_keyless_upsert(statement, view)) {
     co_return co_await attempt_keyless_write(context_, dispatcher_, view, command_,
-                                             first_pending_index_);
+                                             first_pending_index_, keyless_state_);
   }
   CO_RETURN_IF_ERROR(
       co_await execute_multi_write(context_, dispatcher_, view, command_, first_pending_index_));

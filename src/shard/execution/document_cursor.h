@@ -38,6 +38,8 @@ class DocumentCursor {
   const std::string& get_position() const;
   void set_position(std::string position);
   bool is_complete() const { return is_complete_; }
+  // Later batches omit the document keys outside `owned`.
+  void restrict_intervals(const IntervalSet& owned) { intervals_ = owned.intersect(intervals_); }
 
   // These require a plan with an index. An entry is an index key followed by a document key.
   bool covers_entry(std::string_view document_key, std::string_view entry) const;

@@ -1,5 +1,6 @@
 #include "shard/execution/first_match_search.h"
 
+#include <algorithm>
 #include <limits>
 
 #include "query/work_budget.h"
@@ -12,10 +13,12 @@ using document::DocumentView;
 // More than one, because concurrent writes often take the first matches of a queue.
 constexpr std::size_t sorted_batch_matches = 4;
 
+constexpr std::size_t max_retained_match_count = 1024;
+
 }  // namespace
 
 Status FirstMatchSearch::restart_search(const Collection& collection, const KeyAccess& access) {
-  earlier_match_ = {};
+  ranking_ = earlier_ranking_ = {};
   has_batch_ = false;
   ASSIGN_OR_RETURN(sort_, query::Sort::compile(statement_->make_plan_request().sort));
   return cursor_.open(collection, get_covered_intervals(collection, access),
@@ -51,21 +54,44 @@ Task<> FirstMatchSearch::decide_in_background() {
   verdicts_ = std::move(verdicts);
 }
 
-Result<FirstMatchSearch::Match> FirstMatchSearch::find_best_match() {
+bool FirstMatchSearch::is_better(const Match& left, const Match& right) const {
+  if (left.sort_key != right.sort_key) return left.sort_key < right.sort_key;
+  // Of equal sort keys, the one that the scan visits first is best, as in a find.
+  return cursor_->get_plan().direction == document::Direction::descending && left.key > right.key;
+}
+
+void FirstMatchSearch::trim_ranking(std::size_t max_count) {
+  std::vector<Match>& matches = ranking_.matches;
+  std::ranges::stable_sort(matches, std::bind_front(&FirstMatchSearch::is_better, this));
+  std::size_t count = 0;
+  std::size_t byte_count = 0;
+  for (; count < std::min(max_count, matches.size()) && byte_count <= context_.options.slice_bytes;
+       ++count) {
+    byte_count += matches[count].key.size() + matches[count].sort_key.size();
+  }
+  if (count == matches.size()) return;
+  // No match of the ranking has a sort key above the one discarded before.
+  ranking_.discarded_sort_key = std::move(matches[count].sort_key);
+  matches.resize(count);
+}
+
+Status FirstMatchSearch::merge_matches() {
   ASSIGN_OR_RETURN(
       const MatchBatch::Matches matches,
       batch_.get_latest_matches({}, std::bind_front(&FirstMatchSearch::match_document, this)));
-  Match best = earlier_match_;
-  // Of equal sort keys, the one that the scan visits first is best, as in a find.
-  const bool is_descending = cursor_->get_plan().direction == document::Direction::descending;
+  if (!undecided_.empty()) return {};
+  ranking_ = earlier_ranking_;
+  // `matches` has the latest version of a changed document.
+  std::erase_if(ranking_.matches, [&](const Match& match) { return batch_.is_changed(match.key); });
+  const std::size_t max_count = restart_count_ == 0 ? 1 : max_retained_match_count;
   for (const auto& [key, document] : matches) {
     ASSIGN_OR_RETURN(std::string sort_key, sort_.get_sort_key(DocumentView(*document)));
-    if (best.key.empty() || sort_key < best.sort_key ||
-        (is_descending && sort_key == best.sort_key && key > best.key)) {
-      best = {key, std::move(sort_key), document};
-    }
+    if (ranking_.discarded_sort_key && sort_key > *ranking_.discarded_sort_key) continue;
+    ranking_.matches.push_back({key, std::move(sort_key), document});
+    if (ranking_.matches.size() >= 2 * max_count) trim_ranking(max_count);
   }
-  return best;
+  trim_ranking(max_count);
+  return {};
 }
 
 Result<bool> FirstMatchSearch::reload_match(WriteBatch& write_batch, Match& match) {
@@ -88,23 +114,20 @@ Result<std::optional<FirstMatchSearch::Match>> FirstMatchSearch::evaluate(
     return std::nullopt;
   }
   if (!has_batch_) return std::nullopt;
-  ASSIGN_OR_RETURN(Match best, find_best_match());
+  RETURN_IF_ERROR(merge_matches());
   if (!undecided_.empty()) return std::nullopt;
-  const bool is_found = !best.key.empty();
-  if (!cursor_->is_complete() && !(is_found && cursor_->get_plan().is_sorted)) {
-    earlier_match_ = {std::move(best.key), std::move(best.sort_key), nullptr};
-    return std::nullopt;
-  }
+  const bool is_found = !ranking_.matches.empty();
+  if (!cursor_->is_complete() && !(is_found && cursor_->get_plan().is_sorted)) return std::nullopt;
+  Match best = is_found ? ranking_.matches.front() : Match();
+  bool is_best = is_found || !ranking_.discarded_sort_key;
   if (is_found && !best.document) {
-    ASSIGN_OR_RETURN(const bool is_unchanged, reload_match(write_batch, best));
+    ASSIGN_OR_RETURN(is_best, reload_match(write_batch, best));
     if (!undecided_.empty()) return std::nullopt;
-    if (!is_unchanged) {
-      has_lost_match_ = true;
-      RETURN_IF_ERROR(restart_search(collection, access));
-      return std::nullopt;
-    }
   }
-  return best;
+  if (is_best) return best;
+  ++restart_count_;
+  RETURN_IF_ERROR(restart_search(collection, access));
+  return std::nullopt;
 }
 
 Task<Status> FirstMatchSearch::advance() {
@@ -118,6 +141,8 @@ Task<Status> FirstMatchSearch::advance() {
     co_return Status();
   }
   verdicts_.clear();
+  earlier_ranking_ = std::exchange(ranking_, {});
+  for (Match& match : earlier_ranking_.matches) match.document = nullptr;
   has_batch_ = true;
   const std::size_t max_matches = cursor_->get_plan().is_sorted
                                       ? sorted_batch_matches

@@ -4,6 +4,7 @@
 #include <memory>
 #include <optional>
 #include <string>
+#include <vector>
 
 #include "query/sort.h"
 #include "shard/execution/match_batch.h"
@@ -34,8 +35,13 @@ class FirstMatchSearch {
   // Reads the next batch, or does the work that was too slow for the step. Must start with no
   // suspension after `evaluate`.
   Task<Status> advance();
+  // For a search that continues after the shard has lost keys, whose documents and index entries
+  // may then be deleted at any time. The outcome can still be one of them.
+  void restrict_intervals(const IntervalSet& owned) {
+    if (cursor_.is_open()) (*cursor_).restrict_intervals(owned);
+  }
   // True if the last `advance` redid work that a concurrent write had invalidated.
-  bool is_repeating() const { return has_lost_match_ || is_deciding_again_; }
+  bool is_repeating() const { return restart_count_ > 1 || is_deciding_again_; }
   // See DocumentCursor::add_profile.
   template <typename Reply>
   void add_profile(Reply& reply) const {
@@ -50,10 +56,22 @@ class FirstMatchSearch {
   };
   using Verdicts = std::map<std::string, Verdict>;
 
+  struct Ranking {
+    // Best first. It has one match until the first restart, and then many, so that the search
+    // outlasts concurrent writes that take the best ones.
+    std::vector<Match> matches;
+    // The lowest sort key of the matches that did not fit.
+    std::optional<std::string> discarded_sort_key;
+  };
+
   Status restart_search(const Collection& collection, const KeyAccess& access);
   // Returns false, and adds to undecided_, once the live WorkBudget is exhausted.
   Result<bool> match_document(const std::string& key, const storage::Value& document);
-  Result<Match> find_best_match();
+  bool is_better(const Match& left, const Match& right) const;
+  // Sorts ranking_, and discards the matches beyond `max_count` or a slice's bytes.
+  void trim_ranking(std::size_t max_count);
+  // Merges the batch's latest matches with earlier_ranking_ into ranking_.
+  Status merge_matches();
   Result<bool> reload_match(WriteBatch& write_batch, Match& match);
   Task<> decide_in_background();
 
@@ -73,10 +91,11 @@ class FirstMatchSearch {
   MatchBatch batch_{MatchBatch::Scope::all_batches};
   // batch_ is of the current cursor.
   bool has_batch_ = false;
-  // The best of the earlier batches, without its document, which may since have changed.
-  Match earlier_match_;
-  // Such a change has restarted the search.
-  bool has_lost_match_ = false;
+  // Of the earlier batches, without documents, and the same with the latest matches of batch_.
+  Ranking earlier_ranking_;
+  Ranking ranking_;
+  // How often concurrent writes have changed all matches of the ranking.
+  int restart_count_ = 0;
 };
 
 }  // namespace waybill::shard

@@ -21,7 +21,7 @@ std::shared_ptr<const messages::WriteRequest> take_query(messages::LocateRequest
 // Sets `statement_status` if the statement fails. Like any reply, that asserts that the shard has
 // no record of the statement and refuses its lower attempts.
 Task<Result<messages::LocateReply>> search_document(WriteCommand& command,
-                                                    const messages::LocateRequest& request,
+                                                    messages::LocateRequest& request,
                                                     std::shared_ptr<CompiledStatement> statement,
                                                     Status& statement_status) {
   WriteContext& context = command.get_context();
@@ -35,7 +35,20 @@ Task<Result<messages::LocateReply>> search_document(WriteCommand& command,
   const KeyAccess search_access{.intervals = intervals, .restrict_to_owned = true};
 
   std::optional<messages::LocateReply> reply;
+  // Of the last step.
+  std::shared_ptr<const Schema> schema;
+  std::uint64_t shard_version = request.header().shard_version();
+  // Set once the request is stale: the refusal, and the keys that every later step has owned.
+  Status stale_status;
+  std::vector<KeyInterval> owned_intervals;
   const auto step = [&](const Collection& collection, WriteSession& session) -> Status {
+    if (!stale_status.ok() && collection.record.shard_version() != shard_version) {
+      if (collection.schema->key_version != schema->key_version) return stale_status;
+      shard_version = collection.record.shard_version();
+      owned_intervals = collection.owned.intersect(owned_intervals);
+      search.restrict_intervals(collection.owned);
+    }
+    schema = collection.schema;
     ASSIGN_OR_RETURN(auto recorded, session.find_result(request.statement_index()));
     if (recorded) {
       *reply.emplace().mutable_recorded_result() = *std::move(recorded);
@@ -62,7 +75,28 @@ Task<Result<messages::LocateReply>> search_document(WriteCommand& command,
   CO_RETURN_IF_ERROR(co_await command.run_step(access, step));
   while (!reply) {
     CO_RETURN_IF_ERROR(co_await search.advance());
-    CO_RETURN_IF_ERROR(co_await command.run_step(access, step, search.is_repeating()));
+    Status status = co_await command.run_step(access, step, search.is_repeating());
+    // A search that began again after each move of any range might never end.
+    while (!status.ok() && status.error().code == ErrorCode::stale_routing &&
+           request.allows_stale_search()) {
+      const Collection* collection = context.catalog.find_latest_collection(schema->incarnation);
+      if (collection == nullptr ||
+          collection->record.shard_version() <= request.header().shard_version()) {
+        break;
+      }
+      if (stale_status.ok()) owned_intervals = intervals;
+      stale_status = std::move(status);
+      request.mutable_header()->set_shard_version(collection->record.shard_version());
+      status = co_await command.run_step(access, step, search.is_repeating());
+    }
+    CO_RETURN_IF_ERROR(std::move(status));
+  }
+  if (!stale_status.ok()) {
+    // The router would take the statement's error for a current answer.
+    if (!statement_status.ok()) co_return std::move(stale_status).error();
+    reply->set_is_stale(true);
+    for (const KeyInterval& interval : owned_intervals)
+      *reply->add_owned_intervals() = encode_interval(interval);
   }
   CO_RETURN_IF_ERROR(co_await command.wait_for_commit());
   search.add_profile(*reply);
