@@ -39,7 +39,7 @@ void add_summary(messages::CollectionSummary summary,
 // from another cluster, such as the one whose backup was restored here.
 Task<Status> check_resume_position(replication::Replica& replica,
                                    const messages::ChangesRequest& request) {
-  if (!request.was_complete() || request.next_index() != 0 || !replica.is_serving() ||
+  if (!request.is_resumed() || request.next_index() != 0 || !replica.is_serving() ||
       replica.get_first_index() != 1 || replica.get_applied_index() == 0) {
     co_return Status();
   }

@@ -43,8 +43,8 @@ Task<Result<ChangesReply>> call_source(Services& services, std::uint32_t source_
 }  // namespace
 
 Task<Status> ChangeMerger::open(Context& context, std::optional<HybridTime> after_time,
-                                std::optional<std::uint32_t> event_source_id) {
-  event_source_id_ = event_source_id;
+                                std::optional<std::uint32_t> token_source_id) {
+  token_source_id_ = token_source_id;
   after_time_ = after_time.value_or(HybridTime{});
   sources_[config_source_id];
   // Shards that are added after this time appear in the config service's changes.
@@ -106,7 +106,8 @@ Task<Status> ChangeMerger::fetch_from_source(Context& context, std::uint32_t sou
   Source& source = sources_.at(source_id);
   ChangesRequest request;
   request.set_after_time(to_underlying(std::max(after_time_, source.start_time)));
-  request.set_was_complete(source_id == event_source_id_);
+  request.set_is_resumed(token_source_id_.has_value());
+  request.set_was_complete(source_id == token_source_id_);
   source.cursor.fill_request(request);
   request.set_through_time(to_underlying(source.removal_time.value_or(through_time)));
   request.set_max_bytes(max_bytes);

@@ -29,9 +29,9 @@ class ChangeMerger {
 
   // Starts with the changes after `after_time`. Without one, starts between the writes that were
   // acknowledged before the call and those that begin after it.
-  // `event_source_id` is the source that had a change just after `after_time`, if one is known.
+  // `token_source_id` is that of the resume token from which `after_time` is, if there is one.
   Task<Status> open(Context& context, std::optional<HybridTime> after_time,
-                    std::optional<std::uint32_t> event_source_id);
+                    std::optional<std::uint32_t> token_source_id);
 
   // Reads from each source whose changes may be needed next. With `advances_idle_logs`, also
   // raises get_complete_time() when no change is waiting for that.
@@ -72,7 +72,7 @@ class ChangeMerger {
   std::string scope_;
   // The argument of open. Earlier changes are never requested.
   HybridTime after_time_{};
-  std::optional<std::uint32_t> event_source_id_;
+  std::optional<std::uint32_t> token_source_id_;
   // The latest time that any source has reported, and that of any fetched change.
   HybridTime latest_time_{};
   HybridTime latest_change_time_{};

@@ -77,6 +77,8 @@ Result<ChangeStreamOptions> read_change_stream_options(Context& context, ValueVi
   Arguments arguments("$changeStream", options.as_document());
   ChangeStreamOptions result;
   ASSIGN_OR_RETURN(result.start, read_start(arguments));
+  result.is_resumed =
+      result.start && options.as_document().get("startAtOperationTime").is_missing();
   const bool is_cluster_wide = arguments.get_boolean("allChangesForCluster");
   const std::string_view full_document = arguments.get_string("fullDocument");
   const std::string_view before_change = arguments.get_string("fullDocumentBeforeChange");

@@ -13,6 +13,8 @@ struct ChangeStreamOptions {
   std::string scope;
   // The stream returns what follows this position. Nullopt: it starts now.
   std::optional<ResumeToken> start;
+  // `start` is the token of an earlier stream.
+  bool is_resumed = false;
   bool looks_up_updates = false;
 };
 

@@ -87,7 +87,9 @@ Task<Status> run_batch(Context& context, BatchParser parse_command) {
   if (!command.ok()) co_return std::move(command).error();
   std::string variables;
   pin_variables(context, *command, variables);
-  CO_RETURN_IF_ERROR(co_await execute_write(context, *command));
+  // Held until the statement's memory has been freed with the reply's construction.
+  LargeStatementQueues::Permit permit;
+  CO_RETURN_IF_ERROR(co_await execute_write(context, *command, &permit));
   if (is_large) {
     co_await append_large_results(context, *std::move(command));
   } else {

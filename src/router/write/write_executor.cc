@@ -72,6 +72,9 @@ class WriteExecutor {
   // A collection refuses the txnNumber of a command that found it missing, with `error`. Repeats
   // the reply of that command, or returns `error` if this is not its retry.
   Task<Status> repeat_absent_reply(Error error);
+  void move_large_permit(LargeStatementQueues::Permit& target) {
+    if (large_permit_ && *large_permit_) target.emplace(**std::move(large_permit_));
+  }
 
  private:
   // Such a statement begins a round, because its document is copied beforehand.
@@ -174,7 +177,7 @@ bool WriteExecutor::advance_to_pending() {
   for (; first_pending_index_ < command_.statements.size(); ++first_pending_index_) {
     WriteStatement& statement = command_.statements[first_pending_index_];
     if (!statement.result) return true;
-    large_permit_.reset();
+    if (first_pending_index_ + 1 < command_.statements.size()) large_permit_.reset();
     keyless_state_.clear();
     if (command_.is_ordered && statement.result->has_error()) return false;
     error_size_limit_.limit_error(*statement.result);
@@ -505,7 +508,8 @@ bool fail_pending_statements(WriteCommand& command, const Error& error) {
 
 }  // namespace
 
-Task<Status> execute_write(Context& context, WriteCommand& command) {
+Task<Status> execute_write(Context& context, WriteCommand& command,
+                           LargeStatementQueues::Permit* last_permit) {
   const bool uses_pool = !context.request.transaction_number;
   if (!uses_pool) {
     CO_RETURN_IF_ERROR(context.services.session_limiter.admit_session(
@@ -520,6 +524,7 @@ Task<Status> execute_write(Context& context, WriteCommand& command) {
   if (!uses_pool && !status.ok() && status.error().code == ErrorCode::query_plan_killed) {
     status = co_await executor.repeat_absent_reply(status.error());
   }
+  if (last_permit != nullptr) executor.move_large_permit(*last_permit);
   if (uses_pool) context.services.sessions.release_identity(std::move(command.identity));
   if (!status.ok() && uses_pool && fail_pending_statements(command, status.error())) status = {};
   if (status.ok()) {

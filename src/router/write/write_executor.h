@@ -10,6 +10,8 @@ namespace waybill::router {
 //
 // Fails if the outcome of the command as a whole cannot be reported. The error has outcome_unknown
 // set unless no statement was applied.
-Task<Status> execute_write(Context& context, WriteCommand& command);
+// `last_permit`, unless null, receives the permit of a last statement that is large.
+Task<Status> execute_write(Context& context, WriteCommand& command,
+                           LargeStatementQueues::Permit* last_permit = nullptr);
 
 }  // namespace waybill::router
