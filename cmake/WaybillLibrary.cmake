@@ -1,15 +1,16 @@
 # waybill_library(<directory> [DEPENDS <directory>...] [LINKS <target>...]
-#                 [TEST_DEPENDS <directory>...])
+#                 [TEST_DEPENDS <directory>...] [TEST_SHARD_COUNT <count>])
 #
 # Builds the current directory, recursively, as the static library waybill_<directory>:
 #   *.cc, *.proto    the library; generated headers are included as "<directory>/<name>.pb.h"
-#   *_test.cc        one GoogleTest program, <directory>_test
+#   *_test.cc        one GoogleTest program, <directory>_test, which CTest runs as
+#                    TEST_SHARD_COUNT processes
 #   *_benchmark.cc   one Google Benchmark program each
 #   *_fuzzer.cc      one libFuzzer program each in the fuzz preset; only compiled in the others
 #   main.cc          left to the caller
 # scripts/check_sources.py checks the directory's includes against DEPENDS and TEST_DEPENDS.
 function(waybill_library name)
-  cmake_parse_arguments(PARSE_ARGV 1 argument "" "" "DEPENDS;LINKS;TEST_DEPENDS")
+  cmake_parse_arguments(PARSE_ARGV 1 argument "" "TEST_SHARD_COUNT" "DEPENDS;LINKS;TEST_DEPENDS")
   list(TRANSFORM argument_DEPENDS PREPEND waybill_)
   list(TRANSFORM argument_TEST_DEPENDS PREPEND waybill_)
   set(source_root "${PROJECT_SOURCE_DIR}/src")
@@ -38,7 +39,16 @@ function(waybill_library name)
     add_executable(${name}_test ${tests})
     target_link_libraries(${name}_test PRIVATE waybill_${name} ${argument_TEST_DEPENDS}
       GTest::gmock GTest::gtest_main external::rapidcheck)
-    add_test(NAME ${name}_test COMMAND ${name}_test --gtest_brief=1)
+    if(argument_TEST_SHARD_COUNT)
+      math(EXPR last_index "${argument_TEST_SHARD_COUNT} - 1")
+      foreach(index RANGE ${last_index})
+        add_test(NAME ${name}_test_${index} COMMAND ${name}_test --gtest_brief=1)
+        set_property(TEST ${name}_test_${index} PROPERTY ENVIRONMENT
+          GTEST_TOTAL_SHARDS=${argument_TEST_SHARD_COUNT} GTEST_SHARD_INDEX=${index})
+      endforeach()
+    else()
+      add_test(NAME ${name}_test COMMAND ${name}_test --gtest_brief=1)
+    endif()
   endif()
 
   file(GLOB_RECURSE programs CONFIGURE_DEPENDS *_benchmark.cc *_fuzzer.cc)

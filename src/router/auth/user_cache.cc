@@ -3,10 +3,9 @@
 namespace waybill::router::auth {
 namespace {
 
-// Together they bound how long a change made through another router takes to reach open
-// connections.
+// With the delay that PollTimer tolerates, it bounds how long a change made through another router
+// takes to reach open connections.
 constexpr Duration poll_interval = 1500ms;
-constexpr Duration max_poll_delay = 500ms;
 constexpr Duration load_timeout = 2s;
 // A load that has no answer asks a further shard after each such delay.
 constexpr Duration relay_delay = 250ms;
@@ -26,6 +25,7 @@ UserCache::UserCache(Runtime& runtime, replication::ReplicaSetClient& config_cli
     : runtime_(runtime),
       config_client_(config_client),
       shards_(shards),
+      poll_timer_(runtime, poll_interval, refresh_timeout),
       load_(runtime, Backoff(retry_delay, retry_delay), [this] { return load_users(); }),
       tasks_(runtime) {
   if (!root_user) return;
@@ -50,21 +50,11 @@ Task<Status> UserCache::try_refresh() {
       runtime_.get_deadline_after(is_config_unreachable_ ? outage_timeout : refresh_timeout));
 }
 
-bool UserCache::has_missed_poll() const {
-  return is_poll_late_ ||
-         runtime_.get_scheduler().get_recent_time() - max_poll_delay > poll_wake_time_;
-}
-
 Task<> UserCache::poll_users() {
   while (true) {
-    if (!has_missed_poll()) {
-      poll_wake_time_ = runtime_.get_deadline_after(poll_interval);
-      co_await sleep_until(runtime_, poll_wake_time_);
-    }
-    is_poll_late_ = has_missed_poll();
-    poll_wake_time_ = runtime_.get_deadline_after(refresh_timeout);
-    const bool is_loaded = co_await load_.wait_for_load(poll_wake_time_);
-    is_poll_late_ = false;
+    const MonotonicTime deadline = co_await poll_timer_.begin_poll();
+    const bool is_loaded = co_await load_.wait_for_load(deadline);
+    poll_timer_.end_poll();
     // A timeout during a pause says nothing about the config service.
     if (!is_loaded && !has_missed_poll()) is_config_unreachable_ = true;
   }

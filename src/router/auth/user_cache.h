@@ -8,6 +8,7 @@
 
 #include "messages/config_methods.h"
 #include "replication/replica_set_client.h"
+#include "router/dispatch/poll_timer.h"
 #include "router/dispatch/shard_directory.h"
 #include "runtime/coalesced_load.h"
 #include "security/user.h"
@@ -47,7 +48,7 @@ class UserCache {
   Task<Status> try_refresh();
   // True after the process has been paused, until a poll has ended. Call try_refresh before
   // trusting a cached user.
-  bool has_missed_poll() const;
+  bool has_missed_poll() const { return poll_timer_.has_missed_poll(); }
 
  private:
   Task<> poll_users();
@@ -62,10 +63,7 @@ class UserCache {
   ShardDirectory& shards_;
   Users users_;
   std::uint64_t version_ = 0;
-  // When poll_users resumes at the latest.
-  MonotonicTime poll_wake_time_ = no_deadline;
-  // poll_users resumed late, and its next poll has not ended.
-  bool is_poll_late_ = false;
+  PollTimer poll_timer_;
   // The last poll timed out, and no load has succeeded since.
   bool is_config_unreachable_ = false;
   // Selects the next shard to ask.

@@ -72,7 +72,7 @@ class Dispatcher {
     constexpr bool is_write = std::is_same_v<Request, messages::WriteRequest> ||
                               std::is_same_v<Request, messages::LocateRequest>;
     return call_through_gate(
-        shard, state->get_gate(is_write ? RequestKind::write : RequestKind::read),
+        shard, *state, is_write ? RequestKind::write : RequestKind::read,
         state->client->call_primary(method, request, deadline_, attempt_deadline_));
   }
 
@@ -82,7 +82,7 @@ class Dispatcher {
                                     Request& request, const ReadSettings& settings) {
     ShardState* state = context_.services.shards.find_shard(shard);
     if (state == nullptr) return load_unknown_shard<Reply>(shard);
-    return call_through_gate(shard, state->get_gate(get_read_kind(settings)),
+    return call_through_gate(shard, *state, get_read_kind(settings),
                              make_read_call(*state->client, method, request, settings));
   }
 
@@ -119,9 +119,12 @@ class Dispatcher {
     return client.call_primary(method, request, deadline_, attempt_deadline_);
   }
 
-  // Starts `call` unless the gate refuses it, and abandons it if the gate evicts it.
+  // Starts `call` unless the gate refuses it, and abandons it if the gate evicts it. Discards
+  // the reply of a set that has been replaced, because its writes are lost.
   template <typename Reply>
-  Task<Result<Reply>> call_through_gate(ShardId shard, ShardGate& gate, Task<Result<Reply>> call) {
+  Task<Result<Reply>> call_through_gate(ShardId shard, ShardState& state, RequestKind kind, Task<Result<Reply>> call) {
+    ShardGate& gate = state.get_gate(kind);
+    const replication::ReplicaSetClient& client = *state.client;
     CO_ASSIGN_OR_RETURN(Wait wait, enter_gate(shard, gate));
     context_.profile.begin_call(shard);
     absl::Cleanup record_interruption = [this, shard] {
@@ -134,7 +137,13 @@ class Dispatcher {
     } else {
       reply = co_await call;
     }
+    ShardDirectory& shards = context_.services.shards;
+    if (shards.has_missed_poll()) co_await shards.wait_for_poll();
     std::move(record_interruption).Cancel();
+    if (reply && state.is_replaced(client)) {
+      reply = make_error(ErrorCode::wrong_peer, "shard {} was reset during the request",
+                         shards.get_shard_name(shard));
+    }
     if (!reply)
       reply = make_refusal(shard, /*outcome_unknown=*/gate.get_kind() == RequestKind::write);
     if (reply->ok()) context_.profile.record_reply(**reply);

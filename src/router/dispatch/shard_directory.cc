@@ -7,7 +7,12 @@
 #include "replication/methods.h"
 
 namespace waybill::router {
-namespace {}  // namespace
+namespace {
+
+constexpr Duration poll_interval = 500ms;
+constexpr Duration poll_timeout = 1s;
+
+}  // namespace
 
 ShardDirectory::ShardDirectory(Runtime& runtime, const Options& options, rpc::Client& rpc_client,
                                replication::ReplicaSetClient& config_client,
@@ -17,9 +22,27 @@ ShardDirectory::ShardDirectory(Runtime& runtime, const Options& options, rpc::Cl
       rpc_client_(rpc_client),
       config_client_(config_client),
       routing_cache_(routing_cache),
+      poll_timer_(runtime, poll_interval, poll_timeout),
+      poll_ended_(runtime),
       load_(runtime, Backoff(options.minimum_backoff, options.routing.maximum_backoff),
             [this] { return load_shards(); }),
-      tasks_(runtime) {}
+      tasks_(runtime) {
+  tasks_.spawn(poll_after_pauses());
+}
+
+// A router that runs learns of changes through observe_version.
+Task<> ShardDirectory::poll_after_pauses() {
+  while (true) {
+    const MonotonicTime deadline = co_await poll_timer_.begin_poll();
+    if (has_missed_poll()) co_await load_.wait_for_load(deadline);
+    poll_timer_.end_poll();
+    poll_ended_.notify_all();
+  }
+}
+
+Task<> ShardDirectory::wait_for_poll() {
+  while (has_missed_poll()) co_await poll_ended_.wait(no_deadline);
+}
 
 Task<Status> ShardDirectory::reload_shards(MonotonicTime deadline) {
   const bool is_loaded = co_await load_.wait_for_load(deadline);
@@ -28,11 +51,15 @@ Task<Status> ShardDirectory::reload_shards(MonotonicTime deadline) {
 }
 
 Task<Status> ShardDirectory::load_shards() {
-  const messages::ListShardsRequest request;
-  CO_ASSIGN_OR_RETURN(const messages::ListShardsReply reply,
-                      co_await config_client_.call_any_member(
-                          messages::config_methods::list_shards, request,
-                          runtime_.get_deadline_after(options_.attempt_timeout)));
+  using messages::config_methods::list_shards;
+  messages::ListShardsRequest request;
+  request.set_is_linearizable(has_missed_poll());
+  const MonotonicTime deadline = runtime_.get_deadline_after(options_.attempt_timeout);
+  Task<Result<messages::ListShardsReply>> call =
+      request.is_linearizable()
+          ? config_client_.call_primary_idempotent(list_shards, request, deadline)
+          : config_client_.call_any_member(list_shards, request, deadline);
+  CO_ASSIGN_OR_RETURN(const messages::ListShardsReply reply, co_await call);
   install_shards(reply);
   if (version_ >= announced_version_) co_return {};
   co_return make_error(ErrorCode::follower_lagging, "a config member lacks shards_version={}",

@@ -12,6 +12,7 @@
 #include "base/identifiers.h"
 #include "messages/config.pb.h"
 #include "replication/replica_set_client.h"
+#include "router/dispatch/poll_timer.h"
 #include "router/dispatch/shard_gate.h"
 #include "router/options.h"
 #include "routing/routing_cache.h"
@@ -26,6 +27,11 @@ struct ShardState {
                {runtime, options, name, RequestKind::write},
                {runtime, options, name, RequestKind::follower_read}}} {}
 
+  // True if `previous_client` calls a set that a reset has replaced.
+  bool is_replaced(const replication::ReplicaSetClient& previous_client) const {
+    const std::uint64_t previous_id = previous_client.get_replica_set().id();
+    return previous_id != 0 && previous_id != client->get_replica_set().id();
+  }
   ShardGate& get_gate(RequestKind kind) { return gates[to_underlying(kind)]; }
   // True if too many commands for the primary have been failing, for example behind a fence.
   bool is_full_for_retries() {
@@ -52,6 +58,12 @@ class ShardDirectory {
   // Loads the shards in the background until they have at least this version.
   void observe_version(std::uint64_t version);
   bool is_loaded() const { return load_.has_loaded(); }
+
+  // True if the process was paused, so that it may have missed the reset of a shard.
+  bool has_missed_poll() const { return poll_timer_.has_missed_poll(); }
+  // Suspends until the shards have been reloaded after the pause, or the config service has not
+  // answered for a second.
+  Task<> wait_for_poll();
 
   // Suspends until a load that began after this call has finished. Loads are coalesced.
   Task<Status> reload_shards(MonotonicTime deadline);
@@ -80,6 +92,7 @@ class ShardDirectory {
   Task<> synchronize_clock(MonotonicTime deadline);
 
  private:
+  Task<> poll_after_pauses();
   Task<Status> load_shards();
   Task<> refresh_collection(std::string collection_name);
 
@@ -91,10 +104,12 @@ class ShardDirectory {
   std::map<ShardId, ShardState> shards_;
   // Clients of earlier member lists, which calls may still use.
   std::vector<std::unique_ptr<replication::ReplicaSetClient>> replaced_clients_;
-  // The version of the last installed reply.
   // The highest version that a config member has announced.
   std::uint64_t announced_version_ = 0;
+  // The version of the last installed reply.
   std::uint64_t version_ = 0;
+  PollTimer poll_timer_;
+  Condition poll_ended_;
   CoalescedLoad load_;
   std::set<std::string, std::less<>> refreshing_collections_;
   TaskGroup tasks_;
