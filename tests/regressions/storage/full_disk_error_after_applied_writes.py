@@ -89,10 +89,11 @@ def check_commands(client, directory, finished):
                 if name not in ("$clusterTime", "operationTime")
             }
         )
-        if reply.get("code") == 14031 and is_applied():
+        is_retryable = reply.get("errorLabels") == ["RetryableWriteError"]
+        if (reply.get("code") == 14031 or not (reply["ok"] or is_retryable)) and is_applied():
             violations.append(next(iter(command)))
     return (
-        f"{violations} failed with 14031 and no count, but changed a document on shard0"
+        f"{violations} failed without a count or a retryable label, but changed a document on shard0"
         if violations
         else None
     )
