@@ -13,9 +13,12 @@ operator whose arguments exhaust its budget, and 596 and 600 succeeded in two ru
 budget does not cover a scan that first becomes slow in the background, nor a scan's unsent stage results. A router
 charges input and output to `max_running_query_bytes`.
 
-**Open:** The router still peaked at 1,881 to 2,827 MiB in the case of `$unwind`, whose limit is the 2,560 MiB of its
-three budgets. One document's results are charged only when all of them exist. With two budgets lowered to 256 MiB the
-peak was 1,381 and 1,723 MiB. Starting no step while 32 MiB of results waited for the loop did not lower the peak (2,098
-to 2,724 MiB), and was not kept.
+**`$unwind`:** With that, the router still peaked at 1,881 to 2,827 MiB, against the 2,560 MiB of its three budgets, because
+one document's results were charged only when all of them existed. Starting no step while 32 MiB of results waited for the
+loop did not lower the peak (2,098 to 2,724 MiB). On a router, `$unwind` now suspends inside an array, at the cost of one
+copy of the document. With steps of 4 MiB the peak was 401 to 1,959 MiB in six runs on a busy host. So steps are smaller, and a
+large batch is charged while it is built; if that fails, the batch ends early. The peak was then 224 to
+1,109 MiB in four runs. Clients could also name the stages that the planner generates, such as `$_distinctValues`; those are refused.
 
-**Tests:** `tests/regressions/leads/concurrent_reads_exhaust_memory.py`.
+**Tests:** `tests/regressions/leads/concurrent_reads_exhaust_memory.py`, and
+`SuspendedUnwindGivesTheSameResultsInBoundedSteps`.

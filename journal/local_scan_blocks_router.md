@@ -9,7 +9,7 @@ after the user had gone.
 work budget, which `$unwind` replenishes.
 
 **Fix:** Both run in steps of 10 ms in the scan pool, which a router does not otherwise use. `maxTimeMS` and
-cancellation also stop a step inside `$unwind`. Without either, four expansions of single documents can still delay
-other aggregations until they end.
+cancellation also stop a step inside `$unwind`. An expansion is suspended between steps, so other aggregations get
+their turns.
 
 **Tests:** `tests/regressions/limits/local_scan_blocks_router.py`.

@@ -22,7 +22,12 @@ class OutputStage final : public Stage {
 
   void begin_call(std::vector<std::string>& output) {
     output_ = &output;
-    output_bytes_ = 0;
+    output_bytes_ = step_bytes_ = 0;
+  }
+  void set_max_step_bytes(std::size_t byte_count) { max_step_bytes_ = byte_count; }
+  bool charge_step(std::size_t byte_count) override {
+    step_bytes_ += byte_count;
+    return step_bytes_ + output_bytes_ >= max_step_bytes_;
   }
 
   Status push(DocumentView document) override {
@@ -39,6 +44,8 @@ class OutputStage final : public Stage {
   std::size_t memory_limit_bytes_;
   std::vector<std::string>* output_ = nullptr;
   std::size_t output_bytes_ = 0;
+  std::size_t step_bytes_ = 0;
+  std::size_t max_step_bytes_ = SIZE_MAX;
 };
 
 Result<StagePointer> parse_stage(std::span<const Field> stages, const QueryContext& context,
@@ -56,11 +63,15 @@ Result<StagePointer> parse_stage(std::span<const Field> stages, const QueryConte
   }
   ASSIGN_OR_RETURN(StagePointer streaming, parse_streaming_stage(stage, context));
   if (streaming) return streaming;
-  return make_error(ErrorCode{40324}, "Unrecognized or unsupported pipeline stage name: '{}'",
-                    name);
+  return make_unknown_stage_error(name);
 }
 
 }  // namespace
+
+Error make_unknown_stage_error(std::string_view stage_name) {
+  return make_error(ErrorCode{40324}, "Unrecognized or unsupported pipeline stage name: '{}'",
+                    stage_name);
+}
 
 Error make_memory_error(std::string_view stage_name, std::size_t limit_bytes) {
   return make_error(ErrorCode::query_memory_limit_exceeded,
@@ -80,7 +91,7 @@ Status Stage::emit(DocumentView document) {
   next_->input_data_ = bytes.data();
   next_->upstream_bytes_ = byte_count;
   Status status = next_->push(document);
-  next_->upstream_bytes_ = 0;
+  if (!next_->is_suspended()) next_->upstream_bytes_ = 0;
   return status;
 }
 
@@ -117,6 +128,20 @@ Status Pipeline::push(DocumentView document, std::vector<std::string>& output) {
   const WorkBudget budget;
   static_cast<OutputStage&>(*stages_.back()).begin_call(output);
   return is_saturated() ? Status() : stages_.front()->push(document);
+}
+
+void Pipeline::allow_suspension(std::size_t max_step_bytes) {
+  static_cast<OutputStage&>(*stages_.back()).set_max_step_bytes(max_step_bytes);
+}
+
+bool Pipeline::is_suspended() const { return std::ranges::any_of(stages_, &Stage::is_suspended); }
+
+Status Pipeline::resume(std::vector<std::string>& output) {
+  const WorkBudget budget;
+  static_cast<OutputStage&>(*stages_.back()).begin_call(output);
+  const auto stage = std::ranges::find_if(stages_.rbegin(), stages_.rend(), &Stage::is_suspended);
+  CHECK(stage != stages_.rend(), "none of {} stages is suspended", stages_.size());
+  return (*stage)->resume();
 }
 
 Status Pipeline::finish(std::vector<std::string>& output) {

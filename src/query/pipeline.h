@@ -34,6 +34,11 @@ class Pipeline {
   // Each passes one held document on, with its own WorkBudget. Requires holds_documents().
   Status flush_document(std::vector<std::string>& output);
   bool holds_documents() const;
+  // Lets $unwind suspend once a call has produced `max_step_bytes`. While is_suspended(), resume()
+  // is the only way to go on. finish() may not be used.
+  void allow_suspension(std::size_t max_step_bytes);
+  bool is_suspended() const;
+  Status resume(std::vector<std::string>& output);
   // True if a $limit is reached, so that further input cannot change the result.
   bool is_saturated() const;
   // False if the stages only count their input, so that any documents give the same result.

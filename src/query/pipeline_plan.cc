@@ -82,6 +82,10 @@ Result<PipelinePlan> split_pipeline(DocumentView stages, const QueryContext& con
   RETURN_IF_ERROR(Pipeline::compile(stages, context));
   ASSIGN_OR_RETURN(const std::string expanded, expand_stage_aliases(stages));
   ASSIGN_OR_RETURN(const std::vector<Field> fields, get_stage_fields(DocumentView(expanded)));
+  // Generated stages trust their input and their position.
+  for (const Field& stage : fields) {
+    if (stage.name.starts_with("$_")) return make_unknown_stage_error(stage.name);
+  }
   return plan_stages(fields);
 }
 

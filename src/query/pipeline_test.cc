@@ -132,6 +132,41 @@ TEST(PipelineTest, LimitsTheExpansionOfOneDocument) {
   EXPECT_EQ(run_stages(stages, make_shipments()).error().code, ErrorCode::exceeded_memory_limit);
 }
 
+TEST(PipelineTest, SuspendedUnwindGivesTheSameResultsInBoundedSteps) {
+  const std::string unwind =
+      "{'$set': {'a': [1, 2, 3], 'b': [[], [4], [5, 6, 7]]}}, {'$unwind': '$a'}, "
+      "{'$unwind': {'path': '$b', 'includeArrayIndex': 'i'}}, {'$unwind': '$b'}";
+  for (const char* format :
+       {"[{}]", "[{{'$limit': 2}}, {}]", "[{}, {{'$limit': 7}}]", "[{}, {{'$count': 'n'}}]",
+        "[{0}, {{'$sort': {{'b': -1, 'a': 1, '_id': 1}}}}, {0}]"}) {
+    const Json stages(fmt::format(fmt::runtime(format), unwind));
+    Pipeline pipeline = Pipeline::compile(stages).value();
+    pipeline.allow_suspension(1);
+    const Documents input = make_shipments();
+    Documents output;
+    std::size_t input_index = 0;
+    while (pipeline.is_suspended() || input_index < input.size() || pipeline.holds_documents()) {
+      const std::size_t previous_count = output.size();
+      if (pipeline.is_suspended()) {
+        ASSERT_TRUE(pipeline.resume(output).ok());
+      } else if (input_index < input.size()) {
+        ASSERT_TRUE(pipeline.push(DocumentView(input[input_index++]), output).ok());
+      } else {
+        ASSERT_TRUE(pipeline.flush_document(output).ok());
+      }
+      ASSERT_LE(output.size(), previous_count + 1) << format;
+    }
+    EXPECT_FALSE(output.empty()) << format;
+    EXPECT_EQ(output, run_stages(stages, input).value()) << format;
+  }
+}
+
+TEST(PipelineTest, RefusesGeneratedStagesFromAClient) {
+  const Result<PipelinePlan> plan = split_pipeline(Json("[{'$_distinctValues': 'tags'}]"));
+  ASSERT_FALSE(plan.ok());
+  EXPECT_EQ(plan.error().code, ErrorCode{40324});
+}
+
 TEST(PipelineTest, LimitsTheSortKeyOfOneDocument) {
   std::string document = fmt::format("'{}'", std::string(4 * mebibyte, 'x'));
   std::string path = "a";

@@ -35,6 +35,12 @@ class Stage {
   // Emits the next document that the stage has held back. No push may follow. Requires
   // holds_documents().
   virtual Status flush_document() { return {}; }
+  // True if the stage has more results of its last document. No push may precede resume().
+  virtual bool is_suspended() const { return false; }
+  // Emits more of those results. Requires that no later stage is suspended.
+  virtual Status resume() { return {}; }
+  // Adds to the work of the current call of the pipeline. Returns true if stages must suspend.
+  virtual bool charge_step(std::size_t byte_count) { return next_->charge_step(byte_count); }
   // True if further input cannot change the pipeline's result.
   virtual bool is_saturated() const { return next_ != nullptr && next_->is_saturated(); }
   virtual bool reads_fields() const { return true; }
@@ -52,7 +58,7 @@ class Stage {
 
  private:
   Stage* next_ = nullptr;
-  // During push: its document, and the size of the results that earlier stages hold.
+  // During push or a suspension: its document, and the size of the results that earlier stages hold.
   const char* input_data_ = nullptr;
   std::size_t upstream_bytes_ = 0;
 };
@@ -62,6 +68,7 @@ using StagePointer = std::unique_ptr<Stage>;
 // Returns the one field of each element of a pipeline.
 Result<std::vector<Field>> get_stage_fields(DocumentView stages);
 
+Error make_unknown_stage_error(std::string_view stage_name);
 // Returns the error of a stage that holds more than `limit_bytes`.
 Error make_memory_error(std::string_view stage_name, std::size_t limit_bytes);
 

@@ -89,7 +89,7 @@ std::string replace_value(DocumentView document, std::string_view path, ValueVie
   return output.finish();
 }
 
-// Consecutive $unwind stages multiply, and one document's expansion cannot be suspended, so it is
+// Consecutive $unwind stages multiply, and a shard cannot suspend one document's expansion, so it is
 // limited. A small result is charged as min_unwound_document_bytes.
 constexpr std::uint64_t max_unwound_bytes = gibibyte;
 constexpr std::size_t min_unwound_document_bytes = 512;
@@ -113,14 +113,7 @@ class UnwindStage final : public Stage {
   explicit UnwindStage(UnwindOptions options) : options_(std::move(options)) {}
 
   Status push(DocumentView document) override {
-    ValueView value = document.as_value();
-    for (std::optional<std::string_view> path = options_.path; path;) {
-      const document::PathStep step =
-          value.is_document() ? document::find_first_component(value.as_document(), *path)
-                              : document::PathStep();
-      value = step.value;
-      path = step.tail;
-    }
+    const ValueView value = find_value(document);
     if (!value.is_array()) {
       if (value.is_nullish() && !options_.preserves_empty) return {};
       return emit_with_index(document, document::null_value);
@@ -133,26 +126,70 @@ class UnwindStage final : public Stage {
       return emit_with_index(DocumentView(replace_value(document, options_.path, {})),
                              document::null_value);
     }
-    std::int64_t index = 0;
-    const std::uint64_t byte_limit = get_unwound_bytes() + max_unwound_bytes;
-    for (const Field& element : value.as_document()) {
-      RETURN_IF_ERROR(CancellationScope::check_cancellation());
-      const std::string unwound = replace_value(document, options_.path, element.value);
-      extend_work_budget(std::ssize(unwound));
-      RETURN_IF_ERROR(emit_with_index(DocumentView(unwound), Value::make_int64(index++)));
-      unwound_bytes_ += std::max(unwound.size(), min_unwound_document_bytes);
-      if (get_unwound_bytes() > byte_limit) {
-        return make_error(ErrorCode::exceeded_memory_limit,
-                          "$unwind expanded one document to more than {} bytes", max_unwound_bytes);
-      }
-    }
+    Expansion expansion{value.as_document().begin(), 0,
+                        get_unwound_bytes() + max_unwound_bytes};
+    ASSIGN_OR_RETURN(const bool is_complete, emit_elements(document, expansion));
+    if (is_complete) return {};
+    suspended_document_ = document.bytes();
+    const DocumentView elements = find_value(DocumentView(suspended_document_)).as_document();
+    expansion.element = std::ranges::next(elements.begin(), expansion.index);
+    suspended_expansion_ = expansion;
     return {};
   }
+  bool is_suspended() const override { return suspended_expansion_ && !is_saturated(); }
+  Status resume() override {
+    ASSIGN_OR_RETURN(const bool is_complete,
+                     emit_elements(DocumentView(suspended_document_), *suspended_expansion_));
+    if (!is_complete) return {};
+    suspended_expansion_.reset();
+    std::string().swap(suspended_document_);
+    return {};
+  }
+  std::size_t get_memory_bytes() const override { return suspended_document_.size(); }
   std::uint64_t get_unwound_bytes() const override {
     return unwound_bytes_ + Stage::get_unwound_bytes();
   }
 
  private:
+  // The remaining elements of one document's array.
+  struct Expansion {
+    DocumentView::Iterator element;
+    std::int64_t index;
+    // For get_unwound_bytes().
+    std::uint64_t byte_limit;
+  };
+
+  ValueView find_value(DocumentView document) const {
+    ValueView value = document.as_value();
+    for (std::optional<std::string_view> path = options_.path; path;) {
+      const document::PathStep step =
+          value.is_document() ? document::find_first_component(value.as_document(), *path)
+                              : document::PathStep();
+      value = step.value;
+      path = step.tail;
+    }
+    return value;
+  }
+
+  // Returns false if it has suspended before the array's end.
+  Result<bool> emit_elements(DocumentView document, Expansion& expansion) {
+    while (expansion.element != std::default_sentinel) {
+      RETURN_IF_ERROR(CancellationScope::check_cancellation());
+      const std::string unwound = replace_value(document, options_.path, expansion.element->value);
+      extend_work_budget(std::ssize(unwound));
+      RETURN_IF_ERROR(emit_with_index(DocumentView(unwound), Value::make_int64(expansion.index++)));
+      const std::size_t byte_count = std::max(unwound.size(), min_unwound_document_bytes);
+      unwound_bytes_ += byte_count;
+      if (get_unwound_bytes() > expansion.byte_limit) {
+        return make_error(ErrorCode::exceeded_memory_limit,
+                          "$unwind expanded one document to more than {} bytes", max_unwound_bytes);
+      }
+      ++expansion.element;
+      if (charge_step(byte_count)) break;
+    }
+    return expansion.element == std::default_sentinel;
+  }
+
   Status emit_with_index(DocumentView document, ValueView index) {
     if (options_.index_path.empty()) return emit(document);
     return emit(DocumentView(replace_value(document, options_.index_path, index)));
@@ -160,6 +197,9 @@ class UnwindStage final : public Stage {
 
   UnwindOptions options_;
   std::uint64_t unwound_bytes_ = 0;
+  std::string suspended_document_;
+  // Points into suspended_document_.
+  std::optional<Expansion> suspended_expansion_;
 };
 
 class DistinctValuesStage final : public Stage {

@@ -35,9 +35,10 @@ class Cursor {
   explicit Cursor(std::vector<std::string> documents) { adopt_documents(std::move(documents)); }
 
   // Appends at most `max_count` documents to the array that `reply` has open. Stops before a
-  // document that would exceed `max_bytes`, unless it is the first.
+  // document that would exceed `max_bytes`, unless it is the first. If the router lacks the memory
+  // for a large batch, the batch is smaller, or fails with overloaded if `is_single_batch`.
   Task<Status> append_batch(Context& context, document::Builder& reply,
-                            std::optional<std::uint64_t> max_count, std::size_t max_bytes);
+                            std::optional<std::uint64_t> max_count, std::size_t max_bytes, bool is_single_batch = false);
 
   bool is_exhausted() const {
     return remaining_count_ == 0 ||

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/work_sizes.h"
 #include "query/matcher.h"
 #include "query/pipeline.h"
 #include "query/projection.h"
@@ -55,6 +56,10 @@ class ScanEvaluation {
       RETURN_IF_ERROR(compile());
     } else if (filtered_count_ < documents_.size()) {
       RETURN_IF_ERROR(filter_document());
+    } else if (pipeline_ && pipeline_->is_suspended()) {
+      std::vector<std::string> results;
+      RETURN_IF_ERROR(pipeline_->resume(results));
+      RETURN_IF_ERROR(add_results(std::move(results)));
     } else if (projected_count_ < order_.size()) {
       RETURN_IF_ERROR(project_document());
     } else if (pipeline_ && pipeline_->holds_documents()) {
@@ -83,6 +88,7 @@ class ScanEvaluation {
     if (!scan_.stages().empty()) {
       ASSIGN_OR_RETURN(pipeline_,
                        query::Pipeline::compile(DocumentView(scan_.stages()), query_context_));
+      pipeline_->allow_suspension(work_sizes::piece_bytes);
     }
     is_compiled_ = true;
     return {};

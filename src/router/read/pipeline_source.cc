@@ -13,6 +13,7 @@ PipelineSource::PipelineSource(Runtime& runtime, std::unique_ptr<DocumentSource>
       state_(std::make_shared<State>(std::move(pipeline))),
       state_bytes_(stage_bytes) {
   input_->allow_packing();
+  state_->pipeline.allow_suspension(work_sizes::piece_bytes);
 }
 
 PipelineSource::~PipelineSource() {
@@ -47,7 +48,9 @@ Task<Status> PipelineSource::fetch_documents(Context& context, std::size_t reque
 
 Result<bool> PipelineSource::State::process_document(std::size_t max_bytes) {
   const std::size_t first_index = output.size();
-  if (!pending.empty()) {
+  if (pipeline.is_suspended()) {
+    RETURN_IF_ERROR(pipeline.resume(output));
+  } else if (!pending.empty()) {
     RETURN_IF_ERROR(push_first_document());
   } else if (has_work()) {
     RETURN_IF_ERROR(pipeline.flush_document(output));
@@ -60,7 +63,8 @@ Result<bool> PipelineSource::State::process_document(std::size_t max_bytes) {
     pending.clear();
     pending_bytes = first_offset = 0;
   }
-  return has_work() && output_bytes < max_bytes;
+  // One small input can fill a step, whose output is charged only when the step has ended.
+  return has_work() && output_bytes < (pipeline.is_suspended() ? work_sizes::piece_bytes : max_bytes);
 }
 
 Status PipelineSource::State::push_first_document() {
