@@ -58,7 +58,8 @@ class Stage {
 
  private:
   Stage* next_ = nullptr;
-  // During push or a suspension: its document, and the size of the results that earlier stages hold.
+  // During push or a suspension: its document, and the size of the results that earlier stages
+  // hold.
   const char* input_data_ = nullptr;
   std::size_t upstream_bytes_ = 0;
 };

@@ -89,8 +89,8 @@ std::string replace_value(DocumentView document, std::string_view path, ValueVie
   return output.finish();
 }
 
-// Consecutive $unwind stages multiply, and a shard cannot suspend one document's expansion, so it is
-// limited. A small result is charged as min_unwound_document_bytes.
+// Consecutive $unwind stages multiply, and a shard cannot suspend one document's expansion, so it
+// is limited. A small result is charged as min_unwound_document_bytes.
 constexpr std::uint64_t max_unwound_bytes = gibibyte;
 constexpr std::size_t min_unwound_document_bytes = 512;
 
@@ -126,8 +126,7 @@ class UnwindStage final : public Stage {
       return emit_with_index(DocumentView(replace_value(document, options_.path, {})),
                              document::null_value);
     }
-    Expansion expansion{value.as_document().begin(), 0,
-                        get_unwound_bytes() + max_unwound_bytes};
+    Expansion expansion{value.as_document().begin(), 0, get_unwound_bytes() + max_unwound_bytes};
     ASSIGN_OR_RETURN(const bool is_complete, emit_elements(document, expansion));
     if (is_complete) return {};
     suspended_document_ = document.bytes();

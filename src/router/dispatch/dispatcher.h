@@ -122,7 +122,8 @@ class Dispatcher {
   // Starts `call` unless the gate refuses it, and abandons it if the gate evicts it. Discards
   // the reply of a set that has been replaced, because its writes are lost.
   template <typename Reply>
-  Task<Result<Reply>> call_through_gate(ShardId shard, ShardState& state, RequestKind kind, Task<Result<Reply>> call) {
+  Task<Result<Reply>> call_through_gate(ShardId shard, ShardState& state, RequestKind kind,
+                                        Task<Result<Reply>> call) {
     ShardGate& gate = state.get_gate(kind);
     const replication::ReplicaSetClient& client = *state.client;
     CO_ASSIGN_OR_RETURN(Wait wait, enter_gate(shard, gate));

@@ -28,7 +28,8 @@ bool is_resumable_code(ErrorCode code) {
 
 Error translate_error(Error error) {
   // As the code of a whole command, 14031 promises that nothing was applied.
-  const bool is_partly_refused = error.code == ErrorCode::out_of_disk_space && error.outcome_unknown;
+  const bool is_partly_refused =
+      error.code == ErrorCode::out_of_disk_space && error.outcome_unknown;
   if (!is_internal_code(error.code) && !is_partly_refused) return error;
   error.message = error.to_string();
   if (error.code == ErrorCode::corruption && !error.detail.empty()) {

@@ -17,7 +17,8 @@ constexpr std::size_t max_result_bytes = query::max_returned_document_bytes;
 }  // namespace
 
 Task<Status> Cursor::append_batch(Context& context, document::Builder& reply,
-                                  std::optional<std::uint64_t> max_count, std::size_t max_bytes, bool is_single_batch) {
+                                  std::optional<std::uint64_t> max_count, std::size_t max_bytes,
+                                  bool is_single_batch) {
   const std::uint64_t batch_count =
       std::min(max_count.value_or(unlimited_count), remaining_count_.value_or(unlimited_count));
   const std::size_t initial_bytes = reply.size();

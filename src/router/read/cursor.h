@@ -38,7 +38,8 @@ class Cursor {
   // document that would exceed `max_bytes`, unless it is the first. If the router lacks the memory
   // for a large batch, the batch is smaller, or fails with overloaded if `is_single_batch`.
   Task<Status> append_batch(Context& context, document::Builder& reply,
-                            std::optional<std::uint64_t> max_count, std::size_t max_bytes, bool is_single_batch = false);
+                            std::optional<std::uint64_t> max_count, std::size_t max_bytes,
+                            bool is_single_batch = false);
 
   bool is_exhausted() const {
     return remaining_count_ == 0 ||

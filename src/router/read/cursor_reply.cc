@@ -62,7 +62,8 @@ Task<Status> reply_with_cursor(Context& context, std::unique_ptr<Cursor> cursor,
       get_max_batch_bytes(context, options.batch_size || options.is_single_batch);
   const std::uint64_t max_count = options.batch_size.value_or(default_first_batch_count);
   begin_batch(context.reply, first_batch_field);
-  CO_RETURN_IF_ERROR(co_await cursor->append_batch(context, context.reply, max_count, max_bytes, options.is_single_batch));
+  CO_RETURN_IF_ERROR(co_await cursor->append_batch(context, context.reply, max_count, max_bytes,
+                                                   options.is_single_batch));
   const std::string resume_token = cursor->get_resume_token();
   std::int64_t id = 0;
   if (!cursor->is_exhausted() && !options.is_single_batch) {

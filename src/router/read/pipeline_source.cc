@@ -64,7 +64,8 @@ Result<bool> PipelineSource::State::process_document(std::size_t max_bytes) {
     pending_bytes = first_offset = 0;
   }
   // One small input can fill a step, whose output is charged only when the step has ended.
-  return has_work() && output_bytes < (pipeline.is_suspended() ? work_sizes::piece_bytes : max_bytes);
+  return has_work() &&
+         output_bytes < (pipeline.is_suspended() ? work_sizes::piece_bytes : max_bytes);
 }
 
 Status PipelineSource::State::push_first_document() {

@@ -26,12 +26,13 @@ class PipelineSource final : public DocumentSource {
  private:
   // Shared with the job of a step, which outlives this object if the command is cancelled.
   struct State {
-    // Resumes the pipeline, pushes a pending document, or after the last one flushes one from the pipeline. Returns false
-    // if no work remains or `output` has `max_bytes`.
+    // Resumes the pipeline, pushes a pending document, or after the last one flushes one from the
+    // pipeline. Returns false if no work remains or `output` has `max_bytes`.
     Result<bool> process_document(std::size_t max_bytes);
     Status push_first_document();
     bool has_work() const {
-      return pipeline.is_suspended() || !pending.empty() || (is_input_exhausted && pipeline.holds_documents());
+      return pipeline.is_suspended() || !pending.empty() ||
+             (is_input_exhausted && pipeline.holds_documents());
     }
 
     query::Pipeline pipeline;
