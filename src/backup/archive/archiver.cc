@@ -139,6 +139,8 @@ class Archiver {
     if (named_period != nullptr && change.is_new_shard()) named_period->start_time = time;
     const bool is_loss = change.kind() == Change::SHARD_LOSS;
     if (change.kind() != Change::SHARD_REMOVAL && !is_loss) return;
+    // recover-config logs the loss of the former config service, not of the one that is archived.
+    if (shard.id() == 0) return;
     for (auto& [set_id, source] : sources_) {
       const auto found = source->periods.find(shard.id());
       if (found == source->periods.end() || (is_loss && set_id == current_set_ids_[shard.id()])) {

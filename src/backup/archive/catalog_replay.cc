@@ -27,7 +27,6 @@ Status CatalogReplay::apply_change(const messages::Change& change) {
   for (const config::CollectionChange& changed : entry.collections()) {
     RETURN_IF_ERROR(apply_collection(changed, time));
   }
-  for (const std::string& name : entry.removed_collections()) remove_collection(name);
   for (const auto& database : entry.databases()) database_names_.insert(database.name());
   for (const std::string& name : entry.removed_databases()) database_names_.erase(name);
   for (const messages::UserRecord& user : entry.users()) users_[user.name()] = user;
@@ -49,7 +48,8 @@ Status CatalogReplay::apply_collection(const config::CollectionChange& change, H
   const std::uint64_t incarnation = record.metadata().incarnation();
   const bool is_known = collections_.contains(incarnation);
   if (record.has_tombstones()) {
-    collections_.erase(incarnation);
+    // Clients see a rename's target until the rename replaces it.
+    if (!record.is_rename_target()) collections_.erase(incarnation);
     return {};
   }
   // A backup omits a collection whose drop had begun.
@@ -82,11 +82,6 @@ Status CatalogReplay::apply_collection(const config::CollectionChange& change, H
                        return true;
                      });
   return {};
-}
-
-void CatalogReplay::remove_collection(const std::string& name) {
-  std::erase_if(collections_,
-                [&](const auto& entry) { return entry.second.backup.metadata().name() == name; });
 }
 
 Manifest CatalogReplay::make_manifest(HybridTime time) const {

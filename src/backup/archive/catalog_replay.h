@@ -36,7 +36,7 @@ class CatalogReplay {
 
   Status apply_change(const messages::Change& change);
 
-  // By incarnation. Holds a collection until its drop has completed.
+  // By incarnation. Holds a collection until its drop, or the rename onto it, has completed.
   const std::map<std::uint64_t, Collection>& get_collections() const { return collections_; }
   // Every replica set that has been a shard since the backup.
   const std::vector<Shard>& get_shards() const { return shards_; }
@@ -45,7 +45,6 @@ class CatalogReplay {
 
  private:
   Status apply_collection(const config::CollectionChange& change, HybridTime time);
-  void remove_collection(const std::string& name);
 
   std::uint64_t config_set_id_;
   std::map<std::uint64_t, Collection> collections_;

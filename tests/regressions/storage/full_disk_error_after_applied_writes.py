@@ -93,7 +93,7 @@ def check_commands(client, directory, finished):
         if (reply.get("code") == 14031 or not (reply["ok"] or is_retryable)) and is_applied():
             violations.append(next(iter(command)))
     return (
-        f"{violations} failed without a count or a retryable label, but changed a document on shard0"
+        f"{violations} changed shard0, but failed without a count or a retryable label"
         if violations
         else None
     )
