@@ -76,7 +76,13 @@ void Inode::apply_change(Change change) {
 }
 
 void Inode::sync_content() {
-  for (const Change& change : unsynced_changes) apply_to_content(durable_content, change);
+  for (Change& change : unsynced_changes) {
+    if (durable_content.empty() && change.offset == 0 && change.bytes) {
+      durable_content = *std::move(change.bytes);
+    } else {
+      apply_to_content(durable_content, change);
+    }
+  }
   unsynced_changes.clear();
 }
 
