@@ -13,8 +13,8 @@ Patching only the damaged key ranges would transfer less. But the member's own s
 **Measured.** With 95 MB of documents and an index under updates, the merge took 6 and 7 s in two runs, and all three members were repaired 17 s after the
 first report. `compare-members` then agreed.
 
-**Not solved.** The two peers must reach the snapshot's time. If both followers have halted, each at an entry that updates a document in its damaged
-block, no two members share a position. A peer of 69cc460 cannot be a source.
+**Remainder.** The two peers had to reach the snapshot's time, which [halted followers](halted_followers_stay_damaged.md) cannot. A peer of 69cc460
+cannot be a source.
 
 **Tests.** `RepairTest.MembersWithDifferentDamageRepairOneAnother`, `RepairTest.StoreThatDoesNotOpenIsMergedFromDamagedPeers` and
 `tests/regressions/known/three_different_blocks_stay_damaged.py`.

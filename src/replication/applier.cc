@@ -12,6 +12,12 @@ constexpr std::size_t prefetched_entries = 48;
 
 std::string get_membership_key() { return reserved_key_prefix + std::string("membership"); }
 
+storage::WriteBatch make_membership_batch(const Entry& entry) {
+  storage::WriteBatch batch;
+  batch.put(get_membership_key(), entry.payload);
+  return batch;
+}
+
 }  // namespace
 
 Applier::Applier(MemberContext& context, Consensus& consensus, LogSet& logs,
@@ -45,6 +51,29 @@ Task<Status> Applier::resume_from_checkpoint() {
   progress_time_ = std::max(progress_time_, context_.runtime.get_monotonic_time());
   consensus_.refresh_members();
   finish_slice();
+  co_return Status();
+}
+
+Task<Status> Applier::replay_entries(LogPosition first, LogPosition last, RangeReplay& replay) {
+  const std::shared_ptr<Log> log = logs_.get_active_log();
+  if (!context_.is_started || !log->get_term_index().contains(to_entry_id(first)) ||
+      !log->get_term_index().contains(to_entry_id(last))) {
+    co_return make_error(ErrorCode::log_trimmed, "the log does not hold the entries from {} to {}",
+                         first.index, last.index);
+  }
+  for (LogIndex index = first.index; index < last.index;) {
+    CO_ASSIGN_OR_RETURN(const std::vector<EntryPointer> entries,
+                        co_await log->read_entries(index + 1, last.index, max_slice_bytes));
+    for (const EntryPointer& entry : entries) {
+      if (entry->kind == EntryKind::command) {
+        CO_RETURN_IF_ERROR(co_await state_machine_.replay_entry(*entry, replay));
+      } else if (entry->kind == EntryKind::membership) {
+        replay.apply_batch(make_membership_batch(*entry));
+      }
+      co_await yield_if_needed(context_.runtime);
+    }
+    index = entries.back()->position.index;
+  }
   co_return Status();
 }
 
@@ -161,9 +190,7 @@ Task<Status> Applier::apply_slice() {
 
 Status Applier::apply_membership(const Entry& entry) {
   RETURN_IF_ERROR(consensus_.set_committed_members(entry.payload));
-  storage::WriteBatch batch;
-  batch.put(get_membership_key(), entry.payload);
-  context_.store.apply(std::move(batch), to_applied_position(entry.position));
+  context_.store.apply(make_membership_batch(entry), to_applied_position(entry.position));
   return {};
 }
 

@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "replication/control/consensus.h"
+#include "replication/range_replay.h"
 #include "replication/snapshot_holder.h"
 #include "replication/state_machine.h"
 
@@ -25,6 +26,9 @@ class Applier {
   void start();
   // Call, while holding the result of pause(), after the Store's content has been replaced.
   Task<Status> resume_from_checkpoint();
+  // Brings `replay` from the state at `first` to that at `last`, both of which are committed.
+  // Changes nothing else. Fails unless the log holds the entries between them.
+  Task<Status> replay_entries(LogPosition first, LogPosition last, RangeReplay& replay);
   // Null unless the applier is halted.
   const Error* find_failure() const { return failure_ ? &*failure_ : nullptr; }
   // For how long a committed entry has been waiting while none was applied.

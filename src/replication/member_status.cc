@@ -91,6 +91,8 @@ MemberStatus LocalMember::describe_status() {
   status.set_durable_index(log.get_durable_index());
   status.set_commit_index(core.get_commit_index());
   status.set_applied_index(context_.applied_position.index);
+  status.set_applied_time(to_underlying(context_.applied_position.time));
+  status.set_is_halted(applier_.find_failure() != nullptr);
   status.set_log_bytes(log.get_file_bytes_after(0));
   if (!consensus_.is_primary()) status.set_lag_ms(to_milliseconds(lag_tracker_.estimate_lag()));
   const Duration client_cut = consensus_.is_primary() ? core.get_stall() : Duration::zero();

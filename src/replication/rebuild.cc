@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "replication/membership.h"
-#include "replication/snapshot_merge.h"
 
 namespace waybill::replication {
 namespace {
@@ -52,7 +51,7 @@ void Rebuild::start_repair(const rpc::Peer& source, LogIndex minimum_index) {
   start_attempt(source, replace_state(minimum_index));
 }
 
-void Rebuild::start_merge(std::vector<rpc::Peer> sources, LogIndex minimum_index) {
+void Rebuild::start_merge(std::vector<DamagedPeer> sources, LogIndex minimum_index) {
   if (context_.is_rebuilding) return;
   is_repair_ = context_.is_rebuilding = true;
   tasks_.spawn(run_merge(std::move(sources), minimum_index));
@@ -122,7 +121,7 @@ Task<> Rebuild::run_attempt(Task<Status> attempt) {
   finish_attempt();
 }
 
-Task<> Rebuild::run_merge(std::vector<rpc::Peer> sources, LogIndex minimum_index) {
+Task<> Rebuild::run_merge(std::vector<DamagedPeer> sources, LogIndex minimum_index) {
   Runtime& runtime = context_.runtime;
   WAYBILL_LOG(runtime, info, "rebuild_started", "damaged_source_count={} applied_index={}",
               sources.size(), context_.applied_position.index);
@@ -167,10 +166,10 @@ Task<Status> Rebuild::replace_state(LogIndex minimum_index) {
   co_return co_await install_repair(position);
 }
 
-Task<Status> Rebuild::merge_state(std::vector<rpc::Peer> sources, LogIndex minimum_index) {
+Task<Status> Rebuild::merge_state(std::vector<DamagedPeer> sources, LogIndex minimum_index) {
   const Mutex::Lock pause = co_await applier_.pause();
   minimum_index = std::max(minimum_index, context_.applied_position.index);
-  SnapshotMerge merge(context_, bulk_client_, std::move(sources));
+  SnapshotMerge merge(context_, logs_, applier_, bulk_client_, std::move(sources));
   CO_ASSIGN_OR_RETURN(const LogPosition position, co_await merge.stage_state());
   if (position.index < minimum_index) {
     co_return make_error(ErrorCode::recovering, "the peers' index={} is below minimum_index={}",

@@ -5,6 +5,7 @@
 
 #include "replication/applier.h"
 #include "replication/checkpoint_copy.h"
+#include "replication/snapshot_merge.h"
 
 namespace waybill::replication {
 
@@ -28,7 +29,7 @@ class Rebuild {
   // is running.
   void start_repair(const rpc::Peer& source, LogIndex minimum_index);
   // The same from `sources`, which are all damaged. See SnapshotMerge.
-  void start_merge(std::vector<rpc::Peer> sources, LogIndex minimum_index);
+  void start_merge(std::vector<DamagedPeer> sources, LogIndex minimum_index);
   // Removes the files of an attempt that no other has resumed. Never returns.
   Task<> remove_abandoned_files();
   Task<> wait_until_idle() { return tasks_.wait_until_empty(); }
@@ -44,8 +45,8 @@ class Rebuild {
   Task<> run_attempt(Task<Status> attempt);
   Task<Status> replace_state_and_log();
   Task<Status> replace_state(LogIndex minimum_index);
-  Task<> run_merge(std::vector<rpc::Peer> sources, LogIndex minimum_index);
-  Task<Status> merge_state(std::vector<rpc::Peer> sources, LogIndex minimum_index);
+  Task<> run_merge(std::vector<DamagedPeer> sources, LogIndex minimum_index);
+  Task<Status> merge_state(std::vector<DamagedPeer> sources, LogIndex minimum_index);
   Task<Status> install_repair(LogPosition position);
   void record_completion(std::uint64_t byte_count);
   Task<Status> open_staging_log(LogPosition position);

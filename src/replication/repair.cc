@@ -134,9 +134,9 @@ Task<> Repair::run_repairs() {
     if (consensus_.is_primary()) {
       co_await check_primary();
     } else {
-      // The checkpoint must include an entry that fails to apply.
-      const bool is_halted = applier_.find_failure() != nullptr;
-      co_await copy_from_peer(context_.applied_position.index + (is_halted ? 1 : 0));
+      // The checkpoint must include an entry that fails to apply on undamaged files.
+      const bool needs_next_entry = context_.store.find_damage() == nullptr;
+      co_await copy_from_peer(context_.applied_position.index + (needs_next_entry ? 1 : 0));
     }
     co_await sleep_for(context_.runtime, context_.options.election_timeout);
   }
@@ -170,9 +170,11 @@ Task<> Repair::copy_from_peer(LogIndex minimum_index) {
   }
 }
 
-Task<> Repair::merge_damaged_peers(std::vector<rpc::Peer> peers, LogIndex minimum_index) {
+Task<> Repair::merge_damaged_peers(std::vector<DamagedPeer> peers, LogIndex minimum_index) {
   Runtime& runtime = context_.runtime;
-  if (peers.size() < 2 || runtime.get_monotonic_time() < next_merge_time_) co_return;
+  const std::size_t source_count =
+      peers.size() + (SnapshotMerge::can_read_own_store(context_) ? 1 : 0);
+  if (source_count < 2 || runtime.get_monotonic_time() < next_merge_time_) co_return;
   rebuild_.start_merge(std::move(peers), minimum_index);
   co_await rebuild_.wait_until_idle();
   if (find_damage() == nullptr) co_return;
@@ -218,7 +220,7 @@ Task<Repair::Sources> Repair::find_sources(LogIndex minimum_index) {
     if (status->damage().empty()) {
       sources.undamaged.push_back({peers[index], *status});
     } else {
-      sources.damaged.push_back(peers[index]);
+      sources.damaged.push_back({peers[index], *status});
     }
   }
   // A copy loads its source, so a follower is tried first.

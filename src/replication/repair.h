@@ -8,7 +8,7 @@
 namespace waybill::replication {
 
 // Reacts to a damaged Store or a halted Applier: a member that is not primary copies an undamaged
-// peer's checkpoint. Without such a peer it merges the intact parts of damaged ones, and keeps its
+// peer's checkpoint. Without such a peer it merges the intact parts of all members, and keeps its
 // files unless that gives a whole state. The progress rule makes a damaged primary hand over.
 class Repair {
  public:
@@ -31,7 +31,7 @@ class Repair {
   };
   struct Sources {
     std::vector<Source> undamaged;
-    std::vector<rpc::Peer> damaged;
+    std::vector<DamagedPeer> damaged;
   };
 
   const Error* find_damage() const;
@@ -41,7 +41,7 @@ class Repair {
   Task<> check_primary();
   Task<> announce_commit(EntryId entry);
   Task<> copy_from_peer(LogIndex minimum_index);
-  Task<> merge_damaged_peers(std::vector<rpc::Peer> peers, LogIndex minimum_index);
+  Task<> merge_damaged_peers(std::vector<DamagedPeer> peers, LogIndex minimum_index);
   std::vector<rpc::Peer> list_peers() const;
   // Returns the peers that have applied `minimum_index`.
   Task<Sources> find_sources(LogIndex minimum_index);

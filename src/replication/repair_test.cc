@@ -32,6 +32,24 @@ class RepairTest : public ::testing::Test {
     segments.erase(segments.begin(), std::prev(segments.end()));
     set_.get_disk(name).restore_image(log_directory, segments);
   }
+  // Damages one command in the member's table file, and returns its log index.
+  LogIndex damage_nth_command(const std::string& name, std::size_t number) {
+    const auto commands = set_.get_member(name).read_commands();
+    const auto& [index, command] = *std::next(commands.begin(), std::ptrdiff_t(number));
+    const std::string table =
+        set_.get_disk(name).capture_image("/data/store/engine-1").at("table").value();
+    set_.get_disk(name).corrupt_byte(table_path, table.find(command));
+    return index;
+  }
+  void write_dependent_command(LogIndex index) {
+    ASSERT_TRUE(set_.get_replica(primary_).append_entry(make_dependent_command(index)).ok());
+  }
+  void expect_three_repairs() {
+    set_.get_world().run_for(1min);
+    EXPECT_EQ(count_repairs(), 3);
+    set_.write_commands(1);
+    EXPECT_TRUE(set_.check_commands().ok());
+  }
   void scrub_member(const std::string& name) { set_.get_member(name).get_store().request_scrub(); }
   std::string get_damage(const std::string& name) {
     return set_.get_replica(name).get_status().damage();
@@ -165,6 +183,28 @@ TEST_F(RepairTest, MembersWithDifferentDamageRepairOneAnother) {
   }
   EXPECT_EQ(count_repairs(), 3);
   EXPECT_TRUE(set_.check_commands().ok());
+}
+
+TEST_F(RepairTest, HaltedFollowersRepairThemselvesFromADamagedPrimary) {
+  damage_nth_command(primary_, 0);
+  const auto followers = set_.list_others(primary_);
+  write_dependent_command(damage_nth_command(followers[0], 10));
+  write_dependent_command(damage_nth_command(followers[1], 20));
+  expect_three_repairs();
+}
+
+TEST_F(RepairTest, MembersThatAllHaltedRepairOneAnotherWithoutAPrimary) {
+  std::vector<LogIndex> damaged_indexes;
+  for (const char* name : member_names) {
+    damaged_indexes.push_back(damage_nth_command(name, 10 * damaged_indexes.size()));
+  }
+  for (const LogIndex index : damaged_indexes) write_dependent_command(index);
+  const LogIndex last_index = set_.get_replica(primary_).get_last_position().index;
+  ASSERT_TRUE(set_.get_world().run_until(
+      [&] { return set_.get_replica(primary_).get_applied_index() == last_index; }));
+  for (const char* name : member_names) set_.kill_member(name);
+  for (const char* name : member_names) set_.start_member(name);
+  expect_three_repairs();
 }
 
 TEST_F(RepairTest, StoreThatDoesNotOpenIsMergedFromDamagedPeers) {

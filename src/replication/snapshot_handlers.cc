@@ -8,7 +8,8 @@ namespace {
 constexpr Duration snapshot_timeout = 5s;
 
 Task<Result<Empty>> serve_hold(SnapshotHolder& holder, const HoldSnapshotRequest& request) {
-  CO_RETURN_IF_ERROR(holder.hold_snapshot(HybridTime{request.time()}, request.duration_ms() * 1ms));
+  CO_RETURN_IF_ERROR(holder.hold_snapshot(HybridTime{request.time()}, request.duration_ms() * 1ms,
+                                          request.member_name()));
   co_return Empty();
 }
 
@@ -43,13 +44,10 @@ Task<Result<ScanSnapshotReply>> serve_scan(LocalMember& member,
   if (member.get_consensus().get_core().may_have_diverged()) {
     CO_RETURN_IF_ERROR(member.get_consensus().check_serving());
   }
-  storage::ScanRequest scan;
-  scan.range = {request.begin(), request.end()};
-  scan.max_entries = SIZE_MAX;
-  scan.avoids_loop_thread = true;
-  scan.stops_before_damage = true;
   storage::Store& store = member.get_context().store;
-  CO_ASSIGN_OR_RETURN(storage::ScanResult result, co_await store.scan(snapshot, scan));
+  const storage::KeyRange range{request.begin(), request.end()};
+  CO_ASSIGN_OR_RETURN(storage::ScanResult result,
+                      co_await scan_until_damage(store, snapshot, range));
   ScanSnapshotReply reply;
   reply.set_applied_index(snapshot.get_position().index);
   reply.set_applied_term(snapshot.get_position().term);

@@ -19,11 +19,14 @@ SnapshotHolder::SnapshotHolder(MemberContext& context, const Consensus& consensu
   tasks_.spawn(expire_holds());
 }
 
-Status SnapshotHolder::hold_snapshot(HybridTime time, Duration duration) {
-  if (duration == Duration::zero()) {
-    holds_.erase(time);
-    return {};
+Status SnapshotHolder::hold_snapshot(HybridTime time, Duration duration,
+                                     const std::string& member_name) {
+  for (auto& [held_time, hold] : holds_) {
+    const bool has_ended = held_time == time ? duration == Duration::zero() : !member_name.empty();
+    if (has_ended) hold.deadlines.erase(member_name);
   }
+  remove_unused_holds();
+  if (duration == Duration::zero()) return {};
   if (!holds_.contains(time)) {
     if (to_underlying(time) == UINT64_MAX)
       return make_error(ErrorCode::bad_value, "no entry can follow time {}", time);
@@ -39,8 +42,13 @@ Status SnapshotHolder::hold_snapshot(HybridTime time, Duration duration) {
                         context_.name, max_hold_count);
     }
   }
-  holds_[time].deadline =
+  Hold& hold = holds_[time];
+  hold.deadlines[member_name] =
       context_.runtime.get_deadline_after(std::min(duration, max_hold_duration));
+  // Each entry has a later time than its predecessor, and a halted member applies none.
+  if (!hold.snapshot && context_.store.get_applied_position().time == time) {
+    hold.snapshot = context_.store.get_snapshot();
+  }
   holds_changed_.notify_all();
   return {};
 }
@@ -52,14 +60,34 @@ Result<std::optional<storage::Snapshot>> SnapshotHolder::find_snapshot(HybridTim
                                  fmt::format("holds no snapshot of time {}", time));
 }
 
+void SnapshotHolder::remove_unused_holds() {
+  std::erase_if(holds_, [](const auto& hold) { return hold.second.deadlines.empty(); });
+}
+
 Task<> SnapshotHolder::expire_holds() {
   while (true) {
     const MonotonicTime now = context_.runtime.get_monotonic_time();
-    std::erase_if(holds_, [now](const auto& hold) { return hold.second.deadline <= now; });
-    MonotonicTime deadline = no_deadline;
-    for (const auto& [time, hold] : holds_) deadline = std::min(deadline, hold.deadline);
-    co_await holds_changed_.wait(deadline);
+    MonotonicTime next_deadline = no_deadline;
+    for (auto& [time, hold] : holds_) {
+      std::erase_if(hold.deadlines, [now](const auto& entry) { return entry.second <= now; });
+      for (const auto& [name, deadline] : hold.deadlines) {
+        next_deadline = std::min(next_deadline, deadline);
+      }
+    }
+    remove_unused_holds();
+    co_await holds_changed_.wait(next_deadline);
   }
+}
+
+Task<Result<storage::ScanResult>> scan_until_damage(storage::Store& store,
+                                                    storage::Snapshot snapshot,
+                                                    storage::KeyRange range) {
+  storage::ScanRequest scan;
+  scan.range = std::move(range);
+  scan.max_entries = SIZE_MAX;
+  scan.avoids_loop_thread = true;
+  scan.stops_before_damage = true;
+  co_return co_await store.scan(std::move(snapshot), std::move(scan));
 }
 
 }  // namespace waybill::replication

@@ -2,6 +2,7 @@
 
 #include <map>
 #include <optional>
+#include <string>
 
 #include "replication/control/consensus.h"
 
@@ -14,7 +15,8 @@ class SnapshotHolder {
   SnapshotHolder(MemberContext& context, const Consensus& consensus);
 
   // Fails with conflicting_operation_in_progress if a later entry has already been applied.
-  Status hold_snapshot(HybridTime time, Duration duration);
+  // See HoldSnapshotRequest for `member_name`.
+  Status hold_snapshot(HybridTime time, Duration duration, const std::string& member_name = {});
   // Fails with `recovering`, so that clients try another member, if `time` is not held. Returns
   // nullopt until a later entry is applied.
   Result<std::optional<storage::Snapshot>> find_snapshot(HybridTime time) const;
@@ -30,10 +32,12 @@ class SnapshotHolder {
 
  private:
   struct Hold {
-    MonotonicTime deadline;
+    // By member_name.
+    std::map<std::string, MonotonicTime> deadlines;
     std::optional<storage::Snapshot> snapshot;
   };
 
+  void remove_unused_holds();
   Task<> expire_holds();
 
   MemberContext& context_;
@@ -42,5 +46,11 @@ class SnapshotHolder {
   Condition holds_changed_;
   TaskGroup tasks_;
 };
+
+// Reads about a mebibyte from the start of `range`, off the loop thread. The result ends before
+// damaged data, and is an error only if that comes first.
+Task<Result<storage::ScanResult>> scan_until_damage(storage::Store& store,
+                                                    storage::Snapshot snapshot,
+                                                    storage::KeyRange range);
 
 }  // namespace waybill::replication

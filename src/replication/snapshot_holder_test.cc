@@ -14,10 +14,12 @@ class SnapshotHolderTest : public ::testing::Test {
     time_ = make_hybrid_time(set_.get_client_runtime().get_wall_time() + 2s);
   }
 
-  Result<Empty> hold_snapshot(const std::string& name) {
+  Result<Empty> hold_snapshot(const std::string& name, const std::string& caller_name = "",
+                              std::uint32_t duration_ms = 10'000) {
     HoldSnapshotRequest request;
+    request.set_member_name(caller_name);
     request.set_time(to_underlying(time_));
-    request.set_duration_ms(10'000);
+    request.set_duration_ms(duration_ms);
     return set_.call_member(name, hold_snapshot_method, request);
   }
 
@@ -52,6 +54,21 @@ TEST_F(SnapshotHolderTest, ScanAdvancesAnIdleLogPastTheTime) {
   EXPECT_EQ(scan_commands(follower)->values_size(), 2);
   set_.write_commands(1);
   EXPECT_EQ(scan_commands(follower)->values_size(), 2);
+}
+
+TEST_F(SnapshotHolderTest, HoldsOfInterruptedRepairsDoNotAccumulate) {
+  for (int count = 0; count < 10; ++count) {
+    ASSERT_TRUE(hold_snapshot(primary_, "repaired").ok());
+    time_ = get_successor(time_);
+  }
+  EXPECT_TRUE(hold_snapshot(primary_).ok());
+}
+
+TEST_F(SnapshotHolderTest, RepairDoesNotReleaseABackupsHoldOfTheSameTime) {
+  ASSERT_TRUE(hold_snapshot(primary_).ok());
+  ASSERT_TRUE(hold_snapshot(primary_, "repaired").ok());
+  ASSERT_TRUE(hold_snapshot(primary_, "repaired", 0).ok());
+  EXPECT_TRUE(scan_commands(primary_).ok());
 }
 
 TEST_F(SnapshotHolderTest, PastTimeIsRefusedAndAHoldExpires) {

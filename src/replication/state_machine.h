@@ -8,6 +8,8 @@
 
 namespace waybill::replication {
 
+class RangeReplay;
+
 // Store keys that start with this byte belong to the Replica. A state machine must not write them.
 inline constexpr char reserved_key_prefix = '\0';
 
@@ -24,6 +26,14 @@ class StateMachine {
   // may suspend to read from the Store, but from its first change until it returns it must not
   // suspend. It passes to_applied_position(entry.position) to Store::apply, or changes nothing.
   virtual Task<Status> apply_entry(const Entry& entry) = 0;
+
+  // Makes in `replay` the changes that apply_entry made in the Store, for the repair of a member
+  // that has halted at damage. A state machine that never reads the Store in apply_entry never
+  // halts for that reason.
+  virtual Task<Status> replay_entry(const Entry& entry, RangeReplay& /*replay*/) {
+    co_return make_error(ErrorCode::corruption, "entry {} cannot be applied to a part of the state",
+                         entry.position.index);
+  }
 
   // Announces the entries, of any kind, that are applied next, so that their cache misses can
   // overlap. Only an optimization: not called for every entry.

@@ -17,6 +17,9 @@ namespace waybill::replication::testing {
 // Commits the request's `name` as a command. The reply's `version` is its log index.
 inline constexpr rpc::Method<Member, ReplicaSet> write_method{199};
 
+// A member that does not lead reads the command at `index` from its files to apply this command.
+std::string make_dependent_command(LogIndex index);
+
 Member make_member(const std::string& name);
 
 class TestMember final : StateMachine {
@@ -41,6 +44,7 @@ class TestMember final : StateMachine {
  private:
   Task<Status> load_state() override;
   Task<Status> apply_entry(const Entry& entry) override;
+  Task<Status> replay_entry(const Entry& entry, RangeReplay& replay) override;
   void handle_step_up(Term term) override;
   void handle_step_down() override;
   Task<> start_replica();

@@ -2,10 +2,12 @@
 
 #include "replication/testing/test_set.h"
 
+#include <absl/strings/numbers.h>
 #include <gtest/gtest.h>
 
 #include <algorithm>
 
+#include "replication/range_replay.h"
 #include "storage/memory_engine.h"
 
 namespace waybill::replication::testing {
@@ -22,7 +24,25 @@ Options add_initial_set(Options options) {
   return options;
 }
 
+constexpr std::string_view dependency_prefix = "read ";
+
+std::string make_command_key(LogIndex index) {
+  std::string key(1, command_prefix);
+  append_big_endian(key, index);
+  return key;
+}
+
+storage::WriteBatch make_command_batch(const Entry& entry) {
+  storage::WriteBatch batch;
+  batch.put(make_command_key(entry.position.index), entry.payload);
+  return batch;
+}
+
 }  // namespace
+
+std::string make_dependent_command(LogIndex index) {
+  return fmt::format("{}{}", dependency_prefix, index);
+}
 
 Member make_member(const std::string& name) {
   Member member;
@@ -77,11 +97,18 @@ Task<Status> TestMember::apply_entry(const Entry& entry) {
   EXPECT_EQ(entry.position.index, store_->get_applied_index() + 1);
   EXPECT_GT(entry.position.time, store_->get_applied_position().time);
   if (entry.payload == rejected_command_) co_return make_error(ErrorCode::bad_value, "rejected");
-  std::string key(1, command_prefix);
-  append_big_endian(key, entry.position.index);
-  storage::WriteBatch batch;
-  batch.put(std::move(key), entry.payload);
-  store_->apply(std::move(batch), to_applied_position(entry.position));
+  LogIndex read_index = 0;
+  if (!is_stepped_up_ && entry.payload.starts_with(dependency_prefix) &&
+      absl::SimpleAtoi(entry.payload.substr(dependency_prefix.size()), &read_index)) {
+    const storage::ScanRequest scan{storage::make_prefix_range(make_command_key(read_index))};
+    CO_RETURN_IF_ERROR(co_await store_->scan(store_->get_snapshot(), scan));
+  }
+  store_->apply(make_command_batch(entry), to_applied_position(entry.position));
+  co_return Status();
+}
+
+Task<Status> TestMember::replay_entry(const Entry& entry, RangeReplay& replay) {
+  replay.apply_batch(make_command_batch(entry));
   co_return Status();
 }
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <ranges>
 
+#include "replication/range_replay.h"
 #include "runtime/executor.h"
 #include "shard/state/storage_keys.h"
 
@@ -33,6 +34,21 @@ Result<std::vector<Mutation>> decode_fragments(std::span<const storage::Value> f
   payload.reserve(fragments.size() * fragments.front()->size());
   for (const storage::Value& fragment : fragments) payload.append(*fragment);
   return decode_payload(payload);
+}
+
+// Returns null if the fragment is absent.
+Task<Result<storage::Value>> read_fragment(LogContext& context, const Mutation& consumption,
+                                           const replication::RangeReplay* replay) {
+  if (replay != nullptr) {
+    const Result<replication::EntryPointer> entry = co_await replay->read_entry(
+        load_little_endian<replication::LogIndex>(consumption.operand.data()));
+    if (entry.ok()) {
+      CO_ASSIGN_OR_RETURN(const std::vector<Mutation> puts, decode_payload((*entry)->payload));
+      const auto put = std::ranges::find(puts, consumption.key, &Mutation::key);
+      co_return put != puts.end() ? put->value : nullptr;
+    }
+  }
+  co_return co_await context.store.get(context.store.get_snapshot(), consumption.key);
 }
 
 }  // namespace
@@ -105,12 +121,13 @@ void LoggedFragments::stage_mutations(WriteBatch& write_batch, std::vector<Mutat
   }
 }
 
-Task<Status> expand_fragments(LogContext& context, std::vector<Mutation>& mutations) {
+Task<Status> expand_fragments(LogContext& context, std::vector<Mutation>& mutations,
+                              const replication::RangeReplay* replay) {
   WAYBILL_PROBE(context.runtime, "shard_fragments_applied");
   std::vector<storage::Value> fragments;
   for (const Mutation& mutation : mutations | std::views::filter(is_fragment_consumption)) {
     CO_ASSIGN_OR_RETURN(fragments.emplace_back(),
-                        co_await context.store.get(context.store.get_snapshot(), mutation.key));
+                        co_await read_fragment(context, mutation, replay));
     if (!fragments.back()) {
       co_return make_error(ErrorCode::corruption, "a log entry consumes the absent fragment 0x{}",
                            to_hex(mutation.key));

@@ -51,7 +51,9 @@ class LoggedFragments {
 };
 
 // For a member that did not append the entry: inserts the mutations that its fragments hold.
-Task<Status> expand_fragments(LogContext& context, std::vector<Mutation>& mutations);
+// With `replay`, the Store precedes the entry, so fragments come from the log unless it is trimmed.
+Task<Status> expand_fragments(LogContext& context, std::vector<Mutation>& mutations,
+                              const replication::RangeReplay* replay = nullptr);
 
 inline bool is_fragment_consumption(const Mutation& mutation) {
   return mutation.kind == MutationKind::consume_fragment;

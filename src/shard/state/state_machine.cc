@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "replication/range_replay.h"
 #include "runtime/executor.h"
 #include "shard/ownership/catalog.h"
 #include "shard/state/fragment_log.h"
@@ -49,6 +50,24 @@ Task<> load_into_cache(storage::Store& store, std::string key) {
 
 bool is_patch(const Mutation& mutation) { return mutation.kind == MutationKind::patch; }
 
+bool is_large(const LogContext& context, const storage::Value& value) {
+  return value && value->size() > context.options.slice_bytes;
+}
+
+Result<storage::Value> patch_value(const storage::Value& value, std::string_view patch) {
+  ASSIGN_OR_RETURN(std::string successor,
+                   apply_patch(value ? std::string_view(*value) : "", patch));
+  return storage::make_value(std::move(successor));
+}
+
+// Runs patch_value on the compute pool.
+Task<Result<storage::Value>> compute_successor(LogContext& context, storage::Value value,
+                                               std::string patch) {
+  co_return co_await run_in_background(
+      context.runtime, ThreadPool::compute,
+      [value = std::move(value), patch = std::move(patch)] { return patch_value(value, patch); });
+}
+
 // Computes the values of the patches among the mutations of the next entry.
 Task<Status> resolve_patches(LogContext& context, std::span<Mutation> mutations) {
   // Of the first `indexed_count` mutations, so an entry that begins with its only patch adds none.
@@ -67,15 +86,13 @@ Task<Status> resolve_patches(LogContext& context, std::span<Mutation> mutations)
       CO_ASSIGN_OR_RETURN(predecessor, co_await context.store.get(mutation.key));
     }
     WAYBILL_PROBE(context.runtime, "shard_patch_applied");
-    const bool is_large = *predecessor && (*predecessor)->size() > context.options.slice_bytes;
-    auto apply = [value = *std::move(predecessor), patch = std::move(mutation.operand)] {
-      return apply_patch(value ? std::string_view(*value) : "", patch);
-    };
-    CO_ASSIGN_OR_RETURN(std::string successor,
-                        is_large ? co_await run_in_background(context.runtime, ThreadPool::compute,
-                                                              std::move(apply))
-                                 : apply());
-    mutation.value = storage::make_value(std::move(successor));
+    if (is_large(context, *predecessor)) {
+      CO_ASSIGN_OR_RETURN(mutation.value,
+                          co_await compute_successor(context, *std::move(predecessor),
+                                                     std::move(mutation.operand)));
+    } else {
+      CO_ASSIGN_OR_RETURN(mutation.value, patch_value(*predecessor, mutation.operand));
+    }
   }
   co_return Status();
 }
@@ -132,6 +149,26 @@ Task<Status> StateMachine::apply_entry(const replication::Entry& entry) {
   for (Mutation& mutation : *mutations) add_to_batch(batch, std::move(mutation));
   context_.store.apply(std::move(batch),
                        {position.index, to_underlying(position.term), position.time});
+  co_return Status();
+}
+
+Task<Status> StateMachine::replay_entry(const replication::Entry& entry,
+                                        replication::RangeReplay& replay) {
+  CO_ASSIGN_OR_RETURN(std::vector<Mutation> mutations, decode_payload(entry.payload));
+  if (std::ranges::any_of(mutations, is_fragment_consumption)) {
+    CO_RETURN_IF_ERROR(co_await expand_fragments(context_, mutations, &replay));
+  }
+  for (Mutation& mutation : mutations) {
+    if (has_single_key(mutation.kind) && !replay.get_range().contains(mutation.key)) continue;
+    if (is_patch(mutation)) {
+      CO_ASSIGN_OR_RETURN(mutation.value,
+                          co_await compute_successor(context_, replay.find_value(mutation.key),
+                                                     std::move(mutation.operand)));
+    }
+    storage::WriteBatch batch;
+    add_to_batch(batch, std::move(mutation));
+    replay.apply_batch(std::move(batch));
+  }
   co_return Status();
 }
 

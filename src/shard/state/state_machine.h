@@ -29,6 +29,8 @@ class StateMachine final : public replication::StateMachine {
 
   Task<Status> load_state() override;
   Task<Status> apply_entry(const replication::Entry& entry) override;
+  Task<Status> replay_entry(const replication::Entry& entry,
+                            replication::RangeReplay& replay) override;
   void prefetch_entries(std::span<const replication::EntryPointer> entries) override;
   void handle_step_up(replication::Term term) override;
   void handle_step_down() override;
