@@ -195,6 +195,7 @@ TEST_F(RepairTest, HaltedFollowersRepairThemselvesFromADamagedPrimary) {
 
 TEST_F(RepairTest, MembersThatAllHaltedRepairOneAnotherWithoutAPrimary) {
   std::vector<LogIndex> damaged_indexes;
+  damaged_indexes.reserve(member_names.size());
   for (const char* name : member_names) {
     damaged_indexes.push_back(damage_nth_command(name, 10 * damaged_indexes.size()));
   }

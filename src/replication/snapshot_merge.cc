@@ -13,8 +13,7 @@ constexpr int scan_timeouts = 3;
 constexpr int hold_timeouts = 4;
 constexpr std::uint64_t max_batch_bytes = 32 * mebibyte;
 
-Task<Result<EntryPointer>> read_entry(LogSet& logs, LogIndex index) {
-  const std::shared_ptr<Log> log = logs.get_active_log();
+Task<Result<EntryPointer>> read_entry(std::shared_ptr<Log> log, LogIndex index) {
   CO_ASSIGN_OR_RETURN(const auto entries, co_await log->read_entries(index, index, 1));
   co_return entries.front();
 }
@@ -189,7 +188,7 @@ Task<Result<SnapshotMerge::Chunk>> SnapshotMerge::read_and_replay(Source source,
   }
   RangeReplay replay({std::move(begin), chunk.resume_key.value_or("")}, std::move(chunk.entries),
                      get_batch_bytes(),
-                     [this](LogIndex index) { return read_entry(logs_, index); });
+                     [this](LogIndex index) { return read_entry(logs_.get_active_log(), index); });
   CO_RETURN_IF_ERROR(co_await applier_.replay_entries(source.position, position_, replay));
   const std::string& end = replay.get_range().end;
   co_return Chunk{replay.take_entries(), end.empty() ? std::nullopt : std::optional(end)};

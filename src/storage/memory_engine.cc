@@ -147,6 +147,7 @@ void append_index(EncodedTable& table) {
 std::vector<std::pair<std::size_t, std::size_t>> find_obsolete_positions(const Index& index,
                                                                          const EngineBatch& batch) {
   std::vector<std::pair<std::size_t, std::size_t>> intervals;
+  intervals.reserve(batch.removed_ranges.size() + batch.entries.size());
   for (const KeyRange& range : batch.removed_ranges) {
     intervals.emplace_back(index.find_lower_bound(range.begin), index.find_lower_bound(range.end));
   }
