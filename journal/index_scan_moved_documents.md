@@ -7,27 +7,28 @@ missing, and the second was returned twice.
 
 **Cause:** A scan's only state was its last index entry, and each batch read the current index.
 
-**Fix:** A position also names the log entry at which its batch was read. The next batch takes a snapshot, and reads the index
-entries that clients' updates changed between the two from the log. For each document with a changed entry behind the position, it
-computes the entries before and after. A visited document that is now ahead is listed in the position and skipped. An unvisited
-one that is now behind is visited first. Shards keep no state, so this holds on any member, and for `count` and `$group`, whose
-documents no router sees. The fields are additive: a router of 69cc460 passes them on, and a member of it ignores them.
+**First fix:** A position also names the log entry at which its batch was read. The next batch reads the index entries that clients'
+updates changed since from the log. A visited document that is now ahead is listed in the position and skipped. An unvisited
+one that is now behind is visited first. Testers showed five silent omissions that this left: a sort by the index, a migration, and each of
+three bounds, beyond which the scan went on.
+
+**Second fix:** The member keeps the first batch's snapshot, and the router sends later batches to that member, whatever its role and
+wherever the range is. That needs no old versions in the log and no hand-over, and covers all five. The log is now the fallback for a lost
+snapshot. If keys have moved, the router first collects the entry changes of every shard whose version has risen, so a range that
+passed through other shards is covered too. Every bound ends the scan with code 175. A scan advances to a new snapshot through the log
+every 5 s and keeps its old one if that fails, so the log that a failover needs stays short.
 
 These designs were rejected by reasoning, and not built. A set of returned keys on the router grows with the result, finds no
-missed document and cannot serve stages that run on shards. A snapshot for each cursor pins memtables for up to 30 minutes, and is
-lost at each failover and change of follower. A ring of changes in memory costs every write, and covers seconds where the log
-covers minutes. A scan in key order among the index's candidates reads the whole index range for every batch.
+missed document and cannot serve stages that run on shards. Old versions in the log would let a sorted scan survive a crash too, but
+cost every indexed update a whole document. A scan in key order among the index's candidates reads the whole index range for every batch, and
+gives no sort order. Returning a moved document late would trade an omission for a wrong order.
 
-**Cost** (not measured): each batch after the first reads the log entries since the last, so the `getMore` of an idle cursor on a
-busy shard takes longer, by at most half of the request's time. If the shard applies an entry meanwhile, that batch runs on the
-scan pool.
+**Cost** (not measured): a scan of several batches ends with one more message for each shard. Its snapshots take up to half of `cache_bytes`
+from the value cache, and delay the reclamation of disk space. Later batches no longer read the log or confirm the primary. A scan whose member hangs
+waits 2 s for it, or 6 s if its keys have moved. A scan that has lost its snapshot fails if a shard that took part in a move since has been removed.
+A router of 69cc460 gets the behaviour of that release.
 
-**Still open:** If the index gives the sort order, a document that moves behind the position is omitted. Its new version would
-violate the order, and neither the log nor the store has its old one; a fix needs old versions on every member. Updates on a donor
-between the last batch and a migration are not in the recipient's log as updates; a fix would have the router ask the donor.
-Beyond the bounds in `docs/queries.md`, the scan continues as before instead of failing, since MongoDB continues too. The search
-of a single-document write is unchanged:
-by reading, it already watches the documents that change behind its cursor.
+`updateMany` and `deleteMany` needed no change: they use an index only if one batch finds every match, and otherwise go in key order.
 
-**Tests:** `tests/regressions/clients/index_scan_misses_changed_document.py`; `tests/cluster/index_scans.test.js`, all five of
-which fail on 69cc460. `tests/regressions/clients/index_scan_misses_moved_document.py` shows the first two open cases.
+**Tests:** `tests/regressions/clients/index_scan_misses_changed_document.py`, `index_scan_misses_moved_document.py` and
+`index_scan_exceeds_change_limits.py`; `tests/cluster/index_scans.test.js`; `ScanSnapshotTest`.

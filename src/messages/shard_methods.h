@@ -20,6 +20,7 @@ inline constexpr rpc::Method<LocateRequest, LocateReply> locate_document{
     203, WorkClass::point, rpc::Cancellation::at_any_time};
 inline constexpr rpc::Method<CollectionSizeRequest, CollectionSizeReply> get_collection_size{204};
 inline constexpr rpc::Method<ProgressRequest, ProgressReply> check_progress{209};
+inline constexpr rpc::Method<ReleaseSnapshotRequest, Acknowledgement> release_snapshot{212};
 
 // Config to shard.
 inline constexpr rpc::Method<CreateIncarnationRequest, Acknowledgement> create_incarnation{220};

@@ -17,6 +17,7 @@
 #include "router/protocol/connection_limiter.h"
 #include "router/protocol/fail_point.h"
 #include "router/read/cursor_registry.h"
+#include "router/read/snapshot_lease.h"
 #include "router/write/conflict_queues.h"
 #include "router/write/contended_keys.h"
 #include "router/write/large_statement.h"
@@ -70,6 +71,7 @@ struct Services {
   LargeStatementQueues large_statements{runtime, shards};
   ContendedKeys contended_keys;
   ConflictQueues conflict_queues{runtime};
+  SnapshotReleaser snapshot_releaser{runtime, rpc_client};
   CursorRegistry cursors;
   auth::UserCache users;
   FailPoint fail_point;

@@ -50,7 +50,7 @@ class ShardServer::Components final : StateMachine::Listener {
         state_machine_(runtime, context_, *this),
         replica_(runtime, options_.replication, server, store, state_machine_),
         context_{{runtime, options_, store, shard_key_cache_}, replica_, catalog_, overlay_},
-        read_context_{context_, replica_, ownership_check_, statistics_, server},
+        read_context_{context_, replica_, catalog_, ownership_check_, statistics_, server},
         write_context_{context_,         ownership_check_,  statistics_,
                        document_writer_, mark_inheritance_, server},
         mark_inheritance_(context_, client),
@@ -128,7 +128,12 @@ class ShardServer::Components final : StateMachine::Listener {
     register_router_method(server, methods::locate_document, "locate", locate_document,
                            write_context_);
     server.register_handler(messages::read_changes_method, [this](auto&& request) {
-      return messages::read_changes({context_.runtime, replica_, request}, decode_changes);
+      return messages::read_changes(
+          {context_.runtime, replica_, request},
+          request.selects_index_entries() ? decode_entry_changes : decode_changes);
+    });
+    server.register_handler(methods::release_snapshot, [this](auto&& request) {
+      return acknowledge(release_snapshot(read_context_, request));
     });
     server.register_handler(methods::check_progress, [this](auto&& request) {
       return check_progress(context_.runtime, replica_, request);

@@ -14,6 +14,17 @@ Result<Value> Snapshot::get(std::string_view key, ReadMode mode) const {
   return base_->get(key, mode, CachePolicy::keep);
 }
 
+std::uint64_t Snapshot::estimate_unshared_bytes(const Snapshot& later) const {
+  const std::uint64_t byte_count = active_.get_byte_count() + frozen_.get_byte_count();
+  if (!has_same_base(later)) return byte_count;
+  if (later.mutation_count_ <= mutation_count_) return 0;
+  // The first change copies the list of pages. Each one can copy a page, and replace a value.
+  const std::uint64_t copied_bytes =
+      byte_count / MemtablePage::capacity + (later.mutation_bytes_ - mutation_bytes_) +
+      (later.mutation_count_ - mutation_count_) * sizeof(MemtablePage);
+  return std::min(active_.get_byte_count(), copied_bytes);
+}
+
 Status Snapshot::visit_range(const KeyRange& range, Direction direction, const Visitor& visitor,
                              ReadMode mode, CachePolicy policy) const {
   // The empty key holds the store's metadata.

@@ -68,6 +68,11 @@ class Snapshot {
   // Returns a hash of the keys and values in `range`, equal for equal content on any engine.
   Result<std::uint64_t> compute_digest(const KeyRange& range = {}) const;
 
+  // False if a write-back has ended between the two.
+  bool has_same_base(const Snapshot& other) const { return base_ == other.base_; }
+  // Returns about the most memory of memtables that this holds and `later` does not.
+  std::uint64_t estimate_unshared_bytes(const Snapshot& later) const;
+
  private:
   friend class Store;
 
@@ -88,6 +93,9 @@ class Snapshot {
   ScanCache::Version base_version_{};
   // Of the engine; rises when a checkpoint replaces it.
   std::uint64_t generation_ = 0;
+  // Mutations since the store was opened.
+  std::uint64_t mutation_count_ = 0;
+  std::uint64_t mutation_bytes_ = 0;
 };
 
 }  // namespace waybill::storage

@@ -154,6 +154,8 @@ void Store::apply(WriteBatch batch, const AppliedPosition& position) {
     apply_mutation(std::get<WriteBatch::KeyMutation>(mutation));
   }
   state_.position_ = position;
+  state_.mutation_count_ += mutations.size();
+  state_.mutation_bytes_ += replay_bytes_ - previous_replay_bytes;
   disk_space_.record_write(replay_bytes_ - previous_replay_bytes);
   handle_memtable_growth();
 }

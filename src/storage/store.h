@@ -144,7 +144,13 @@ class Store {
   // Loads `keys`, so that the caller can then read them all from one state without suspending.
   Task<Result<Pin>> pin_keys(std::vector<std::string> keys);
 
+  std::uint64_t get_cache_bytes() const { return options_.cache_bytes; }
+
   Snapshot get_snapshot() const;
+  // False after an install.
+  bool has_engine_of(const Snapshot& snapshot) const {
+    return snapshot.generation_ == state_.generation_;
+  }
   // These read `snapshot`, and suspend only for disk I/O or a large scan. An error means damage,
   // or that an install removed the snapshot's files.
   Task<Result<Value>> get(Snapshot snapshot, std::string key);

@@ -19,8 +19,9 @@ const sortNumbers = (numbers) => numbers.toSorted((left, right) => left - right)
 let cluster;
 let client;
 before(async () => {
-  cluster = await startCluster({ shards: 2, routers: 1, settings: { cache_bytes: '64MiB' } });
+  cluster = await startCluster({ shards: 3, routers: 1, settings: { cache_bytes: '64MiB' } });
   client = await cluster.connect();
+  await client.db('admin').command({ balancerStop: 1 });
 });
 after(() => cluster?.destroy());
 
@@ -52,6 +53,18 @@ async function readWhileMoving(parcels, cursor, { makeRank = computeRank, afterM
   return documents;
 }
 
+/** Moves the first range to the next shard. */
+async function moveFirstRange({ namespace }) {
+  const [range] = await listRanges(client, namespace);
+  const shards = await listShardNames(client);
+  await moveRange(
+    client,
+    namespace,
+    range,
+    shards[(shards.indexOf(range.shard) + 1) % shards.length],
+  );
+}
+
 const listIds = (documents) => sortNumbers(documents.map(({ _id }) => _id));
 
 test('a scan returns each document once', async () => {
@@ -71,13 +84,97 @@ test('a scan of arrays returns each document once, also if they are long', async
   assert.deepEqual(listIds(await readWhileMoving(parcels, cursor, { makeRank })), allIds);
 });
 
-test('a scan in the order of the index keeps that order and repeats no document', async () => {
-  const parcels = await createParcels('sorted');
-  const cursor = parcels.find(inRange, { batchSize: 10, sort: { rank: -1 } });
-  const documents = await readWhileMoving(parcels, cursor);
-  const ranks = documents.map(({ rank }) => rank);
-  assert.deepEqual(ranks, sortNumbers(ranks).reverse());
-  assert.equal(new Set(listIds(documents)).size, documents.length);
+for (const readPreference of ['primary', 'secondary']) {
+  test(`a sorted scan on a ${readPreference} returns each document once, in order`, async () => {
+    const parcels = await createParcels(`sorted_${readPreference}`);
+    await client.withSession(async (session) => {
+      await parcels.findOne({}, { session });
+      const options = { batchSize: 10, sort: { rank: -1 }, readPreference, session };
+      const afterMoves = async (count) => {
+        if (count === 100) await moveFirstRange(parcels);
+        if (count === 200) await cluster.stepDownPrimary('shard0');
+      };
+      const cursor = parcels.find(inRange, options);
+      const documents = await readWhileMoving(parcels, cursor, { afterMoves });
+      const ranks = documents.map(({ rank }) => rank);
+      assert.deepEqual(ranks, sortNumbers(ranks).reverse());
+      assert.deepEqual(listIds(documents), allIds);
+    });
+  });
+}
+
+test('scans that lose their snapshots continue through the logs, or fail', async () => {
+  const makeRanks = (number) => [computeRank(number), computeRank(number + 1)];
+  const parcels = await createParcels('lost', makeRanks);
+  const resting = await createParcels('lost_resting');
+  const cursor = parcels.find(inRange, { batchSize: 10 });
+  const sorted = await createParcels('lost_sorted');
+  const sortedCursor = sorted.find(inRange, { batchSize: 10, sort: { rank: 1 } });
+  await sortedCursor.hasNext();
+  await sorted.updateMany({ rank: { $gt: rankCount / 2 } }, { $set: { rank: 0 } });
+  const restingCursor = resting.find(inRange, { batchSize: 10, sort: { rank: 1 } });
+  await restingCursor.hasNext();
+  await moveFirstRange(resting);
+
+  const afterMoves = async (count) => {
+    if (count !== 100) return;
+    // Each shard logs updates of the range, which then returns to its first owner.
+    for (let hop = 1; hop <= 3; hop++) {
+      await moveFirstRange(parcels);
+      const ids = allIds.filter((_id) => _id % 5 === hop);
+      await parcels.bulkWrite(
+        ids.map((_id) => ({
+          updateOne: {
+            filter: { _id },
+            update: { $set: { 'rank.0': computeRank(_id * hop + 7) } },
+          },
+        })),
+      );
+    }
+    const shards = await listShardNames(client);
+    const primaries = await Promise.all(shards.map((shard) => cluster.waitForPrimary(shard)));
+    await cluster.killNodes(...primaries);
+    await Promise.all(primaries.map((primary) => cluster.startNode(primary)));
+    await cluster.waitUntilHealthy();
+  };
+  const documents = await readWhileMoving(parcels, cursor, { makeRank: makeRanks, afterMoves });
+  assert.deepEqual(listIds(documents), allIds);
+  assert.deepEqual(listIds(await restingCursor.toArray()), allIds);
+  await assert.rejects(sortedCursor.toArray(), { code: 175, message: /sort order/ });
+});
+
+test('counts, groups and writes through an index cover each document once', async () => {
+  const count = 40_000;
+  const parcels = await createShardedCollection(client, 'scans.totals', { _id: 1 }, [{ _id: 400 }]);
+  await parcels.createIndex({ rank: 1 });
+  await parcels.insertMany(
+    Array.from({ length: count }, (_, _id) => ({ _id, rank: _id % 1000, slot: _id % 40 })),
+  );
+  let isRunning = true;
+  const repeat = async (action) => {
+    for (let round = 0; isRunning; round++) await action(round);
+  };
+  const mirrorRanks = (round) => {
+    const first = computeRank(round) % count;
+    const update = [{ $set: { rank: { $subtract: [999, '$rank'] } } }];
+    return parcels.updateMany({ _id: { $gte: first, $lt: first + 100 } }, update);
+  };
+  const background = Promise.all([repeat(mirrorRanks), repeat(() => moveFirstRange(parcels))]);
+  try {
+    const group = { $group: { _id: null, total: { $sum: '$_id' } } };
+    for (let round = 0; round < 5; round++) {
+      assert.equal(await parcels.countDocuments(inRange), count);
+      const [{ total }] = await parcels.aggregate([{ $match: inRange }, group]).toArray();
+      assert.equal(total, (count * (count - 1)) / 2);
+    }
+    const filter = { ...inRange, slot: 0 };
+    assert.equal((await parcels.updateMany(filter, { $inc: { visits: 1 } })).matchedCount, 1000);
+    assert.equal(await parcels.countDocuments({ visits: 1 }), 1000);
+    assert.equal((await parcels.deleteMany(filter)).deletedCount, 1000);
+  } finally {
+    isRunning = false;
+    await background;
+  }
 });
 
 test('a scan returns each document once across a change of primary', async () => {
@@ -93,9 +190,7 @@ test('a scan finds the updates that follow a migration', async () => {
   const parcels = await createParcels('migration');
   const cursor = parcels.find(inRange, { batchSize: 10 });
   await cursor.hasNext();
-  const [range] = await listRanges(client, 'scans.migration');
-  const recipient = (await listShardNames(client)).find((name) => name !== range.shard);
-  await moveRange(client, 'scans.migration', range, recipient);
+  await moveFirstRange(parcels);
   assert.deepEqual(listIds(await readWhileMoving(parcels, cursor)), allIds);
 });
 

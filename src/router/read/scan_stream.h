@@ -8,6 +8,7 @@
 #include "base/hybrid_clock.h"
 #include "messages/shard.pb.h"
 #include "router/dispatch/shard_partitioner.h"
+#include "router/read/snapshot_lease.h"
 
 namespace waybill::router {
 
@@ -39,14 +40,18 @@ class ScanBuffer {
   std::size_t bytes_ = 0;
 };
 
-// The progress of a scan through the keys of one shard. If they move, the stream ends and new
-// streams continue from its position.
+// The progress of a scan through the keys of one shard. If they move and no snapshot serves them,
+// the stream ends and new streams continue from its position.
 struct ScanStream {
   ShardPart part;
   // Absent before the first batch.
   std::optional<messages::ScanPosition> position;
   // A later batch must not come from a follower that is behind this time.
   HybridTime operation_time{};
+  // Of the shard that sent `position`.
+  ShardVersion position_version{};
+  // Null unless a member keeps the state of `position`.
+  std::unique_ptr<SnapshotLease> lease;
   // The shard has no more to send.
   bool is_complete = false;
   // The shard's order is not the requested one, so the buffer is sorted once it is complete.

@@ -6,6 +6,7 @@
 #include "query/projection.h"
 #include "query/sort.h"
 #include "router/evaluation.h"
+#include "router/read/entry_changes.h"
 #include "router/read/local_scan.h"
 
 namespace waybill::router {
@@ -17,6 +18,7 @@ ShardScan::ShardScan(Runtime& runtime, std::string collection_name, ReadSettings
       read_(read),
       scan_(std::move(scan)),
       filter_(std::exchange(*scan_.mutable_filter(), {})) {
+  scan_.set_tracks_position(true);
   // Random, so that no stored document has this field.
   if (!scan_.projection().empty())
     scan_.set_projection_error_field(fmt::format("${:016x}", runtime.generate_random()));
@@ -35,6 +37,7 @@ Status ShardScan::check_document(std::string_view document) const {
 
 ShardScan::~ShardScan() {
   if (get_buffered_bytes() <= max_inline_bytes) return;
+  for (ScanStream& stream : streams_) stream.lease.reset();
   destroy_in_background(runtime_, std::pair(std::move(streams_), std::move(windows_)));
 }
 
@@ -107,7 +110,16 @@ Task<Status> ShardScan::advance_streams(Context& context, Dispatcher& dispatcher
   }
   context.profile.selects_all_keys |= windows_.has_all_keys();
   if (needs_window()) open_window(context.services.partitioner);
-  repartition_streams(context.services.partitioner);
+  Result<bool> has_read_logs = co_await repartition_streams(context);
+  if (!has_read_logs.ok()) {
+    dispatcher.record_failure(std::move(has_read_logs).error());
+    co_return {};
+  }
+  if (*has_read_logs) {
+    // That can take long, so the round is a new attempt.
+    dispatcher.record_progress();
+    co_return {};
+  }
   co_return co_await run_round(context, dispatcher, requested_count);
 }
 
@@ -155,18 +167,35 @@ void ShardScan::open_window(ShardPartitioner& partitioner) {
   }
 }
 
-void ShardScan::repartition_streams(ShardPartitioner& partitioner) {
+bool ShardScan::reads_snapshot(const ScanStream& stream) const {
+  return stream.lease && stream.lease->should_read_snapshot(runtime_.get_monotonic_time(),
+                                                            !stream.part.is_current(*view_.table));
+}
+
+Task<Result<bool>> ShardScan::repartition_streams(Context& context) {
+  bool has_read_logs = false;
   // Appending invalidates references, and the new streams are current.
   for (std::size_t index = streams_.size(); index-- > 0;) {
-    if (streams_[index].is_complete || streams_[index].part.is_current(*view_.table)) continue;
-    streams_[index].is_complete = true;
-    const IntervalSet intervals = streams_[index].part.get_exact_intervals();
-    for (ShardPart& part : partitioner.partition_intervals(*view_.table, intervals)) {
-      ScanStream successor{std::move(part), streams_[index].position,
-                           streams_[index].operation_time};
+    ScanStream& stream = streams_[index];
+    if (stream.is_complete || stream.part.is_current(*view_.table) || reads_snapshot(stream))
+      continue;
+    const IntervalSet intervals = stream.part.get_exact_intervals();
+    if (stream.position && stream.position->log_time() != 0) {
+      CO_RETURN_IF_ERROR(co_await fetch_entry_changes(
+          context, *view_.table, stream.position_version, intervals, *stream.position));
+      has_read_logs = true;
+    }
+    stream.is_complete = true;
+    stream.lease.reset();
+    const std::optional<messages::ScanPosition> position = std::exchange(stream.position, {});
+    for (ShardPart& part :
+         context.services.partitioner.partition_intervals(*view_.table, intervals)) {
+      ScanStream successor{std::move(part), position, streams_[index].operation_time,
+                           streams_[index].position_version};
       streams_.push_back(std::move(successor));
     }
   }
+  co_return has_read_logs;
 }
 
 // A round ends with its slowest call, so a scan without an order leaves failing shards for last.
@@ -196,7 +225,7 @@ Task<Status> ShardScan::run_round(Context& context, Dispatcher& dispatcher,
   calls.reserve(streams.size());
   for (ScanStream* stream : streams) {
     calls.push_back(reads_by_key_ ? get_batch(dispatcher, *stream)
-                                  : scan_batch(dispatcher, *stream, limits));
+                                  : scan_batch(context, dispatcher, *stream, limits));
   }
   std::vector<Status> results = co_await await_calls(context.services.runtime, std::move(calls));
   const bool has_progress = results.empty() || std::ranges::any_of(results, &Status::ok);
@@ -221,7 +250,8 @@ ReadSettings ShardScan::get_read_settings(const ScanStream& stream) const {
   return settings;
 }
 
-Task<Status> ShardScan::scan_batch(Dispatcher& dispatcher, ScanStream& stream, BatchLimits limits) {
+messages::ScanRequest ShardScan::make_request(const Dispatcher& dispatcher,
+                                              const ScanStream& stream, BatchLimits limits) const {
   messages::ScanRequest request = scan_;
   dispatcher.fill_header(*view_.table, stream.part.shard, *request.mutable_header());
   if (!can_omit_filter_) request.set_filter(get_window_filter());
@@ -234,10 +264,28 @@ Task<Status> ShardScan::scan_batch(Dispatcher& dispatcher, ScanStream& stream, B
   if (stream.position) *request.mutable_position() = *stream.position;
   request.set_max_documents(limits.max_documents);
   request.set_max_bytes(limits.max_bytes);
-  const ReadSettings settings = get_read_settings(stream);
-  CO_ASSIGN_OR_RETURN(messages::ScanReply reply,
-                      co_await dispatcher.call_for_read(messages::shard_methods::scan_documents,
-                                                        stream.part.shard, request, settings));
+  return request;
+}
+
+// A success without a batch means that the stream's lease has selected another way to read it.
+Task<Status> ShardScan::scan_batch(Context& context, Dispatcher& dispatcher, ScanStream& stream,
+                                   BatchLimits limits) {
+  messages::ScanRequest request = make_request(dispatcher, stream, limits);
+  messages::ScanReply reply;
+  if (reads_snapshot(stream)) {
+    Result<messages::ScanReply> result = co_await stream.lease->read_batch(context, request);
+    if (!result.ok() && is_internal_code(result.error().code)) co_return {};
+    CO_ASSIGN_OR_RETURN(reply, std::move(result));
+  } else {
+    const ReadSettings settings = get_read_settings(stream);
+    Result<messages::ScanReply> result = co_await dispatcher.call_for_read(
+        messages::shard_methods::scan_documents, stream.part.shard, request, settings);
+    if (!result.ok() && stream.lease && stream.lease->recover_from_log_failure(result.error()))
+      co_return {};
+    CO_ASSIGN_OR_RETURN(reply, std::move(result));
+    stream.lease = SnapshotLease::create(context, stream.part.shard, reply);
+    stream.position_version = stream.part.shard_version;
+  }
   const bool is_packed = request.packs_documents() && reply.is_sorted();
   if (is_ordered_ && !is_packed && reply.sort_keys_size() != reply.documents_size()) {
     co_return make_error(ErrorCode::protocol_error, "a shard sent {} sort keys for {} documents",
@@ -251,6 +299,7 @@ Task<> ShardScan::accept_batch(ScanStream& stream, messages::ScanReply& reply) {
   stream.operation_time = std::max(stream.operation_time, HybridTime{reply.operation_time()});
   stream.needs_sort |= is_ordered_ && !reply.is_sorted();
   stream.is_complete = !reply.has_next_position();
+  if (stream.is_complete) stream.lease.reset();
   stream.position = std::move(*reply.mutable_next_position());
   for (int index = 0; index < reply.documents_size(); ++index) {
     stream.buffer.append_entry({index < reply.sort_keys_size()

@@ -54,10 +54,15 @@ class ShardScan final : public DocumentSource {
                                std::size_t requested_count);
   Task<Status> plan_windows(Context& context);
   void open_window(ShardPartitioner& partitioner);
-  void repartition_streams(ShardPartitioner& partitioner);
+  bool reads_snapshot(const ScanStream& stream) const;
+  // Replaces the streams whose keys have moved. Returns true if it has read shards' logs for that.
+  Task<Result<bool>> repartition_streams(Context& context);
   std::vector<ScanStream*> select_streams(const Dispatcher& dispatcher);
   Task<Status> run_round(Context& context, Dispatcher& dispatcher, std::size_t requested_count);
-  Task<Status> scan_batch(Dispatcher& dispatcher, ScanStream& stream, BatchLimits limits);
+  messages::ScanRequest make_request(const Dispatcher& dispatcher, const ScanStream& stream,
+                                     BatchLimits limits) const;
+  Task<Status> scan_batch(Context& context, Dispatcher& dispatcher, ScanStream& stream,
+                          BatchLimits limits);
   Task<Status> get_batch(Dispatcher& dispatcher, ScanStream& stream);
   Task<> accept_batch(ScanStream& stream, messages::ScanReply& reply);
   void return_documents(std::string documents, std::vector<std::string>& output);

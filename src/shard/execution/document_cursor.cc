@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "messages/scan_changes.h"
 #include "query/key_selection.h"
 #include "query/work_budget.h"
 #include "shard/execution/sole_document.h"
@@ -269,7 +270,14 @@ Status DocumentCursor::visit_unvisited_documents(Batch& batch) {
     // After a migration, the position is that of a larger part of the collection.
     if (!document::interval_set_contains(intervals_, *key)) continue;
     ASSIGN_OR_RETURN(const storage::Value document, fetch_document(batch, *key));
-    if (document) RETURN_IF_ERROR(visit_document(batch, *key, *document));
+    if (!document) continue;
+    if (requires_order_) {
+      ASSIGN_OR_RETURN(const bool is_match, matcher_.matches(DocumentView(*document)));
+      if (!is_match) continue;
+      return messages::make_lost_changes_error(
+          "an update has moved an unread document into the part of the sort order that was read");
+    }
+    RETURN_IF_ERROR(visit_document(batch, *key, *document));
     if (!batch.count_entry(false) || batch.is_ended) break;
   }
   return {};

@@ -37,6 +37,7 @@ class DocumentCursor {
   // See messages::ScanPosition.key.
   const std::string& get_position() const;
   void set_position(std::string position);
+  const std::vector<KeyInterval>& get_intervals() const { return intervals_; }
   bool is_complete() const { return is_complete_; }
   // Later batches omit the document keys outside `owned`.
   void restrict_intervals(const IntervalSet& owned) { intervals_ = owned.intersect(intervals_); }
@@ -48,8 +49,12 @@ class DocumentCursor {
   Result<std::vector<std::string>> list_entries(std::string_view key,
                                                 std::string_view document) const;
   MovedDocuments& get_moved_documents() { return moved_documents_; }
-  // The next batch first visits the documents that moved behind the position, out of order.
-  void include_unvisited_documents() { includes_unvisited_ = avoids_loop_thread_ = true; }
+  // The next batch first visits the documents that moved behind the position, out of order. With
+  // `requires_order`, it fails if one of them matches.
+  void include_unvisited_documents(bool requires_order) {
+    includes_unvisited_ = avoids_loop_thread_ = true;
+    requires_order_ = requires_order;
+  }
 
   // Lets the cursor pass zero bytes for a document if the index proves that it matches.
   void omit_documents() { needs_documents_ = false; }
@@ -152,6 +157,7 @@ class DocumentCursor {
   ScanPlan plan_;
   MovedDocuments moved_documents_;
   bool includes_unvisited_ = false;
+  bool requires_order_ = false;
   // Multiplies the limits of a batch. Each request plans again, which must not dominate its time.
   std::size_t batch_scale_ = 1;
   bool needs_documents_ = true;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "messages/scan_changes.h"
 #include "shard/execution/document_cursor.h"
 #include "shard/state/change_record.h"
 
@@ -9,18 +10,11 @@ namespace waybill::shard {
 namespace {
 
 // Of the document keys in a position, which each request and each reply of the scan holds.
-constexpr std::size_t max_position_bytes = mebibyte;
-constexpr std::size_t max_change_bytes = 32 * mebibyte;
-constexpr std::size_t change_overhead_bytes = 128;
-constexpr std::uint32_t log_read_bytes = 256 * kibibyte;
+constexpr std::size_t max_position_bytes = 4 * mebibyte;
 
 messages::ChangesRequest make_changes_request(const replication::Replica& replica,
-                                              const DocumentCursor& cursor,
                                               const messages::ScanPosition& position) {
-  messages::ChangesRequest request;
-  request.set_scope(cursor.get_schema()->make_index_prefix(cursor.get_plan().index->get_id()));
-  request.set_after_time(position.log_time());
-  request.set_max_bytes(log_read_bytes);
+  messages::ChangesRequest request = messages::make_entry_changes_request(position);
   request.set_allows_follower(true);
   if (position.replica_set_id() == replica.get_replica_set().id()) {
     messages::ChangeCursor{position.log_index() + 1, position.log_time()}.fill_request(request);
@@ -34,19 +28,13 @@ MovedDocuments::MovedDocuments(const messages::ScanPosition& position)
     : visited_keys_(position.visited_keys().begin(), position.visited_keys().end()),
       unvisited_keys_(position.unvisited_keys().begin(), position.unvisited_keys().end()) {}
 
-void MovedDocuments::fill_position(messages::ScanPosition& position) const {
-  std::size_t byte_count = 0;
-  for (const std::string& key : unvisited_keys_) {
-    byte_count += key.size();
-    if (byte_count > max_position_bytes) break;
-    position.add_unvisited_keys(key);
-  }
-  byte_count = 0;
-  for (const std::string& key : visited_keys_) {
-    byte_count += key.size();
-    if (byte_count > max_position_bytes) break;
-    position.add_visited_keys(key);
-  }
+Status MovedDocuments::fill_position(messages::ScanPosition& position) const {
+  position.mutable_unvisited_keys()->Assign(unvisited_keys_.begin(), unvisited_keys_.end());
+  position.mutable_visited_keys()->Assign(visited_keys_.begin(), visited_keys_.end());
+  if (position.ByteSizeLong() - position.key().size() <= max_position_bytes) return {};
+  return messages::make_lost_changes_error(
+      fmt::format("the keys of the documents that have crossed its position exceed {} bytes",
+                  max_position_bytes));
 }
 
 std::optional<std::string> MovedDocuments::take_unvisited_key() {
@@ -83,33 +71,43 @@ Status MovedDocuments::apply_changes(const DocumentCursor& cursor,
   return {};
 }
 
-Task<IndexChanges> read_index_changes(Runtime& runtime, replication::Replica& replica,
-                                      const DocumentCursor& cursor,
-                                      const messages::ScanPosition& position, HybridTime end_time,
-                                      MonotonicTime deadline) {
-  messages::ChangesRequest request = make_changes_request(replica, cursor, position);
+Task<Result<IndexChanges>> read_index_changes(Runtime& runtime, replication::Replica& replica,
+                                              const DocumentCursor& cursor,
+                                              const messages::ScanPosition& position,
+                                              HybridTime end_time,
+                                              std::function<void()> record_progress) {
   IndexChanges changes;
   std::size_t byte_count = 0;
-  while (byte_count <= max_change_bytes && runtime.get_monotonic_time() < deadline) {
+  const auto add_change = [&](const std::string& key, const std::string& entry, bool is_removal) {
+    if (!cursor.covers_entry(key, entry) || !changes[key].try_emplace(entry, is_removal).second)
+      return Status();
+    return messages::count_entry_change(entry, byte_count);
+  };
+  // These precede every change of this log that they do not include.
+  for (const messages::EntryChange& change : position.entry_changes()) {
+    CO_RETURN_IF_ERROR(add_change(change.document_key(), change.entry(), change.is_removal()));
+    co_await yield_if_needed(runtime);
+  }
+  messages::ChangesRequest request = make_changes_request(replica, position);
+  while (true) {
     const Result<messages::ChangesReply> reply =
         co_await messages::read_changes({runtime, replica, request}, decode_entry_changes);
-    if (!reply.ok()) break;
+    // With allows_follower, follower_lagging means that the log has been trimmed.
+    if (!reply.ok() && (reply.error().code == ErrorCode::follower_lagging ||
+                        reply.error().code == ErrorCode::change_stream_history_lost)) {
+      co_return messages::make_lost_changes_error(reply.error().message);
+    }
+    if (!reply.ok()) co_return reply.error();
     for (const messages::Change& change : reply->changes()) {
       if (HybridTime{change.time()} > end_time) break;
-      if (!cursor.covers_entry(change.document_key(), change.document())) continue;
-      changes[change.document_key()].try_emplace(change.document(),
-                                                 change.kind() == messages::Change::DELETE);
-      byte_count += 2 * change.document().size() + change_overhead_bytes;
+      CO_RETURN_IF_ERROR(add_change(change.document_key(), change.document(),
+                                    change.kind() == messages::Change::DELETE));
       co_await yield_if_needed(runtime);
     }
     if (!reply->is_truncated() || HybridTime{reply->complete_time()} >= end_time) co_return changes;
     messages::ChangeCursor{reply->next_index(), reply->last_entry_time()}.fill_request(request);
+    record_progress();
   }
-  WAYBILL_LOG(runtime, warning, "index_scan_lost_changes",
-              "a scan of {} continues without the updates since its last batch, and can miss or "
-              "repeat documents whose indexed fields changed",
-              cursor.get_schema()->name);
-  co_return IndexChanges();
 }
 
 }  // namespace waybill::shard

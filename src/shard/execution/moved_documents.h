@@ -1,13 +1,15 @@
 #pragma once
 
 // Between two batches of an index scan, an update can move a document's entries across the scan's
-// position. Each batch finds those updates in the log, so that it visits the document exactly once.
-// The state travels in messages::ScanPosition, so any member can continue the scan. See
+// position. A batch that does not read its predecessor's snapshot (scan_snapshots.h) finds those
+// updates in the log, so that it visits the document exactly once. The state travels in
+// messages::ScanPosition, so any member can continue the scan. See
 // journal/index_scan_moved_documents.md.
 
 #include <absl/container/btree_map.h>
 #include <absl/container/btree_set.h>
 
+#include <functional>
 #include <string>
 
 #include "messages/shard.pb.h"
@@ -26,8 +28,8 @@ class MovedDocuments {
   MovedDocuments() = default;
   explicit MovedDocuments(const messages::ScanPosition& position);
 
-  // Omits the keys that exceed a bound on the size of a position.
-  void fill_position(messages::ScanPosition& position) const;
+  // Fails if the keys exceed a bound on the size of a position.
+  Status fill_position(messages::ScanPosition& position) const;
 
   // Call it at a document's first entry. Returns true, once, if the scan must skip that document.
   bool take_visited_key(std::string_view key) {
@@ -52,10 +54,12 @@ class MovedDocuments {
 using IndexChanges = absl::btree_map<std::string, MovedDocuments::EntryChanges>;
 
 // Returns the changes of the entries that `cursor` covers, after `position` and through `end_time`.
-// Returns none if the log lacks a part of them, or if they exceed a memory bound or `deadline`.
-Task<IndexChanges> read_index_changes(Runtime& runtime, replication::Replica& replica,
-                                      const DocumentCursor& cursor,
-                                      const messages::ScanPosition& position, HybridTime end_time,
-                                      MonotonicTime deadline);
+// Fails with query_plan_killed if the log lacks a part of them, or if they exceed a memory bound.
+// Calls `record_progress` after each read of the log.
+Task<Result<IndexChanges>> read_index_changes(Runtime& runtime, replication::Replica& replica,
+                                              const DocumentCursor& cursor,
+                                              const messages::ScanPosition& position,
+                                              HybridTime end_time,
+                                              std::function<void()> record_progress);
 
 }  // namespace waybill::shard

@@ -6,6 +6,7 @@
 #include "messages/shard.pb.h"
 #include "rpc/server.h"
 #include "rpc/shared_reply.h"
+#include "shard/execution/scan_snapshots.h"
 #include "shard/state/contexts.h"
 #include "storage/load_budget.h"
 
@@ -19,12 +20,14 @@ inline constexpr std::uint64_t result_permit_bytes = work_sizes::batch_bytes;
 // Reads see only the applied state, so they have no access to the pending writes.
 struct ReadContext : StoreContext {
   replication::Replica& replica;
+  const Catalog& catalog;
   OwnershipCheck& ownership_check;
   Statistics& statistics;
   rpc::Server& server;
   // Bounds the results that background evaluations build, until they are sent. An evaluation holds
   // a permit of result_permit_bytes, and track_result counts what it built.
   storage::LoadBudget result_budget{runtime, 16 * result_permit_bytes};
+  ScanSnapshots scan_snapshots{runtime, store};
 
   storage::Value track_result(storage::Value result) {
     if (result->size() <= options.slice_bytes) return result;
@@ -37,6 +40,9 @@ Task<Result<rpc::SharedReply<messages::GetReply>>> get_documents(
 
 Task<Result<rpc::SharedReply<messages::ScanReply>>> scan_documents(ReadContext& context,
                                                                    messages::ScanRequest& request);
+
+Task<Status> release_snapshot(ReadContext& context,
+                              const messages::ReleaseSnapshotRequest& request);
 
 Task<Result<messages::ProgressReply>> check_progress(Runtime& runtime,
                                                      replication::Replica& replica,

@@ -49,7 +49,19 @@ struct Scan {
 
   bool is_planned_for(const Collection& collection) const {
     return cursor && cursor->get_schema() == collection.schema &&
-           shard_version == collection.record.shard_version();
+           (snapshot_intervals || shard_version == collection.record.shard_version());
+  }
+
+  bool is_sorted_by_plan() const {
+    return !DocumentView(request.sort()).empty() && cursor->get_plan().is_sorted;
+  }
+
+  // True if the router can ask for another batch of an index that must be of the same state.
+  bool needs_snapshot() const {
+    const bool has_reached_limit =
+        request.limit() > 0 && match_count >= request.limit() && cursor->get_plan().is_sorted;
+    return request.tracks_position() && request.snapshot_id() == 0 &&
+           cursor->get_plan().index != nullptr && !cursor->is_complete() && !has_reached_limit;
   }
 
   // Sets `cursor` and `output`.
@@ -61,10 +73,13 @@ struct Scan {
     if (request.has_position()) plan_request.required_index_id = request.position().index_id();
     const DocumentView filter = request.is_filter_implied() ? DocumentView() : plan_request.filter;
     ASSIGN_OR_RETURN(query::Matcher matcher, query::Matcher::compile(filter, query_context));
-    ASSIGN_OR_RETURN(
-        cursor, DocumentCursor::open(collection, get_covered_intervals(collection, get_access()),
-                                     std::move(matcher), plan_request));
+    std::vector<KeyInterval> keys =
+        snapshot_intervals ? *snapshot_intervals : get_covered_intervals(collection, get_access());
+    ASSIGN_OR_RETURN(cursor, DocumentCursor::open(collection, std::move(keys), std::move(matcher),
+                                                  plan_request));
     shard_version = collection.record.shard_version();
+    key_version = collection.record.metadata().key_version();
+    match_count = 0;
     if (request.has_position()) {
       cursor->set_position(request.position().key());
       cursor->get_moved_documents() = MovedDocuments(request.position());
@@ -86,6 +101,7 @@ struct Scan {
 
   Result<bool> add_match(std::string_view key, std::string_view document) {
     if (first_key.empty()) first_key = key;
+    ++match_count;
     const absl::Cleanup end_evaluation = begin_evaluation();
     return output->add_match(document);
   }
@@ -98,11 +114,12 @@ struct Scan {
       messages::ScanPosition& position = *reply.message.mutable_next_position();
       position.set_index_id(scan_plan.index != nullptr ? scan_plan.index->get_id() : 0);
       position.set_key(cursor->get_position());
-      if (scan_plan.index != nullptr) {
+      if (scan_plan.index != nullptr && request.tracks_position()) {
+        position.set_index_prefix(cursor->get_schema()->make_index_prefix(position.index_id()));
         position.set_replica_set_id(replica_set_id);
         position.set_log_index(log_position.index);
         position.set_log_time(to_underlying(log_position.time));
-        cursor->get_moved_documents().fill_position(position);
+        RETURN_IF_ERROR(cursor->get_moved_documents().fill_position(position));
       }
     }
     cursor->add_profile(reply.message);
@@ -119,6 +136,10 @@ struct Scan {
   // A thread is running the stages. That work is bounded, and waits for no disk and no queue.
   std::atomic<bool> is_evaluating = false;
   std::uint64_t shard_version = 0;
+  std::uint64_t key_version = 0;
+  // Set if the request names a snapshot.
+  std::optional<std::vector<KeyInterval>> snapshot_intervals;
+  std::uint64_t match_count = 0;
   std::optional<DocumentCursor> cursor;
   std::optional<ScanOutput> output;
   std::string first_key;
@@ -141,13 +162,32 @@ Task<> extend_deadline_during_evaluation(ReadContext& context, std::shared_ptr<c
   }
 }
 
+// Takes the place of the ownership check for a request that names a snapshot. The state was
+// committed, and was current during the client's command, so the member's role does not matter.
+Result<const Collection*> admit_snapshot_read(ReadContext& context, Scan& scan) {
+  const ScanSnapshots::Entry* entry = context.scan_snapshots.find_entry(scan.request.snapshot_id());
+  const Collection* collection =
+      context.catalog.find_collection(IncarnationId{scan.request.header().incarnation()});
+  if (entry == nullptr || collection == nullptr ||
+      entry->key_version != collection->record.metadata().key_version()) {
+    return make_error(ErrorCode::unavailable, "the member no longer has snapshot_id={}",
+                      scan.request.snapshot_id());
+  }
+  if (!scan.snapshot_intervals) scan.snapshot_intervals = entry->intervals;
+  return collection;
+}
+
 // Completes when the scan is planned for the state that has just passed the ownership check.
 Task<Status> admit_scan(ReadContext& context, const std::shared_ptr<Scan>& scan,
                         const KeyAccess& access, MonotonicTime deadline) {
   while (true) {
-    CO_ASSIGN_OR_RETURN(
-        const Collection* collection,
-        co_await context.ownership_check.admit_request(scan->request.header(), access, deadline));
+    const Collection* collection = nullptr;
+    if (scan->request.snapshot_id() != 0) {
+      CO_ASSIGN_OR_RETURN(collection, admit_snapshot_read(context, *scan));
+    } else {
+      CO_ASSIGN_OR_RETURN(collection, co_await context.ownership_check.admit_request(
+                                          scan->request.header(), access, deadline));
+    }
     if (scan->is_planned_for(*collection)) co_return Status();
     if (!scan->is_slow) {
       const query::WorkBudget budget(Scheduler::get_quantum());
@@ -164,55 +204,101 @@ Task<Status> admit_scan(ReadContext& context, const std::shared_ptr<Scan>& scan,
 
 // Brings the cursor's moved documents from the state of the last batch to `snapshot`.
 Task<Status> find_moved_documents(ReadContext& context, const std::shared_ptr<Scan>& scan,
-                                  storage::Snapshot snapshot, MonotonicTime request_deadline) {
+                                  storage::Snapshot snapshot) {
   Runtime& runtime = context.runtime;
-  // The batch itself must complete, or the scan would never end.
-  const MonotonicTime deadline =
-      runtime.get_deadline_after((request_deadline - runtime.get_monotonic_time()) / 2);
-  IndexChanges changes =
+  const MonotonicTime deadline = get_request_deadline(runtime);
+  const bool may_extend = scan->request.header().allows_extension() && deadline != no_deadline;
+  const Duration timeout = may_extend ? deadline - runtime.get_monotonic_time() : Duration();
+  // A retry would read the same log again.
+  const auto record_progress = [&] {
+    if (may_extend && get_request_deadline(runtime) < runtime.get_deadline_after(timeout / 2))
+      context.server.extend_request_deadline(timeout);
+  };
+  CO_ASSIGN_OR_RETURN(
+      IndexChanges changes,
       co_await read_index_changes(runtime, context.replica, *scan->cursor, scan->request.position(),
-                                  snapshot.get_position().time, deadline);
-  if (changes.empty()) co_return Status();
-  Status status = co_await run_in_background(
-      runtime, ThreadPool::scan,
-      [&runtime, scan, snapshot, deadline, changes = std::move(changes)]() mutable -> Status {
-        DocumentCursor& cursor = *scan->cursor;
-        for (const auto& [key, entries] : std::exchange(changes, {})) {
-          if (runtime.get_monotonic_time() >= deadline) break;
-          RETURN_IF_ERROR(
-              cursor.get_moved_documents().apply_changes(cursor, snapshot, key, entries));
-        }
-        return {};
-      });
-  if (!status.ok()) context.store.report_read_error(snapshot, status.error());
-  co_return status;
+                                  snapshot.get_position().time, record_progress));
+  const auto remaining = std::make_shared<IndexChanges>(std::move(changes));
+  while (!remaining->empty()) {
+    Status status = co_await run_in_background(
+        runtime, ThreadPool::scan,
+        [scan, snapshot, remaining, max_count = context.options.slice_documents]() -> Status {
+          DocumentCursor& cursor = *scan->cursor;
+          for (std::size_t count = 0; count < max_count && !remaining->empty(); ++count) {
+            const auto node = remaining->extract(remaining->begin());
+            RETURN_IF_ERROR(cursor.get_moved_documents().apply_changes(cursor, snapshot, node.key(),
+                                                                       node.mapped()));
+          }
+          return {};
+        });
+    if (!status.ok()) {
+      context.store.report_read_error(snapshot, status.error());
+      co_return status;
+    }
+    record_progress();
+  }
+  co_return Status();
 }
 
-// Reads the state that is applied when the task starts.
+// Returns the state for the next batch, if the scan follows an index. Requires admit_scan.
+std::optional<storage::Snapshot> select_snapshot(ReadContext& context, Scan& scan) {
+  if (scan.request.snapshot_id() != 0) {
+    const storage::Snapshot& snapshot =
+        context.scan_snapshots.find_entry(scan.request.snapshot_id())->snapshot;
+    // A read on the loop could wait for a collapse of tombstones, which this state never sees.
+    if (!snapshot.has_same_base(context.store.get_snapshot())) scan.cursor->avoid_loop_thread();
+    return snapshot;
+  }
+  if (scan.cursor->get_plan().index == nullptr || !scan.request.tracks_position())
+    return std::nullopt;
+  return context.store.get_snapshot();
+}
+
+// Reads `snapshot`, or else the state that is applied when the task starts.
 Task<Status> read_batch(ReadContext& context, const std::shared_ptr<Scan>& scan,
-                        MonotonicTime deadline) {
-  scan->replica_set_id = context.replica.get_replica_set().id();
-  scan->log_position = context.store.get_applied_position();
-  const HybridTime last_batch_time{scan->request.position().log_time()};
-  std::optional<storage::Snapshot> snapshot;
+                        std::optional<storage::Snapshot> snapshot) {
   DocumentCursor& cursor = *scan->cursor;
-  if (last_batch_time != HybridTime{} && last_batch_time < scan->log_position.time &&
-      cursor.get_plan().index != nullptr) {
-    snapshot = context.store.get_snapshot();
-    CO_RETURN_IF_ERROR(co_await find_moved_documents(context, scan, *snapshot, deadline));
+  if (snapshot) {
+    scan->replica_set_id = context.replica.get_replica_set().id();
+    scan->log_position = snapshot->get_position();
+    const messages::ScanPosition& position = scan->request.position();
+    const HybridTime last_batch_time{position.log_time()};
+    if (last_batch_time != HybridTime{} &&
+        (last_batch_time < scan->log_position.time || !position.entry_changes().empty())) {
+      CO_RETURN_IF_ERROR(co_await find_moved_documents(context, scan, *snapshot));
+    }
   }
-  // If the index gives the sort order, a late visit would violate it.
-  if (cursor.get_moved_documents().has_unvisited_keys() &&
-      (DocumentView(scan->request.sort()).empty() || !cursor.get_plan().is_sorted)) {
-    cursor.include_unvisited_documents();
-  }
+  if (cursor.get_moved_documents().has_unvisited_keys())
+    cursor.include_unvisited_documents(scan->is_sorted_by_plan());
   const auto visit = [state = scan.get()](std::string_view key, std::string_view document) {
     return state->add_match(key, document);
   };
   co_return co_await cursor.read_batch(context, visit, scan, std::move(snapshot));
 }
 
+void keep_snapshot(ReadContext& context, const Scan& scan, storage::Snapshot snapshot,
+                   messages::ScanReply& reply) {
+  reply.set_snapshot_id(context.scan_snapshots.add_entry(
+      {std::move(snapshot), scan.cursor->get_intervals(), scan.key_version}));
+  reply.set_snapshot_member(context.server.get_identity().member_name);
+}
+
+void track_results(ReadContext& context, bool has_result_permit, ScanOutput::Reply& reply) {
+  for (rpc::SharedField& field : reply.fields) {
+    for (storage::Value& part : field.parts) {
+      if (has_result_permit) part = context.track_result(std::move(part));
+      if (context.store.has_large_values()) part = context.store.track_value(std::move(part));
+    }
+  }
+}
+
 }  // namespace
+
+Task<Status> release_snapshot(ReadContext& context,
+                              const messages::ReleaseSnapshotRequest& request) {
+  context.scan_snapshots.release_entry(request.snapshot_id());
+  co_return Status();
+}
 
 Task<Result<ScanOutput::Reply>> scan_documents(ReadContext& context,
                                                messages::ScanRequest& request) {
@@ -226,11 +312,14 @@ Task<Result<ScanOutput::Reply>> scan_documents(ReadContext& context,
   scan->is_slow = scan->get_expression_bytes() >= context.options.large_document_bytes;
   const MonotonicTime deadline = context.ownership_check.get_deadline(scan->request.header());
   ReadAuthority authority(context.replica, scan->request.options(), deadline);
-  CO_RETURN_IF_ERROR(co_await authority.acquire(scan->request.header().router_time_ms()));
+  const bool reads_current_state = scan->request.snapshot_id() == 0;
+  if (reads_current_state)
+    CO_RETURN_IF_ERROR(co_await authority.acquire(scan->request.header().router_time_ms()));
 
   KeyAccess access = scan->get_access();
   access.is_follower = authority.is_follower();
   HybridTime operation_time{};
+  std::optional<storage::Snapshot> snapshot;
   storage::LoadBudget::Permit result_permit;
   TaskGroup extension_task(runtime);
   while (true) {
@@ -241,17 +330,21 @@ Task<Result<ScanOutput::Reply>> scan_documents(ReadContext& context,
       continue;
     }
     // The batch's snapshot is the state that admit_scan checked: nothing has suspended since.
-    operation_time = context.replica.get_applied_time();
-    Status status = co_await read_batch(context, scan, deadline);
+    snapshot = select_snapshot(context, *scan);
+    operation_time =
+        reads_current_state ? context.replica.get_applied_time() : snapshot->get_position().time;
+    Status status = co_await read_batch(context, scan, snapshot);
     if (status.ok()) break;
     if (!scan->cursor->was_visit_interrupted()) co_return std::move(status).error();
     scan->is_slow = true;
     scan->cursor.reset();
   }
+  if (!scan->needs_snapshot()) snapshot.reset();
   authority.set_deadline(context.ownership_check.get_deadline(scan->request.header()));
   // A cursor's batches follow one another, so a wait for the writers' batch limits its throughput.
-  CO_RETURN_IF_ERROR(co_await authority.confirm(replication::Urgency::immediate));
-  if (!scan->first_key.empty()) {
+  if (reads_current_state)
+    CO_RETURN_IF_ERROR(co_await authority.confirm(replication::Urgency::immediate));
+  if (reads_current_state && !scan->first_key.empty()) {
     context.statistics.record_operation(scan->cursor->get_schema()->incarnation, scan->first_key);
   }
 
@@ -262,12 +355,8 @@ Task<Result<ScanOutput::Reply>> scan_documents(ReadContext& context,
           : co_await run_in_background(runtime, ThreadPool::compute, take_reply);
   if (!reply.ok()) co_return reply;
   reply->message.set_operation_time(to_underlying(operation_time));
-  for (rpc::SharedField& field : reply->fields) {
-    for (storage::Value& part : field.parts) {
-      if (result_permit) part = context.track_result(std::move(part));
-      if (context.store.has_large_values()) part = context.store.track_value(std::move(part));
-    }
-  }
+  if (snapshot) keep_snapshot(context, *scan, *std::move(snapshot), reply->message);
+  track_results(context, static_cast<bool>(result_permit), *reply);
   co_return reply;
 }
 

@@ -45,9 +45,7 @@ def case():
                 parcels.update_many({"_id": {"$in": updated_keys[offset:][:10_000]}}, update)
         returned_keys += [document["_id"] for document in cursor]
         if sorted(returned_keys) != keys:
-            with open(cluster.wait_for_members("shard0")[0]["log_file"]) as log:
-                is_logged = "index_scan_lost_changes" in log.read()
-            return f"got {len(returned_keys)} of {DOCUMENT_COUNT} documents; is_logged={is_logged}"
+            return f"got {len(returned_keys)} of {DOCUMENT_COUNT} documents"
 
 
 run_case(case)
