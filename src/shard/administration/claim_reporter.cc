@@ -14,8 +14,10 @@ namespace config_methods = messages::config_methods;
 
 constexpr std::uint16_t first_protocol_version = 3;
 
-bool owns_ranges(const Catalog& catalog) {
-  return std::ranges::any_of(catalog.get_collections(),
+bool has_claim(const Catalog& catalog) {
+  const std::uint64_t config_set_id = catalog.get_config_set_id();
+  return config_set_id != 0 && config_set_id != messages::retired_config_set_id &&
+         std::ranges::any_of(catalog.get_collections(),
                              [](const auto& entry) { return !entry.second.owned.empty(); });
 }
 
@@ -32,6 +34,8 @@ Task<Duration> send_report(const LogContext& context, rpc::Client& client,
                             : config_methods::claim_report_retry_delay;
     }
   }
+  // A rebuild may have cleared the catalog during the handshake.
+  if (!has_claim(context.catalog)) co_return Duration();
   messages::ReportClaimRequest request;
   request.set_shard_name(client.get_identity().set_name);
   request.set_member_name(client.get_identity().member_name);
@@ -42,9 +46,7 @@ Task<Duration> send_report(const LogContext& context, rpc::Client& client,
 
 Task<> report_to_member(const LogContext& context, rpc::Client& client, rpc::Peer member) {
   while (true) {
-    const std::uint64_t config_set_id = context.catalog.get_config_set_id();
-    if (config_set_id == 0 || config_set_id == messages::retired_config_set_id ||
-        !owns_ranges(context.catalog)) {
+    if (!has_claim(context.catalog)) {
       co_await context.catalog.wait_for_change();
       continue;
     }
