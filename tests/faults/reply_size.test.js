@@ -53,6 +53,30 @@ for (const ordered of [true, false]) {
   });
 }
 
+test('ids that are far larger than their keys keep the limit on upserted ids', async () => {
+  const nulls = makeArray(15_000, () => null);
+  const makeUpdates = {
+    filter: (index) => ({ q: { _id: { index, nulls } }, u: {} }),
+    pipeline: (index) => ({
+      q: { index },
+      u: [
+        {
+          $set: {
+            _id: { index, nulls: { $map: { input: { $range: [0, nulls.length] }, in: null } } },
+          },
+        },
+      ],
+    }),
+  };
+  for (const [update, makeUpdate] of Object.entries(makeUpdates)) {
+    const updates = makeArray(460, (index) => ({ ...makeUpdate(index), upsert: true }));
+    const { n, writeErrors } = await client.runCommand({ update, updates });
+    assert.ok(n > 350, `${update}: n=${n}, ${writeErrors?.[0].errmsg}`);
+    assert.equal(writeErrors[0].code, 10334);
+    assert.equal((await client.requireCommand({ count: update })).n, n);
+  }
+});
+
 test('findAndModify returns a document and an upserted id of the largest sizes', async () => {
   const { value, lastErrorObject } = await client.requireCommand({
     findAndModify: 'largest',

@@ -29,6 +29,8 @@ export const hangTimeoutMs = 120_000;
 const updateTimeoutMs = 500;
 /** MongoDB's limit on a reply, less the 21 bytes that precede its body. */
 const maxReplyBytes = maxDocumentBytes + 32 * 1024 - 21;
+/** No upsert is applied after ids of this size. */
+const maxUpsertedBytes = 36_000_000;
 export const retryableCodes = [6, 7, 89, 91, 133, 189, 262, 462, 9001, 10107, 11600, 11602, 13435];
 /** InternalError, UnknownError, ProtocolError, and the codes that a router must translate. */
 const isInternalCode = (/** @type {number} */ code) =>
@@ -69,15 +71,27 @@ export function findPayload(document, ...path) {
 }
 
 /**
+ * The ids of applied upserts must be reported, so only they may take a reply past maxReplyBytes.
+ * @param {Buffer} bytes
+ */
+function checkLargeReply(bytes) {
+  const upserted = findPayload(bytes, 'upserted') ?? Buffer.alloc(5);
+  if (bytes.length - upserted.length > maxReplyBytes || bytes.length > 48_000_000 - 21)
+    throw new Finding('malformed reply', `${bytes.length} bytes`);
+  const idBytes = splitElements(upserted)
+    .slice(0, -1)
+    .reduce((sum, { payload }) => sum + (findPayload(payload, '_id')?.length ?? 0), 0);
+  if (idBytes > maxUpsertedBytes)
+    throw new Finding('malformed reply', `an upsert follows ${idBytes} bytes of upserted ids`);
+}
+
+/**
  * @param {Buffer} bytes
  * @param {boolean} hasInvalidText Whether the client's own values may be invalid UTF-8.
  * @returns {Reply}
  */
 export function checkReply(bytes, hasInvalidText) {
-  // The ids of applied upserts must be reported, so only they may take a reply past the limit.
-  const upsertedBytes = bytes.length > maxReplyBytes ? findPayload(bytes, 'upserted')?.length : 0;
-  if (bytes.length - (upsertedBytes ?? 0) > maxReplyBytes || bytes.length > 48_000_000 - 21)
-    throw new Finding('malformed reply', `${bytes.length} bytes`);
+  if (bytes.length > maxReplyBytes) checkLargeReply(bytes);
   let reply;
   try {
     reply = BSON.deserialize(bytes, {

@@ -29,10 +29,18 @@ using ShardBatches = absl::InlinedVector<ShardBatch, 1>;
 constexpr std::size_t max_upserted_bytes = 36'000'000;
 static_assert(max_upserted_bytes + 10 * mebibyte < wire::max_message_bytes);
 
-// Returns the size of the statement's element of `upserted`, or its estimated maximum.
+// Returns the size of the statement's element of `upserted`, or an upper bound.
 std::size_t count_upserted_bytes(const WriteStatement& statement) {
   constexpr std::size_t element_overhead_bytes = 20;
-  if (!statement.result) return statement.is_upsert ? 2 * document::max_key_bytes : 0;
+  // A null takes up to 7 bytes as an array element, and one in a key.
+  constexpr std::size_t max_id_bytes = 8 * document::max_key_bytes;
+  if (!statement.result) {
+    if (!statement.is_upsert) return 0;
+    if (statement.is_pipeline) return max_id_bytes;
+    // Otherwise the `_id` is generated, or is part of the statement.
+    return std::min(max_id_bytes, 2 * document::max_key_bytes + statement.filter.bytes().size() +
+                                      statement.document.bytes().size());
+  }
   const std::string& id = statement.result->upserted_id();
   return id.empty() ? 0 : id.size() + element_overhead_bytes;
 }
