@@ -741,6 +741,17 @@ class Checker:
                     ):
                         self.report("S7 updateLookup returned an older version", repr(event)[:600])
 
+    def check_error_codes(self):
+        for record in self.records["error"]:
+            if record["code"] not in DOCUMENTED_CODES | ADMINISTRATION_CODES:
+                self.report("E11 an undocumented error", describe(record))
+        settings = self.records["run"][0]["arguments"]["set"]
+        if any(setting.startswith("log_window_bytes=") for setting in settings):
+            return
+        for name, stream in self.streams.items():
+            if not stream["is_complete"]:
+                self.report("S8 a stream ended within the default log window", name)
+
     def check_all(self):
         self.replay_stream()
         if not self.has_stream:
@@ -779,6 +790,9 @@ class Checker:
                 self.report(
                     "E6 code 175 without a drop, a rename or a new shard key", describe(record)
                 )
+        self.check_error_codes()
+        if not self.counts["statements applied"] or not self.counts["observations"]:
+            self.report("the load wrote or read nothing", dict(self.counts))
         for record in self.records["exception"]:
             self.report("load script exception", record["text"])
         for problem in self.records["run"][0]["problems"]:
@@ -812,12 +826,6 @@ def check_directory(directory, example_count=2):
     )
     codes = collections.Counter(record["code"] for record in checker.records["error"])
     print("error codes", dict(codes))
-    for code in set(codes) - DOCUMENTED_CODES - ADMINISTRATION_CODES:
-        print(
-            "  code",
-            code,
-            sorted({r["message"][:160] for r in checker.records["error"] if r["code"] == code})[:2],
-        )
     levels = collections.Counter()
     for path in glob.glob(f"{directory}/logs/*.log"):
         for line in open(path, errors="replace"):

@@ -7,8 +7,10 @@ import multiprocessing
 import os
 import pickle
 import random
+import shutil
 import signal
 import sys
+import tempfile
 import threading
 import time
 import traceback
@@ -274,7 +276,12 @@ def run_cluster(arguments, topology):
 
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("directory", help="a new directory for disks, logs and the history")
+    parser.add_argument(
+        "directory",
+        nargs="?",
+        help="a new directory for disks, logs and the history; by default a temporary one, which "
+        "only a failed run keeps",
+    )
     for name, default in {
         "seed": 1,
         "seconds": 60,
@@ -312,6 +319,7 @@ def main():
         default="process,network,power,disk",
         help="groups or single kinds from faults.py, or none",
     )
+    parser.add_argument("--control", dest="faults", action="store_const", const="none")
     parser.add_argument("--collections", default="ranged,grouped,hashed,plain,left,right")
     parser.add_argument(
         "--delete-all-keys",
@@ -331,8 +339,11 @@ def main():
     )
     parser.add_argument("--set", action="append", default=[], metavar="NAME=VALUE")
     arguments = parser.parse_args()
-    arguments.directory = os.path.abspath(arguments.directory)
     enter_namespaces()
+    is_temporary = arguments.directory is None
+    arguments.directory = os.path.abspath(
+        arguments.directory or tempfile.mkdtemp(prefix="waybill-load-")
+    )
     signal.signal(signal.SIGTERM, lambda *_: sys.exit(2))
     topology = Topology(
         arguments.directory,
@@ -349,7 +360,12 @@ def main():
         return 2
     finally:
         topology.destroy(keeps_data=bool(problems) and os.environ.get("KEEP") == "1")
-    return check_history.check_directory(arguments.directory)
+    exit_status = check_history.check_directory(arguments.directory)
+    if exit_status:
+        print(f"the logs and the history are in {arguments.directory}")
+    elif is_temporary:
+        shutil.rmtree(arguments.directory)
+    return exit_status
 
 
 if __name__ == "__main__":

@@ -440,4 +440,5 @@ class Topology:
                 shutil.rmtree(node.mount_point + ".old", ignore_errors=True)
                 if os.path.exists(node.image):
                     os.remove(node.image)
-        subprocess.run(["umount", self.marker_directory], capture_output=True)
+        for directory in (self.marker_directory, f"{self.root}/images"):
+            subprocess.run(["umount", directory], capture_output=True)
