@@ -139,11 +139,13 @@ Task<> AdministrationWorkload::add_shard(Client& /*client*/, std::string /*colle
 Task<> AdministrationWorkload::remove_shard(Client& client, std::string /*collection*/) {
   if (!removed_shard_) removed_shard_ = random_.choose_element(cluster_.get_shard_names());
   const std::string command = fmt::sprintf("{'removeShard': '%s'}", *removed_shard_);
+  recorder_.add_removal_request(*removed_shard_);
   for (int attempt = 0; attempt < 5; ++attempt) {
     const CommandResult result = co_await client.administration.run_command("admin", command);
     if (!result.is_ok) co_return;
     if (result.get_reply().get("state").as_string() == "completed") {
       for (Process* member : cluster_.get_members(*removed_shard_)) member->retire();
+      recorder_.add_stopped_shard(*removed_shard_, client.session.get_cluster_time());
       co_return;
     }
     co_await sleep_for(cluster_.get_client_runtime(), 200ms);

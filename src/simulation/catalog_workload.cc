@@ -104,8 +104,8 @@ Task<> CatalogWorkload::finish() {
     for (const std::string& name : names) {
       bool has_read = false;
       for (int count = 0; !has_read && count < max_final_read_count; ++count) {
-        // A router may still be restarting, and refuses a connection at once.
-        if (count > 0) co_await sleep_for(runtime_, 1s);
+        // A router may still be shutting down, and then refuses a connection at once.
+        clients_.front().session.select_router(count % cluster_.get_router_addresses().size());
         has_read = co_await read_entry(clients_.front(), round, name);
       }
       if (!has_read) {

@@ -9,7 +9,8 @@ Task<> FaultInjector::empty_replica_set() {
   const std::string set_name = co_await reserve_replica_set(cluster_.get_set_names());
   WAYBILL_LOG(runtime_, warning, "set_emptied", "set={}", set_name);
   recorder_.add_lost_set(set_name, SetLoss::emptied);
-  if (set_name == config_set_name) recorder_.permit_error(ErrorCode::shard_not_found);
+  if (set_name == config_set_name)
+    recorder_.permit_error(ErrorCode::shard_not_found, Duration::max());
   const std::vector<Process*> members = cluster_.get_members(set_name);
   const bool loses_power = random_.draw_boolean();
   for (Process* member : members) {

@@ -38,7 +38,7 @@ Task<> FaultInjector::hang_jobs(Process& target) {
 }
 
 Task<> FaultInjector::fill_disk(Process& target) {
-  recorder_.permit_error(ErrorCode::out_of_disk_space);
+  disk_errors_.add_full_disk(target);
   target.get_host().disk.get_faults().is_full = true;
   co_await wait_for_fault_duration();
   target.get_host().disk.get_faults().is_full = false;
@@ -102,7 +102,7 @@ Task<> FaultInjector::corrupt_disk(Process& target) {
     target.get_host().disk.corrupt_byte(path, offset);
     if (path.starts_with(store_directory)) {
       corrupted_store_nodes_.insert(target.get_name());
-      recorder_.permit_error(ErrorCode::operation_failed);
+      disk_errors_.add_damaged_store(target);
     } else {
       corrupted_log_nodes_.insert(target.get_name());
     }
@@ -135,7 +135,7 @@ Task<> FaultInjector::fail_reads_of_replica_set(Process& target) {
 }
 
 Task<> FaultInjector::make_store_unreadable(Process& target) {
-  recorder_.permit_error(ErrorCode::operation_failed);
+  disk_errors_.add_damaged_store(target);
   target.get_host().disk.get_faults().unreadable_directory = store_directory;
   co_await wait_for_fault_duration();
   target.get_host().disk.get_faults().unreadable_directory.clear();
@@ -155,7 +155,7 @@ bool FaultInjector::corrupt_stored_document(Process& member) {
   const auto& [path, offset] = random_.choose_element(locations);
   WAYBILL_LOG(runtime_, warning, "document_corrupted", "target={} path={} offset={}",
               member.get_name(), path, offset);
-  recorder_.permit_error(ErrorCode::operation_failed);
+  disk_errors_.add_damaged_store(member);
   corrupted_store_nodes_.insert(member.get_name());
   disk.corrupt_byte(path, offset);
   return true;

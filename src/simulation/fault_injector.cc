@@ -46,6 +46,7 @@ FaultInjector::FaultInjector(Cluster& cluster, Recorder& recorder, ParameterSour
                        {"set_read_errors", 1, &FaultInjector::fail_reads_of_replica_set},
                        {"host_move", 4, &FaultInjector::move_to_other_host}}),
       damage_budget_(cluster),
+      disk_errors_(cluster, recorder),
       fault_tasks_(runtime_),
       supervisor_(runtime_) {
   DRAW_PARAMETER(source, parameters_, max_fault_gap, 200ms, 500ms, 1s, 3s);
@@ -146,10 +147,12 @@ Task<> FaultInjector::inject_fault_on_message() {
 }
 
 Task<> FaultInjector::supervise_processes() {
+  constexpr Duration interval = 50ms;
   while (true) {
-    co_await sleep_for(runtime_, 50ms);
+    co_await sleep_for(runtime_, interval);
     for (Process& process : cluster_.get_processes()) supervise_process(process);
     damage_budget_.release_repaired_members();
+    disk_errors_.expire_faults(interval);
   }
 }
 

@@ -4,6 +4,7 @@
 #include <set>
 
 #include "simulation/damage_budget.h"
+#include "simulation/disk_error_monitor.h"
 #include "simulation/parameter_source.h"
 #include "simulation/recorder.h"
 
@@ -124,6 +125,7 @@ class FaultInjector {
   Parameters parameters_;
   WeightedChoice<Fault> faults_;
   DamageBudget damage_budget_;
+  DiskErrorMonitor disk_errors_;
   // If the run has a single wrong wall clock, its process.
   Process* wrong_clock_process_ = nullptr;
   // The nodes on whose disk a byte was inverted, inside and outside the store.

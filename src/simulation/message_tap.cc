@@ -59,6 +59,7 @@ void MessageTap::filter_segment(Segment& segment) {
         rpc::parse_frame(remaining, rpc::max_body_bytes).value();
     CHECK(frame.has_value(), "an internal segment ends inside a frame");
     const std::size_t size = frame->get_size();
+    if (frame->header.kind == rpc::FrameKind::fragment) observe_fragment(segment, *frame);
     bool is_delivered = true;
     if (const std::optional<std::uint16_t> method_id = track_method(segment, frame->header)) {
       for (MessageRule& rule : rules_) {
@@ -74,6 +75,23 @@ void MessageTap::filter_segment(Segment& segment) {
     } else {
       segment.bytes.erase(offset, size);
     }
+  }
+}
+
+void MessageTap::observe_fragment(const Segment& segment, const rpc::Frame& fragment) {
+  rpc::FrameAssembler& assembler =
+      assemblers_[2 * segment.connection->id + segment.destination_index];
+  const std::optional<rpc::AssembledFrame> assembled = assembler.add_fragment(fragment).value();
+  if (!assembled) return;
+  const std::optional<std::uint16_t> method_id = track_method(segment, assembled->frame.header);
+  if (!method_id) return;
+  for (MessageRule& rule : rules_) {
+    if (rule.action_ == MessageAction::observe) {
+      rule.apply_action(segment, {}, assembled->frame, *method_id);
+    }
+  }
+  if (world_.get_log_level() == LogLevel::debug) {
+    log_message(segment, assembled->frame, *method_id, true);
   }
 }
 

@@ -9,6 +9,7 @@
 #include <unordered_map>
 #include <vector>
 
+#include "rpc/fragments.h"
 #include "rpc/frame.h"
 #include "runtime/scheduler.h"
 #include "simulated_runtime/world.h"
@@ -93,6 +94,8 @@ class MessageTap {
   friend class MessageRule;
 
   void filter_segment(simulated_runtime::Segment& segment);
+  // Only MessageAction::observe applies to a message that is sent in fragments.
+  void observe_fragment(const simulated_runtime::Segment& segment, const rpc::Frame& fragment);
   std::optional<std::uint16_t> track_method(const simulated_runtime::Segment& segment,
                                             const rpc::FrameHeader& header);
 
@@ -105,6 +108,8 @@ class MessageTap {
   std::set<std::uint16_t> seen_method_ids_;
   // Replies do not name their method. The key combines the connection and the call.
   std::unordered_map<std::uint64_t, std::uint16_t> methods_by_call_;
+  // By connection and direction.
+  std::unordered_map<std::uint64_t, rpc::FrameAssembler> assemblers_;
 };
 
 }  // namespace waybill::simulation

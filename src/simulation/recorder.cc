@@ -49,12 +49,23 @@ checker::Violations Recorder::find_violations(Duration max_follower_lag) {
         compute_lag_allowance(history_[index], gossiped_time, max_follower_lag);
   }
   for (checker::Operation& operation : history_) {
-    if (permitted_errors_.contains(ErrorCode{operation.error_code})) operation.error_code = 0;
+    if (has_permitted_error(operation)) operation.error_code = 0;
   }
   checker::Violations violations = checker::check_history(history_, max_follower_lag);
   std::ranges::move(checker::check_idempotent_replay(digests_), std::back_inserter(violations));
   std::ranges::copy(violations_, std::back_inserter(violations));
   return violations;
+}
+
+bool Recorder::has_permitted_error(const checker::Operation& operation) const {
+  const ErrorCode code{operation.error_code};
+  const bool is_read =
+      operation.action == checker::Action::read || operation.action == checker::Action::miss;
+  if (operation.error_code == 0 || (is_read && code == ErrorCode::out_of_disk_space)) return false;
+  return std::ranges::any_of(error_permits_, [&](const ErrorPermit& permit) {
+    return permit.code == code && operation.start_time <= permit.max_start_time &&
+           operation.end_time >= permit.min_end_time;
+  });
 }
 
 // A follower cannot measure the time for which its clock was frozen. Only the request's cluster

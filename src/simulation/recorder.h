@@ -42,8 +42,17 @@ class Recorder {
   void add_wall_clock_error(Duration error) {
     max_wall_clock_error_ = std::max(max_wall_clock_error_, std::chrono::abs(error));
   }
-  // An operation of this run may fail with this code, although drivers do not retry it.
-  void permit_error(ErrorCode code) { permitted_errors_.insert(code); }
+  // An operation that has not ended yet, and starts by `max_start_time`, may fail with this code
+  // although drivers do not retry it.
+  void permit_error(ErrorCode code, Duration max_start_time) {
+    error_permits_.push_back({code, max_start_time, world_.get_time()});
+  }
+  // The removal may or may not take effect.
+  void add_removal_request(const std::string& shard) { removed_shards_.insert(shard); }
+  // A shard whose removal precedes `cluster_time` is stopped for good.
+  void add_stopped_shard(const std::string& name, HybridTime cluster_time) {
+    stopped_shards_.try_emplace(name, cluster_time);
+  }
   void add_lost_set(const std::string& set_name, SetLoss loss) { lost_sets_[set_name] = loss; }
 
   // If true, only one host's wall clock ever jumps, and that must not affect cluster time or
@@ -51,12 +60,21 @@ class Recorder {
   bool assumes_single_wrong_clock() const { return assumes_single_wrong_clock_; }
   Duration get_max_wall_clock_error() const { return max_wall_clock_error_; }
   const std::map<std::string, SetLoss>& get_lost_sets() const { return lost_sets_; }
+  const std::set<std::string>& get_removed_shards() const { return removed_shards_; }
+  const std::map<std::string, HybridTime>& get_stopped_shards() const { return stopped_shards_; }
   const checker::History& get_history() const { return history_; }
 
   // Runs every checker.
   checker::Violations find_violations(Duration max_follower_lag);
 
  private:
+  struct ErrorPermit {
+    ErrorCode code;
+    Duration max_start_time;
+    Duration min_end_time;
+  };
+
+  bool has_permitted_error(const checker::Operation& operation) const;
   Duration compute_lag_allowance(const checker::Operation& read, Duration gossiped_time,
                                  Duration max_follower_lag) const;
 
@@ -68,7 +86,9 @@ class Recorder {
   std::vector<std::pair<std::size_t, Duration>> gossiped_times_;
   std::multimap<Duration, Duration> freeze_durations_by_end_time_;
   Duration max_wall_clock_error_{};
-  std::set<ErrorCode> permitted_errors_;
+  std::vector<ErrorPermit> error_permits_;
+  std::set<std::string> removed_shards_;
+  std::map<std::string, HybridTime> stopped_shards_;
   std::map<std::string, SetLoss> lost_sets_;
   std::vector<checker::ReplicaDigest> digests_;
   checker::Violations violations_;

@@ -1,9 +1,13 @@
 #include "simulation/restore_workload.h"
 
+#include <regex>
+
+#include "backup/archive/archive_files.h"
 #include "backup/archive/archiver.h"
 #include "backup/archive/roll_forward.h"
 #include "backup/backup.h"
 #include "backup/backup_files.h"
+#include "simulation/recovery_check.h"
 
 namespace waybill::simulation {
 namespace {
@@ -66,20 +70,61 @@ Task<> RestoreWorkload::run_archivers() {
 
 Task<> RestoreWorkload::finish() {
   const std::vector<checker::StreamedChange>& changes = stream_.get_changes();
-  if (!backup_ || changes.empty()) co_return;
-  co_await run_with_deadline(runtime_, backup::run_archiver(get_access(), archive_directory),
-                             runtime_.get_deadline_after(2s));
+  if (!backup_) co_return;
+  co_await complete_archive();
+  if (changes.empty()) co_return;
   for (int index = 0; index < restore_count; ++index) {
     // Later changes of the same time may not have been streamed.
     const HybridTime time{to_underlying(random_.choose_element(changes).time) - 1};
     const Status status = check_time(time, fmt::format("/restore{}", index));
-    // Many seeds have log windows that a second of writes exceeds.
-    if (!status.ok() && status.error().message.find("has a gap") != std::string::npos) {
+    if (status.ok()) continue;
+    const std::string& message = status.error().message;
+    if (reports_lost_history(message)) {
       WAYBILL_PROBE(runtime_, "restore_refused_gap");
-    } else if (!status.ok()) {
-      recorder_.add_violation("restore", status.error().message);
+    } else {
+      recorder_.add_violation("restore", message + stream_.get_log_monitor().describe_logs());
     }
   }
+}
+
+// A gap must not keep the archiver from continuing.
+Task<> RestoreWorkload::complete_archive() {
+  const HybridTime time = runtime_.get_hybrid_clock().get_time();
+  const MonotonicTime deadline = runtime_.get_deadline_after(recovery_timeout);
+  // Each sync of a log takes a block, so such a window may lose an entry at every poll.
+  const bool is_window_too_small =
+      cluster_.get_settings().replication.log_window_bytes <= direct_io_alignment;
+  std::optional<std::string> incomplete_name;
+  do {
+    co_await run_with_deadline(runtime_, backup::run_archiver(get_access(), archive_directory),
+                               runtime_.get_deadline_after(2s));
+    if (is_window_too_small) co_return;
+    incomplete_name = find_incomplete_set(time);
+  } while (incomplete_name && runtime_.get_monotonic_time() < deadline);
+  if (!incomplete_name) co_return;
+  recorder_.add_violation("restore", fmt::format("the archive of {} did not reach {}",
+                                                 *incomplete_name, backup::format_time(time)));
+}
+
+std::optional<std::string> RestoreWorkload::find_incomplete_set(HybridTime time) {
+  FileSystem& file_system = runtime_.get_file_system();
+  const std::vector<std::string> names = file_system.list_directory(archive_directory).value();
+  for (const std::string& name : names) {
+    if (recorder_.get_removed_shards().contains(name.substr(0, name.find('-')))) continue;
+    const std::string directory = fmt::format("{}/{}", archive_directory, name);
+    if (backup::find_archive_end(file_system, directory).time < time) return name;
+  }
+  return std::nullopt;
+}
+
+// Many seeds have log windows that a second of writes exceeds.
+bool RestoreWorkload::reports_lost_history(const std::string& message) const {
+  static const std::regex gap_pattern(
+      R"(/(\w+)-\w+ has a gap: it lacks the changes from [^(]*\((\d+):(\d+)\) to [^;]*$)");
+  std::smatch match;
+  if (!std::regex_search(message, match, gap_pattern)) return false;
+  const HybridTime start_time{(std::stoull(match[2]) << 32) | std::stoull(match[3])};
+  return stream_.get_log_monitor().has_lost_history(match[1], start_time);
 }
 
 Status RestoreWorkload::check_time(HybridTime time, const std::string& output_directory) {

@@ -21,6 +21,11 @@ class RestoreWorkload {
  private:
   backup::ClusterAccess get_access() { return {runtime_, cluster_.get_rpc_client(), config_}; }
   Task<> run_archivers();
+  Task<> complete_archive();
+  // Returns the directory name of a set, other than a removed one, whose files end before `time`.
+  std::optional<std::string> find_incomplete_set(HybridTime time);
+  // True if a roll-forward's error names a gap whose start no member of that set held any more.
+  bool reports_lost_history(const std::string& message) const;
   Status check_time(HybridTime time, const std::string& output_directory);
 
   Cluster& cluster_;

@@ -2,6 +2,9 @@
 
 #include <fmt/printf.h>
 
+#include "backup/archive/archive_files.h"
+#include "document/builder.h"
+#include "router/changes/resume_token.h"
 #include "simulation/recovery_check.h"
 
 namespace waybill::simulation {
@@ -31,6 +34,7 @@ StreamWorkload::StreamWorkload(Cluster& cluster, Recorder& recorder, ParameterSo
       collections_(std::move(collections)),
       is_enabled_(source.draw_switch("change_stream", 0.3)),
       session_(cluster, recorder.allocate_session_id(), {.attempt_timeout = 3s}),
+      log_monitor_(cluster, recorder),
       tasks_(cluster.get_client_runtime()) {}
 
 Task<> StreamWorkload::start() {
@@ -64,8 +68,9 @@ Task<> StreamWorkload::read_batch() {
   }
   const CommandResult result =
       co_await session_.run_command("admin", command, CommandKind::unrepeated);
-  is_history_lost_ = ErrorCode{result.error_code} == ErrorCode::change_stream_history_lost;
-  if (is_history_lost_) WAYBILL_PROBE(cluster_.get_client_runtime(), "stream_history_lost");
+  if (ErrorCode{result.error_code} == ErrorCode::change_stream_history_lost) {
+    handle_history_error(result);
+  }
   if (!result.is_ok) co_return;
   const DocumentView cursor = result.get_reply().get("cursor").as_document();
   for (const auto& [index, event] : cursor.get_first_field().value.as_document()) {
@@ -73,6 +78,30 @@ Task<> StreamWorkload::read_batch() {
   }
   token_ = get_batch_token(result);
   cursor_id_ = cursor.get("id").as_int64();
+}
+
+void StreamWorkload::handle_history_error(const CommandResult& result) {
+  const std::string token = document::Builder().append_string("_data", token_).finish();
+  const HybridTime time = router::ResumeToken::parse(DocumentView(token))->get_complete_time();
+  is_history_lost_ = std::ranges::any_of(cluster_.get_set_names(), [&](const std::string& name) {
+    return log_monitor_.has_lost_history(name, time);
+  });
+  if (is_history_lost_) {
+    WAYBILL_PROBE(cluster_.get_client_runtime(), "stream_history_lost");
+    return;
+  }
+  // A router cannot tell a removed shard that is cut off from one that has been stopped. The stream
+  // must resume after the faults.
+  const std::string_view message = result.get_reply().get("errmsg").as_string();
+  if (!have_faults_ended_ && !recorder_.get_removed_shards().empty() &&
+      message.find("has been removed") != std::string_view::npos) {
+    return;
+  }
+  is_history_lost_ = true;
+  recorder_.add_violation(
+      "history_lost",
+      fmt::format("code 286, although every set holds the changes after {}: {}{}",
+                  backup::format_time(time), message, log_monitor_.describe_logs()));
 }
 
 void StreamWorkload::record_event(DocumentView event) {
@@ -105,6 +134,7 @@ void StreamWorkload::record_event(DocumentView event) {
 
 Task<> StreamWorkload::finish() {
   if (token_.empty()) co_return;
+  have_faults_ended_ = true;
   Runtime& runtime = cluster_.get_client_runtime();
   const MonotonicTime deadline = runtime.get_deadline_after(recovery_timeout);
   std::string end_token;

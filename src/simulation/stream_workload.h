@@ -2,6 +2,7 @@
 
 #include "checker/change_stream.h"
 #include "simulation/client.h"
+#include "simulation/log_trim_monitor.h"
 #include "simulation/parameter_source.h"
 
 namespace waybill::simulation {
@@ -24,6 +25,7 @@ class StreamWorkload {
     return std::ranges::count(collections_, name) > 0;
   }
   const std::vector<checker::StreamedChange>& get_changes() const { return changes_; }
+  const LogTrimMonitor& get_log_monitor() const { return log_monitor_; }
 
  private:
   Task<> follow_changes();
@@ -31,6 +33,8 @@ class StreamWorkload {
   Task<> read_batch();
   // Returns the _data of a token that follows every acknowledged write, or no bytes.
   Task<std::string> read_current_token();
+  // Handles code 286, which requires that some replica set has lost the changes after the token.
+  void handle_history_error(const CommandResult& result);
   void record_event(document::DocumentView event);
 
   Cluster& cluster_;
@@ -39,11 +43,13 @@ class StreamWorkload {
   std::vector<std::string> collections_;
   bool is_enabled_;
   Session session_;
+  LogTrimMonitor log_monitor_;
   std::vector<checker::StreamedChange> changes_;
   // The _data of the latest resume token. Empty if the stream is not running.
   std::string token_;
   std::int64_t cursor_id_ = 0;
   bool is_history_lost_ = false;
+  bool have_faults_ended_ = false;
   TaskGroup tasks_;
 };
 

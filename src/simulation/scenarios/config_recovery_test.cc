@@ -20,8 +20,10 @@ class ConfigRecoveryScenario : public Scenario {
   }
 
   Result<messages::RecoverCatalogReply> recover_catalog(
-      const std::vector<std::string>& shard_names) {
+      const std::vector<std::string>& shard_names,
+      const std::vector<std::string>& discarded_names = {}) {
     messages::RecoverCatalogRequest request;
+    for (const std::string& name : discarded_names) request.add_discarded_names(name);
     for (const std::string& name : shard_names) {
       messages::AddShardRequest& shard = *request.add_shards();
       shard.set_name(name);
@@ -92,6 +94,17 @@ TEST_F(ConfigRecoveryScenario, InterruptedRecoveryIsRepeated) {
 TEST_F(ConfigRecoveryScenario, MissingShardIsRefused) {
   lose_config_service();
   EXPECT_EQ(recover_catalog({"shard0", "shard2"}).error().code, ErrorCode::illegal_operation);
+  recover_and_check("shard0");
+}
+
+TEST_F(ConfigRecoveryScenario, RangesOfADiscardedShardLeaveAGap) {
+  lose_config_service();
+  for (Process* member : cluster_.get_members("shard1")) member->kill();
+  const auto reply = recover_catalog({"shard0", "shard2"}, {"shard1"});
+  ASSERT_FALSE(reply.ok());
+  EXPECT_THAT(reply.error().message, testing::HasSubstr("have a gap"));
+  for (Process* member : cluster_.get_members("shard1")) member->start();
+  wait_for_primary("shard1");
   recover_and_check("shard0");
 }
 

@@ -1,0 +1,23 @@
+# Checks accepted errors without their cause
+
+**Found by** a review of the fault tests (a model).
+
+**Symptom:** The simulator, `tests/hostile` and `tests/promises` accepted every code 286 and every gap in the archive. One damaged
+store permitted code 96, and one full disk 14031, for a whole seed. `tests/hostile` ended each multi-document update after 5 s, and
+compared no retry in which a statement had failed or matched nothing.
+
+**Fix:** `simulation/log_trim_monitor` and `tests/harness/log_retention.js` read the members' segment files at the moment of a refusal.
+A reading at the end of the run would excuse nearly everything, because short logs are all trimmed by then. `simulation/disk_error_monitor`
+watches the members' replies, and permits a code only to the operations in flight when an entitled member reports it.
+
+First versions raised three false alarms:
+
+- A large write's entry needs the earlier entries with its fragments, so a log can reach back to a position and still lack a later change.
+- A new primary answers a retry with the 14031 that its predecessor recorded.
+- The message tap did not see requests that are sent in fragments, nor their replies. It now assembles them. A fault of one method
+  still cannot drop or delay such a message.
+
+With a window of 4 KiB the archiver may lose the idle config log at every poll, so only larger windows must let it catch up.
+
+**Found with them:** `claim_report_during_rebuild.md`, and
+upserted ids beyond their limit (`oversized_reply_of_applied_write.md`).

@@ -1,0 +1,34 @@
+#pragma once
+
+#include <map>
+
+#include "simulation/cluster.h"
+#include "simulation/recorder.h"
+
+namespace waybill::simulation {
+
+// Decides from the members' log files whether a replica set has lost the changes after a time. It
+// reads them whenever a member refuses to return changes, because a later reading would also excuse
+// a refusal that came too early.
+class LogTrimMonitor {
+ public:
+  LogTrimMonitor(Cluster& cluster, const Recorder& recorder);
+
+  // True if every member's log has started after `time`, or if the set was emptied, or was removed
+  // after `time` and then stopped.
+  bool has_lost_history(const std::string& set_name, HybridTime time) const;
+  // Returns one line per member with the latest start of its log.
+  std::string describe_logs() const;
+
+ private:
+  void sample_replica_set(Process& refusing_member);
+
+  Cluster& cluster_;
+  const Recorder& recorder_;
+  std::map<std::string, HybridTime> start_time_by_member_;
+  // The earliest of the members' start times.
+  std::map<std::string, HybridTime> start_time_by_set_;
+  MessageRule rule_;
+};
+
+}  // namespace waybill::simulation
