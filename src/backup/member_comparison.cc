@@ -1,5 +1,7 @@
 #include "backup/member_comparison.h"
 
+#include <algorithm>
+
 #include "backup/cluster_snapshot.h"
 
 namespace waybill::backup {
@@ -8,14 +10,53 @@ namespace {
 // A member reads all of its data before it answers.
 constexpr Duration digest_timeout = 6h;
 constexpr Duration status_timeout = 2s;
+constexpr Duration catch_up_timeout = 30s;
+
+Task<Result<replication::MemberStatus>> request_status(ClusterAccess cluster, rpc::Peer peer) {
+  const replication::Empty request;
+  co_return co_await cluster.client.call(replication::get_status_method, peer, request,
+                                         cluster.runtime.get_deadline_after(status_timeout));
+}
+
+// True if the member runs and is undamaged, but has no snapshot of `time`. It refuses the hold
+// while it starts or rebuilds.
+Task<bool> is_catching_up(ClusterAccess cluster, rpc::Peer peer, HybridTime time) {
+  const Result<replication::MemberStatus> status = co_await request_status(cluster, peer);
+  if (!status.ok() || !status->damage().empty()) co_return false;
+  replication::ScanSnapshotRequest no_keys;
+  no_keys.set_time(to_underlying(time));
+  no_keys.set_end(std::string(1, '\0'));
+  const auto reply =
+      co_await cluster.client.call(replication::scan_snapshot_method, peer, no_keys,
+                                   cluster.runtime.get_deadline_after(catch_up_timeout));
+  co_return !reply.ok() && (reply.error().code == ErrorCode::recovering ||
+                            reply.error().code == ErrorCode::follower_lagging);
+}
+
+// Chooses later cuts until every running member has one of them, or catch_up_timeout has passed.
+Task<Status> acquire_on_all_members(ClusterAccess cluster, ClusterSnapshot& snapshot) {
+  const MonotonicTime deadline = cluster.runtime.get_deadline_after(catch_up_timeout);
+  while (true) {
+    CO_RETURN_IF_ERROR(co_await snapshot.acquire());
+    std::vector<Task<bool>> checks;
+    for (const replication::ReplicaSetClient* set : snapshot.list_sets()) {
+      for (const rpc::Peer& peer : list_peers(set->get_replica_set())) {
+        checks.push_back(is_catching_up(cluster, peer, snapshot.get_time()));
+      }
+    }
+    const std::vector<bool> results = co_await when_all(cluster.runtime, std::move(checks));
+    if (std::ranges::count(results, true) == 0 ||
+        cluster.runtime.get_monotonic_time() >= deadline) {
+      co_return Status();
+    }
+    co_await snapshot.release();
+  }
+}
 
 Task<MemberDigest> request_digest(ClusterAccess cluster, std::string set_name, rpc::Peer peer,
                                   HybridTime time) {
   // A paused member would otherwise be awaited for digest_timeout.
-  const replication::Empty status_request;
-  const auto status =
-      co_await cluster.client.call(replication::get_status_method, peer, status_request,
-                                   cluster.runtime.get_deadline_after(status_timeout));
+  const Result<replication::MemberStatus> status = co_await request_status(cluster, peer);
   if (!status.ok()) co_return MemberDigest{std::move(set_name), peer.name, status.error()};
   replication::DigestRequest request;
   request.set_time(to_underlying(time));
@@ -28,7 +69,7 @@ Task<MemberDigest> request_digest(ClusterAccess cluster, std::string set_name, r
 
 Task<Result<std::vector<MemberDigest>>> compute_member_digests(ClusterAccess cluster) {
   ClusterSnapshot snapshot(cluster);
-  CO_RETURN_IF_ERROR(co_await snapshot.acquire());
+  CO_RETURN_IF_ERROR(co_await acquire_on_all_members(cluster, snapshot));
   std::vector<Task<MemberDigest>> requests;
   for (const replication::ReplicaSetClient* set : snapshot.list_sets()) {
     const replication::ReplicaSet& replica_set = set->get_replica_set();

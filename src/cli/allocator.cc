@@ -17,6 +17,7 @@
 #include "base/bytes.h"
 #include "base/check.h"
 #include "runtime/real/deferred_call.h"
+#include "runtime/real/resource_shortage.h"
 #include "runtime/real/thread_priority.h"
 
 // One arena: memory that one thread frees is then reusable by all, and one hook covers the heap.
@@ -98,7 +99,11 @@ class Prefaulter {
     CHECK(mallctl("arena.0.dirty_decay_ms", nullptr, nullptr, &decay_ms, sizeof(decay_ms)) == 0);
     // Otherwise the thread that happens to allocate purges.
     bool has_purging_thread = true;
-    CHECK(mallctl("background_thread", nullptr, nullptr, &has_purging_thread, sizeof(bool)) == 0);
+    if (mallctl("background_thread", nullptr, nullptr, &has_purging_thread, sizeof(bool)) != 0) {
+      // The thread could not be created, and nothing would purge while the option is set.
+      has_purging_thread = false;
+      mallctl("background_thread", nullptr, nullptr, &has_purging_thread, sizeof(bool));
+    }
     while (true) touch_next_page();
   }
 
@@ -139,6 +144,20 @@ extent_hooks_t* default_hooks = nullptr;
 extent_hooks_t huge_page_hooks;
 Prefaulter* prefaulter = nullptr;
 
+// Runs again in the event loop's next turn if the system refuses a thread.
+void start_threads() {
+  static bool has_prefault_thread = false;
+  const auto start_detached = [](void (*function)()) {
+    std::optional<std::thread> thread = start_thread(function);
+    if (thread) thread->detach();
+    return thread.has_value();
+  };
+  if (!has_prefault_thread) has_prefault_thread = start_detached([] { prefaulter->run_loop(); });
+  if (!has_prefault_thread || (max_resident_bytes != UINT64_MAX && !start_detached(run_purges))) {
+    deferred_call = start_threads;
+  }
+}
+
 void* allocate_extent(extent_hooks_t* /*hooks*/, void* address, std::size_t size,
                       std::size_t alignment, bool* zero, bool* commit, unsigned arena) {
   const bool is_huge = size >= min_huge_mapping_bytes && !*commit;
@@ -148,10 +167,7 @@ void* allocate_extent(extent_hooks_t* /*hooks*/, void* address, std::size_t size
   if (extent == nullptr || !is_huge) return extent;
   char* begin = static_cast<char*>(extent);
   if (prefaulter->set_mapping(begin, begin + size)) {
-    deferred_call = [] {
-      std::thread(&Prefaulter::run_loop, prefaulter).detach();
-      if (max_resident_bytes != UINT64_MAX) std::thread(run_purges).detach();
-    };
+    deferred_call = start_threads;
   }
   // Makes jemalloc call commit_extent before it first uses each part.
   *commit = false;

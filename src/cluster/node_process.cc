@@ -12,6 +12,7 @@
 #include "node/node.h"
 #include "runtime/file_system.h"
 #include "runtime/real/crash_report.h"
+#include "runtime/real/resource_shortage.h"
 #include "runtime/real/socket_address.h"
 #include "storage/rocksdb_engine.h"
 
@@ -109,7 +110,23 @@ void limit_connections(Runtime& runtime, std::uint64_t file_limit, router::Optio
               options.max_connection_count, file_limit);
 }
 
+// Logs the start of each shortage.
+Task<> log_shortages(Runtime& runtime) {
+  int previous_number = 0;
+  while (true) {
+    co_await sleep_for(runtime, 1s);
+    const int error_number = take_shortage_error_number();
+    if (std::exchange(previous_number, error_number) == error_number || error_number == 0) continue;
+    WAYBILL_LOG(runtime, error, "resource_shortage", "disk jobs wait for a {}: {}",
+                error_number == EAGAIN ? "thread" : "file descriptor",
+                std::generic_category().message(error_number));
+  }
+}
+
 Task<> serve_until_terminated(RealRuntime& runtime, node::Node& node) {
+  const ShortageWaitScope shortage_waits;
+  TaskGroup shortage_log(runtime);
+  shortage_log.spawn(log_shortages(runtime));
   co_await runtime.wait_for_termination_signal();
   TaskGroup alternatives(runtime);
   alternatives.spawn(node.shut_down());
@@ -149,7 +166,8 @@ Status run_node(node::Settings settings) {
   RealRuntime runtime({.node_name = settings.name,
                        .log_level = settings.log_level,
                        .read_thread_count = settings.read_thread_count,
-                       .handles_termination_signals = true});
+                       .handles_termination_signals = true,
+                       .ignores_hangup = true});
   // Otherwise the wait for a log batch could count as a stall of the primary.
   runtime.get_pacer().set_max_period(
       std::min(settings.pacing_period, settings.replication.get_heartbeat_interval() / 4));

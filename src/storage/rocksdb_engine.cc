@@ -16,7 +16,7 @@
 #include <thread>
 
 #include "base/bytes.h"
-#include "runtime/real/posix.h"
+#include "runtime/real/resource_shortage.h"
 #include "storage/background_error_listener.h"
 #include "storage/block_boundaries.h"
 #include "storage/block_cache.h"
@@ -105,11 +105,6 @@ rocksdb::Options make_options(rocksdb::Env& environment,
   options.writable_file_max_buffer_size = burst_bytes;
   options.bytes_per_sync = burst_bytes;
   options.strict_bytes_per_sync = true;
-  // RocksDB deletes files at once above a ratio of obsolete to live bytes, and does not count
-  // ingested files as live, so no finite ratio is safe. See limit_trash.
-  options.sst_file_manager.reset(rocksdb::NewSstFileManager(
-      &environment, nullptr, "", gradual_deletion_rate, /*delete_existing_trash=*/false, nullptr,
-      /*max_trash_db_ratio=*/std::numeric_limits<double>::infinity(), deletion_step_bytes));
   options.avoid_unnecessary_blocking_io = true;
   // A small footprint for hosts with many nodes.
   options.allow_fallocate = false;
@@ -121,10 +116,26 @@ rocksdb::Options make_options(rocksdb::Env& environment,
   return options;
 }
 
+// It starts the thread that deletes files.
+Result<std::shared_ptr<rocksdb::SstFileManager>> make_file_manager(rocksdb::Env& environment) {
+  while (true) {
+    try {
+      // RocksDB deletes files at once above a ratio of obsolete to live bytes, and does not count
+      // ingested files as live, so no finite ratio is safe. See limit_trash.
+      return std::shared_ptr<rocksdb::SstFileManager>(rocksdb::NewSstFileManager(
+          &environment, nullptr, "", gradual_deletion_rate, /*delete_existing_trash=*/false,
+          nullptr,
+          /*max_trash_db_ratio=*/std::numeric_limits<double>::infinity(), deletion_step_bytes));
+    } catch (const std::system_error&) {
+      if (!wait_for_resource(EAGAIN)) return make_system_error("create", "a thread", EAGAIN);
+    }
+  }
+}
+
 // Without a CURRENT file, RocksDB would create an empty database and delete the table files.
-Status check_current_file(const std::string& directory) {
+Status check_current_file(rocksdb::Env& environment, const std::string& directory) {
   std::vector<std::string> names;
-  RETURN_IF_ERROR(convert_status(rocksdb::Env::Default()->GetChildren(directory, &names)));
+  RETURN_IF_ERROR(convert_status(environment.GetChildren(directory, &names)));
   const auto is_table = [](const std::string& name) { return name.ends_with(".sst"); };
   if (std::ranges::count(names, current_file_name) > 0 || std::ranges::none_of(names, is_table))
     return {};
@@ -273,11 +284,17 @@ class RocksDbEngine final : public Engine {
     options.table_properties_collector_factories = {make_yielding_collector(policy_),
                                                     make_removed_range_collector(),
                                                     make_key_sample_collector()};
+    ASSIGN_OR_RETURN(options.sst_file_manager, make_file_manager(*environment_));
     options.info_log = make_info_log(directory);
     options.listeners.push_back(error_listener_);
-    RETURN_IF_ERROR(check_current_file(directory));
+    RETURN_IF_ERROR(check_current_file(*environment_, directory));
     rocksdb::DB* database = nullptr;
-    RETURN_IF_ERROR(convert_status(rocksdb::DB::Open(options, directory, &database)));
+    try {
+      RETURN_IF_ERROR(convert_status(rocksdb::DB::Open(options, directory, &database)));
+    } catch (const std::system_error& error) {
+      // The first database of a process starts the threads that all of them share.
+      return make_system_error("create", "RocksDB's threads", error.code().value());
+    }
     database_.reset(database);
     RETURN_IF_ERROR(verify_key_ranges(*database));
     reclaimer_.emplace(*database, policy_.is_reclaiming);

@@ -4,7 +4,7 @@
 #include <array>
 #include <cerrno>
 
-#include "runtime/real/posix.h"
+#include "runtime/real/resource_shortage.h"
 
 namespace waybill::storage {
 namespace {
@@ -50,6 +50,13 @@ rocksdb::IOStatus make_read_status(std::string_view operation, std::string_view 
   if (error_number == ENOENT) return rocksdb::IOStatus::PathNotFound(message);
   return is_damage(error_number) ? rocksdb::IOStatus::Corruption(message)
                                  : rocksdb::IOStatus::IOError(message);
+}
+
+rocksdb::IOStatus run_with_descriptor(absl::FunctionRef<rocksdb::IOStatus()> function) {
+  while (true) {
+    rocksdb::IOStatus status = function();
+    if (!wait_for_descriptor(find_error_number(status))) return status;
+  }
 }
 
 bool is_sync_failure(const rocksdb::Status& status) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
 #include <rocksdb/io_status.h>
 
 #include <string_view>
@@ -18,5 +19,9 @@ rocksdb::IOStatus make_read_status(std::string_view operation, std::string_view 
 
 // True if `status` reports a failed sync, after which the file's durable content is unknown.
 bool is_sync_failure(const rocksdb::Status& status);
+
+// Calls `function`, which opens a file and returns a RocksDB status, again after each
+// wait_for_descriptor that permits it.
+rocksdb::IOStatus run_with_descriptor(absl::FunctionRef<rocksdb::IOStatus()> function);
 
 }  // namespace waybill::storage

@@ -10,7 +10,7 @@
 #include <thread>
 
 #include "base/prefetch.h"
-#include "runtime/real/posix.h"
+#include "runtime/real/resource_shortage.h"
 #include "storage/key_sample_collector.h"
 #include "storage/removed_range_collector.h"
 #include "storage/rocksdb_status.h"
@@ -87,7 +87,7 @@ Result<TableLayout> write_batch(rocksdb::SstFileWriter& writer, const EngineBatc
 }
 
 Result<FileExtents> load_file_ends(const std::string& path, const TableLayout& layout) {
-  const FileDescriptor file(open(path.c_str(), O_RDONLY | O_CLOEXEC));
+  const FileDescriptor file = open_descriptor(path, O_RDONLY);
   if (!file.is_open()) return convert_status(make_read_status("open", path, errno)).error();
   // Readahead would fetch mebibytes that nothing needs.
   posix_fadvise(file.get(), 0, 0, POSIX_FADV_RANDOM);

@@ -9,7 +9,7 @@
 #include <filesystem>
 #include <utility>
 
-#include "runtime/real/posix.h"
+#include "runtime/real/resource_shortage.h"
 #include "runtime/real/thread_priority.h"
 #include "storage/block_read_batch.h"
 #include "storage/rocksdb_status.h"
@@ -199,7 +199,7 @@ class TableFileSystem final : public rocksdb::FileSystemWrapper {
                                std::unique_ptr<rocksdb::FSRandomAccessFile>* result,
                                rocksdb::IODebugContext* /*context*/) override {
     if (NonblockingReadScope::is_set()) return make_would_block_status();
-    FileDescriptor file(open(path.c_str(), O_RDONLY | O_CLOEXEC));
+    FileDescriptor file = open_descriptor(path, O_RDONLY);
     if (!file.is_open()) return make_read_status("open", path, errno);
     struct stat attributes{};
     if (fstat(file.get(), &attributes) != 0) return make_read_status("stat", path, errno);
@@ -211,6 +211,29 @@ class TableFileSystem final : public rocksdb::FileSystemWrapper {
     *result = std::make_unique<TableFile>(std::move(file), path, attributes.st_size,
                                           std::move(extents), policy_);
     return IOStatus::OK();
+  }
+
+  IOStatus NewSequentialFile(const std::string& path, const rocksdb::FileOptions& options,
+                             std::unique_ptr<rocksdb::FSSequentialFile>* result,
+                             rocksdb::IODebugContext* context) override {
+    return run_with_descriptor(
+        [&] { return target()->NewSequentialFile(path, options, result, context); });
+  }
+  IOStatus NewDirectory(const std::string& path, const rocksdb::IOOptions& options,
+                        std::unique_ptr<rocksdb::FSDirectory>* result,
+                        rocksdb::IODebugContext* context) override {
+    return run_with_descriptor(
+        [&] { return target()->NewDirectory(path, options, result, context); });
+  }
+  IOStatus GetChildren(const std::string& path, const rocksdb::IOOptions& options,
+                       std::vector<std::string>* result,
+                       rocksdb::IODebugContext* context) override {
+    return run_with_descriptor(
+        [&] { return target()->GetChildren(path, options, result, context); });
+  }
+  IOStatus LockFile(const std::string& path, const rocksdb::IOOptions& options,
+                    rocksdb::FileLock** result, rocksdb::IODebugContext* context) override {
+    return run_with_descriptor([&] { return target()->LockFile(path, options, result, context); });
   }
 
   // RocksDB's own takes some errors for a missing file, and aborts on others.
@@ -227,8 +250,9 @@ class TableFileSystem final : public rocksdb::FileSystemWrapper {
   IOStatus NewWritableFile(const std::string& path, const rocksdb::FileOptions& options,
                            std::unique_ptr<rocksdb::FSWritableFile>* result,
                            rocksdb::IODebugContext* context) override {
-    IOStatus status =
-        create_entry(path, [&] { return create_file(path, options, result, context); });
+    IOStatus status = run_with_descriptor([&] {
+      return create_entry(path, [&] { return create_file(path, options, result, context); });
+    });
     if (status.ok()) *result = std::make_unique<BallastedFile>(std::move(*result), path, policy_);
     return status;
   }
@@ -255,8 +279,10 @@ class TableFileSystem final : public rocksdb::FileSystemWrapper {
     if (path.ends_with(".trash")) {
       wait_for_compaction_budget(policy_, deletion_step_bytes / deletion_cost_divisor);
     }
-    return run_unless_stopped(
-        [&] { return target()->ReopenWritableFile(path, options, result, context); });
+    return run_with_descriptor([&] {
+      return run_unless_stopped(
+          [&] { return target()->ReopenWritableFile(path, options, result, context); });
+    });
   }
   IOStatus DeleteFile(const std::string& path, const rocksdb::IOOptions& options,
                       rocksdb::IODebugContext* context) override {

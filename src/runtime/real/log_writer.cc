@@ -10,6 +10,7 @@
 
 #include "base/bytes.h"
 #include "base/time.h"
+#include "runtime/real/resource_shortage.h"
 
 namespace waybill {
 namespace {
@@ -49,13 +50,20 @@ bool LogWriter::write_line(std::string_view line) {
   const std::lock_guard lock(state_->mutex);
   if (state_->pending_lines.size() >= max_pending_bytes) return false;
   state_->pending_lines += line;
-  if (!std::exchange(state_->has_thread, true)) std::thread(run_writer, state_).detach();
+  if (!state_->has_thread) {
+    // Without a thread, the lines wait for the next one or for flush().
+    std::optional<std::thread> thread = start_thread([state = state_] { run_writer(state); });
+    state_->has_thread = thread.has_value();
+    if (thread) thread->detach();
+  }
   state_->changed.notify_all();
   return true;
 }
 
 void LogWriter::flush() {
   std::unique_lock lock(state_->mutex);
+  if (!state_->has_thread)
+    write_lines(state_->descriptor, std::exchange(state_->pending_lines, {}));
   state_->changed.wait_for(lock, flush_timeout,
                            [&] { return state_->pending_lines.empty() && !state_->is_writing; });
 }

@@ -8,7 +8,7 @@
 #include <filesystem>
 
 #include "base/bytes.h"
-#include "runtime/real/posix.h"
+#include "runtime/real/resource_shortage.h"
 
 namespace waybill {
 namespace {
@@ -81,7 +81,7 @@ Result<std::unique_ptr<File>> PosixFileSystem::open_file(const std::string& path
   int flags = mode == OpenMode::read_only ? O_RDONLY : O_RDWR | O_CREAT;
   if (mode == OpenMode::direct) flags |= O_DIRECT;
   if (mode == OpenMode::direct_synchronous) flags |= O_DIRECT | O_DSYNC;
-  FileDescriptor descriptor(::open(path.c_str(), flags | O_CLOEXEC, S_IRUSR | S_IWUSR));
+  FileDescriptor descriptor = open_descriptor(path, flags);
   if (!descriptor.is_open()) return make_system_error("open", path);
   return std::make_unique<PosixFile>(std::move(descriptor), path);
 }
@@ -100,8 +100,9 @@ Status PosixFileSystem::create_directories(const std::string& path) {
 Result<std::vector<std::string>> PosixFileSystem::list_directory(const std::string& path) {
   std::vector<std::string> names;
   std::error_code error;
-  for (std::filesystem::directory_iterator entry(path, error), end; !error && entry != end;
-       entry.increment(error)) {
+  std::filesystem::directory_iterator entry(path, error);
+  while (wait_for_descriptor(error.value())) entry = {path, error};
+  for (; !error && entry != std::filesystem::directory_iterator(); entry.increment(error)) {
     names.push_back(entry->path().filename());
   }
   if (error) return make_system_error("list", path, error.value());
@@ -116,7 +117,9 @@ Status PosixFileSystem::rename_path(const std::string& source, const std::string
 
 Status PosixFileSystem::remove_path(const std::string& path) {
   std::error_code error;
-  std::filesystem::remove_all(path, error);
+  do {
+    std::filesystem::remove_all(path, error);
+  } while (wait_for_descriptor(error.value()));
   if (!error) return {};
   // remove_all stops at the first file that it cannot remove. The others still free their space.
   std::error_code ignored_error;
@@ -130,7 +133,7 @@ Status PosixFileSystem::remove_path(const std::string& path) {
 }
 
 Status PosixFileSystem::sync_directory(const std::string& path) {
-  const FileDescriptor directory(::open(path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  const FileDescriptor directory = open_descriptor(path, O_RDONLY | O_DIRECTORY);
   if (directory.is_open() && ::fsync(directory.get()) == 0) return {};
   return make_sync_error("sync directory", path);
 }
@@ -150,8 +153,7 @@ Result<std::uint64_t> PosixFileSystem::get_free_bytes(const std::string& path) {
 Status PosixFileSystem::allocate_file(const std::string& path, std::uint64_t size) {
   struct stat attributes{};
   if (::stat(path.c_str(), &attributes) == 0 && attributes.st_size == off_t(size)) return {};
-  const FileDescriptor file(
-      ::open(path.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, S_IRUSR | S_IWUSR));
+  const FileDescriptor file = open_descriptor(path, O_WRONLY | O_CREAT);
   if (!file.is_open() || ::fallocate(file.get(), 0, 0, off_t(size)) != 0 ||
       ::ftruncate(file.get(), off_t(size)) != 0) {
     return make_system_error("allocate", path);

@@ -17,11 +17,13 @@ namespace {
 
 class SignalWatcher final : Pollable {
  public:
-  SignalWatcher(Runtime& runtime, EventLoop& loop) : received_(runtime) {
+  SignalWatcher(Runtime& runtime, EventLoop& loop, bool ignores_hangup)
+      : runtime_(runtime), received_(runtime) {
     sigset_t signals;
     sigemptyset(&signals);
     sigaddset(&signals, SIGINT);
     sigaddset(&signals, SIGTERM);
+    if (ignores_hangup) sigaddset(&signals, SIGHUP);
     pthread_sigmask(SIG_BLOCK, &signals, nullptr);
     descriptor_ = FileDescriptor(::signalfd(-1, &signals, SFD_NONBLOCK | SFD_CLOEXEC));
     loop.add_descriptor(descriptor_.get(), EPOLLIN | EPOLLET, *this);
@@ -29,14 +31,20 @@ class SignalWatcher final : Pollable {
 
   Task<> wait_for_signal() {
     signalfd_siginfo information{};
-    while (::read(descriptor_.get(), &information, sizeof(information)) < 0) {
-      co_await received_.wait();
+    while (true) {
+      while (::read(descriptor_.get(), &information, sizeof(information)) < 0) {
+        co_await received_.wait();
+      }
+      if (information.ssi_signo != SIGHUP) co_return;
+      WAYBILL_LOG(runtime_, warning, "signal_ignored",
+                  "SIGHUP has no effect; settings and credentials are read only at the start");
     }
   }
 
  private:
   void handle_events(std::uint32_t /*events*/) override { received_.notify_all(); }
 
+  Runtime& runtime_;
   FileDescriptor descriptor_;
   Condition received_;
 };
@@ -59,9 +67,10 @@ struct RealRuntime::Components {
   Components(Runtime& runtime, const RealRuntimeOptions& options)
       : log(STDERR_FILENO, options.node_name, runtime.get_metrics()),
         loop(runtime.get_scheduler(), runtime.get_pacer()),
-        executor(runtime.get_scheduler(), loop, options.read_thread_count),
+        executor(runtime, loop, options.read_thread_count),
         network(runtime, loop) {
-    if (options.handles_termination_signals) signal_watcher.emplace(runtime, loop);
+    if (options.handles_termination_signals)
+      signal_watcher.emplace(runtime, loop, options.ignores_hangup);
   }
 
   JsonLog log;

@@ -19,6 +19,8 @@ struct RealRuntimeOptions {
   // Enables wait_for_termination_signal. It blocks SIGINT and SIGTERM in the calling thread, so
   // construct the runtime before any other thread starts.
   bool handles_termination_signals = false;
+  // With handles_termination_signals: SIGHUP is logged and has no other effect.
+  bool ignores_hangup = false;
 };
 
 // The runtime on real clocks, sockets, files and threads. Each instance is used by one thread.

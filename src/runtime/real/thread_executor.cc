@@ -10,12 +10,14 @@
 #include <mutex>
 
 #include "runtime/real/crash_report.h"
+#include "runtime/real/resource_shortage.h"
 #include "runtime/real/thread_priority.h"
 
 namespace waybill {
 
 // Of a pool whose jobs use a CPU. Read threads mostly wait for the disk.
 constexpr std::size_t max_computing_thread_count = 4;
+constexpr Duration thread_retry_delay = 100ms;
 
 struct ThreadExecutor::Pool {
   Pool() { ::sem_init(&wake_ups, 0, 0); }
@@ -33,6 +35,10 @@ struct ThreadExecutor::Pool {
     }
     return count;
   }
+  bool lacks_thread(std::size_t max_thread_count) const {
+    const std::size_t idle_count = thread_count - running_count;
+    return thread_count < max_thread_count && count_queued_jobs(idle_count + 1) > idle_count;
+  }
 
   // An ordered pool uses only that of class point.
   PerWorkClass<IntrusiveList<BackgroundJob>> queues;
@@ -42,6 +48,7 @@ struct ThreadExecutor::Pool {
   sem_t wake_ups{};
   // Threads that wait on wake_ups and have not been posted.
   std::size_t sleeping_count = 0;
+  // Only the loop thread uses it, so it needs no lock.
   std::size_t thread_count = 0;
   std::size_t running_count = 0;
 };
@@ -60,11 +67,12 @@ struct ThreadExecutor::State {
   bool is_stopping = false;
 };
 
-ThreadExecutor::ThreadExecutor(Scheduler& scheduler, EventLoop& loop, std::size_t read_thread_count)
-    : scheduler_(scheduler),
+ThreadExecutor::ThreadExecutor(Runtime& runtime, EventLoop& loop, std::size_t read_thread_count)
+    : runtime_(runtime),
       loop_(loop),
       read_thread_count_(read_thread_count),
-      state_(std::make_shared<State>()) {
+      state_(std::make_shared<State>()),
+      tasks_(runtime, WorkClass::point) {
   // Edge-triggered, so the counter never has to be read.
   loop.add_descriptor(state_->completion_event.get(), EPOLLIN | EPOLLET, *this);
   loop.add_urgent_descriptor(state_->completion_event.get(), EPOLLIN | EPOLLET, *this);
@@ -119,22 +127,45 @@ void ThreadExecutor::enqueue_job(BackgroundJob& job) {
   bool needs_wake_up = false;
   {
     const std::lock_guard lock(state_->mutex);
-    const std::size_t idle_count = pool.thread_count - pool.running_count;
-    needs_thread = pool.thread_count < get_max_thread_count(pool_id) &&
-                   pool.count_queued_jobs(idle_count) == idle_count;
-    if (needs_thread) ++pool.thread_count;
     needs_wake_up = pool.sleeping_count > 0;
     if (needs_wake_up) --pool.sleeping_count;
     pool.queues[is_ordered(pool_id) ? WorkClass::point : job.waiter.context.work_class].push_back(
         job);
+    needs_thread = pool.lacks_thread(get_max_thread_count(pool_id));
   }
   if (needs_wake_up) ::sem_post(&pool.wake_ups);
-  if (!needs_thread) return;
-  std::thread thread(run_worker, state_, pool_id);
+  if (needs_thread && !add_thread(pool_id) && tasks_.get_task_count() == 0) {
+    tasks_.spawn(retry_thread_creation());
+  }
+}
+
+bool ThreadExecutor::add_thread(ThreadPool pool_id) {
+  std::optional<std::thread> thread =
+      start_thread([state = state_, pool_id] { run_worker(state, pool_id); });
+  if (!thread) return false;
+  ++state_->pools[to_underlying(pool_id)].thread_count;
   if (pool_id == ThreadPool::resolver) {
-    thread.detach();
+    thread->detach();
   } else {
-    threads_.push_back(std::move(thread));
+    threads_.push_back(*std::move(thread));
+  }
+  return true;
+}
+
+Task<> ThreadExecutor::retry_thread_creation() {
+  WAYBILL_LOG(runtime_, warning, "thread_creation_failed",
+              "the process is at its limit of threads or memory; jobs wait for a thread");
+  for (bool is_lacking = true; is_lacking;) {
+    co_await sleep_for(runtime_, thread_retry_delay);
+    is_lacking = false;
+    for (std::size_t index = 0; index < thread_pool_count; ++index) {
+      const auto pool_id = static_cast<ThreadPool>(index);
+      std::unique_lock lock(state_->mutex);
+      if (!state_->pools[index].lacks_thread(get_max_thread_count(pool_id))) continue;
+      lock.unlock();
+      is_lacking = true;
+      add_thread(pool_id);
+    }
   }
 }
 
@@ -199,7 +230,7 @@ void ThreadExecutor::handle_events(std::uint32_t /*events*/) {
   while (!jobs.empty()) {
     BackgroundJob& job = jobs.front();
     jobs.pop_front();
-    finish_job(scheduler_, job);
+    finish_job(runtime_.get_scheduler(), job);
   }
 }
 

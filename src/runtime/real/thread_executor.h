@@ -6,14 +6,16 @@
 
 #include "runtime/executor.h"
 #include "runtime/real/event_loop.h"
+#include "runtime/task_group.h"
 
 namespace waybill {
 
-// Runs each pool's jobs on its own threads and reports completions through an eventfd.
+// Runs each pool's jobs on its own threads and reports completions through an eventfd. If no
+// thread can be created, jobs wait for one.
 class ThreadExecutor final : public Executor, Pollable {
  public:
   // No pool but that of name look-ups has more than `read_thread_count` threads.
-  ThreadExecutor(Scheduler& scheduler, EventLoop& loop, std::size_t read_thread_count);
+  ThreadExecutor(Runtime& runtime, EventLoop& loop, std::size_t read_thread_count);
   // Waits for the running jobs, except name look-ups.
   ~ThreadExecutor() override;
 
@@ -28,16 +30,20 @@ class ThreadExecutor final : public Executor, Pollable {
   static void run_worker(const std::shared_ptr<State>& state, ThreadPool pool_id);
   std::size_t get_max_thread_count(ThreadPool pool) const;
   void enqueue_job(BackgroundJob& job);
+  // Returns false if the system refuses.
+  bool add_thread(ThreadPool pool_id);
+  Task<> retry_thread_creation();
   void handle_events(std::uint32_t events) override;
   void handle_end_of_turn() override;
 
-  Scheduler& scheduler_;
+  Runtime& runtime_;
   EventLoop& loop_;
   std::size_t read_thread_count_;
   std::shared_ptr<State> state_;
   // Nobody waits for these, so those of a turn share the wake-up of a thread.
   IntrusiveList<BackgroundJob> deferred_jobs_;
   std::vector<std::thread> threads_;
+  TaskGroup tasks_;
 };
 
 }  // namespace waybill

@@ -28,6 +28,8 @@ def case():
         expected = {key: {"_id": key, "label": label} for key, label in enumerate(labels)}
         cluster.run("start")
         parcels = cluster.connect(timeoutMS=10000).test.parcels
+        # The compaction that follows the start would replace the damaged files.
+        time.sleep(2)
         assert len(list(parcels.find())) == DOCUMENT_COUNT
         members = cluster.wait_for_members("shard0")
         for member, key in zip(members, DAMAGED_KEYS, strict=True):
