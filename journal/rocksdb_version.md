@@ -21,6 +21,9 @@ store happened to hold a snapshot during each ingestion.
 
 12257 gives a file an old sequence number under universal compaction, which is no longer used. So its test covers the avoidance, and does not reproduce the bug.
 
+`FailedReadsOfScansAndCompactionsHideNoKey` fails one in 60 reads of all threads, over several levels with range tombstones. With 40 seeds, no scan or
+compaction lost a key. 11782's change to compactions is in an iterator that 7.8.3 does not have.
+
 ## What failed
 
 The earlier test for 11782 passed without the avoidance, at least under leveled compaction. The error is dropped only when the

@@ -7,5 +7,26 @@
 | A wrong length or a truncation near the MANIFEST's end | RocksDB takes it for an interrupted append, and opens an older state | Each scrub checks that whole records fill the committed size | `AScrubFindsAnyInvertedByteOrTruncationOfTheManifest` |
 | A wrong key range that 69cc460 [recorded after a failed read](ingestion_ignores_read_error.md) | Every checksum is right | The engine compares each ingested file's keys with its range when it opens, and is repaired on a mismatch | `AFileThatWasIngestedWithAWrongKeyRangeIsDamage` |
 
-Such damage to the MANIFEST of a stopped member still gives an older state. Replication treats that as any old store: it replays its log, or rebuilds.
+## On a stopped member
+
+A wrong length in the last records opened an older state without a report, and RocksDB deleted the newer table files. Replication treated that as an old
+disk, which is safe only for one member at a time. Before it opens, the engine now tests whether the checksum of the seemingly incomplete record matches a
+shorter length. That proves damage, because a crash leaves only a prefix. The member then keeps its files and its log until it is repaired.
+
+**Tests.** `RocksDbFaultTest.AnInvertedByteOfTheManifestDoesNotOpenAnOlderState`, and
+`tests/regressions/storage/damaged_manifest_length_opens_older_state.py`.
+
+A MANIFEST whose end is truncated or zeroed still looks like a crash, and gives an older state. The member replays its log, or rebuilds.
+
+## A compaction of a file with a wrong range
+
+Two trials on RocksDB 7.8.3 alone, with a file that was ingested during a failed read:
+
+| The other inputs' ranges | Result |
+|---|---|
+| Cover the file's keys | The compaction reads the whole file, and its hidden keys return. |
+| Do not | RocksDB refuses the overlapping output with `Corruption`, which the engine reports as damage. |
+
+A compaction that is due at the start could precede the check of ranges. It did not in 180 starts.
+
 The check of ranges misses a single removed key outside the range, and cannot undo wrong values that were replicated.

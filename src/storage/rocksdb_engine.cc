@@ -288,6 +288,7 @@ class RocksDbEngine final : public Engine {
     options.info_log = make_info_log(directory);
     options.listeners.push_back(error_listener_);
     RETURN_IF_ERROR(check_current_file(*environment_, directory));
+    RETURN_IF_ERROR(verify_manifest_end(*environment_, directory));
     rocksdb::DB* database = nullptr;
     try {
       RETURN_IF_ERROR(convert_status(rocksdb::DB::Open(options, directory, &database)));

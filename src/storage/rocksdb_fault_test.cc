@@ -7,8 +7,10 @@
 #include <sys/syscall.h>
 #include <sys/uio.h>
 
+#include <random>
 #include <thread>
 
+#include "base/bytes.h"
 #include "storage/testing/rocksdb_fixture.h"
 
 namespace waybill::storage {
@@ -26,6 +28,8 @@ struct Fault {
   bool is_limited_to_offset_zero = false;
 };
 thread_local Fault fault;
+// Unless zero, one in this many reads of all threads fails.
+std::atomic<std::uint64_t> read_failure_period;
 // If not empty, the thread cannot remove a path that ends with it.
 thread_local std::string_view undeletable_suffix;
 
@@ -38,6 +42,12 @@ long run_call(Operation operation, long number, Arguments... arguments) {
 }
 
 ssize_t run_read(int descriptor, const iovec* parts, int part_count, off_t offset, int flags) {
+  static std::atomic<std::uint64_t> read_count;
+  const std::uint64_t period = read_failure_period;
+  if (period != 0 && compute_checksum("", ++read_count) % period == 0) {
+    errno = EIO;
+    return -1;
+  }
   if (fault.is_limited_to_offset_zero && offset != 0) {
     return syscall(SYS_preadv2, descriptor, parts, part_count, offset, 0L, flags);
   }
@@ -161,28 +171,94 @@ TEST_F(RocksDbFaultTest, AWriteSucceedsOnlyIfItsKeysAreReadable) {
   }
 }
 
+TEST_F(RocksDbFaultTest, FailedReadsOfScansAndCompactionsHideNoKey) {
+  const auto engine = *make_rocksdb_engine_factory(
+                           "level0_file_num_compaction_trigger=2;target_file_size_base=40000;"
+                           "max_bytes_for_level_base=100000;compression=kNoCompression")
+                           .open_engine(directory_, {});
+  std::mt19937 random(1);
+  const auto draw_key = [&] { return std::to_string(1000 + random() % 400); };
+  // It makes compactions keep the keys that a range tombstone covers.
+  std::unique_ptr<EngineSnapshot> old_snapshot;
+  int failed_scan_count = 0;
+  read_failure_period = 60;
+  for (int round = 0; round < 30; ++round) {
+    const std::string begin = draw_key();
+    EngineBatch batch{.removed_ranges = {{begin, std::to_string(std::stoi(begin) + 30)}}};
+    std::erase_if(content_,
+                  [&](const auto& entry) { return batch.removed_ranges[0].contains(entry.first); });
+    Model changes;
+    for (int count = 0; count < 60; ++count) changes[draw_key()] = fmt::format("{:4000}", round);
+    for (const auto& [key, value] : changes) {
+      batch.entries.push_back({key, value});
+      content_[key] = value;
+    }
+    while (!engine->write(batch).ok()) continue;
+    if (round % 8 == 0) old_snapshot = engine->create_snapshot();
+    for (int count = 0; count < 10; ++count) {
+      Model visited;
+      const Status status = engine->create_snapshot()->visit_range(
+          {"0", ""}, Direction(count % 2), ReadMode::blocking,
+          [&](auto key, auto value) { return visited.emplace(key, value).second; });
+      failed_scan_count += status.ok() ? 0 : 1;
+      EXPECT_TRUE(status.ok() ? visited == content_ : std::ranges::includes(content_, visited));
+    }
+  }
+  read_failure_period = 0;
+  EXPECT_GT(failed_scan_count, 0);
+  expect_content(*engine);
+}
+
 TEST_F(RocksDbFaultTest, AFileThatWasIngestedWithAWrongKeyRangeIsDamage) {
   {
     rocksdb::Options options;
     options.create_if_missing = true;
+    options.disable_auto_compactions = true;
     rocksdb::BlockBasedTableOptions table;
     table.checksum = rocksdb::kXXH3;
     options.table_factory.reset(rocksdb::NewBlockBasedTableFactory(table));
     const std::string path = directory_ + "/external";
     rocksdb::SstFileWriter writer({}, options);
-    ASSERT_TRUE(writer.Open(path).ok() && writer.Put("key", std::string(mebibyte, 'x')).ok() &&
-                writer.Finish().ok());
+    ASSERT_TRUE(writer.Open(path).ok() && writer.Put("", "").ok() &&
+                writer.Put("key", std::string(mebibyte, 'x')).ok() && writer.Finish().ok());
     rocksdb::DB* opened = nullptr;
     ASSERT_TRUE(rocksdb::DB::Open(options, directory_, &opened).ok());
     const std::unique_ptr<rocksdb::DB> database(opened);
+    rocksdb::IngestExternalFileOptions ingestion;
+    ingestion.write_global_seqno = false;
+    // These make a compaction due at the next start.
+    for (int count = 0; count < 10; ++count)
+      ASSERT_TRUE(database->IngestExternalFile({path}, ingestion).ok());
     fault = {Operation::read, EIO, 0, true};
-    const rocksdb::Status ingested = database->IngestExternalFile({path}, {});
+    const rocksdb::Status ingested = database->IngestExternalFile({path}, ingestion);
     end_fault();
     ASSERT_TRUE(has_fired_ && ingested.ok());
   }
-  const Result<std::unique_ptr<Engine>> engine = open_engine();
+  const Result<std::unique_ptr<Engine>> engine =
+      make_rocksdb_engine_factory().open_engine(directory_, {mebibyte});
   ASSERT_FALSE(engine.ok());
-  EXPECT_TRUE(engine.error().message.ends_with("outside its recorded range"));
+  EXPECT_TRUE(engine.error().message.ends_with("outside its recorded range"))
+      << engine.error().message;
+}
+
+TEST_F(RocksDbFaultTest, AnInvertedByteOfTheManifestDoesNotOpenAnOlderState) {
+  ASSERT_TRUE((*open_engine())->write(make_next_batch()).ok());
+  std::string path = directory_ + "/" + *read_file(get_file_system(), directory_ + "/CURRENT");
+  path.pop_back();
+  const std::string content = *read_file(get_file_system(), path);
+  const auto file = *get_file_system().open_file(path, OpenMode::read_write);
+  for (std::size_t offset = 0; offset < content.size(); ++offset) {
+    ASSERT_TRUE(file->write_at(offset, std::string(1, char(~content[offset]))).ok());
+    const Result<std::unique_ptr<Engine>> engine = open_engine();
+    ASSERT_FALSE(engine.ok()) << offset;
+    EXPECT_EQ(engine.error().code, ErrorCode::corruption) << offset;
+    ASSERT_TRUE(file->write_at(0, content).ok());
+  }
+  // An append that a crash has interrupted is no damage.
+  ASSERT_TRUE(file->write_at(content.size(), content.substr(0, 12)).ok());
+  const Result<std::unique_ptr<Engine>> engine = open_engine();
+  ASSERT_TRUE(engine.ok()) << engine.error().to_string();
+  expect_content(**engine);
 }
 
 TEST_F(RocksDbFaultTest, AScrubFindsAnyInvertedByteOrTruncationOfTheManifest) {

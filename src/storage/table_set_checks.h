@@ -2,9 +2,11 @@
 
 #include <rocksdb/db.h>
 
+#include <string>
+
 #include "base/result.h"
 
-// Finds damage in RocksDB's list of table files that RocksDB itself accepts. Both functions block,
+// Finds damage in RocksDB's list of table files that RocksDB itself accepts. The functions block,
 // and give ErrorCode::corruption.
 namespace waybill::storage {
 
@@ -12,6 +14,11 @@ namespace waybill::storage {
 // RocksDB takes a wrong length, zeros or a truncation near the end for an interrupted append, and
 // would open an older state.
 Status verify_manifest_records(rocksdb::DB& database);
+
+// Call it before the database in `directory` opens, which would delete the files of the records
+// that it skips. Fails if the last record seems incomplete, but its checksum matches a shorter
+// length.
+Status verify_manifest_end(rocksdb::Env& environment, const std::string& directory);
 
 // Verifies that each ingested file's keys lie within its recorded range. Commit 69cc460 recorded a
 // wrong range after a failed read. A file that cannot be read passes: reads report that.
