@@ -33,7 +33,9 @@ namespace methods = messages::shard_methods;
 
 Task<Result<messages::Acknowledgement>> acknowledge(Task<Status> operation) {
   CO_RETURN_IF_ERROR(co_await operation);
-  co_return messages::Acknowledgement();
+  messages::Acknowledgement reply;
+  reply.set_is_upgraded(true);
+  co_return reply;
 }
 
 }  // namespace
@@ -229,6 +231,7 @@ class ShardServer::Components final : StateMachine::Listener {
 
   void observe_commit(std::span<const Mutation> mutations) override {
     donor_.observe_commit(mutations);
+    schema_changes_.observe_commit(mutations);
   }
 
   Options options_;

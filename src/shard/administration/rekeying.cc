@@ -1,36 +1,51 @@
 #include "messages/write_error.h"
+#include "runtime/executor.h"
 #include "shard/administration/operation_runner.h"
 #include "shard/administration/schema_changes.h"
 #include "shard/execution/document_writer.h"
 #include "shard/ownership/catalog_changes.h"
-#include "storage/range_reader.h"
 
 namespace waybill::shard {
 namespace {
 
-// Writes wait for as long as this object lives. The pause need not be logged: a new primary has
-// switched nothing, so it serves the old layout and starts again when the config service polls.
+// Blocks. Returns the documents under the first of `keys`, about `max_bytes` of them, with null for
+// an absent one.
+Result<std::vector<storage::Value>> read_documents(const storage::Snapshot& snapshot,
+                                                   const std::vector<std::string>& keys,
+                                                   std::size_t max_bytes) {
+  std::vector<storage::Value> documents;
+  std::size_t byte_count = 0;
+  for (const std::string& key : keys) {
+    ASSIGN_OR_RETURN(storage::Value document, snapshot.get(key));
+    if (document) byte_count += document->size();
+    documents.push_back(std::move(document));
+    if (byte_count >= max_bytes) break;
+  }
+  return documents;
+}
+
+// Builds the new layout under live writes, in rounds. After each round it holds exactly the
+// documents of snapshot_ that precede unread_range_, so its unique indexes refuse only documents
+// that have coexisted. Nothing about the rounds is logged: a new primary has switched nothing, so
+// it serves the old layout and starts again when the config service polls.
 //
 // Retry records stay as they are. Those of the old key_version accompany every migration.
 class Rekeying {
  public:
-  Rekeying(LogContext& context, DocumentWriter& document_writer,
+  Rekeying(LogContext& context, DocumentWriter& document_writer, RekeyingBacklogs& backlogs,
            const messages::RekeyCollectionRequest& request)
       : context_(context),
         document_writer_(document_writer),
+        backlogs_(backlogs),
         request_(request),
         incarnation_(IncarnationId{request.metadata().incarnation()}),
         write_batch_(context) {}
   Rekeying(const Rekeying&) = delete;
   Rekeying& operator=(const Rekeying&) = delete;
-  ~Rekeying() {
-    if (is_paused_) context_.catalog.set_writes_paused(incarnation_, false);
-  }
 
   Task<Status> execute() {
     CO_ASSIGN_OR_RETURN(new_schema_, Schema::compile(request_.metadata()));
     const WriteBatch::Step begin = [this] { return stage_start(); };
-    // This entry follows every admitted write, so its commit makes the Store complete.
     CO_RETURN_IF_ERROR(co_await commit_required_step(write_batch_, begin));
     if (!old_schema_) co_return Status();
 
@@ -43,6 +58,8 @@ class Rekeying {
   }
 
  private:
+  enum class Action : std::uint8_t { insert, remove };
+
   bool changes_layout() const {
     return old_schema_->document_prefix != new_schema_->document_prefix;
   }
@@ -73,45 +90,113 @@ class Rekeying {
                         request_.metadata().name());
     }
     old_schema_ = collection->schema;
-    is_paused_ = true;
-    context_.catalog.set_writes_paused(incarnation_, true);
     remove_layout(*new_schema_);
     stage_collection(write_batch_, incarnation_, record);
     return {};
   }
 
+  // Returns with writes paused, unless it fails.
   Task<Status> copy_documents() {
-    // Clients' writes wait for the copy, so the I/O budget does not pace it.
+    // Clients' writes can wait for a round, so the I/O budget does not pace it.
     set_work_class(context_.runtime, WorkClass::bulk);
-    storage::RangeReader reader(context_.store,
-                                storage::make_prefix_range(old_schema_->document_prefix),
-                                context_.options.slice_documents, context_.options.slice_bytes);
-    reader.avoid_loop_thread();
-    while (!reader.is_complete()) {
-      CO_RETURN_IF_ERROR(context_.store.check_free_space());
-      CO_ASSIGN_OR_RETURN(const std::vector<storage::KeyValue> entries,
-                          co_await reader.read_chunk());
-      auto next = entries.begin();
-      const WriteBatch::Step step = [&]() -> Status {
-        ASSIGN_OR_RETURN(const Collection* collection, find_collection());
-        const Collection rekeyed{collection->record, new_schema_, collection->owned};
-        const auto stage_entry = [&](const storage::KeyValue& entry) {
-          return stage_copy(entry.value, rekeyed);
-        };
-        ASSIGN_OR_RETURN(next, write_batch_.stage_slice(next, entries.end(), stage_entry));
-        return {};
+    backlog_.emplace(context_, backlogs_, *old_schema_);
+    snapshot_ = context_.store.get_snapshot();
+    unread_range_ = storage::make_prefix_range(old_schema_->document_prefix);
+    while (unread_range_) {
+      CO_ASSIGN_OR_RETURN(const std::size_t change_count, co_await apply_backlog());
+      CO_RETURN_IF_ERROR(co_await copy_unread_documents(change_count));
+    }
+    backlog_->pause_writes();
+    const WriteBatch::Step barrier = [this]() -> Status {
+      ASSIGN_OR_RETURN(const Collection* collection, find_collection());
+      stage_collection(write_batch_, incarnation_, collection->record);
+      return {};
+    };
+    // This entry follows every admitted write, so its commit makes the backlog complete.
+    CO_RETURN_IF_ERROR(co_await commit_required_step(write_batch_, barrier));
+    CO_RETURN_IF_ERROR(co_await apply_backlog());
+    CHECK(backlog_->empty(), "{} changed while its writes were paused", old_schema_->name);
+    co_return Status();
+  }
+
+  // Advances snapshot_ to the applied state. Returns the number of copied documents that changed.
+  Task<Result<std::size_t>> apply_backlog() {
+    std::vector<std::string> keys = backlog_->take_keys();
+    const storage::Snapshot previous = std::exchange(snapshot_, context_.store.get_snapshot());
+    if (unread_range_) keys.erase(std::ranges::lower_bound(keys, unread_range_->begin), keys.end());
+    if (!keys.empty()) WAYBILL_PROBE(context_.runtime, "shard_rekeying_applied_changes");
+    // All removals come first, because two documents may have exchanged a unique key.
+    CO_RETURN_IF_ERROR(co_await write_keys(Action::remove, previous, keys));
+    CO_RETURN_IF_ERROR(co_await write_keys(Action::insert, snapshot_, keys));
+    co_return keys.size();
+  }
+
+  Task<Status> write_keys(Action action, const storage::Snapshot& snapshot,
+                          std::span<const std::string> keys) {
+    while (!keys.empty()) {
+      const auto slice =
+          keys.first(std::min<std::size_t>(keys.size(), context_.options.slice_documents));
+      auto read = [snapshot, slice_keys = std::vector(slice.begin(), slice.end()),
+                   max_bytes = context_.options.slice_bytes] {
+        return read_documents(snapshot, slice_keys, max_bytes);
       };
-      CO_RETURN_IF_ERROR(co_await write_batch_.wait_for_commit());
-      while (next != entries.end()) CO_RETURN_IF_ERROR(co_await write_batch_.run_step(step));
+      Result<std::vector<storage::Value>> documents =
+          co_await run_in_background(context_.runtime, ThreadPool::scan, std::move(read));
+      if (!documents.ok()) context_.store.report_read_error(snapshot, documents.error());
+      CO_RETURN_IF_ERROR(documents);
+      keys = keys.subspan(documents->size());
+      std::erase(*documents, nullptr);
+      CO_RETURN_IF_ERROR(co_await write_documents(action, *documents));
     }
     co_return Status();
   }
 
-  Status stage_copy(const std::string& document, const Collection& rekeyed) {
+  // Copies more than `min_count` documents, or one slice of large ones, so that writes slow the
+  // copy by a bounded factor.
+  Task<Status> copy_unread_documents(std::size_t min_count) {
+    for (std::size_t count = 0; unread_range_ && count <= min_count;) {
+      const storage::ScanRequest request{.range = *unread_range_,
+                                         .max_entries = context_.options.slice_documents,
+                                         .max_bytes = context_.options.slice_bytes,
+                                         .avoids_loop_thread = true};
+      CO_ASSIGN_OR_RETURN(storage::ScanResult chunk,
+                          co_await context_.store.scan(snapshot_, request));
+      unread_range_.reset();
+      if (!chunk.is_complete) unread_range_ = std::move(chunk.remaining_range);
+      std::vector<storage::Value> documents;
+      documents.reserve(chunk.entries.size());
+      for (auto& [key, value] : chunk.entries)
+        documents.push_back(storage::make_value(std::move(value)));
+      CO_RETURN_IF_ERROR(co_await write_documents(Action::insert, documents));
+      count += documents.size();
+      if (chunk.entries.size() < request.max_entries) break;
+    }
+    co_return Status();
+  }
+
+  Task<Status> write_documents(Action action, const std::vector<storage::Value>& documents) {
+    CO_RETURN_IF_ERROR(context_.store.check_free_space());
+    auto next = documents.begin();
+    const WriteBatch::Step step = [&]() -> Status {
+      ASSIGN_OR_RETURN(const Collection* collection, find_collection());
+      const Collection rekeyed{collection->record, new_schema_, collection->owned};
+      const auto stage_next = [&](const storage::Value& document) {
+        return stage_document(action, document, rekeyed);
+      };
+      ASSIGN_OR_RETURN(next, write_batch_.stage_slice(next, documents.end(), stage_next));
+      return {};
+    };
+    CO_RETURN_IF_ERROR(co_await write_batch_.wait_for_commit());
+    while (next != documents.end()) CO_RETURN_IF_ERROR(co_await write_batch_.run_step(step));
+    co_return Status();
+  }
+
+  Status stage_document(Action action, const storage::Value& document, const Collection& rekeyed) {
     ASSIGN_OR_RETURN(const std::string key,
-                     new_schema_->pattern.extract_document_key(document::DocumentView(document)));
-    return document_writer_.stage_change(write_batch_, rekeyed,
-                                         {key, nullptr, storage::make_value(document)},
+                     new_schema_->pattern.extract_document_key(document::DocumentView(*document)));
+    DocumentChange change{.key = key};
+    (action == Action::insert ? change.new_document : change.old_document) = document;
+    return document_writer_.stage_change(write_batch_, rekeyed, std::move(change),
                                          {.put_kind = MutationKind::put_uncached});
   }
 
@@ -136,19 +221,23 @@ class Rekeying {
 
   LogContext& context_;
   DocumentWriter& document_writer_;
+  RekeyingBacklogs& backlogs_;
   const messages::RekeyCollectionRequest& request_;
   IncarnationId incarnation_;
   WriteBatch write_batch_;
   std::shared_ptr<const Schema> old_schema_;
   std::shared_ptr<const Schema> new_schema_;
-  bool is_paused_ = false;
+  std::optional<RekeyingBacklog> backlog_;
+  storage::Snapshot snapshot_;
+  // Of the old layout; nullopt once all of it has been read.
+  std::optional<storage::KeyRange> unread_range_;
 };
 
 }  // namespace
 
 Task<Status> rekey_documents(LogContext& context, DocumentWriter& document_writer,
-                             messages::RekeyCollectionRequest request) {
-  Rekeying rekeying(context, document_writer, request);
+                             RekeyingBacklogs& backlogs, messages::RekeyCollectionRequest request) {
+  Rekeying rekeying(context, document_writer, backlogs, request);
   co_return co_await rekeying.execute();
 }
 

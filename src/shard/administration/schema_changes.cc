@@ -18,7 +18,7 @@ Task<Result<OperationProgress>> SchemaChanges::rekey_collection(
     const messages::RekeyCollectionRequest& request) {
   return poll_operation(rekeyings_, IncarnationId{request.metadata().incarnation()},
                         request.operation_id(), request.wait_ms(),
-                        rekey_documents(context_, document_writer_, request));
+                        rekey_documents(context_, document_writer_, backlogs_, request));
 }
 
 Task<Result<OperationProgress>> SchemaChanges::poll_operation(Runners& runners,
@@ -37,6 +37,10 @@ Task<Result<OperationProgress>> SchemaChanges::poll_operation(Runners& runners,
   const std::shared_ptr<OperationRunner> runner = stored;
   if (id > runner->get_id()) runner->start_operation(id, std::move(operation));
   co_return co_await runner->poll_operation(id, wait_ms);
+}
+
+void SchemaChanges::observe_commit(std::span<const Mutation> mutations) {
+  for (RekeyingBacklog* backlog : backlogs_) backlog->collect_changes(mutations);
 }
 
 void SchemaChanges::stop_tasks() {

@@ -4,6 +4,7 @@
 #include <memory>
 
 #include "shard/administration/operation_runner.h"
+#include "shard/administration/rekeying_backlog.h"
 #include "shard/state/contexts.h"
 
 namespace waybill::shard {
@@ -14,10 +15,10 @@ class DocumentWriter;
 Task<Status> build_indexes(LogContext& context, DocumentWriter& document_writer,
                            routing::CollectionMetadata metadata);
 
-// Copies the collection under its new shard key while writes wait, and switches in one entry.
+// Copies the collection under its new shard key under live writes, and switches in one entry.
 // Logs a failure before it returns it.
 Task<Status> rekey_documents(LogContext& context, DocumentWriter& document_writer,
-                             messages::RekeyCollectionRequest request);
+                             RekeyingBacklogs& backlogs, messages::RekeyCollectionRequest request);
 
 // Runs index builds and re-keyings, one of each per incarnation. The contracts are in
 // messages/shard_administration.proto.
@@ -29,6 +30,7 @@ class SchemaChanges {
   Task<Result<messages::OperationProgress>> set_indexes(const messages::SetIndexesRequest& request);
   Task<Result<messages::OperationProgress>> rekey_collection(
       const messages::RekeyCollectionRequest& request);
+  void observe_commit(std::span<const Mutation> mutations);
   void stop_tasks();
 
  private:
@@ -43,6 +45,7 @@ class SchemaChanges {
 
   LogContext& context_;
   DocumentWriter& document_writer_;
+  RekeyingBacklogs backlogs_;
   Runners index_builds_;
   Runners rekeyings_;
 };

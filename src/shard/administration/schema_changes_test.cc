@@ -32,14 +32,14 @@ class SchemaChangesTest : public ShardFixture {
     return call_shard(0, methods::set_indexes, request).value();
   }
 
-  OperationProgress rekey_collection(std::string_view shard_key) {
+  OperationProgress rekey_collection(std::string_view shard_key, std::uint32_t wait_ms = 10'000) {
     messages::RekeyCollectionRequest request;
     request.set_operation_id(1);
     *request.mutable_metadata() = metadata_;
     request.mutable_metadata()->set_shard_key(make_document(shard_key));
     request.mutable_metadata()->set_key_version(2);
     request.set_shard_version(2);
-    request.set_wait_ms(10'000);
+    request.set_wait_ms(wait_ms);
     return call_shard(0, methods::rekey_collection, request).value();
   }
 
@@ -213,6 +213,24 @@ TEST_F(SchemaChangesTest, RekeyingKeepsDocumentsAndRefusesOldVersion) {
   version_ = 2;
   EXPECT_EQ(scan_documents(0, "{}").documents_size(), 10);
   EXPECT_EQ(shards_[0]->count_keys("d"), 10);
+}
+
+TEST_F(SchemaChangesTest, RekeyingKeepsWritesThatArriveDuringTheCopy) {
+  constexpr std::int32_t document_count = 1000;
+  insert_documents(document_count);
+  ASSERT_EQ(rekey_collection("{'n': 1}", 0).state(), OperationProgress::STATE_RUNNING);
+  // Each increment changes the future shard key.
+  std::int32_t increment_count = 0;
+  for (std::int32_t id = 0; id < 20; ++id, ++increment_count) {
+    ASSERT_TRUE(send_write(0, make_write(make_increment(id * 50))).ok());
+  }
+  ASSERT_EQ(rekey_collection("{'n': 1}", 0).state(), OperationProgress::STATE_RUNNING);
+  ASSERT_EQ(rekey_collection("{'n': 1}").state(), OperationProgress::STATE_SUCCEEDED);
+  EXPECT_GT(world_.get_probe_count("shard_rekeying_applied_changes"), 0);
+  version_ = 2;
+  EXPECT_EQ(scan_documents(0, "{'n': 1}").documents_size(), increment_count);
+  EXPECT_EQ(shards_[0]->count_keys("d"), document_count);
+  EXPECT_EQ(shards_[0]->count_keys("i"), document_count);
 }
 
 TEST_F(SchemaChangesTest, LookupByShardKeyFindsSecondDocumentAfterCachingFirst) {
