@@ -38,8 +38,12 @@ Status ChunkWriter::stage_item(WriteBatch& write_batch, const Collection& collec
 
 Status ChunkWriter::stage_mark(WriteBatch& write_batch, const Item& item) const {
   ASSIGN_OR_RETURN(HighWaterMark mark, parse_record<HighWaterMark>(*item.value));
-  const std::int64_t age_ms = donor_time_ms_ - mark.logged_time_ms();
-  mark.set_logged_time_ms(write_batch.get_context().catalog.get_logged_time_ms() - age_ms);
+  const LogContext& context = write_batch.get_context();
+  // This shard's logged time can be one sweep further behind the present than the donor's.
+  const std::int64_t age_ms =
+      std::max<std::int64_t>(0, donor_time_ms_ - mark.logged_time_ms() -
+                                    to_milliseconds(context.options.session_sweep_interval));
+  mark.set_logged_time_ms(context.catalog.get_logged_time_ms() - age_ms);
   return stage_merged_mark(write_batch, item.key, std::move(mark));
 }
 

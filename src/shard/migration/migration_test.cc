@@ -53,6 +53,35 @@ TEST_F(MigrationTest, CopyAdvancesByManyChunksForEachBatchOfConcurrentScan) {
   EXPECT_LT(batch_count, chunk_count / 4);
 }
 
+TEST_F(MigrationTest, DonorRefusesBacklogThatTakesTooLongBehindFence) {
+  namespace methods = messages::shard_methods;
+  messages::BeginTransferRequest begin;
+  begin.set_migration_id(++migration_id_);
+  begin.set_incarnation(metadata_.incarnation());
+  *begin.mutable_interval() = encode_interval({});
+  begin.set_key_version(metadata_.key_version());
+  messages::FetchChunkRequest request;
+  request.set_migration_id(migration_id_);
+  request.set_transfer_id(call_shard(0, methods::begin_transfer, begin)->transfer_id());
+  request.set_chunk_bytes(1);
+  request.set_requires_fence(true);
+  insert_documents(100);
+  const MonotonicTime start_time = runtime_.get_monotonic_time();
+  Status status;
+  while (status.ok()) {
+    request.set_acknowledged_sequence(request.sequence());
+    request.set_sequence(request.sequence() + 1);
+    const auto chunk = call_shard(0, methods::fetch_chunk, request);
+    if (!chunk.ok()) status = chunk.error();
+    ASSERT_FALSE(chunk.ok() && chunk->is_final());
+    world_.run_for(200ms);
+  }
+  EXPECT_EQ(status.error().code, ErrorCode::exceeded_memory_limit);
+  EXPECT_GT(runtime_.get_monotonic_time() - start_time, options_.request_timeout / 2);
+  finish_move(false);
+  EXPECT_EQ(send_write(0, make_write(make_increment(0)))->modified_count(), 1);
+}
+
 TEST_F(MigrationTest, DonorRefusesOldVersion) {
   move_range(0, upper_half_);
   --version_;

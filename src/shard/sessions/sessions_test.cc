@@ -116,6 +116,23 @@ TEST_F(SessionsTest, RecordsExpireBeforeTheirMark) {
   EXPECT_EQ(shards_[0]->count_keys("m"), 0);
 }
 
+TEST_F(SessionsTest, MoveDoesNotAgeRecords) {
+  // Shard 0 sweeps just after the write, and shard 1 just after the move.
+  for (int shard = 0; shard < 2; ++shard) {
+    restart_shard(shard);
+    world_.run_for(shard == 0 ? 20s : 35s);
+  }
+  const messages::WriteRequest request = make_write(make_insert(0));
+  const MonotonicTime write_time = runtime_.get_monotonic_time();
+  ASSERT_EQ(send_write(0, request)->count(), 1);
+  world_.run_for(15s);
+  move_range(0, {});
+  world_.run_for(write_time + options_.record_retention - 5s - runtime_.get_monotonic_time());
+  const auto retry = send_write(1, request);
+  ASSERT_TRUE(retry.ok()) << retry.error().to_string();
+  EXPECT_EQ(retry->count(), 1);
+}
+
 TEST_F(SessionsTest, MultiWriteCountsEachDocumentOnceWhenHalfOfBatchMoves) {
   insert_documents(10);
   messages::WriteRequest request = make_write(make_multi_increment());
