@@ -15,6 +15,10 @@ constexpr Duration report_lifetime = 10s;
 // After a power cut, a shard's report times out, and a second later it replaces the connection.
 constexpr Duration first_report_timeout = 2s;
 
+// How many shards log a version before it has an effect on one of them. With two, any one shard may
+// be down during a verification. Fewer than three shards would all be needed for that.
+std::size_t get_version_quorum(const Catalog& catalog) { return catalog.shards.size() < 3 ? 1 : 2; }
+
 bool proves_outdated_catalog(const Error& error) {
   messages::ClaimRefusal refusal;
   return error.code == ErrorCode::illegal_operation && refusal.ParseFromString(error.detail) &&
@@ -86,7 +90,7 @@ Task<Status> CatalogVerifier::wait_until_verified(MonotonicTime deadline) {
   while (true) {
     CO_RETURN_IF_ERROR(context_.log.get_replica().check_primary());
     CO_RETURN_IF_ERROR(check_catalog());
-    if (is_verified_ && !is_refuted_) co_return Status();
+    if (is_verified()) co_return Status();
     if (!co_await changed_.wait(deadline)) break;
   }
   Error timeout = make_error(ErrorCode::timeout,
@@ -120,7 +124,10 @@ Task<Status> CatalogVerifier::wait_for_shard(ShardId shard, bool needs_current_v
     if (found == shards_.end()) {
       CO_RETURN_IF_ERROR(context_.log.get_replica().check_primary());
     } else if (ShardState& state = found->second; state.version >= version) {
-      co_return Status();
+      if (!needs_current_version ||
+          count_shards_at(version) >= get_version_quorum(context_.catalog))
+        co_return Status();
+      request_second_copy(version);
     } else if (is_lost_shard(state.last_status)) {
       co_return state.last_status;
     } else if (state.required_version < version) {
@@ -130,8 +137,36 @@ Task<Status> CatalogVerifier::wait_for_shard(ShardId shard, bool needs_current_v
     if (!co_await changed_.wait(deadline)) break;
   }
   const auto found = shards_.find(shard);
+  if (found != shards_.end() && found->second.version >= version) {
+    co_return make_error(ErrorCode::timeout, "no second shard has logged catalog_version={}",
+                         version);
+  }
   if (found != shards_.end()) CO_RETURN_IF_ERROR(found->second.last_status);
   co_return make_error(ErrorCode::timeout, "shard {} has not confirmed the catalog", shard);
+}
+
+std::size_t CatalogVerifier::count_shards_at(std::uint64_t version) const {
+  return std::ranges::count_if(context_.catalog.shards, [&](const auto& entry) {
+    const auto state = shards_.find(entry.first);
+    // One of format 1 logs no version.
+    return entry.second.set_id() == 0 ||
+           (state != shards_.end() && state->second.version >= version);
+  });
+}
+
+// The other shards log `version` within catalog_version_interval anyway.
+void CatalogVerifier::request_second_copy(std::uint64_t version) {
+  for (auto& [id, state] : shards_) {
+    if (state.version >= version || !state.last_status.ok() ||
+        !context_.catalog.shards.contains(id)) {
+      continue;
+    }
+    if (state.required_version < version) {
+      state.required_version = version;
+      changed_.notify_all();
+    }
+    return;
+  }
 }
 
 Task<> CatalogVerifier::publish_shard_list() {
@@ -195,22 +230,18 @@ Task<> CatalogVerifier::run_dispatch() {
 }
 
 Task<> CatalogVerifier::run_verification() {
-  const Options& options = context_.options;
-  const auto has_confirmed = [](const auto& entry) { return entry.second.version.has_value(); };
-  std::optional<MonotonicTime> first_confirmation_time;
+  const Catalog& catalog = context_.catalog;
+  std::optional<MonotonicTime> deadline;
   while (true) {
-    const std::size_t awaited_count = list_awaited_shards().size();
     if (is_refuted_) co_return;
-    if (awaited_count == 0) break;
-    if (!first_confirmation_time && std::ranges::any_of(shards_, has_confirmed))
-      first_confirmation_time = context_.runtime.get_monotonic_time();
-    MonotonicTime deadline = no_deadline;
-    if (first_confirmation_time) {
-      deadline = *first_confirmation_time + (awaited_count == 1 ? options.last_confirmation_timeout
-                                                                : options.confirmation_timeout);
-    }
-    if (context_.runtime.get_monotonic_time() >= deadline) break;
-    co_await changed_.wait(deadline);
+    if (list_awaited_shards().empty()) break;
+    // Then one of the shards that have confirmed would have logged any later version.
+    const bool has_quorum =
+        count_shards_at(0) + get_version_quorum(catalog) > catalog.shards.size();
+    if (has_quorum && !deadline)
+      deadline = context_.runtime.get_deadline_after(context_.options.last_confirmation_timeout);
+    if (has_quorum && context_.runtime.get_monotonic_time() >= *deadline) break;
+    co_await changed_.wait(has_quorum ? *deadline : no_deadline);
   }
   is_verified_ = true;
   changed_.notify_all();

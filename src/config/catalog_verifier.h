@@ -13,9 +13,10 @@ namespace waybill::config {
 // Keeps a config service whose catalog was rolled back, lost or superseded from using it.
 //
 // Every shard logs the catalog's latest version, and refuses a history that lacks it. In each term,
-// a shard gets no other request until it has accepted the history. After an election that may have
-// lost entries, clients wait for the shards too. An emptied catalog names no shard, so the shards
-// also report by themselves to which config service they belong.
+// a shard gets no other request until it has accepted the history. A version has no effect on a
+// shard until a quorum has logged it. After an election that may have lost entries, clients wait
+// until the shards that have accepted the history intersect every such quorum. An emptied catalog
+// names no shard, so the shards also report by themselves to which config service they belong.
 class CatalogVerifier {
  public:
   CatalogVerifier(const Context& context, rpc::Server& server);
@@ -28,11 +29,12 @@ class CatalogVerifier {
   Status check_catalog() const;
   // On the primary: check_catalog, once enough shards have answered. Fails with timeout.
   Task<Status> wait_until_verified(MonotonicTime deadline);
+  bool is_verified() const { return is_verified_ && !is_refuted_; }
   // Ends the wait for a shard whose data is lost.
   void exclude_lost_shard(std::string_view name);
 
   // Suspends until `shard` has accepted the history in this term and, with `needs_current_version`,
-  // has logged the version at the time of the call.
+  // it and a quorum have logged the version at the time of the call.
   Task<Status> wait_for_shard(ShardId shard, bool needs_current_version);
 
   // Waits briefly for every shard to log the current list of shards, which a recovery relies on.
@@ -71,6 +73,9 @@ class CatalogVerifier {
   Task<> run_shard_updates(ShardId shard);
   Task<Status> send_version(ShardId shard, ShardState& state);
   Task<> record_outdated_catalog(std::string cause);
+  // Counts the shards that have logged `version` or a later one in this term.
+  std::size_t count_shards_at(std::uint64_t version) const;
+  void request_second_copy(std::uint64_t version);
   std::vector<std::string> list_awaited_shards() const;
   std::uint64_t get_catalog_version() const;
   std::uint64_t get_config_set_id() const;

@@ -4,6 +4,7 @@
 #include <ranges>
 
 #include "config/balancer/boundary_policy.h"
+#include "config/catalog_verifier.h"
 #include "messages/shard_methods.h"
 
 namespace waybill::config {
@@ -52,7 +53,8 @@ Task<> Balancer::run_rounds() {
         std::ranges::any_of(
             catalog.collections,
             [&](const auto& entry) { return is_balancing_enabled(entry.second); });
-    if (has_work) co_await run_round();
+    // A move under an outdated catalog would make its shards refuse the current one.
+    if (has_work && context_.verifier.is_verified()) co_await run_round();
     if (catalog.cluster.is_balancer_enabled()) ++round_count_;
   }
 }

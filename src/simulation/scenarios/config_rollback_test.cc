@@ -75,6 +75,24 @@ TEST_F(ConfigRollbackScenario, CurrentCatalogIsServedWhileOneShardIsDown) {
   EXPECT_TRUE(list_collections().ok());
 }
 
+TEST_F(ConfigRollbackScenario, ChangeHasNoEffectUntilASecondShardHasLoggedIt) {
+  std::vector<MessageRule*> claims;
+  for (const char* shard : {"shard0", "shard2"}) {
+    for (const Process* member : cluster_.get_members(shard)) {
+      claims.push_back(&intercept_requests(shard_methods::claim_shard.id, MessageAction::drop, "",
+                                           member->get_name()));
+    }
+  }
+  const MessageRule& builds =
+      intercept_requests(shard_methods::set_indexes.id, MessageAction::observe);
+  const auto creation =
+      start_task(connect_client(0).administration.create_index(collection, "depot"));
+  world_.run_for(3s);
+  EXPECT_TRUE(builds.get_matches().empty());
+  for (MessageRule* rule : claims) rule->release();
+  EXPECT_TRUE(finish_task(creation).is_ok);
+}
+
 TEST_F(ConfigRollbackScenario, OrdinaryFailoverWaitsForNoShard) {
   reboot_config();
   ASSERT_TRUE(list_collections().ok());
