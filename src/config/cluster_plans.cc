@@ -94,9 +94,10 @@ Plan plan_shard_registration(const Catalog& catalog, const replication::ReplicaS
 Plan plan_shard_replacement(const Catalog& catalog, const replication::ReplicaSet& replica_set) {
   ASSIGN_OR_RETURN(const ShardRecord* shard, catalog.resolve_shard(replica_set.name()));
   if (shard->set_id() == replica_set.id()) return CatalogChange();
-  Plan plan = record_membership(catalog, *shard, replica_set);
-  if (plan.ok()) plan->add_lost_shards(shard->id());
-  return plan;
+  CatalogChange change = record_membership(catalog, *shard, replica_set);
+  change.add_lost_shards(shard->id());
+  change.mutable_cluster()->clear_copied_marks_version();
+  return change;
 }
 
 Status require_shards(const Catalog& catalog) {
@@ -127,6 +128,7 @@ Plan plan_shard_removal(const Catalog& catalog, std::string_view name,
   }
   reply.set_state(messages::RemoveShardReply::COMPLETED);
   edit_cluster(catalog, change).set_shards_version(catalog.cluster.shards_version() + 1);
+  change.mutable_cluster()->clear_copied_marks_version();
   change.add_removed_shards(shard->id());
   *change.add_removed_shard_records() = *shard;
   return change;

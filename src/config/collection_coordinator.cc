@@ -4,13 +4,20 @@
 #include "config/index_plans.h"
 #include "config/range_plans.h"
 #include "config/rename_plans.h"
+#include "config/rename_reversal.h"
 #include "messages/shard_methods.h"
+#include "runtime/interruptible.h"
 
 namespace waybill::config {
 namespace {
 
 namespace shard_methods = messages::shard_methods;
 using messages::OperationProgress;
+
+Task<> notify_after(Task<> task, Condition& finished) {
+  co_await task;
+  finished.notify_all();
+}
 
 // A removed shard is skipped: its last migration handed over its session marks.
 std::vector<ShardId> get_named_shards(const Catalog& catalog, const Collection& collection) {
@@ -36,12 +43,17 @@ UncollectedMarks describe_marks(const Collection& collection, const std::vector<
 }  // namespace
 
 CollectionCoordinator::CollectionCoordinator(const Context& context)
-    : context_(context), marks_(context), tasks_(context.runtime) {
+    : context_(context),
+      marks_(context),
+      tombstone_commits_(context),
+      removal_commits_(context),
+      tasks_(context.runtime) {
   for (const auto& [name, collection] : context.catalog.collections) {
     if (!collection.is_active()) WAYBILL_PROBE(context.runtime, "config_operation_resumed");
   }
   tasks_.spawn(run_dispatch());
   tasks_.spawn(marks_.run_expiry());
+  tasks_.spawn(marks_.run_copies());
 }
 
 CollectionCoordinator::Step CollectionCoordinator::get_step(const Collection& collection) {
@@ -105,14 +117,18 @@ Task<Status> CollectionCoordinator::attempt_step(const Step& step) {
   }
 }
 
+void CollectionCoordinator::log_finished_step(const Step& step) const {
+  WAYBILL_LOG(context_.runtime, info, "collection_step_finished",
+              "collection={} incarnation={} step={}", step.collection, step.incarnation,
+              CollectionRecord::State_Name(step.state));
+}
+
 template <typename Finisher>
 Task<> CollectionCoordinator::finish_step(const Step& step, Finisher finish) {
   co_await context_.commit_until_done([&]() -> Plan {
     const Collection* collection = find_collection_at(step);
     if (collection == nullptr) return CatalogChange();
-    WAYBILL_LOG(context_.runtime, info, "collection_step_finished",
-                "collection={} incarnation={} step={}", step.collection, step.incarnation,
-                CollectionRecord::State_Name(step.state));
+    log_finished_step(step);
     return finish(*collection);
   });
 }
@@ -178,24 +194,65 @@ Task<Status> CollectionCoordinator::rekey_collection(const Step& step) {
 
 Task<Status> CollectionCoordinator::rename_collection(const Step& step) {
   const Collection& collection = *find_collection_at(step);
-  messages::RenameIncarnationRequest request;
-  *request.mutable_metadata() = collection.record.rekeyed_metadata();
-  const std::string& target = request.metadata().name();
+  // Only a primary of protocol version 2 starts such a rename, whose last change cannot be logged.
+  if (!check_map_size(collection, collection.ranges.get_byte_count()).ok())
+    co_return co_await abandon_rename(step);
+  const std::string target = collection.record.rekeyed_metadata().name();
   const std::vector<ShardId> owners = collection.get_table().get_owners();
-  UncollectedMarks own_marks = describe_marks(collection, owners);
   // Under its new name, the incarnation can no longer pull the marks of the old one.
   if (collection.record.metadata().pulls_inherited_marks()) {
     CO_RETURN_IF_ERROR(co_await marks_.distribute_marks(step.collection, step.incarnation, owners));
   }
-  while (context_.catalog.find_collection(target) != nullptr)
+  // The owners serve the old name while the target's shards are awaited.
+  while (context_.catalog.find_collection(target) != nullptr ||
+         marks_.has_uncollected_marks(target)) {
     co_await context_.log.wait_for_change();
+  }
+  Condition failed(context_.runtime);
+  TaskGroup monitor(context_.runtime);
+  monitor.spawn(notify_after(wait_for_failing_shard(context_, owners), failed));
+  const std::optional<Status> renamed =
+      co_await Interruptible(rename_on_owners(step), failed.wait());
+  if (!renamed) {
+    co_await revert_rename(context_, step.collection);
+    co_return make_error(ErrorCode::unavailable, "an owner did not answer during the rename");
+  }
+  CO_RETURN_IF_ERROR(*renamed);
+  co_await finish_step(
+      step, [this](const Collection& source) { return finish_rename(context_.catalog, source); });
+  co_return Status();
+}
+
+Task<Status> CollectionCoordinator::rename_on_owners(const Step& step) {
+  const Collection& collection = *find_collection_at(step);
+  messages::RenameIncarnationRequest request;
+  *request.mutable_metadata() = collection.record.rekeyed_metadata();
+  const std::vector<ShardId> owners = collection.get_table().get_owners();
+  UncollectedMarks own_marks = describe_marks(collection, owners);
   co_await context_.shards.call_each_until_answered(owners, shard_methods::rename_incarnation,
                                                     request);
   // A write that took effect under either name must not be applied again by a retry.
   CO_RETURN_IF_ERROR(co_await marks_.collect_marks(std::move(own_marks)));
-  CO_RETURN_IF_ERROR(co_await marks_.distribute_marks(target, step.incarnation, owners));
-  co_await finish_step(
-      step, [this](const Collection& renamed) { return finish_rename(context_.catalog, renamed); });
+  co_return co_await marks_.distribute_marks(request.metadata().name(), step.incarnation, owners);
+}
+
+Task<Status> CollectionCoordinator::abandon_rename(const Step& step) {
+  for (const ShardId owner : find_collection_at(step)->get_table().get_owners()) {
+    while (true) {
+      const bool is_upgraded = co_await context_.shards.is_upgraded(owner);
+      if (is_upgraded) break;
+      co_await sleep_for(context_.runtime, context_.options.shard_call_timeout);
+    }
+  }
+  const bool is_reverted = co_await revert_rename(context_, step.collection);
+  if (!is_reverted) co_return make_error(ErrorCode::unavailable, "an owner is not upgraded");
+  co_await finish_step(step, [](const Collection& source) {
+    CatalogChange change;
+    CollectionRecord& record = *edit_collection(source, change).mutable_record();
+    record.set_state(CollectionRecord::ACTIVE);
+    record.clear_rekeyed_metadata();
+    return change;
+  });
   co_return Status();
 }
 
@@ -230,22 +287,28 @@ Task<Status> CollectionCoordinator::drop_incarnation(const Step& step) {
   const std::vector<ShardId> shards = get_named_shards(context_.catalog, *find_collection_at(step));
   messages::DropIncarnationRequest request;
   request.set_incarnation(to_underlying(step.incarnation));
-  co_await context_.shards.call_each_until_answered(shards, shard_methods::drop_incarnation,
-                                                    request);
-  co_await context_.commit_until_done([&]() -> Plan {
-    CatalogChange change;
+  std::vector<Task<Result<messages::Acknowledgement>>> calls;
+  calls.reserve(shards.size());
+  for (const ShardId shard : shards) {
+    calls.push_back(
+        context_.shards.call_with_limit(shard, shard_methods::drop_incarnation, request));
+  }
+  co_await when_all(context_.runtime, std::move(calls));
+  co_await tombstone_commits_.commit_edit([&](CatalogChange& change) {
     const Collection* dropped = find_collection_at(step);
     if (dropped != nullptr && !dropped->record.has_tombstones()) {
       edit_collection(*dropped, change).mutable_record()->set_has_tombstones(true);
     }
-    return change;
+    return true;
   });
-  co_await finish_step(step, [this](const Collection& dropped) {
-    CatalogChange change;
+  co_await removal_commits_.commit_edit([&](CatalogChange& change) {
+    const Collection* dropped = find_collection_at(step);
+    if (dropped == nullptr) return true;
+    log_finished_step(step);
     *edit_cluster(context_.catalog, change).add_uncollected_marks() =
-        describe_marks(dropped, get_named_shards(context_.catalog, dropped));
-    change.add_removed_collections(dropped.get_name());
-    return change;
+        describe_marks(*dropped, get_named_shards(context_.catalog, *dropped));
+    change.add_removed_collections(dropped->get_name());
+    return true;
   });
   co_return Status();
 }
@@ -259,12 +322,14 @@ Task<> CollectionCoordinator::run_mark_collection(UncollectedMarks source) {
     co_await sleep_for(context_.runtime, context_.options.retry_delay);
   }
   // The shards keep their marks until they expire, in case the config service is lost.
-  co_await context_.commit_until_done([&]() -> Plan {
-    CatalogChange change;
+  co_await removal_commits_.commit_edit([&](CatalogChange& change) {
     auto& sources = *edit_cluster(context_.catalog, change).mutable_uncollected_marks();
-    const auto found = std::ranges::find(sources, get_source_key(source), get_source_key);
+    const auto found = std::ranges::find_if(sources, [&](const UncollectedMarks& other) {
+      return other.incarnation() == source.incarnation() &&
+             other.collection() == source.collection();
+    });
     if (found != sources.end()) sources.erase(found);
-    return change;
+    return true;
   });
   collected_sources_.erase(get_source_key(source));
 }

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "config/context.h"
+#include "config/group_commit.h"
 #include "config/session_marks.h"
 #include "messages/shard_administration.pb.h"
 
@@ -43,10 +44,13 @@ class CollectionCoordinator {
   Task<Status> create_incarnation(const Step& step);
   Task<Status> rekey_collection(const Step& step);
   Task<Status> rename_collection(const Step& step);
+  Task<Status> rename_on_owners(const Step& step);
+  Task<Status> abandon_rename(const Step& step);
   Task<Status> change_indexes(const Step& step);
   Task<Status> start_index_resumption(const Step& step);
   Task<Status> drop_incarnation(const Step& step);
 
+  void log_finished_step(const Step& step) const;
   // Commits `finish(const Collection&)` unless the collection has left `step`.
   template <typename Finisher>
   Task<> finish_step(const Step& step, Finisher finish);
@@ -61,6 +65,9 @@ class CollectionCoordinator {
 
   const Context& context_;
   SessionMarks marks_;
+  // Change streams take an entry with both a record and a removal for a rename.
+  GroupCommit tombstone_commits_;
+  GroupCommit removal_commits_;
   std::map<Step, std::unique_ptr<TaskGroup>> steps_;
   // The incarnations whose marks a task is collecting.
   std::set<std::pair<std::uint64_t, std::string>> collected_sources_;

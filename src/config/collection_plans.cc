@@ -72,10 +72,7 @@ Plan start_incarnation(const Catalog& catalog, CollectionMetadata metadata,
   std::ranges::rotate(owners, std::ranges::find(owners, primary_shard));
   owners.resize(std::min(owners.size(), split_keys.size() + 1));
 
-  ClusterRecord& cluster = edit_cluster(catalog, change);
-  cluster.set_last_incarnation(std::max(cluster.last_incarnation() + 1,
-                                        std::uint64_t{get_seconds(now)} * incarnations_per_second));
-  metadata.set_incarnation(cluster.last_incarnation());
+  metadata.set_incarnation(allocate_incarnation(catalog, now, change));
   metadata.set_key_version(1);
   CollectionChange& created = *change.add_collections();
   *created.mutable_delta() = make_first_map(metadata, std::move(split_keys), owners);
@@ -98,24 +95,33 @@ Status set_shard_key(const ShardKeyPattern& pattern, bool is_unique, CollectionM
   return prepare_indexes_for_sharding(pattern, metadata);
 }
 
+Status check_range_count(const ShardKeyPattern& pattern, std::size_t range_count) {
+  if (range_count > messages::max_initial_range_count) {
+    return make_error(ErrorCode::invalid_options, "numInitialChunks is {}, but the limit is {}",
+                      range_count, messages::max_initial_range_count);
+  }
+  if (range_count <= 1 || pattern.has_hashed_prefix()) return {};
+  return make_error(ErrorCode::invalid_options,
+                    "numInitialChunks={} needs a shard key whose first field is hashed; use split",
+                    range_count);
+}
+
+std::vector<std::string> make_split_keys(const ShardKeyPattern& pattern, std::size_t range_count) {
+  if (!pattern.has_hashed_prefix() || range_count <= 1) return {};
+  return pattern.get_even_hash_bounds(range_count);
+}
+
 Plan start_sharded_incarnation(const Catalog& catalog, const ShardKeyPattern& pattern,
                                const messages::ShardCollectionRequest& request, HybridTime now) {
   CollectionMetadata metadata;
   metadata.set_name(request.name());
   RETURN_IF_ERROR(set_shard_key(pattern, request.is_unique(), metadata));
   std::size_t range_count = request.initial_range_count();
-  if (range_count > messages::max_initial_range_count) {
-    return make_error(ErrorCode::invalid_options, "numInitialChunks is {}, but the limit is {}",
-                      range_count, messages::max_initial_range_count);
-  }
   if (range_count == 0) {
     range_count = default_hashed_ranges_per_shard * catalog.get_available_shards().size();
   }
-  std::vector<std::string> split_keys;
-  if (pattern.has_hashed_prefix() && range_count > 1) {
-    split_keys = pattern.get_even_hash_bounds(range_count);
-  }
-  return start_incarnation(catalog, std::move(metadata), std::move(split_keys), now);
+  return start_incarnation(catalog, std::move(metadata), make_split_keys(pattern, range_count),
+                           now);
 }
 
 }  // namespace
@@ -127,6 +133,13 @@ Status validate_collection_name(std::string_view name) {
     return make_error(ErrorCode::invalid_namespace, "invalid collection name '{}'", name);
   }
   return {};
+}
+
+std::uint64_t allocate_incarnation(const Catalog& catalog, HybridTime now, CatalogChange& change) {
+  ClusterRecord& cluster = edit_cluster(catalog, change);
+  cluster.set_last_incarnation(std::max(cluster.last_incarnation() + 1,
+                                        std::uint64_t{get_seconds(now)} * incarnations_per_second));
+  return cluster.last_incarnation();
 }
 
 void start_drop(const Catalog& catalog, const Collection& collection, CatalogChange& change) {
@@ -151,6 +164,7 @@ Plan plan_sharding(const Catalog& catalog, const messages::ShardCollectionReques
                    HybridTime now, std::uint64_t& operation_id) {
   ASSIGN_OR_RETURN(const ShardKeyPattern pattern,
                    ShardKeyPattern::parse(document::DocumentView(request.shard_key())));
+  RETURN_IF_ERROR(check_range_count(pattern, request.initial_range_count()));
   const Collection* collection = catalog.find_collection(request.name());
   if (collection == nullptr) return start_sharded_incarnation(catalog, pattern, request, now);
 
@@ -180,10 +194,18 @@ Plan plan_sharding(const Catalog& catalog, const messages::ShardCollectionReques
       start_operation(catalog, *collection, CollectionRecord::REKEYING, change);
   *rekeying.mutable_rekeyed_metadata() = std::move(metadata);
   operation_id = rekeying.operation_id();
+  rekeying.set_initial_range_count(request.initial_range_count());
+  rekeying.set_range_count_operation_id(operation_id);
   return change;
 }
 
 Plan plan_drop(const Catalog& catalog, const messages::DropCollectionRequest& request) {
+  // The target that a rename replaces is listed until the rename is complete.
+  for (const auto& [name, source] : catalog.collections) {
+    const messages::CollectionSummary* replaced = find_replaced_collection(source.record);
+    if (replaced != nullptr && replaced->metadata().incarnation() == request.incarnation())
+      RETURN_IF_ERROR(require_active(source));
+  }
   CatalogChange change;
   const Collection* collection =
       catalog.find_collection(request.name(), IncarnationId{request.incarnation()});
@@ -272,7 +294,12 @@ CatalogChange finish_rekeying(const Collection& collection,
   }
   *record.mutable_metadata() = rekeyed;
   routing::RoutingDelta& full_map = *changed.mutable_delta();
-  full_map = make_first_map(rekeyed, {}, collection.get_table().get_owners());
+  const bool has_range_count = record.range_count_operation_id() == record.operation_id();
+  full_map = make_first_map(
+      rekeyed,
+      make_split_keys(ShardKeyPattern::parse(document::DocumentView(rekeyed.shard_key())).value(),
+                      has_range_count ? record.initial_range_count() : 0),
+      collection.get_table().get_owners());
   // Former owners keep their versions. A later record overrides an earlier one.
   const routing::ShardVersionRecord owner_version = full_map.shard_versions(0);
   full_map.clear_shard_versions();

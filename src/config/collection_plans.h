@@ -15,6 +15,8 @@ namespace waybill::config {
 
 Status validate_collection_name(std::string_view name);
 
+std::uint64_t allocate_incarnation(const Catalog& catalog, HybridTime now, CatalogChange& change);
+
 // Adds the first step of the collection's drop to `change`.
 void start_drop(const Catalog& catalog, const Collection& collection, CatalogChange& change);
 

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "base/bytes.h"
+#include "config/index_plans.h"
 #include "messages/write_error.h"
 
 namespace waybill::config {
@@ -86,7 +87,7 @@ Status check_operation(const Catalog& catalog, const Operation& operation) {
   }
   // A drop cannot change the outcome of a build that has been decided.
   const bool is_interrupted =
-      !is_current ||
+      !is_current || (collection->is_active() && has_unapplied_index_change(collection->record)) ||
       (collection->record.state() == CollectionRecord::DROPPING &&
        (!operation.is_index_build() || collection->record.building_index_count() > 0));
   if (is_interrupted) {

@@ -184,8 +184,13 @@ const messages::ShardRecord* CommandRunner::find_failing_shard(const Error& defe
 bool CommandRunner::can_start(const Attempt& attempt) const {
   const messages::CommandIdentity* identity = attempt.command.identity;
   return attempt.ticket.term() == get_term() && attempt.ticket.sequence() == attempt.sequence &&
-         attempt.sequence >= first_valid_sequence_ &&
-         (identity == nullptr || get_time_us() < identity->start_deadline_us());
+         (identity == nullptr ? attempt.sequence >= first_valid_sequence_ : may_start(*identity));
+}
+
+bool CommandRunner::may_start(const messages::CommandIdentity& identity) const {
+  return identity.has_ticket() && identity.ticket().term() == get_term() &&
+         identity.ticket().sequence() >= first_valid_sequence_ &&
+         get_time_us() < identity.start_deadline_us();
 }
 
 void CommandRunner::revoke_tickets_below(std::uint64_t sequence) {

@@ -35,6 +35,9 @@ class CommandRunner {
   // Returns the command's outcome, or `timeout` with a CommandStatus.
   Task<Status> run_command(Command command);
 
+  // False if a request with `identity` cannot start a command, now or later.
+  bool may_start(const messages::CommandIdentity& identity) const;
+
   // Returns the error that makes the sender repeat its request as a continuation.
   Error request_continuation(const messages::CommandIdentity* identity);
 

@@ -64,7 +64,7 @@ bool suspend_index_expiry(routing::IndexDefinition& index) {
 
 // True during the first round of the drop or change of a TTL index.
 bool has_pending_metadata(const CollectionRecord& record) {
-  return record.pending_metadata().index_version() == record.metadata().index_version() + 1;
+  return record.state() == CollectionRecord::INDEXING && has_unapplied_index_change(record);
 }
 
 void clear_suspensions(CollectionMetadata& metadata) {
@@ -139,6 +139,12 @@ Plan plan_index_removal(const Catalog& catalog, const Collection& collection,
   const auto is_dropped = [&](const routing::IndexDefinition& index) {
     return std::ranges::count(request.index_ids(), index.id()) > 0;
   };
+  for (const std::uint64_t id : request.required_index_ids()) {
+    const auto& indexes = collection.record.metadata().indexes();
+    if (std::ranges::count(indexes, id, &routing::IndexDefinition::id) > 0) continue;
+    return make_error(ErrorCode::stale_routing, "index {} of {} was dropped", id,
+                      collection.get_name());
+  }
   if (collection.record.state() == CollectionRecord::INDEXING &&
       std::ranges::any_of(get_building_indexes(collection.record), is_dropped)) {
     return finish_index_change(
@@ -202,14 +208,18 @@ bool has_suspended_index(const CollectionMetadata& metadata) {
 void resume_indexes(CollectionRecord& record) {
   CollectionMetadata& metadata = *record.mutable_metadata();
   const bool is_suspended = has_suspended_index(metadata);
-  record.set_state(is_suspended ? CollectionRecord::INDEXING : CollectionRecord::ACTIVE);
   if (has_pending_metadata(record)) {
     *metadata.mutable_indexes() = record.pending_metadata().indexes();
   }
+  record.set_state(is_suspended ? CollectionRecord::INDEXING : CollectionRecord::ACTIVE);
   record.clear_pending_metadata();
   if (!is_suspended) return;
   clear_suspensions(metadata);
   metadata.set_index_version(metadata.index_version() + 1);
+}
+
+bool has_unapplied_index_change(const CollectionRecord& record) {
+  return record.pending_metadata().index_version() == record.metadata().index_version() + 1;
 }
 
 Status require_no_index_change(const Collection& collection) {
@@ -259,6 +269,7 @@ CollectionRecord& start_operation(const Catalog& catalog, const Collection& coll
   record.set_operation_id(allocate_operation_id(catalog, change));
   record.clear_operation_error();
   record.clear_replaced_collection();
+  record.clear_pending_metadata();
   return record;
 }
 

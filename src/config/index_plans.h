@@ -62,4 +62,8 @@ routing::CollectionMetadata get_built_metadata(const CollectionRecord& record);
 // Returns the collection's entry in a listing.
 messages::CollectionSummary summarize_collection(const Collection& collection);
 
+// True from the start of the drop or change of a TTL index until its second round. A primary of
+// protocol version 2 ends the operation before that round, which abandons the change.
+bool has_unapplied_index_change(const CollectionRecord& record);
+
 }  // namespace waybill::config

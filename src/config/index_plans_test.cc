@@ -113,7 +113,7 @@ TEST_F(IndexPlansTest, ShorterExpiryReachesOwnersOnlyOnceItIsListed) {
   EXPECT_TRUE(is_goal_reached(plan_index_expiry(catalog_, get_collection(), request)));
 }
 
-TEST_F(IndexPlansTest, DropIsCompletedAfterAnEarlierReleaseEndedItsFirstRound) {
+TEST_F(IndexPlansTest, DropIsAbandonedAfterAnEarlierReleaseEndedItsFirstRound) {
   create_index(ttl_index);
   const std::uint64_t id = get_last_index_id();
   commit_plan(plan_removal(id));
@@ -122,6 +122,12 @@ TEST_F(IndexPlansTest, DropIsCompletedAfterAnEarlierReleaseEndedItsFirstRound) {
   CatalogChange change;
   resume_indexes(start_operation(catalog_, get_collection(), CollectionRecord::INDEXING, change));
   commit_plan(change);
+  finish_round();
+  // That release may have confirmed the listed index to a later command.
+  EXPECT_EQ(get_listed_expiries(), Expiries{60});
+  EXPECT_EQ(get_sent_expiries(), Expiries{60});
+  commit_plan(plan_removal(id));
+  finish_round();
   finish_round();
   EXPECT_TRUE(is_goal_reached(plan_removal(id)));
 }

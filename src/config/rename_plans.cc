@@ -60,6 +60,28 @@ const messages::CollectionSummary* find_replaced_collection(const CollectionReco
   return is_replacing ? &record.replaced_collection() : nullptr;
 }
 
+CatalogChange postpone_rename(const Collection& collection, std::optional<ShardId> reverted_shard) {
+  const routing::RoutingTable& table = collection.get_table();
+  const std::uint64_t version = collection.record.rekeyed_metadata().key_version() + 1;
+  CatalogChange change;
+  CollectionChange& changed = edit_collection(collection, change);
+  changed.mutable_record()->mutable_rekeyed_metadata()->set_key_version(version + 1);
+  routing::RoutingDelta& delta = *changed.mutable_delta();
+  delta.set_incarnation(to_underlying(table.get_incarnation()));
+  delta.set_from_version(to_underlying(table.get_version()));
+  delta.set_to_version(version);
+  // A stored table has the version of its latest range.
+  routing::RangeView range = table.find_range(document::key_space_min);
+  range.version = RoutingVersion{version};
+  append_range(delta, range);
+  if (reverted_shard) {
+    routing::ShardVersionRecord& record = *delta.add_shard_versions();
+    record.set_shard_id(to_underlying(*reverted_shard));
+    record.set_shard_version(version);
+  }
+  return change;
+}
+
 CatalogChange finish_rename(const Catalog& catalog, const Collection& collection) {
   const routing::CollectionMetadata& renamed = collection.record.rekeyed_metadata();
   const routing::RoutingTable& table = collection.get_table();

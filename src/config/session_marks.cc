@@ -4,6 +4,8 @@
 #include <set>
 
 #include "config/catalog_storage.h"
+#include "config/catalog_verifier.h"
+#include "config/collection_plans.h"
 #include "config/rename_plans.h"
 #include "messages/shard_methods.h"
 
@@ -11,6 +13,18 @@ namespace waybill::config {
 
 namespace shard_methods = messages::shard_methods;
 using messages::AbsentWriteReply;
+
+namespace {
+
+messages::SessionMark describe_mark(const MarkRecord& stored, std::int64_t now_ms) {
+  messages::SessionMark mark;
+  mark.set_session(stored.session());
+  mark.set_transaction_number(stored.transaction_number());
+  mark.set_age_ms(std::max<std::int64_t>(now_ms - stored.write_time_ms(), 0));
+  return mark;
+}
+
+}  // namespace
 
 std::vector<UncollectedMarks> SessionMarks::find_uncollected_marks(
     std::string_view collection) const {
@@ -37,7 +51,7 @@ Task<Status> SessionMarks::collect_shard_marks(const UncollectedMarks& source, S
   do {
     CO_ASSIGN_OR_RETURN(
         const messages::ReadMarksReply reply,
-        co_await context_.shards.call_until_answered(shard, shard_methods::read_marks, request));
+        co_await context_.shards.call_with_limit(shard, shard_methods::read_marks, request));
     if (!reply.marks().empty()) {
       CO_RETURN_IF_ERROR(co_await store_higher_marks(source.collection(), reply));
     }
@@ -54,8 +68,12 @@ Task<Status> SessionMarks::store_higher_marks(const std::string& collection,
   }
   CO_ASSIGN_OR_RETURN(const storage::Store::Pin pin,
                       co_await context_.log.get_store().pin_keys(std::move(keys)));
-  co_await context_.commit_until_done([&]() -> Plan {
-    CatalogChange change;
+  co_await commits_.commit_edit([&](CatalogChange& change) {
+    // These must be compared with the stored result of the other edit.
+    if (std::ranges::count(change.marks(), collection, &MarkRecord::collection) > 0 ||
+        std::cmp_greater_equal(change.marks_size(), context_.options.mark_chunk_size)) {
+      return false;
+    }
     const std::int64_t now_ms = context_.log.get_logged_time_ms();
     for (const messages::SessionMark& mark : reply.marks()) {
       const std::optional<MarkRecord> stored = find_stored_mark(collection, mark.session());
@@ -66,7 +84,8 @@ Task<Status> SessionMarks::store_higher_marks(const std::string& collection,
       record.set_transaction_number(mark.transaction_number());
       record.set_write_time_ms(now_ms - static_cast<std::int64_t>(mark.age_ms()));
     }
-    return change.marks().empty() ? change : add_cluster_record(std::move(change));
+    if (!change.marks().empty() && !change.has_cluster()) add_cluster_record(change);
+    return true;
   });
   co_return Status();
 }
@@ -75,19 +94,14 @@ Task<Result<messages::ReadMarksReply>> SessionMarks::read_chunk(storage::RangeRe
   CO_ASSIGN_OR_RETURN(const std::vector<MarkRecord> chunk, co_await read_marks(reader));
   messages::ReadMarksReply reply;
   const std::int64_t now_ms = context_.log.get_logged_time_ms();
-  for (const MarkRecord& stored : chunk) {
-    messages::SessionMark& mark = *reply.add_marks();
-    mark.set_session(stored.session());
-    mark.set_transaction_number(stored.transaction_number());
-    mark.set_age_ms(std::max<std::int64_t>(now_ms - stored.write_time_ms(), 0));
-  }
+  for (const MarkRecord& stored : chunk) *reply.add_marks() = describe_mark(stored, now_ms);
   if (!reader.is_complete()) reply.set_resume_key(reader.get_position());
   co_return reply;
 }
 
 Task<Status> SessionMarks::distribute_marks(std::string collection, IncarnationId incarnation,
                                             std::vector<ShardId> owners) {
-  while (!find_uncollected_marks(collection).empty()) co_await context_.log.wait_for_change();
+  while (has_uncollected_marks(collection)) co_await context_.log.wait_for_change();
   storage::RangeReader reader =
       make_mark_reader(context_.log.get_store(), collection, context_.options.mark_chunk_size);
   while (!reader.is_complete()) {
@@ -151,7 +165,7 @@ Task<Result<messages::ReadMarksReply>> SessionMarks::read_inherited_marks(
     co_return make_error(ErrorCode::namespace_not_found, "{} was dropped or renamed", name);
   }
   if (request.session().empty()) {
-    if (!find_uncollected_marks(name).empty()) {
+    if (has_uncollected_marks(name)) {
       co_return make_error(ErrorCode::conflicting_operation_in_progress,
                            "the session marks of the dropped {} are being collected", name);
     }
@@ -222,7 +236,8 @@ Task<> SessionMarks::commit_absent_writes() {
         batch.push_back(write);
         write->outcome = plan_absent_write(*write, change);
       }
-      return change.marks().empty() ? change : add_cluster_record(std::move(change));
+      if (!change.marks().empty()) add_cluster_record(change);
+      return change;
     });
     if (!status.ok()) {
       for (const auto& waiting : std::exchange(absent_writes_, {})) {
@@ -266,6 +281,73 @@ Result<AbsentWriteReply::Outcome> SessionMarks::plan_absent_write(const AbsentWr
   return AbsentWriteReply::NO_MATCH;
 }
 
+Task<> SessionMarks::run_copies() {
+  const Catalog& catalog = context_.catalog;
+  while (true) {
+    if (catalog.cluster.copied_marks_version() == catalog.cluster.marks_version() ||
+        catalog.shards.empty()) {
+      co_await context_.log.wait_for_change();
+      continue;
+    }
+    const std::uint64_t shards_version = catalog.cluster.shards_version();
+    const std::vector<ShardId> shards = catalog.get_available_shards();
+    // The next attempt may find a shard that is running and upgraded.
+    const ShardId shard = shards[context_.runtime.generate_random() % shards.size()];
+    const bool is_upgraded = co_await context_.shards.is_upgraded(shard);
+    if (!is_upgraded || !context_.verifier.is_verified() || !(co_await copy_marks(shard)).ok()) {
+      co_await sleep_for(context_.runtime, context_.options.shard_call_timeout);
+      continue;
+    }
+    co_await context_.commit_until_done([&]() -> Plan {
+      CatalogChange change;
+      // Otherwise another shard may have been removed.
+      if (catalog.cluster.shards_version() == shards_version)
+        edit_cluster(catalog, change).set_copied_marks_version(catalog.cluster.marks_version());
+      return change;
+    });
+  }
+}
+
+Task<Status> SessionMarks::copy_marks(ShardId shard) {
+  storage::RangeReader reader =
+      make_mark_reader(context_.log.get_store(), "", context_.options.mark_chunk_size);
+  while (!reader.is_complete()) {
+    CO_ASSIGN_OR_RETURN(std::vector<MarkRecord> chunk, co_await read_marks(reader));
+    // Such a write has had no effect that a retry could repeat.
+    std::erase_if(chunk, [](const MarkRecord& mark) { return mark.is_absent_write(); });
+    for (auto first = chunk.begin(); first != chunk.end();) {
+      const auto last = std::find_if(first, chunk.end(), [&](const MarkRecord& mark) {
+        return mark.collection() != first->collection();
+      });
+      CO_RETURN_IF_ERROR(co_await copy_collection_marks(shard, {first, last}));
+      first = last;
+    }
+  }
+  co_return Status();
+}
+
+Task<Status> SessionMarks::copy_collection_marks(ShardId shard, std::span<const MarkRecord> marks) {
+  messages::InheritMarksRequest request;
+  co_await context_.commit_until_done([&]() -> Plan {
+    CatalogChange change;
+    request.set_incarnation(
+        allocate_incarnation(context_.catalog, context_.runtime.generate_hybrid_time(), change));
+    return change;
+  });
+  const std::int64_t now_ms = context_.log.get_logged_time_ms();
+  for (const MarkRecord& stored : marks) *request.add_marks() = describe_mark(stored, now_ms);
+  CO_RETURN_IF_ERROR(
+      co_await context_.shards.call_shard(shard, shard_methods::inherit_marks, request));
+  messages::DropIncarnationRequest drop;
+  drop.set_incarnation(request.incarnation());
+  drop.set_former_name(marks.front().collection());
+  CO_ASSIGN_OR_RETURN(
+      const messages::Acknowledgement reply,
+      co_await context_.shards.call_shard(shard, shard_methods::drop_incarnation, drop));
+  if (reply.is_upgraded()) co_return Status();
+  co_return make_error(ErrorCode::unavailable, "the primary of shard {} is not upgraded", shard);
+}
+
 Task<> SessionMarks::run_expiry() {
   while (true) {
     co_await sleep_for(context_.runtime, context_.options.mark_expiry_interval);
@@ -297,7 +379,10 @@ Task<Status> SessionMarks::remove_expired_marks() {
     co_await context_.commit_until_done([&]() -> Plan {
       // A drop may have raised one of these marks since the snapshot.
       is_snapshot_current = context_.catalog.cluster.marks_version() == expected_version;
-      return is_snapshot_current ? add_cluster_record(change) : CatalogChange();
+      if (!is_snapshot_current) return CatalogChange();
+      CatalogChange removal = change;
+      add_cluster_record(removal);
+      return removal;
     });
     if (!is_snapshot_current) break;
     has_logged_time = true;
@@ -306,11 +391,12 @@ Task<Status> SessionMarks::remove_expired_marks() {
   co_return Status();
 }
 
-CatalogChange SessionMarks::add_cluster_record(CatalogChange change) const {
+void SessionMarks::add_cluster_record(CatalogChange& change) const {
   ClusterRecord& cluster = edit_cluster(context_.catalog, change);
   cluster.set_logged_time_ms(context_.log.get_logged_time_ms());
+  if (cluster.copied_marks_version() == cluster.marks_version())
+    cluster.set_copied_marks_version(cluster.marks_version() + 1);
   cluster.set_marks_version(cluster.marks_version() + 1);
-  return change;
 }
 
 }  // namespace waybill::config

@@ -3,10 +3,12 @@
 #include <deque>
 #include <memory>
 #include <optional>
+#include <span>
 #include <string>
 #include <vector>
 
 #include "config/context.h"
+#include "config/group_commit.h"
 #include "messages/shard_administration.pb.h"
 #include "runtime/task_group.h"
 #include "storage/range_reader.h"
@@ -18,10 +20,15 @@ namespace waybill::config {
 // waits for all of them. Only for the primary.
 class SessionMarks {
  public:
-  explicit SessionMarks(const Context& context) : context_(context), tasks_(context.runtime) {}
+  explicit SessionMarks(const Context& context)
+      : context_(context), commits_(context), tasks_(context.runtime) {}
 
   // Stores the marks of an incarnation that takes no more writes under the name.
   Task<Status> collect_marks(UncollectedMarks source);
+
+  bool has_uncollected_marks(std::string_view collection) const {
+    return !find_uncollected_marks(collection).empty();
+  }
 
   // Installs the marks of `collection` on `owners` of `incarnation`, once they are collected.
   Task<Status> distribute_marks(std::string collection, IncarnationId incarnation,
@@ -33,6 +40,11 @@ class SessionMarks {
   // The waiting requests share log entries, and together take one turn among the other changes.
   Task<Result<messages::AbsentWriteReply>> record_absent_write(
       const messages::AbsentWriteRequest& request, MonotonicTime deadline);
+
+  // Gives a shard the stored marks that no shard may hold: those that a removed or lost shard had,
+  // or that a primary of protocol version 2 has purged. A recovery of the catalog then finds them.
+  // Never returns.
+  Task<> run_copies();
 
   // Removes old marks periodically. Never returns.
   Task<> run_expiry();
@@ -64,6 +76,9 @@ class SessionMarks {
   std::optional<MarkRecord> find_stored_mark(std::string_view collection,
                                              std::string_view session) const;
   Task<Result<messages::ReadMarksReply>> read_chunk(storage::RangeReader& reader);
+  Task<Status> copy_marks(ShardId shard);
+  // Stores `marks` on `shard` under a new tombstone.
+  Task<Status> copy_collection_marks(ShardId shard, std::span<const MarkRecord> marks);
   Task<Status> remove_expired_marks();
   // Defers while a collection called `name` is about to appear or has not quite gone.
   Status require_settled_name(const std::string& name) const;
@@ -72,11 +87,12 @@ class SessionMarks {
   Result<messages::AbsentWriteReply::Outcome> plan_absent_write(const AbsentWrite& write,
                                                                 CatalogChange& change) const;
   // Adds the cluster record, with the logged time and the next marks_version, to `change`.
-  CatalogChange add_cluster_record(CatalogChange change) const;
+  void add_cluster_record(CatalogChange& change) const;
 
   const Context& context_;
   // Those that have not been planned. One expires with its request.
   std::deque<std::weak_ptr<AbsentWrite>> absent_writes_;
+  GroupCommit commits_;
   TaskGroup tasks_;
 };
 

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "messages/node_methods.h"
+#include "messages/shard_methods.h"
 #include "messages/shard_record.h"
 #include "replication/methods.h"
 #include "replication/reachability.h"
@@ -50,6 +51,12 @@ Task<Result<replication::ReplicaSet>> ShardConnections::discover_replica_set(
   }
   co_return make_error(ErrorCode::operation_failed, "cannot reach a member of shard '{}'{}",
                        request.name(), failures);
+}
+
+Task<bool> ShardConnections::is_upgraded(ShardId shard) {
+  // Without marks, the request changes nothing.
+  const auto reply = co_await call_shard(shard, messages::shard_methods::inherit_marks, {});
+  co_return reply.ok() && reply->is_upgraded();
 }
 
 Result<ShardConnections::Connection> ShardConnections::get_connection(ShardId shard) {

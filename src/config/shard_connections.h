@@ -4,6 +4,7 @@
 #include <map>
 #include <memory>
 #include <optional>
+#include <tuple>
 #include <type_traits>
 #include <vector>
 
@@ -82,6 +83,21 @@ class ShardConnections {
     }
   }
 
+  // As call_until_answered, with at most max_limited_call_count calls of `method` per shard at a
+  // time. For the calls that every collection of a database makes at once, which would otherwise
+  // time out in the shard's queue.
+  template <typename Request, typename Reply>
+  Task<Result<Reply>> call_with_limit(ShardId shard, rpc::Method<Request, Reply> method,
+                                      const std::type_identity_t<Request>& request) {
+    const std::uint64_t slot = request.incarnation() % max_limited_call_count;
+    Mutex& mutex = call_mutexes_.try_emplace({shard, method.id, slot}, runtime_).first->second;
+    const Mutex::Lock lock = co_await mutex.lock();
+    co_return co_await call_until_answered(shard, method, request);
+  }
+
+  // True if the primary of `shard` answers, and has protocol version 3.
+  Task<bool> is_upgraded(ShardId shard);
+
   // Runs call_until_answered for all `shards` in parallel.
   template <typename Request, typename Reply>
   Task<> call_each_until_answered(const std::vector<ShardId>& shards,
@@ -117,6 +133,9 @@ class ShardConnections {
  private:
   using Connection = std::shared_ptr<replication::ReplicaSetClient>;
 
+  // A prime, because the first incarnation of each second is a multiple of a power of two.
+  static constexpr std::uint64_t max_limited_call_count = 31;
+
   Result<Connection> get_connection(ShardId shard);
   void log_failure(ShardId shard, std::uint16_t method_id, const Error& error,
                    std::uint64_t failure_count);
@@ -129,6 +148,8 @@ class ShardConnections {
   ShardWaiter wait_for_shard_;
   std::map<ShardId, Connection> connections_;
   std::map<ShardId, std::size_t> failing_call_counts_;
+  // By shard, method and slot.
+  std::map<std::tuple<ShardId, std::uint16_t, std::uint64_t>, Mutex> call_mutexes_;
   // The version of the catalog's shards that connections_ reflects.
   std::uint64_t shards_version_ = 0;
 };

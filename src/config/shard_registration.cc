@@ -52,17 +52,39 @@ bool has_removed_shard(const Catalog& catalog, std::uint32_t min_shard_id) {
   return false;
 }
 
+// After a removal, the operator stops the members and deletes their data.
+Status require_no_later_removal(const Catalog& catalog, const messages::AddShardRequest& request) {
+  if (catalog.resolve_shard(request.name()).ok() ||
+      !has_removed_shard(catalog, request.min_shard_id())) {
+    return {};
+  }
+  return make_error(ErrorCode::conflicting_operation_in_progress,
+                    "a removeShard completed while shard '{}' was being added; run addShard "
+                    "again to add it",
+                    request.name());
+}
+
+// Answers a request that cannot start its command: with the recorded outcome, or a new ticket.
+Task<Result<messages::ShardRecord>> answer_without_claim(const Context& context,
+                                                         CommandRunner& commands,
+                                                         const messages::AddShardRequest& request) {
+  const auto planner = [&]() -> Plan {
+    // Any change asks for a ticket.
+    CatalogChange change;
+    edit_cluster(context.catalog, change);
+    return change;
+  };
+  messages::ShardRecord shard;
+  CommandRunner::Command command{&request.identity(), CommandKind::single_change, planner, &shard};
+  CO_RETURN_IF_ERROR(co_await commands.run_command(std::move(command)));
+  co_return shard;
+}
+
 // Sets `shard` to the record that the catalog has after the plan.
 Plan plan_addition(const Catalog& catalog, const messages::AddShardRequest& request,
                    const ReplicaSet& replica_set, messages::ShardRecord& shard) {
   const auto registered = catalog.resolve_shard(request.name());
-  // After a removal, the operator stops the members and deletes their data.
-  if (!registered.ok() && has_removed_shard(catalog, request.min_shard_id())) {
-    return make_error(ErrorCode::conflicting_operation_in_progress,
-                      "a removeShard completed while shard '{}' was being added; run addShard "
-                      "again to add it",
-                      request.name());
-  }
+  RETURN_IF_ERROR(require_no_later_removal(catalog, request));
   ASSIGN_OR_RETURN(CatalogChange change, plan_shard_registration(catalog, replica_set));
   shard = change.shards().empty() ? **registered : change.shards(0);
   return change;
@@ -80,6 +102,10 @@ Task<Result<messages::ShardRecord>> register_shard(const Context& context, Comma
   ReplicaSetClient set = context.shards.connect_to_set(std::move(discovered));
   if (request.accepts_data_loss()) co_return co_await reset_shard(context, commands, request, set);
   const auto registered = catalog.resolve_shard(request.name());
+  // A claim is final, and by the time of a late request the address may have another cluster's set.
+  if (!registered.ok() && request.has_identity() && !commands.may_start(request.identity()))
+    co_return co_await answer_without_claim(context, commands, request);
+  if (!request.has_identity()) CO_RETURN_IF_ERROR(require_no_later_removal(catalog, request));
   const messages::ClaimShardRequest claim =
       make_claim(context, registered.ok() ? *registered : nullptr);
   CO_ASSIGN_OR_RETURN(const ReplicaSet replica_set,

@@ -164,6 +164,16 @@ Status select_dropped_indexes(const routing::CollectionMetadata& metadata, Value
   return {};
 }
 
+// Makes `request` fail if another command drops one of its indexes first. The command's own abort
+// of a build removes that build's indexes before it starts.
+void require_built_indexes(const messages::CollectionSummary& summary,
+                           messages::DropIndexesRequest& request) {
+  for (const std::uint64_t id : request.index_ids()) {
+    if (std::ranges::count(summary.building_indexes(), id, &routing::IndexDefinition::id) == 0)
+      request.add_required_index_ids(id);
+  }
+}
+
 struct ExpiryChange {
   // A name or a key pattern.
   ValueView selector;
@@ -293,6 +303,8 @@ Task<Status> run_drop_indexes(Context& context) {
     messages::DropIndexesRequest request;
     *request.mutable_collection() = messages::make_reference(metadata);
     CO_RETURN_IF_ERROR(select_dropped_indexes(metadata, selector, request));
+    // Without tickets, an earlier request of this command may have dropped the index.
+    if (context.services.are_tickets_enforced) require_built_indexes(summary, request);
     Result<messages::CollectionChangeReply> reply =
         co_await call_config(context, methods::drop_indexes, request);
     if (!reply.ok() && reply.error().code == ErrorCode::stale_routing) continue;

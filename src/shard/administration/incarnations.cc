@@ -65,17 +65,18 @@ Task<Status> rename_incarnation(LogContext& context,
                                 const messages::RenameIncarnationRequest& request) {
   const routing::CollectionMetadata& metadata = request.metadata();
   const IncarnationId incarnation{metadata.incarnation()};
+  const std::uint64_t shard_version = std::max(request.shard_version(), metadata.key_version());
   WriteBatch write_batch(context);
   const WriteBatch::Step step = [&]() -> Status {
     const Collection* collection = context.catalog.find_collection(incarnation);
-    if (collection == nullptr || collection->record.shard_version() >= metadata.key_version())
-      return {};
+    if (collection == nullptr || collection->record.shard_version() >= shard_version) return {};
     RETURN_IF_ERROR(Schema::compile(metadata));
     CollectionRecord record = collection->record;
-    if (record.metadata().name() != metadata.name())
+    // No write has used the name of a reverted rename.
+    if (record.metadata().name() != metadata.name() && request.shard_version() == 0)
       add_former_name(record, record.metadata().name());
     *record.mutable_metadata() = metadata;
-    record.set_shard_version(metadata.key_version());
+    record.set_shard_version(shard_version);
     record.clear_recent_changes();
     stage_collection(write_batch, incarnation, record);
     context.catalog.block_requests(incarnation);
@@ -95,6 +96,8 @@ Task<Status> drop_incarnation(LogContext& context,
     if (const Collection* collection = context.catalog.find_collection(incarnation)) {
       *tombstone.mutable_former_names() = collection->record.former_names();
       add_former_name(tombstone, collection->record.metadata().name());
+    } else if (!request.former_name().empty()) {
+      add_former_name(tombstone, request.former_name());
     }
     stage_collection(write_batch, incarnation, tombstone);
     for (const std::string_view tag : {owned_interval_tag, document_tag, index_tag, record_tag}) {

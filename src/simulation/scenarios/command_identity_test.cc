@@ -247,6 +247,17 @@ TEST_F(CommandScenario, CommandFailsWhenItsShardMakesNoProgress) {
   EXPECT_EQ(ErrorCode{(*creation)->error_code}, ErrorCode::exceeded_time_limit);
 }
 
+TEST_F(CommandScenario, DatabaseDropSharesLogEntries) {
+  constexpr std::uint64_t collection_count = 100;
+  for (std::uint64_t index = 0; index < collection_count; ++index)
+    run_commands({fmt::format("{{'create': 'scans{}'}}", index)});
+  const auto get_index = [&] { return wait_for_primary("config").get_status().applied_index(); };
+  const std::uint64_t first_index = get_index();
+  run_commands({"{'dropDatabase': 1}"});
+  world_.run_for(1s);
+  EXPECT_LT(get_index() - first_index, collection_count * 2);
+}
+
 TEST_F(CommandScenario, RenameDoesNotStartWithoutEveryOwner) {
   for (Process* member : cluster_.get_members("shard1")) member->kill();
   const std::string rename = format_rename(database_name + "." + collection, "depot.scans");

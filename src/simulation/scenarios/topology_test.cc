@@ -86,6 +86,26 @@ TEST_F(TopologyScenario, AdditionThatArrivesAfterRemovalIsRefused) {
   EXPECT_FALSE(is_registered(name));
 }
 
+TEST_F(TopologyScenario, RequestsOfAbandonedAdditionClaimNoShard) {
+  const std::string name = cluster_.start_shard();
+  wait_for_primary(name);
+  const MessageRule& requests =
+      intercept_requests(config_methods::add_shard.id, MessageAction::observe);
+  add_shard(name);
+  remove_empty_shard(name);
+  const std::vector<Message> late_requests = requests.get_matches();
+  const std::string other_name = cluster_.start_shard();
+  wait_for_primary(other_name);
+  for (const Message& message : late_requests) {
+    // As if an unused replica set had taken over the removed shard's name and addresses.
+    messages::AddShardRequest request = make_add_request(other_name);
+    *request.mutable_identity() = parse_request(config_methods::add_shard, message).identity();
+    std::ignore = send_request(config_methods::add_shard, request, "config");
+  }
+  EXPECT_FALSE(is_registered(other_name));
+  EXPECT_EQ(send_request(shard_methods::read_catalog, {}, other_name)->config_set_id(), 0);
+}
+
 TEST_F(TopologyScenario, RemovalThatArrivesAfterAdditionIsRefused) {
   const MessageRule& requests =
       intercept_requests(config_methods::remove_shard.id, MessageAction::observe);
