@@ -10,4 +10,5 @@
 default request timeout, the move fails with code 146 and is not repeated. So requests to the range can wait about 5 s instead of 1 s.
 Throttling the writers before the fence would shorten that wait, and was not tried.
 
-**Test:** `tests/regressions/routing/move_never_ends_under_update_many.py`. No test forces the refusal.
+**Test:** `tests/regressions/routing/move_never_ends_under_update_many.py`.
+`MigrationTest.DonorRefusesBacklogThatTakesTooLongBehindFence` forces the refusal.

@@ -1,4 +1,4 @@
-"""A collMod that a config primary of commit 69cc460 has left half done takes effect after a later one.
+"""A collMod that a config primary of commit 69cc460 left half done undoes a later one.
 
 An upgraded primary starts to shorten a TTL index to 60 s while the shard is paused, and the client
 gives up. The member of 69cc460 becomes primary and ends the operation. The client sets 7,200 s
