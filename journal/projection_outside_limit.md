@@ -7,6 +7,6 @@
 **Cause:** Shards project before the router selects.
 
 **Fix:** A shard sends the error in place of the document, and the cursor fails when it would return it. Projecting on the router
-was rejected, because a sort would then hold whole documents. A read by a list of document keys still projects all of them.
+was rejected, because a sort would then hold whole documents. A read by a list of document keys gets its errors in the same way.
 
-**Tests:** `tests/regressions/clients/command_differences.py project_outside_limit`.
+**Tests:** `tests/regressions/clients/command_differences.py project_outside_limit`, `tests/cluster/index_scans.test.js`.

@@ -6,7 +6,8 @@
 
 **Cause:** The planner compared the sort with the key from its first field.
 
-**Fix:** It skips leading fields that have one value. A descending sort still runs in memory: a member of 69cc460 would continue
-such a scan's position in ascending order. So does a sort after an equality on null, which is two ranges of an index.
+**Fix:** It skips leading fields that have one value. A member of 69cc460 would continue the position of a descending scan in ascending
+order. So such a scan has no position: the router cuts its intervals after each batch, and an old member sorts the rest in memory.
 
-**Tests:** `tests/regressions/clients/shard_key_index_does_not_sort.py`, `tests/cluster/index_scans.test.js`.
+**Tests:** `tests/regressions/clients/shard_key_index_does_not_sort.py`, `tests/cluster/index_scans.test.js`,
+`tests/regressions/upgrade/mixed_index_scans.py`.

@@ -10,7 +10,7 @@ shard key began again on every shard after each change of the routing table.
 **Fix:** `Dispatcher::record_partial_progress` renews the deadline if some call advanced and every shard answered. The time of an
 unanswered call still counts, or a dead shard would cost `attempt_timeout` for each batch of the others. A shard continues a look-up
 after its version rises, and reports the keys that it kept. The router searches only the rest in its next attempt. It still writes
-only after an attempt that every owner answered under one table. A search whose keys all lie on one shard still begins again when that
-shard's version rises.
+only after an attempt that every owner answered under one table. A search whose keys all lie on one shard continues under that
+shard's new version, if the shard still owns all of them and the shard key is the same.
 
 **Test:** `tests/regressions/clients/multi_write_times_out_despite_progress.py`, `leads/scan_times_out_despite_progress.py`.

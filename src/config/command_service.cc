@@ -16,6 +16,7 @@
 #include "config/shard_reset.h"
 #include "messages/config_methods.h"
 #include "messages/shard_methods.h"
+#include "query/index_specification.h"
 
 namespace waybill::config {
 namespace {
@@ -206,6 +207,25 @@ CommandService::ChangeReply CommandService::rename_collection(
 
 CommandService::ChangeReply CommandService::create_indexes(
     const messages::CreateIndexesRequest& request) {
+  const auto needs_upgrade = [](const routing::IndexDefinition& definition) {
+    const auto index =
+        query::IndexSpecification::parse(document::DocumentView(definition.specification()));
+    return index.ok() && query::has_reference_field(*index);
+  };
+  // A repeated request gets the outcome of the first.
+  if (!request.identity().has_ticket() && std::ranges::any_of(request.indexes(), needs_upgrade)) {
+    constexpr std::uint16_t first_protocol_version = 3;
+    replication::Replica& replica = context_.log.get_replica();
+    CO_RETURN_IF_ERROR(replica.check_primary());
+    const Status status = co_await context_.shards.check_protocol_version(replica.get_replica_set(),
+                                                                          first_protocol_version);
+    if (!status.ok()) {
+      co_return make_error(ErrorCode::cannot_create_index,
+                           "an index on a field of a DBRef needs protocol version {} on every "
+                           "member, but {}",
+                           first_protocol_version, status.error().message);
+    }
+  }
   std::uint64_t operation_id = 0;
   co_return co_await change_referenced(
       request, CommandKind::operation, [&](const Collection& collection) {

@@ -16,21 +16,32 @@ using document::DocumentView;
 using query::IndexSpecification;
 using routing::CollectionMetadata;
 
+bool is_id_order_index(const routing::IndexDefinition& index) {
+  return index.specification() == query::get_id_order_index().document;
+}
+
 // Adds those of `indexes` that are new, under the next index version. Returns their number.
 Result<int> add_indexes(std::vector<IndexSpecification> indexes, CollectionMetadata& metadata,
                         bool is_restore = false) {
   ASSIGN_OR_RETURN(auto existing, messages::parse_indexes(metadata));
   const std::uint64_t index_version = metadata.index_version() + 1;
+  // The index on the order of `_id` is a part of `_id_`, so it counts toward no limit.
+  const std::string& id_order = query::get_id_order_index().document;
+  std::erase_if(existing, [&](const auto& index) { return index.document == id_order; });
   int added_count = 0;
   for (IndexSpecification& index : indexes) {
-    ASSIGN_OR_RETURN(const bool is_new, query::check_new_index(index, existing, is_restore));
+    const bool is_id_order = index.document == id_order;
+    bool is_new = std::ranges::none_of(metadata.indexes(), is_id_order_index);
+    if (!is_id_order) {
+      ASSIGN_OR_RETURN(is_new, query::check_new_index(index, existing, is_restore));
+    }
     if (!is_new) continue;
     routing::IndexDefinition& definition = *metadata.add_indexes();
     definition.set_name(index.name);
     definition.set_specification(index.document);
     definition.set_id(index_version * query::max_index_count + added_count++);
     metadata.set_index_version(index_version);
-    existing.push_back(std::move(index));
+    if (!is_id_order) existing.push_back(std::move(index));
   }
   return added_count;
 }
@@ -238,6 +249,8 @@ Status prepare_indexes_for_sharding(const document::ShardKeyPattern& pattern,
     }
   }
   if (pattern == document::ShardKeyPattern()) return {};
+  if (query::needs_id_order_index(pattern))
+    RETURN_IF_ERROR(add_indexes({query::get_id_order_index()}, metadata));
   IndexSpecification key_index = query::make_shard_key_index(pattern);
   const bool needs_unique = metadata.is_shard_key_unique();
   if (needs_unique
@@ -287,13 +300,15 @@ messages::CollectionSummary summarize_collection(const Collection& collection) {
   messages::CollectionSummary summary;
   CollectionMetadata& metadata = *summary.mutable_metadata() = get_built_metadata(record);
   metadata.set_is_shard_key_unique(messages::enforces_unique_shard_key(metadata));
+  auto& indexes = *metadata.mutable_indexes();
+  indexes.erase(std::remove_if(indexes.begin(), indexes.end(), is_id_order_index), indexes.end());
   summary.set_routing_version(to_underlying(collection.get_table().get_version()));
   summary.set_range_count(collection.get_table().get_range_count());
   summary.set_is_balancing_disabled(record.is_balancing_disabled());
   summary.set_creation_time(record.creation_time());
   *summary.mutable_lost_ranges() = record.lost_ranges();
   for (const routing::IndexDefinition& index : get_building_indexes(record)) {
-    *summary.add_building_indexes() = index;
+    if (!is_id_order_index(index)) *summary.add_building_indexes() = index;
   }
   summary.set_has_pending_index_change(has_pending_metadata(record));
   return summary;

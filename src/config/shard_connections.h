@@ -118,6 +118,10 @@ class ShardConnections {
   // `peer` must outlive the task.
   Task<Result<replication::MemberStatus>> get_member_status(const rpc::Peer& peer);
 
+  // Fails unless every member of the shards and of `config_set` is known to have `version` or
+  // later.
+  Task<Status> check_protocol_version(replication::ReplicaSet config_set, std::uint16_t version);
+
   Task<Result<messages::ReachShardReply>> reach_shard(const messages::ReachShardRequest& request);
   Task<Result<messages::NodeStatus>> get_node_status(const rpc::Peer& peer);
 

@@ -21,6 +21,16 @@ Error refuse_index(fmt::format_string<Arguments...> format, Arguments&&... argum
   return make_error(ErrorCode::cannot_create_index, format, std::forward<Arguments>(arguments)...);
 }
 
+// As is_plain_path, but a component after the first may be a field of a DBRef.
+bool is_indexable_path(std::string_view path) {
+  std::string plain(path);
+  for (std::size_t dot = 0; (dot = plain.find(".$", dot)) != std::string::npos;) {
+    if (document::is_reference_field(document::split_path(path.substr(++dot)).head))
+      plain[dot] = '_';
+  }
+  return document::is_plain_path(plain);
+}
+
 Result<IndexField> parse_key_field(const Field& field) {
   const auto& [path, value] = field;
   if (path == "$**" || path.ends_with(".$**") ||
@@ -28,7 +38,7 @@ Result<IndexField> parse_key_field(const Field& field) {
     return refuse_index("the index type {} is not supported",
                         value.is_string() ? value.as_string() : "wildcard");
   }
-  if (!document::is_plain_path(path)) return refuse_index("invalid index key field '{}'", path);
+  if (!is_indexable_path(path)) return refuse_index("invalid index key field '{}'", path);
   if (value.is_string()) return IndexField{.path = std::string(path), .is_hashed = true};
   if (!value.is_number() || !value.is_truthy() || document::is_nan(value)) {
     return refuse_index("Values in the index key pattern must be non-zero numbers or \"hashed\"");
@@ -215,6 +225,22 @@ std::string IndexSpecification::replace_expiry(std::optional<std::int64_t> secon
 }
 
 IndexSpecification make_id_index() { return make_shard_key_index(ShardKeyPattern()); }
+
+bool has_reference_field(const IndexSpecification& index) {
+  return !std::ranges::all_of(index.fields, document::is_plain_path, &IndexField::path);
+}
+
+const IndexSpecification& get_id_order_index() {
+  static const IndexSpecification index = make_plain_index(
+      DocumentView(
+          document::Builder().append_int32("_id", 1).append_int32("waybill_id_order", 1).finish()),
+      "waybill_id_order");
+  return index;
+}
+
+bool needs_id_order_index(const ShardKeyPattern& pattern) {
+  return pattern.has_hashed_prefix() && !needs_index_entries(make_id_index(), pattern);
+}
 
 IndexSpecification make_shard_key_index(const ShardKeyPattern& pattern) {
   std::string name;

@@ -74,9 +74,10 @@ Error make_unknown_stage_error(std::string_view stage_name) {
 }
 
 Error make_memory_error(std::string_view stage_name, std::size_t limit_bytes) {
-  return make_error(ErrorCode::query_memory_limit_exceeded,
-                    "{} exceeded the memory limit of {} bytes; spilling to disk is not supported",
-                    stage_name, limit_bytes);
+  return make_error(
+      ErrorCode::query_memory_limit_exceeded,
+      "{} exceeded the memory limit of {} bytes; spilling to disk (allowDiskUse) is not supported",
+      stage_name, limit_bytes);
 }
 
 Status Stage::emit(DocumentView document) {

@@ -1,4 +1,4 @@
-// Index scans whose documents change their indexed fields between two batches.
+// Scans in the order of an index or the shard key, also while their documents change and move.
 import assert from 'node:assert/strict';
 import { after, before, test } from 'node:test';
 import { startCluster } from '../harness/cluster.js';
@@ -64,6 +64,9 @@ async function moveFirstRange({ namespace }) {
     shards[(shards.indexOf(range.shard) + 1) % shards.length],
   );
 }
+
+const sortsInMemory = async (cursor) =>
+  JSON.stringify((await cursor.explain()).queryPlanner).includes('"stage":"SORT"');
 
 const listIds = (documents) => sortNumbers(documents.map(({ _id }) => _id));
 
@@ -205,10 +208,76 @@ test('the shard key sorts after one value of its prefix, and not after several',
     [{ $in: [0, 2] }, 400],
     [{ $in: manyFiles }, 400],
   ]) {
-    const cursor = chunks.find({ file }, { sort: { part: 1 }, batchSize: 7 });
-    const parts = await cursor.map(({ part }) => part).toArray();
-    assert.deepEqual([parts.length, parts], [count, sortNumbers(parts)]);
+    for (const part of [1, -1]) {
+      const cursor = chunks.find({ file }, { sort: { part }, batchSize: 7 });
+      const parts = await cursor.map((chunk) => chunk.part * part).toArray();
+      assert.deepEqual([parts.length, parts], [count, sortNumbers(parts)]);
+    }
   }
-  const { queryPlanner } = await chunks.find({ file: 1 }, { sort: { part: 1 } }).explain();
-  assert.doesNotMatch(JSON.stringify(queryPlanner), /"stage":"SORT"/);
+  for (const part of [1, -1]) {
+    assert.ok(!(await sortsInMemory(chunks.find({ file: 1 }, { sort: { part } }))));
+  }
+  const ids = [];
+  for await (const { _id } of chunks.find({ file: 1 }, { sort: { part: -1 }, batchSize: 7 })) {
+    if (ids.push(_id) % 40 === 0) await moveFirstRange(chunks);
+  }
+  assert.deepEqual([ids.length, new Set(ids).size], [200, 200]);
+});
+
+test('an index sorts after an equality on null, unless it has the key of an empty array', async () => {
+  const parcels = await createShardedCollection(client, 'scans.nulls', { _id: 1 }, [{ _id: 400 }]);
+  await parcels.createIndex({ deleted: 1, rank: 1 });
+  const makeFields = (_id) => [{}, { deleted: null }, { deleted: true }][_id % 3];
+  await parcels.insertMany(
+    allIds.map((_id) => ({ _id, ...makeFields(_id), rank: computeRank(_id) })),
+  );
+  for (const hasEmptyArray of [false, true]) {
+    if (hasEmptyArray) await parcels.insertOne({ _id: -1, deleted: [null, []], rank: 5000 });
+    if (hasEmptyArray) await parcels.insertOne({ _id: -2, deleted: [], rank: 5000 });
+    for (const rank of [1, -1]) {
+      const openCursor = () => parcels.find({ deleted: null }, { sort: { rank }, batchSize: 7 });
+      const ranks = (await openCursor().toArray()).map((parcel) => parcel.rank * rank);
+      assert.deepEqual([ranks.length, ranks], [hasEmptyArray ? 401 : 400, sortNumbers(ranks)]);
+      assert.equal(await sortsInMemory(openCursor()), hasEmptyArray);
+    }
+  }
+});
+
+test('`_id_` gives the order under a hashed `_id`, and is the only index for it', async () => {
+  const parcels = await createShardedCollection(client, 'scans.hashed', { _id: 'hashed' });
+  await parcels.insertMany(allIds.map((_id) => ({ _id })));
+  await parcels.dropIndexes();
+  const names = (await parcels.indexes()).map(({ name }) => name);
+  assert.deepEqual(names, ['_id_', '_id_hashed']);
+  for (const options of [{ sort: { _id: 1 } }, { hint: '_id_', sort: { _id: 1 } }]) {
+    assert.deepEqual(
+      await parcels
+        .find({}, options)
+        .map(({ _id }) => _id)
+        .toArray(),
+      allIds,
+    );
+    assert.ok(!(await sortsInMemory(parcels.find({}, options))));
+  }
+});
+
+test('an index on a field of a DBRef finds its documents', async () => {
+  const parcels = client.db('scans').collection('references');
+  await parcels.insertMany(
+    allIds.map((_id) => ({ _id, owner: { $ref: 'users', $id: _id % 100 } })),
+  );
+  const hint = await parcels.createIndex({ 'owner.$id': 1 });
+  assert.equal(await parcels.countDocuments({ 'owner.$id': 7 }, { hint }), 6);
+  await assert.rejects(parcels.createIndex({ 'owner.$identity': 1 }), { code: 67 });
+  await assert.rejects(parcels.createIndex({ $id: 1 }), { code: 67 });
+});
+
+test('a read by a list of keys reports a failed projection only within its limit', async () => {
+  const parcels = client.db('scans').collection('projected');
+  await parcels.insertMany([1, 2, 3].map((_id) => ({ _id, count: 3 - _id })));
+  const projection = { share: { $divide: [4, '$count'] } };
+  const read = (limit) =>
+    parcels.find({ _id: { $in: [1, 2, 3] } }, { projection, limit }).toArray();
+  assert.equal((await read(2)).length, 2);
+  await assert.rejects(read(3), { code: 2 });
 });

@@ -88,7 +88,10 @@ test('a sort above the memory limit is refused, and succeeds with a limit', asyn
       rank: (id * 7) % 120,
     })),
   );
-  await assert.rejects(parcels.find().sort({ rank: 1 }).toArray(), { code: 292 });
+  await assert.rejects(parcels.find().sort({ rank: 1 }).allowDiskUse().toArray(), {
+    code: 292,
+    message: /allowDiskUse/,
+  });
   const first = await parcels.find().sort({ rank: 1 }).limit(3).toArray();
   assert.deepEqual(
     first.map(({ rank }) => rank),

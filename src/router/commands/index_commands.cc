@@ -104,6 +104,20 @@ Status select_new_indexes(const routing::CollectionMetadata& metadata,
   return {};
 }
 
+// A collection that an earlier release sharded by a hashed `_id` lacks the entries of `_id_`, which
+// a request for that index builds. The config service knows whether they exist.
+void request_id_order(const routing::CollectionMetadata& metadata, const Specifications& indexes,
+                      messages::CreateIndexesRequest& request) {
+  const auto pattern = document::ShardKeyPattern::parse(DocumentView(metadata.shard_key()));
+  if (!pattern.ok() || !query::needs_id_order_index(*pattern) ||
+      std::ranges::count(indexes, "_id_", &query::IndexSpecification::name) == 0) {
+    return;
+  }
+  routing::IndexDefinition& definition = *request.add_indexes();
+  definition.set_name(query::get_id_order_index().name);
+  definition.set_specification(query::get_id_order_index().document);
+}
+
 // Returns the one index that stands for the shard key and cannot be dropped, or null. Of several on
 // its fields, that is the one which is unique exactly if the shard key is.
 const query::IndexSpecification* find_shard_key_index(const routing::CollectionMetadata& metadata,
@@ -245,6 +259,8 @@ Task<Status> run_create_indexes(Context& context) {
     messages::CreateIndexesRequest request;
     *request.mutable_collection() = messages::make_reference(*metadata);
     CO_RETURN_IF_ERROR(select_new_indexes(*metadata, indexes, request));
+    const int new_count = request.indexes_size();
+    request_id_order(*metadata, indexes, request);
     if (!request.indexes().empty()) {
       Result<messages::CollectionChangeReply> reply =
           co_await call_config(context, methods::create_indexes, request);
@@ -256,9 +272,9 @@ Task<Status> run_create_indexes(Context& context) {
     }
     const std::int64_t count_before = count_indexes(*metadata);
     context.reply.append_integer("numIndexesBefore", count_before)
-        .append_integer("numIndexesAfter", count_before + request.indexes_size())
+        .append_integer("numIndexesAfter", count_before + new_count)
         .append_boolean("createdCollectionAutomatically", was_created);
-    if (request.indexes().empty()) context.reply.append_string("note", "all indexes already exist");
+    if (new_count == 0) context.reply.append_string("note", "all indexes already exist");
     co_return {};
   }
 }

@@ -301,6 +301,11 @@ Task<> ShardScan::accept_batch(ScanStream& stream, messages::ScanReply& reply) {
   stream.is_complete = !reply.has_next_position();
   if (stream.is_complete) stream.lease.reset();
   stream.position = std::move(*reply.mutable_next_position());
+  if (stream.position->cuts_intervals()) {
+    const IntervalSet remaining{{.max = std::exchange(stream.position, {})->key()}};
+    stream.part.intervals = document::intersect_interval_sets(stream.part.intervals, remaining);
+    stream.is_complete = stream.part.intervals.empty();
+  }
   for (int index = 0; index < reply.documents_size(); ++index) {
     stream.buffer.append_entry({index < reply.sort_keys_size()
                                     ? std::move(*reply.mutable_sort_keys(index))
@@ -322,7 +327,10 @@ Task<Status> ShardScan::get_batch(Dispatcher& dispatcher, ScanStream& stream) {
   dispatcher.fill_header(*view_.table, stream.part.shard, *request.mutable_header());
   for (const document::KeyInterval& interval : intervals) request.add_keys(interval.min);
   if (!can_omit_filter_) request.set_filter(get_window_filter());
-  if (!scan_.projection().empty()) request.set_projection(scan_.projection());
+  if (!scan_.projection().empty()) {
+    request.set_projection(scan_.projection());
+    request.set_projection_error_field(scan_.projection_error_field());
+  }
   if (!scan_.let_variables().empty()) request.set_let_variables(scan_.let_variables());
   const ReadSettings settings = get_read_settings(stream);
   CO_ASSIGN_OR_RETURN(messages::GetReply reply,
@@ -380,7 +388,8 @@ Task<Status> ShardScan::sort_buffers(Context& context) {
   }
   if (get_buffered_bytes() > context.services.options.query_memory_bytes) {
     co_return make_error(ErrorCode::query_memory_limit_exceeded,
-                         "Sort exceeded memory limit of {} bytes; add an index or a limit",
+                         "Sort exceeded memory limit of {} bytes, and allowDiskUse is not "
+                         "supported; add an index or a limit",
                          context.services.options.query_memory_bytes);
   }
   co_return context.query_memory.raise_charge(get_buffered_bytes());

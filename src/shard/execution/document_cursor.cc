@@ -188,15 +188,16 @@ Status DocumentCursor::read_single_document(StoreContext& context, Batch& batch)
   return {};
 }
 
-Result<bool> DocumentCursor::has_multikey_marker(const Batch& batch, const ScanPlan& plan) const {
+Result<bool> DocumentCursor::has_entry(const Batch& batch, const ScanPlan& plan,
+                                       std::span<const KeyInterval> intervals) const {
   bool is_found = false;
   const storage::Visitor note_entry = [&](std::string_view /*key*/, std::string_view /*value*/) {
     is_found = true;
     return false;
   };
-  for (const KeyInterval& markers : plan.multikey_markers) {
+  for (const KeyInterval& interval : intervals) {
     const std::string prefix = schema_->make_index_prefix(plan.index->get_id());
-    RETURN_IF_ERROR(batch.snapshot.visit_range(make_interval_range(prefix, markers),
+    RETURN_IF_ERROR(batch.snapshot.visit_range(make_interval_range(prefix, interval),
                                                storage::Direction::ascending, note_entry,
                                                batch.mode));
   }
@@ -241,6 +242,11 @@ Status DocumentCursor::read_entries(Batch& batch) {
     if (batch.is_last_read) batch.end_time += batch.runtime->get_monotonic_time() - start_time;
   }
   if (!batch.is_multikey) {
+    ASSIGN_OR_RETURN(has_omitted_entry_, has_entry(batch, plan_, plan_.omitted_intervals));
+    if (has_omitted_entry_) {
+      return messages::make_lost_changes_error(
+          "the index now has an empty array or `undefined` where the filter selects null");
+    }
     ASSIGN_OR_RETURN(batch.is_multikey, has_multikey_marker(batch, plan_));
   }
   if (includes_unvisited_) {

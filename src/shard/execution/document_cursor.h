@@ -82,6 +82,8 @@ class DocumentCursor {
   // True if the last batch failed because the visitor evaluated expressions for longer than a
   // quantum. Repeat it with a new cursor and visitor, after avoid_loop_thread.
   bool was_visit_interrupted() const { return was_visit_interrupted_; }
+  // True if the last batch failed because its state has an entry in ScanPlan::omitted_intervals.
+  bool has_omitted_entry() const { return has_omitted_entry_; }
   // For is_in_last_batch, the reads from here on form one batch.
   void begin_batch() { remaining_before_batch_ = remaining_; }
   // True if the last batch would have examined this document, had its state held it.
@@ -136,7 +138,11 @@ class DocumentCursor {
   Status read_entries(Batch& batch);
   Status visit_unvisited_documents(Batch& batch);
   Status read_interval(Batch& batch, const KeyInterval& interval);
-  Result<bool> has_multikey_marker(const Batch& batch, const ScanPlan& plan) const;
+  Result<bool> has_entry(const Batch& batch, const ScanPlan& plan,
+                         std::span<const KeyInterval> intervals) const;
+  Result<bool> has_multikey_marker(const Batch& batch, const ScanPlan& plan) const {
+    return has_entry(batch, plan, plan.multikey_markers);
+  }
   // Returns nullopt if the branches have more than batch.max_entries index entries.
   Result<std::optional<std::vector<KeyInterval>>> find_candidates(const Batch& batch);
   Status visit_index_entry(Batch& batch, std::string_view key, std::string_view value);
@@ -172,6 +178,7 @@ class DocumentCursor {
   KeyInterval remaining_before_batch_;
   bool is_complete_ = false;
   bool was_visit_interrupted_ = false;
+  bool has_omitted_entry_ = false;
   std::uint64_t examined_key_count_ = 0;
   std::uint64_t examined_document_count_ = 0;
 };

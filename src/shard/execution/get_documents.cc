@@ -7,6 +7,7 @@
 #include "runtime/executor.h"
 #include "shard/execution/read_authority.h"
 #include "shard/execution/reads.h"
+#include "shard/execution/scan_output.h"
 #include "shard/ownership/ownership_check.h"
 #include "shard/statistics/statistics.h"
 
@@ -42,6 +43,7 @@ class Selection {
   Selection(Runtime& runtime, const messages::GetRequest& request, Documents documents)
       : filter_(request.filter()),
         projection_(request.projection()),
+        projection_error_field_(request.projection_error_field()),
         let_variables_(request.let_variables()),
         query_context_(messages::make_query_context(runtime, {})),
         documents_(std::move(documents)) {}
@@ -62,7 +64,9 @@ class Selection {
       if (is_match && projection_.empty()) {
         answer = document;
       } else if (is_match) {
-        ASSIGN_OR_RETURN(std::string projected, projection.apply(DocumentView(*document)));
+        ASSIGN_OR_RETURN(std::string projected,
+                         project_or_describe_error(projection, DocumentView(*document),
+                                                   projection_error_field_));
         answer = storage::make_value(std::move(projected));
       }
       if (should_stop(answer ? answer->size() : 0)) break;
@@ -83,6 +87,7 @@ class Selection {
  private:
   std::string filter_;
   std::string projection_;
+  std::string projection_error_field_;
   std::string let_variables_;
   query::QueryContext query_context_;
   Documents documents_;

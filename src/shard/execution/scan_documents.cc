@@ -18,6 +18,10 @@ namespace {
 
 using document::DocumentView;
 
+// In ScanPosition.index_id: the plan has omitted intervals. A member of protocol version 2, which
+// would continue in another order, then finds no such index.
+constexpr std::uint64_t omission_flag = std::uint64_t{1} << 63;
+
 // Each result of $unwind adds to the work limit of its document.
 bool has_unwind_stage(DocumentView stages) {
   return std::ranges::any_of(stages, [](const document::Field& stage) {
@@ -70,7 +74,13 @@ struct Scan {
                              .sort = DocumentView(request.sort()),
                              .hint = get_hint(request.hint()),
                              .explain = request.explain()};
-    if (request.has_position()) plan_request.required_index_id = request.position().index_id();
+    if (request.has_position()) {
+      plan_request.required_index_id = request.position().index_id() & ~omission_flag;
+      plan_request.allows_omission = (request.position().index_id() & omission_flag) != 0;
+    } else if (request.tracks_position()) {
+      plan_request.allows_reversal = true;
+      plan_request.allows_omission = allows_omission;
+    }
     const DocumentView filter = request.is_filter_implied() ? DocumentView() : plan_request.filter;
     ASSIGN_OR_RETURN(query::Matcher matcher, query::Matcher::compile(filter, query_context));
     std::vector<KeyInterval> keys =
@@ -114,11 +124,14 @@ struct Scan {
       messages::ScanPosition& position = *reply.message.mutable_next_position();
       position.set_index_id(scan_plan.index != nullptr ? scan_plan.index->get_id() : 0);
       position.set_key(cursor->get_position());
+      position.set_cuts_intervals(scan_plan.is_reversed_after_equalities);
       if (scan_plan.index != nullptr && request.tracks_position()) {
         position.set_index_prefix(cursor->get_schema()->make_index_prefix(position.index_id()));
         position.set_replica_set_id(replica_set_id);
         position.set_log_index(log_position.index);
         position.set_log_time(to_underlying(log_position.time));
+        if (!scan_plan.omitted_intervals.empty())
+          position.set_index_id(position.index_id() | omission_flag);
         RETURN_IF_ERROR(cursor->get_moved_documents().fill_position(position));
       }
     }
@@ -133,6 +146,8 @@ struct Scan {
   query::QueryContext query_context;
   // Compiling or evaluating the expressions takes longer than a quantum.
   bool is_slow = false;
+  // False once the first batch has found an entry that its plan omitted.
+  bool allows_omission = true;
   // A thread is running the stages. That work is bounded, and waits for no disk and no queue.
   std::atomic<bool> is_evaluating = false;
   std::uint64_t shard_version = 0;
@@ -335,8 +350,13 @@ Task<Result<ScanOutput::Reply>> scan_documents(ReadContext& context,
         reads_current_state ? context.replica.get_applied_time() : snapshot->get_position().time;
     Status status = co_await read_batch(context, scan, snapshot);
     if (status.ok()) break;
-    if (!scan->cursor->was_visit_interrupted()) co_return std::move(status).error();
-    scan->is_slow = true;
+    if (scan->cursor->has_omitted_entry() && !scan->request.has_position()) {
+      scan->allows_omission = false;
+    } else if (scan->cursor->was_visit_interrupted()) {
+      scan->is_slow = true;
+    } else {
+      co_return std::move(status).error();
+    }
     scan->cursor.reset();
   }
   if (!scan->needs_snapshot()) snapshot.reset();

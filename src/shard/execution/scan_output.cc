@@ -23,6 +23,15 @@ std::size_t lower_limit(std::size_t limit, std::size_t requested) {
 
 }  // namespace
 
+Result<std::string> project_or_describe_error(const query::Projection& projection,
+                                              DocumentView document, std::string_view error_field) {
+  Result<std::string> projected = projection.apply(document);
+  if (projected.ok() || error_field.empty() || is_internal_code(projected.error().code))
+    return projected;
+  const messages::WriteError error = messages::encode_write_error(projected.error());
+  return document::Builder().append_string(error_field, error.SerializeAsString()).finish();
+}
+
 Result<ScanOutput> ScanOutput::compile(const messages::ScanRequest& request,
                                        const query::QueryContext& context, std::size_t max_bytes,
                                        bool is_sorted) {
@@ -48,15 +57,8 @@ Result<ScanOutput> ScanOutput::compile(const messages::ScanRequest& request,
   return output;
 }
 
-// The router may skip the document, or select others for its limit.
 Result<std::string> ScanOutput::project_document(std::string_view document) const {
-  Result<std::string> projected = projection_.apply(DocumentView(document));
-  if (projected.ok() || projection_error_field_.empty() || is_internal_code(projected.error().code))
-    return projected;
-  const messages::WriteError error = messages::encode_write_error(projected.error());
-  return document::Builder()
-      .append_string(projection_error_field_, error.SerializeAsString())
-      .finish();
+  return project_or_describe_error(projection_, DocumentView(document), projection_error_field_);
 }
 
 Result<bool> ScanOutput::add_match(std::string_view document) {

@@ -13,6 +13,12 @@
 
 namespace waybill::shard {
 
+// The router may skip a document, or select others for its limit. So its error is returned as a
+// document, unless `error_field` is empty; see messages::ScanRequest.projection_error_field.
+Result<std::string> project_or_describe_error(const query::Projection& projection,
+                                              document::DocumentView document,
+                                              std::string_view error_field);
+
 // Turns the matches of one batch into a ScanReply: projection, limit, sort or pipeline stages.
 class ScanOutput {
  public:

@@ -144,7 +144,8 @@ Result<Index> Index::compile(std::uint64_t id, query::IndexSpecification specifi
                    query::parse_filter(DocumentView(program->specification.partial_filter)));
   Index index;
   index.id_ = id;
-  index.is_unique_ = program->specification.is_unique || program->specification.name == "_id_";
+  index.is_unique_ = program->specification.is_unique ||
+                     (program->specification.name == "_id_" && program->paths.size() == 1);
   index.program_ = std::move(program);
   return index;
 }

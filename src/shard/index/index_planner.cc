@@ -50,9 +50,9 @@ ValueBounds get_predicate_bounds(const MatchNode& predicate) {
 }
 
 // Converts bounds on values into bounds on the keys of `field`.
-ValueBounds encode_bounds(ValueBounds bounds, const IndexField& field) {
+ValueBounds encode_bounds(ValueBounds bounds, const IndexField& field, bool omits_undefined) {
   if (field.is_hashed) return bounds.hash_values();
-  if (bounds.are_points() && bounds.contains(get_null_key())) {
+  if (!omits_undefined && bounds.are_points() && bounds.contains(get_null_key())) {
     std::vector points(bounds.get_points().begin(), bounds.get_points().end());
     points.push_back(document::encode_key(document::undefined_value));
     bounds = ValueBounds::from_points(std::move(points));
@@ -159,7 +159,7 @@ IndexPlanner::KeyBounds IndexPlanner::get_single_key_bounds(
       exact_counts[index] += is_exact ? 1 : 0;
       intersection.add_set(std::move(values));
     }
-    bounds[index] = encode_bounds(intersection.take_result(), fields[index]);
+    bounds[index] = encode_bounds(intersection.take_result(), fields[index], omits_undefined_);
   }
   KeyBounds result{query::combine_bounds(bounds, combination_limit_)};
   std::size_t exact_count = 0;
@@ -190,7 +190,7 @@ std::vector<ValueBounds> IndexPlanner::get_multikey_bounds(
         continue;
       if (values.are_points() || bounds[index].is_unbounded()) bounds[index] = std::move(values);
     }
-    bounds[index] = encode_bounds(std::move(bounds[index]), fields[index]);
+    bounds[index] = encode_bounds(std::move(bounds[index]), fields[index], omits_undefined_);
   }
   return bounds;
 }
@@ -223,20 +223,22 @@ std::optional<std::size_t> IndexPlanner::find_sort_start(
   return start;
 }
 
-// True if the sort continues the document key after fields that the filter fixes. A descending sort
-// does not qualify: a member of protocol version 2 would continue that scan in ascending order.
-bool IndexPlanner::is_ascending_after_equalities(const document::ShardKeyPattern& pattern,
-                                                 std::span<const IndexField> fields) const {
+// Returns the direction in which the sort continues the document key after fields that the filter
+// fixes.
+std::optional<Direction> IndexPlanner::find_direction_after_equalities(
+    const document::ShardKeyPattern& pattern, std::span<const IndexField> fields) const {
   for (std::size_t count = 1; count < fields.size(); ++count) {
-    if (sort_.get_scan_direction(pattern, count) != Direction::ascending) continue;
+    const std::optional<Direction> direction = sort_.get_scan_direction(pattern, count);
+    if (!direction) continue;
     const query::CompoundBounds bounds = get_single_key_bounds(fields.first(count)).bounds;
-    return bounds.point_field_count == count && bounds.intervals.size() == 1;
+    if (bounds.point_field_count == count && bounds.intervals.size() == 1) return direction;
+    break;
   }
-  return false;
+  return std::nullopt;
 }
 
 ScoredPlan IndexPlanner::plan_key_scan(const document::ShardKeyPattern& pattern,
-                                       bool is_partial_filter) const {
+                                       bool is_partial_filter, bool allows_reversal) const {
   std::vector<IndexField> fields;
   for (const auto& [path, is_hashed] : pattern.get_fields()) {
     fields.push_back({path, Direction::ascending, is_hashed});
@@ -244,12 +246,16 @@ ScoredPlan IndexPlanner::plan_key_scan(const document::ShardKeyPattern& pattern,
   if (!pattern.includes_ranged_id()) fields.push_back({"_id"});
   query::CompoundBounds bounds = get_single_key_bounds(fields).bounds;
   std::optional<Direction> direction = sort_.get_scan_direction(pattern);
-  if (!direction && !is_partial_filter && is_ascending_after_equalities(pattern, fields)) {
-    direction = Direction::ascending;
+  bool is_reversed = false;
+  if (!direction && !is_partial_filter) {
+    direction = find_direction_after_equalities(pattern, fields);
+    if (direction == Direction::descending && !allows_reversal) direction.reset();
+    is_reversed = direction == Direction::descending;
   }
   return {{.intervals = std::move(bounds.intervals),
            .direction = direction.value_or(Direction::ascending),
-           .is_sorted = direction.has_value()},
+           .is_sorted = direction.has_value(),
+           .is_reversed_after_equalities = is_reversed},
           {bounds.point_field_count == fields.size(), get_selectivity(bounds),
            !sort_.empty() && direction}};
 }
@@ -301,6 +307,29 @@ ScoredPlan IndexPlanner::plan_index_scan(const Index& index) const {
   }
   result->plan.multikey_markers = {document::make_prefix_interval(multikey_marker_prefix)};
   return *std::move(result);
+}
+
+std::optional<ScoredPlan> IndexPlanner::plan_with_omission(const Index& index) const {
+  const std::span<const IndexField> fields = index.get_specification().fields;
+  if (sort_.empty() || std::ranges::count(fields.subspan(1), sort_.get_fields().front().path,
+                                          &IndexField::path) == 0) {
+    return std::nullopt;
+  }
+  const ScanPlan whole = plan_index_scan(index).plan;
+  if (whole.is_sorted) return std::nullopt;
+  IndexPlanner planner = *this;
+  planner.omits_undefined_ = true;
+  ScoredPlan result = planner.plan_index_scan(index);
+  if (!result.plan.is_sorted) return std::nullopt;
+  std::vector<KeyInterval>& omitted = result.plan.omitted_intervals;
+  omitted = document::subtract_interval_sets(whole.intervals, result.plan.intervals);
+  std::ranges::move(
+      document::subtract_interval_sets(whole.multikey_intervals, result.plan.multikey_intervals),
+      std::back_inserter(omitted));
+  document::normalize_intervals(omitted);
+  // ScanPlan::omitted_intervals is how a later batch recognizes this plan.
+  if (omitted.empty()) return std::nullopt;
+  return result;
 }
 
 bool IndexPlanner::is_index_complete(const Index& index) const {

@@ -42,10 +42,12 @@ class IndexPlanner {
   // The plan's intervals are of document keys. Only a branch needs them: the router has already
   // restricted a scan to the filter's keys.
   // With `is_partial_filter`, the filter is one window of a longer list of keys, whose documents
-  // the router must sort together.
-  ScoredPlan plan_key_scan(const document::ShardKeyPattern& pattern,
-                           bool is_partial_filter = false) const;
+  // the router must sort together. See PlanRequest for `allows_reversal`.
+  ScoredPlan plan_key_scan(const document::ShardKeyPattern& pattern, bool is_partial_filter = false,
+                           bool allows_reversal = false) const;
   ScoredPlan plan_index_scan(const Index& index) const;
+  // Returns a sorted plan that has ScanPlan::omitted_intervals, if there is one.
+  std::optional<ScoredPlan> plan_with_omission(const Index& index) const;
   // False if a sparse or partial index can lack matching documents, or if the proof that it
   // cannot exceeds the live query::WorkBudget.
   bool is_index_complete(const Index& index) const;
@@ -71,14 +73,15 @@ class IndexPlanner {
       const query::IndexSpecification& specification) const;
   std::optional<std::size_t> find_sort_start(const query::IndexSpecification& index,
                                              std::span<const query::ValueBounds> bounds) const;
-  bool is_ascending_after_equalities(const document::ShardKeyPattern& pattern,
-                                     std::span<const query::IndexField> fields) const;
+  std::optional<document::Direction> find_direction_after_equalities(
+      const document::ShardKeyPattern& pattern, std::span<const query::IndexField> fields) const;
   std::optional<ScoredPlan> plan_union(const Index& index) const;
 
   const query::MatchNode& filter_;
   const query::Sort& sort_;
   std::size_t combination_limit_;
   std::vector<Constraint> constraints_;
+  bool omits_undefined_ = false;
 };
 
 }  // namespace waybill::shard

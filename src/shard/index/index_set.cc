@@ -27,6 +27,12 @@ bool is_usable(const Index& index, const PlanRequest& request) {
          std::ranges::count(request.unusable_index_ids, index.get_id()) == 0;
 }
 
+ScoredPlan plan_index(const IndexPlanner& planner, const Index& index, const PlanRequest& request) {
+  std::optional<ScoredPlan> plan;
+  if (request.allows_omission) plan = planner.plan_with_omission(index);
+  return plan ? *std::move(plan) : planner.plan_index_scan(index);
+}
+
 // Returns `best`, or the plan of an index with a higher score.
 ScoredPlan select_best_plan(const IndexPlanner& planner, ScoredPlan best,
                             std::span<const Index> indexes,
@@ -42,7 +48,7 @@ ScoredPlan select_best_plan(const IndexPlanner& planner, ScoredPlan best,
       break;
     if (std::ranges::count(uncommitted_ids, index.get_id()) > 0) continue;
     if (!is_usable(index, request) || !planner.is_index_complete(index)) continue;
-    ScoredPlan candidate = planner.plan_index_scan(index);
+    ScoredPlan candidate = plan_index(planner, index, request);
     if (candidate.score > best.score) {
       best = std::move(candidate);
     } else {
@@ -70,7 +76,15 @@ Result<IndexSet> IndexSet::compile(const routing::CollectionMetadata& metadata) 
     ASSIGN_OR_RETURN(IndexSpecification specification,
                      IndexSpecification::parse(DocumentView(definition.specification())));
     if (definition.is_expiry_suspended()) specification.expire_after_seconds.reset();
-    RETURN_IF_ERROR(add_index(definition.id(), specification));
+    if (specification.document == query::get_id_order_index().document) {
+      // Hints, plans and statistics name it as the index whose entries it holds.
+      specification.name = set.specifications_.front().name;
+      specification.document = set.specifications_.front().document;
+      ASSIGN_OR_RETURN(set.indexes_.emplace_back(),
+                       Index::compile(definition.id(), specification, set.pattern_));
+    } else {
+      RETURN_IF_ERROR(add_index(definition.id(), specification));
+    }
     if (definition.is_build_uncommitted()) set.uncommitted_ids_.push_back(definition.id());
   }
   std::ranges::sort(set.indexes_, {}, &Index::get_id);
@@ -87,6 +101,8 @@ Result<const Index*> IndexSet::resolve_hint(const PlanRequest& request) const {
     });
     if (index == indexes_.end()) return nullptr;
     if (is_usable(*index, request)) return &*index;
+    // `_id_` exists also while its entries are being built.
+    if (*position == 0) return nullptr;
   }
   return make_error(ErrorCode::bad_value,
                     "hint provided does not correspond to an existing index: {}",
@@ -121,17 +137,18 @@ Result<ScanPlan> IndexSet::plan_scan(const PlanRequest& request) const {
       query::parse_filter_for_planning(needs_filter ? request.filter : DocumentView()));
   const IndexPlanner planner(filter, sort);
   // A router sends each window of keys with this hint.
-  ScoredPlan best = planner.plan_key_scan(pattern_, natural_direction.is_number());
+  ScoredPlan best =
+      planner.plan_key_scan(pattern_, natural_direction.is_number(), request.allows_reversal);
   const bool has_key_bounds = best.score.selectivity > 0 || best.score.provides_sort;
   if (request.required_index_id.value_or(0) != 0) {
     const auto index = std::ranges::find(indexes_, *request.required_index_id, &Index::get_id);
     if (index == indexes_.end()) {
       return make_error(ErrorCode::query_plan_killed, "the index of this scan was dropped");
     }
-    best = planner.plan_index_scan(*index);
+    best = plan_index(planner, *index, request);
   } else if (has_hint(request.hint)) {
     ASSIGN_OR_RETURN(const Index* const index, resolve_hint(request));
-    if (index != nullptr) best = planner.plan_index_scan(*index);
+    if (index != nullptr) best = plan_index(planner, *index, request);
   } else if (!request.required_index_id && request.sort.get("$natural").is_missing()) {
     best = select_best_plan(planner, std::move(best), indexes_, uncommitted_ids_, request);
   }

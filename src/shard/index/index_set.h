@@ -36,6 +36,10 @@ struct PlanRequest {
   // ScanPlan::restricting_index.
   bool requires_key_order = false;
   bool explain = false;
+  // The plan may have ScanPlan::is_reversed_after_equalities.
+  bool allows_reversal = false;
+  // The plan may have ScanPlan::omitted_intervals. With required_index_id, it has them.
+  bool allows_omission = false;
 };
 
 struct ScanPlan {
@@ -53,6 +57,11 @@ struct ScanPlan {
   document::Direction direction = document::Direction::ascending;
   // True if the scan yields the requested order, or if there is none.
   bool is_sorted = true;
+  // A descending scan in key order, which a member of protocol version 2 would plan as ascending.
+  bool is_reversed_after_equalities = false;
+  // An equality on null also selects the key `undefined`, which few indexes have. The plan omits
+  // those entries to give the sort order, so it is valid only in a state without any.
+  std::vector<document::KeyInterval> omitted_intervals;
   // Without an index: the branches of an $or, each with an index or with intervals of document
   // keys. Every match is found by one of them, so the scan may skip all other documents.
   std::vector<ScanPlan> branches;

@@ -58,6 +58,14 @@ def sort_by_index_after_null(collection):
     ), None
 
 
+def sort_by_index_after_empty_array(collection):
+    """As sort_by_index_after_null, with one empty array in the field. Got: code 292."""
+    collection.insert_one({"deleted": None if IS_CONTROL else []})
+    collection.create_index([("deleted", 1), ("time", 1)])
+    collection.insert_many([{"time": index, "text": "x" * 100000} for index in range(1100)])
+    return get_error_code(lambda: list(collection.find({"deleted": None}).sort("time"))), None
+
+
 def delete_by_key_with_hint(collection):
     """The document is not in the hinted sparse index, so MongoDB deletes nothing. Got: it is
     deleted.
@@ -207,6 +215,7 @@ CASES = [
     group_by_one_field_document,
     delete_last_in_natural_order,
     sort_by_index_after_null,
+    sort_by_index_after_empty_array,
     delete_by_key_with_hint,
     update_by_key_with_unknown_hint,
     upsert_by_parent_of_shard_key,

@@ -1,11 +1,11 @@
 """A scan, or a write without the shard key, fails with code 262 while unrelated ranges move.
 
-Usage: scan_times_out_despite_progress.py [aggregate|find|keyless] [--control]
+Usage: scan_times_out_despite_progress.py [aggregate|find|keyless|one_shard] [--control]
 
 Expected (T7, T10): the command completes, as it does without moves.
 Got: code 262 after request_timeout_ms, although the shards kept answering.
-keyless fails if a move falls into each search. A scan fails only if one falls into each round,
-which takes about 50 moves/s.
+keyless and one_shard, whose keys all have one owner, fail if a move falls into each search. A scan
+fails only if one falls into each round, which takes about 50 moves/s.
 --control moves no range.
 """
 
@@ -19,11 +19,10 @@ from harness import IS_CONTROL, Cluster, run_case
 from pymongo.errors import OperationFailure
 
 KIND = next((argument for argument in sys.argv[1:] if not argument.startswith("--")), "aggregate")
+IS_WRITE = KIND in ("keyless", "one_shard")
 SHARD_COUNT = 5
-DOCUMENTS_PER_SHARD = int(
-    os.environ.get("DOCUMENTS_PER_SHARD", "400" if KIND == "keyless" else "3000")
-)
-MOVE_INTERVAL_S = float(os.environ.get("MOVE_INTERVAL_S", "1" if KIND == "keyless" else "0.001"))
+DOCUMENTS_PER_SHARD = int(os.environ.get("DOCUMENTS_PER_SHARD", "400" if IS_WRITE else "3000"))
+MOVE_INTERVAL_S = float(os.environ.get("MOVE_INTERVAL_S", "1" if IS_WRITE else "0.001"))
 # About 5 ms for each document. It matches only the document with version 1.
 SLOW_FILTER = {
     "$expr": {
@@ -97,6 +96,10 @@ def case():
                 assert parcels.count_documents(SLOW_FILTER) == 1
             elif KIND == "find":
                 assert len(list(parcels.find(SLOW_FILTER))) == 1
+            elif KIND == "one_shard":
+                keys = {"$gte": document_count - DOCUMENTS_PER_SHARD, "$lt": document_count}
+                query = {"_id": keys, **SLOW_FILTER}
+                assert parcels.update_one(query, {"$set": {"state": "claimed"}}).modified_count == 1
             else:
                 assert parcels.find_one_and_update(SLOW_FILTER, {"$set": {"state": "claimed"}})
         except OperationFailure as error:
