@@ -12,6 +12,12 @@
 #include "shard/shard_server.h"
 
 namespace waybill::node {
+namespace {
+
+// A client that follows the config members tries each of three within 1.5 s.
+constexpr Duration config_announcement_wait = 2s;
+
+}  // namespace
 
 Result<std::unique_ptr<Node>> Node::create(Runtime& runtime, Settings settings,
                                            storage::EngineFactory engine_factory) {
@@ -113,6 +119,7 @@ replication::Options Node::make_replication_options() const {
       settings_.role == Role::shard ? settings_.members : settings_.config_members;
   options.initial_set.set_name(make_identity(settings_).set_name);
   options.is_initial_set_current = settings_.role == Role::config;
+  if (settings_.role == Role::config) options.announcement_wait = config_announcement_wait;
   options.directory = settings_.data_directory + "/replication";
   options.marker_path = get_marker_path(settings_);
   return options;

@@ -52,8 +52,14 @@ Task<Result<Empty>> serve_set_successor(LocalMember& member, const TransferReque
   co_return Empty();
 }
 
-Task<FindPrimaryReply> wait_for_members(LocalMember& member, const FindPrimaryRequest& request) {
+Task<Result<FindPrimaryReply>> wait_for_members(LocalMember& member,
+                                                const FindPrimaryRequest& request) {
   Consensus& consensus = member.get_consensus();
+  // The client soon returns with its known_members.
+  CO_RETURN_IF_ERROR(check_started(member));
+  if (request.has_known_members() && consensus.get_core().is_recovering()) {
+    consensus.run_step([&](Core& core) { core.learn_members(request.known_members()); });
+  }
   const MonotonicTime deadline = member.get_context().runtime.get_deadline_after(
       std::min<Duration>(request.wait_ms() * 1ms, membership_poll_duration));
   bool is_notified = true;

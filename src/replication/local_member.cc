@@ -39,10 +39,14 @@ Task<Status> LocalMember::start() {
   CO_RETURN_IF_ERROR(validate_replica_set(context_.options.initial_set));
   CO_RETURN_IF_ERROR(co_await repair_.load_store());
   CO_RETURN_IF_ERROR(co_await logs_.open_active_log(context_.applied_position));
-  context_.awaits_registry = read_registry_ != nullptr;
+  context_.awaits_registry =
+      read_registry_ != nullptr || context_.options.announcement_wait > Duration::zero();
   CO_RETURN_IF_ERROR(co_await consensus_.start());
   context_.is_started = true;
-  if (read_registry_) tasks_.spawn(watch_registry(context_, consensus_, logs_, read_registry_));
+  if (context_.awaits_registry) {
+    tasks_.spawn(read_registry_ ? watch_registry(context_, consensus_, read_registry_)
+                                : wait_for_announcements(context_));
+  }
   applier_.start();
   repair_.start();
   tasks_.spawn(run_log_trimmer(context_, logs_, checkpoint_server_));

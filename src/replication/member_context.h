@@ -18,9 +18,10 @@ struct MemberContext {
   storage::Store& store;
   const rpc::Server& server;
 
-  // Each has one writer: LocalMember, watch_registry, Rebuild, Repair and Applier.
+  // Each has one writer: LocalMember, registry_watcher.cc, Rebuild, Repair and Applier.
   bool is_started = false;
-  // The config service has not yet told this member which members its set has.
+  // The member may not vote while it is recovering, because it does not know the current members
+  // yet. See watch_registry and wait_for_announcements.
   bool awaits_registry = false;
   bool is_rebuilding = false;
   // Why the applied state cannot be trusted.

@@ -33,7 +33,9 @@ std::string LocalMember::describe_wait() const {
   if (consensus_.is_primary()) return "a quorum to store the first entry of its term";
   if (core.has_been_removed()) return "nothing, because it has been removed from its set; stop it";
   if (context_.awaits_registry && core.is_recovering()) {
-    return "the config service to list the members of its set, or trust-disk" + cause;
+    return (read_registry_ ? "the config service to list the members of its set, or trust-disk"
+                           : "other nodes to list the members of its set") +
+           cause;
   }
   if (!is_voter(core.get_members(), context_.name)) return "a primary that lists it as a member";
   if (core.get_lost_index() > 0) {

@@ -37,6 +37,20 @@ bool is_removed(const ReplicaSet& replica_set, const std::string& name) {
   return std::ranges::count(replica_set.removed_names(), name) > 0;
 }
 
+bool is_retained(const ReplicaSet& replica_set, const std::string& name) {
+  return std::ranges::count(replica_set.retained_names(), name) > 0;
+}
+
+bool is_quorum(const ReplicaSet& replica_set,
+               absl::FunctionRef<bool(const std::string& name)> is_included) {
+  const std::size_t count = std::ranges::count_if(replica_set.members(), [&](const Member& member) {
+    return !member.is_learner() && is_included(member.name());
+  });
+  return count > count_voters(replica_set) / 2 ||
+         (!replica_set.retained_names().empty() &&
+          std::ranges::all_of(replica_set.retained_names(), is_included));
+}
+
 std::string describe_voter_repair(const ReplicaSet& replica_set) {
   if (count_voters(replica_set) < expected_voter_count) {
     return fmt::format("add one with 'replace-member {} --with NAME=HOST:PORT'",
@@ -50,6 +64,7 @@ std::string describe_voter_repair(const ReplicaSet& replica_set) {
 ReplicaSet merge_members(const ReplicaSet& logged, const ReplicaSet& newer) {
   ReplicaSet merged = logged;
   merged.set_version(newer.version());
+  merged.clear_retained_names();
   *merged.mutable_members() = newer.members();
   for (Member& member : *merged.mutable_members()) {
     const Member* known = find_member(logged, member.name());
@@ -77,7 +92,7 @@ Status check_member_change(const ReplicaSet& members, const ChangeMembersRequest
                       existing->name(), existing->address());
   }
   if (!removed_name.empty() && find_member(members, removed_name) == nullptr &&
-      records_removals(members) && !is_removed(members, removed_name)) {
+      members.recorded_version() == members.version() && !is_removed(members, removed_name)) {
     return make_error(ErrorCode::node_not_found, "'{}' is not a member of {}", removed_name,
                       members.name());
   }

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <string>
 
 #include "base/result.h"
@@ -24,6 +26,7 @@ void set_disk_epoch(ReplicaSet& replica_set, const std::string& name, std::uint6
 std::size_t count_voters(const ReplicaSet& replica_set);
 
 bool is_removed(const ReplicaSet& replica_set, const std::string& name);
+bool is_retained(const ReplicaSet& replica_set, const std::string& name);
 // False if removed_names is empty although members have changed.
 inline bool records_removals(const ReplicaSet& replica_set) {
   return replica_set.version() == 0 || !replica_set.removed_names().empty();
@@ -35,9 +38,10 @@ std::string describe_voter_repair(const ReplicaSet& replica_set);
 // Returns the members and the version of `newer`, with the addresses and disk epochs of `logged`.
 ReplicaSet merge_members(const ReplicaSet& logged, const ReplicaSet& newer);
 
-inline std::size_t get_quorum_size(const ReplicaSet& replica_set) {
-  return count_voters(replica_set) / 2 + 1;
-}
+// True if the members for which `is_included` holds are a majority of the voters, or include all
+// retained_names.
+bool is_quorum(const ReplicaSet& replica_set,
+               absl::FunctionRef<bool(const std::string& name)> is_included);
 
 inline rpc::Peer to_peer(const Member& member) { return {member.name(), member.address()}; }
 

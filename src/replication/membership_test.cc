@@ -15,12 +15,18 @@ class MembershipTest : public ::testing::Test {
     primary_ = set_.wait_until_converged();
   }
 
-  Result<ReplicaSet> change_members(const std::string& added_name,
-                                    const std::string& removed_name) {
+  static ChangeMembersRequest make_request(const std::string& added_name,
+                                           const std::string& removed_name) {
     ChangeMembersRequest request;
     if (!added_name.empty()) *request.mutable_added() = make_member(added_name);
     request.set_removed_name(removed_name);
     request.set_timeout_ms(3000);
+    return request;
+  }
+
+  Result<ReplicaSet> change_members(const std::string& added_name,
+                                    const std::string& removed_name) {
+    const ChangeMembersRequest request = make_request(added_name, removed_name);
     auto& runtime = set_.get_client_runtime();
     return runtime.run_task(set_.get_client().call_primary_idempotent(
         change_members_method, request, runtime.get_deadline_after(20s)));
@@ -64,6 +70,8 @@ TEST_F(MembershipTest, ReplacedPrimaryHandsOverAndNeverDisturbsTheSet) {
 class RemovedMemberTest : public MembershipTest {
  protected:
   RemovedMemberTest() {
+    for (const char* name : {"a", "b"})
+      old_disks_[name] = set_.get_disk(name).capture_image(TestSet::data_directory);
     set_.kill_member("c");
     set_.start_member("d");
     members_ = *change_members("d", "c");
@@ -87,6 +95,13 @@ class RemovedMemberTest : public MembershipTest {
     for (const char* name : {"a", "b", "c"}) set_.start_member(name);
   }
 
+  // The same, but a and b have their disks from before the replacement.
+  void roll_back_two_members() {
+    for (const char* name : {"a", "b", "d"}) set_.kill_member(name);
+    for (const char* name : {"a", "b"}) set_.exchange_host(name, {old_disks_[name], {}});
+    for (const char* name : {"a", "b", "c"}) set_.start_member(name);
+  }
+
   void expect_wait_for_successor() {
     set_.get_world().run_for(10s);
     ASSERT_EQ(set_.find_primary(), "");
@@ -96,6 +111,7 @@ class RemovedMemberTest : public MembershipTest {
     EXPECT_TRUE(set_.check_commands().ok());
   }
 
+  std::map<std::string, simulated_runtime::DiskImage> old_disks_;
   ReplicaSet members_;
   bool is_registry_available_ = true;
 };
@@ -129,12 +145,93 @@ TEST_F(RemovedMemberTest, EmptyMembersWithACurrentListRefuseIt) {
   expect_wait_for_successor();
 }
 
-TEST_F(RemovedMemberTest, SetWithIntactDisksStartsWithoutTheRegistry) {
+TEST_F(RemovedMemberTest, OldDisksWaitForTheRegistryAndThenRefuseIt) {
+  enable_registry();
+  is_registry_available_ = false;
+  roll_back_two_members();
+  set_.get_world().run_for(30s);
+  is_registry_available_ = true;
+  expect_wait_for_successor();
+}
+
+TEST_F(RemovedMemberTest, ClientTellsOldDisksTheMembersOfASetWithoutARegistry) {
+  set_.get_client().follow_members();
+  set_.get_world().run_for(12s);
+  set_.get_options().announcement_wait = 2s;
+  roll_back_two_members();
+  expect_wait_for_successor();
+}
+
+TEST_F(RemovedMemberTest, TrustDiskStartsARebootedSetWithoutTheRegistry) {
   enable_registry();
   is_registry_available_ = false;
   for (const char* name : {"a", "b", "d"}) set_.cut_power(name);
   for (const char* name : {"a", "b", "d"}) set_.start_member(name);
+  set_.get_world().run_for(10s);
+  ASSERT_EQ(set_.find_primary(), "");
+  for (const char* name : {"a", "b"}) {
+    ASSERT_TRUE(
+        set_.get_member(name).get_runtime().run_task(set_.get_replica(name).trust_disk()).ok());
+  }
   EXPECT_TRUE(set_.check_commands().ok());
+}
+
+// d was replacing a dead follower, and has died just after its promotion, together with the
+// primary.
+class InterruptedReplacementTest : public MembershipTest {
+ protected:
+  InterruptedReplacementTest() {
+    set_.kill_member(removed_);
+    set_.start_member("d");
+    TaskGroup tasks(set_.get_client_runtime());
+    tasks.spawn(send_replacement());
+    CHECK(set_.get_world().run_until([&] {
+      return count_voters(set_.get_replica(primary_).get_status().replica_set()) == 4 &&
+             set_.get_replica(primary_).get_status().durable_index() ==
+                 set_.get_replica(primary_).get_last_position().index;
+    }));
+    tasks.cancel_all();
+    set_.kill_member("d");
+    set_.kill_member(primary_);
+    set_.start_member(primary_);
+  }
+
+  Task<> send_replacement() {
+    const ChangeMembersRequest request = make_request("d", removed_);
+    std::ignore =
+        co_await set_.get_client().call_primary(change_members_method, request, no_deadline);
+  }
+
+  std::size_t count_current_voters() {
+    return count_voters(set_.get_replica(set_.wait_for_primary()).get_status().replica_set());
+  }
+
+  const std::string removed_ = set_.list_others(primary_)[0];
+};
+
+TEST_F(InterruptedReplacementTest, RetainedVotersElectAPrimaryCommitAndFinish) {
+  set_.write_commands(3);
+  ASSERT_EQ(count_current_voters(), 4);
+  EXPECT_TRUE(change_members("d", removed_).ok());
+  EXPECT_EQ(count_current_voters(), 3);
+  EXPECT_TRUE(set_.check_commands().ok());
+}
+
+TEST_F(InterruptedReplacementTest, RemovalThatWouldLeaveNoQuorumWaits) {
+  const std::string follower = set_.list_others(set_.wait_until_converged())[0];
+  EXPECT_EQ(change_members("d", follower).error().code, ErrorCode::timeout);
+  set_.write_commands(3);
+  set_.start_member("d");
+  const Result<ReplicaSet> members = change_members("d", follower);
+  ASSERT_TRUE(members.ok()) << members.error().message;
+  // One more step than a plain replacement, which ends the quorum of the retained voters.
+  EXPECT_EQ(members->version(), 4);
+}
+
+TEST_F(InterruptedReplacementTest, OtherPairsOfVotersAreNoQuorum) {
+  set_.kill_member(set_.list_others(set_.wait_until_converged())[0]);
+  set_.start_member("d");
+  EXPECT_FALSE(set_.get_client_runtime().run_task(set_.write_command("refused", 5s)).ok());
 }
 
 TEST_F(MembershipTest, MemberThatMissedAReplacementRecoversWithTheRegisteredMembers) {

@@ -16,6 +16,9 @@ struct Options {
   ReplicaSet initial_set;
   // Operators update initial_set after a replacement.
   bool is_initial_set_current = false;
+  // For a set without a registry: how long a member that starts as recovering waits before it
+  // votes, so that clients can send it FindPrimaryRequest.known_members.
+  Duration announcement_wait{};
   // Holds the log, the vote and the files of a rebuild. Not the Store's directory.
   std::string directory;
   // A file outside the data directory, in memory-backed storage that does not survive a reboot,

@@ -181,6 +181,10 @@ LogIndex Replica::get_first_index() const {
   return member_->get_logs().get_active_log()->get_term_index().get_base_index() + 1;
 }
 
+std::optional<Term> Replica::find_term(LogIndex index) const {
+  return member_->get_logs().get_active_log()->get_term_index().find_term(index);
+}
+
 Task<Result<std::vector<EntryPointer>>> Replica::read_applied_entries(LogIndex first_index,
                                                                       std::size_t max_bytes) {
   CO_RETURN_IF_ERROR(member_->get_consensus().check_serving());

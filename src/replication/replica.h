@@ -103,6 +103,8 @@ class Replica {
 
   // The oldest entry that the log retains.
   LogIndex get_first_index() const;
+  // Returns nullopt unless `index` is in the log, or just before it.
+  std::optional<Term> find_term(LogIndex index) const;
   // Returns the entry at `first_index`, which has been applied, and further applied ones up to
   // about `max_bytes`. Fails with log_trimmed.
   Task<Result<std::vector<EntryPointer>>> read_applied_entries(LogIndex first_index,

@@ -340,9 +340,9 @@ Task<> ReplicaSetClient::probe_member(MemberPointer member) {
 
 // The members take turns, because one that was removed may never learn of a later change.
 Task<> ReplicaSetClient::poll_members() {
+  FindPrimaryRequest request;
   for (std::size_t index = next_follower_index_; !members_.empty(); ++index) {
     const rpc::Peer peer = members_[index % members_.size()]->peer;
-    FindPrimaryRequest request;
     request.set_known_version(replica_set_.version());
     request.set_wait_ms(to_milliseconds(membership_poll_duration));
     const MonotonicTime start_time = runtime_.get_monotonic_time();
@@ -350,7 +350,13 @@ Task<> ReplicaSetClient::poll_members() {
     const Result<FindPrimaryReply> reply = co_await client_.call(find_primary_method, peer, request,
                                                                  end_time + options_.probe_timeout);
     if (reply.ok() && reply->replica_set().name() == replica_set_.name()) {
-      update_replica_set(reply->replica_set());
+      const ReplicaSet& members = reply->replica_set();
+      update_replica_set(members);
+      if (!reply->primary_name().empty() &&
+          (members.id() != request.known_members().id() ||
+           members.version() > request.known_members().version())) {
+        *request.mutable_known_members() = members;
+      }
     }
     if (replica_set_.version() > request.known_version()) continue;
     // A member of protocol version 2 answers early.

@@ -263,9 +263,11 @@ Status Consensus::set_committed_members(const std::string& payload) {
 
 void Consensus::refresh_members() {
   const Entry* entry = logs_.get_active_log()->get_term_index().find_last_membership();
-  const Result<ReplicaSet> members =
+  Result<ReplicaSet> members =
       entry == nullptr ? committed_members_ : parse_members(entry->payload);
   if (!members.ok()) return context_.runtime.stop_on_fatal_error(members.error().message);
+  if (entry == nullptr || entry->position.term != Term{members->retained_term()})
+    members->clear_retained_names();
   const LogIndex index = entry == nullptr ? 0 : entry->position.index;
   run_step([&](Core& core) { core.set_members(*members, index); });
 }

@@ -25,27 +25,46 @@ const Member* find_other_learner(const ReplicaSet& members, const ChangeMembersR
   return is_needed && learner != members.members().end() ? &*learner : nullptr;
 }
 
+// Adds request.added as a learner, or promotes that learner.
+ReplicaSet add_member(ReplicaSet members, const ChangeMembersRequest& request) {
+  const std::string& name = request.added().name();
+  const bool is_learner = find_member(members, name) == nullptr;
+  const std::uint64_t disk_epoch = get_disk_epoch(members, name);
+  members = remove_member(std::move(members), name);
+  if (!is_learner && is_voter(members, request.removed_name())) {
+    for (const Member& member : members.members()) {
+      if (!member.is_learner() && member.name() != request.removed_name())
+        members.add_retained_names(member.name());
+    }
+  }
+  Member& added = *members.add_members() = request.added();
+  added.set_is_learner(is_learner);
+  added.set_disk_epoch(disk_epoch);
+  return members;
+}
+
 // Returns the membership after the next step of `request`, or nullopt if none remains.
 Result<std::optional<ReplicaSet>> plan_next_step(ReplicaSet members,
-                                                 const ChangeMembersRequest& request) {
+                                                 const ChangeMembersRequest& request, Term term) {
   RETURN_IF_ERROR(check_member_change(members, request));
   const Member* other_learner = find_other_learner(members, request);
   const std::string removed_name =
       other_learner != nullptr ? other_learner->name() : request.removed_name();
+  const bool was_retained = is_retained(members, removed_name);
+  members.clear_retained_names();
   if (other_learner == nullptr && request.has_added() &&
       !is_voter(members, request.added().name())) {
-    const bool is_learner = find_member(members, request.added().name()) == nullptr;
-    const std::uint64_t disk_epoch = get_disk_epoch(members, request.added().name());
-    members = remove_member(std::move(members), request.added().name());
-    Member& added = *members.add_members() = request.added();
-    added.set_is_learner(is_learner);
-    added.set_disk_epoch(disk_epoch);
-  } else if (find_member(members, removed_name) != nullptr) {
+    members = add_member(std::move(members), request);
+  } else if (find_member(members, removed_name) == nullptr) {
+    return std::optional<ReplicaSet>();
+  } else if (!was_retained) {
+    // A retained voter is removed one step later. The two others would be a quorum without it.
     members = remove_member(std::move(members), removed_name);
     members.add_removed_names(removed_name);
-  } else {
-    return std::optional<ReplicaSet>();
   }
+  members.set_retained_term(members.retained_names().empty() ? 0 : to_underlying(term));
+  if (members.recorded_version() == members.version())
+    members.set_recorded_version(members.version() + 1);
   members.set_version(members.version() + 1);
   RETURN_IF_ERROR(validate_replica_set(members));
   return std::optional(std::move(members));
@@ -70,14 +89,16 @@ Task<Status> check_learner_stopped(Leadership& leadership, std::string learner_n
 
 // True if a quorum of `members` is healthy and holds `index`, and so does every promoted learner.
 bool can_adopt(const Core& core, const ReplicaSet& members, LogIndex index) {
-  std::size_t current_count = 1;
+  const auto is_current = [&](const std::string& name) {
+    const FollowerProgress* follower = core.find_progress(name);
+    return follower == nullptr ? name == core.get_name()
+                               : core.is_available(*follower) && follower->durable_index >= index;
+  };
   for (const FollowerProgress& follower : core.find_primary_role()->followers) {
-    if (!is_voter(members, follower.name)) continue;
-    const bool is_current = core.is_available(follower) && follower.durable_index >= index;
-    if (!is_current && !follower.is_voter) return false;
-    if (is_current) ++current_count;
+    if (!follower.is_voter && is_voter(members, follower.name) && !is_current(follower.name))
+      return false;
   }
-  return current_count >= get_quorum_size(members);
+  return is_quorum(members, is_current);
 }
 
 }  // namespace
@@ -100,7 +121,7 @@ Task<Status> change_members(std::shared_ptr<Leadership> leadership,
     CO_RETURN_IF_ERROR(co_await leadership->wait_for_membership(deadline));
     if (!leadership->is_serving()) break;
     CO_ASSIGN_OR_RETURN(const std::optional<ReplicaSet> next,
-                        plan_next_step(core.get_members(), request));
+                        plan_next_step(core.get_members(), request, core.get_term()));
     if (!next) co_return co_await leadership->confirm_leadership(deadline);
     const Member* learner = find_other_learner(core.get_members(), request);
     if (learner != nullptr && learner->name() != stopped_learner_name) {

@@ -7,8 +7,10 @@ namespace waybill::replication {
 
 // Tells the Core the registered membership while the member is recovering and has no primary.
 // Members with empty or old disks could otherwise elect one that was removed. Clears
-// context.awaits_registry after the first answer, or after a timeout if the member has a log.
-Task<> watch_registry(MemberContext& context, Consensus& consensus, const LogSet& logs,
-                      RegistryReader read_registry);
+// context.awaits_registry after the first answer.
+Task<> watch_registry(MemberContext& context, Consensus& consensus, RegistryReader read_registry);
+
+// Clears context.awaits_registry after Options::announcement_wait.
+Task<> wait_for_announcements(MemberContext& context);
 
 }  // namespace waybill::replication

@@ -7,12 +7,16 @@
 namespace waybill::replication {
 namespace {
 
+bool is_loss_accepted(const Votes& votes) {
+  return std::ranges::any_of(votes,
+                             [](const auto& vote) { return vote.second.is_trusted_by_operator(); });
+}
+
 // Returns an index beyond `last_entry` that the markers of all voters show to have been committed,
 // or acknowledged by a quorum. Returns zero if there is none or an operator accepts the loss. One
 // marker's last entry proves nothing: no other member may have received it.
 LogIndex find_lost_index(EntryId last_entry, const Votes& votes) {
-  const auto accepts_loss = [](const auto& vote) { return vote.second.is_trusted_by_operator(); };
-  if (std::ranges::any_of(votes, accepts_loss)) return 0;
+  if (is_loss_accepted(votes)) return 0;
   std::size_t ahead_count = 0;
   for (const auto& [name, vote] : votes) {
     const MarkerEvidence& marker = vote.marker();
@@ -29,24 +33,34 @@ LogIndex find_lost_index(EntryId last_entry, const Votes& votes) {
 
 Tally count_votes(const ReplicaSet& members, const std::string& candidate_name, EntryId last_entry,
                   const Votes& votes) {
-  std::size_t trusted_count = 0;
-  std::size_t intact_count = 0;
-  std::size_t new_count = 0;
-  for (const auto& [name, vote] : votes) {
-    if (!vote.is_granted() || !is_voter(members, name)) continue;
-    if (!vote.is_recovering()) ++trusted_count;
-    if (!vote.is_recovering() && !vote.is_trusted_by_operator()) ++intact_count;
-    // A repeated grant could be for a term that the candidate won and then forgot.
-    if (vote.is_new_term()) ++new_count;
-  }
+  const auto find_grant = [&](const std::string& name) -> const VoteReply* {
+    const auto vote = votes.find(name);
+    return vote != votes.end() && vote->second.is_granted() ? &vote->second : nullptr;
+  };
+  const auto is_trusted = [&](const std::string& name) {
+    return find_grant(name) != nullptr && !find_grant(name)->is_recovering();
+  };
+  const auto is_intact = [&](const std::string& name) {
+    return is_trusted(name) && !find_grant(name)->is_trusted_by_operator();
+  };
+  const auto is_empty = [&](const std::string& name) {
+    return find_grant(name) != nullptr && find_grant(name)->is_empty();
+  };
+  // A repeated grant could be for a term that the candidate won and then forgot.
+  const auto has_new_grant = [&](const Member& member) {
+    const VoteReply* grant = find_grant(member.name());
+    return member.is_learner() || (grant != nullptr && grant->is_new_term());
+  };
   Tally tally;
-  tally.may_lose_entries = intact_count < get_quorum_size(members);
-  if (new_count == count_voters(members)) {
+  tally.may_lose_entries = !is_quorum(members, is_intact);
+  tally.is_lossy =
+      tally.may_lose_entries && (is_loss_accepted(votes) || is_quorum(members, is_empty));
+  if (std::ranges::all_of(members.members(), has_new_grant)) {
     tally.lost_index = find_lost_index(last_entry, votes);
     tally.is_unanimous = tally.lost_index == 0;
   }
-  tally.is_won = tally.is_unanimous || (!votes.at(candidate_name).is_recovering() &&
-                                        trusted_count >= get_quorum_size(members));
+  tally.is_won =
+      tally.is_unanimous || (is_trusted(candidate_name) && is_quorum(members, is_trusted));
   return tally;
 }
 

@@ -17,6 +17,8 @@ struct Tally {
   bool is_unanimous = false;
   // No quorum of the granted votes is from disks that are known to hold what they acknowledged.
   bool may_lose_entries = false;
+  // In addition, this is no plain power cut: a quorum's disks are empty, or trust-disk was used.
+  bool is_lossy = false;
   // If only restart markers prevent a unanimous win: an index that the set has acknowledged and the
   // candidate lacks. Otherwise zero.
   LogIndex lost_index = 0;

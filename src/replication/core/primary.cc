@@ -17,7 +17,8 @@ constexpr int unreachable_timeout_factor = 10;
 // Returns the highest value that a majority of the voters has reached. The primary is a voter with
 // `own_value`; each voting follower has its `field`.
 template <typename Value>
-Value find_quorum_value(const Primary& primary, Value own_value, Value FollowerProgress::* field) {
+Value find_majority_value(const Primary& primary, Value own_value,
+                          Value FollowerProgress::* field) {
   std::array<Value, max_member_count> values{own_value};
   std::size_t count = 1;
   for (const FollowerProgress& follower : primary.followers) {
@@ -26,6 +27,19 @@ Value find_quorum_value(const Primary& primary, Value own_value, Value FollowerP
   const auto quorum = values.begin() + count / 2;
   std::nth_element(values.begin(), quorum, values.begin() + count, std::greater<>());
   return *quorum;
+}
+
+// As find_majority_value, but the retained voters of a replacement are a quorum too.
+template <typename Value>
+Value find_quorum_value(const Primary& primary, Value own_value, Value FollowerProgress::* field) {
+  std::optional<Value> retained_value;
+  if (primary.is_retained) retained_value = own_value;
+  for (const FollowerProgress& follower : primary.followers) {
+    if (follower.is_retained)
+      retained_value = std::min(retained_value.value_or(follower.*field), follower.*field);
+  }
+  const Value majority_value = find_majority_value(primary, own_value, field);
+  return std::max(majority_value, retained_value.value_or(majority_value));
 }
 
 Admission make_admission(std::uint64_t process_id, std::uint64_t disk_epoch, LogIndex index) {
@@ -53,7 +67,7 @@ bool Core::is_available(const FollowerProgress& follower) const {
          follower.silent_since > local_.now - configuration_.election_timeout / 2;
 }
 
-void Core::become_primary(const Votes& unanimous_votes, bool is_recovery) {
+void Core::become_primary(const Votes& unanimous_votes, bool is_recovery, bool is_lossy) {
   CHECK(hard_state_.voted_name == get_name() && local_.last_entry.term < get_term(),
         "{} won term {} with vote='{}' and last_term={}", get_name(), get_term(),
         hard_state_.voted_name, local_.last_entry.term);
@@ -61,6 +75,7 @@ void Core::become_primary(const Votes& unanimous_votes, bool is_recovery) {
             local_.last_entry.index);
   if (is_recovering()) WAYBILL_PROBE(effects_, "recovered_by_unanimous_election");
   ReplicaSet members = members_;
+  if (is_lossy) members.set_lossy_term(to_underlying(get_term()));
   // A lost history may have assigned epochs that no voter knows.
   const auto get_next_epoch = [&](std::uint64_t epoch) {
     return std::max(epoch + 1, is_recovery ? to_underlying(get_term()) : 0);
@@ -94,6 +109,7 @@ void Core::step_down() {
 
 void Core::append_membership(ReplicaSet members) {
   local_.last_entry = {local_.last_entry.index + 1, get_term()};
+  if (!members.retained_names().empty()) members.set_retained_term(to_underlying(get_term()));
   effects_.memberships.push_back(members);
   logged_members_ = members_ = std::move(members);
   membership_index_ = local_.last_entry.index;
@@ -120,7 +136,9 @@ void Core::update_followers(Primary& primary) {
       primary.heartbeat_time = local_.now;
     }
     follower->is_voter = !member.is_learner();
+    follower->is_retained = is_retained(members_, member.name());
   }
+  primary.is_retained = is_retained(members_, get_name());
   primary.fastest_name.clear();
   primary.confirmer_name.clear();
 }
@@ -147,7 +165,7 @@ void Core::handle_heartbeat_reply(const FollowerReport& report, MonotonicTime se
       std::max(report.disk_epoch(), get_disk_epoch(members_, follower->name));
   const Admission& admission = follower->admission;
   if (admission.process_id() == report.process_id() && admission.disk_epoch() == epoch) return;
-  // No earlier process of the member counts from this entry on, so a quorum of witnesses
+  // No earlier process of the member counts from this entry on, so a majority of witnesses
   // consists of all other voters.
   follower->admission = make_admission(report.process_id(), epoch + 1, local_.last_entry.index + 1);
   follower->is_admission_granted = false;
@@ -255,7 +273,7 @@ void Core::advance_primary(Primary& primary) {
   // The first entry assigns this member's disk epoch. While no quorum holds that entry, a later
   // election could assign the same epoch to another disk of this member.
   if (is_recovering() && is_first_entry_witnessed(primary) &&
-      find_quorum_value(primary, local_.durable_index, &FollowerProgress::durable_index) >=
+      find_majority_value(primary, local_.durable_index, &FollowerProgress::durable_index) >=
           primary.first_index) {
     end_recovery();
   }
@@ -274,7 +292,7 @@ void Core::advance_primary(Primary& primary) {
     follower.is_admission_granted =
         admission_index == primary.first_index
             ? is_first_entry_witnessed(primary)
-            : find_quorum_value(primary, own_index, &FollowerProgress::witnessed_index) >=
+            : find_majority_value(primary, own_index, &FollowerProgress::witnessed_index) >=
                   admission_index;
     if (follower.is_admission_granted) send_heartbeat(follower);
   }
@@ -306,8 +324,11 @@ PrimaryNotice Core::make_notice(const std::string& member_name) const {
   notice.set_commit_index(local_.applied_index);
   notice.set_round(find_primary_role()->round);
   notice.set_is_ready(local_.applied_index >= find_primary_role()->first_index);
-  // Every quorum of at most four voters includes this member or that follower.
-  if (follower->is_voter && !follower->is_recovering && membership_index_ <= local_.applied_index) {
+  // Every majority of at most four voters includes this member or that follower.
+  const bool intersects_quorums =
+      follower->is_voter && (members_.retained_names().empty() || follower->is_retained ||
+                             find_primary_role()->is_retained);
+  if (intersects_quorums && !follower->is_recovering && membership_index_ <= local_.applied_index) {
     notice.set_report_process_id(follower->process_id);
     notice.set_report_time_ns(follower->report_time_ns);
     notice.set_hybrid_time(to_underlying(local_.hybrid_time));

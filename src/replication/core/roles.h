@@ -55,6 +55,8 @@ struct FollowerProgress {
   std::string name;
   std::string address;
   bool is_voter = false;
+  // See ReplicaSet::retained_names.
+  bool is_retained = false;
   // Its disk counted in this term's unanimous election, so it must witness the first entry
   // before any member ends its recovery.
   bool is_witness = false;
@@ -93,6 +95,8 @@ struct FollowerProgress {
 
 struct Primary {
   LogIndex first_index = 0;
+  // See ReplicaSet::retained_names.
+  bool is_retained = false;
   std::vector<FollowerProgress> followers;
   // The voters that were last the first to acknowledge an entry, and to answer a quorum exchange.
   // Empty if unknown.
