@@ -28,7 +28,7 @@ std::string format_members(const Layout& layout, std::string_view set_name,
   replication::ReplicaSet replica_set = layout.get_replica_set(set_name);
   auto& members = *replica_set.mutable_members();
   const auto self = std::ranges::find(members, reader.name, &replication::Member::name);
-  if (reader.is_replacement && self != members.end()) members.erase(self);
+  if (!reader.replaced_name.empty() && self != members.end()) members.erase(self);
   return node::format_setting({.field = &replica_set});
 }
 
@@ -38,7 +38,6 @@ Result<NodeLayout> parse_node(const toml::node& value, const std::string& path) 
                   .set_name = fields["set"].value_or(""),
                   .port = fields["port"].value_or(std::uint16_t{0}),
                   .metrics_port = fields["metrics_port"].value_or(std::uint16_t{0}),
-                  .is_replacement = fields["is_replacement"].value_or(false),
                   .replaced_name = fields["replaces"].value_or("")};
   if (!node.set_name.empty()) {
     node.role = node.set_name == node::config_set_name ? Role::config : Role::shard;
@@ -208,7 +207,6 @@ Status save_layout(FileSystem& file_system, const Layout& layout) {
                                 {"set", node.set_name},
                                 {"port", node.port},
                                 {"metrics_port", node.metrics_port},
-                                {"is_replacement", node.is_replacement},
                                 {"replaces", node.replaced_name}});
   }
   toml::array unregistered_shards;

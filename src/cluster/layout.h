@@ -22,9 +22,8 @@ struct NodeLayout {
   std::string set_name;
   std::uint16_t port = 0;
   std::uint16_t metrics_port = 0;
-  // It joined a running set, so its own settings do not list it among the first members.
-  bool is_replacement = false;
-  // The member that it replaces, until that replacement has finished.
+  // The member that it replaces, until that replacement has finished. Meanwhile its own settings
+  // do not list it, so that it waits to be added.
   std::string replaced_name;
 };
 

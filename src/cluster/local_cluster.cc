@@ -83,7 +83,6 @@ Result<NodeLayout> find_or_add_replacement(Layout& layout, const NodeLayout& rem
   const NodeLayout added{.name = fmt::format("{}-{}", removed.set_name, layout.next_port),
                          .role = removed.role,
                          .set_name = removed.set_name,
-                         .is_replacement = true,
                          .replaced_name = removed.name};
   ASSIGN_OR_RETURN(const auto nodes, layout.add_nodes({added}));
   return nodes.front();
