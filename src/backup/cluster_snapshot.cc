@@ -23,6 +23,7 @@ constexpr int max_attempts = 5;
 Task<Status> ClusterSnapshot::acquire() {
   for (int attempt = 1;;) {
     catalog_ = {};
+    last_entry_times_.clear();
     CO_ASSIGN_OR_RETURN(const std::string reason, co_await try_acquire(attempt * first_margin));
     if (reason.empty()) co_return Status();
     co_await release();
@@ -190,6 +191,10 @@ Task<Result<storage::ScanResult>> ClusterSnapshot::scan_set(replication::Replica
     Result<replication::ScanSnapshotReply> reply =
         co_await set.call_any_member(replication::scan_snapshot_method, request, attempt_deadline);
     if (reply.ok() && reply->keys_size() == reply->values_size()) {
+      if (reply->applied_time() != 0) {
+        std::uint64_t& time = last_entry_times_[set.get_replica_set().id()];
+        time = std::max(time, reply->applied_time());
+      }
       storage::ScanResult result{{}, !reply->has_resume_key(), {reply->resume_key(), range.end}};
       for (int index = 0; index < reply->keys_size(); ++index) {
         result.entries.push_back(

@@ -30,6 +30,10 @@ class ClusterSnapshot {
   std::vector<replication::ReplicaSetClient*> list_sets() const;
   std::uint64_t get_config_set_id() const { return config_set_id_; }
   HybridTime get_time() const { return time_; }
+  // Manifest::last_entry_times. Omits a set whose member was of protocol version 2.
+  const std::map<std::uint64_t, std::uint64_t>& get_last_entry_times() const {
+    return last_entry_times_;
+  }
   const config::Catalog& get_catalog() const { return catalog_; }
   // Reads the first part of `range` on a shard that owns a range in the catalog.
   Task<Result<storage::ScanResult>> scan_shard(ShardId shard, storage::KeyRange range) {
@@ -55,6 +59,7 @@ class ClusterSnapshot {
   std::map<ShardId, std::unique_ptr<replication::ReplicaSetClient>> shards_;
   std::uint64_t config_set_id_ = 0;
   HybridTime time_{};
+  std::map<std::uint64_t, std::uint64_t> last_entry_times_;
   config::Catalog catalog_;
   TaskGroup renewal_;
 };

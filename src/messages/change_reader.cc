@@ -18,31 +18,36 @@ bool is_missing_entry(const Error& error) {
   return error.code == ErrorCode::log_trimmed || error.code == ErrorCode::corruption;
 }
 
-Error make_recovery_error(const Replica& replica) {
-  Error error =
-      make_error(ErrorCode::change_stream_history_lost,
-                 "{} recovered from a lost majority after the position to resume from, and may "
-                 "have lost writes",
-                 replica.get_replica_set().name());
-  error.detail = recovery_detail;
-  return error;
-}
-
 Task<Result<HybridTime>> read_time(Replica& replica, LogIndex index) {
   CO_ASSIGN_OR_RETURN(const std::vector<EntryPointer> entries,
                       co_await replica.read_applied_entries(index, 1));
   co_return entries.front()->position.time;
 }
 
-// Fails if a reader has seen the set complete `time` although this log, whose first later entry is
-// at `index`, never did. A recovery has then given up the entries that the reader saw.
-Task<Status> check_time_was_closed(Replica& replica, LogIndex index, HybridTime time) {
-  CO_ASSIGN_OR_RETURN(const auto before, co_await replica.read_applied_entries(index - 1, 1));
-  const replication::LogPosition& previous = before.front()->position;
-  if (time <= get_reservation_end(previous)) co_return Status();
-  CO_ASSIGN_OR_RETURN(const auto after, co_await replica.read_applied_entries(index, 1));
-  const bool is_lost = replication::follows_recovery(previous.term, after.front()->position.term);
-  co_return is_lost ? make_recovery_error(replica) : Status();
+// Appends a Recovery to the reply if the membership `entry` is the first after one.
+Task<Status> report_recovery(const ChangeSource& source, const replication::Entry& entry,
+                             ChangesReply& reply) {
+  const replication::LogPosition& position = entry.position;
+  const std::optional<replication::Term> previous_term =
+      source.replica.find_term(position.index - 1);
+  if (!previous_term)
+    co_return make_error(ErrorCode::log_trimmed, "index {} has been trimmed", position.index);
+  if (position.index == 1 || !replication::follows_recovery(*previous_term, position.term))
+    co_return Status();
+  Result<HybridTime> previous_time = HybridTime{source.request.last_entry_time()};
+  if (position.index != source.request.next_index() || *previous_time == HybridTime{}) {
+    previous_time = co_await read_time(source.replica, position.index - 1);
+  }
+  CO_RETURN_IF_ERROR(previous_time);
+  replication::ReplicaSet members;
+  if (!members.ParseFromString(entry.payload))
+    co_return make_error(ErrorCode::corruption, "the membership at index {} is malformed",
+                         position.index);
+  Recovery& recovery = *reply.add_recoveries();
+  recovery.set_previous_time(to_underlying(*previous_time));
+  recovery.set_time(to_underlying(position.time));
+  recovery.set_is_lossy(replication::Term{members.lossy_term()} == position.term);
+  co_return Status();
 }
 
 // Returns the index of the first entry after request.after_time, which may follow the applied ones.
@@ -66,9 +71,6 @@ Task<Result<LogIndex>> find_index_after(Replica& replica, const ChangesRequest& 
       high = middle;
     }
   }
-  if (predecessor.ok() && request.was_complete() && low > 1) {
-    CO_RETURN_IF_ERROR(co_await check_time_was_closed(replica, low, time));
-  }
   // Only a retained predecessor proves that no trimmed entry is after `time`.
   if (predecessor.ok()) co_return low;
   if (!request.accepts_gap()) co_return predecessor.error();
@@ -90,15 +92,16 @@ Task<Status> check_same_history(const ChangeSource& source) {
     // The log of a former primary may be shorter too.
     CO_ASSIGN_OR_RETURN(const replication::Term term, replica.check_primary());
     CO_RETURN_IF_ERROR(co_await replica.confirm_primary(term, get_request_deadline(runtime)));
-    co_return make_recovery_error(replica);
+    co_return make_recovery_error(replica.get_replica_set().name());
   }
   if (request.last_entry_time() == 0 || last_index > replica.get_applied_index())
     co_return Status();
   Result<HybridTime> time = replica.get_applied_time();
   if (last_index < replica.get_applied_index()) time = co_await read_time(replica, last_index);
   if (!time.ok()) co_return is_missing_entry(time.error()) ? Status() : time.error();
-  co_return *time == HybridTime{request.last_entry_time()} ? Status()
-                                                           : make_recovery_error(replica);
+  co_return *time == HybridTime{request.last_entry_time()}
+      ? Status()
+      : make_recovery_error(replica.get_replica_set().name());
 }
 
 Task<Result<ChangesReply>> read_reply(const ChangeSource& source, ChangeDecoder decode) {
@@ -139,6 +142,8 @@ Task<Result<ChangesReply>> read_reply(const ChangeSource& source, ChangeDecoder 
     prefetch_bytes(next_payload.data(), std::min<std::size_t>(next_payload.size(), 4 * kibibyte));
     last = entry->position;
     const std::uint64_t time = to_underlying(entry->position.time);
+    if (entry->kind == replication::EntryKind::membership)
+      CO_RETURN_IF_ERROR(co_await report_recovery(source, *entry, reply));
     if (entry->kind != replication::EntryKind::command) continue;
     const int first_change = reply.changes_size();
     CO_RETURN_IF_ERROR(co_await decode(source, entry->payload, reply));
@@ -165,6 +170,16 @@ bool is_history_lost(const Error& error) {
 }
 
 }  // namespace
+
+Error make_recovery_error(std::string_view set_name) {
+  Error error =
+      make_error(ErrorCode::change_stream_history_lost,
+                 "{} recovered from a lost majority after the position to resume from, and may "
+                 "have lost writes",
+                 set_name);
+  error.detail = recovery_detail;
+  return error;
+}
 
 Task<Result<ChangesReply>> read_changes(ChangeSource source, ChangeDecoder decode) {
   Result<ChangesReply> reply = co_await read_reply(source, decode);

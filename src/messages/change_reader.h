@@ -16,6 +16,21 @@ inline constexpr rpc::Method<ChangesRequest, ChangesReply> read_changes_method{
 // up.
 inline constexpr std::string_view recovery_detail = "recovery";
 
+Error make_recovery_error(std::string_view set_name);
+
+// True if an entry of `time`, which some reader has seen, was given up.
+inline bool is_given_up(const Recovery& recovery, HybridTime time) {
+  return HybridTime{recovery.previous_time()} < time && time < HybridTime{recovery.time()};
+}
+
+// True if a reader for which the set had completed `time` before `recovery` may have seen entries
+// that were given up. After a power cut, `time` is within the reservation of the last entry.
+inline bool is_invalidated(const Recovery& recovery, HybridTime time) {
+  return is_given_up(recovery, time) &&
+         (recovery.is_lossy() ||
+          time > replication::get_reservation_end({.time = HybridTime{recovery.previous_time()}}));
+}
+
 // Whether ChangesRequest.scope selects the collection `name`.
 inline bool is_in_scope(std::string_view scope, std::string_view name) {
   const bool is_database = scope.find('.') + 1 == scope.size();

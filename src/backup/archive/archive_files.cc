@@ -7,6 +7,7 @@
 
 #include "backup/archive/frame_file.h"
 #include "base/bytes.h"
+#include "messages/change_reader.h"
 
 namespace waybill::backup {
 namespace {
@@ -39,6 +40,20 @@ Result<std::vector<ArchiveFile>> list_files(FileSystem& file_system, const std::
     files.push_back({fmt::format("{}/{}", directory, name), HybridTime{time}});
   }
   return files;
+}
+
+Status check_same_history(const ArchiveFrame& frame, HybridTime last_entry_time,
+                          const std::string& set_directory) {
+  for (const messages::Recovery& recovery : frame.recoveries()) {
+    if (!messages::is_given_up(recovery, last_entry_time)) continue;
+    return make_error(
+        ErrorCode::corruption,
+        "{} does not continue this backup: the set recovered from a lost majority at {}, "
+        "and gave up its entries after {}; use a backup from before or after those times",
+        set_directory, format_time(HybridTime{recovery.time()}),
+        format_time(HybridTime{recovery.previous_time()}));
+  }
+  return {};
 }
 
 }  // namespace
@@ -132,7 +147,7 @@ Status visit_archive(FileSystem& file_system, const std::string& set_directory,
 }
 
 Status read_archive(FileSystem& file_system, const std::string& set_directory,
-                    HybridTime after_time, HybridTime end_time,
+                    HybridTime last_entry_time, HybridTime after_time, HybridTime end_time,
                     absl::FunctionRef<Status(messages::Change& change)> visitor) {
   ASSIGN_OR_RETURN(const std::vector<ArchiveFile> files, list_files(file_system, set_directory));
   ASSIGN_OR_RETURN(const std::vector<ArchiveFile> ends,
@@ -152,9 +167,13 @@ Status read_archive(FileSystem& file_system, const std::string& set_directory,
       gap_end_time = std::min(gap_end_time, HybridTime{frame.after_time()});
       return false;
     }
+    visitor_status = check_same_history(frame, last_entry_time, set_directory);
+    if (!visitor_status.ok()) return false;
     for (messages::Change& change : *frame.mutable_changes()) {
       const HybridTime time{change.time()};
-      if (time > position && time <= end_time) visitor_status = visitor(change);
+      if (time <= position || time > end_time) continue;
+      last_entry_time = time;
+      visitor_status = visitor(change);
       if (!visitor_status.ok()) return false;
     }
     position = std::max(position, HybridTime{frame.complete_time()});

@@ -68,8 +68,10 @@ Status visit_archive(FileSystem& file_system, const std::string& set_directory,
 
 // Visits each change after `after_time` and up to `end_time` once, in order. Fails with
 // `corruption` if the intact frames do not cover that interval, and names the unreadable files.
+// Also fails if the set has given up a visited change, or the entry of `last_entry_time`, on which
+// the state at `after_time` depends.
 Status read_archive(FileSystem& file_system, const std::string& set_directory,
-                    HybridTime after_time, HybridTime end_time,
+                    HybridTime last_entry_time, HybridTime after_time, HybridTime end_time,
                     absl::FunctionRef<Status(messages::Change& change)> visitor);
 
 }  // namespace waybill::backup

@@ -276,11 +276,17 @@ class Archiver {
     messages::ChangesRequest request;
     request.set_after_time(frame.complete_time());
     cursor.fill_request(request);
-    request.set_was_complete(source.position == source.written_time);
     const HybridTime end_time = source.periods.rbegin()->second.end_time.value_or(HybridTime{});
     request.set_through_time(to_underlying(std::max(cluster_time_, end_time)));
     request.set_max_bytes(max_fetch_bytes);
     CO_ASSIGN_OR_RETURN(messages::ChangesReply reply, co_await fetch_changes(source, request));
+    // With a cursor, the set has compared the last entry that was archived.
+    if (cursor.next_index == 0 && source.position == source.written_time &&
+        std::ranges::any_of(reply.recoveries(), [&](const messages::Recovery& recovery) {
+          return messages::is_invalidated(recovery, source.position);
+        })) {
+      co_return messages::make_recovery_error(source.client.get_replica_set().name());
+    }
     if (reply.complete_time() <= frame.complete_time()) co_return 0;
     const std::size_t byte_count = reply.ByteSizeLong();
     const auto pause =
@@ -289,6 +295,7 @@ class Archiver {
     cursor.advance(reply);
     frame.set_complete_time(reply.complete_time());
     for (Change& change : *reply.mutable_changes()) *frame.add_changes() = std::move(change);
+    frame.mutable_recoveries()->MergeFrom(reply.recoveries());
     co_return byte_count;
   }
 

@@ -23,6 +23,11 @@ std::string get_shard_directory(const std::string& archive, const CatalogReplay:
   return get_set_directory(archive, shard.record.name(), shard.record.set_id());
 }
 
+HybridTime get_last_entry_time(const Manifest& manifest, std::uint64_t set_id) {
+  const auto found = manifest.last_entry_times().find(set_id);
+  return HybridTime{found != manifest.last_entry_times().end() ? found->second : manifest.time()};
+}
+
 Status check_same_cluster(FileSystem& file_system, const Manifest& manifest,
                           const std::string& archive) {
   const auto names = file_system.list_directory(get_config_directory(archive, manifest));
@@ -39,9 +44,9 @@ class RollForward {
       : file_system_(file_system), base_(base), options_(options), catalog_(base) {}
 
   Result<Manifest> run() {
-    RETURN_IF_ERROR(read_archive(
-        file_system_, get_config_directory(options_.archive, base_), HybridTime{base_.time()},
-        options_.end_time, [&](const Change& change) { return catalog_.apply_change(change); }));
+    RETURN_IF_ERROR(read_set(base_.config_set_id(), get_config_directory(options_.archive, base_),
+                             HybridTime{base_.time()}, options_.end_time,
+                             [&](const Change& change) { return catalog_.apply_change(change); }));
     manifest_ = catalog_.make_manifest(options_.end_time);
     RETURN_IF_ERROR(select_collections());
     ASSIGN_OR_RETURN(
@@ -55,6 +60,8 @@ class RollForward {
     for (std::size_t index = 0; index < partition_count; ++index) {
       RETURN_IF_ERROR(replay_partition(partitions, index));
     }
+    manifest_.mutable_last_entry_times()->insert(last_entry_times_.begin(),
+                                                 last_entry_times_.end());
     RETURN_IF_ERROR(write_manifest(file_system_, options_.output_directory, manifest_));
     return std::move(manifest_);
   }
@@ -92,7 +99,7 @@ class RollForward {
     });
   }
 
-  Result<std::size_t> count_partitions() const {
+  Result<std::size_t> count_partitions() {
     std::uint64_t total_bytes = count_bytes(base_) + count_documents(base_) * replay_overhead_bytes;
     RETURN_IF_ERROR(visit_changes([&](const Change& change) {
       total_bytes += change.ByteSizeLong() + replay_overhead_bytes;
@@ -101,14 +108,29 @@ class RollForward {
     return total_bytes / options_.partition_bytes + 1;
   }
 
-  Status visit_changes(absl::FunctionRef<Status(const Change& change)> visitor) const {
+  // As read_archive, and updates last_entry_times_.
+  Status read_set(std::uint64_t set_id, const std::string& directory, HybridTime after_time,
+                  HybridTime end_time, absl::FunctionRef<Status(const Change& change)> visitor) {
+    // The backup depends on no entry of a shard that was added later.
+    const HybridTime base_time =
+        after_time == HybridTime{base_.time()} ? get_last_entry_time(base_, set_id) : HybridTime{};
+    std::uint64_t& last_time = last_entry_times_[set_id];
+    last_time = std::max(last_time, to_underlying(base_time));
+    return read_archive(file_system_, directory, base_time, after_time, end_time,
+                        [&](const Change& change) {
+                          last_time = std::max(last_time, change.time());
+                          return visitor(change);
+                        });
+  }
+
+  Status visit_changes(absl::FunctionRef<Status(const Change& change)> visitor) {
     for (const CatalogReplay::Shard& shard : catalog_.get_shards()) {
       if (shard.reset_time) {
         return make_error(ErrorCode::corruption, "the archive has a gap: {} was reset at {}",
                           shard.record.name(), format_time(*shard.reset_time));
       }
-      RETURN_IF_ERROR(read_archive(
-          file_system_, get_shard_directory(options_.archive, shard), shard.start_time,
+      RETURN_IF_ERROR(read_set(
+          shard.record.set_id(), get_shard_directory(options_.archive, shard), shard.start_time,
           shard.end_time.value_or(options_.end_time), [&](const Change& change) {
             return outputs_.contains(change.incarnation()) ? visitor(change) : Status();
           }));
@@ -189,6 +211,8 @@ class RollForward {
   Manifest manifest_;
   // The collections of manifest_, by incarnation.
   std::map<std::uint64_t, CollectionBackup*> outputs_;
+  // Manifest::last_entry_times of the output.
+  std::map<std::uint64_t, std::uint64_t> last_entry_times_;
 };
 
 }  // namespace
@@ -204,7 +228,8 @@ Result<ArchiveSummary> summarize_archive(FileSystem& file_system, const Manifest
   summary.end_time = config_end.time;
   CatalogReplay catalog(manifest);
   RETURN_IF_ERROR(read_archive(
-      file_system, config_directory, backup_time, summary.end_time, [&](const Change& change) {
+      file_system, config_directory, get_last_entry_time(manifest, manifest.config_set_id()),
+      backup_time, summary.end_time, [&](const Change& change) {
         if (change.kind() == Change::DROP)
           summary.drops.push_back({change.name(), HybridTime{change.time()}});
         return catalog.apply_change(change);

@@ -42,16 +42,17 @@ Task<Result<ChangesReply>> call_source(Services& services, std::uint32_t source_
 
 }  // namespace
 
-Task<Status> ChangeMerger::open(Context& context, std::optional<HybridTime> after_time,
-                                std::optional<std::uint32_t> token_source_id) {
-  token_source_id_ = token_source_id;
-  after_time_ = after_time.value_or(HybridTime{});
+Task<Status> ChangeMerger::open(Context& context, std::optional<ResumeToken> start,
+                                bool is_resumed) {
+  start_ = start;
+  is_resumed_ = is_resumed;
+  if (start) after_time_ = start->get_complete_time();
   sources_[config_source_id];
   // Shards that are added after this time appear in the config service's changes.
-  if (!after_time) CO_RETURN_IF_ERROR(co_await fetch_from_all(context, {}, 0));
+  if (!start) CO_RETURN_IF_ERROR(co_await fetch_from_all(context, {}, 0));
   CO_ASSIGN_OR_RETURN(const messages::ListShardsReply list, co_await list_shards(context));
   for (const messages::ShardRecord& shard : list.shards()) sources_[shard.id()];
-  if (!after_time) {
+  if (!start) {
     const Source config_source = sources_[config_source_id];
     CO_RETURN_IF_ERROR(co_await fetch_from_all(context, {}, 0));
     // Moves every log past the start, so that any later write has a later time.
@@ -106,8 +107,7 @@ Task<Status> ChangeMerger::fetch_from_source(Context& context, std::uint32_t sou
   Source& source = sources_.at(source_id);
   ChangesRequest request;
   request.set_after_time(to_underlying(std::max(after_time_, source.start_time)));
-  request.set_is_resumed(token_source_id_.has_value());
-  request.set_was_complete(source_id == token_source_id_);
+  request.set_is_resumed(is_resumed_);
   source.cursor.fill_request(request);
   request.set_through_time(to_underlying(source.removal_time.value_or(through_time)));
   request.set_max_bytes(max_bytes);
@@ -121,6 +121,13 @@ Task<Status> ChangeMerger::fetch_from_source(Context& context, std::uint32_t sou
         co_await call_source(services, source_id, source.client.get(), request, deadline);
     if (source.is_finished()) co_return Status();
     if (reply.ok()) {
+      // With a cursor, the source has compared the last entry that was read.
+      const auto is_lost = [&](const auto& recovery) { return is_start_lost(source_id, recovery); };
+      if (request.next_index() == 0 && std::ranges::any_of(reply->recoveries(), is_lost)) {
+        co_return messages::make_recovery_error(
+            source_id == config_source_id ? "the config service"
+                                          : services.shards.get_shard_name(ShardId{source_id}));
+      }
       co_return accept_reply(services, source, *std::move(reply));
     }
     if (!is_internal_code(reply.error().code)) co_return reply.error();
@@ -134,6 +141,24 @@ Task<Status> ChangeMerger::fetch_from_source(Context& context, std::uint32_t sou
     }
     if (now >= deadline) co_return reply.error();
   }
+}
+
+bool ChangeMerger::is_start_lost(std::uint32_t source_id,
+                                 const messages::Recovery& recovery) const {
+  if (!start_ || HybridTime{recovery.time()} <= start_->recovery_time ||
+      sources_.at(source_id).start_time > after_time_)
+    return false;
+  if (start_->is_unconfirmed() && !recovery.is_lossy()) return false;
+  return start_->source_id == source_id ? messages::is_given_up(recovery, start_->time)
+                                        : messages::is_invalidated(recovery, start_->time);
+}
+
+ResumeToken ChangeMerger::add_recovery_time(ResumeToken token) const {
+  for (const messages::Recovery& recovery : recoveries_) {
+    if (messages::is_invalidated(recovery, token.time))
+      token.recovery_time = std::max(token.recovery_time, HybridTime{recovery.time()});
+  }
+  return token;
 }
 
 void ChangeMerger::accept_removal(Services& services, const Change& removal) {
@@ -155,6 +180,7 @@ Status ChangeMerger::accept_reply(Services& services, Source& source, ChangesRep
   source.complete_time = std::max(source.complete_time, HybridTime{reply.complete_time()});
   source.cursor.advance(reply);
   source.is_truncated = reply.is_truncated();
+  recoveries_.insert(recoveries_.end(), reply.recoveries().begin(), reply.recoveries().end());
   latest_time_ = std::max(latest_time_, source.complete_time);
   for (Change& change : *reply.mutable_changes()) {
     const HybridTime time{change.time()};
@@ -196,7 +222,7 @@ std::optional<ChangeMerger::Item> ChangeMerger::pop_change() {
                           changes.front().ordinal()};
   if (token.time > get_complete_time()) return std::nullopt;
   buffered_bytes_ -= get_size(changes.front());
-  Item item{token, std::move(changes.front())};
+  Item item{add_recovery_time(token), std::move(changes.front())};
   changes.pop_front();
   return item;
 }

@@ -5,6 +5,7 @@
 #include <memory>
 #include <optional>
 #include <string>
+#include <vector>
 
 #include "messages/change_reader.h"
 #include "router/changes/resume_token.h"
@@ -27,11 +28,10 @@ class ChangeMerger {
   // `scope` is ChangesRequest.scope.
   explicit ChangeMerger(std::string scope) : scope_(std::move(scope)) {}
 
-  // Starts with the changes after `after_time`. Without one, starts between the writes that were
-  // acknowledged before the call and those that begin after it.
-  // `token_source_id` is that of the resume token from which `after_time` is, if there is one.
-  Task<Status> open(Context& context, std::optional<HybridTime> after_time,
-                    std::optional<std::uint32_t> token_source_id);
+  // Starts with the changes after the complete time of `start`. Without one, starts between the
+  // writes that were acknowledged before the call and those that begin after it. `is_resumed`
+  // means that `start` is a client's resume token.
+  Task<Status> open(Context& context, std::optional<ResumeToken> start, bool is_resumed);
 
   // Reads from each source whose changes may be needed next. With `advances_idle_logs`, also
   // raises get_complete_time() when no change is waiting for that.
@@ -41,6 +41,8 @@ class ChangeMerger {
 
   // Every change up to this time has been fetched.
   HybridTime get_complete_time() const;
+  // Returns `token` with its recovery_time. Requires a position up to get_complete_time().
+  ResumeToken add_recovery_time(ResumeToken token) const;
   // True if a source had more changes than the last fetch returned.
   bool is_behind() const;
   std::size_t get_buffered_bytes() const { return buffered_bytes_; }
@@ -66,13 +68,19 @@ class ChangeMerger {
                               std::optional<HybridTime> required_time = {});
   Task<Status> fetch_from_source(Context& context, std::uint32_t source_id, HybridTime through_time,
                                  std::size_t max_bytes);
+  // True if the client may have seen changes of that source which `recovery` has given up.
+  bool is_start_lost(std::uint32_t source_id, const messages::Recovery& recovery) const;
   Status accept_reply(Services& services, Source& source, messages::ChangesReply reply);
   void accept_removal(Services& services, const messages::Change& removal);
 
   std::string scope_;
-  // The argument of open. Earlier changes are never requested.
+  // The arguments of open.
+  std::optional<ResumeToken> start_;
+  bool is_resumed_ = false;
+  // Earlier changes are never requested.
   HybridTime after_time_{};
-  std::optional<std::uint32_t> token_source_id_;
+  // Of all sources, since after_time_.
+  std::vector<messages::Recovery> recoveries_;
   // The latest time that any source has reported, and that of any fetched change.
   HybridTime latest_time_{};
   HybridTime latest_change_time_{};

@@ -31,20 +31,16 @@ class ChangeStream final : public DocumentSource {
         merger_(options_.scope) {}
 
   Task<Status> open(Context& context) {
-    std::optional<HybridTime> after_time;
-    std::optional<std::uint32_t> token_source_id;
-    if (options_.start && options_.is_resumed) token_source_id = options_.start->source_id;
-    if (options_.start) after_time = options_.start->get_complete_time();
     // A start that a log no longer holds, or an invalid pipeline, fails the aggregate command.
     std::vector<std::string> output;
     CO_RETURN_IF_ERROR(co_await run_pipeline(context, {}, output));
     const MonotonicTime deadline = context.get_deadline();
     while (true) {
-      Status status = co_await merger_.open(context, after_time, token_source_id);
+      Status status = co_await merger_.open(context, options_.start, options_.is_resumed);
       position_ = options_.start.value_or(ResumeToken::make_after(merger_.get_complete_time()));
       if (status.ok()) status = co_await merger_.fetch_changes(context, false);
       // A log may be trimmed past a start that the stream chose, while another shard is slow.
-      if (status.ok() || after_time ||
+      if (status.ok() || options_.start ||
           status.error().code != ErrorCode::change_stream_history_lost ||
           context.services.runtime.get_monotonic_time() >= deadline) {
         co_return status;
@@ -90,7 +86,8 @@ class ChangeStream final : public DocumentSource {
   }
   bool is_tailable() const override { return true; }
   std::string get_resume_token() const override {
-    return (pending_events_.empty() ? position_ : last_built_token_).to_document();
+    return (pending_events_.empty() ? merger_.add_recovery_time(position_) : last_built_token_)
+        .to_document();
   }
 
  private:

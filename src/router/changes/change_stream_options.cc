@@ -42,7 +42,7 @@ Result<std::optional<ResumeToken>> read_start(Arguments& arguments) {
                       "only one of resumeAfter, startAfter and startAtOperationTime is allowed");
   }
   if (!start_time.is_missing()) {
-    return ResumeToken::make_after(
+    return ResumeToken::make_unconfirmed(
         HybridTime{std::max<std::uint64_t>(start_time.as_timestamp(), 2) - 1});
   }
   const ValueView token = resume_after.is_missing() ? start_after : resume_after;

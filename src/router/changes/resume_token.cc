@@ -10,8 +10,12 @@ namespace {
 constexpr unsigned format_version = 1;
 
 std::string format_token(const ResumeToken& token) {
-  return fmt::format("{:02X}{:016X}{:08X}{:08X}{:02X}", format_version, to_underlying(token.time),
-                     token.source_id, token.ordinal, int{token.is_invalidation});
+  std::string text =
+      fmt::format("{:02X}{:016X}{:08X}{:08X}{:02X}", format_version, to_underlying(token.time),
+                  token.source_id, token.ordinal, int{token.is_invalidation});
+  if (token.recovery_time != HybridTime{})
+    text += fmt::format("{:016X}", to_underlying(token.recovery_time));
+  return text;
 }
 
 std::uint64_t consume_digits(std::string_view& text, std::size_t digit_count) {
@@ -29,9 +33,10 @@ Result<ResumeToken> ResumeToken::parse(document::DocumentView token) {
   const std::string_view text = data.is_string() ? data.as_string() : "";
   std::string_view rest = text;
   consume_digits(rest, 2);
-  const ResumeToken parsed{
-      HybridTime{consume_digits(rest, 16)}, static_cast<std::uint32_t>(consume_digits(rest, 8)),
-      static_cast<std::uint32_t>(consume_digits(rest, 8)), consume_digits(rest, 2) != 0};
+  const ResumeToken parsed{HybridTime{consume_digits(rest, 16)},
+                           static_cast<std::uint32_t>(consume_digits(rest, 8)),
+                           static_cast<std::uint32_t>(consume_digits(rest, 8)),
+                           consume_digits(rest, 2) != 0, HybridTime{consume_digits(rest, 16)}};
   if (format_token(parsed) == text && parsed.time != HybridTime{}) return parsed;
   return make_error(
       ErrorCode::invalid_resume_token,
@@ -44,7 +49,7 @@ std::string ResumeToken::to_document() const {
 }
 
 HybridTime ResumeToken::get_complete_time() const {
-  return *this == make_after(time) ? time : HybridTime{to_underlying(time) - 1};
+  return source_id == no_source_id ? time : HybridTime{to_underlying(time) - 1};
 }
 
 }  // namespace waybill::router

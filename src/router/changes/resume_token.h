@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <limits>
 #include <string>
+#include <tuple>
 
 #include "base/hybrid_clock.h"
 #include "base/result.h"
@@ -13,17 +14,26 @@ namespace waybill::router {
 
 // A position in the order of all changes of a cluster, which is the same for every router.
 struct ResumeToken {
-  // Follows every change at `time`.
-  static ResumeToken make_after(HybridTime time) {
-    return {time, std::numeric_limits<std::uint32_t>::max()};
-  }
+  static constexpr std::uint32_t no_source_id = std::numeric_limits<std::uint32_t>::max();
+
+  // Follows every change at `time`, which every source has completed.
+  static ResumeToken make_after(HybridTime time) { return {time, no_source_id}; }
+  // The same position for a `time` that a client chose, and that no source need have reached.
+  static ResumeToken make_unconfirmed(HybridTime time) { return {time, no_source_id, 1}; }
   static Result<ResumeToken> parse(document::DocumentView token);
   // Returns {_data: <hexadecimal>}. The strings sort as the positions do.
   std::string to_document() const;
   // Every change up to this time precedes the position.
   HybridTime get_complete_time() const;
 
-  auto operator<=>(const ResumeToken&) const = default;
+  bool is_unconfirmed() const { return *this == make_unconfirmed(time); }
+
+  // recovery_time is no part of the position.
+  auto operator<=>(const ResumeToken& other) const {
+    return std::tie(time, source_id, ordinal, is_invalidation) <=>
+           std::tie(other.time, other.source_id, other.ordinal, other.is_invalidation);
+  }
+  bool operator==(const ResumeToken& other) const { return std::is_eq(*this <=> other); }
 
   HybridTime time{};
   // A shard's identifier, or zero for the config service.
@@ -31,6 +41,9 @@ struct ResumeToken {
   std::uint32_t ordinal = 0;
   // The `invalidate` event that follows that change.
   bool is_invalidation = false;
+  // Zero unless `time` is within the outage before a messages::Recovery. It then has that
+  // recovery's time, which tells this token from one of the history that was given up.
+  HybridTime recovery_time{};
 };
 
 }  // namespace waybill::router
