@@ -22,10 +22,28 @@ jump was rejected, because a power cut of the whole set causes one too. A positi
 the surviving log's last second, proves nothing; such a reader continues with every later write.
 
 I first applied that test to every set of a resumed stream. A tester of this change (a model) showed a false code 286 after a plain
-reboot: the new primary completes the whole outage, so the tokens of other sets' events fall there too. It now applies only to the set of
-the token's own event, and to the archiver, whose position is each set's own. A stream that resumes from any other token still misses the
-loss (`--resumed --batch-token`, open); that needs the recovery's entry to say whether entries may be lost.
+reboot: the new primary completes the whole outage, so the tokens of other sets' events fall there too. Restricting it to the set of the
+token's own event left every other token unchecked, and drivers mostly resume from a batch's token.
+
+## Second fix
+
+A reply now lists the recoveries among the entries that it read, and the reader decides.
+
+| Case | Evidence |
+|---|---|
+| A token within an outage, issued after the recovery | It carries that recovery's time as a suffix, which is the same on every router. A token without it was issued by the lost history. |
+| A token within the last entry's reservation | The recovery's first entry says whether it needed `trust-disk` or a majority of empty disks. This is the common case, because a follower is usually milliseconds behind. |
+| The token of an event of that set | No event lies between the two entries, so the test is exact. |
+| `startAtOperationTime`, and its first token | No set need have closed that time, so only the flag counts. |
+
+The flag alone would miss two old disks, and the suffix alone the last second. What remains is both together: old disks without markers, and
+a batch's or another set's token from the survivor's last second. The logs and the token then equal those of a power cut, after which a stream must resume.
+Telling them apart needs every set's log position in each token, which would make tokens depend on the reader.
+
+After `trust-disk`, a token later than the last surviving entry fails even if nothing was lost. A router of commit 69cc460 refuses a token with the
+suffix, and a token that it issued within an outage fails with code 286 on a newer router.
 
 ## Test
 
-`tests/regressions/streams/readers_skip_writes_after_lost_majority.py` fails on commit 69cc460 and passes with the fix, also with `--resumed`.
+`tests/regressions/streams/readers_skip_writes_after_lost_majority.py` fails on commit 69cc460 and passes with the fix, also with `--resumed`
+and `--batch-token`. `resume_from_given_up_history.py` covers old disks and the last second, and `power_cut_breaks_stream_resume.py` the false error.

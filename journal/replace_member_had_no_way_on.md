@@ -11,8 +11,5 @@ After a successor died while it copied, every further command failed with "would
 anything. A replacement first removes a learner that answers no heartbeat for two election timeouts. One that answers is kept,
 because two concurrent commands would otherwise remove each other's successors in turn.
 
-**Not covered.** If the successor of a dead member dies in the moment between its promotion and the removal, two of four voters remain.
-That takes an empty member at its address and `trust-disk`.
-
 **Tests.** `MembershipTest` in `src/replication/membership_test.cc`; `operations/replace_member_foreign_successor.py` and
 `leads/dead_successor_blocks_replace_member.py` in `tests/regressions`.

@@ -8,8 +8,8 @@ The gap was only an absence of frames, and the second archiver had stopped befor
 
 ## Fix
 
-The archiver that saw them writes a file that marks their end, and no roll-forward passes it. If no archiver saw them, a backup
-that holds them can still be rolled forward with the new history; the manual says to take a new backup.
+The archiver that saw them writes a file that marks their end, and no roll-forward passes it. A backup that holds them while no archiver saw them
+is [a separate case](roll_forward_of_given_up_backup.md).
 
 ## Test
 
