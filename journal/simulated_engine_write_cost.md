@@ -13,7 +13,7 @@ sync. The files' bytes and the order of file operations are unchanged: six other
 |---|---|
 | Before | Stopped after 200 |
 | Runs copied as blocks | 122 |
-| That, without reading the old index, and with the move at the sync | 83 |
+| That, without reading the old index, and with the move at the sync | 61 and 83, in two runs |
 
 The seed has no violation. A write-back still rewrites the whole file. Appending would end that, but would change what every seed does.
 
