@@ -79,6 +79,12 @@ Plan plan_shard_registration(const Catalog& catalog, const replication::ReplicaS
   const auto existing = catalog.resolve_shard(replica_set.name());
   if (!existing.ok()) return record_membership(catalog, {}, replica_set);
   const ShardRecord& shard = **existing;
+  // A format 1 record accepts any set that has its collections, which a reset is just creating.
+  if (shard.set_id() == 0 && shard.successor_set_id() != 0 &&
+      shard.successor_set_id() == replica_set.id()) {
+    return make_error(ErrorCode::illegal_operation,
+                      "the reset of shard '{}' is unfinished; repeat reset-shard", shard.name());
+  }
   if (shard.set_id() != 0 && shard.set_id() != replica_set.id()) {
     return make_error(ErrorCode::illegal_operation,
                       "shard '{}' is registered with id={:016x}, but this replica set has "

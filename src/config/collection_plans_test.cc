@@ -46,6 +46,19 @@ TEST_F(CollectionPlansTest, DropAbortsMigrationsAndNamesTheirRecipient) {
   EXPECT_TRUE(is_deferral(plan_creation(catalog_, name, HybridTime{})));
 }
 
+TEST_F(CollectionPlansTest, OnlyItsResetRegistersTheSuccessorOfAShardWithoutIdentifier) {
+  CatalogChange change;
+  messages::ShardRecord& shard = *change.add_shards() = catalog_.shards.begin()->second;
+  shard.clear_set_id();
+  shard.set_successor_set_id(7);
+  commit_plan(change);
+  replication::ReplicaSet successor;
+  successor.set_name(shard.name());
+  successor.set_id(7);
+  EXPECT_FALSE(plan_shard_registration(catalog_, successor).ok());
+  EXPECT_EQ(plan_shard_replacement(catalog_, successor)->lost_shards_size(), 1);
+}
+
 TEST_F(CollectionPlansTest, RetriedDropsSpareTheSuccessor) {
   commit_plan(plan_incarnation_drop(1));
   finish_drop();
