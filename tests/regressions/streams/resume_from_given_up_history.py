@@ -1,10 +1,10 @@
 """S2, S8: a stream resumes after it has returned an insert that a lost majority then gave up.
 
-Usage: resume_from_given_up_history.py old-disks|same-second [--control]
+Usage: resume_from_given_up_history.py [old-disks] [same-second] [--control]
 
-old-disks: two members return with older copies of their disks, which looks like a power cut. The
-stream resumes from a later event of another shard, and from a batch's token.
-same-second: they return empty, and both tokens are from the second of the last surviving write.
+old-disks: two members return with older copies of their disks, and otherwise empty.
+The stream resumes from a later event of another shard, and from a batch's token.
+same-second: both tokens are from the second of the last surviving write.
 Expected: code 286 for both tokens, and no error for a stream that was opened after the recovery.
 Got: the stream continues without an error.
 --control reboots the members with their current disks, after which both tokens must resume.
@@ -51,7 +51,7 @@ def check_resume():
         time.sleep(0.1)
         survivor.stop()
         client.shard0.parcels.insert_one({"_id": "given up"})
-        time.sleep(1.5 if HAS_OLD_DISKS else 0)
+        time.sleep(0 if "same-second" in sys.argv else 1.5)
         client.shard1.parcels.insert_one({"_id": "other"})
         tokens = {"event": [stream.next() for _ in range(3)][-1]["_id"]}
         stream.try_next()
