@@ -9,7 +9,7 @@ The command took any success for the end of the repair.
 
 ## Fix
 
-The ranges stay, with the time of the backup that each collection was loaded from. A later backup may be loaded again. The record
+The ranges stay, with the time of the backup that each collection was loaded from. A later backup may load the others. The record
 costs each of those collections its lost intervals in the catalog for good.
 
 ## Test

@@ -1,5 +1,6 @@
 #include "backup/shard_restore.h"
 
+#include "backup/archive/archive_files.h"
 #include "backup/backup.h"
 #include "backup/collection_loader.h"
 #include "messages/config_methods.h"
@@ -45,7 +46,7 @@ bool covers_all_keys(const messages::LostRanges& lost) {
 
 // Returns false, after a notice, if it left out documents that may have been lost.
 Task<Result<bool>> load_lost_ranges(ClusterAccess cluster, const std::string& directory,
-                                    const CollectionBackup& backup,
+                                    const CollectionBackup& backup, std::uint64_t backup_time,
                                     const routing::CollectionMetadata& current,
                                     const messages::LostRanges& lost, Progress& progress) {
   progress.step = "loading " + current.name();
@@ -69,6 +70,13 @@ Task<Result<bool>> load_lost_ranges(ClusterAccess cluster, const std::string& di
         "{} was dropped, renamed or sharded during the restore; repeat the command",
         current.name());
   }
+  messages::FinishRestoreRequest start;
+  start.set_is_start(true);
+  start.set_backup_time(backup_time);
+  start.add_successor_set_ids(lost.successor_set_id());
+  start.add_incarnations(current.incarnation());
+  CO_RETURN_IF_ERROR(
+      co_await call_with_retries(cluster.runtime, cluster.config, methods::finish_restore, start));
   loader.restrict_to_ranges(lost);
   CO_RETURN_IF_ERROR(co_await loader.load_files(directory, backup, progress, nullptr));
   progress.notices.push_back(fmt::format("{}: inserted {} documents on {}.", current.name(),
@@ -100,6 +108,7 @@ Task<Status> restore_shard(ClusterAccess cluster, const std::string& directory,
     const routing::CollectionMetadata& current = collection.metadata();
     const CollectionBackup* backup = find_backup(manifest, current);
     bool is_complete = true;
+    bool is_mixed = false;
     for (const messages::LostRanges& lost : collection.lost_ranges()) {
       if (lost.shard_name() != shard_name) continue;
       if (lost.reset_time() < manifest.time()) {
@@ -110,16 +119,31 @@ Task<Status> restore_shard(ClusterAccess cluster, const std::string& directory,
         has_loss = true;
         progress.notices.push_back(fmt::format(
             "{} is not in the backup; its documents on {} stay lost.", current.name(), shard_name));
+      } else if (lost.restored_time() != 0) {
+        // A document that exists may be the earlier backup's version or a client's later write.
+        has_loss = true;
+        is_complete = false;
+        progress.notices.push_back(fmt::format(
+            "{} was restored from the backup of {}, and is left unchanged. For this backup's "
+            "documents, restore it with --collection and --as.",
+            current.name(), format_time(HybridTime{lost.restored_time()})));
       } else {
         has_loss = true;
+        if (lost.first_backup_time() != 0 && lost.first_backup_time() != manifest.time()) {
+          is_mixed = true;
+          progress.notices.push_back(fmt::format(
+              "{} keeps the documents that an unfinished restore loaded from the backup of {}. For "
+              "this backup's versions, restore it with --collection and --as.",
+              current.name(), format_time(HybridTime{lost.first_backup_time()})));
+        }
         completion.add_successor_set_ids(lost.successor_set_id());
         CO_ASSIGN_OR_RETURN(
             const bool is_loaded,
-            co_await load_lost_ranges(cluster, directory, *backup, current, lost, progress));
+            co_await load_lost_ranges(cluster, directory, *backup, manifest.time(), current, lost, progress));
         is_complete = is_complete && is_loaded;
       }
     }
-    if (!is_complete) incomplete_names.push_back(current.name());
+    if (!is_complete || is_mixed) incomplete_names.push_back(current.name());
     if (is_complete && backup != nullptr) completion.add_incarnations(current.incarnation());
   }
   if (!has_loss) {

@@ -188,7 +188,7 @@ Plan plan_restore_completion(const Catalog& catalog,
                              const messages::FinishRestoreRequest& request) {
   const auto is_restored = [&](const messages::LostRanges& ranges) {
     return std::ranges::count(request.successor_set_ids(), ranges.successor_set_id()) > 0 &&
-           ranges.restored_time() < request.backup_time();
+           (request.is_start() ? ranges.first_backup_time() : ranges.restored_time()) == 0;
   };
   CatalogChange change;
   for (const auto& [name, collection] : catalog.collections) {
@@ -200,7 +200,12 @@ Plan plan_restore_completion(const Catalog& catalog,
     }
     auto& lost = *edit_collection(collection, change).mutable_record()->mutable_lost_ranges();
     for (messages::LostRanges& ranges : lost) {
-      if (is_restored(ranges)) ranges.set_restored_time(request.backup_time());
+      if (!is_restored(ranges)) continue;
+      if (request.is_start()) {
+        ranges.set_first_backup_time(request.backup_time());
+      } else {
+        ranges.set_restored_time(request.backup_time());
+      }
     }
   }
   return change;
