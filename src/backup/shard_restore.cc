@@ -137,9 +137,9 @@ Task<Status> restore_shard(ClusterAccess cluster, const std::string& directory,
               current.name(), format_time(HybridTime{lost.first_backup_time()})));
         }
         completion.add_successor_set_ids(lost.successor_set_id());
-        CO_ASSIGN_OR_RETURN(
-            const bool is_loaded,
-            co_await load_lost_ranges(cluster, directory, *backup, manifest.time(), current, lost, progress));
+        CO_ASSIGN_OR_RETURN(const bool is_loaded,
+                            co_await load_lost_ranges(cluster, directory, *backup, manifest.time(),
+                                                      current, lost, progress));
         is_complete = is_complete && is_loaded;
       }
     }
