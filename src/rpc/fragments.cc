@@ -16,6 +16,10 @@ bool is_bulk_channel(std::uint16_t channel) {
   return channel % first_small_channel == to_underlying(WorkClass::bulk);
 }
 
+bool requires_admission(std::uint16_t channel) {
+  return channel == to_underlying(WorkClass::point) || channel == to_underlying(WorkClass::bulk);
+}
+
 }  // namespace
 
 bool FrameWriter::write_frame(const OutgoingFrame& frame, WorkClass work_class, bool may_borrow) {
@@ -166,7 +170,8 @@ std::optional<std::uint64_t> FrameWriter::find_lowest_call_id() const {
   return lowest;
 }
 
-Result<std::optional<AssembledFrame>> FrameAssembler::add_fragment(const Frame& fragment) {
+Result<std::optional<AssembledFrame>> FrameAssembler::add_fragment(
+    const Frame& fragment, absl::FunctionRef<bool()> admit_frame) {
   const std::uint64_t number = to_underlying(fragment.header.time);
   const std::uint16_t channel = fragment.header.method_id;
   if (number < fragment_count_) return std::nullopt;
@@ -178,9 +183,13 @@ Result<std::optional<AssembledFrame>> FrameAssembler::add_fragment(const Frame& 
   ++fragment_count_;
   if (is_bulk_channel(channel)) received_bytes_ += fragment.body.size();
   partial_frames_.resize(channel_count);
-  InputBuffer& buffer = partial_frames_[channel];
+  auto& [buffer, skipped_bytes] = partial_frames_[channel];
   if (fragment.body.empty()) {
-    buffer = {};
+    partial_frames_[channel] = {};
+    return std::nullopt;
+  }
+  if (skipped_bytes > 0) {
+    skipped_bytes -= std::min(skipped_bytes, fragment.body.size());
     return std::nullopt;
   }
   const std::size_t frame_bytes =
@@ -191,11 +200,26 @@ Result<std::optional<AssembledFrame>> FrameAssembler::add_fragment(const Frame& 
                       "a fragment of {} bytes does not fit a frame of {} bytes",
                       fragment.body.size(), frame_bytes);
   }
+  if (buffer.empty() && fragment.body.size() < frame_bytes && requires_admission(channel) &&
+      !admit_frame()) {
+    skipped_bytes = frame_bytes - fragment.body.size();
+    return AssembledFrame{.frame = {fragment.header}, .is_refused = true};
+  }
   buffer.append(fragment.body, frame_bytes);
   ASSIGN_OR_RETURN(const std::optional<Frame> frame,
                    parse_frame(buffer.get_bytes(), max_body_bytes));
   if (!frame) return std::nullopt;
   return AssembledFrame{std::move(buffer), *frame};
+}
+
+std::size_t FrameAssembler::count_admitted_bytes() const {
+  std::size_t byte_count = 0;
+  for (std::size_t channel = 0; channel < partial_frames_.size(); ++channel) {
+    const InputBuffer& buffer = partial_frames_[channel].buffer;
+    if (requires_admission(channel) && !buffer.empty())
+      byte_count += get_frame_size(buffer.get_bytes());
+  }
+  return byte_count;
 }
 
 void FrameAssembler::write_credit(Stream& stream, std::size_t input_bytes) {

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <cstdint>
 #include <deque>
 #include <memory>
@@ -91,6 +93,8 @@ class FrameWriter {
 struct AssembledFrame {
   InputBuffer buffer;
   Frame frame;
+  // The frame is being discarded, and only its call_id is known.
+  bool is_refused = false;
 
   // Whether parsing it on the loop thread could exceed the scheduler's quantum.
   bool requires_background_parsing() const { return buffer.size() > mebibyte; }
@@ -100,14 +104,25 @@ struct AssembledFrame {
 class FrameAssembler {
  public:
   // Returns the frame that `fragment` completes, if any. Ignores a duplicate. Fails if a fragment
-  // is missing or malformed, after which the connection must be closed.
-  Result<std::optional<AssembledFrame>> add_fragment(const Frame& fragment);
+  // is missing or malformed, after which the connection must be closed. The first of several
+  // fragments of class point or bulk calls `admit_frame`, and returns a refused frame if that
+  // fails.
+  Result<std::optional<AssembledFrame>> add_fragment(
+      const Frame& fragment, absl::FunctionRef<bool()> admit_frame = [] { return true; });
+  // Returns the final size of the incomplete frames that have been admitted.
+  std::size_t count_admitted_bytes() const;
   // Call it after handling `input_bytes` that arrived together.
   void write_credit(Stream& stream, std::size_t input_bytes);
 
  private:
+  struct PartialFrame {
+    InputBuffer buffer;
+    // Of a refused frame.
+    std::size_t skipped_bytes = 0;
+  };
+
   // Indexed by channel.
-  std::vector<InputBuffer> partial_frames_;
+  std::vector<PartialFrame> partial_frames_;
   // Of class bulk.
   std::uint64_t received_bytes_ = 0;
   std::uint64_t credited_bytes_ = 0;

@@ -3,7 +3,9 @@
 #include <coroutine>
 #include <cstdint>
 #include <exception>
+#include <optional>
 
+#include "base/scoped_count.h"
 #include "rpc/method.h"
 #include "runtime/scheduler.h"
 #include "runtime/task.h"
@@ -43,6 +45,8 @@ struct RequestTask : ListHook<> {
   MonotonicTime arrival_time;
   // Its memory while it is queued.
   std::size_t byte_count = 0;
+  // Its share of the server's limit on large requests.
+  std::optional<ScopedCount> large_request_charge;
 };
 
 }  // namespace waybill::rpc

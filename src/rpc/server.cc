@@ -18,6 +18,8 @@ constexpr std::size_t max_unsent_bytes = 16 * mebibyte;
 constexpr std::size_t max_batch_frames = 32;
 // About the size of a queued request's coroutine frames.
 constexpr std::size_t request_overhead_bytes = kibibyte;
+// After this time without a fragment, a caller's incomplete requests no longer keep out others.
+constexpr Duration fragment_timeout = 1s;
 
 }  // namespace
 
@@ -87,6 +89,10 @@ class Server::Connection final : StreamHandler {
   std::size_t count_unsent_maintenance_bytes(MonotonicTime since) const {
     if (maintenance_reply_time_ <= since) return 0;
     return writer_.get_queued_bytes() + stream_->get_unsent_bytes();
+  }
+
+  std::size_t count_arriving_bytes(MonotonicTime now) const {
+    return now - fragment_timeout < fragment_time_ ? assembler_.count_admitted_bytes() : 0;
   }
 
  private:
@@ -211,6 +217,10 @@ class Server::Connection final : StreamHandler {
     request.byte_count = frame.body.size() + request_overhead_bytes;
     request.context = {caller.work_class, true, header.version, ++server_.last_request_id_,
                        header.timeout ? request.arrival_time + *header.timeout : no_deadline};
+    if (frame.body.size() > fragment_bytes && caller.work_class != WorkClass::control &&
+        caller.work_class != WorkClass::maintenance) {
+      request.large_request_charge.emplace(server_.large_request_bytes_, request.byte_count);
+    }
     queue.requests.push_back(request);
     queue.byte_count += request.byte_count;
     return {};
@@ -319,8 +329,18 @@ class Server::Connection final : StreamHandler {
   }
 
   Status handle_fragment(const Frame& fragment) {
-    ASSIGN_OR_RETURN(std::optional<AssembledFrame> assembled, assembler_.add_fragment(fragment));
+    fragment_time_ = runtime_.get_scheduler().get_recent_time();
+    const auto admit_frame = [this] { return server_.has_large_request_capacity(); };
+    ASSIGN_OR_RETURN(std::optional<AssembledFrame> assembled,
+                     assembler_.add_fragment(fragment, admit_frame));
     if (!assembled) return {};
+    if (assembled->is_refused) {
+      ++unanswered_count_;
+      send_error({id_, fragment.header.call_id, WorkClass::point},
+                 make_error(ErrorCode::overloaded, "large requests hold {} bytes on {}",
+                            max_large_request_bytes, server_.identity_.member_name));
+      return {};
+    }
     if (assembled->frame.header.kind != FrameKind::request) return reject_frame(assembled->frame);
     // The assembler has discarded duplicates, and later calls may have overtaken this one.
     receive_request(assembled->frame, &*assembled);
@@ -416,6 +436,7 @@ class Server::Connection final : StreamHandler {
   MonotonicTime drain_time_;
   MonotonicTime urgent_reply_time_;
   MonotonicTime maintenance_reply_time_ = MonotonicTime::min();
+  MonotonicTime fragment_time_;
   bool carries_only_control_ = true;
   FrameWriter writer_;
   FrameAssembler assembler_;
@@ -471,6 +492,16 @@ std::size_t Server::count_unsent_maintenance_bytes(MonotonicTime since) const {
     byte_count += connection->count_unsent_maintenance_bytes(since);
   }
   return byte_count;
+}
+
+// The request's own size does not count, so that smaller ones cannot starve it.
+bool Server::has_large_request_capacity() const {
+  const MonotonicTime now = runtime_.get_scheduler().get_recent_time();
+  std::size_t byte_count = large_request_bytes_;
+  for (const auto& [id, connection] : connections_) {
+    byte_count += connection->count_arriving_bytes(now);
+  }
+  return byte_count < max_large_request_bytes;
 }
 
 void Server::add_registration(Registration registration) {

@@ -21,11 +21,14 @@ namespace waybill::rpc {
 // scheduler has a backlog: then it waits in its connection's queue for its class, and is dropped if
 // it expires or its caller gives up meanwhile. A handler runs concurrently with others, in a
 // TaskContext with the call's class and deadline. Handlers bound their own concurrency and waiting
-// time.
+// time. A request of several fragments is refused with overloaded while such requests, arriving,
+// queued or running, exceed max_large_request_bytes.
 //
 // Running handlers refer to their owners, so call stop() before destroying those.
 class Server {
  public:
+  static constexpr std::size_t max_large_request_bytes = 128 * mebibyte;
+
   Server(Runtime& runtime, Identity identity);
   ~Server();
 
@@ -101,6 +104,7 @@ class Server {
   }
 
   void add_registration(Registration registration);
+  bool has_large_request_capacity() const;
   void send_reply(Caller caller, const google::protobuf::MessageLite& reply,
                   std::span<const SharedField> shared_fields);
   void send_error(Caller caller, const Error& error);
@@ -109,6 +113,8 @@ class Server {
   Identity identity_;
   SetIdSource get_set_id_ = [] { return 0; };
   std::map<std::uint16_t, Registration> registrations_;
+  // Of the large requests that are queued or running.
+  std::size_t large_request_bytes_ = 0;
   std::map<std::uint64_t, std::unique_ptr<Connection>> connections_;
   std::uint64_t last_connection_id_ = 0;
   std::uint32_t last_request_id_ = 0;
