@@ -19,5 +19,9 @@ First versions raised three false alarms:
 
 With a window of 4 KiB the archiver may lose the idle config log at every poll, so only larger windows must let it catch up.
 
-**Found with them:** `claim_report_during_rebuild.md`, and
+**Found with them:** `unknown_member_holds_history.md`, `archiver_spins_at_trimmed_fragments.md`, `claim_report_during_rebuild.md`, and
 upserted ids beyond their limit (`oversized_reply_of_applied_write.md`).
+
+**Tests:** Seeds up to 307 catch the mutations `followers_history_ignored`, `archive_gap_after_any_failure`, `damage_reported_early` and
+`free_space_noticed_late`. A build that refuses some reads of changes fails `tests/promises` and `tests/hostile`, and one that records no
+failed or unmatched statement fails `tests/hostile`.

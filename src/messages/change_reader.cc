@@ -1,5 +1,7 @@
 #include "messages/change_reader.h"
 
+#include <set>
+
 #include "base/prefetch.h"
 #include "runtime/condition.h"
 
@@ -146,7 +148,19 @@ Task<Result<ChangesReply>> read_reply(const ChangeSource& source, ChangeDecoder 
       CO_RETURN_IF_ERROR(co_await report_recovery(source, *entry, reply));
     if (entry->kind != replication::EntryKind::command) continue;
     const int first_change = reply.changes_size();
-    CO_RETURN_IF_ERROR(co_await decode(source, entry->payload, reply));
+    if (Status decoded = co_await decode(source, entry->payload, reply); !decoded.ok()) {
+      // The log may hold a large write's entry, but no longer the earlier ones with its fragments.
+      if (!is_missing_entry(decoded.error()) || (offset == 0 && !request.accepts_gap())) {
+        co_return std::move(decoded).error();
+      }
+      reply.mutable_changes()->DeleteSubrange(first_change, reply.changes_size() - first_change);
+      if (offset == 0) {
+        reply.set_gap_end_time(time);
+      } else {
+        last = entries[offset - 1]->position;
+      }
+      break;
+    }
     for (int change = first_change; change < reply.changes_size(); ++change) {
       reply.mutable_changes(change)->set_time(time);
       reply_bytes += reply.changes(change).document().size() +
@@ -169,6 +183,17 @@ bool is_history_lost(const Error& error) {
   return error.code == ErrorCode::change_stream_history_lost;
 }
 
+// Returns a current member that is not in `called_names`, and adds it to them.
+std::optional<rpc::Peer> select_next_member(const replication::ReplicaSetClient& set,
+                                            std::set<std::string>& called_names) {
+  for (const replication::Member& member : set.get_replica_set().members()) {
+    if (called_names.insert(member.name()).second) {
+      return rpc::Peer{member.name(), member.address(), set.get_replica_set().id()};
+    }
+  }
+  return std::nullopt;
+}
+
 }  // namespace
 
 Error make_recovery_error(std::string_view set_name) {
@@ -189,11 +214,18 @@ Task<Result<ChangesReply>> read_changes(ChangeSource source, ChangeDecoder decod
     cause = reply.error().message;
     WAYBILL_LOG(source.runtime, warning, "log_history_damaged", "{}", cause);
   }
-  // The routers of protocol version 2 try the next follower only after a role refusal.
-  co_return make_error(source.request.allows_follower() ? ErrorCode::follower_lagging
-                                                        : ErrorCode::change_stream_history_lost,
-                       "the log of {} no longer holds the changes to resume from; {}",
-                       source.replica.get_replica_set().name(), cause);
+  Error error = make_error(ErrorCode::change_stream_history_lost,
+                           "the log of {} no longer holds the changes to resume from; {}",
+                           source.replica.get_replica_set().name(), cause);
+  if (source.request.allows_follower()) {
+    // The routers of protocol version 2 try the next follower only after a role refusal.
+    error.code = ErrorCode::follower_lagging;
+    // The caller may not know yet a new member that holds the changes.
+    replication::FindPrimaryReply membership;
+    *membership.mutable_replica_set() = source.replica.get_replica_set();
+    error.detail = membership.SerializeAsString();
+  }
+  co_return error;
 }
 
 Task<Result<ChangesReply>> fetch_changes(Runtime& runtime, rpc::Client& client,
@@ -207,21 +239,26 @@ Task<Result<ChangesReply>> fetch_changes(Runtime& runtime, rpc::Client& client,
   }
   Error failure = std::move(reply).error();
   request.set_allows_follower(true);
-  const replication::ReplicaSet replica_set = set.get_replica_set();
   std::optional<Error> uncertainty;
-  for (const replication::Member& member : replica_set.members()) {
-    const rpc::Peer peer{member.name(), member.address(), replica_set.id()};
-    reply = co_await client.call(read_changes_method, peer, request,
+  std::set<std::string> called_names;
+  while (const std::optional<rpc::Peer> peer = select_next_member(set, called_names)) {
+    reply = co_await client.call(read_changes_method, *peer, request,
                                  std::min(deadline, runtime.get_deadline_after(member_timeout)));
     if (reply.ok() && reply->next_index() > request.next_index() &&
         reply->complete_time() > request.after_time()) {
       co_return reply;
     }
     if (!reply.ok() && is_history_lost(reply.error())) co_return reply;
-    if (!reply.ok() && reply.error().code == ErrorCode::follower_lagging) continue;
+    if (!reply.ok() && reply.error().code == ErrorCode::follower_lagging) {
+      replication::FindPrimaryReply membership;
+      if (membership.ParseFromString(reply.error().detail)) {
+        set.update_replica_set(membership.replica_set());
+      }
+      continue;
+    }
     uncertainty =
         make_error(ErrorCode::unavailable, "{}; {} may hold them, but: {}", failure.message,
-                   member.name(), reply.ok() ? "it is behind" : reply.error().message);
+                   peer->name, reply.ok() ? "it is behind" : reply.error().message);
   }
   failure.code = ErrorCode::change_stream_history_lost;
   co_return uncertainty.value_or(std::move(failure));
