@@ -4,22 +4,29 @@ import { startProcess, waitUntil, waybillBinary } from '../harness/process.js';
 import { Finding, hangTimeoutMs } from './client.js';
 
 export class Archiver {
+  /** @type {import('../harness/log_retention.js').ArchiveGap[]} */
+  #gaps = [];
+
   /**
    * @param {string} clusterDirectory
    * @param {string} directory Receives the archive.
    * @param {{basePort: number, release: () => void}} ports
+   * @param {import('../harness/log_retention.js').LogRetention} logs
    */
-  constructor(clusterDirectory, directory, ports) {
+  constructor(clusterDirectory, directory, ports, logs) {
     this.ports = ports;
     this.process = startProcess(waybillBinary, [
       ...['archive', '--directory', clusterDirectory, '--output', directory],
       ...['--metrics-address', `127.0.0.1:${ports.basePort}`],
     ]);
+    logs.watchArchiver(this.process.child, (gap) => this.#gaps.push(gap));
   }
 
-  /** The archiver rightly skips changes that have left a small log window. */
-  get hasGap() {
-    return this.process.output.stderr.includes('archive_gap:');
+  /** Returns whether the archive has a gap. Throws if a member held the skipped changes. */
+  checkGaps() {
+    const gap = this.#gaps.find(({ isTrimmed }) => !isTrimmed);
+    if (gap) throw new Finding('archive failed', `a member held the skipped changes: ${gap.line}`);
+    return this.#gaps.length > 0;
   }
 
   /**

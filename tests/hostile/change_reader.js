@@ -1,11 +1,13 @@
 // Reads a change stream through faults, and compares its events with the collection's documents.
+import { getCurrentTime, getTokenTime } from '../harness/log_retention.js';
 import { waitUntil } from '../harness/process.js';
 import { Finding, hangTimeoutMs, retryableCodes } from './client.js';
 
 /** @typedef {import('mongodb').Document} Document */
 
-/** ChangeStreamHistoryLost and an event above the size limit rightly end a stream. */
-const finalCodes = [286, 10334];
+const historyLostCode = 286;
+/** A trimmed log and an event above the size limit rightly end a stream. */
+const finalCodes = [historyLostCode, 10334];
 const cursorNotFoundCode = 43;
 /** Each small update can look up a document of 16 MiB. */
 const maxReadBytes = 128 * 2 ** 20;
@@ -39,8 +41,10 @@ export class ChangeReader {
    * @param {import('./client.js').Client} client
    * @param {string} collection
    * @param {import('../differential/random.js').Random} random
+   * @param {import('../harness/log_retention.js').LogRetention} logs
    */
-  constructor(client, collection, random) {
+  constructor(client, collection, random, logs) {
+    this.logs = logs;
     this.client = client;
     this.random = random;
     this.scope = random.choose([
@@ -55,11 +59,26 @@ export class ChangeReader {
     this.filter = { 'ns.db': client.database, 'ns.coll': collection };
   }
 
-  /** @param {Document} start */
-  #openStream(start) {
+  /**
+   * Throws if `reply` reports a lost history although the logs hold the changes after `time`.
+   * @param {Document} reply
+   * @param {bigint} time
+   */
+  #checkHistory(reply, time) {
+    if (reply.code !== historyLostCode || this.logs.listTrimmedSets(time).length > 0) return;
+    throw new Finding('lost history', `every replica set holds time ${time}: ${reply.errmsg}`);
+  }
+
+  /**
+   * @param {Document} start
+   * @param {bigint} time Of `start`.
+   */
+  async #openStream(start, time) {
     const pipeline = [{ $changeStream: { ...this.options, ...start } }, { $match: this.filter }];
     const command = { ...this.scope, pipeline, cursor: { batchSize: 0 } };
-    return this.client.requireCommand(command, ...finalCodes);
+    const reply = await this.client.requireCommand(command, ...finalCodes);
+    this.#checkHistory(reply, time);
+    return reply;
   }
 
   get #cursorName() {
@@ -75,7 +94,7 @@ export class ChangeReader {
   /** Returns a token that follows every acknowledged write. */
   async #readCurrentToken() {
     // Large writes can fill a small log window even while a stream opens.
-    const openCursor = async () => (await this.#openStream({})).cursor;
+    const openCursor = async () => (await this.#openStream({}, getCurrentTime())).cursor;
     const cursor = await waitUntil('a change stream opens', openCursor, hangTimeoutMs).catch(
       (error) => {
         throw error instanceof Finding ? error : new Finding('hang', error.message);
@@ -114,7 +133,7 @@ export class ChangeReader {
       if (performance.now() - progressMs > hangTimeoutMs)
         throw new Finding('hang', `a change stream stays at ${this.#token}`);
       const start = { [random.choose(['resumeAfter', 'startAfter'])]: { _data: this.#token } };
-      id ??= (await this.#openStream(start)).cursor?.id;
+      id ??= (await this.#openStream(start, getTokenTime(this.#token))).cursor?.id;
       if (!id) return null;
       const batchSize = operationTypes.length < 20 ? random.choose([1, undefined]) : undefined;
       const reply = await client.requireCommand(
@@ -128,6 +147,7 @@ export class ChangeReader {
         ...[cursorNotFoundCode, ...retryableCodes, ...finalCodes],
       );
       byteCount += reply.bytes.length;
+      this.#checkHistory(reply, getTokenTime(this.#token));
       if (finalCodes.includes(reply.code)) return null;
       // A repeated getMore can skip a batch.
       const canContinue = reply.ok && !client.wasRepeated;

@@ -1,10 +1,11 @@
 // The only writer of one collection, which therefore knows how many documents it must hold.
 import { createHash } from 'node:crypto';
 import { setTimeout as sleep } from 'node:timers/promises';
+import { isDeepStrictEqual } from 'node:util';
 import { BSON } from 'mongodb';
 import { generateFilter } from '../differential/filters.js';
 import { ChangeReader, compareEvents } from './change_reader.js';
-import { Client, Finding, findPayload } from './client.js';
+import { Client, Finding, findPayload, hangTimeoutMs } from './client.js';
 import { CommandGenerator } from './commands.js';
 import { FieldList, RawValue } from './encoding.js';
 import { ExtremeValues, makeArray } from './values.js';
@@ -21,9 +22,12 @@ const maxDocumentCount = 2000;
 const abandonedWriteMs = 10_000;
 /**
  * An update of every document can write gigabytes, and each statement without the shard key waits
- * for two commits. Either would be taken for a hang.
+ * for two commits. Such a command gets this maxTimeMS, and must show progress if that expires.
  */
 const maxBulkWriteMs = 5000;
+/** An update of up to this many documents, or a batch of as many statements, has no maxTimeMS. */
+const maxUnlimitedCount = 32;
+const timeoutCodes = [50, 262];
 const interruptedCode = 11601;
 
 /**
@@ -56,6 +60,23 @@ export function compareDigests(expected, actual, cause, canExpire) {
   throw new Finding('changed documents', `${cause}: ${counts}`);
 }
 
+/**
+ * Throws unless a retry has the first reply's counts, ids, document and failed statements.
+ * @param {Reply} firstReply
+ * @param {Reply} reply
+ */
+export function compareReplies(firstReply, reply) {
+  const listErrors = (/** @type {Reply} */ { writeErrors = [] }) =>
+    writeErrors.map((/** @type {Document} */ { index, code }) => `${index}:${code}`).join();
+  const isDifferent = (/** @type {string} */ name) =>
+    !isDeepStrictEqual(findPayload(firstReply.bytes, name), findPayload(reply.bytes, name));
+  const names = ['ok', 'n', 'nModified', 'upserted', 'lastErrorObject', 'value'].filter(
+    isDifferent,
+  );
+  if (listErrors(firstReply) !== listErrors(reply)) names.push('writeErrors');
+  if (names.length > 0) throw new Finding('wrong reply', `a retry differs in ${names.join(', ')}`);
+}
+
 export class CollectionWorker {
   /** @type {number | undefined} Undefined after a write with an unknown outcome. */
   #expectedCount = 0;
@@ -71,9 +92,10 @@ export class CollectionWorker {
   /**
    * @param {import('../differential/random.js').Random} random
    * @param {string} database A name that no other worker has as a prefix.
-   * @param {{routerPorts: number[], shards: string[], hasInvalidText: boolean, signal: AbortSignal}} round
+   * @param {{routerPorts: number[], shards: string[], hasInvalidText: boolean, signal: AbortSignal, logs: import('../harness/log_retention.js').LogRetention}} round
    */
-  constructor(random, database, { routerPorts, shards, hasInvalidText, signal }) {
+  constructor(random, database, { routerPorts, shards, hasInvalidText, signal, logs }) {
+    this.logs = logs;
     this.random = random;
     this.shards = shards;
     this.values = new ExtremeValues(random, hasInvalidText);
@@ -170,8 +192,12 @@ export class CollectionWorker {
   /**
    * Runs a read or a write, and accounts for the documents that it adds or removes.
    * @param {import('./commands.js').Command} [dataCommand]
+   * @param {number} [bulkWriteMs]
    */
-  async runDataCommand({ name, fields } = this.generator.generateDataCommand()) {
+  async runDataCommand(
+    { name, fields } = this.generator.generateDataCommand(),
+    bulkWriteMs = maxBulkWriteMs,
+  ) {
     const { random, client } = this;
     const isWrite = writeNames.includes(name);
     const isMultiWrite = (fields.updates ?? fields.deletes)?.some?.(
@@ -186,10 +212,12 @@ export class CollectionWorker {
     };
     // Only a retry tells the outcome of a write that timed out.
     if (isWrite && !isRetryable) delete command.maxTimeMS;
-    const isBulk =
-      (isMultiWrite && name === 'update') ||
-      (fields.updates ?? fields.deletes)?.length > maxDocumentCount;
-    if (isBulk) command.maxTimeMS = maxBulkWriteMs;
+    const isMultiUpdate = isMultiWrite && name === 'update';
+    const oldDigests = isMultiUpdate ? await this.checkDocuments() : [];
+    const statements = fields.updates ?? fields.deletes;
+    const isLongBatch = Array.isArray(statements) && statements.length > maxDocumentCount;
+    const isBulk = isLongBatch || oldDigests.length > maxUnlimitedCount;
+    if (isBulk) command.maxTimeMS = bulkWriteMs;
     const isKilled = (isRetryable || !isWrite || random.drawChance(20)) && random.drawChance(5);
     let reply = await (isKilled
       ? client.runKilledCommand(command, this.secondClient)
@@ -201,7 +229,7 @@ export class CollectionWorker {
     }
     if (reply?.cursor?.id) this.#cursorIds.push(reply.cursor.id);
     if (!reply || !isWrite) return;
-    const wasAbandoned = [50, 262, interruptedCode].includes(reply.code);
+    const wasAbandoned = [...timeoutCodes, interruptedCode].includes(reply.code);
     if (wasAbandoned || (wasRepeated && !(isRetryable && reply.ok))) {
       if (wasAbandoned || client.wasRepeated) await sleep(abandonedWriteMs);
       this.#expectedCount = undefined;
@@ -210,9 +238,20 @@ export class CollectionWorker {
     } else if (this.#expectedCount !== undefined) {
       this.#expectedCount += getCountChange(name, reply);
     }
-    if (isBulk) await this.checkDocuments();
-    else if (isRetryable && reply.ok && random.drawChance(15))
-      await this.#retryWrite(command, reply);
+    if (!isBulk && !isMultiUpdate) {
+      if (isRetryable && reply.ok && random.drawChance(15)) await this.#retryWrite(command, reply);
+      return;
+    }
+    const digests = await this.checkDocuments();
+    if (!isBulk || !timeoutCodes.includes(reply.code)) return;
+    if (isLongBatch) {
+      const list = { [`${name}s`]: statements.slice(0, maxUnlimitedCount) };
+      await this.runDataCommand({ name, fields: { ...fields, ...list } });
+    } else if (isDeepStrictEqual(digests.toSorted(), oldDigests.toSorted())) {
+      if (bulkWriteMs > hangTimeoutMs)
+        throw new Finding('hang', `an update changed no document in ${bulkWriteMs} ms`);
+      await this.runDataCommand({ name, fields }, 2 * bulkWriteMs);
+    }
   }
 
   /**
@@ -221,13 +260,7 @@ export class CollectionWorker {
    */
   async #retryWrite(command, firstReply) {
     const [name] = Object.keys(command);
-    // A statement that failed or matched nothing had no effect, so its retry may have one.
-    const statementCount = (command.documents ?? command.updates ?? command.deletes)?.length ?? 1;
-    if (Number(firstReply.n ?? firstReply.lastErrorObject.n) < statementCount) {
-      await this.client.runCommand({ ...command, maxTimeMS: undefined });
-      this.#expectedCount = undefined;
-      return;
-    }
+    delete command.maxTimeMS;
     await this.checkUnchanged(`a retried ${name}`, async () => {
       if (this.random.drawChance(30)) {
         // Of two opposite moves of one range, one rightly fails.
@@ -235,9 +268,7 @@ export class CollectionWorker {
         await this.#moveRange(this.client);
       }
       this.client.port = this.random.choose(this.client.ports);
-      const reply = await this.client.requireCommand({ ...command, maxTimeMS: undefined });
-      if (getCountChange(name, reply) === getCountChange(name, firstReply)) return;
-      throw new Finding('wrong reply', `the retry of ${name} reports other counts`);
+      compareReplies(firstReply, /** @type {Reply} */ (await this.client.runCommand(command)));
     });
   }
 
@@ -398,7 +429,7 @@ export class CollectionWorker {
    * @param {() => Promise<unknown>} action
    */
   async checkEvents(action) {
-    const reader = new ChangeReader(this.client, this.name, this.random);
+    const reader = new ChangeReader(this.client, this.name, this.random, this.logs);
     const oldDigests = await this.checkDocuments();
     await reader.skipEvents();
     await action();

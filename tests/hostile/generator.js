@@ -22,7 +22,7 @@ async function startMonitoredCluster(seed) {
   const settings = {
     balancer_enabled: false,
     cache_bytes: random.choose(['16MiB', '128MiB']),
-    log_window_bytes: random.choose(['32MiB', '256MiB']),
+    log_window_bytes: random.choose([32, 256]) * 2 ** 20,
     log_level: 'debug',
     ttl_interval_ms: 500,
   };

@@ -4,12 +4,14 @@ import { appendFile } from 'node:fs/promises';
 import os from 'node:os';
 import path from 'node:path';
 import { test } from 'node:test';
+import { BSON } from 'mongodb';
 import { Random } from '../differential/random.js';
 import { startCluster } from '../harness/cluster.js';
+import { LogRetention } from '../harness/log_retention.js';
 import { waitUntil } from '../harness/process.js';
 import { compareEvents } from './change_reader.js';
 import { checkReply } from './client.js';
-import { CollectionWorker } from './collection_worker.js';
+import { CollectionWorker, compareReplies } from './collection_worker.js';
 import { encodeValue } from './encoding.js';
 import { runGenerator } from './generator.js';
 import { NodeMonitor } from './node_monitor.js';
@@ -31,11 +33,35 @@ test('invalid text and internal errors in a reply are findings', () => {
   assert.throws(check({ ok: 0, code: 9_000_010, errmsg: 'Corruption' }, true), /internal error/);
 });
 
+test('only the upserted ids may take a reply past its limit, and only up to theirs', () => {
+  const text = 'x'.repeat(4_000_000);
+  const check = (name, count) => () => {
+    const entries = Array.from({ length: count }, (_, index) => ({ index, _id: text }));
+    checkReply(BSON.serialize({ ok: 1, [name]: entries }), false);
+  };
+  BSON.setInternalBufferSize(48_000_000);
+  assert.doesNotThrow(check('upserted', 9));
+  assert.throws(check('upserted', 10), /malformed reply/);
+  assert.throws(check('values', 5), /malformed reply/);
+});
+
+test('a retry with another reply is a finding', () => {
+  const first = { ok: 1, n: 0, writeErrors: [{ index: 0, code: 2, errmsg: 'a' }] };
+  const compare = (fields) => () =>
+    compareReplies(
+      ...[first, { ...first, ...fields }].map((reply) => checkReply(encodeValue(reply), false)),
+    );
+  assert.doesNotThrow(compare({ operationTime: 1 }));
+  assert.throws(compare({ n: 1 }), /wrong reply/);
+  assert.throws(compare({ writeErrors: [{ index: 0, code: 9, errmsg: 'a' }] }), /wrong reply/);
+});
+
 test('lost, extra and changed documents, logged errors and exits are findings', async (context) => {
-  const cluster = await startCluster({ shards: 1, routers: 1 });
+  const cluster = await startCluster({ shards: 1, routers: 1, settings: { cache_bytes: '64MiB' } });
   context.after(() => cluster.destroy());
   const { signal } = new AbortController();
   const round = {
+    logs: new LogRetention(cluster.directory, 2 ** 30),
     routerPorts: [cluster.basePort],
     shards: ['shard0'],
     hasInvalidText: false,
@@ -59,6 +85,9 @@ test('lost, extra and changed documents, logged errors and exits are findings', 
   const insertDocument = () =>
     worker.runDataCommand({ name: 'insert', fields: { documents: [{ _id: 2 }] } });
   await worker.checkEvents(insertDocument);
+  assert.deepEqual(round.logs.listTrimmedSets(0n), []);
+  const smallLogs = new LogRetention(cluster.directory, 1);
+  assert.deepEqual(smallLogs.listTrimmedSets(0n).sort(), ['config', 'shard0']);
   assert.throws(() => compareEvents(['a'], ['a', 'b'], []), /wrong events/);
   assert.throws(() => compareEvents(['a'], ['a', 'b'], ['insert', 'insert']), /wrong events/);
   assert.throws(() => compareEvents(['a', 'b'], ['c', 'd'], ['update']), /wrong events/);

@@ -3,6 +3,7 @@ import { rm } from 'node:fs/promises';
 import path from 'node:path';
 import { setTimeout as sleep } from 'node:timers/promises';
 import { Random } from '../differential/random.js';
+import { LogRetention } from '../harness/log_retention.js';
 import { reservePorts } from '../harness/ports.js';
 import { startProcess, waybillBinary } from '../harness/process.js';
 import { Archiver } from './archiver.js';
@@ -31,7 +32,10 @@ export class Round {
     const createRandom = (/** @type {number} */ index) =>
       new Random(seed * 2 ** 20 + number * 8 + index);
     this.random = createRandom(workerCount);
+    const { directory, options } = monitor.cluster;
+    this.logs = new LogRetention(directory, Number(options.settings.log_window_bytes));
     const environment = {
+      logs: this.logs,
       routerPorts: makeArray(routerCount, (index) => monitor.cluster.basePort + index),
       shards: makeArray(shardCount, (index) => `shard${index}`),
       hasInvalidText: this.random.drawChance(50),
@@ -79,7 +83,8 @@ export class Round {
 
   async #startArchive() {
     const { directory } = this.monitor.cluster;
-    this.#archiver = new Archiver(directory, this.#getPath('archive'), await reservePorts(1));
+    const ports = await reservePorts(1);
+    this.#archiver = new Archiver(directory, this.#getPath('archive'), ports, this.logs);
     await this.#archiver.waitUntilCurrent(shardCount + 1);
     await this.#runOperatorCommand('backup', '--output', this.#getPath('base'));
   }
@@ -89,7 +94,7 @@ export class Round {
     const output = ['--output', this.#getPath('backup')];
     await this.#archiver?.waitUntilCurrent(shardCount + 1);
     await this.#archiver?.stop();
-    if (!this.#archiver || this.#archiver.hasGap) {
+    if (!this.#archiver || this.#archiver.checkGaps()) {
       return this.#runOperatorCommand('backup', ...output);
     }
     const input = ['--input', this.#getPath('base'), '--archive', this.#getPath('archive')];

@@ -1,8 +1,9 @@
 // The archiver that runs during the faults, and the point-in-time restores after them.
 import { mkdtempSync } from 'node:fs';
-import { rm } from 'node:fs/promises';
+import { readdir, rm } from 'node:fs/promises';
 import os from 'node:os';
 import path from 'node:path';
+import { parseTimes } from '../harness/log_retention.js';
 import { runProcess, startProcess, waitUntil, waybillBinary } from '../harness/process.js';
 import { databaseName, formatClusterTime } from './history.js';
 import { extractVersion } from './session.js';
@@ -37,9 +38,15 @@ export class Archive {
   #archiver;
   /** The time that every replica set's files are known to reach. */
   #endTime = '';
+  /** @type {import('../harness/log_retention.js').ArchiveGap[]} */
+  #gaps = [];
 
-  /** @param {string[]} clusterArguments `--directory D` or `--settings FILE`. */
-  constructor(clusterArguments) {
+  /**
+   * @param {string[]} clusterArguments `--directory D` or `--settings FILE`.
+   * @param {import('../harness/log_retention.js').LogRetention} [logs]
+   */
+  constructor(clusterArguments, logs) {
+    this.logs = logs;
     this.clusterArguments = clusterArguments;
   }
 
@@ -48,14 +55,46 @@ export class Archive {
     return this.#archiver?.result;
   }
 
-  /** Throws if the previous archiver has exited by itself. */
-  async restartArchiver() {
+  /**
+   * Throws if the previous archiver has exited by itself.
+   * @param {RecordingSession} session Records its gaps.
+   */
+  async restartArchiver(session) {
     const result = await this.#killArchiver();
     if (typeof result?.exitCode === 'number') {
       throw new Error(`waybill archive exited with code ${result.exitCode}: ${result.stderr}`);
     }
     const argumentList = ['archive', '--output', this.#changes, ...this.clusterArguments];
     this.#archiver = startProcess(waybillBinary, argumentList);
+    this.logs?.watchArchiver(this.#archiver.child, (gap) => {
+      this.#gaps.push(gap);
+      const request = { action: 'archive gap', command: 'archive', collection: '', keys: [] };
+      session.run(request, async () => ({ output: gap.line, isTrimmed: gap.isTrimmed }));
+    });
+  }
+
+  waitUntilBegun() {
+    return waitUntil('the archive has a file', async () => {
+      const names = await readdir(this.#changes, { recursive: true }).catch(() => []);
+      return names.some((name) => name.includes(path.sep));
+    });
+  }
+
+  /**
+   * Only a gap that the archiver has logged, and that the log files justified, excuses a failure.
+   * @param {string} output Of a failed roll-forward.
+   */
+  #describeRefusal(output) {
+    const [message = '', replicaSet] = /(\w+)-\w+ has a gap: it lacks .*/.exec(output) ?? [];
+    const [time] = parseTimes(message);
+    const isTrimmed = this.#gaps.some(
+      (gap) =>
+        gap.isTrimmed &&
+        gap.replicaSet === replicaSet &&
+        gap.startTime <= time &&
+        time < gap.endTime,
+    );
+    return { outcome: /** @type {const} */ ('refused'), output, isTrimmed };
   }
 
   /**
@@ -73,7 +112,7 @@ export class Archive {
       const { exitCode, stdout, stderr } = await startProcess(waybillBinary, command).result;
       // Finding the end reads all of the config service's changes, so it fails at a gap in them.
       if (exitCode !== 0) {
-        const refusal = { outcome: /** @type {const} */ ('refused'), output: stderr };
+        const refusal = this.#describeRefusal(stderr);
         await session.run({ ...request, command: findArchiveEndCommand }, async () => refusal);
         return true;
       }
@@ -84,7 +123,7 @@ export class Archive {
     await session.run(request, async (client) => {
       const argumentList = [...command, '--before', before, '--output', output];
       const { exitCode, stderr } = await startProcess(waybillBinary, argumentList).result;
-      if (exitCode !== 0) return { outcome: 'refused', output: stderr };
+      if (exitCode !== 0) return this.#describeRefusal(stderr);
       const listing = await runProcess(waybillBinary, [
         'restore',
         '--input',

@@ -283,7 +283,7 @@ function isDocumentedError(index, operation, attempt) {
       collection === 'recreated' ||
       (/index/.test(attempt.error ?? '') && overlapsIndexDrop(index, operation))
     );
-  if (code === historyLostCode) return action === 'watch';
+  if (code === historyLostCode) return action === 'watch' && operation.isTrimmed;
   if (code === 225) return duplicate;
   if (code === 11000) return action === 'upsert' || (duplicate && collection === 'recreated');
   if (code === 43) return overlapsRouterFailure(index, operation, attempt.router);

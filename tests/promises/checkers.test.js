@@ -301,8 +301,11 @@ const cases = {
       [1, 2, 2],
       [1, 2],
     ].map((events) => [...[buildAppend(2), buildCut(5, buildVersion(events))]]),
-    'a failure without a gap': ['is damaged', 'has a gap'].map((output) => [
-      { action: 'roll forward', keys: [], outcome: 'refused', output },
+    'a failure although the logs held the changes': [false, true].map((isTrimmed) => [
+      { action: 'roll forward', keys: [], outcome: 'refused', output: 'has a gap', isTrimmed },
+    ]),
+    'a gap although the logs held the changes': [false, true].map((isTrimmed) => [
+      { action: 'archive gap', keys: [], isTrimmed },
     ]),
   },
   complete_indexes: {
@@ -328,6 +331,9 @@ const cases = {
     'a cursor that is lost while its router runs': [1, 0].map((router) => [
       buildRead(null, { outcome: 'unknown', end: 25, attempts: [{ router, error: 'closed' }] }),
       buildRead(null, { outcome: 'unknown', attempts: [{ router: 0, error: 'lost', code: 43 }] }),
+    ]),
+    'code 286 although the logs held the changes': [false, true].map((isTrimmed) => [
+      buildStream([], { outcome: 'unknown', attempts: [{ code: 286 }], isTrimmed }),
     ]),
     'an overload error without its label': [[], ['SystemOverloadedError']].map((labels) => [
       buildRead(null, { outcome: 'unknown', attempts: [{ code: 462, labels }] }),

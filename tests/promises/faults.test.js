@@ -10,6 +10,7 @@ import { setTimeout as sleep } from 'node:timers/promises';
 import { startCluster } from '../harness/cluster.js';
 import { FakeClock } from '../harness/fake_clock.js';
 import { makeFreezable } from '../harness/frozen_clocks.js';
+import { LogRetention } from '../harness/log_retention.js';
 import { startProcess, waitUntil, waybillBinary } from '../harness/process.js';
 import { listRanges, moveRange } from '../harness/sharding.js';
 import { canMount, DiskFiller, mountSmallDisks } from '../harness/small_disks.js';
@@ -66,9 +67,9 @@ function assertNoViolations(violations) {
 /** Runs `injectFaults` under the workload, then checks the history. */
 async function checkUnderFaults(context, injectFaults, options = {}) {
   const { assertViolations = assertNoViolations, extraSettings, smallDiskShard } = options;
-  const { allowedLagMs = maxFollowerLagMs, allowsConfigGap } = options;
+  const { allowedLagMs = maxFollowerLagMs, logWindowBytes = 8 * 2 ** 20 } = options;
   const settings = {
-    log_window_bytes: '8MiB',
+    log_window_bytes: logWindowBytes,
     cache_bytes: '16MiB',
     migration_chunk_bytes: '16KiB',
     max_follower_lag_ms: maxFollowerLagMs,
@@ -87,7 +88,8 @@ async function checkUnderFaults(context, injectFaults, options = {}) {
   const historyFile = path.join(directory, 'history.jsonl');
   context.diagnostic(`history: ${historyFile}`);
   faultCounts = {};
-  const recorder = new Recorder(cluster.uri, historyFile, ['--directory', cluster.directory]);
+  const logs = new LogRetention(cluster.directory, logWindowBytes);
+  const recorder = new Recorder(cluster.uri, historyFile, ['--directory', cluster.directory], logs);
   try {
     await recorder.createCollections();
     const start = performance.now();
@@ -110,9 +112,8 @@ async function checkUnderFaults(context, injectFaults, options = {}) {
   const violatedPromises = new Set(violations.map(({ promise }) => promise));
   context.diagnostic(`violated promises: ${[...violatedPromises].join(', ')}`);
   assertViolations(violations, summary);
-  const configGap = history.operations.find(({ command }) => command === findArchiveEndCommand);
-  if (configGap) context.diagnostic(configGap.output);
-  assert.ok(allowsConfigGap || !configGap);
+  // The config service writes far less than a log window, so its archive has no gap.
+  assert.ok(!history.operations.some(({ command }) => command === findArchiveEndCommand));
   await rm(directory, { recursive: true });
 }
 
@@ -294,7 +295,7 @@ test('streams and the archive are complete while hosts, table files and clocks f
     },
     {
       // With the other tests' short logs, a stream may lose its history and an archive have a gap.
-      extraSettings: { log_window_bytes: '256MiB' },
+      logWindowBytes: 256 * 2 ** 20,
       assertViolations: (violations, summary) => {
         assertNoViolations(violations);
         assert.equal(summary.errors[historyLostCode], undefined);
@@ -351,22 +352,17 @@ test('a follower that was paused with its clocks keeps the wider lag bound', (co
 });
 
 test('the promises hold after the log of a primary is corrupted', (context) =>
-  checkUnderFaults(
-    context,
-    async (cluster, recorder) => {
-      recorder.startWorkload(16);
-      recorder.startAdministration();
-      for (let round = 0; round < roundCount; round++) {
-        for (const replicaSet of [pickRandom(shardNames), 'config']) {
-          await recorder.waitUntilSent(pickRandom(['drop', 'moveRange']));
-          await damageDisk(cluster, replicaSet, 'corrupt log');
-          await cluster.waitUntilHealthy();
-        }
+  checkUnderFaults(context, async (cluster, recorder) => {
+    recorder.startWorkload(16);
+    recorder.startAdministration();
+    for (let round = 0; round < roundCount; round++) {
+      for (const replicaSet of [pickRandom(shardNames), 'config']) {
+        await recorder.waitUntilSent(pickRandom(['drop', 'moveRange']));
+        await damageDisk(cluster, replicaSet, 'corrupt log');
+        await cluster.waitUntilHealthy();
       }
-    },
-    // The only intact copy of some recent entries is on the member that is down.
-    { allowsConfigGap: true },
-  ));
+    }
+  }));
 
 test('the promises hold while the disks of a shard are full', { skip: !canMount }, (context) =>
   checkUnderFaults(
@@ -419,6 +415,7 @@ test('the promises hold while shards and members are replaced', (context) =>
       await admin.command({ balancerStart: 1 });
       return (await admin.command({ removeShard: 'shard0' })).state === 'completed';
     });
+    recorder.logs.addStoppedShard('shard0');
     await restartNodes(cluster, await cluster.getMembers('shard0'), () =>
       recorder.writeToEveryShard(),
     );

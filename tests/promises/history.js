@@ -66,7 +66,7 @@ export const residueModulus = 512;
 /**
  * @typedef {object} Operation One statement, with all its attempts.
  * @property {string} action insert, upsert, append, remove, read, lookup, count, drop, duplicate,
- *   index count, ranges, compare, watch, roll forward or administer.
+ *   index count, ranges, compare, watch, archive gap, roll forward or administer.
  * @property {string} command The form in which it was sent.
  * @property {string} collection
  * @property {number} session
@@ -87,6 +87,8 @@ export const residueModulus = 512;
  * @property {boolean} [causal]
  * @property {boolean} [final] Sent after the faults and the workload ended.
  * @property {string} [output] What a failed operator command printed.
+ * @property {boolean} [isTrimmed] When code 286 or a gap in the archive was reported, the log files
+ *   showed that no member of a replica set held those changes.
  * @property {string} [operationTime] Of a write's reply, from formatClusterTime().
  * @property {string} [stream] Names the change stream that a cursor opened or resumed.
  * @property {Change[]} [changes] What that cursor returned.

@@ -21,8 +21,12 @@ export class OperatorCommands {
   /** @type {Archive | undefined} */
   #archive;
 
-  /** @param {string[]} clusterArguments `--directory D` or `--settings FILE`. */
-  constructor(clusterArguments) {
+  /**
+   * @param {string[]} clusterArguments `--directory D` or `--settings FILE`.
+   * @param {import('../harness/log_retention.js').LogRetention} [logs]
+   */
+  constructor(clusterArguments, logs) {
+    this.logs = logs;
     this.clusterArguments = clusterArguments;
   }
 
@@ -41,14 +45,19 @@ export class OperatorCommands {
     });
   }
 
-  /** Starts the archiver, or kills it and starts another. */
-  restartArchiver() {
-    this.#archive ??= new Archive(this.clusterArguments);
-    return this.#archive.restartArchiver();
+  /**
+   * Starts the archiver, or kills it and starts another.
+   * @param {RecordingSession} session Records its gaps.
+   */
+  restartArchiver(session) {
+    this.#archive ??= new Archive(this.clusterArguments, this.logs);
+    return this.#archive.restartArchiver(session);
   }
 
   /** @param {RecordingSession} session */
   async takeBackup(session) {
+    // An archive need not reach back before its first start.
+    await this.#archive?.waitUntilBegun();
     const directory = await mkdtemp(path.join(os.tmpdir(), 'waybill-backup-'));
     const operation = await this.#runCommand(
       session,

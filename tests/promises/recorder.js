@@ -58,9 +58,12 @@ export class Recorder {
    * @param {string} uri Lists every router.
    * @param {string} historyFile
    * @param {string[]} [clusterArguments] Enables backups and `waybill compare-members`.
+   * @param {import('../harness/log_retention.js').LogRetention} [logs] Without it, every code 286
+   *   and every gap in the archive is a violation.
    */
-  constructor(uri, historyFile, clusterArguments) {
-    this.#operatorCommands = clusterArguments && new OperatorCommands(clusterArguments);
+  constructor(uri, historyFile, clusterArguments, logs) {
+    this.#operatorCommands = clusterArguments && new OperatorCommands(clusterArguments, logs);
+    this.logs = logs;
     this.uri = uri;
     // The sessions retry by themselves, so that the history holds every attempt.
     const options = { retryWrites: false, retryReads: false, minHeartbeatFrequencyMS: 100 };
@@ -153,7 +156,7 @@ export class Recorder {
       this.#startLoop(20, (session) => this.#workload.runLargeCollectionOperation(session));
     }
     this.#startLoop(50, (session) => this.#workload.runBulkyOperation(session));
-    for (const consumer of [new StreamConsumer(200), new StreamConsumer(5000)]) {
+    for (const consumer of [200, 5000].map((count) => new StreamConsumer(count, this.logs))) {
       const session = this.#startLoop(10, (session) => consumer.readCursor(session));
       this.#streams.push({ consumer, session });
     }
@@ -175,7 +178,7 @@ export class Recorder {
     }
     const operatorCommands = this.#operatorCommands;
     if (operatorCommands) {
-      this.#startLoop(10_000, () => operatorCommands.restartArchiver());
+      this.#startLoop(10_000, (session) => operatorCommands.restartArchiver(session));
       this.#startLoop(10_000, (session) => operatorCommands.takeBackup(session));
     }
     this.#startLoop(1500, recreateCollection);

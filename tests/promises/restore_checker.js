@@ -125,10 +125,13 @@ function* checkAgainstStreams(streams, { before, collections }) {
  */
 export function* checkPointInTimeRestores(index) {
   const streams = listStreams(index.operations);
+  for (const operation of index.operations.filter(({ action }) => action === 'archive gap')) {
+    if (!operation.isTrimmed) yield { message: 'a member held the skipped changes', operation };
+  }
   for (const operation of index.operations.filter(({ action }) => action === 'roll forward')) {
     const { cut, output = '' } = operation;
     if (!cut) {
-      if (!output.includes('has a gap')) yield { message: `roll-forward: ${output}`, operation };
+      if (!operation.isTrimmed) yield { message: `roll-forward: ${output}`, operation };
       continue;
     }
     for (const violation of [

@@ -1,5 +1,6 @@
 // Reads a change stream of the database, and resumes it through another router again and again.
 import { randomInt } from 'node:crypto';
+import { getCurrentTime, getTokenTime } from '../harness/log_retention.js';
 import { databaseName, formatClusterTime, historyLostCode } from './history.js';
 import { extractVersion } from './session.js';
 
@@ -31,12 +32,16 @@ function extractChange({ operationType, clusterTime, ns, documentKey, ...change 
 }
 
 export class StreamConsumer {
-  /** @type {unknown} */
+  /** @type {any} */
   #resumeToken;
   #streamCount = 0;
 
-  /** @param {number} maxChangeCount Each cursor is closed after a random lower number of changes. */
-  constructor(maxChangeCount) {
+  /**
+   * @param {number} maxChangeCount Each cursor is closed after a random lower number of changes.
+   * @param {import('../harness/log_retention.js').LogRetention} [logs]
+   */
+  constructor(maxChangeCount, logs) {
+    this.logs = logs;
     this.maxChangeCount = maxChangeCount;
   }
 
@@ -57,7 +62,9 @@ export class StreamConsumer {
     /** @type {Change[]} */
     const changes = [];
     const stream = `${session.id}.${this.#streamCount}`;
+    /** @type {import('./session.js').Request} */
     const request = { action: 'watch', command, collection: '', keys: [], stream, changes };
+    const startTime = getCurrentTime();
     const deadline = performance.now() + (this.isOpen ? maxCursorAgeMs : 0);
     const changeCount = randomInt(1, this.maxChangeCount);
     const hasLastEvent = () => lastEvent !== undefined && changes.at(-1)?.event === lastEvent;
@@ -76,6 +83,12 @@ export class StreamConsumer {
             ? hasLastEvent() || changes.length >= changeCount
             : performance.now() > deadline;
         }
+      } catch (error) {
+        if (/** @type {any} */ (error).code === historyLostCode) {
+          const time = this.isOpen ? getTokenTime(this.#resumeToken._data) : startTime;
+          request.isTrimmed = Boolean(this.logs?.listTrimmedSets(time).length);
+        }
+        throw error;
       } finally {
         await cursor.close().catch(() => {});
       }
