@@ -27,11 +27,22 @@ TEST_F(ConfigOutageScenario, ReadsAndWritesContinueAcrossShardFailover) {
 TEST_F(ConfigOutageScenario, Bug14RestartedShardMeetsStaleRouter) {
   ASSERT_TRUE(run_task(move_range(moved_min, "shard2")).is_ok);
   const Operation write = save_event(0, moved_key);
-  for (Process* member : cluster_.get_members("config")) member->kill();
+  // After a power loss the shard needs its list of members, and learns nothing else.
+  const auto is_other_method = [](const Message& message) {
+    return message.method_id != config_methods::list_shards.id;
+  };
+  std::vector<MessageRule*> rules;
+  for (const MessageDirection direction : {MessageDirection::request, MessageDirection::reply}) {
+    rules.push_back(&intercept_messages(
+        {std::nullopt, direction, "config", "shard0", is_other_method}, MessageAction::drop));
+  }
   for (Process* member : cluster_.get_members("shard0")) {
     member->lose_power();
     member->start();
   }
+  wait_for_primary("shard0");
+  for (Process* member : cluster_.get_members("config")) member->kill();
+  for (MessageRule* rule : rules) rule->release();
   const auto& replies =
       intercept_replies(shard_methods::get_documents.id, MessageAction::observe, "shard0");
   const auto read = start_task(read_key(connect_client(1), moved_key));
