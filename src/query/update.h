@@ -28,6 +28,8 @@ struct UpdateApplication {
   // Output: the ascending offsets, in the old document, of the subdocuments and arrays that an
   // operator such as $set assigned as a whole.
   std::vector<std::size_t> assigned_offsets;
+  // Output: likewise, of the arrays that $push or a `$[]` path rewrote.
+  std::vector<std::size_t> rewritten_offsets;
 };
 
 struct UpdateProgram;

@@ -202,14 +202,17 @@ class UpdateExecutor {
     return &storage;
   }
 
+  std::size_t get_offset(ValueView value) const {
+    return static_cast<std::size_t>(value.payload().data() - input_.document.bytes().data());
+  }
+
   Status write_leaf(const UpdateNode& leaf, ValueView current, bool is_element) {
     if (leaf.kind == UpdateKind::unset || leaf.kind == UpdateKind::rename_source) {
       if (is_element) output_.append_null(leaf.name);
       return {};
     }
     if (current.is_container() && assigns_whole_value(leaf.kind)) {
-      input_.assigned_offsets->push_back(
-          static_cast<std::size_t>(current.payload().data() - input_.document.bytes().data()));
+      input_.assigned_offsets->push_back(get_offset(current));
     }
     if (leaf.kind != UpdateKind::rename_target) {
       return apply_operator(leaf, leaf.name, current, input_, output_);
@@ -226,6 +229,10 @@ class UpdateExecutor {
                         document::max_document_bytes);
     }
     RETURN_IF_ERROR(charge_visit(node));
+    if (current.is_array() &&
+        (node.kind == UpdateKind::push || node.kind == UpdateKind::elements)) {
+      input_.rewritten_offsets->push_back(get_offset(current));
+    }
     if (node.is_leaf()) return write_leaf(node, current, is_element);
     if (node.kind == UpdateKind::elements && !current.is_array()) {
       return make_error(ErrorCode::bad_value,

@@ -81,8 +81,9 @@ struct UpdateInput {
   std::optional<std::uint32_t> matched_index;
   std::int64_t now_ms = 0;
   std::uint64_t timestamp = 0;
-  // Receives UpdateApplication::assigned_offsets, in any order.
+  // These receive the offsets of an UpdateApplication, in any order.
   std::vector<std::size_t>* assigned_offsets = nullptr;
+  std::vector<std::size_t>* rewritten_offsets = nullptr;
 };
 
 // Returns input.document with the operators of `root` applied.

@@ -25,6 +25,7 @@ struct DocumentChange {
   bool is_recently_written = false;
   // See query::UpdateApplication.
   std::span<const std::size_t> assigned_offsets;
+  std::span<const std::size_t> rewritten_offsets;
 };
 
 // The defaults are those of a client's write.

@@ -31,7 +31,8 @@ struct PreparedWrite {
             effect.new_document,
             effect.is_replacement,
             input.change.is_recently_written,
-            effect.application.assigned_offsets};
+            effect.application.assigned_offsets,
+            effect.application.rewritten_offsets};
   }
 
   CompiledStatement::Effect effect;

@@ -44,6 +44,8 @@ PatchLayout::PatchLayout(std::string_view successor, CommonSpans spans)
   const auto saves_nothing = [](const CommonSpan& span) { return span.size <= instruction_bytes; };
   copies_.erase(std::ranges::remove_if(copies_, saves_nothing).begin(), copies_.end());
   std::ranges::sort(copies_, {}, &CommonSpan::successor_offset);
+  for (const CommonSpan& copy : copies_)
+    saved_bytes_.push_back(saved_bytes_.back() + copy.size - instruction_bytes);
 }
 
 std::size_t PatchLayout::get_patch_size() const {
@@ -52,15 +54,16 @@ std::size_t PatchLayout::get_patch_size() const {
 
 std::size_t PatchLayout::find_literal(std::string_view part) const {
   const std::size_t successor_offset = part.data() - successor_.data();
-  std::size_t patch_offset = checksum_bytes + instruction_bytes + successor_offset;
-  for (const CommonSpan& copy : copies_) {
-    if (copy.successor_offset >= successor_offset + part.size()) break;
+  const std::size_t copy_count = std::ranges::lower_bound(copies_, successor_offset + part.size(),
+                                                          {}, &CommonSpan::successor_offset) -
+                                 copies_.begin();
+  if (copy_count > 0) {
+    const CommonSpan& copy = copies_[copy_count - 1];
     CHECK(copy.successor_offset + copy.size <= successor_offset,
           "{} bytes at offset={} overlap a copy of {} bytes at offset={}", part.size(),
           successor_offset, copy.size, copy.successor_offset);
-    patch_offset -= copy.size - instruction_bytes;
   }
-  return patch_offset;
+  return checksum_bytes + instruction_bytes + successor_offset - saved_bytes_[copy_count];
 }
 
 std::string PatchLayout::encode_patch(std::string_view predecessor) const {

@@ -40,6 +40,8 @@ class PatchLayout {
   std::string_view successor_;
   // In the successor's order.
   CommonSpans copies_;
+  // Element i is the number of bytes that the first i copies save.
+  absl::InlinedVector<std::size_t, 5> saved_bytes_{0};
 };
 
 // Fails with corruption if `patch` is malformed or names another predecessor.

@@ -13,8 +13,8 @@ using document::ValueView;
 // These bound the time of a comparison and the size of a change record.
 constexpr std::size_t max_change_count = 256;
 constexpr std::size_t max_path_bytes = 1024;
-// Appended elements are not counted while their paths take a small part of the array's size. The
-// log would otherwise hold all of a large array for each long $push.
+// Changed and appended elements are not counted while their paths take a small part of the array's
+// size. The log and the event would otherwise hold all of a large array for each long $push.
 constexpr std::size_t array_bytes_per_path_byte = 16;
 // An element's index and its location in the change record.
 constexpr std::size_t element_record_bytes = 16;
@@ -23,10 +23,12 @@ constexpr std::size_t element_record_bytes = 16;
 class Comparison {
  public:
   Comparison(DocumentView old_document, DocumentView new_document,
-             std::span<const std::size_t> assigned_offsets)
+             std::span<const std::size_t> assigned_offsets,
+             std::span<const std::size_t> rewritten_offsets)
       : old_begin_(old_document.bytes().data()),
         new_begin_(new_document.bytes().data()),
-        assigned_offsets_(assigned_offsets) {}
+        assigned_offsets_(assigned_offsets),
+        rewritten_offsets_(rewritten_offsets) {}
 
   bool compare_documents(DocumentView old_document, DocumentView new_document) {
     auto new_field = new_document.begin();
@@ -55,28 +57,35 @@ class Comparison {
   UpdateDescription take_description() { return {std::move(changes_), std::move(spans_)}; }
 
  private:
-  // Describes appended elements and a change of one element. Any other change shifts elements.
+  // Describes changed and appended elements by index.
   bool compare_arrays(DocumentView old_array, DocumentView new_array) {
-    std::optional<std::pair<ValueView, Field>> changed;
+    const bool is_rewritten = is_listed(rewritten_offsets_, old_array.as_array_value());
+    const std::size_t max_uncounted_count = old_array.bytes().size() / array_bytes_per_path_byte /
+                                            (path_.size() + element_record_bytes);
+    std::size_t changed_count = 0;
+    std::size_t replaced_bytes = 0;
+    const auto add_element = [&](ValueView old_value, const Field& new_element) {
+      // If most of the array has changed, the paths would only make its event larger.
+      replaced_bytes += old_value.payload().size();
+      if (changed_count++ < max_uncounted_count &&
+          (old_value.is_missing() || replaced_bytes <= old_array.bytes().size() / 2)) {
+        ++uncounted_change_count_;
+      }
+      return add_change(new_element.name, old_value, new_element.value);
+    };
     auto new_element = new_array.begin();
     for (const Field& old_element : old_array) {
       if (new_element == new_array.end()) return false;
       if (!old_element.value.is_identical(new_element->value)) {
-        if (changed) return false;
-        changed.emplace(old_element.value, *new_element);
+        if (is_rewritten && changed_count > 0) return false;
+        if (!add_element(old_element.value, *new_element)) return false;
       } else if (old_element.name == new_element->name) {
         add_common_span(old_element, *new_element);
       }
       ++new_element;
     }
-    if (changed && !add_change(changed->second.name, changed->first, changed->second.value)) {
-      return false;
-    }
-    const std::size_t max_uncounted_count = old_array.bytes().size() / array_bytes_per_path_byte /
-                                            (path_.size() + element_record_bytes);
-    for (std::size_t count = 0; new_element != new_array.end(); ++new_element, ++count) {
-      if (count < max_uncounted_count) ++uncounted_change_count_;
-      if (!add_change(new_element->name, {}, new_element->value)) return false;
+    for (; new_element != new_array.end(); ++new_element) {
+      if (!add_element({}, *new_element)) return false;
     }
     return true;
   }
@@ -95,9 +104,9 @@ class Comparison {
     }
   }
 
-  bool is_assigned(ValueView old_value) const {
+  bool is_listed(std::span<const std::size_t> offsets, ValueView old_value) const {
     const auto offset = static_cast<std::size_t>(old_value.payload().data() - old_begin_);
-    return std::ranges::binary_search(assigned_offsets_, offset);
+    return std::ranges::binary_search(offsets, offset);
   }
 
   // Requires values that are not identical.
@@ -110,7 +119,7 @@ class Comparison {
     const std::size_t span_count = spans_.size();
     path_.append(name).push_back('.');
     const bool is_described =
-        old_value.type() == new_value.type() && !is_assigned(old_value) &&
+        old_value.type() == new_value.type() && !is_listed(assigned_offsets_, old_value) &&
         (old_value.is_document()
              ? compare_documents(old_value.as_document(), new_value.as_document())
              : old_value.is_array() &&
@@ -128,6 +137,7 @@ class Comparison {
   const char* old_begin_;
   const char* new_begin_;
   std::span<const std::size_t> assigned_offsets_;
+  std::span<const std::size_t> rewritten_offsets_;
   // Of the container that is being compared, with a trailing dot.
   std::string path_;
   FieldChanges changes_;
@@ -139,8 +149,9 @@ class Comparison {
 
 std::optional<UpdateDescription> describe_update(DocumentView old_document,
                                                  DocumentView new_document,
-                                                 std::span<const std::size_t> assigned_offsets) {
-  Comparison comparison(old_document, new_document, assigned_offsets);
+                                                 std::span<const std::size_t> assigned_offsets,
+                                                 std::span<const std::size_t> rewritten_offsets) {
+  Comparison comparison(old_document, new_document, assigned_offsets, rewritten_offsets);
   if (!comparison.compare_documents(old_document, new_document)) return std::nullopt;
   return comparison.take_description();
 }

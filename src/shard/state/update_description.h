@@ -28,9 +28,11 @@ struct UpdateDescription {
 
 // Returns nullopt if top-level fields were reordered or cannot be named by a path, or if the
 // changes are too many to be a summary. The containers at the ascending `assigned_offsets` of
-// `old_document` are reported whole.
+// `old_document` are reported whole. So are the arrays at `rewritten_offsets`, if more than one of
+// their elements changed.
 std::optional<UpdateDescription> describe_update(
     document::DocumentView old_document, document::DocumentView new_document,
-    std::span<const std::size_t> assigned_offsets = {});
+    std::span<const std::size_t> assigned_offsets = {},
+    std::span<const std::size_t> rewritten_offsets = {});
 
 }  // namespace waybill::shard

@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include <array>
+
 #include "document/builder.h"
 #include "document/json.h"
 
@@ -28,11 +30,26 @@ TEST(UpdateDescriptionTest, NamesChangedRemovedAndAddedFields) {
   EXPECT_EQ(describe("{'a': 1}", "{'a': 1.0}"), "+a");
 }
 
-TEST(UpdateDescriptionTest, NamesArrayElementsUnlessTheyShift) {
+TEST(UpdateDescriptionTest, NamesArrayElementsUnlessTheArrayShrinks) {
   EXPECT_EQ(describe("{'a': [1]}", "{'a': [1, 2, 3]}"), "+a.1+a.2");
   EXPECT_EQ(describe("{'a': [1, {'b': 1}]}", "{'a': [1, {'b': 2}]}"), "+a.1.b");
-  EXPECT_EQ(describe("{'a': [1, 2]}", "{'a': [2, 3]}"), "+a");
+  EXPECT_EQ(describe("{'a': [1, 2]}", "{'a': [2, 3]}"), "+a.0+a.1");
   EXPECT_EQ(describe("{'a': [1, 2]}", "{'a': [1]}"), "+a");
+}
+
+TEST(UpdateDescriptionTest, NamesAtMostOneChangedElementOfARewrittenArray) {
+  const std::string old_document = document::make_document("{'a': [1, 2]}");
+  const document::DocumentView old_view(old_document);
+  const std::array offsets{
+      static_cast<std::size_t>(old_view.get("a").payload().data() - old_document.data())};
+  const auto get_first_path = [&](const char* new_json) {
+    const std::string new_document = document::make_document(new_json);
+    return describe_update(old_view, document::DocumentView(new_document), {}, offsets)
+        ->fields.front()
+        .path;
+  };
+  EXPECT_EQ(get_first_path("{'a': [1, 3]}"), "a.1");
+  EXPECT_EQ(get_first_path("{'a': [2, 3]}"), "a");
 }
 
 TEST(UpdateDescriptionTest, NamesManyAppendedElementsOnlyOfALargeArray) {
@@ -51,6 +68,25 @@ TEST(UpdateDescriptionTest, NamesManyAppendedElementsOnlyOfALargeArray) {
   };
   EXPECT_EQ(count_changes(1000, 2000), 1);
   EXPECT_EQ(count_changes(30'000, 31'000), 1000);
+}
+
+TEST(UpdateDescriptionTest, NamesManyChangedElementsUnlessTheyAreMostOfTheArray) {
+  const auto make_version = [](int changed_count) {
+    document::Builder builder;
+    builder.begin_array("a");
+    for (int index = 0; index < 1000; ++index)
+      builder.append_string("", std::string(500, index < changed_count ? 'y' : 'x'));
+    return builder.end_nested().finish();
+  };
+  const std::string old_document = make_version(0);
+  const auto count_changes = [&](int changed_count) {
+    const std::string new_document = make_version(changed_count);
+    return describe_update(document::DocumentView(old_document),
+                           document::DocumentView(new_document))
+        ->fields.size();
+  };
+  EXPECT_EQ(count_changes(400), 400);
+  EXPECT_EQ(count_changes(1000), 1);
 }
 
 TEST(UpdateDescriptionTest, ReportsAContainerWholeIfPathsCannotDescribeIt) {
