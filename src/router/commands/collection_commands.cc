@@ -78,7 +78,12 @@ Task<Status> run_create(Context& context) {
   // There is no validator, and MongoDB ignores `flags` too.
   arguments.ignore_fields({"validationLevel", "validationAction", "flags"});
   const DocumentView id_index = arguments.get_document("idIndex");
+  const bool has_id_index = arguments.get_boolean("autoIndexId", true);
   CO_RETURN_IF_ERROR(arguments.finish());
+  if (!has_id_index) {
+    co_return make_error(ErrorCode{50001}, "autoIndexId:false is not allowed: {} is replicated",
+                         context.request.collection_name);
+  }
   if (!id_index.empty()) {
     auto parse = [bytes = std::string(id_index.bytes())] {
       return query::IndexSpecification::parse(DocumentView(bytes));

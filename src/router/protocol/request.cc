@@ -124,10 +124,12 @@ Status parse_write_concern(const document::Field& field, Request& request) {
       members.is_missing() || (members.is_string() && members.as_string() == "majority") ||
       (members.is_number() && members.to_int64() <= max_satisfiable_member_count);
   if (!is_satisfiable) request.unsatisfiable_write_concern = members;
-  if (const std::int64_t timeout_ms = arguments.get_count("wtimeout").value_or(0); timeout_ms > 0) {
-    request.write_timeout = std::min(timeout_ms, max_time_limit_ms) * 1ms;
+  // As in MongoDB, any other wtimeout than a positive number is accepted.
+  if (const ValueView timeout_ms = arguments.get_value("wtimeout");
+      timeout_ms.is_number() && timeout_ms.to_int64() > 0) {
+    request.write_timeout = std::min(timeout_ms.to_int64(), max_time_limit_ms) * 1ms;
   }
-  arguments.ignore_fields({"j", "fsync", "provenance"});
+  arguments.ignore_fields({"j", "fsync", "provenance", "getLastError", "wOpTime", "wElectionId"});
   return arguments.finish();
 }
 
