@@ -164,7 +164,8 @@ class DeferredWrite final : public WriteBatch::Preparation {
     if (!attempt_) return false;
     const WriteInput& prepared = attempt_->input;
     return prepared.schema == input.schema && prepared.statement == input.statement &&
-           attempt_->shard_version == collection.record.shard_version() &&
+           (!attempt_->has_used_ownership ||
+            attempt_->shard_version == collection.record.shard_version()) &&
            have_same_bytes(prepared.change.old_document, input.change.old_document) &&
            have_same_bytes(prepared.change.new_document, input.change.new_document);
   }
@@ -230,6 +231,8 @@ class DeferredWrite final : public WriteBatch::Preparation {
     WriteInput input;
     std::uint64_t shard_version;
     IntervalSet owned;
+    // The result depends on `owned`, so any move invalidates it.
+    bool has_used_ownership = false;
     // The write's own error, which is its outcome.
     Status status;
     PreparedWrite write;
@@ -242,6 +245,7 @@ class DeferredWrite final : public WriteBatch::Preparation {
     std::size_t unique_key_count = 0;
     for (const auto& unique : write.plan.unique_keys) unique_key_count += unique.keys.size();
     if (unique_key_count > context_.options.slice_documents) {
+      attempt.has_used_ownership = true;
       CO_RETURN_IF_ERROR(co_await attempt.unique_check.search_snapshot(
           context_, attempt.input.schema, std::move(attempt.owned), write.get_change(attempt.input),
           std::exchange(write.plan.unique_keys, {})));

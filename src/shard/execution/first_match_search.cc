@@ -20,6 +20,7 @@ constexpr std::size_t max_retained_match_count = 1024;
 Status FirstMatchSearch::restart_search(const Collection& collection, const KeyAccess& access) {
   ranking_ = earlier_ranking_ = {};
   has_batch_ = false;
+  shard_version_ = collection.record.shard_version();
   ASSIGN_OR_RETURN(sort_, query::Sort::compile(statement_->make_plan_request().sort));
   return cursor_.open(collection, get_covered_intervals(collection, access),
                       StatementCursor::Order::planned);
@@ -95,9 +96,11 @@ Status FirstMatchSearch::merge_matches() {
 }
 
 Result<bool> FirstMatchSearch::reload_match(WriteBatch& write_batch, Match& match) {
+  const storage::Value scanned = match.document;
   ASSIGN_OR_RETURN(match.document,
                    write_batch.read(cursor_->get_schema()->make_document_key(match.key)));
   if (!match.document) return false;
+  if (scanned && *scanned == *match.document) return true;
   const DocumentView document(*match.document);
   ASSIGN_OR_RETURN(const std::string sort_key, sort_.get_sort_key(document));
   if (sort_key != match.sort_key) return false;
@@ -120,7 +123,8 @@ Result<std::optional<FirstMatchSearch::Match>> FirstMatchSearch::evaluate(
   if (!cursor_->is_complete() && !(is_found && cursor_->get_plan().is_sorted)) return std::nullopt;
   Match best = is_found ? ranking_.matches.front() : Match();
   bool is_best = is_found || !ranking_.discarded_sort_key;
-  if (is_found && !best.document) {
+  // The batch does not observe the removal of a range, which may have moved away and back.
+  if (is_found && (!best.document || collection.record.shard_version() != shard_version_)) {
     ASSIGN_OR_RETURN(is_best, reload_match(write_batch, best));
     if (!undecided_.empty()) return std::nullopt;
   }

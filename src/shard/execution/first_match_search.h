@@ -79,6 +79,8 @@ class FirstMatchSearch {
   std::shared_ptr<const CompiledStatement> statement_;
   query::Sort sort_;
   StatementCursor cursor_;
+  // When the cursor was opened.
+  std::uint64_t shard_version_ = 0;
   // Of a deferred plan, for the next step to report.
   Status planning_status_;
   // The changed documents on which the last step did not evaluate the filter, and the results of
