@@ -55,9 +55,11 @@ class KeylessAttempt {
 
  private:
   messages::LocateRequest make_locate_request(const IntervalSet& intervals) const;
-  // Returns true if every shard answered under the current table, and none knows an outcome or a
-  // higher attempt. An answer may be statement_error_.
-  Task<bool> locate_candidate(const IntervalSet& intervals);
+  // Returns the shards that can have a record of the statement, or run another attempt's write.
+  std::vector<ShardId> select_owners(const IntervalSet& intervals) const;
+  // Searches `intervals`. Returns true if all `owners` answered under the current table, and none
+  // knows an outcome or a higher attempt. An answer may be statement_error_.
+  Task<bool> locate_candidate(const std::vector<ShardId>& owners, const IntervalSet& intervals);
   bool accept_location(const Result<messages::LocateReply>& reply);
   // Adds a shard's search of `part` to state_.search. Returns false if that adds no keys.
   bool retain_search(const ShardPart& part, const messages::LocateReply& reply);
@@ -112,7 +114,8 @@ Task<Status> KeylessAttempt::run_attempt() {
         document::subtract_interval_sets(intervals, state_.search->searched_intervals);
   }
   const IntervalSet& pending_intervals = state_.search ? unsearched_intervals : intervals;
-  const bool can_write = co_await locate_candidate(pending_intervals);
+  const std::vector<ShardId> owners = select_owners(intervals);
+  const bool can_write = co_await locate_candidate(owners, pending_intervals);
   if (!can_write) co_return {};
   dispatcher_.exclude_attempt_time();
   if (statement_.is_upsert && !statement_error_) {
@@ -170,12 +173,24 @@ messages::LocateRequest KeylessAttempt::make_locate_request(const IntervalSet& i
   return request;
 }
 
-Task<bool> KeylessAttempt::locate_candidate(const IntervalSet& intervals) {
+// Every attempt writes and records under a key of `intervals`, and a record moves with its key. One
+// that predates the shard key moves with every range.
+std::vector<ShardId> KeylessAttempt::select_owners(const IntervalSet& intervals) const {
+  if (statement_.is_upsert) return view_.table->get_owners();
+  std::vector<ShardId> owners;
+  for (const ShardPart& part :
+       context_.services.partitioner.partition_intervals(*view_.table, intervals)) {
+    owners.push_back(part.shard);
+  }
+  return owners;
+}
+
+Task<bool> KeylessAttempt::locate_candidate(const std::vector<ShardId>& owners,
+                                            const IntervalSet& intervals) {
   Runtime& runtime = context_.services.runtime;
   const MonotonicTime start_time = runtime.get_monotonic_time();
   const std::vector<ShardPart> parts =
       context_.services.partitioner.partition_intervals(*view_.table, intervals);
-  const std::vector<ShardId> owners = view_.table->get_owners();
   std::vector<messages::LocateRequest> requests(owners.size(), make_locate_request(intervals));
   std::vector<Task<Result<messages::LocateReply>>> calls;
   for (std::size_t position = 0; position < owners.size(); ++position) {

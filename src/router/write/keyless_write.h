@@ -30,9 +30,9 @@ struct KeylessState {
 };
 
 // Makes one attempt at the single-document statement `index`, whose candidates span shards: looks
-// the document up on every shard, then writes it by key (see LocateRequest in shard.proto). Sets
-// the statement's result, or else leaves it to another attempt and records any failure in
-// `dispatcher`.
+// the document up on the owners of its keys, then writes it by key (see LocateRequest in
+// shard.proto). Sets the statement's result, or else leaves it to another attempt and records any
+// failure in `dispatcher`.
 Task<Status> attempt_keyless_write(Context& context, Dispatcher& dispatcher,
                                    const CollectionView& view, WriteCommand& command,
                                    std::size_t index, KeylessState& state);
