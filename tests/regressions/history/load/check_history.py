@@ -80,7 +80,6 @@ class Checker:
         self.versions_by_write, self.collection_events = collections.defaultdict(list), []
         self.streams = {record["name"]: record for record in self.records["stream"]}
         self.has_stream = self.streams["cluster"]["is_complete"]
-        self.rename_times = {}
         self.observations, self.indexes, self.deletes = [], {}, collections.defaultdict(list)
 
     def report(self, rule, message):
@@ -131,7 +130,7 @@ class Checker:
                 if kind == "rename":
                     target = event["to"]["coll"]
                     versions += [
-                        self.append_version(target, key, None, event_time, kind)
+                        self.append_version(target, key, None, event_time, "drop_target")
                         for key in state[target]
                     ]
                     versions += [
@@ -426,20 +425,9 @@ class Checker:
                 if record["name"] == "dropDatabase"
                 else record["command"][record["name"]].rpartition(".")[2]
             )
-            allowed = (
-                [[], [("drop", name)]]
-                if is_drop
-                else [
-                    [("rename", name)],
-                    [("drop", record["command"]["to"].partition(".")[2]), ("rename", name)],
-                ]
-            )
+            allowed = [[], [("drop", name)]] if is_drop else [[("rename", name)]]
             if is_certain and kinds not in allowed:
                 self.report("S2 events of a drop or rename", f"{kinds}: {describe(record)}")
-            if not is_drop and kinds == allowed[1]:
-                for version in own[0][1]:
-                    version.kind = "drop_target"
-                    self.rename_times[version.time] = own[1][0]["time"]
             for _, versions in own:
                 for version in versions:
                     version.bound(
@@ -546,7 +534,7 @@ class Checker:
             elif all(
                 chain[p].kind == "drop_target"
                 and p + 1 < len(chain)
-                and chain[p + 1].time == self.rename_times[chain[p].time]
+                and chain[p + 1].time == chain[p].time
                 for p in possible
             ):
                 self.report(
