@@ -38,6 +38,8 @@ class AgreedClock {
   // Takes one round of readings, at most one per host. `hybrid_offset` is
   // that of this node's hybrid clock.
   void record_round(std::vector<Offset> offsets, Offset hybrid_offset = {});
+  // Ends is_pending, also for a round of one reading.
+  void record_peer_reading() { has_peer_reading_ = true; }
 
   // `listener` is called by request_round.
   void set_request_listener(std::function<void()> listener) { listener_ = std::move(listener); }

@@ -59,7 +59,8 @@ Task<std::string> run_round(Runtime& runtime, rpc::Client& client,
   co_await readings.wait_until_empty();
   // A router may share its host with a config member, whose clock would then count twice.
   const bool is_router = client.get_identity().set_name.empty();
-  if (!is_router || offsets.size() < 2) offsets.push_back(read_host_offset(runtime));
+  if (!offsets.empty()) runtime.get_agreed_clock().record_peer_reading();
+  if (!is_router || peers.members_size() < 2) offsets.push_back(read_host_offset(runtime));
   runtime.get_agreed_clock().record_round(
       std::move(offsets),
       AgreedClock::get_offset(runtime.get_hybrid_clock().get_time(), runtime.get_monotonic_time()));

@@ -88,10 +88,13 @@ Task<Status> confirm_time(Runtime& runtime, const RequestHeader& header, TimeUse
                                      : arrival_time + header.timeout_ms() * 1ms;
   const bool is_verified = co_await verify_agreed_clock(runtime, deadline);
   const Duration age = runtime.get_monotonic_time() - arrival_time;
+  // Without a verification, two times that agree may be those of one host that was paused.
+  const bool has_verified_time = is_verified || is_router_verified || !has_router_time;
   // Two verified times that differ leave open which one is right.
-  const bool allows_now = is_now_confirmed(age) || (is_router_verified && !is_verified);
-  const bool allows_current_date =
-      !uses.has_current_date || is_verified || agrees_with_router(runtime, header, age);
+  const bool allows_now = !uses.has_now || (has_verified_time && is_now_confirmed(age)) ||
+                          (is_router_verified && !is_verified);
+  const bool allows_current_date = !uses.has_current_date || is_verified ||
+                                   (has_verified_time && agrees_with_router(runtime, header, age));
   if (allows_now && allows_current_date) co_return Status();
   co_return make_error(has_router_time ? ErrorCode::clock_unconfirmed : ErrorCode::unavailable,
                        "no second clock confirms the time of {}: the router has {} ms and the "
