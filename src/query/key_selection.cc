@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "document/compare.h"
 #include "document/path.h"
 #include "query/value_bounds.h"
 
@@ -22,15 +23,24 @@ ValueView get_equality_operand(ValueView condition) {
   return operand.is_array() || operand.type() == BsonType::undefined ? ValueView() : operand;
 }
 
+// Returns the value that all elements of the operand of $in or $all equal, or a missing value.
+ValueView get_sole_element(ValueView list) {
+  if (!list.is_array()) return {};
+  const ValueView first = list.as_document().get_first_field().value;
+  if (first.type() == BsonType::regex || is_operator_document(first)) return {};
+  for (const auto& [index, element] : list.as_document()) {
+    if (document::compare_values(element, first) != 0) return {};
+  }
+  return first;
+}
+
 // Returns the value that a condition on `name` implies for `path`, or a missing value.
 ValueView get_implied_operand(std::string_view name, ValueView condition, std::string_view path) {
   if (!document::has_path_prefix(path, name)) return {};
   ValueView operand = get_equality_operand(condition);
   if (operand.is_missing() && is_operator_document(condition)) {
-    const ValueView list = condition.as_document().get("$in");
-    if (!list.is_array() || list.as_document().count_fields() != 1) return {};
-    operand = list.as_document().get_first_field().value;
-    if (operand.type() == BsonType::regex) return {};
+    operand = get_sole_element(condition.as_document().get("$in"));
+    if (operand.is_missing()) operand = get_sole_element(condition.as_document().get("$all"));
   }
   for (std::string_view tail = path.substr(name.size()); !tail.empty();) {
     if (!operand.is_document()) return {};
@@ -41,7 +51,7 @@ ValueView get_implied_operand(std::string_view name, ValueView condition, std::s
   return operand.is_array() || operand.type() == BsonType::undefined ? ValueView() : operand;
 }
 
-// Sets `is_implied` if the value comes from $in or from an equality on a parent of `path`.
+// Sets `is_implied` if the value comes from $in, $all or an equality on a parent of `path`.
 ValueView find_equality(DocumentView filter, std::string_view path, bool& is_implied) {
   for (const auto& [name, value] : filter) {
     if (name == path && !get_equality_operand(value).is_missing())
@@ -50,7 +60,8 @@ ValueView find_equality(DocumentView filter, std::string_view path, bool& is_imp
       is_implied = true;
       return operand;
     }
-    if (name != "$and" || !value.is_array()) continue;
+    if ((name != "$and" && name != "$or") || !value.is_array()) continue;
+    if (name == "$or" && value.as_document().count_fields() != 1) continue;
     for (const auto& [index, clause] : value.as_document()) {
       if (!clause.is_document()) continue;
       const ValueView operand = find_equality(clause.as_document(), path, is_implied);

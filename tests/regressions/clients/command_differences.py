@@ -8,6 +8,7 @@ to check the recorded answers.
 """
 
 import sys
+from functools import partial
 
 from bson import DBRef
 from harness import IS_CONTROL, Cluster, run_case
@@ -110,6 +111,19 @@ def upsert_by_in_of_one_value(collection):
             {"tenant": 1 if IS_CONTROL else {"$in": [1]}}, {"$set": {"b": 1}}, upsert=True
         )
     ), None
+
+
+def upsert_by_implied_equality(collection):
+    """MongoDB reduces each of these filters to an equality on the shard key. Got: code 61."""
+    collection.database.client.admin.command(
+        "shardCollection", collection.full_name, key={"tenant": 1}
+    )
+    filters = [{"tenant": {"$in": [1, 1.0]}}, {"tenant": {"$all": [2]}}, {"$or": [{"tenant": 3}]}]
+    for tenant, query in enumerate(filters * 2):
+        selected = {"tenant": tenant % 3 + 1} if IS_CONTROL else query
+        get_error_code(partial(collection.update_one, selected, {"$inc": {"b": 1}}, upsert=True))
+    documents = collection.find({}, {"_id": 0}, sort=[("tenant", 1)])
+    return list(documents), [{"tenant": tenant, "b": 2} for tenant in (1, 2, 3)]
 
 
 def index_on_reference_field(collection):
@@ -220,6 +234,7 @@ CASES = [
     update_by_key_with_unknown_hint,
     upsert_by_parent_of_shard_key,
     upsert_by_in_of_one_value,
+    upsert_by_implied_equality,
     index_on_reference_field,
     project_outside_limit,
     order_zero_padded_fields,
