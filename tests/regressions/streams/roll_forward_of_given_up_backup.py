@@ -7,11 +7,17 @@ Got: it exits with 0, and holds the given-up document beside the later ones.
 --control stops no member early, so that nothing is given up and both roll-forwards must succeed.
 """
 
-import time
-
 from archive_support import Archiver, read_backup_documents, roll_forward, take_backup
 from deployment import Deployment
-from harness import BASE_PORT, IS_CONTROL, run_case
+from harness import BASE_PORT, IS_CONTROL, run_case, wait_until
+
+
+def wait_for_replication(deployment):
+    def has_converged():
+        status = deployment.get_status()
+        return len({status[member.name]["applied_index"] for member in deployment.sets["shard0"]}) == 1
+
+    wait_until(has_converged, "equal applied indexes in shard0")
 
 
 def check_roll_forward():
@@ -22,13 +28,14 @@ def check_roll_forward():
         earlier_backup = take_backup(deployment, "earlier")
         archiver.stop()
         parcels.insert_one({"_id": "survives"})
-        time.sleep(0.5)
+        wait_for_replication(deployment)
         primary, follower, survivor = deployment.wait_for_members("shard0")
         if not IS_CONTROL:
             survivor.stop()
         parcels.insert_one({"_id": "given up"})
         later_backup = take_backup(deployment, "later")
-        time.sleep(0.5)
+        if IS_CONTROL:
+            wait_for_replication(deployment)
         for member in primary, follower, survivor:
             member.stop()
         for member in primary, follower:

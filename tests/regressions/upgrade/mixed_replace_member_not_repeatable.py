@@ -5,7 +5,7 @@ completed fails when it is repeated. --control runs this release on every member
 import os
 
 from deployment import Deployment
-from harness import IS_CONTROL, WAYBILL, run_case
+from harness import IS_CONTROL, WAYBILL, run_case, wait_until
 
 
 def check_repetition():
@@ -16,7 +16,10 @@ def check_repetition():
         first.stop()
         second.stop()
         deployment.run("step-down", "shard0")
-        assert deployment.get_status()[successor.name]["state"] == "primary"
+        wait_until(
+            lambda: deployment.get_status()[successor.name]["state"] == "primary",
+            f"{successor.name} to serve as primary",
+        )
         last = deployment.replace_member(second, "shard0-4")
         result = deployment.run(
             "replace-member", second.name, "--with", f"{last.name}={last.address}", check=False
