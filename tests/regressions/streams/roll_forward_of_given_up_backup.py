@@ -15,7 +15,9 @@ from harness import BASE_PORT, IS_CONTROL, run_case, wait_until
 def wait_for_replication(deployment):
     def has_converged():
         status = deployment.get_status()
-        return len({status[member.name]["applied_index"] for member in deployment.sets["shard0"]}) == 1
+        return (
+            len({status[member.name]["applied_index"] for member in deployment.sets["shard0"]}) == 1
+        )
 
     wait_until(has_converged, "equal applied indexes in shard0")
 
