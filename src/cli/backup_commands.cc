@@ -148,10 +148,17 @@ Status run_restore(const Arguments& arguments) {
     return load_backup(administrator, arguments, manifest);
   };
   cluster::StartOptions start = arguments.start;
+  const bool has_start_options =
+      start.shard_count || start.router_count || start.base_port || !start.assignments.empty();
   if (!arguments.target.directory.empty() && arguments.shard_name.empty()) {
     const auto layout = cluster::load_layout(runtime.get_file_system(), arguments.target.directory);
-    if (!layout.ok() && layout.error().code == ErrorCode::not_found) {
+    const bool is_new = !layout.ok() && layout.error().code == ErrorCode::not_found;
+    if (is_new)
       start.shard_count = start.shard_count.value_or(std::max(manifest.shard_count(), 1U));
+    // The same command may have created the cluster, and been interrupted at any later step.
+    if (layout.ok() && has_start_options)
+      RETURN_IF_ERROR(cluster::check_start_options(*layout, start));
+    if (is_new || has_start_options) {
       ASSIGN_OR_RETURN(LocalCluster cluster,
                        LocalCluster::start(arguments.target.directory, start));
       RETURN_IF_ERROR(restore(cluster.get_administrator()));
@@ -159,10 +166,10 @@ Status run_restore(const Arguments& arguments) {
       return {};
     }
   }
-  if (start.shard_count || start.router_count || start.base_port || !start.assignments.empty()) {
+  if (has_start_options) {
     return make_error(
         ErrorCode::invalid_options,
-        "--shards, --routers, --base-port and --set need a --directory without a cluster");
+        "--shards, --routers, --base-port and --set need a --directory, and no --shard");
   }
   return run_on_cluster(arguments.target, restore);
 }

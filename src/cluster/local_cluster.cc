@@ -58,16 +58,18 @@ Result<Layout> create_layout(FileSystem& file_system, const std::string& directo
   return layout;
 }
 
-void warn_about_ignored_options(const Layout& layout, const StartOptions& options) {
+// Returns the options that give the cluster's shape, unless `options` agree with it.
+std::optional<std::string> find_shape_conflict(const Layout& layout, const StartOptions& options) {
   const std::size_t shard_count = layout.get_replica_sets().size() - 1;
   const std::size_t router_count = layout.select_nodes(Role::router).size();
   const std::uint16_t base_port = layout.nodes.front().port;
   if (options.shard_count.value_or(shard_count) != shard_count ||
       options.router_count.value_or(router_count) != router_count ||
       options.base_port.value_or(base_port) != base_port) {
-    fmt::print(stderr, "The existing cluster keeps --shards {} --routers {} --base-port {}.\n",
-               shard_count, router_count, base_port);
+    return fmt::format("--shards {} --routers {} --base-port {}", shard_count, router_count,
+                       base_port);
   }
+  return std::nullopt;
 }
 
 // Returns the node of an interrupted replacement of `removed`, or else adds a node to `layout`.
@@ -103,6 +105,22 @@ Result<LocalCluster> LocalCluster::connect(Layout layout) {
   return LocalCluster(std::move(layout), std::move(administrator));
 }
 
+Status check_start_options(const Layout& layout, const StartOptions& options) {
+  if (const std::optional<std::string> shape = find_shape_conflict(layout, options)) {
+    return make_error(ErrorCode::invalid_options, "the cluster in {} has {}", layout.directory,
+                      *shape);
+  }
+  for (const std::string& assignment : options.assignments) {
+    Layout changed = layout;
+    RETURN_IF_ERROR(changed.add_setting(assignment));
+    if (changed.settings != layout.settings) {
+      return make_error(ErrorCode::invalid_options, "the cluster in {} does not have --set {}",
+                        layout.directory, assignment);
+    }
+  }
+  return {};
+}
+
 Result<LocalCluster> LocalCluster::start(const std::string& directory,
                                          const StartOptions& options) {
   PosixFileSystem file_system;
@@ -111,7 +129,8 @@ Result<LocalCluster> LocalCluster::start(const std::string& directory,
     layout = create_layout(file_system, make_absolute(directory), options);
   }
   RETURN_IF_ERROR(layout);
-  warn_about_ignored_options(*layout, options);
+  if (const std::optional<std::string> shape = find_shape_conflict(*layout, options))
+    fmt::print(stderr, "The existing cluster keeps {}.\n", *shape);
   for (const std::string& assignment : options.assignments) {
     RETURN_IF_ERROR(layout->add_setting(assignment));
   }

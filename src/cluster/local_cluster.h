@@ -24,6 +24,9 @@ struct StartOptions {
   std::vector<std::string> assignments;
 };
 
+// Fails unless a cluster that was started with `options` can have `layout`.
+Status check_start_options(const Layout& layout, const StartOptions& options);
+
 // The operations of `waybill cluster` on a cluster directory. Every one blocks.
 class LocalCluster {
  public:
