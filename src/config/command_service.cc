@@ -13,6 +13,7 @@
 #include "config/range_plans.h"
 #include "config/rename_plans.h"
 #include "config/shard_registration.h"
+#include "config/shard_repair.h"
 #include "config/shard_reset.h"
 #include "messages/config_methods.h"
 #include "messages/shard_methods.h"
@@ -79,6 +80,9 @@ CommandService::CommandService(const Context& context, rpc::Server& server,
   add_planner(server, methods::finish_restore, CommandKind::single_change,
               &plan_restore_completion);
   add_planner(server, methods::change_user, CommandKind::single_change, &plan_user_change);
+  // It needs no other shard's confirmation of the catalog, and a whole shard waits for it.
+  server.register_handler(methods::confirm_shard,
+                          [this](auto&& request) { return confirm_shard(context_, request); });
   // A fenced range waits for this answer, so it is never refused for load.
   server.register_handler(methods::decide_migration,
                           [this](auto&& request) { return decide_migration(request); });

@@ -2,6 +2,7 @@
 
 #include "base/time.h"
 #include "messages/config.pb.h"
+#include "messages/shard_administration.pb.h"
 #include "rpc/method.h"
 
 // The methods of the config service. Their contracts are in config.proto.
@@ -17,6 +18,7 @@ inline constexpr rpc::Method<ReachShardRequest, ReachShardReply> reach_shard{309
 // From protocol version 3.
 inline constexpr rpc::Method<ReportClaimRequest, ConfigAcknowledgement> report_claim{
     360, WorkClass::point, rpc::Cancellation::at_any_time};
+inline constexpr rpc::Method<ConfirmShardRequest, ConfirmShardReply> confirm_shard{361};
 inline constexpr Duration claim_report_interval = 500ms;
 inline constexpr Duration claim_report_timeout = 750ms;
 inline constexpr Duration claim_report_retry_delay = 100ms;

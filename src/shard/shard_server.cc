@@ -3,7 +3,9 @@
 #include "base/scoped_count.h"
 #include "messages/config_methods.h"
 #include "messages/shard_methods.h"
+#include "shard/administration/catalog_confirmation.h"
 #include "shard/administration/claim_reporter.h"
+#include "shard/administration/config_record.h"
 #include "shard/administration/incarnations.h"
 #include "shard/administration/key_conversion.h"
 #include "shard/administration/schema_changes.h"
@@ -57,6 +59,7 @@ class ShardServer::Components final : StateMachine::Listener {
                        document_writer_, mark_inheritance_, server},
         mark_inheritance_(context_, client),
         user_relay_(context_, client),
+        confirmation_(context_, client),
         resolver_(context_, ownership_check_, client),
         cleaner_(context_, document_writer_),
         donor_(context_, resolver_),
@@ -73,7 +76,7 @@ class ShardServer::Components final : StateMachine::Listener {
     register_router_methods(server);
     register_config_methods(server);
     server.register_handler(methods::begin_transfer, [this](auto&& request) {
-      return run_if_converted(donor_.begin_transfer(request));
+      return run_if_confirmed(run_if_converted(donor_.begin_transfer(request)));
     });
     server.register_handler(methods::fetch_chunk,
                             [this](auto&& request) { return donor_.fetch_chunk(request); });
@@ -96,6 +99,8 @@ class ShardServer::Components final : StateMachine::Listener {
       co_return make_error(ErrorCode::overloaded, "{} requests are in progress", request_count_);
     }
     const ScopedCount in_progress(request_count_);
+    if (awaits_confirmation(context_))
+      CO_RETURN_IF_ERROR(co_await confirmation_.wait_for_confirmation());
     context_.store.run_prefetches();
     if (!is_time_agreed(context_.runtime, request.header())) {
       CO_RETURN_IF_ERROR(
@@ -173,7 +178,9 @@ class ShardServer::Components final : StateMachine::Listener {
     });
     register_command(methods::create_incarnation, create_incarnation);
     register_command(methods::inherit_marks, inherit_marks);
-    register_command(methods::rename_incarnation, rename_incarnation);
+    register_checked(methods::rename_incarnation, [this](auto&& request) {
+      return run_if_confirmed(acknowledge(rename_incarnation(context_, request)));
+    });
     register_command(methods::drop_incarnation, drop_incarnation);
     register_command(methods::purge_marks, purge_marks);
     server.register_handler(methods::claim_shard,
@@ -181,16 +188,16 @@ class ShardServer::Components final : StateMachine::Listener {
     server.register_handler(methods::read_marks,
                             [this](auto&& request) { return read_marks(context_, request); });
     register_checked(methods::receive_range, [this](auto&& request) {
-      return run_if_converted(recipient_.receive_range(request));
+      return run_if_confirmed(run_if_converted(recipient_.receive_range(request)));
     });
     register_checked(methods::finish_migration, [this](auto&& request) {
       return acknowledge(resolver_.finish_migration(request.decision()));
     });
     register_checked(methods::rekey_collection, [this](auto&& request) {
-      return run_if_converted(schema_changes_.rekey_collection(request));
+      return run_if_confirmed(run_if_converted(schema_changes_.rekey_collection(request)), request.is_repair());
     });
     register_checked(methods::set_indexes, [this](auto&& request) {
-      return run_if_converted(schema_changes_.set_indexes(request));
+      return run_if_confirmed(run_if_converted(schema_changes_.set_indexes(request)), request.is_repair());
     });
     server.register_handler(methods::get_statistics,
                             [this](auto&& /*request*/) { return statistics_.get_statistics(); });
@@ -200,6 +207,8 @@ class ShardServer::Components final : StateMachine::Listener {
 
   void start_primary_tasks() override {
     resolver_.start_tasks();
+    if (awaits_confirmation(context_))
+      primary_tasks_.spawn(confirmation_.confirm_catalog(), WorkClass::point);
     primary_tasks_.spawn(document_writer_.run_cleanup(context_));
     primary_tasks_.spawn(donor_.run_release());
     primary_tasks_.spawn(statistics_.run_maintenance());
@@ -211,12 +220,19 @@ class ShardServer::Components final : StateMachine::Listener {
   Task<> start_document_tasks() {
     co_await key_converter_.convert_collections();
     primary_tasks_.spawn(cleaner_.run_cleanup());
+    while (awaits_confirmation(context_)) co_await catalog_.wait_for_change();
     primary_tasks_.spawn(run_document_expiry(context_, document_writer_));
   }
 
   template <typename Reply>
   Task<Result<Reply>> run_if_converted(Task<Result<Reply>> operation) {
     CO_RETURN_IF_ERROR(check_keys_converted(catalog_));
+    co_return co_await operation;
+  }
+
+  template <typename Reply>
+  Task<Result<Reply>> run_if_confirmed(Task<Result<Reply>> operation, bool is_repair = false) {
+    if (!is_repair) CO_RETURN_IF_ERROR(co_await confirmation_.wait_for_confirmation());
     co_return co_await operation;
   }
 
@@ -248,6 +264,7 @@ class ShardServer::Components final : StateMachine::Listener {
   WriteContext write_context_;
   MarkInheritance mark_inheritance_;
   UserRelay user_relay_;
+  CatalogConfirmation confirmation_;
   MigrationResolver resolver_;
   OrphanCleaner cleaner_;
   Donor donor_;

@@ -18,6 +18,10 @@ void stage_config_record(WriteBatch& write_batch, std::uint64_t config_set_id,
   write_batch.put(std::string(config_set_id_key), std::move(value), MutationKind::put_uncached);
 }
 
+std::uint64_t get_term(const LogContext& context) {
+  return to_underlying(context.replica.get_last_position().term);
+}
+
 // True also for a version that precedes the epochs that `history` retains.
 bool contains_version(const messages::CatalogHistory& history, const ConfigRecord& record) {
   if (record.catalog_version() > history.version()) return false;
@@ -40,6 +44,8 @@ Status stage_config_set_id(WriteBatch& write_batch, std::uint64_t config_set_id)
   ASSIGN_OR_RETURN(ConfigRecord record, read_config_record(write_batch));
   record.clear_catalog_version();
   record.clear_epoch_id();
+  // The new catalog is built from the shards.
+  record.clear_confirmed_term();
   stage_config_record(write_batch, config_set_id, record);
   return {};
 }
@@ -58,10 +64,26 @@ Status stage_catalog_version(WriteBatch& write_batch, const messages::ClaimShard
   }
   const std::string previous = record.SerializeAsString();
   record.set_catalog_version(history.version());
+  if (record.confirmed_term() == 0) record.set_confirmed_term(get_term(context));
   if (!history.epochs().empty()) record.set_epoch_id(history.epochs().rbegin()->id());
   if (request.has_shard_list()) *record.mutable_shard_list() = request.shard_list();
   if (record.SerializeAsString() != previous)
     stage_config_record(write_batch, request.config_set_id(), record);
+  return {};
+}
+
+bool awaits_confirmation(const LogContext& context) {
+  const std::uint64_t confirmed_term = context.catalog.get_confirmed_term();
+  return confirmed_term != 0 && replication::follows_recovery(replication::Term{confirmed_term},
+                                                              replication::Term{get_term(context)});
+}
+
+Status stage_confirmation(WriteBatch& write_batch) {
+  const LogContext& context = write_batch.get_context();
+  if (!awaits_confirmation(context)) return {};
+  ASSIGN_OR_RETURN(ConfigRecord record, read_config_record(write_batch));
+  record.set_confirmed_term(get_term(context));
+  stage_config_record(write_batch, context.catalog.get_config_set_id(), record);
   return {};
 }
 

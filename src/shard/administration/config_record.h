@@ -17,6 +17,11 @@ Status stage_config_set_id(WriteBatch& write_batch, std::uint64_t config_set_id)
 // that the shard has logged.
 Status stage_catalog_version(WriteBatch& write_batch, const messages::ClaimShardRequest& request);
 
+// True from an election that may have lost entries until stage_confirmation is applied. See
+// messages.ConfirmShardRequest.
+bool awaits_confirmation(const LogContext& context);
+Status stage_confirmation(WriteBatch& write_batch);
+
 // Adds the messages.ClaimRefusal that tells a config service to stop serving.
 Error mark_catalog_outdated(Error refusal);
 

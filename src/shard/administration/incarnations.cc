@@ -1,5 +1,6 @@
 #include "shard/administration/incarnations.h"
 
+#include "shard/administration/config_record.h"
 #include "shard/conversions.h"
 #include "shard/ownership/catalog_changes.h"
 #include "shard/sessions/session_records.h"
@@ -23,6 +24,47 @@ void add_former_name(CollectionRecord& record, const std::string& name) {
   record.add_former_names(name);
 }
 
+// See CreateIncarnationRequest.is_repair.
+Status stage_repair(WriteBatch& write_batch, const Collection& collection,
+                    const messages::CreateIncarnationRequest& request) {
+  const LogContext& context = write_batch.get_context();
+  CollectionRecord record = collection.record;
+  if (!awaits_confirmation(context) || record.shard_version() >= request.shard_version()) return {};
+  const std::vector<KeyInterval> intervals = decode_intervals(request.owned_intervals());
+  const bool gains_keys = !std::ranges::all_of(
+      intervals, [&](const KeyInterval& interval) { return collection.owned.contains(interval); });
+  if (context.catalog.get_migration().phase() != MigrationRecord::NONE ||
+      (gains_keys && !record.orphaned_ranges().empty())) {
+    return make_error(ErrorCode::conflicting_operation_in_progress,
+                      "the shard has not finished an earlier migration");
+  }
+  routing::CollectionMetadata metadata = request.metadata();
+  RETURN_IF_ERROR(Schema::compile(metadata));
+  if (!collection.owned.empty()) {
+    *metadata.mutable_indexes() = record.metadata().indexes();
+    metadata.set_index_version(record.metadata().index_version());
+    if (record.metadata().name() != metadata.name())
+      add_former_name(record, record.metadata().name());
+    *record.mutable_metadata() = std::move(metadata);
+  } else if (gains_keys) {
+    *record.mutable_metadata() = std::move(metadata);
+    record.clear_building_index_ids();
+  }
+  record.set_shard_version(request.shard_version());
+  record.clear_recent_changes();
+  IntervalSet::Edit edit{.inserted = intervals};
+  for (const KeyInterval& interval : collection.owned.get_intervals())
+    edit.removed_mins.push_back(interval.min);
+  IntervalSet orphaned = collection.owned;
+  for (const KeyInterval& interval : intervals) orphaned.apply_edit(orphaned.plan_removal(interval));
+  for (const KeyInterval& interval : orphaned.get_intervals())
+    *record.add_orphaned_ranges() = encode_interval(interval);
+  const IncarnationId incarnation = collection.schema->incarnation;
+  stage_collection(write_batch, incarnation, record);
+  stage_ownership(write_batch, incarnation, edit);
+  return {};
+}
+
 }  // namespace
 
 Task<Status> create_incarnation(LogContext& context,
@@ -31,8 +73,10 @@ Task<Status> create_incarnation(LogContext& context,
   WriteBatch write_batch(context);
   const WriteBatch::Step step = [&]() -> Status {
     const Catalog& catalog = context.catalog;
-    if (catalog.find_collection(incarnation) != nullptr || catalog.is_dropped(incarnation))
-      return {};
+    const Collection* collection = catalog.find_collection(incarnation);
+    if (collection != nullptr && request.is_repair())
+      return stage_repair(write_batch, *collection, request);
+    if (collection != nullptr || catalog.is_dropped(incarnation)) return {};
     RETURN_IF_ERROR(Schema::compile(request.metadata()));
     CollectionRecord record;
     *record.mutable_metadata() = request.metadata();

@@ -40,6 +40,26 @@ Task<Status> describe_former_names(const LogContext& context, messages::ShardCat
   }
 }
 
+Status check_claim(const LogContext& context, const messages::ClaimShardRequest& request) {
+  const Catalog& catalog = context.catalog;
+  RETURN_IF_ERROR(check_config_set_id(context, request.config_set_id()));
+  if (catalog.get_config_set_id() == 0 && request.is_new() && !catalog.get_collections().empty()) {
+    return make_foreign_config_error(context, request.config_set_id());
+  }
+  for (const std::uint64_t value : request.required_incarnations()) {
+    const IncarnationId incarnation{value};
+    if (catalog.find_collection(incarnation) != nullptr || catalog.is_dropped(incarnation))
+      continue;
+    return make_error(ErrorCode::illegal_operation,
+                      "{} has lost its ranges of incarnation {}; see 'A lost replica set' in "
+                      "operations.md",
+                      context.replica.get_replica_set().name(), incarnation);
+  }
+  return {};
+}
+
+}  // namespace
+
 messages::ShardCatalog describe_catalog(const LogContext& context) {
   const Catalog& catalog = context.catalog;
   const MigrationRecord& migration = catalog.get_migration();
@@ -70,26 +90,6 @@ messages::ShardCatalog describe_catalog(const LogContext& context) {
   undecided.set_is_prepared(migration.phase() == MigrationRecord::PREPARED);
   return description;
 }
-
-Status check_claim(const LogContext& context, const messages::ClaimShardRequest& request) {
-  const Catalog& catalog = context.catalog;
-  RETURN_IF_ERROR(check_config_set_id(context, request.config_set_id()));
-  if (catalog.get_config_set_id() == 0 && request.is_new() && !catalog.get_collections().empty()) {
-    return make_foreign_config_error(context, request.config_set_id());
-  }
-  for (const std::uint64_t value : request.required_incarnations()) {
-    const IncarnationId incarnation{value};
-    if (catalog.find_collection(incarnation) != nullptr || catalog.is_dropped(incarnation))
-      continue;
-    return make_error(ErrorCode::illegal_operation,
-                      "{} has lost its ranges of incarnation {}; see 'A lost replica set' in "
-                      "operations.md",
-                      context.replica.get_replica_set().name(), incarnation);
-  }
-  return {};
-}
-
-}  // namespace
 
 Task<Result<replication::ReplicaSet>> claim_shard(LogContext& context,
                                                   const messages::ClaimShardRequest& request) {

@@ -18,4 +18,7 @@ Task<Result<messages::ShardCatalog>> read_catalog(LogContext& context,
 // Fails with wrong_peer if this set has a successor, so that a router asks for the shards again.
 Status check_not_retired(const LogContext& context);
 
+// Describes the applied catalog, without shard_list and former_names.
+messages::ShardCatalog describe_catalog(const LogContext& context);
+
 }  // namespace waybill::shard

@@ -55,6 +55,10 @@ Status Catalog::apply_mutation(const Mutation& mutation) {
   if (key == migration_key) return apply_migration(*mutation.value);
   if (key == config_set_id_key) {
     config_set_id_ = load_little_endian<std::uint64_t>(mutation.value->data());
+    ASSIGN_OR_RETURN(const ConfigRecord record,
+                     parse_record<ConfigRecord>(
+                         std::string_view(*mutation.value).substr(sizeof(config_set_id_))));
+    confirmed_term_ = record.confirmed_term();
     return {};
   }
   if (key == logged_time_key) {
@@ -97,6 +101,7 @@ void Catalog::clear() {
   migration_.Clear();
   logged_time_ms_ = 0;
   config_set_id_ = 0;
+  confirmed_term_ = 0;
   applied_fence_.reset();
   end_pending_change();
 }

@@ -48,6 +48,9 @@ class Catalog {
   // Zero until a config service has claimed the shard.
   std::uint64_t get_config_set_id() const { return config_set_id_; }
 
+  // See ConfigRecord.confirmed_term.
+  std::uint64_t get_confirmed_term() const { return confirmed_term_; }
+
   // Returns the keys of `incarnation` whose requests must wait, or null.
   const KeyInterval* find_fence(IncarnationId incarnation, bool is_write) const;
 
@@ -87,6 +90,7 @@ class Catalog {
   MigrationRecord migration_;
   std::int64_t logged_time_ms_ = 0;
   std::uint64_t config_set_id_ = 0;
+  std::uint64_t confirmed_term_ = 0;
   std::optional<Fence> applied_fence_;
 
   bool has_pending_change_ = false;

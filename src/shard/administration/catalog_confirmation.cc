@@ -1,0 +1,81 @@
+#include "shard/administration/catalog_confirmation.h"
+
+#include "messages/config_methods.h"
+#include "shard/administration/config_record.h"
+#include "shard/administration/shard_claim.h"
+#include "shard/ownership/catalog.h"
+
+namespace waybill::shard {
+namespace {
+
+namespace config_methods = messages::config_methods;
+
+messages::ConfirmShardRequest make_request(const LogContext& context) {
+  messages::ConfirmShardRequest request;
+  messages::ShardCatalog& catalog = *request.mutable_catalog() = describe_catalog(context);
+  catalog.clear_dropped_incarnations();
+  for (messages::ShardCatalog::Collection& collection : *catalog.mutable_collections())
+    collection.mutable_metadata()->clear_indexes();
+  return request;
+}
+
+}  // namespace
+
+CatalogConfirmation::CatalogConfirmation(LogContext& context, rpc::Client& client)
+    : context_(context),
+      config_(context.runtime, client, context.options.config_set, context.options.client) {
+  config_.follow_members();
+}
+
+Task<> CatalogConfirmation::confirm_catalog() {
+  while (awaits_confirmation(context_)) {
+    const Status status = co_await request_confirmation();
+    if (status.ok()) break;
+    if (std::exchange(cause_, status.error().message) != status.error().message)
+      WAYBILL_LOG(context_.runtime, warning, "shard_unconfirmed", "{}", cause_);
+    co_await sleep_for(context_.runtime, context_.options.retry_delay);
+  }
+  cause_.clear();
+}
+
+Task<Status> CatalogConfirmation::request_confirmation() {
+  const auto get_deadline = [this] {
+    return context_.runtime.get_deadline_after(context_.options.migration_call_timeout);
+  };
+  config_.expect_set_id(context_.catalog.get_config_set_id());
+  messages::ListShardsRequest listing;
+  listing.set_is_linearizable(true);
+  listing.set_skips_verification(true);
+  CO_ASSIGN_OR_RETURN(const messages::ListShardsReply list,
+                      co_await config_.call_primary_idempotent(config_methods::list_shards, listing,
+                                                               get_deadline()));
+  WriteBatch write_batch(context_);
+  // A primary of protocol version 2 cannot compare, and the shard serves as that release does.
+  if (list.confirms_shards()) {
+    const messages::ConfirmShardRequest request = make_request(context_);
+    CO_ASSIGN_OR_RETURN(const messages::ConfirmShardReply reply,
+                        co_await config_.call_primary_idempotent(config_methods::confirm_shard,
+                                                                 request, get_deadline()));
+    if (!reply.difference().empty())
+      co_return make_error(ErrorCode::shard_behind, "it lacks {}", reply.difference());
+  }
+  const WriteBatch::Step step = [&] { return stage_confirmation(write_batch); };
+  co_return co_await write_batch.commit_step(step);
+}
+
+Task<Status> CatalogConfirmation::wait_for_confirmation() const {
+  const MonotonicTime deadline =
+      context_.runtime.get_deadline_after(context_.options.behind_timeout);
+  while (awaits_confirmation(context_)) {
+    const bool has_changed = co_await context_.catalog.wait_for_change(deadline);
+    if (has_changed) continue;
+    co_return make_error(ErrorCode::shard_behind,
+                         "{} may have lost log entries, and the config service has not confirmed "
+                         "its collections{}{}",
+                         context_.replica.get_replica_set().name(), cause_.empty() ? "" : ": ",
+                         cause_);
+  }
+  co_return Status();
+}
+
+}  // namespace waybill::shard

@@ -1,0 +1,31 @@
+#pragma once
+
+#include <string>
+
+#include "replication/replica_set_client.h"
+#include "shard/state/contexts.h"
+
+namespace waybill::shard {
+
+// After an election that may have lost entries, the shard may lack a move, a drop or an index that
+// the config service has recorded. See messages.ConfirmShardRequest.
+class CatalogConfirmation {
+ public:
+  CatalogConfirmation(LogContext& context, rpc::Client& client);
+
+  // On the primary. Returns once awaits_confirmation is false.
+  Task<> confirm_catalog();
+
+  // Waits up to behind_timeout for the confirmation. Fails with shard_behind.
+  Task<Status> wait_for_confirmation() const;
+
+ private:
+  Task<Status> request_confirmation();
+
+  LogContext& context_;
+  replication::ReplicaSetClient config_;
+  // Why the last request did not confirm the catalog.
+  std::string cause_;
+};
+
+}  // namespace waybill::shard
