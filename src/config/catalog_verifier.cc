@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "config/rename_plans.h"
 #include "messages/config_methods.h"
 #include "messages/shard_methods.h"
 
@@ -40,6 +41,13 @@ messages::ShardList make_shard_list(const Catalog& catalog) {
       messages::ShardList::PendingRestore& restore = *list.add_pending_restores();
       restore.set_incarnation(collection.record.metadata().incarnation());
       restore.set_lost_ranges(ranges.SerializeAsString());
+    }
+    if (const messages::CollectionSummary* replaced = find_replaced_collection(collection.record)) {
+      messages::ShardList::PendingRename& rename = *list.add_pending_renames();
+      rename.set_incarnation(collection.record.metadata().incarnation());
+      rename.set_key_version(collection.record.metadata().key_version());
+      rename.set_target(replaced->metadata().name());
+      rename.set_replaced_incarnation(replaced->metadata().incarnation());
     }
   }
   return list;

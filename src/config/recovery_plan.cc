@@ -119,11 +119,12 @@ class RecoveryPlanner {
     for (const auto& [incarnation, parts] : parts_) {
       cluster_.set_last_incarnation(std::max(cluster_.last_incarnation(), incarnation));
       // Shards without ranges hear of no change. Among owners, a rename may be half done.
-      const CollectionMetadata& metadata =
+      CollectionMetadata metadata =
           std::ranges::max_element(parts, {}, [](const Part& part) {
             const CollectionMetadata& own = part.collection.metadata();
             return std::tuple(!part.owned.empty(), own.key_version(), own.index_version());
           })->collection.metadata();
+      if (!dropped_.contains(incarnation)) complete_rename(metadata);
       const std::string& name = metadata.name();
       const bool is_discarded = std::ranges::count(discarded_names, name) > 0;
       const bool has_owner =
@@ -154,6 +155,22 @@ class RecoveryPlanner {
           fmt::format("{} is discarded, with the collections that only it held.", shard.name()));
     }
     return {};
+  }
+
+  // The drop of its target has decided a rename.
+  void complete_rename(CollectionMetadata& metadata) {
+    for (const auto& [config_set_id, list] : find_latest_lists(shards_)) {
+      for (const messages::ShardList::PendingRename& rename : list->pending_renames()) {
+        if (rename.incarnation() != metadata.incarnation() ||
+            rename.key_version() != metadata.key_version() ||
+            !dropped_.contains(rename.replaced_incarnation())) {
+          continue;
+        }
+        plan_.notices.push_back(fmt::format("{} was being renamed to {}; the rename is complete.",
+                                            metadata.name(), rename.target()));
+        metadata.set_name(rename.target());
+      }
+    }
   }
 
   void drop_parts(const std::vector<Part>& parts, std::string notice) {

@@ -1,5 +1,7 @@
 #include "config/shard_registration.h"
 
+#include <algorithm>
+
 #include "config/cluster_plans.h"
 #include "config/shard_reset.h"
 #include "messages/shard_methods.h"
@@ -85,6 +87,13 @@ Plan plan_addition(const Catalog& catalog, const messages::AddShardRequest& requ
                    const ReplicaSet& replica_set, messages::ShardRecord& shard) {
   const auto registered = catalog.resolve_shard(request.name());
   RETURN_IF_ERROR(require_no_later_removal(catalog, request));
+  const auto is_same_set = [&](const auto& former) { return former.set_id() == replica_set.id(); };
+  if (std::ranges::any_of(catalog.cluster.unretired_sets(), is_same_set)) {
+    return make_error(ErrorCode::illegal_operation,
+                      "reset-shard has replaced {} with id={:016x}; start its members with empty "
+                      "data directories",
+                      request.name(), replica_set.id());
+  }
   ASSIGN_OR_RETURN(CatalogChange change, plan_shard_registration(catalog, replica_set));
   shard = change.shards().empty() ? **registered : change.shards(0);
   return change;

@@ -159,7 +159,10 @@ void require_pulled_marks(const Catalog& catalog, ShardId shard, const ShardCata
         find_part(state, metadata.incarnation()) != nullptr) {
       continue;
     }
-    edit_collection(collection, change).mutable_record()->mutable_metadata()->set_pulls_inherited_marks(true);
+    edit_collection(collection, change)
+        .mutable_record()
+        ->mutable_metadata()
+        ->set_pulls_inherited_marks(true);
   }
 }
 
@@ -207,7 +210,8 @@ Task<Status> send_step(const Context& context, ShardId shard, rpc::Method<Reques
   CO_ASSIGN_OR_RETURN([[maybe_unused]] const Reply reply,
                       co_await context.shards.call_shard(shard, method, std::move(request), wait));
   if constexpr (std::is_same_v<Reply, messages::OperationProgress>) {
-    if (reply.has_error()) co_return Error{ErrorCode{reply.error().code()}, reply.error().message()};
+    if (reply.has_error())
+      co_return Error{ErrorCode{reply.error().code()}, reply.error().message()};
   }
   co_return Status();
 }

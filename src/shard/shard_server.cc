@@ -194,10 +194,12 @@ class ShardServer::Components final : StateMachine::Listener {
       return acknowledge(resolver_.finish_migration(request.decision()));
     });
     register_checked(methods::rekey_collection, [this](auto&& request) {
-      return run_if_confirmed(run_if_converted(schema_changes_.rekey_collection(request)), request.is_repair());
+      return run_if_confirmed(run_if_converted(schema_changes_.rekey_collection(request)),
+                              request.is_repair());
     });
     register_checked(methods::set_indexes, [this](auto&& request) {
-      return run_if_confirmed(run_if_converted(schema_changes_.set_indexes(request)), request.is_repair());
+      return run_if_confirmed(run_if_converted(schema_changes_.set_indexes(request)),
+                              request.is_repair());
     });
     server.register_handler(methods::get_statistics,
                             [this](auto&& /*request*/) { return statistics_.get_statistics(); });

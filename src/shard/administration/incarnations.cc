@@ -56,7 +56,8 @@ Status stage_repair(WriteBatch& write_batch, const Collection& collection,
   for (const KeyInterval& interval : collection.owned.get_intervals())
     edit.removed_mins.push_back(interval.min);
   IntervalSet orphaned = collection.owned;
-  for (const KeyInterval& interval : intervals) orphaned.apply_edit(orphaned.plan_removal(interval));
+  for (const KeyInterval& interval : intervals)
+    orphaned.apply_edit(orphaned.plan_removal(interval));
   for (const KeyInterval& interval : orphaned.get_intervals())
     *record.add_orphaned_ranges() = encode_interval(interval);
   const IncarnationId incarnation = collection.schema->incarnation;

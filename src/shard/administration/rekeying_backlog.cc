@@ -51,7 +51,6 @@ void RekeyingBacklog::update_pause() {
                        byte_count_ >= max_slice_count * context_.options.slice_bytes;
   const bool needs_pause = is_full || is_pause_requested_;
   if (std::exchange(is_paused_, needs_pause) == needs_pause) return;
-  if (is_full) WAYBILL_PROBE(context_.runtime, "shard_rekeying_backlog_full");
   context_.catalog.set_writes_paused(incarnation_, needs_pause);
 }
 

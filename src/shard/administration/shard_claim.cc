@@ -113,6 +113,9 @@ Status check_not_retired(const LogContext& context) {
 Status check_config_set_id(const LogContext& context, std::uint64_t config_set_id) {
   const std::uint64_t claimed_id = context.catalog.get_config_set_id();
   if (config_set_id == 0 || claimed_id == 0 || config_set_id == claimed_id) return {};
+  // The retirement may be the caller's own.
+  if (claimed_id == messages::retired_config_set_id)
+    return Error{ErrorCode::illegal_operation, check_not_retired(context).error().message};
   return mark_catalog_outdated(make_foreign_config_error(context, config_set_id));
 }
 
