@@ -13,3 +13,7 @@ unchanged, one whose load was unfinished is completed, and in both cases the com
 other versions. A merge would need the first backup too. It costs one catalog change per restored collection.
 
 **Tests:** `tests/regressions/operations/second_restore_keeps_old_documents.py`, also with `--unfinished`.
+
+**Correction:** A tester of this fix (a model) reset the shard a second time. The first, restored loss then kept the second from
+being recorded as restored. Restored losses are now skipped while the collection has a pending one.
+`tests/regressions/operations/second_reset_restore_never_completes.py` shows it.

@@ -109,8 +109,15 @@ Task<Status> restore_shard(ClusterAccess cluster, const std::string& directory,
     const CollectionBackup* backup = find_backup(manifest, current);
     bool is_complete = true;
     bool is_mixed = false;
+    // After a further reset, the losses that have been restored are not what the operator repairs.
+    const bool has_pending_loss =
+        std::ranges::any_of(collection.lost_ranges(), [&](const messages::LostRanges& lost) {
+          return lost.shard_name() == shard_name && lost.restored_time() == 0 &&
+                 lost.reset_time() >= manifest.time();
+        });
     for (const messages::LostRanges& lost : collection.lost_ranges()) {
-      if (lost.shard_name() != shard_name) continue;
+      if (lost.shard_name() != shard_name || (has_pending_loss && lost.restored_time() != 0))
+        continue;
       if (lost.reset_time() < manifest.time()) {
         refusal = "was reset before this backup was taken; use an earlier one";
       } else if (lost.restored_time() >= manifest.time()) {
