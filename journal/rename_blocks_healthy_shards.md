@@ -15,4 +15,4 @@ The same reversal abandons a rename that commit 69cc460 began on a table above 6
 
 **Limits:** The target's name stays unavailable until the rename ends. An owner of commit 69cc460 keeps waiting.
 
-**Test:** `tests/regressions/routing/rename_blocks_healthy_shards.py`.
+**Test:** `tests/regressions/routing/rename_blocks_healthy_shards.py`, `tests/regressions/upgrade/stuck_rename_survives_upgrade.py`.
