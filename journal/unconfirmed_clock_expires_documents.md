@@ -20,8 +20,8 @@ Rejected on paper: a round before each `$$NOW` command, which adds a round trip 
 `$$NOW` on the shard, which gives one command different values on different shards.
 
 Cost: up to 13 bytes and a clock reading on each side per request. A request with `$$NOW` that was delayed by over 2 s is sent
-twice. The search also matches these words in data. `$$NOW` in a stage that only the router runs is not checked; it stores
-nothing.
+twice. The search also matches these words in data. `$$NOW` in a stage that only the router runs was at first not checked; see
+[router_stage_wrong_now.md](router_stage_wrong_now.md).
 
 **Test:** `tests/regressions/known/unconfirmed_clock_expires_documents.py`, `expiry/paused_router_stamps_expire_early.py`,
 `TimeCheckTest`, `AgreedClockTest`.

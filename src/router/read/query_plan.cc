@@ -46,6 +46,9 @@ void adopt_pipeline(query::PipelinePlan pipeline, QueryPlan& plan) {
   plan.scan.set_limit(pipeline.limit.value_or(0));
   plan.scan.set_stages(std::move(pipeline.shard_stages));
   plan.router_stages = std::move(pipeline.router_stages);
+  // A check is always correct, and cheaper than a long search.
+  plan.scan.set_uses_router_time(plan.router_stages.size() > max_inline_bytes ||
+                                 plan.router_stages.find("$$NOW") != std::string::npos);
 }
 
 }  // namespace

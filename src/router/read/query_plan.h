@@ -17,7 +17,7 @@ struct QueryPlan {
   std::string collection_name;
   ReadSettings read;
   // Only the fields that are constant for the whole scan: filter, projection, sort, hint,
-  // let_variables, stages, limit and explain.
+  // let_variables, stages, limit, uses_router_time and explain.
   messages::ScanRequest scan;
   // A BSON array, or no bytes.
   std::string router_stages;

@@ -39,8 +39,8 @@ TimeUses find_time_uses(const messages::GetRequest& request) {
 }
 
 TimeUses find_time_uses(const messages::ScanRequest& request) {
-  return {contains_now(
-      {request.filter(), request.projection(), request.stages(), request.let_variables()})};
+  return {request.uses_router_time() || contains_now({request.filter(), request.projection(),
+                                                      request.stages(), request.let_variables()})};
 }
 
 TimeUses find_time_uses(const messages::LocateRequest& request) {
