@@ -18,6 +18,10 @@ snapshot. If keys have moved, the router first collects the entry changes of eve
 passed through other shards is covered too. Every bound ends the scan with code 175. A scan advances to a new snapshot through the log
 every 5 s and keeps its old one if that fails, so the log that a failover needs stays short.
 
+The first version of that collection partitioned the keys after it had read the logs. The routing table changes in place, so a move during
+an election's wait was missed: under updates, moves and a crash every 4 s, 6 of 41 unsorted scans were wrong. With the partition taken first,
+`tests/regressions/clients/index_scan_load.py 120` had 80 right scans, none wrong, and 9 of 37 sorted ones failed with code 175. No deterministic test has this race.
+
 These designs were rejected by reasoning, and not built. A set of returned keys on the router grows with the result, finds no
 missed document and cannot serve stages that run on shards. Old versions in the log would let a sorted scan survive a crash too, but
 cost every indexed update a whole document. A scan in key order among the index's candidates reads the whole index range for every batch, and

@@ -180,6 +180,10 @@ Task<Result<bool>> ShardScan::repartition_streams(Context& context) {
     if (stream.is_complete || stream.part.is_current(*view_.table) || reads_snapshot(stream))
       continue;
     const IntervalSet intervals = stream.part.get_exact_intervals();
+    // The table can change in place while the logs are read. The parts must be of the version that
+    // selected those logs, so that a later move makes them outdated too.
+    std::vector<ShardPart> parts =
+        context.services.partitioner.partition_intervals(*view_.table, intervals);
     if (stream.position && stream.position->log_time() != 0) {
       CO_RETURN_IF_ERROR(co_await fetch_entry_changes(
           context, *view_.table, stream.position_version, intervals, *stream.position));
@@ -188,8 +192,7 @@ Task<Result<bool>> ShardScan::repartition_streams(Context& context) {
     stream.is_complete = true;
     stream.lease.reset();
     const std::optional<messages::ScanPosition> position = std::exchange(stream.position, {});
-    for (ShardPart& part :
-         context.services.partitioner.partition_intervals(*view_.table, intervals)) {
+    for (ShardPart& part : parts) {
       ScanStream successor{std::move(part), position, streams_[index].operation_time,
                            streams_[index].position_version};
       streams_.push_back(std::move(successor));
@@ -280,7 +283,8 @@ Task<Status> ShardScan::scan_batch(Context& context, Dispatcher& dispatcher, Sca
     const ReadSettings settings = get_read_settings(stream);
     Result<messages::ScanReply> result = co_await dispatcher.call_for_read(
         messages::shard_methods::scan_documents, stream.part.shard, request, settings);
-    if (!result.ok() && stream.lease && stream.lease->recover_from_log_failure(result.error()))
+    if (!result.ok() && stream.lease &&
+        stream.lease->recover_from_log_failure(result.error(), runtime_.get_monotonic_time()))
       co_return {};
     CO_ASSIGN_OR_RETURN(reply, std::move(result));
     stream.lease = SnapshotLease::create(context, stream.part.shard, reply);

@@ -8,8 +8,8 @@ namespace {
 
 // A long scan replaces its snapshot at this age. That frees the member's memory, and keeps the log
 // that a failover would need short. After an idle time, reading the log would delay the batch.
-constexpr Duration min_renewal_age = 5s;
-constexpr Duration max_renewal_age = 30s;
+constexpr Duration renewal_interval = 5s;
+constexpr Duration max_renewal_delay = 25s;
 constexpr Duration release_timeout = 5s;
 constexpr int max_failure_count = 2;
 
@@ -40,13 +40,11 @@ SnapshotLease::SnapshotLease(Context& context, ShardId shard, rpc::Peer member, 
       shard_(shard),
       member_(std::move(member)),
       id_(id),
-      start_time_(context.services.runtime.get_monotonic_time()) {}
+      renewal_time_(context.services.runtime.get_deadline_after(renewal_interval)) {}
 
 bool SnapshotLease::should_read_snapshot(MonotonicTime now, bool have_moved) const {
   if (have_moved) return failure_count_ < max_failure_count;
-  const Duration age = now - start_time_;
-  return !has_last_read_failed_ &&
-         (has_log_failed_ || age < min_renewal_age || age > max_renewal_age);
+  return !has_last_read_failed_ && (now < renewal_time_ || now - max_renewal_delay > renewal_time_);
 }
 
 Task<Result<messages::ScanReply>> SnapshotLease::read_batch(Context& context,
@@ -68,10 +66,10 @@ Task<Result<messages::ScanReply>> SnapshotLease::read_batch(Context& context,
   co_return reply;
 }
 
-bool SnapshotLease::recover_from_log_failure(const Error& error) {
-  has_log_failed_ = true;
-  if (error.code != ErrorCode::query_plan_killed || failure_count_ >= max_failure_count)
-    return false;
+bool SnapshotLease::recover_from_log_failure(const Error& error, MonotonicTime now) {
+  const bool is_final = error.code == ErrorCode::query_plan_killed;
+  renewal_time_ = is_final ? no_deadline : now + renewal_interval;
+  if (!is_final || failure_count_ >= max_failure_count) return false;
   has_last_read_failed_ = false;
   return true;
 }

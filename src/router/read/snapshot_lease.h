@@ -49,18 +49,18 @@ class SnapshotLease {
   Task<Result<messages::ScanReply>> read_batch(Context& context, messages::ScanRequest& request);
   // Call it when a batch of the current state has failed. Returns true if `error` would end the
   // scan, and the snapshot is worth another attempt.
-  bool recover_from_log_failure(const Error& error);
+  bool recover_from_log_failure(const Error& error, MonotonicTime now);
 
  private:
   SnapshotReleaser& releaser_;
   ShardId shard_;
   rpc::Peer member_;
   std::uint64_t id_;
-  MonotonicTime start_time_;
+  // When the scan tries to advance to a newer snapshot.
+  MonotonicTime renewal_time_;
   // Of read_batch, since its last success.
   int failure_count_ = 0;
   bool has_last_read_failed_ = false;
-  bool has_log_failed_ = false;
 };
 
 }  // namespace waybill::router
