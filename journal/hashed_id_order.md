@@ -11,7 +11,10 @@ The config service omits it from listings, and shards call it `_id_`. Giving `_i
 maintain them. The index has a second field that no document has, so such a member treats it as any compound index. A config primary of 69cc460 lists it
 as `waybill_id_order`.
 
+A tester of this fix (a model) found that a cursor with the hint `_id_` changed from key order to the new entries between two batches, and
+omitted documents. A later batch now follows its position, and does not resolve the hint again.
+
 **Cost:** one index entry for each document of such a collection, which inserts, deletes and migrations write.
 
 **Tests:** `tests/regressions/clients/hashed_id_has_no_id_index.py`, `tests/regressions/upgrade/mixed_index_scans.py`,
-`tests/cluster/index_scans.test.js`.
+`tests/regressions/upgrade/hinted_id_scan_changes_plan.py`, `tests/cluster/index_scans.test.js`.

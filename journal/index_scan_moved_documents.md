@@ -30,7 +30,7 @@ gives no sort order. Returning a moved document late would trade an omission for
 **Cost** (not measured): a scan of several batches ends with one more message for each shard. Its snapshots take up to half of `cache_bytes`
 from the value cache, and delay the reclamation of disk space. Later batches no longer read the log or confirm the primary. A scan whose member hangs
 waits 2 s for it, or 6 s if its keys have moved. A scan that has lost its snapshot fails if a shard that took part in a move since has been removed.
-A router of 69cc460 gets the behaviour of that release.
+A router of 69cc460 gets only the first fix.
 
 `updateMany` and `deleteMany` needed no change: they use an index only if one batch finds every match, and otherwise go in key order.
 

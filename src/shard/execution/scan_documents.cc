@@ -60,6 +60,12 @@ struct Scan {
     return !DocumentView(request.sort()).empty() && cursor->get_plan().is_sorted;
   }
 
+  // A router of protocol version 2 uses no snapshot, so its scans would fail under ordinary load.
+  // They continue without the lost changes, as in its release.
+  bool ignores_error(const Error& error) const {
+    return !request.tracks_position() && error.code == ErrorCode::query_plan_killed;
+  }
+
   // True if the router can ask for another batch of an index that must be of the same state.
   bool needs_snapshot() const {
     const bool has_reached_limit =
@@ -125,14 +131,19 @@ struct Scan {
       position.set_index_id(scan_plan.index != nullptr ? scan_plan.index->get_id() : 0);
       position.set_key(cursor->get_position());
       position.set_cuts_intervals(scan_plan.is_reversed_after_equalities);
-      if (scan_plan.index != nullptr && request.tracks_position()) {
+      if (scan_plan.index != nullptr) {
         position.set_index_prefix(cursor->get_schema()->make_index_prefix(position.index_id()));
         position.set_replica_set_id(replica_set_id);
         position.set_log_index(log_position.index);
         position.set_log_time(to_underlying(log_position.time));
         if (!scan_plan.omitted_intervals.empty())
           position.set_index_id(position.index_id() | omission_flag);
-        RETURN_IF_ERROR(cursor->get_moved_documents().fill_position(position));
+        Status status = cursor->get_moved_documents().fill_position(position);
+        if (!status.ok() && !ignores_error(status.error())) return std::move(status).error();
+        if (!status.ok()) {
+          position.clear_visited_keys();
+          position.clear_unvisited_keys();
+        }
       }
     }
     cursor->add_profile(reply.message);
@@ -264,8 +275,7 @@ std::optional<storage::Snapshot> select_snapshot(ReadContext& context, Scan& sca
     if (!snapshot.has_same_base(context.store.get_snapshot())) scan.cursor->avoid_loop_thread();
     return snapshot;
   }
-  if (scan.cursor->get_plan().index == nullptr || !scan.request.tracks_position())
-    return std::nullopt;
+  if (scan.cursor->get_plan().index == nullptr) return std::nullopt;
   return context.store.get_snapshot();
 }
 
@@ -280,11 +290,14 @@ Task<Status> read_batch(ReadContext& context, const std::shared_ptr<Scan>& scan,
     const HybridTime last_batch_time{position.log_time()};
     if (last_batch_time != HybridTime{} &&
         (last_batch_time < scan->log_position.time || !position.entry_changes().empty())) {
-      CO_RETURN_IF_ERROR(co_await find_moved_documents(context, scan, *snapshot));
+      Status status = co_await find_moved_documents(context, scan, *snapshot);
+      if (!status.ok() && !scan->ignores_error(status.error())) co_return status;
     }
   }
-  if (cursor.get_moved_documents().has_unvisited_keys())
+  if (cursor.get_moved_documents().has_unvisited_keys() &&
+      (scan->request.tracks_position() || !scan->is_sorted_by_plan())) {
     cursor.include_unvisited_documents(scan->is_sorted_by_plan());
+  }
   const auto visit = [state = scan.get()](std::string_view key, std::string_view document) {
     return state->add_match(key, document);
   };

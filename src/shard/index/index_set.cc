@@ -146,7 +146,7 @@ Result<ScanPlan> IndexSet::plan_scan(const PlanRequest& request) const {
       return make_error(ErrorCode::query_plan_killed, "the index of this scan was dropped");
     }
     best = plan_index(planner, *index, request);
-  } else if (has_hint(request.hint)) {
+  } else if (!request.required_index_id && has_hint(request.hint)) {
     ASSIGN_OR_RETURN(const Index* const index, resolve_hint(request));
     if (index != nullptr) best = plan_index(planner, *index, request);
   } else if (!request.required_index_id && request.sort.get("$natural").is_missing()) {
