@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <map>
 #include <ranges>
+#include <set>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -72,6 +73,8 @@ struct Catalog {
   // By get_history_slot.
   std::map<std::uint64_t, messages::MigrationOutcome> migration_outcomes;
   std::map<std::string, messages::UserRecord, std::less<>> users;
+  // Not replicated: the shards whose primary did not answer this member's last request for it.
+  std::set<ShardId> unreachable_shards;
 };
 
 }  // namespace waybill::config

@@ -20,6 +20,13 @@ class CatalogLog final : private replication::StateMachine {
              storage::Store& store, RoleListener role_listener);
 
   const Catalog& get_catalog() const { return catalog_; }
+  void record_reachability(ShardId shard, bool is_reachable) {
+    if (is_reachable) {
+      catalog_.unreachable_shards.erase(shard);
+    } else {
+      catalog_.unreachable_shards.insert(shard);
+    }
+  }
   replication::Replica& get_replica() { return replica_; }
   storage::Store& get_store() { return store_; }
 

@@ -38,14 +38,17 @@ void put_database(std::string_view name, ShardId primary_shard, CatalogChange& c
   database.set_primary_shard_id(to_underlying(primary_shard));
 }
 
-// Returns the one of `candidates` that is the primary shard of the fewest databases.
+// Returns the one of `candidates` that is the primary shard of the fewest databases, and
+// prefers those that are reachable.
 ShardId choose_primary_shard(const Catalog& catalog, const std::vector<ShardId>& candidates) {
   CHECK(!candidates.empty(), "all {} shards are draining", catalog.shards.size());
   std::map<ShardId, std::size_t> database_counts;
   for (const auto& [name, database] : catalog.databases) {
     ++database_counts[ShardId{database.primary_shard_id()}];
   }
-  return std::ranges::min(candidates, {}, [&](ShardId shard) { return database_counts[shard]; });
+  return std::ranges::min(candidates, {}, [&](ShardId shard) {
+    return std::pair(catalog.unreachable_shards.contains(shard), database_counts[shard]);
+  });
 }
 
 Plan start_draining(const Catalog& catalog, ShardRecord shard) {

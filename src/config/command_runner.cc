@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <optional>
 
+#include "config/membership_monitor.h"
+
 namespace waybill::config {
 namespace {
 
@@ -36,6 +38,9 @@ struct CommandRunner::Attempt {
 };
 
 Task<Status> CommandRunner::run_command(Command command) {
+  // Later commands wait for a request that has a ticket, so only the first one probes.
+  if (!command.database.empty() && command.identity != nullptr && !command.identity->has_ticket())
+    co_await probe_database_candidates(context_, command.database);
   CO_ASSIGN_OR_RETURN(const replication::Term term, context_.log.get_replica().check_primary());
   Attempt attempt{std::move(command)};
   const messages::CommandIdentity* identity = attempt.command.identity;

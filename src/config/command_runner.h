@@ -28,6 +28,8 @@ class CommandRunner {
     google::protobuf::MessageLite* reply = nullptr;
     // For CommandStatus.found_key.
     std::string found_key;
+    // If not empty, the command creates this database unless it exists. It views the request.
+    std::string_view database;
   };
 
   explicit CommandRunner(const Context& context) : context_(context) {}

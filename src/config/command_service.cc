@@ -102,10 +102,12 @@ void CommandService::add_planner(rpc::Server& server,
                                  CommandKind kind,
                                  Plan (*planner)(const Catalog&, const Request&)) {
   server.register_handler(method, [this, kind, planner](const Request& request) {
-    return admit_request(
-        waiting_command_count_,
-        acknowledge_command({find_identity(request), kind,
-                             [this, planner, &request] { return planner(catalog_, request); }}));
+    CommandRunner::Command command{find_identity(request), kind, [this, planner, &request] {
+                                     return planner(catalog_, request);
+                                   }};
+    if constexpr (std::is_same_v<Request, messages::EnableShardingRequest>)
+      command.database = request.database();
+    return admit_request(waiting_command_count_, acknowledge_command(std::move(command)));
   });
 }
 
@@ -181,7 +183,10 @@ CommandService::ChangeReply CommandService::create_collection(
     return plan_creation(catalog_, request.name(), context_.runtime.generate_hybrid_time());
   };
   return change_collection(request.name(),
-                           {find_identity(request), CommandKind::operation, planner});
+                           {.identity = find_identity(request),
+                            .kind = CommandKind::operation,
+                            .planner = planner,
+                            .database = messages::get_database_part(request.name())});
 }
 
 CommandService::ChangeReply CommandService::shard_collection(
@@ -190,7 +195,10 @@ CommandService::ChangeReply CommandService::shard_collection(
     return plan_sharding(catalog_, request, context_.runtime.generate_hybrid_time(), operation_id);
   };
   return change_collection(request.name(),
-                           {find_identity(request), CommandKind::operation, planner});
+                           {.identity = find_identity(request),
+                            .kind = CommandKind::operation,
+                            .planner = planner,
+                            .database = messages::get_database_part(request.name())});
 }
 
 CommandService::ChangeReply CommandService::rename_collection(
@@ -206,6 +214,7 @@ CommandService::ChangeReply CommandService::rename_collection(
     return plan_rename(catalog_, request);
   };
   CommandRunner::Command command{find_identity(request), CommandKind::operation, planner};
+  command.database = messages::get_database_part(request.target());
   co_return co_await change_collection(request.target(), std::move(command));
 }
 

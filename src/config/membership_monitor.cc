@@ -31,6 +31,7 @@ Task<Result<replication::ReplicaSet>> fetch_membership(const Context& context, S
 
 Task<> update_membership(const Context& context, ShardId shard, std::set<ShardId>& unavailable) {
   const Result<replication::ReplicaSet> replica_set = co_await fetch_membership(context, shard);
+  context.log.record_reachability(shard, replica_set.ok());
   if (!replica_set.ok()) {
     unavailable.insert(shard);
     const Error& error = replica_set.error();
@@ -46,6 +47,12 @@ Task<> update_membership(const Context& context, ShardId shard, std::set<ShardId
     return plan.ok() ? plan : CatalogChange();
   };
   if (!is_goal_reached(plan_update())) co_await context.commit_until_done(plan_update);
+}
+
+Task<> probe_shard(const Context& context, ShardId shard) {
+  const Result<replication::FindPrimaryReply> reply =
+      co_await context.shards.send_request(shard, replication::find_primary_method, {});
+  context.log.record_reachability(shard, reply.ok() && !reply->primary_name().empty());
 }
 
 // A dead shard's own series vanish, so the config primary reports on it.
@@ -66,6 +73,16 @@ void publish_availability(const Context& context, const std::set<ShardId>& unava
 }
 
 }  // namespace
+
+Task<> probe_database_candidates(const Context& context, std::string_view database) {
+  const Catalog& catalog = context.catalog;
+  if (catalog.shards.size() < 2 || catalog.databases.contains(database)) co_return;
+  TaskGroup probes(context.runtime);
+  for (const ShardId shard : catalog.get_available_shards()) {
+    if (!catalog.unreachable_shards.contains(shard)) probes.spawn(probe_shard(context, shard));
+  }
+  co_await probes.wait_until_empty();
+}
 
 Task<> run_membership_monitor(const Context& context) {
   const Options& options = context.options;

@@ -8,4 +8,8 @@ namespace waybill::config {
 // members have all been replaced. Runs on the primary and never returns.
 Task<> run_membership_monitor(const Context& context);
 
+// Precedes a command that can create `database`. Unless that exists, it finds the shards that have
+// become unreachable since the monitor's last poll, so that the database is placed on another one.
+Task<> probe_database_candidates(const Context& context, std::string_view database);
+
 }  // namespace waybill::config
