@@ -16,6 +16,10 @@ Waiting for every shard was simpler, but one shard that does not return from a p
 **Cost:** After a power cut of the config service, two missing shards, or one of two, stop listings and catalog commands until they
 return or are reset. A shard's part of a catalog command needs one other running shard.
 
+The first version also stopped all logins, as a tester of this fix (a model) found with one of two shards missing. Users are served after
+the former timeouts again, and `cluster status` names the awaited shards (`missing_shard_blocks_logins.py`). So old disks can still bring back
+a dropped user while every shard that logged the drop is down.
+
 **Limits:** A change that reaches no shard, such as `createUser`, is logged by the shards after its reply, within about 100 ms. The
 quorums are those of the old catalog's shards, so they can miss each other if a shard was added or removed while the confirming ones
 were cut off. Neither was reproduced.

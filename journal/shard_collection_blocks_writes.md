@@ -16,6 +16,9 @@ equals a prefix of one snapshot, and a unique index refuses only documents that 
 | Every write maintains both layouts | It changes the write path, and a write could fail for the future key |
 | One snapshot, then all changes | It pins the store for the whole copy, and the backlog has no bound |
 
+A tester of this fix (a model) found a deadlock: a paused write above 256 KiB kept the shard's lock on large writes, which the copy
+needed to end the pause. Copies now have their own lock (`large_writes_stall_shard_collection.py`).
+
 With six writers, 100,000 documents and two killed primaries, the command took 14.7 s, and the slowest of 15,700 writes 56 ms.
 
 **Test:** `tests/regressions/routing/shard_collection_blocks_writes.py` and `shard_collection_under_changes.py`;

@@ -75,7 +75,7 @@ void CatalogVerifier::start_tasks() {
 void CatalogVerifier::stop_tasks() {
   tasks_.cancel_all();
   shards_.clear();
-  is_verified_ = is_refuted_ = false;
+  is_verified_ = has_timed_out_ = is_refuted_ = false;
   changed_.notify_all();
 }
 
@@ -94,13 +94,21 @@ Status CatalogVerifier::check_catalog() const {
   return {};
 }
 
-Task<Status> CatalogVerifier::wait_until_verified(MonotonicTime deadline) {
+Task<Status> CatalogVerifier::wait_until_verified(MonotonicTime deadline, bool is_for_users) {
   while (true) {
     CO_RETURN_IF_ERROR(context_.log.get_replica().check_primary());
     CO_RETURN_IF_ERROR(check_catalog());
-    if (is_verified()) co_return Status();
+    if (is_verified() || (is_for_users && has_timed_out_ && !is_refuted_)) co_return Status();
     if (!co_await changed_.wait(deadline)) break;
   }
+  co_return make_verification_timeout();
+}
+
+Status CatalogVerifier::check_verification_progress() const {
+  return has_timed_out_ && !is_verified_ ? Status(make_verification_timeout()) : Status();
+}
+
+Error CatalogVerifier::make_verification_timeout() const {
   Error timeout = make_error(ErrorCode::timeout,
                              "the config service may have lost changes, and waits for {} to "
                              "confirm its catalog",
@@ -108,7 +116,7 @@ Task<Status> CatalogVerifier::wait_until_verified(MonotonicTime deadline) {
   messages::CommandStatus status;
   status.set_is_stalled(true);
   timeout.detail = status.SerializeAsString();
-  co_return timeout;
+  return timeout;
 }
 
 void CatalogVerifier::exclude_lost_shard(std::string_view name) {
@@ -160,6 +168,12 @@ std::size_t CatalogVerifier::count_shards_at(std::uint64_t version) const {
     return entry.second.set_id() == 0 ||
            (state != shards_.end() && state->second.version >= version);
   });
+}
+
+bool CatalogVerifier::awaits_second_shard(ShardId shard) const {
+  const auto state = shards_.find(shard);
+  return state != shards_.end() && state->second.version >= get_catalog_version() &&
+         count_shards_at(get_catalog_version()) < get_version_quorum(context_.catalog);
 }
 
 // The other shards log `version` within catalog_version_interval anyway.
@@ -239,17 +253,29 @@ Task<> CatalogVerifier::run_dispatch() {
 
 Task<> CatalogVerifier::run_verification() {
   const Catalog& catalog = context_.catalog;
-  std::optional<MonotonicTime> deadline;
+  const Options& options = context_.options;
+  const auto has_confirmed = [](const auto& entry) { return entry.second.version.has_value(); };
+  std::optional<MonotonicTime> first_confirmation_time;
   while (true) {
+    const std::size_t awaited_count = list_awaited_shards().size();
     if (is_refuted_) co_return;
-    if (list_awaited_shards().empty()) break;
+    if (awaited_count == 0) break;
+    if (!first_confirmation_time && std::ranges::any_of(shards_, has_confirmed))
+      first_confirmation_time = context_.runtime.get_monotonic_time();
+    MonotonicTime deadline = no_deadline;
+    if (first_confirmation_time && !has_timed_out_) {
+      deadline = *first_confirmation_time + (awaited_count == 1 ? options.last_confirmation_timeout
+                                                                : options.confirmation_timeout);
+    }
+    if (context_.runtime.get_monotonic_time() >= deadline) {
+      has_timed_out_ = true;
+      deadline = no_deadline;
+      changed_.notify_all();
+    }
     // Then one of the shards that have confirmed would have logged any later version.
-    const bool has_quorum =
-        count_shards_at(0) + get_version_quorum(catalog) > catalog.shards.size();
-    if (has_quorum && !deadline)
-      deadline = context_.runtime.get_deadline_after(context_.options.last_confirmation_timeout);
-    if (has_quorum && context_.runtime.get_monotonic_time() >= *deadline) break;
-    co_await changed_.wait(has_quorum ? *deadline : no_deadline);
+    if (has_timed_out_ && count_shards_at(0) + get_version_quorum(catalog) > catalog.shards.size())
+      break;
+    co_await changed_.wait(deadline);
   }
   is_verified_ = true;
   changed_.notify_all();

@@ -27,8 +27,11 @@ class CatalogVerifier {
 
   // On any member. Fails with illegal_operation if a shard has shown that the catalog is wrong.
   Status check_catalog() const;
-  // On the primary: check_catalog, once enough shards have answered. Fails with timeout.
-  Task<Status> wait_until_verified(MonotonicTime deadline);
+  // On the primary: check_catalog, once enough shards have answered. Fails with timeout. No quorum
+  // logs a change of users before its reply, so `is_for_users` needs no quorum either.
+  Task<Status> wait_until_verified(MonotonicTime deadline, bool is_for_users = false);
+  // Fails if the verification has outlasted its timeouts for lack of a quorum.
+  Status check_verification_progress() const;
   bool is_verified() const { return is_verified_ && !is_refuted_; }
   // Ends the wait for a shard whose data is lost.
   void exclude_lost_shard(std::string_view name);
@@ -36,6 +39,9 @@ class CatalogVerifier {
   // Suspends until `shard` has accepted the history in this term and, with `needs_current_version`,
   // it and a quorum have logged the version at the time of the call.
   Task<Status> wait_for_shard(ShardId shard, bool needs_current_version);
+
+  // True if `shard` has logged the current version, and a quorum has not.
+  bool awaits_second_shard(ShardId shard) const;
 
   // Waits briefly for every shard to log the current list of shards, which a recovery relies on.
   Task<> publish_shard_list();
@@ -76,6 +82,7 @@ class CatalogVerifier {
   // Counts the shards that have logged `version` or a later one in this term.
   std::size_t count_shards_at(std::uint64_t version) const;
   void request_second_copy(std::uint64_t version);
+  Error make_verification_timeout() const;
   std::vector<std::string> list_awaited_shards() const;
   std::uint64_t get_catalog_version() const;
   std::uint64_t get_config_set_id() const;
@@ -88,6 +95,8 @@ class CatalogVerifier {
   // The rest describes the current term as primary.
   std::map<ShardId, ShardState> shards_;
   bool is_verified_ = false;
+  // Some shard has confirmed the catalog, and the wait for the others has timed out.
+  bool has_timed_out_ = false;
   // A shard has refused the history. That is final only once this primary has committed it, because
   // a deposed one gets the same answer.
   bool is_refuted_ = false;

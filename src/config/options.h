@@ -71,9 +71,10 @@ struct Options {
   Duration mark_expiry_interval = 10min;
   // A shard logs a catalog version at most this often, unless a request to it is waiting.
   Duration catalog_version_interval = 100ms;
-  // After a possible rollback and a quorum of confirmations, the primary waits this long for the
-  // last shard.
+  // After a possible rollback and the first shard's confirmation, the primary waits this long for
+  // one other shard, and this long for several. Without a quorum it then serves only the users.
   Duration last_confirmation_timeout = 1s;
+  Duration confirmation_timeout = 10s;
   // How often the primary asks each shard for its members.
   Duration membership_poll_interval = 10s;
 };

@@ -163,8 +163,9 @@ Task<Result<messages::ListShardsReply>> ReadService::list_shards(
   CO_RETURN_IF_ERROR(
       co_await prepare_read(request.is_linearizable(), request.skips_verification()));
   messages::ListShardsReply reply;
-  if (const Status status = context_.verifier.check_catalog(); !status.ok())
-    reply.set_refusal(status.error().message);
+  Status status = context_.verifier.check_catalog();
+  if (status.ok()) status = context_.verifier.check_verification_progress();
+  if (!status.ok()) reply.set_refusal(status.error().message);
   reply.set_confirms_shards(true);
   reply.set_version(context_.catalog.cluster.shards_version());
   reply.set_last_shard_id(context_.catalog.cluster.last_shard_id());
@@ -175,7 +176,9 @@ Task<Result<messages::ListShardsReply>> ReadService::list_shards(
 
 Task<Result<messages::ListUsersReply>> ReadService::list_users(
     const messages::ListUsersRequest& request) {
-  CO_RETURN_IF_ERROR(co_await prepare_read(request.is_linearizable()));
+  if (request.is_linearizable())
+    CO_RETURN_IF_ERROR(co_await wait_until_verified(/*is_for_users=*/true));
+  CO_RETURN_IF_ERROR(co_await prepare_read(request.is_linearizable(), /*skips_verification=*/true));
   messages::ListUsersReply reply;
   reply.set_version(context_.catalog.cluster.users_version());
   if (reply.version() > request.known_version()) {
@@ -202,11 +205,11 @@ Task<Result<messages::ChangesReply>> ReadService::read_changes(
   co_return co_await messages::read_changes({context_.runtime, replica, request}, decode_changes);
 }
 
-Task<Status> ReadService::wait_until_verified() {
+Task<Status> ReadService::wait_until_verified(bool is_for_users) {
   // Such a catalog refuses reads of collections anyway, and the root user must be able to log in.
   if (context_.catalog.shards.empty()) co_return Status();
   co_return co_await context_.verifier.wait_until_verified(
-      context_.runtime.get_deadline_after(context_.options.request_wait));
+      context_.runtime.get_deadline_after(context_.options.request_wait), is_for_users);
 }
 
 // Any member's answer may be stale, so only a linearizable read needs a verified catalog.

@@ -20,7 +20,7 @@ class ReadService {
 
   Task<Result<messages::ListMigrationsReply>> list_migrations();
   Task<Result<messages::ChangesReply>> read_changes(const messages::ChangesRequest& request);
-  Task<Status> wait_until_verified();
+  Task<Status> wait_until_verified(bool is_for_users = false);
   Task<Status> prepare_read(bool is_linearizable, bool skips_verification = false);
   // Keeps readers from finding no collection between the drop of a rename's target and the rename.
   // The caller must read the catalog before it suspends again.

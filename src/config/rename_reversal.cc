@@ -36,10 +36,13 @@ Task<std::uint64_t> commit_postponement(const Context& context, const std::strin
 // A shard serves a router whose version is ahead of its own, so it must have the former name before
 // routers learn a version. They learn only one that is above their routing version.
 Task<bool> revert_owner(const Context& context, const std::string& name, ShardId owner,
-                        std::uint64_t first_version) {
-  const bool is_reverted = co_await send_former_name(context, name, owner, first_version);
-  if (!is_reverted) co_return false;
-  const std::uint64_t version = co_await commit_postponement(context, name, owner);
+                        std::uint64_t version) {
+  // Until it answers, a reset or a repair may give the owner the new name above the first version.
+  for (const std::optional<ShardId> published : {std::optional<ShardId>(), std::optional(owner)}) {
+    const bool is_reverted = co_await send_former_name(context, name, owner, version);
+    if (!is_reverted) co_return false;
+    version = co_await commit_postponement(context, name, published);
+  }
   co_return co_await send_former_name(context, name, owner, version);
 }
 

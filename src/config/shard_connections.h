@@ -40,9 +40,11 @@ class ShardConnections {
                                  std::type_identity_t<Request> request, Duration shard_wait = {}) {
     // A shard logs a change of the catalog before its effect. A fenced range does not wait for
     // that.
-    constexpr bool needs_current_version = requires {
-      request.config_set_id();
-    } && !std::is_same_v<Request, messages::FinishMigrationRequest>;
+    bool needs_current_version = requires { request.config_set_id(); } &&
+                                 !std::is_same_v<Request, messages::FinishMigrationRequest>;
+    // Nor does a collection that waits for the reversal of its rename.
+    if constexpr (std::is_same_v<Request, messages::RenameIncarnationRequest>)
+      needs_current_version = request.shard_version() == 0;
     CO_RETURN_IF_ERROR(co_await wait_for_shard_(shard, needs_current_version));
     co_return co_await send_request(shard, method, std::move(request), shard_wait);
   }

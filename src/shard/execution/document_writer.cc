@@ -204,7 +204,10 @@ class DeferredWrite final : public WriteBatch::Preparation {
     if (get_work_class(runtime) == WorkClass::point) set_work_class(runtime, WorkClass::bulk);
     if (get_input_bytes(attempt_->input) > context_.options.slice_bytes) {
       // One such write at a time bounds their memory and their share of the log.
-      if (!size_lock_) size_lock_.emplace(state_.key_locks, std::string(fragment_tag));
+      // A client's write keeps its lock behind a fence, which a re-keying lifts only after its own.
+      const bool is_copy = attempt_->input.rules.put_kind == MutationKind::put_uncached;
+      if (!size_lock_)
+        size_lock_.emplace(state_.key_locks, concatenate_key(fragment_tag, is_copy ? "copy" : ""));
       CO_RETURN_IF_ERROR(co_await size_lock_->wait_until_granted(deadline));
     }
     Result<PreparedWrite> write = co_await run_in_background(

@@ -127,7 +127,10 @@ TEST_F(SessionsTest, MoveDoesNotAgeRecords) {
   ASSERT_EQ(send_write(0, request)->count(), 1);
   world_.run_for(15s);
   move_range(0, {});
-  world_.run_for(write_time + options_.record_retention - 5s - runtime_.get_monotonic_time());
+  // A record that stays on its shard lasts this long. Several moves could otherwise use up the
+  // margin.
+  const Duration lifetime = options_.record_retention + options_.session_sweep_interval;
+  world_.run_for(write_time + lifetime - 5s - runtime_.get_monotonic_time());
   const auto retry = send_write(1, request);
   ASSERT_TRUE(retry.ok()) << retry.error().to_string();
   EXPECT_EQ(retry->count(), 1);
