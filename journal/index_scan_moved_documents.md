@@ -32,6 +32,9 @@ from the value cache, and delay the reclamation of disk space. Later batches no 
 waits 2 s for it, or 6 s if its keys have moved. A scan that has lost its snapshot fails if a shard that took part in a move since has been removed.
 A router of 69cc460 gets only the first fix.
 
+A tester (a model) found that a router's clean stop left its snapshots on the members. It now releases them first
+(`tests/regressions/clients/stopped_router_keeps_snapshot.py`). After a crash they last until their timeout or a full disk.
+
 `updateMany` and `deleteMany` needed no change: they use an index only if one batch finds every match, and otherwise go in key order.
 
 **Tests:** `tests/regressions/clients/index_scan_misses_changed_document.py`, `index_scan_misses_moved_document.py` and

@@ -63,6 +63,9 @@ Task<> Router::shut_down() {
   listener_.reset();
   enter_phase(services, Lifecycle::draining);
   co_await wait_for_connections(no_deadline);
+  // Members would keep the cursors' snapshots until those time out.
+  services.cursors.kill_cursors([](const CursorOwner& /*owner*/) { return true; });
+  co_await services.snapshot_releaser.wait_for_releases();
 }
 
 Task<> Router::wait_for_connections(MonotonicTime deadline) {

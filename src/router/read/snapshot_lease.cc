@@ -10,7 +10,7 @@ namespace {
 // that a failover would need short. After an idle time, reading the log would delay the batch.
 constexpr Duration renewal_interval = 5s;
 constexpr Duration max_renewal_delay = 25s;
-constexpr Duration release_timeout = 5s;
+constexpr Duration release_timeout = 2s;
 constexpr int max_failure_count = 2;
 
 }  // namespace

@@ -22,6 +22,7 @@ class SnapshotReleaser {
   void release_snapshot(rpc::Peer member, std::uint64_t id) {
     tasks_.spawn(send_release(std::move(member), id));
   }
+  Task<> wait_for_releases() { return tasks_.wait_until_empty(); }
 
  private:
   Task<> send_release(rpc::Peer member, std::uint64_t id);

@@ -337,6 +337,7 @@ Task<Result<ScanOutput::Reply>> scan_documents(ReadContext& context,
       destroy_in_background(runtime, std::move(scan));
   };
   scan->query_context = messages::make_query_context(runtime, scan->request.let_variables());
+  scan->query_context.keeps_empty_group_key = !scan->request.tracks_position();
   scan->is_slow = scan->get_expression_bytes() >= context.options.large_document_bytes;
   const MonotonicTime deadline = context.ownership_check.get_deadline(scan->request.header());
   ReadAuthority authority(context.replica, scan->request.options(), deadline);
