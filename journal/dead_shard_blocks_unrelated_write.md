@@ -14,6 +14,7 @@
 - A lower attempt can write only to one of those keys. Each owner has logged the higher attempt, which moves with every later range.
 - An attempt asks the owners of all those keys, also where it keeps an earlier attempt's search of some.
 
+For the same reasons a look-up waits only for a fence on those keys, unless it keeps an earlier search and so does not name them all.
 An upsert that is refused for lack of the shard key still asks every owner: it may have inserted any key before the collection was sharded.
 
 **Cost:** A delayed attempt that never applied is no longer refused because the session has since written to another shard. That holds for a write by key too.

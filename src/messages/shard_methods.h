@@ -1,5 +1,6 @@
 #pragma once
 
+#include "messages/conflict_queue.pb.h"
 #include "messages/key_conversion.pb.h"
 #include "messages/migration.pb.h"
 #include "messages/shard.pb.h"
@@ -21,6 +22,10 @@ inline constexpr rpc::Method<LocateRequest, LocateReply> locate_document{
 inline constexpr rpc::Method<CollectionSizeRequest, CollectionSizeReply> get_collection_size{204};
 inline constexpr rpc::Method<ProgressRequest, ProgressReply> check_progress{209};
 inline constexpr rpc::Method<ReleaseSnapshotRequest, Acknowledgement> release_snapshot{212};
+// Only for a shard whose LocateReply had is_contended.
+inline constexpr rpc::Method<AcquireLeaseRequest, AcquireLeaseReply> acquire_lease{
+    216, WorkClass::point, rpc::Cancellation::at_any_time};
+inline constexpr rpc::Method<ReleaseLeaseRequest, Acknowledgement> release_lease{217};
 
 // Config to shard.
 inline constexpr rpc::Method<CreateIncarnationRequest, Acknowledgement> create_incarnation{220};

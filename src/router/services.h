@@ -18,13 +18,13 @@
 #include "router/protocol/fail_point.h"
 #include "router/read/cursor_registry.h"
 #include "router/read/snapshot_lease.h"
-#include "router/write/conflict_queues.h"
 #include "router/write/contended_keys.h"
 #include "router/write/large_statement.h"
 #include "router/write/session_limiter.h"
 #include "router/write/session_pool.h"
 #include "routing/routing_cache.h"
 #include "rpc/client.h"
+#include "runtime/task_group.h"
 
 namespace waybill::router {
 
@@ -70,7 +70,8 @@ struct Services {
   SessionLimiter session_limiter;
   LargeStatementQueues large_statements{runtime, shards};
   ContendedKeys contended_keys;
-  ConflictQueues conflict_queues{runtime};
+  // Of destroyed ConflictTickets.
+  TaskGroup lease_releases{runtime, WorkClass::point};
   SnapshotReleaser snapshot_releaser{runtime, rpc_client};
   CursorRegistry cursors;
   auth::UserCache users;

@@ -11,6 +11,7 @@
 #include "shard/administration/schema_changes.h"
 #include "shard/administration/shard_claim.h"
 #include "shard/administration/user_relay.h"
+#include "shard/execution/conflict_queues.h"
 #include "shard/execution/document_expiry.h"
 #include "shard/execution/document_writer.h"
 #include "shard/execution/key_prefetch.h"
@@ -51,12 +52,13 @@ class ShardServer::Components final : StateMachine::Listener {
         ownership_check_(runtime, options_, catalog_),
         statistics_(runtime, context_, ownership_check_),
         document_writer_(runtime, statistics_),
+        conflict_queues_(runtime),
         state_machine_(runtime, context_, *this),
         replica_(runtime, options_.replication, server, store, state_machine_),
         context_{{runtime, options_, store, shard_key_cache_}, replica_, catalog_, overlay_},
         read_context_{context_, replica_, catalog_, ownership_check_, statistics_, server},
-        write_context_{context_,         ownership_check_,  statistics_,
-                       document_writer_, mark_inheritance_, server},
+        write_context_{context_,          ownership_check_, statistics_, document_writer_,
+                       mark_inheritance_, conflict_queues_, server},
         mark_inheritance_(context_, client),
         user_relay_(context_, client),
         confirmation_(context_, client),
@@ -141,6 +143,12 @@ class ShardServer::Components final : StateMachine::Listener {
     });
     server.register_handler(methods::release_snapshot, [this](auto&& request) {
       return acknowledge(release_snapshot(read_context_, request));
+    });
+    server.register_handler(methods::acquire_lease, [this](auto&& request) {
+      return acquire_lease(write_context_, request);
+    });
+    server.register_handler(methods::release_lease, [this](auto&& request) {
+      return acknowledge(release_lease(write_context_, request));
     });
     server.register_handler(methods::check_progress, [this](auto&& request) {
       return check_progress(context_.runtime, replica_, request);
@@ -259,6 +267,7 @@ class ShardServer::Components final : StateMachine::Listener {
   OwnershipCheck ownership_check_;
   Statistics statistics_;
   DocumentWriter document_writer_;
+  ConflictQueues conflict_queues_;
   StateMachine state_machine_;
   replication::Replica replica_;
   LogContext context_;

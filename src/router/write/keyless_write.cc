@@ -20,14 +20,15 @@ static_assert(max_round > 100 * max_statement_count);
 constexpr Duration min_retained_search_duration = 50ms;
 
 // Statements that differ only in their filters' values, such as the current time, share a queue.
-std::string make_queue_name(std::string_view collection_name, const WriteStatement& statement) {
+std::uint64_t make_queue_id(std::string_view collection_name, const WriteStatement& statement) {
   constexpr std::size_t max_name_bytes = 1024;
   std::string name(collection_name);
   for (const document::Field& field : statement.filter) {
     if (name.size() >= max_name_bytes) break;
     name.append(1, '\0').append(field.name.substr(0, max_name_bytes));
   }
-  return name.append(get_optional_bytes(statement.sort).substr(0, max_name_bytes));
+  return compute_checksum(
+      name.append(get_optional_bytes(statement.sort).substr(0, max_name_bytes)));
 }
 
 void keep_best_match(std::optional<messages::LocateReply>& best,
@@ -49,7 +50,9 @@ class KeylessAttempt {
         index_(index),
         statement_(command.statements[index]),
         state_(state),
-        position_(view.table->get_position()) {}
+        position_(view.table->get_position()),
+        queue_id_(make_queue_id(context.request.collection_name, statement_)),
+        start_time_(context.services.runtime.get_monotonic_time()) {}
 
   Task<Status> run_attempt();
 
@@ -63,8 +66,10 @@ class KeylessAttempt {
   bool accept_location(const Result<messages::LocateReply>& reply);
   // Adds a shard's search of `part` to state_.search. Returns false if that adds no keys.
   bool retain_search(const ShardPart& part, const messages::LocateReply& reply);
-  // Returns true if earlier writes of the statement's queue have completed, which is progress.
-  Task<bool> wait_for_turn();
+  // Prefers a shard whose queue is contended, and otherwise the first.
+  void select_queue_shard(ShardId shard, const messages::LocateReply& reply);
+  // Ends the attempt. Writes of the statement's queue that complete meanwhile are progress.
+  Task<> wait_for_turn(std::string_view conflict_reason);
   void set_target(const IntervalSet& intervals, messages::Statement& message);
   void set_result(messages::StatementResult result);
   void record_conflict(std::string_view reason);
@@ -77,7 +82,12 @@ class KeylessAttempt {
   WriteStatement& statement_;
   KeylessState& state_;
   routing::RoutingPosition position_;
+  std::uint64_t queue_id_;
+  MonotonicTime start_time_;
   std::uint64_t attempt_ = 0;
+  // The shard in whose queue the statement would wait. Shards at protocol version 2 keep none.
+  std::optional<ShardId> queue_shard_;
+  bool is_contended_ = false;
   // The match with the lowest sort key so far.
   std::optional<messages::LocateReply> candidate_;
   // Such as a hint that names no index. It is the result only if no shard has a recorded one.
@@ -85,13 +95,6 @@ class KeylessAttempt {
 };
 
 Task<Status> KeylessAttempt::run_attempt() {
-  const ConflictQueues& queues = context_.services.conflict_queues;
-  if (!state_.ticket && !queues.empty() &&
-      queues.is_contended(make_queue_name(context_.request.collection_name, statement_))) {
-    const bool has_advanced = co_await wait_for_turn();
-    if (!has_advanced) dispatcher_.exclude_attempt_time();
-    co_return {};
-  }
   if (++command_.locate_round > max_round) {
     co_return make_error(ErrorCode::unavailable, "a write without the shard key failed {} attempts",
                          max_round);
@@ -115,6 +118,8 @@ Task<Status> KeylessAttempt::run_attempt() {
   }
   const IntervalSet& pending_intervals = state_.search ? unsearched_intervals : intervals;
   const std::vector<ShardId> owners = select_owners(intervals);
+  if (state_.ticket && std::ranges::count(owners, state_.ticket->get_shard()) == 0)
+    state_.ticket.reset();
   const bool can_write = co_await locate_candidate(owners, pending_intervals);
   if (!can_write) co_return {};
   dispatcher_.exclude_attempt_time();
@@ -127,6 +132,10 @@ Task<Status> KeylessAttempt::run_attempt() {
   }
   if (statement_.is_upsert) {
     set_result(messages::make_failed_result(*std::move(statement_error_)));
+    co_return {};
+  }
+  if (is_contended_ && candidate_ && !(state_.ticket && state_.ticket->has_lease())) {
+    co_await wait_for_turn("an earlier write is waiting for the same documents");
     co_return {};
   }
 
@@ -144,10 +153,7 @@ Task<Status> KeylessAttempt::run_attempt() {
     statement_.is_in_doubt |= reply.error().outcome_unknown;
     dispatcher_.record_failure(std::move(reply).error());
   } else if (reply->results(0).is_attempt_void()) {
-    state_.search.reset();
-    if (state_.ticket) state_.ticket->record_loss();
-    const bool has_advanced = co_await wait_for_turn();
-    if (!has_advanced) record_conflict("the document changed between its look-up and its write");
+    co_await wait_for_turn("the document changed between its look-up and its write");
   } else {
     context_.observe_operation_time(reply->operation_time());
     messages::StatementResult& result = *reply->mutable_results(0);
@@ -165,6 +171,8 @@ messages::LocateRequest KeylessAttempt::make_locate_request(const IntervalSet& i
   request.set_statement_index(index_);
   request.set_attempt(attempt_);
   request.set_allows_stale_search(true);
+  request.set_queue_id(queue_id_);
+  request.set_has_all_intervals(!statement_.is_upsert && !state_.search);
   copy_intervals(intervals, *request.mutable_intervals());
   request.mutable_filter()->assign(get_optional_bytes(statement_.filter));
   request.mutable_sort()->assign(get_optional_bytes(statement_.sort));
@@ -208,6 +216,9 @@ Task<bool> KeylessAttempt::locate_candidate(const std::vector<ShardId>& owners,
     set_result(std::move(*reply->mutable_recorded_result()));
     co_return false;
   }
+  for (std::size_t position = 0; position < owners.size(); ++position) {
+    if (replies[position].ok()) select_queue_shard(owners[position], *replies[position]);
+  }
   // The table changes in place, and a shard that gained its first range meanwhile was not asked.
   bool can_write = view_.table->get_position() == position_;
   for (const Result<messages::LocateReply>& reply : replies) can_write &= accept_location(reply);
@@ -243,19 +254,25 @@ bool KeylessAttempt::retain_search(const ShardPart& part, const messages::Locate
   return true;
 }
 
-Task<bool> KeylessAttempt::wait_for_turn() {
-  Services& services = context_.services;
-  if (!state_.ticket) {
-    state_.ticket.emplace(services.conflict_queues,
-                          make_queue_name(context_.request.collection_name, statement_));
+void KeylessAttempt::select_queue_shard(ShardId shard, const messages::LocateReply& reply) {
+  if (!reply.has_is_contended() || is_contended_) return;
+  is_contended_ = reply.is_contended();
+  if (is_contended_ || !queue_shard_) queue_shard_ = shard;
+}
+
+Task<> KeylessAttempt::wait_for_turn(std::string_view conflict_reason) {
+  state_.search.reset();
+  bool has_advanced = false;
+  if (queue_shard_) {
+    if (!state_.ticket) state_.ticket.emplace(context_, *queue_shard_, queue_id_);
+    has_advanced = co_await state_.ticket->wait_for_lease(
+        context_.services.runtime.get_monotonic_time() - start_time_);
   }
-  const MonotonicTime deadline = context_.request.max_time || context_.request.write_timeout
-                                     ? context_.get_deadline()
-                                     : no_deadline;
-  const bool has_advanced =
-      co_await state_.ticket->wait_until_first(services.options.attempt_timeout, deadline);
-  if (has_advanced) dispatcher_.record_progress();
-  co_return has_advanced;
+  if (has_advanced) {
+    dispatcher_.record_progress();
+  } else {
+    record_conflict(conflict_reason);
+  }
 }
 
 bool KeylessAttempt::accept_location(const Result<messages::LocateReply>& reply) {

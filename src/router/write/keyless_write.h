@@ -1,6 +1,7 @@
 #pragma once
 
 #include "router/dispatch/dispatcher.h"
+#include "router/write/conflict_ticket.h"
 #include "router/write/write_command.h"
 
 namespace waybill::router {
@@ -26,7 +27,7 @@ struct KeylessState {
 
   std::optional<Search> search;
   // Set once the statement has lost a document to another write, or has found its queue contended.
-  std::optional<ConflictQueues::Ticket> ticket;
+  std::optional<ConflictTicket> ticket;
 };
 
 // Makes one attempt at the single-document statement `index`, whose candidates span shards: looks

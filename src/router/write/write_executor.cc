@@ -11,6 +11,7 @@
 #include "router/dispatch/config_calls.h"
 #include "router/evaluation.h"
 #include "router/write/keyless_write.h"
+#include "router/write/legacy_insert.h"
 #include "router/write/multi_write.h"
 #include "router/write/statement_encoding.h"
 
@@ -386,9 +387,12 @@ Task<Status> WriteExecutor::run_alone(const CollectionView& view) {
 }
 
 Task<Status> WriteExecutor::agree_on_generated_values(const CollectionView& view) {
+  const std::optional<bool> derives_ids =
+      co_await detect_legacy_insert(context_, dispatcher_, view, command_);
+  if (!derives_ids) co_return {};
   messages::WriteRequest request;
   messages::Statement& message = *request.add_statements();
-  encode_base_proposal(command_, *view.pattern, message);
+  encode_base_proposal(command_, *view.pattern, *derives_ids, message);
   const ShardId shard = view.table->find_owner(message.key());
   fill_write_request(dispatcher_, *view.table, shard, command_, request);
   const Result<messages::WriteReply> reply = check_write_reply(
@@ -526,7 +530,7 @@ Task<Status> execute_write(Context& context, WriteCommand& command,
   }
   command.identity =
       uses_pool ? context.services.sessions.acquire_identity() : make_driver_identity(context);
-  command.generated_values.emplace(context.services, command.statements.size());
+  command.generated_values.emplace(context.services, command.identity, command.statements.size());
   WriteExecutor executor(context, command);
   Status status = co_await executor.run_rounds();
   if (!uses_pool && !status.ok() && status.error().code == ErrorCode::query_plan_killed) {

@@ -1,3 +1,4 @@
+#include "shard/execution/conflict_queues.h"
 #include "shard/execution/document_writer.h"
 #include "shard/execution/first_match_search.h"
 #include "shard/execution/write_command.h"
@@ -28,10 +29,14 @@ Task<Result<messages::LocateReply>> search_document(WriteCommand& command,
   const Status syntax = co_await compile_statement(context, statement);
   FirstMatchSearch search(context, statement);
 
-  // The attempt must reach every owner of every key, so any fence delays the request.
-  const KeyInterval all_keys;
-  const KeyAccess access{.intervals = {&all_keys, 1}, .restrict_to_owned = true, .is_write = true};
+  // The attempt must reach every later owner of the statement's keys, so their fences delay it.
   const std::vector<KeyInterval> intervals = decode_intervals(request.intervals());
+  const KeyInterval all_keys;
+  const KeyAccess access{.intervals = request.has_all_intervals()
+                                          ? std::span(intervals)
+                                          : std::span<const KeyInterval>(&all_keys, 1),
+                         .restrict_to_owned = true,
+                         .is_write = true};
   const KeyAccess search_access{.intervals = intervals, .restrict_to_owned = true};
 
   std::optional<messages::LocateReply> reply;
@@ -52,6 +57,10 @@ Task<Result<messages::LocateReply>> search_document(WriteCommand& command,
     ASSIGN_OR_RETURN(auto recorded, session.find_result(request.statement_index()));
     if (recorded) {
       *reply.emplace().mutable_recorded_result() = *std::move(recorded);
+      return {};
+    }
+    if (request.attempt() == 0) {
+      reply.emplace().set_has_unbounded_writes(session.has_unbounded_writes());
       return {};
     }
     if (session.get_attempt() > request.attempt()) {
@@ -100,6 +109,7 @@ Task<Result<messages::LocateReply>> search_document(WriteCommand& command,
   }
   CO_RETURN_IF_ERROR(co_await command.wait_for_commit());
   search.add_profile(*reply);
+  reply->set_is_contended(context.conflict_queues.is_contended(request.queue_id()));
   reply->set_operation_time(to_underlying(context.replica.get_applied_time()));
   co_return *std::move(reply);
 }
@@ -124,6 +134,18 @@ Task<Result<messages::LocateReply>> locate_document(WriteContext& context,
     reply.error().outcome_unknown = true;
   }
   co_return reply;
+}
+
+Task<Result<messages::AcquireLeaseReply>> acquire_lease(
+    WriteContext& context, const messages::AcquireLeaseRequest& request) {
+  CO_RETURN_IF_ERROR(context.replica.check_primary());
+  co_return co_await context.conflict_queues.acquire_lease(request);
+}
+
+Task<Status> release_lease(WriteContext& context, const messages::ReleaseLeaseRequest& request) {
+  context.conflict_queues.release_lease(request);
+  CO_RETURN_IF_ERROR(context.replica.check_primary());
+  co_return Status();
 }
 
 }  // namespace waybill::shard

@@ -2,12 +2,14 @@
 
 // The handlers of write requests. Their contracts are in messages/shard.proto.
 
+#include "messages/conflict_queue.pb.h"
 #include "messages/shard.pb.h"
 #include "rpc/server.h"
 #include "shard/state/contexts.h"
 
 namespace waybill::shard {
 
+class ConflictQueues;
 class DocumentWriter;
 class MarkInheritance;
 class OwnershipCheck;
@@ -18,6 +20,7 @@ struct WriteContext : LogContext {
   Statistics& statistics;
   DocumentWriter& document_writer;
   MarkInheritance& mark_inheritance;
+  ConflictQueues& conflict_queues;
   rpc::Server& server;
 };
 
@@ -26,5 +29,9 @@ Task<Result<messages::WriteReply>> write_documents(WriteContext& context,
                                                    messages::WriteRequest& request);
 Task<Result<messages::LocateReply>> locate_document(WriteContext& context,
                                                     messages::LocateRequest& request);
+
+Task<Result<messages::AcquireLeaseReply>> acquire_lease(
+    WriteContext& context, const messages::AcquireLeaseRequest& request);
+Task<Status> release_lease(WriteContext& context, const messages::ReleaseLeaseRequest& request);
 
 }  // namespace waybill::shard

@@ -39,6 +39,7 @@ Result<WriteSession> WriteSession::open(WriteBatch& write_batch, const Collectio
   if (mark && mark->transaction_number() >= identity.transaction_number()) {
     session.mark_ = *std::move(mark);
     RETURN_IF_ERROR(session.check_mark());
+    session.is_repeat_ = true;
   } else {
     // Every owner pulls such a mark by itself, so its successor need not accompany every migration.
     const bool is_pulled = mark && mark->state() == HighWaterMark::INHERITED &&

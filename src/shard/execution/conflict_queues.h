@@ -1,0 +1,42 @@
+#pragma once
+
+#include <cstdint>
+#include <map>
+
+#include "messages/conflict_queue.pb.h"
+#include "runtime/condition.h"
+
+namespace waybill::shard {
+
+// The queues of messages/conflict_queue.proto.
+class ConflictQueues {
+ public:
+  explicit ConflictQueues(Runtime& runtime) : runtime_(runtime) {}
+
+  Task<messages::AcquireLeaseReply> acquire_lease(const messages::AcquireLeaseRequest& request);
+  void release_lease(const messages::ReleaseLeaseRequest& request);
+  // True if the holder of the queue's lease has lost a document since it acquired the lease.
+  bool is_contended(std::uint64_t queue_id) const;
+
+ private:
+  struct Queue {
+    void notify_first_waiter() const {
+      if (!waiters.empty()) waiters.begin()->second->notify_one();
+    }
+
+    // By ticket number.
+    std::multimap<std::uint64_t, Condition*> waiters;
+    std::uint64_t holder_number = 0;
+    // The lease is free from this time on.
+    MonotonicTime lease_end_time = MonotonicTime::min();
+    bool has_holder_lost = false;
+    std::uint64_t completed_count = 0;
+  };
+
+  void remove_unused_queues();
+
+  Runtime& runtime_;
+  std::map<std::uint64_t, Queue> queues_;
+};
+
+}  // namespace waybill::shard
