@@ -380,12 +380,15 @@ ScanStream* ShardScan::combine_buffers() {
 Task<Status> ShardScan::sort_buffers(Context& context) {
   const std::uint64_t limit = scan_.limit();
   for (ScanStream& stream : streams_) {
+    has_unsorted_stream_ |= stream.needs_sort;
     const bool has_surplus = limit > 0 && stream.buffer.size() / 2 >= limit;
     const bool is_final = stream.is_complete && windows_.empty();
     if (!stream.needs_sort || (!is_final && !has_surplus)) continue;
     co_await sort_buffer(stream);
     stream.needs_sort = !is_final;
   }
+  // A merge of sorted batches holds one of each shard, however many documents match.
+  if (!has_unsorted_stream_) co_return context.query_memory.raise_charge(get_buffered_bytes());
   // Only now, because the order of ties then depends on the batches.
   if (limit > 0 && get_buffered_bytes() > context.services.options.query_memory_bytes) {
     if (ScanStream* const stream = combine_buffers()) co_await sort_buffer(*stream);

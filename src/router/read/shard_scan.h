@@ -86,6 +86,8 @@ class ShardScan final : public DocumentSource {
   CollectionView view_;
   bool is_planned_ = false;
   bool is_ordered_ = false;
+  // Some stream has needed a sort on the router, so query_memory_bytes limits the buffers.
+  bool has_unsorted_stream_ = false;
   bool allows_packing_ = false;
   // The direction in which key order is the requested one, if there is one.
   std::optional<document::Direction> key_direction_;

@@ -174,6 +174,24 @@ TEST_F(SessionsTest, HigherAttemptVoidsLowerAndLearnsRecordedResult) {
   EXPECT_EQ(locate_document(30).recorded_result().count(), 1);
 }
 
+TEST_F(SessionsTest, LookUpWaitsOnlyForAFenceOnItsKeys) {
+  insert_documents(1);
+  const KeyInterval fenced_range{.min = make_id_key(5)};
+  ASSERT_EQ(prepare_move(0, fenced_range), messages::OperationProgress::STATE_SUCCEEDED);
+  const auto is_served = [&](const KeyInterval& interval, bool has_all_intervals) {
+    messages::LocateRequest request;
+    *request.mutable_header() = make_header();
+    *request.mutable_identity() = make_write({}).identity();
+    request.set_attempt(1);
+    request.set_has_all_intervals(has_all_intervals);
+    *request.add_intervals() = encode_interval(interval);
+    return call_shard(0, methods::locate_document, request).ok();
+  };
+  EXPECT_TRUE(is_served({.max = fenced_range.min}, true));
+  EXPECT_FALSE(is_served({.max = fenced_range.min}, false));
+  EXPECT_FALSE(is_served({}, true));
+}
+
 TEST_F(SessionsTest, BatchIsAnsweredFromMarkAloneAfterItsHalvesAreJoined) {
   const KeyInterval upper_half{.min = make_id_key(5)};
   move_range(0, upper_half);
