@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <optional>
 
+#include "config/catalog_verifier.h"
 #include "config/membership_monitor.h"
 
 namespace waybill::config {
@@ -169,7 +170,9 @@ void CommandRunner::describe_wait(Attempt& attempt, Error& timeout) const {
   if (!attempt.deferral.ok()) {
     if (const messages::ShardRecord* shard = find_failing_shard(attempt.deferral.error())) {
       status.set_is_stalled(true);
-      timeout.message += fmt::format(", and shard {} does not answer", shard->name());
+      timeout.message += context_.verifier.awaits_second_shard(ShardId{shard->id()})
+                             ? fmt::format(", and no shard but {} answers", shard->name())
+                             : fmt::format(", and shard {} does not answer", shard->name());
     }
   }
   timeout.detail = status.SerializeAsString();
