@@ -12,7 +12,9 @@ than 34 digits can be crossed, so only a shard with such a bound keeps the colle
 documents.
 
 Cost: such a collection needs the config service and all its shards once, at the upgrade. Not covered: a document that 69cc460 has
-already left under its former key, and a backup whose cut falls between the adoption and the removal, which holds the document
-twice.
+already left under its former key.
+
+A backup whose cut fell between the adoption and the removal held the document twice (4,001 of 4,000). A backup now repeats its cut
+while any shard has an unconverted collection. `tests/regressions/upgrade/backup_during_key_move_duplicates.py` shows it.
 
 **Test:** `tests/regressions/known/upgrade_leaves_key_unconverted.py`.

@@ -7,6 +7,9 @@
 #include "config/cluster_plans.h"
 #include "messages/config_methods.h"
 #include "messages/shard_record.h"
+#include "shard/conversions.h"
+#include "shard/records.pb.h"
+#include "shard/state/storage_keys.h"
 
 namespace waybill::backup {
 namespace {
@@ -24,14 +27,16 @@ Task<Status> ClusterSnapshot::acquire() {
   for (int attempt = 1;;) {
     catalog_ = {};
     last_entry_times_.clear();
+    is_converting_keys_ = false;
     CO_ASSIGN_OR_RETURN(const std::string reason, co_await try_acquire(attempt * first_margin));
     if (reason.empty()) co_return Status();
     co_await release();
-    // Sharding a large collection takes many attempts. An unavailable shard fails an attempt.
+    // Sharding or converting a large collection takes many attempts. An unavailable shard fails an
+    // attempt.
     const bool is_rekeying = std::ranges::any_of(catalog_.collections, [](const auto& entry) {
       return entry.second.record.state() == config::CollectionRecord::REKEYING;
     });
-    if (!is_rekeying && attempt++ == max_attempts) {
+    if (!is_rekeying && !is_converting_keys_ && attempt++ == max_attempts) {
       co_return make_error(ErrorCode::conflicting_operation_in_progress,
                            "found no consistent cut in {} attempts: {}", max_attempts, reason);
     }
@@ -71,7 +76,24 @@ Task<Result<std::string>> ClusterSnapshot::try_acquire(Duration margin) {
   };
   CO_ASSIGN_OR_RETURN(catalog_, co_await config::load_catalog(std::move(scan)));
   CO_RETURN_IF_ERROR(config::require_shards(catalog_));
+  for (const auto& [id, shard] : shards_) {
+    CO_ASSIGN_OR_RETURN(is_converting_keys_, co_await has_unconverted_keys(*shard));
+    if (is_converting_keys_) co_return fmt::format("shard {} is converting its keys", id);
+  }
   co_return find_unstable_collection();
+}
+
+Task<Result<bool>> ClusterSnapshot::has_unconverted_keys(replication::ReplicaSetClient& shard) {
+  storage::KeyRange range = storage::make_prefix_range(shard::collection_tag);
+  while (true) {
+    CO_ASSIGN_OR_RETURN(const storage::ScanResult result, co_await scan_set(shard, range));
+    for (const auto& [key, value] : result.entries) {
+      CO_ASSIGN_OR_RETURN(const auto record, shard::parse_record<shard::CollectionRecord>(value));
+      if (!record.is_dropped() && !record.has_current_keys()) co_return true;
+    }
+    if (result.is_complete) co_return false;
+    range = result.remaining_range;
+  }
 }
 
 Task<Status> ClusterSnapshot::capture_on_sets() {

@@ -54,6 +54,8 @@ class ClusterSnapshot {
   Task<Result<storage::ScanResult>> scan_set(replication::ReplicaSetClient& set,
                                              storage::KeyRange range);
   std::string find_unstable_collection() const;
+  // True if the shard was converting the keys of format 1, and so may have been sending a document.
+  Task<Result<bool>> has_unconverted_keys(replication::ReplicaSetClient& shard);
 
   ClusterAccess cluster_;
   std::map<ShardId, std::unique_ptr<replication::ReplicaSetClient>> shards_;
@@ -61,6 +63,8 @@ class ClusterSnapshot {
   HybridTime time_{};
   std::map<std::uint64_t, std::uint64_t> last_entry_times_;
   config::Catalog catalog_;
+  // Of the last attempt.
+  bool is_converting_keys_ = false;
   TaskGroup renewal_;
 };
 
