@@ -7,7 +7,7 @@
 **Cause.** A `ReplicaSetClient` learned members only from a refusal or a discovery, and neither happens while the old primary answers.
 The shards' and the status page's clients had the same gap.
 
-**Fix.** `ReplicaSetClient::follow_members` keeps one request open for up to 5 s, at each member in turn, which is answered when the
+**Fix.** `ReplicaSetClient::follow_members` keeps one request open for up to 5 s, at each member, which is answered when the
 committed membership changes. The routers' relay poll could have carried the list, but would not have served the shards.
 
 **Cost.** Two such requests per 5 s from each router, three from each shard member, and a connection from each to every config member.

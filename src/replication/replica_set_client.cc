@@ -338,13 +338,22 @@ Task<> ReplicaSetClient::probe_member(MemberPointer member) {
   member->silent_since = no_deadline;
 }
 
-// The members take turns, because one that was removed may never learn of a later change.
-Task<> ReplicaSetClient::poll_members() {
-  FindPrimaryRequest request;
-  for (std::size_t index = next_follower_index_; !members_.empty(); ++index) {
-    const rpc::Peer peer = members_[index % members_.size()]->peer;
+// A request that one member holds must not delay the announcement to another that has restarted.
+// A member that was removed may also never learn of a later change.
+void ReplicaSetClient::follow_members() {
+  follows_members_ = true;
+  for (const MemberPointer& member : members_) {
+    if (!std::exchange(member->is_polling, true)) probes_.spawn(poll_member(member));
+  }
+}
+
+Task<> ReplicaSetClient::poll_member(MemberPointer member) {
+  while (find_member(member->peer.name) == member) {
+    const rpc::Peer peer = member->peer;
+    FindPrimaryRequest request;
     request.set_known_version(replica_set_.version());
     request.set_wait_ms(to_milliseconds(membership_poll_duration));
+    if (known_members_) *request.mutable_known_members() = *known_members_;
     const MonotonicTime start_time = runtime_.get_monotonic_time();
     const MonotonicTime end_time = start_time + membership_poll_duration;
     const Result<FindPrimaryReply> reply = co_await client_.call(find_primary_method, peer, request,
@@ -353,9 +362,9 @@ Task<> ReplicaSetClient::poll_members() {
       const ReplicaSet& members = reply->replica_set();
       update_replica_set(members);
       if (!reply->primary_name().empty() &&
-          (members.id() != request.known_members().id() ||
-           members.version() > request.known_members().version())) {
-        *request.mutable_known_members() = members;
+          (!known_members_ || members.id() != known_members_->id() ||
+           members.version() > known_members_->version())) {
+        known_members_ = members;
       }
     }
     if (replica_set_.version() > request.known_version()) continue;
@@ -394,6 +403,7 @@ void ReplicaSetClient::adopt_members(ReplicaSet replica_set) {
   replica_set_ = std::move(replica_set);
   if (primary_ && find_member(primary_->peer.name) != primary_) primary_.reset();
   if (!watchers_.empty()) start_probes();
+  if (follows_members_) follow_members();
 }
 
 void ReplicaSetClient::observe_reply(const MemberState& sender, const FindPrimaryReply& reply) {

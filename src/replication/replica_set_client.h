@@ -84,9 +84,9 @@ class ReplicaSetClient {
   const ReplicaSet& get_replica_set() const { return replica_set_; }
   // Adopts `replica_set` if its version is higher.
   void update_replica_set(const ReplicaSet& replica_set);
-  // Keeps one request open at a member from now on, which answers when the membership changes. For
-  // a long-lived client of a set whose members no catalog lists. Call it once.
-  void follow_members() { probes_.spawn(poll_members()); }
+  // Keeps one request open at each member from now on, which answers when the membership changes.
+  // For a long-lived client of a set whose members no catalog lists.
+  void follow_members();
   // From now on, only the set with this identifier answers. No effect if it is zero.
   void expect_set_id(std::uint64_t set_id);
 
@@ -99,6 +99,7 @@ class ReplicaSetClient {
     // The attempts sent since a call last abandoned this member as a former primary.
     IntrusiveList<Attempt> attempts;
     bool is_probing = false;
+    bool is_polling = false;
     bool is_connecting = false;
     // When a discovery request last failed, unless one has succeeded since.
     std::optional<MonotonicTime> unreachable_time;
@@ -181,7 +182,7 @@ class ReplicaSetClient {
   Task<Status> finish_attempt(Attempt& attempt, MonotonicTime deadline, bool requires_primary);
   Task<Status> discover_primary(MonotonicTime deadline);
   Task<> probe_member(MemberPointer member);
-  Task<> poll_members();
+  Task<> poll_member(MemberPointer member);
   void connect_next_follower();
   Task<> connect_member(MemberPointer member);
 
@@ -203,6 +204,9 @@ class ReplicaSetClient {
   ClientOptions options_;
   ReplicaSet replica_set_;
   std::vector<MemberPointer> members_;
+  bool follows_members_ = false;
+  // See FindPrimaryRequest::known_members.
+  std::optional<ReplicaSet> known_members_;
   // Null after it failed. While primary_term_ is zero it is only a guess.
   MemberPointer primary_;
   Term primary_term_{};
