@@ -36,12 +36,9 @@ A reply now lists the recoveries among the entries that it read, and the reader 
 | The token of an event of that set | No event lies between the two entries, so the test is exact. |
 | `startAtOperationTime`, and its first token | No set need have closed that time, so only the flag counts. |
 
-The flag alone would miss two old disks, and the suffix alone the last second. What remains is both together: old disks without markers, and
-a batch's or another set's token from the survivor's last second. The logs and the token then equal those of a power cut with one lagging member
-and one old disk, which loses nothing and after which a stream must resume (`resume_from_given_up_history.py old-disks same-second`, open). Telling them apart needs every set's log position in each token, which would make tokens depend on the reader.
-
-After `trust-disk`, a token later than the last surviving entry fails even if nothing was lost. A router of commit 69cc460 refuses a token with the
-suffix, and a token that it issued within an outage fails with code 286 on a newer router.
+The flag alone would miss two old disks, and the suffix alone the last second. After `trust-disk`, a token later than the last surviving entry fails even
+if nothing was lost. [start_time_in_given_up_history.md](start_time_in_given_up_history.md) extends the flag to old disks and states what remains, and
+[token_across_releases_after_power_cut.md](token_across_releases_after_power_cut.md) moves the suffix to a field of its own.
 
 ## Test
 

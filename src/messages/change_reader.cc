@@ -49,6 +49,8 @@ Task<Status> report_recovery(const ChangeSource& source, const replication::Entr
   recovery.set_previous_time(to_underlying(*previous_time));
   recovery.set_time(to_underlying(position.time));
   recovery.set_is_lossy(replication::Term{members.lossy_term()} == position.term);
+  recovery.set_has_outdated_voter(replication::Term{members.outdated_voter_term()} ==
+                                  position.term);
   co_return Status();
 }
 
@@ -116,6 +118,7 @@ Task<Result<ChangesReply>> read_reply(const ChangeSource& source, ChangeDecoder 
     co_return replica.check_primary().error();
   }
   ChangesReply reply;
+  reply.set_reports_recoveries(true);
   LogIndex index = request.next_index();
   if (request.max_bytes() == 0) {
     index = replica.get_applied_index() + 1;

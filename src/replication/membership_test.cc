@@ -162,6 +162,24 @@ TEST_F(RemovedMemberTest, ClientTellsOldDisksTheMembersOfASetWithoutARegistry) {
   expect_wait_for_successor();
 }
 
+// The parameter is the client's uptime in poll durations, so that each member is polled last once.
+class PausedSuccessorTest : public RemovedMemberTest, public ::testing::WithParamInterface<int> {};
+
+TEST_P(PausedSuccessorTest, ClientTellsOldDisksTheMembersWhileItsRequestToTheSuccessorIsOpen) {
+  set_.get_client().follow_members();
+  set_.get_world().run_for(GetParam() * membership_poll_duration + 1s);
+  set_.get_options().announcement_wait = 2s;
+  set_.get_member("d").get_runtime().pause();
+  for (const char* name : {"a", "b"}) set_.kill_member(name);
+  for (const char* name : {"a", "b"}) set_.exchange_host(name, {old_disks_[name], {}});
+  for (const char* name : {"a", "b", "c"}) set_.start_member(name);
+  set_.get_world().run_for(5s);
+  set_.kill_member("d");
+  expect_wait_for_successor();
+}
+
+INSTANTIATE_TEST_SUITE_P(Uptimes, PausedSuccessorTest, ::testing::Range(2, 5));
+
 TEST_F(RemovedMemberTest, TrustDiskStartsARebootedSetWithoutTheRegistry) {
   enable_registry();
   is_registry_available_ = false;
@@ -214,6 +232,19 @@ TEST_F(InterruptedReplacementTest, RetainedVotersElectAPrimaryCommitAndFinish) {
   ASSERT_EQ(count_current_voters(), 4);
   EXPECT_TRUE(change_members("d", removed_).ok());
   EXPECT_EQ(count_current_voters(), 3);
+  EXPECT_TRUE(set_.check_commands().ok());
+}
+
+TEST_F(InterruptedReplacementTest, RetainedVotersElectAPrimaryAfterTheirLogsAreTrimmed) {
+  set_.write_commands(300, 1000);
+  const std::string primary = set_.wait_until_converged();
+  set_.get_world().run_for(10s);
+  for (const std::string& name : {set_.list_others(primary)[0], primary}) {
+    set_.kill_member(name);
+    set_.start_member(name);
+  }
+  ASSERT_TRUE(set_.get_client_runtime().run_task(set_.write_command("after")).ok());
+  EXPECT_EQ(count_current_voters(), 4);
   EXPECT_TRUE(set_.check_commands().ok());
 }
 

@@ -72,6 +72,7 @@ LocalState Consensus::observe_local_state() const {
                    .hybrid_time = context_.runtime.get_hybrid_clock().get_time(),
                    .set_id = get_set_id(),
                    .last_entry = to_entry_id(log.get_last_position()),
+                   .last_entry_time = log.get_last_position().time,
                    .durable_index = log.get_durable_index(),
                    .applied_index = context_.applied_position.index,
                    .log_generation = logs_.get_generation(),
@@ -266,8 +267,9 @@ void Consensus::refresh_members() {
   Result<ReplicaSet> members =
       entry == nullptr ? committed_members_ : parse_members(entry->payload);
   if (!members.ok()) return context_.runtime.stop_on_fatal_error(members.error().message);
-  if (entry == nullptr || entry->position.term != Term{members->retained_term()})
-    members->clear_retained_names();
+  // Every term begins with a membership, so the last applied one has the last applied entry's term.
+  const Term term = entry == nullptr ? context_.applied_position.term : entry->position.term;
+  if (term != Term{members->retained_term()}) members->clear_retained_names();
   const LogIndex index = entry == nullptr ? 0 : entry->position.index;
   run_step([&](Core& core) { core.set_members(*members, index); });
 }

@@ -58,7 +58,7 @@ Result<DiskState> RestartMarker::open(const std::string& path, const HardState& 
         "the disk lacks the acknowledged entry of index {} and term {}", entry.index, entry.term);
   } else {
     WAYBILL_PROBE(runtime_, "restart_validated_by_marker");
-    inherited_commit_index_ = disk.marker.commit_index();
+    inherited_commit_index_ = disk.inherited_commit_index = disk.marker.commit_index();
     disk.is_recovering = false;
     disk.marker.Clear();
   }

@@ -38,7 +38,11 @@ VoteReply Core::make_vote_reply(Term term, const std::string& candidate_name) co
   VoteReply reply;
   reply.set_is_new_term(term > get_term());
   reply.set_is_recovering(is_recovering());
-  reply.set_is_empty(local_.last_entry.index == 0);
+  reply.set_last_index(local_.last_entry.index);
+  reply.set_last_term(to_underlying(local_.last_entry.term));
+  reply.set_last_time(to_underlying(local_.last_entry_time));
+  reply.set_commit_index(
+      std::max(commit_index_, std::min(disk_.inherited_commit_index, local_.last_entry.index)));
   reply.set_process_id(configuration_.process_id);
   reply.set_disk_epoch(disk_.epoch);
   reply.set_candidate_disk_epoch(get_known_epoch(candidate_name));
@@ -218,7 +222,7 @@ void Core::check_campaign() {
     const Tally tally = count_votes(candidate->votes);
     if (tally.is_won && (candidate->is_recovery || !needs_recovery_term(tally))) {
       return become_primary(tally.is_unanimous ? Votes(candidate->votes) : Votes(),
-                            candidate->is_recovery, tally.is_lossy && local_.set_id != 0);
+                            candidate->is_recovery, tally);
     }
   }
   if (!pre_vote_) return;

@@ -178,7 +178,7 @@ class Core {
   void check_campaign();
 
   Primary& get_primary_role();
-  void become_primary(const Votes& unanimous_votes, bool is_recovery, bool is_lossy);
+  void become_primary(const Votes& unanimous_votes, bool is_recovery, const Tally& tally);
   void append_membership(ReplicaSet members);
   void append_disk_epoch(const std::string& member_name, std::uint64_t epoch);
   void update_followers(Primary& primary);

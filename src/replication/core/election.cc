@@ -7,6 +7,9 @@
 namespace waybill::replication {
 namespace {
 
+// The last entries of two healthy members may lie on both sides of a second's boundary.
+constexpr std::uint32_t max_lag_seconds = 1;
+
 bool is_loss_accepted(const Votes& votes) {
   return std::ranges::any_of(votes,
                              [](const auto& vote) { return vote.second.is_trusted_by_operator(); });
@@ -29,6 +32,13 @@ LogIndex find_lost_index(EntryId last_entry, const Votes& votes) {
   return 0;
 }
 
+// Needs no commit index, which after a reboot is only as recent as the stores' last flushes.
+bool is_lagging(const VoteReply& vote, const VoteReply& candidate_vote) {
+  return vote.has_last_index() && (vote.last_term() < candidate_vote.last_term() ||
+                                   get_seconds(HybridTime{vote.last_time()}) + max_lag_seconds <
+                                       get_seconds(HybridTime{candidate_vote.last_time()}));
+}
+
 }  // namespace
 
 Tally count_votes(const ReplicaSet& members, const std::string& candidate_name, EntryId last_entry,
@@ -43,8 +53,18 @@ Tally count_votes(const ReplicaSet& members, const std::string& candidate_name, 
   const auto is_intact = [&](const std::string& name) {
     return is_trusted(name) && !find_grant(name)->is_trusted_by_operator();
   };
-  const auto is_empty = [&](const std::string& name) {
-    return find_grant(name) != nullptr && find_grant(name)->is_empty();
+  LogIndex commit_index = 1;
+  for (const auto& [name, vote] : votes) commit_index = std::max(commit_index, vote.commit_index());
+  const auto lacks_committed_entry = [&](const std::string& name) {
+    const VoteReply* grant = find_grant(name);
+    if (grant == nullptr) return false;
+    if (grant->has_last_index()) return grant->last_index() < commit_index;
+    // A voter of protocol version 2 knows no disk epoch if its disk is empty.
+    return get_disk_epoch(members, name) > 0 && grant->disk_epoch() == 0 &&
+           grant->candidate_disk_epoch() == 0;
+  };
+  const auto is_outdated = [&](const auto& vote) {
+    return lacks_committed_entry(vote.first) || is_lagging(vote.second, votes.at(candidate_name));
   };
   // A repeated grant could be for a term that the candidate won and then forgot.
   const auto has_new_grant = [&](const Member& member) {
@@ -53,8 +73,9 @@ Tally count_votes(const ReplicaSet& members, const std::string& candidate_name, 
   };
   Tally tally;
   tally.may_lose_entries = !is_quorum(members, is_intact);
-  tally.is_lossy =
-      tally.may_lose_entries && (is_loss_accepted(votes) || is_quorum(members, is_empty));
+  tally.is_lossy = tally.may_lose_entries &&
+                   (is_loss_accepted(votes) || is_quorum(members, lacks_committed_entry));
+  tally.has_outdated_voter = tally.may_lose_entries && std::ranges::any_of(votes, is_outdated);
   if (std::ranges::all_of(members.members(), has_new_grant)) {
     tally.lost_index = find_lost_index(last_entry, votes);
     tally.is_unanimous = tally.lost_index == 0;

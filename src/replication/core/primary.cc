@@ -67,7 +67,7 @@ bool Core::is_available(const FollowerProgress& follower) const {
          follower.silent_since > local_.now - configuration_.election_timeout / 2;
 }
 
-void Core::become_primary(const Votes& unanimous_votes, bool is_recovery, bool is_lossy) {
+void Core::become_primary(const Votes& unanimous_votes, bool is_recovery, const Tally& tally) {
   CHECK(hard_state_.voted_name == get_name() && local_.last_entry.term < get_term(),
         "{} won term {} with vote='{}' and last_term={}", get_name(), get_term(),
         hard_state_.voted_name, local_.last_entry.term);
@@ -75,7 +75,10 @@ void Core::become_primary(const Votes& unanimous_votes, bool is_recovery, bool i
             local_.last_entry.index);
   if (is_recovering()) WAYBILL_PROBE(effects_, "recovered_by_unanimous_election");
   ReplicaSet members = members_;
-  if (is_lossy) members.set_lossy_term(to_underlying(get_term()));
+  if (local_.set_id != 0) {
+    if (tally.is_lossy) members.set_lossy_term(to_underlying(get_term()));
+    if (tally.has_outdated_voter) members.set_outdated_voter_term(to_underlying(get_term()));
+  }
   // A lost history may have assigned epochs that no voter knows.
   const auto get_next_epoch = [&](std::uint64_t epoch) {
     return std::max(epoch + 1, is_recovery ? to_underlying(get_term()) : 0);

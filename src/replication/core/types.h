@@ -45,6 +45,8 @@ struct DiskState {
   MemberEpochs witnessed_epochs;
   // Empty unless the member is recovering.
   MarkerEvidence marker;
+  // The commit index in a valid restart marker of the previous process.
+  LogIndex inherited_commit_index = 0;
 };
 
 // The member's clocks, log and store at the start of a step.
@@ -55,6 +57,7 @@ struct LocalState {
   // See Consensus::get_set_id.
   std::uint64_t set_id = 0;
   EntryId last_entry;
+  HybridTime last_entry_time{};
   LogIndex durable_index = 0;
   LogIndex applied_index = 0;
   // Changes whenever pulled entries start to go to another log.

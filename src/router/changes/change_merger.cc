@@ -51,6 +51,11 @@ Task<Status> ChangeMerger::open(Context& context, std::optional<ResumeToken> sta
   // Shards that are added after this time appear in the config service's changes.
   if (!start) CO_RETURN_IF_ERROR(co_await fetch_from_all(context, {}, 0));
   CO_ASSIGN_OR_RETURN(const messages::ListShardsReply list, co_await list_shards(context));
+  config_set_id_ = list.config_set_id();
+  if (start && start->config_set_id != 0 && start->config_set_id != config_set_id_) {
+    co_return make_error(ErrorCode::change_stream_history_lost,
+                         "the resume token is from another cluster, or from before recover-config");
+  }
   for (const messages::ShardRecord& shard : list.shards()) sources_[shard.id()];
   if (!start) {
     const Source config_source = sources_[config_source_id];
@@ -148,12 +153,16 @@ bool ChangeMerger::is_start_lost(std::uint32_t source_id,
   if (!start_ || HybridTime{recovery.time()} <= start_->recovery_time ||
       sources_.at(source_id).start_time > after_time_)
     return false;
-  if (start_->is_unconfirmed() && !recovery.is_lossy()) return false;
-  return start_->source_id == source_id ? messages::is_given_up(recovery, start_->time)
-                                        : messages::is_invalidated(recovery, start_->time);
+  if (start_->source_id == source_id) return messages::is_given_up(recovery, start_->time);
+  // Such a position may have been chosen after the recovery, so a plain power cut must accept it.
+  const bool lacks_history = start_->is_unconfirmed() || start_->config_set_id == 0;
+  if (lacks_history && !recovery.is_lossy() && !recovery.has_outdated_voter()) return false;
+  return messages::is_invalidated(recovery, start_->time);
 }
 
-ResumeToken ChangeMerger::add_recovery_time(ResumeToken token) const {
+ResumeToken ChangeMerger::add_history(ResumeToken token) const {
+  if (token.time <= unreported_time_) return token;
+  token.config_set_id = config_set_id_;
   for (const messages::Recovery& recovery : recoveries_) {
     if (messages::is_invalidated(recovery, token.time))
       token.recovery_time = std::max(token.recovery_time, HybridTime{recovery.time()});
@@ -181,6 +190,8 @@ Status ChangeMerger::accept_reply(Services& services, Source& source, ChangesRep
   source.cursor.advance(reply);
   source.is_truncated = reply.is_truncated();
   recoveries_.insert(recoveries_.end(), reply.recoveries().begin(), reply.recoveries().end());
+  if (!reply.reports_recoveries())
+    unreported_time_ = std::max(unreported_time_, source.complete_time);
   latest_time_ = std::max(latest_time_, source.complete_time);
   for (Change& change : *reply.mutable_changes()) {
     const HybridTime time{change.time()};
@@ -222,7 +233,7 @@ std::optional<ChangeMerger::Item> ChangeMerger::pop_change() {
                           changes.front().ordinal()};
   if (token.time > get_complete_time()) return std::nullopt;
   buffered_bytes_ -= get_size(changes.front());
-  Item item{add_recovery_time(token), std::move(changes.front())};
+  Item item{add_history(token), std::move(changes.front())};
   changes.pop_front();
   return item;
 }

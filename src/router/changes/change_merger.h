@@ -41,8 +41,9 @@ class ChangeMerger {
 
   // Every change up to this time has been fetched.
   HybridTime get_complete_time() const;
-  // Returns `token` with its recovery_time. Requires a position up to get_complete_time().
-  ResumeToken add_recovery_time(ResumeToken token) const;
+  // Returns `token` with its config_set_id and recovery_time. Requires a position up to
+  // get_complete_time().
+  ResumeToken add_history(ResumeToken token) const;
   // True if a source had more changes than the last fetch returned.
   bool is_behind() const;
   std::size_t get_buffered_bytes() const { return buffered_bytes_; }
@@ -81,6 +82,9 @@ class ChangeMerger {
   HybridTime after_time_{};
   // Of all sources, since after_time_.
   std::vector<messages::Recovery> recoveries_;
+  // Up to this time, a member of protocol version 2 may have omitted a recovery.
+  HybridTime unreported_time_{};
+  std::uint64_t config_set_id_ = 0;
   // The latest time that any source has reported, and that of any fetched change.
   HybridTime latest_time_{};
   HybridTime latest_change_time_{};

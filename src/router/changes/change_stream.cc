@@ -86,7 +86,7 @@ class ChangeStream final : public DocumentSource {
   }
   bool is_tailable() const override { return true; }
   std::string get_resume_token() const override {
-    return (pending_events_.empty() ? merger_.add_recovery_time(position_) : last_built_token_)
+    return (pending_events_.empty() ? merger_.add_history(position_) : last_built_token_)
         .to_document();
   }
 

@@ -9,10 +9,13 @@ namespace {
 
 constexpr unsigned format_version = 1;
 
-std::string format_token(const ResumeToken& token) {
-  std::string text =
-      fmt::format("{:02X}{:016X}{:08X}{:08X}{:02X}", format_version, to_underlying(token.time),
-                  token.source_id, token.ordinal, int{token.is_invalidation});
+std::string format_position(const ResumeToken& token) {
+  return fmt::format("{:02X}{:016X}{:08X}{:08X}{:02X}", format_version, to_underlying(token.time),
+                     token.source_id, token.ordinal, int{token.is_invalidation});
+}
+
+std::string format_history(const ResumeToken& token) {
+  std::string text = fmt::format("{:016X}", token.config_set_id);
   if (token.recovery_time != HybridTime{})
     text += fmt::format("{:016X}", to_underlying(token.recovery_time));
   return text;
@@ -31,13 +34,21 @@ std::uint64_t consume_digits(std::string_view& text, std::size_t digit_count) {
 Result<ResumeToken> ResumeToken::parse(document::DocumentView token) {
   const document::ValueView data = token.get("_data");
   const std::string_view text = data.is_string() ? data.as_string() : "";
+  const document::ValueView history = token.get("_history");
+  const std::string_view history_text = history.is_string() ? history.as_string() : "";
   std::string_view rest = text;
+  std::string_view history_rest = history_text;
   consume_digits(rest, 2);
   const ResumeToken parsed{HybridTime{consume_digits(rest, 16)},
                            static_cast<std::uint32_t>(consume_digits(rest, 8)),
                            static_cast<std::uint32_t>(consume_digits(rest, 8)),
-                           consume_digits(rest, 2) != 0, HybridTime{consume_digits(rest, 16)}};
-  if (format_token(parsed) == text && parsed.time != HybridTime{}) return parsed;
+                           consume_digits(rest, 2) != 0,
+                           consume_digits(history_rest, 16),
+                           HybridTime{consume_digits(history_rest, 16)}};
+  const bool is_history_valid =
+      history.is_missing() || (parsed.config_set_id != 0 && format_history(parsed) == history_text);
+  if (format_position(parsed) == text && parsed.time != HybridTime{} && is_history_valid)
+    return parsed;
   return make_error(
       ErrorCode::invalid_resume_token,
       "the resume token is not the _id of a Waybill change event of format version {}",
@@ -45,7 +56,10 @@ Result<ResumeToken> ResumeToken::parse(document::DocumentView token) {
 }
 
 std::string ResumeToken::to_document() const {
-  return document::Builder().append_string("_data", format_token(*this)).finish();
+  document::Builder token;
+  token.append_string("_data", format_position(*this));
+  if (config_set_id != 0) token.append_string("_history", format_history(*this));
+  return token.finish();
 }
 
 HybridTime ResumeToken::get_complete_time() const {

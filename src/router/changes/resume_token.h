@@ -21,14 +21,15 @@ struct ResumeToken {
   // The same position for a `time` that a client chose, and that no source need have reached.
   static ResumeToken make_unconfirmed(HybridTime time) { return {time, no_source_id, 1}; }
   static Result<ResumeToken> parse(document::DocumentView token);
-  // Returns {_data: <hexadecimal>}. The strings sort as the positions do.
+  // Returns {_data: <hexadecimal>, _history: <hexadecimal>}. `_data` sorts as the positions do.
+  // `_history` holds config_set_id and recovery_time, and routers of protocol version 2 ignore it.
   std::string to_document() const;
   // Every change up to this time precedes the position.
   HybridTime get_complete_time() const;
 
   bool is_unconfirmed() const { return *this == make_unconfirmed(time); }
 
-  // recovery_time is no part of the position.
+  // config_set_id and recovery_time are no part of the position.
   auto operator<=>(const ResumeToken& other) const {
     return std::tie(time, source_id, ordinal, is_invalidation) <=>
            std::tie(other.time, other.source_id, other.ordinal, other.is_invalidation);
@@ -41,6 +42,8 @@ struct ResumeToken {
   std::uint32_t ordinal = 0;
   // The `invalidate` event that follows that change.
   bool is_invalidation = false;
+  // Identifies the cluster. Zero if the token has no `_history`, and recovery_time is thus unknown.
+  std::uint64_t config_set_id = 0;
   // Zero unless `time` is within the outage before a messages::Recovery. It then has that
   // recovery's time, which tells this token from one of the history that was given up.
   HybridTime recovery_time{};

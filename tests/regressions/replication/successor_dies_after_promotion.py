@@ -1,7 +1,8 @@
 """The successor of a dead member dies between its promotion and the removal, and the set stops.
 
 Steps: a follower is dead. During replace-member, its successor is killed at one write to its log.
-The number of writes before the promotion varies, so trials repeat until four voters remain.
+The number of writes before the promotion varies, so trials repeat until it has been promoted.
+The removal now follows at once; two_of_four_voters_elect_primary.py keeps four voters.
 
 Expected (T1, R16): two of the three original members run, so the shard serves.
 Got: two of four voters are no majority. No write succeeds until one of the dead ones returns.

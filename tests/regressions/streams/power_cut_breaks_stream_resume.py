@@ -32,13 +32,16 @@ def check_resume():
         deployment.wait_for_members("shard1")
         events = drain_stream(stream)
         assert [event["documentKey"]["_id"] for event in events] == [1, 2, 3], events
-        try:
-            resumed = drain_stream(
-                shipments.watch(resume_after=events[0]["_id"], max_await_time_ms=100)
-            )
-        except OperationFailure as error:
-            return f"resumeAfter failed with {error.code}: {error.details['errmsg']}"
-        assert [event["documentKey"]["_id"] for event in resumed] == [2, 3], resumed
+        for position, expected_ids in (
+            ({"resume_after": events[0]["_id"]}, [2, 3]),
+            ({"resume_after": {"_data": events[0]["_id"]["_data"]}}, [2, 3]),
+            ({"start_at_operation_time": events[0]["clusterTime"]}, [1, 2, 3]),
+        ):
+            try:
+                resumed = drain_stream(shipments.watch(**position, max_await_time_ms=100))
+            except OperationFailure as error:
+                return f"{position} failed with {error.code}: {error.details['errmsg']}"
+            assert [event["documentKey"]["_id"] for event in resumed] == expected_ids, resumed
 
 
 run_case(check_resume)
