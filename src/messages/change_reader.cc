@@ -130,7 +130,9 @@ Task<Result<ChangesReply>> read_reply(const ChangeSource& source, ChangeDecoder 
   if (index > replica.get_applied_index()) {
     reply.set_complete_time(to_underlying(std::max(replica.get_applied_time(), closed_time)));
     // The next entries may precede after_time, and their trimming must not fail the reader.
-    if (request.next_index() == 0 && reply.complete_time() < request.after_time()) co_return reply;
+    if (request.accepts_no_index() && request.next_index() == 0 &&
+        reply.complete_time() < request.after_time())
+      co_return reply;
     reply.set_next_index(index);
     reply.set_last_entry_time(index - 1 == replica.get_applied_index()
                                   ? to_underlying(replica.get_applied_time())

@@ -55,6 +55,7 @@ struct ChangeCursor {
   void fill_request(ChangesRequest& request) const {
     request.set_next_index(next_index);
     request.set_last_entry_time(last_entry_time);
+    request.set_accepts_no_index(true);
   }
 
   std::uint64_t next_index = 0;

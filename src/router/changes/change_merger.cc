@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <ranges>
+#include <set>
 
 #include "messages/shard_record.h"
 #include "router/dispatch/config_calls.h"
@@ -66,21 +67,53 @@ Task<Status> ChangeMerger::open(Context& context, std::optional<ResumeToken> sta
     for (Source& source : sources_ | std::views::values) source = {};
     sources_[config_source_id] = config_source;
     after_time_ = start_time;
+    has_all_sources_ = true;
   }
   // The shards that have been removed since the start are not in the list.
+  co_return co_await fetch_config_changes(context);
+}
+
+Task<Status> ChangeMerger::fetch_config_changes(Context& context) {
   do {
     CO_RETURN_IF_ERROR(co_await fetch_from_source(context, config_source_id, {}, max_fetch_bytes));
   } while (sources_[config_source_id].is_truncated);
   co_return Status();
 }
 
+bool ChangeMerger::has_reached_start() const {
+  return sources_.at(config_source_id).cursor.next_index != 0;
+}
+
+Task<Status> ChangeMerger::refresh_sources(Context& context) {
+  const bool is_final = has_reached_start();
+  std::set<std::uint32_t> removed_ids;
+  for (const auto& [id, source] : sources_) {
+    if (id != config_source_id) removed_ids.insert(id);
+  }
+  CO_ASSIGN_OR_RETURN(const messages::ListShardsReply list, co_await list_shards(context));
+  CO_RETURN_IF_ERROR(co_await fetch_config_changes(context));
+  for (const messages::ShardRecord& shard : list.shards()) {
+    sources_[shard.id()];
+    removed_ids.erase(shard.id());
+  }
+  for (const std::uint32_t id : removed_ids) {
+    // The config service's changes hold every removal after after_time_.
+    if (!sources_[id].removal_time) set_removal_time(sources_[id], HybridTime{});
+  }
+  has_all_sources_ = is_final;
+  co_return Status();
+}
+
 Task<Status> ChangeMerger::fetch_changes(Context& context, bool advances_idle_logs) {
+  if (!has_all_sources_) CO_RETURN_IF_ERROR(co_await refresh_sources(context));
   CO_RETURN_IF_ERROR(co_await fetch_from_all(
       context, advances_idle_logs ? latest_time_ : latest_change_time_, max_fetch_bytes));
   // Moves the logs without changes past those changes, which releases at least the earliest. A busy
   // log would delay all of them until its next commit, so it is left to the next fetch.
   CO_RETURN_IF_ERROR(
       co_await fetch_from_all(context, latest_change_time_, max_fetch_bytes, latest_change_time_));
+  if (!has_all_sources_ && has_reached_start())
+    CO_RETURN_IF_ERROR(co_await refresh_sources(context));
   std::erase_if(sources_, [](const auto& entry) {
     return entry.second.is_finished() && entry.second.changes.empty();
   });
@@ -173,13 +206,16 @@ ResumeToken ChangeMerger::add_history(ResumeToken token) const {
 void ChangeMerger::accept_removal(Services& services, const Change& removal) {
   // A concurrent fetch may refer to the source, so only fetch_changes erases it.
   Source& source = sources_[removal.shard().id()];
-  const HybridTime time{removal.time()};
-  source.removal_time = time <= after_time_ ? HybridTime{} : time;
+  set_removal_time(source, HybridTime{removal.time()});
   if (removal.shard().set_id() != 0 && !source.client) {
     source.client = std::make_shared<replication::ReplicaSetClient>(
         services.runtime, services.rpc_client, messages::make_replica_set(removal.shard()));
   }
-  for (; !source.changes.empty() && source.changes.back().time() > removal.time();
+}
+
+void ChangeMerger::set_removal_time(Source& source, HybridTime time) {
+  source.removal_time = time <= after_time_ ? HybridTime{} : time;
+  for (; !source.changes.empty() && HybridTime{source.changes.back().time()} > time;
        source.changes.pop_back()) {
     buffered_bytes_ -= get_size(source.changes.back());
   }
@@ -239,6 +275,7 @@ std::optional<ChangeMerger::Item> ChangeMerger::pop_change() {
 }
 
 HybridTime ChangeMerger::get_complete_time() const {
+  if (!has_all_sources_) return after_time_;
   HybridTime time{std::numeric_limits<std::uint64_t>::max()};
   for (const Source& source : sources_ | std::views::values) {
     if (!source.is_finished()) time = std::min(time, source.complete_time);

@@ -69,10 +69,16 @@ class ChangeMerger {
                               std::optional<HybridTime> required_time = {});
   Task<Status> fetch_from_source(Context& context, std::uint32_t source_id, HybridTime through_time,
                                  std::size_t max_bytes);
+  Task<Status> fetch_config_changes(Context& context);
+  // True once the config service's log can get no more entries that this reader would skip.
+  bool has_reached_start() const;
+  // Applies the additions and removals of shards up to after_time_, which no fetch returns.
+  Task<Status> refresh_sources(Context& context);
   // True if the client may have seen changes of that source which `recovery` has given up.
   bool is_start_lost(std::uint32_t source_id, const messages::Recovery& recovery) const;
   Status accept_reply(Services& services, Source& source, messages::ChangesReply reply);
   void accept_removal(Services& services, const messages::Change& removal);
+  void set_removal_time(Source& source, HybridTime time);
 
   std::string scope_;
   // The arguments of open.
@@ -90,6 +96,8 @@ class ChangeMerger {
   HybridTime latest_change_time_{};
   // By ResumeToken::source_id.
   std::map<std::uint32_t, Source> sources_;
+  // The shards were listed after the position from which the config service's changes are read.
+  bool has_all_sources_ = false;
   std::size_t buffered_bytes_ = 0;
 };
 

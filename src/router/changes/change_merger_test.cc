@@ -15,6 +15,8 @@ class ChangeMergerTest : public ::testing::Test {
   // Source 0 is the config service.
   Task<Result<ChangesReply>> read_changes(std::size_t source_id) {
     ChangesReply reply;
+    // Without a cursor, the removal would be read before the shard's fetch starts.
+    reply.set_next_index(1);
     if (!is_removed) co_return reply;
     if (source_id == 0) {
       messages::Change& removal = *reply.add_changes();

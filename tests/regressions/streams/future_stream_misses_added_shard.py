@@ -1,0 +1,72 @@
+"""A stream whose start time is in the future omits the writes of a shard added before then (S2).
+
+Usage: future_stream_misses_added_shard.py [removal | previous-router] [--control]
+
+Expected: an event for each of the 20 inserts after the start time. Got: only those of shard0, and
+no error. The control adds the shard before it opens the stream.
+removal: an earlier shard is removed before the start time, and the stream must not wait for it.
+previous-router: the router runs WAYBILL_PREVIOUS.
+"""
+
+import os
+import sys
+import time
+
+from bson import Timestamp
+from harness import IS_CONTROL, Cluster, run_case, wait_until
+
+DOCUMENT_COUNT = 20
+START_DELAY_S = 8
+MAX_STALL_S = 10
+IS_ADDED_FIRST = IS_CONTROL or "removal" in sys.argv
+
+
+def remove_shard(cluster, client, name):
+    members = cluster.wait_for_members(name)
+    wait_until(
+        lambda: client.admin.command("removeShard", name)["state"] == "completed", "the removal"
+    )
+    for member in members:
+        cluster.kill_node(member)
+
+
+def check_stream():
+    with Cluster(shard_count=1, router_count=1, balancer_enabled="false") as cluster:
+        if "previous-router" in sys.argv:
+            router = cluster.get_node("router-0")
+            cluster.kill_node(router)
+            cluster.run("start-node", router["name"], binary=os.environ["WAYBILL_PREVIOUS"])
+        client = cluster.connect()
+        parcels = client.tracking.parcels
+        client.admin.command("shardCollection", parcels.full_name, key={"_id": 1})
+        client.admin.command("split", parcels.full_name, middle={"_id": DOCUMENT_COUNT // 2})
+        if IS_ADDED_FIRST:
+            cluster.run("add-shard")
+        start_seconds = int(time.time()) + START_DELAY_S
+        start_time = Timestamp(start_seconds, 0)
+        with parcels.watch(start_at_operation_time=start_time, max_await_time_ms=200) as stream:
+            if not IS_ADDED_FIRST:
+                cluster.run("add-shard")
+            if "removal" in sys.argv:
+                assert stream.try_next() is None
+                remove_shard(cluster, client, "shard1")
+            else:
+                client.admin.command("moveChunk", parcels.full_name, find={"_id": 0}, to="shard1")
+            assert time.time() < start_seconds, "the set-up outlasted START_DELAY_S"
+            while time.time() < start_seconds + 2:
+                assert stream.try_next() is None
+            if time.time() > start_seconds + 2 + MAX_STALL_S:
+                return f"the stream stalled for more than {MAX_STALL_S} s"
+            for key in range(DOCUMENT_COUNT):
+                parcels.insert_one({"_id": key})
+            keys = []
+            deadline = time.monotonic() + 5
+            while len(keys) < DOCUMENT_COUNT and time.monotonic() < deadline:
+                if event := stream.try_next():
+                    keys.append(event["documentKey"]["_id"])
+        if keys != list(range(DOCUMENT_COUNT)):
+            return f"{DOCUMENT_COUNT} inserts gave events only for the keys {keys}"
+    return None
+
+
+run_case(check_stream)
