@@ -14,11 +14,28 @@ import time
 
 from bson import Timestamp
 from harness import IS_CONTROL, Cluster, run_case, wait_until
+from pymongo.monitoring import CommandListener
 
 DOCUMENT_COUNT = 20
 START_DELAY_S = 8
-MAX_STALL_S = 10
 IS_ADDED_FIRST = IS_CONTROL or "removal" in sys.argv
+
+
+class FailureRecorder(CommandListener):
+    """Records the errors after which the driver resumes the stream by itself."""
+
+    def __init__(self):
+        self.errors = []
+
+    def started(self, event):
+        pass
+
+    def succeeded(self, event):
+        pass
+
+    def failed(self, event):
+        if event.command_name == "getMore":
+            self.errors.append(event.failure)
 
 
 def remove_shard(cluster, client, name):
@@ -31,12 +48,13 @@ def remove_shard(cluster, client, name):
 
 
 def check_stream():
+    failures = FailureRecorder()
     with Cluster(shard_count=1, router_count=1, balancer_enabled="false") as cluster:
         if "previous-router" in sys.argv:
             router = cluster.get_node("router-0")
             cluster.kill_node(router)
             cluster.run("start-node", router["name"], binary=os.environ["WAYBILL_PREVIOUS"])
-        client = cluster.connect()
+        client = cluster.connect(event_listeners=[failures])
         parcels = client.tracking.parcels
         client.admin.command("shardCollection", parcels.full_name, key={"_id": 1})
         client.admin.command("split", parcels.full_name, middle={"_id": DOCUMENT_COUNT // 2})
@@ -55,8 +73,6 @@ def check_stream():
             assert time.time() < start_seconds, "the set-up outlasted START_DELAY_S"
             while time.time() < start_seconds + 2:
                 assert stream.try_next() is None
-            if time.time() > start_seconds + 2 + MAX_STALL_S:
-                return f"the stream stalled for more than {MAX_STALL_S} s"
             for key in range(DOCUMENT_COUNT):
                 parcels.insert_one({"_id": key})
             keys = []
@@ -66,6 +82,8 @@ def check_stream():
                     keys.append(event["documentKey"]["_id"])
         if keys != list(range(DOCUMENT_COUNT)):
             return f"{DOCUMENT_COUNT} inserts gave events only for the keys {keys}"
+        if failures.errors:
+            return f"the stream failed with {failures.errors[0]}"
     return None
 
 
