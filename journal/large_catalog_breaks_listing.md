@@ -9,7 +9,7 @@
 because it logs every record in one entry.
 
 **Fix:** A listing of several collections omits the indexes' names and specifications, which none of its callers reads. A
-database's drop omits the built indexes from its records if the entry would exceed 32 MiB. `recover-config` still passes the whole
-catalog in single messages.
+database's drop omits the built indexes from its records if the entry would exceed 32 MiB. `recover-config` had
+[the same limit](large_catalog_recovery.md).
 
 **Test:** `tests/regressions/limits/large_catalog_breaks_listing.py`.

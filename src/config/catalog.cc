@@ -19,6 +19,7 @@ std::string Collection::format_bound(std::string_view bound) const {
 
 void Catalog::apply_change(const CatalogChange& change) {
   if (change.has_cluster()) cluster = change.cluster();
+  collections.merge(staged_collections);
   for (const CollectionChange& changed : change.collections()) {
     const std::string& name = changed.record().metadata().name();
     if (changed.delta().has_metadata()) {
@@ -44,6 +45,7 @@ void Catalog::apply_change(const CatalogChange& change) {
   for (const std::string& name : change.removed_databases()) databases.erase(name);
   for (const std::uint64_t id : change.removed_migrations()) migrations.erase(MigrationId{id});
   for (const std::string& name : change.removed_users()) users.erase(name);
+  if (cluster.staging_id() != 0 && shards.empty()) staged_collections.swap(collections);
 }
 
 const Collection* Catalog::find_collection(std::string_view name) const {

@@ -67,6 +67,9 @@ struct Catalog {
 
   ClusterRecord cluster;
   std::map<std::string, Collection, std::less<>> collections;
+  // Has the collections instead while cluster.staging_id is set and `shards` is empty, so that
+  // nothing uses a part of a recovered catalog.
+  std::map<std::string, Collection, std::less<>> staged_collections;
   std::map<ShardId, messages::ShardRecord> shards;
   std::map<std::string, messages::DatabaseRecord, std::less<>> databases;
   std::map<MigrationId, MigrationRecord> migrations;

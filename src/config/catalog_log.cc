@@ -81,6 +81,11 @@ Task<Result<Term>> CatalogLog::wait_until_writable(MonotonicTime deadline) {
 }
 
 Result<replication::LogPosition> CatalogLog::append_change(CatalogChange change) {
+  const ClusterRecord& cluster = change.has_cluster() ? change.cluster() : catalog_.cluster;
+  if (cluster.staging_id() != 0 && catalog_.shards.empty() && !change.shards().empty()) {
+    return make_error(ErrorCode::illegal_operation,
+                      "recover-config has logged only a part of the catalog; repeat it");
+  }
   add_migration_outcomes(catalog_, runtime_.get_wall_time(), change);
   add_command_outcomes(catalog_, change);
   add_catalog_version(catalog_, epoch_id_, change);

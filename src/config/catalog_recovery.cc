@@ -1,5 +1,6 @@
 #include "config/catalog_recovery.h"
 
+#include <memory>
 #include <set>
 
 #include "config/catalog_verifier.h"
@@ -7,12 +8,14 @@
 #include "config/shard_registration.h"
 #include "messages/shard_methods.h"
 #include "messages/shard_record.h"
+#include "runtime/executor.h"
 
 namespace waybill::config {
 namespace {
 
 namespace shard_methods = messages::shard_methods;
 using messages::ShardCatalog;
+using ShardCatalogs = std::shared_ptr<const std::vector<ShardCatalog>>;
 
 Status require_no_shards(const Catalog& catalog) {
   if (catalog.shards.empty()) return {};
@@ -28,12 +31,32 @@ Task<Result<ShardCatalog>> read_shard_catalog(const Context& context,
   replication::ReplicaSetClient set = context.shards.connect_to_set(std::move(replica_set));
   messages::ReadCatalogRequest request;
   request.set_new_config_set_id(new_config_set_id);
-  co_return co_await call_set(context, set, shard_methods::read_catalog, request);
+  request.set_max_bytes(context.options.recovery_chunk_bytes);
+  ShardCatalog catalog;
+  do {
+    CO_ASSIGN_OR_RETURN(ShardCatalog page,
+                        co_await call_set(context, set, shard_methods::read_catalog, request,
+                                          context.options.shard_scan_timeout));
+    // A migration is consistent only with the intervals that were read together with it.
+    const std::uint64_t moved = page.migration().incarnation();
+    if (moved < request.min_incarnation() ||
+        (page.next_incarnation() != 0 && moved >= page.next_incarnation())) {
+      page.clear_migration();
+    }
+    if (catalog.has_migration()) *page.mutable_migration() = catalog.migration();
+    page.set_last_operation_id(std::max(page.last_operation_id(), catalog.last_operation_id()));
+    for (auto& collection : *page.mutable_collections())
+      *catalog.add_collections() = std::move(collection);
+    page.mutable_collections()->Swap(catalog.mutable_collections());
+    catalog = std::move(page);
+    request.set_min_incarnation(catalog.next_incarnation());
+  } while (catalog.next_incarnation() != 0);
+  co_return catalog;
 }
 
 // Reads the catalogs, and changes nothing on the shards.
-Task<Result<std::vector<ShardCatalog>>> discover_shards(
-    const Context& context, const messages::RecoverCatalogRequest& request) {
+Task<Result<ShardCatalogs>> discover_shards(const Context& context,
+                                            const messages::RecoverCatalogRequest& request) {
   std::vector<ShardCatalog> shards;
   std::set<std::string> names(request.discarded_names().begin(), request.discarded_names().end());
   for (const messages::AddShardRequest& shard : request.shards()) {
@@ -50,17 +73,19 @@ Task<Result<std::vector<ShardCatalog>>> discover_shards(
     }
   }
   if (shards.empty()) co_return make_error(ErrorCode::invalid_options, "no shard is named");
-  co_return shards;
+  co_return std::make_shared<const std::vector<ShardCatalog>>(std::move(shards));
 }
 
-Task<Status> read_catalogs_again(const Context& context, std::vector<ShardCatalog>& shards) {
+Task<Result<ShardCatalogs>> read_catalogs_again(const Context& context,
+                                                std::span<const ShardCatalog> former_shards) {
   const std::uint64_t config_set_id = context.log.get_replica().get_replica_set().id();
-  for (ShardCatalog& shard : shards) {
-    CO_ASSIGN_OR_RETURN(
-        shard, co_await read_shard_catalog(context, messages::make_replica_set(shard.shard()),
-                                           config_set_id));
+  std::vector<ShardCatalog> shards;
+  for (const ShardCatalog& former : former_shards) {
+    CO_ASSIGN_OR_RETURN(shards.emplace_back(),
+                        co_await read_shard_catalog(
+                            context, messages::make_replica_set(former.shard()), config_set_id));
   }
-  co_return Status();
+  co_return std::make_shared<const std::vector<ShardCatalog>>(std::move(shards));
 }
 
 // Fails if a shard that still has its data is discarded, or is unknown to all of `shards`.
@@ -128,20 +153,67 @@ Task<Status> apply_shard_recovery(const Context& context, const messages::ShardR
 }
 
 // Also confirms that the catalog had no shard after `shards` were read. An attempt that another has
-// overtaken would otherwise decide the migrations of the recovered cluster.
-Task<Result<RecoveryPlan>> plan_on_primary(const Context& context,
-                                           std::span<const ShardCatalog> shards,
-                                           std::span<const std::string> discarded_names) {
+// overtaken would otherwise decide the migrations of the recovered cluster. The plan's cluster
+// record has only the fields that a recovery sets.
+Task<Result<RecoveryPlan>> plan_on_primary(const Context& context, ShardCatalogs shards,
+                                           std::vector<std::string> discarded_names) {
   const Catalog& catalog = context.catalog;
   CO_RETURN_IF_ERROR(co_await context.log.reach_goal(no_deadline, [&]() -> Plan {
     RETURN_IF_ERROR(require_no_shards(catalog));
     CatalogChange change;
     if (catalog.cluster.recovery_version() == 0) {
-      edit_cluster(catalog, change).set_recovery_version(choose_recovery_version(shards));
+      edit_cluster(catalog, change).set_recovery_version(choose_recovery_version(*shards));
     }
     return change;
   }));
-  co_return plan_recovery(catalog.cluster, shards, discarded_names);
+  ClusterRecord cluster;
+  cluster.set_recovery_version(catalog.cluster.recovery_version());
+  cluster.set_shards_version(catalog.cluster.shards_version());
+  cluster.set_last_incarnation(catalog.cluster.last_incarnation());
+  cluster.set_last_operation_id(catalog.cluster.last_operation_id());
+  // Copying a large catalog takes longer than the election timeout.
+  auto plan = [cluster, shards, discarded_names] {
+    return plan_recovery(cluster, *shards, discarded_names);
+  };
+  co_return co_await run_in_background(context.runtime, ThreadPool::compute, std::move(plan));
+}
+
+Status require_staging_id(const Catalog& catalog, std::uint64_t staging_id) {
+  RETURN_IF_ERROR(require_no_shards(catalog));
+  if (catalog.cluster.staging_id() == staging_id) return {};
+  return make_error(ErrorCode::illegal_operation, "another recover-config has replaced this one");
+}
+
+// Unless `recovered` fits in one log entry, logs its collections and removes them from it. Returns
+// the staging_id that the last entry must find and clear, which may be zero.
+Task<Result<std::uint64_t>> stage_collections(const Context& context, CatalogChange& recovered) {
+  const Catalog& catalog = context.catalog;
+  const std::size_t chunk_bytes = context.options.recovery_chunk_bytes;
+  if (catalog.cluster.staging_id() == 0 && recovered.ByteSizeLong() <= chunk_bytes)
+    co_return std::uint64_t{0};
+  const std::uint64_t staging_id = context.runtime.generate_random() | 1;
+  CO_RETURN_IF_ERROR(co_await context.log.commit_plan(no_deadline, [&]() -> Plan {
+    RETURN_IF_ERROR(require_no_shards(catalog));
+    CatalogChange change;
+    edit_cluster(catalog, change).set_staging_id(staging_id);
+    // An interrupted attempt may have numbered the shards differently.
+    for (const auto& [name, collection] : catalog.staged_collections)
+      change.add_removed_collections(name);
+    return change;
+  }));
+  auto& remaining = *recovered.mutable_collections();
+  while (!remaining.empty()) {
+    CO_RETURN_IF_ERROR(co_await context.log.commit_plan(no_deadline, [&]() -> Plan {
+      RETURN_IF_ERROR(require_staging_id(catalog, staging_id));
+      CatalogChange change;
+      for (std::size_t byte_count = 0; !remaining.empty() && byte_count < chunk_bytes;) {
+        byte_count += (*change.add_collections() = std::move(*remaining.rbegin())).ByteSizeLong();
+        remaining.RemoveLast();
+      }
+      return change;
+    }));
+  }
+  co_return staging_id;
 }
 
 // Returns the notices.
@@ -152,35 +224,41 @@ Task<Result<std::vector<std::string>>> rebuild_catalog(
   CO_RETURN_IF_ERROR(require_no_shards(catalog));
   const std::vector<std::string> discarded(request.discarded_names().begin(),
                                            request.discarded_names().end());
-  CO_ASSIGN_OR_RETURN(std::vector<ShardCatalog> shards, co_await discover_shards(context, request));
+  CO_ASSIGN_OR_RETURN(ShardCatalogs shards, co_await discover_shards(context, request));
   // A failure here leaves the shards to their former config service, whose disks may yet return.
-  CO_RETURN_IF_ERROR(co_await check_other_shards(context, shards, discarded));
+  CO_RETURN_IF_ERROR(co_await check_other_shards(context, *shards, discarded));
   CO_RETURN_IF_ERROR(co_await plan_on_primary(context, shards, discarded));
 
   // No catalog is final until every shard refuses the former config service.
-  for (int pass = 0; pass < 2; ++pass)
-    CO_RETURN_IF_ERROR(co_await read_catalogs_again(context, shards));
-  CO_ASSIGN_OR_RETURN(const RecoveryPlan plan,
-                      co_await plan_on_primary(context, shards, discarded));
-  for (std::size_t index = 0; index < shards.size(); ++index) {
+  for (int pass = 0; pass < 2; ++pass) {
+    CO_ASSIGN_OR_RETURN(shards, co_await read_catalogs_again(context, *shards));
+  }
+  CO_ASSIGN_OR_RETURN(RecoveryPlan plan, co_await plan_on_primary(context, shards, discarded));
+  for (std::size_t index = 0; index < shards->size(); ++index) {
     CO_RETURN_IF_ERROR(
-        co_await apply_shard_recovery(context, shards[index].shard(), plan.shards[index]));
+        co_await apply_shard_recovery(context, (*shards)[index].shard(), plan.shards[index]));
   }
   // The plan's drops and renames have ended further names.
-  std::vector<ShardCatalog> recovered_shards = shards;
-  CO_RETURN_IF_ERROR(co_await read_catalogs_again(context, recovered_shards));
+  CO_ASSIGN_OR_RETURN(shards, co_await read_catalogs_again(context, *shards));
+  const int collection_count = plan.change.collections_size();
+  CO_ASSIGN_OR_RETURN(const std::uint64_t staging_id,
+                      co_await stage_collections(context, plan.change));
   CO_RETURN_IF_ERROR(co_await context.log.commit_plan(no_deadline, [&]() -> Plan {
-    RETURN_IF_ERROR(require_no_shards(catalog));
-    // The cluster record may have changed.
-    ASSIGN_OR_RETURN(RecoveryPlan final_plan, plan_recovery(catalog.cluster, shards, discarded));
-    CatalogChange& change = final_plan.change;
-    change.mutable_cluster()->set_recovery_checksum(checksum);
-    add_uncollected_marks(recovered_shards, *change.mutable_cluster());
+    RETURN_IF_ERROR(require_staging_id(catalog, staging_id));
+    CatalogChange change = std::move(plan.change);
+    // The other fields of the cluster record may have changed.
+    ClusterRecord cluster = catalog.cluster;
+    cluster.MergeFrom(change.cluster());
+    cluster.set_is_balancer_enabled(change.cluster().is_balancer_enabled());
+    cluster.clear_staging_id();
+    cluster.set_recovery_checksum(checksum);
+    add_uncollected_marks(*shards, cluster);
+    *change.mutable_cluster() = std::move(cluster);
     add_users(catalog, request, change);
-    return std::move(change);
+    return change;
   }));
   WAYBILL_LOG(context.runtime, warning, "catalog_recovered", "shards={} collections={}",
-              shards.size(), plan.change.collections_size());
+              shards->size(), collection_count);
   co_return plan.notices;
 }
 

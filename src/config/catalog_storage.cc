@@ -144,15 +144,18 @@ Error describe_unreadable_record(std::string_view key) {
 storage::WriteBatch make_write_batch(const Catalog& catalog, const CatalogChange& change) {
   storage::WriteBatch batch;
   if (change.has_cluster()) put_record(batch, make_key(cluster_tag), change.cluster());
+  const auto& stored =
+      catalog.staged_collections.empty() ? catalog.collections : catalog.staged_collections;
   // First, because a rename writes the removed incarnation's ranges again.
   for (const std::string& name : change.removed_collections()) {
     batch.remove(make_key(collection_tag, name));
-    remove_routing(batch, catalog.collections.at(name));
+    remove_routing(batch, stored.at(name));
   }
   for (const CollectionChange& collection : change.collections()) {
     const std::string& name = collection.record().metadata().name();
     put_record(batch, make_key(collection_tag, name), collection.record());
-    write_delta(batch, catalog.find_collection(name), collection.delta());
+    const auto previous = stored.find(name);
+    write_delta(batch, previous == stored.end() ? nullptr : &previous->second, collection.delta());
   }
   for (const auto& shard : change.shards())
     put_record(batch, make_key(shard_tag, shard.id()), shard);

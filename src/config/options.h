@@ -61,6 +61,8 @@ struct Options {
   Duration drained_shard_timeout = 1min;
   // Most range records that a migration decision carries for the shards' refusals.
   std::uint32_t max_carried_ranges = 256;
+  // A recovery ends a message or a log entry with the collection that takes it to this size.
+  std::size_t recovery_chunk_bytes = 4 * mebibyte;
   // Session marks per log entry and per message.
   std::uint32_t mark_chunk_size = 4096;
   // A creation waits this long for its owners to get the marks of the name. They pull the rest

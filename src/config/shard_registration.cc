@@ -32,8 +32,9 @@ messages::ClaimShardRequest make_claim(const Context& context, const messages::S
 
 // A shard can be removed while it is down, without having logged the abort of an incoming move.
 Task<Status> abort_forgotten_migration(const Context& context, ReplicaSetClient& set) {
-  CO_ASSIGN_OR_RETURN(const messages::ShardCatalog shard,
-                      co_await call_set(context, set, shard_methods::read_catalog, {}));
+  CO_ASSIGN_OR_RETURN(
+      const messages::ShardCatalog shard,
+      co_await call_set(context, set, shard_methods::read_catalog, make_short_catalog_request()));
   if (!shard.has_migration() || shard.migration().is_fenced()) co_return Status();
   // Another attempt may have added the shard, and its migration would then be a current one.
   CO_RETURN_IF_ERROR(co_await context.log.prepare_linearizable_read(

@@ -9,6 +9,7 @@
 #include "config/collection_plans.h"
 #include "config/index_plans.h"
 #include "config/range_plans.h"
+#include "config/shard_registration.h"
 #include "messages/shard_methods.h"
 
 namespace waybill::config {
@@ -173,7 +174,8 @@ Task<Status> record_lost_intervals(const Context& context, ShardId shard,
   const std::uint64_t incarnation = creation.metadata().incarnation();
   // The request may be a late copy.
   CO_ASSIGN_OR_RETURN(const ShardCatalog state,
-                      co_await context.shards.call_shard(shard, shard_methods::read_catalog, {},
+                      co_await context.shards.call_shard(shard, shard_methods::read_catalog,
+                                                         make_short_catalog_request(incarnation),
                                                          context.options.shard_scan_timeout));
   const ShardCatalog::Collection* part = find_part(state, incarnation);
   if (part != nullptr && part->shard_version() >= creation.shard_version()) co_return Status();

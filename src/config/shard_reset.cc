@@ -130,7 +130,7 @@ Task<Status> replace_lost_shard(const Context& context, const ReplicaSet& replic
 
 Task<> retire_set(const Context& context, ShardRecord lost) {
   ReplicaSetClient set = context.shards.connect_to_set(messages::make_replica_set(lost));
-  messages::ReadCatalogRequest request;
+  messages::ReadCatalogRequest request = make_short_catalog_request();
   request.set_new_config_set_id(messages::retired_config_set_id);
   const auto reply = co_await call_set(context, set, shard_methods::read_catalog, request);
   if (!reply.ok()) co_return;
@@ -152,8 +152,9 @@ Task<Result<ShardRecord>> reset_shard(const Context& context, CommandRunner& com
                                       const messages::AddShardRequest& request,
                                       ReplicaSetClient& set) {
   const Catalog& catalog = context.catalog;
-  CO_ASSIGN_OR_RETURN(const messages::ShardCatalog successor,
-                      co_await call_set(context, set, shard_methods::read_catalog, {}));
+  CO_ASSIGN_OR_RETURN(
+      const messages::ShardCatalog successor,
+      co_await call_set(context, set, shard_methods::read_catalog, make_short_catalog_request()));
   const std::uint64_t set_id = successor.shard().set_id();
   set.expect_set_id(set_id);
   CO_ASSIGN_OR_RETURN(const ShardRecord* registered, catalog.resolve_shard(request.name()));

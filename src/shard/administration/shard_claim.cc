@@ -60,14 +60,21 @@ Status check_claim(const LogContext& context, const messages::ClaimShardRequest&
 
 }  // namespace
 
-messages::ShardCatalog describe_catalog(const LogContext& context) {
+messages::ShardCatalog describe_catalog(const LogContext& context,
+                                        const messages::ReadCatalogRequest& request) {
   const Catalog& catalog = context.catalog;
   const MigrationRecord& migration = catalog.get_migration();
   messages::ShardCatalog description;
   *description.mutable_shard() = messages::make_shard_record(context.replica.get_replica_set());
   description.set_config_set_id(catalog.get_config_set_id());
   std::uint64_t last_operation_id = std::max(migration.id(), migration.last_finished_id());
+  std::size_t byte_count = 0;
   for (const auto& [incarnation, collection] : catalog.get_collections()) {
+    if (incarnation < IncarnationId{request.min_incarnation()}) continue;
+    if (request.max_bytes() > 0 && byte_count >= request.max_bytes()) {
+      description.set_next_incarnation(to_underlying(incarnation));
+      break;
+    }
     messages::ShardCatalog::Collection& added = *description.add_collections();
     *added.mutable_metadata() = collection.record.metadata();
     added.set_shard_version(collection.record.shard_version());
@@ -76,6 +83,7 @@ messages::ShardCatalog describe_catalog(const LogContext& context) {
       *added.add_owned_intervals() = encode_interval(interval);
     }
     last_operation_id = std::max(last_operation_id, collection.record.failed_rekey_id());
+    byte_count += added.ByteSizeLong();
   }
   description.set_last_operation_id(last_operation_id);
   for (const IncarnationId incarnation : catalog.get_tombstones()) {
@@ -132,12 +140,14 @@ Task<Result<messages::ShardCatalog>> read_catalog(LogContext& context,
   messages::ShardCatalog description;
   const WriteBatch::Step read = [&]() -> Status {
     ASSIGN_OR_RETURN(const ConfigRecord record, read_config_record(write_batch));
-    description = describe_catalog(context);
+    description = describe_catalog(context, request);
     if (record.has_shard_list()) *description.mutable_shard_list() = record.shard_list();
     return {};
   };
   CO_RETURN_IF_ERROR(co_await write_batch.commit_step(read));
-  CO_RETURN_IF_ERROR(co_await describe_former_names(context, description));
+  if (description.next_incarnation() == 0) {
+    CO_RETURN_IF_ERROR(co_await describe_former_names(context, description));
+  }
   co_return description;
 }
 

@@ -19,6 +19,7 @@ Task<Result<messages::ShardCatalog>> read_catalog(LogContext& context,
 Status check_not_retired(const LogContext& context);
 
 // Describes the applied catalog, without shard_list and former_names.
-messages::ShardCatalog describe_catalog(const LogContext& context);
+messages::ShardCatalog describe_catalog(const LogContext& context,
+                                        const messages::ReadCatalogRequest& request = {});
 
 }  // namespace waybill::shard

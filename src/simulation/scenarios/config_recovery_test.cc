@@ -7,6 +7,8 @@ namespace {
 
 class ConfigRecoveryScenario : public Scenario {
  protected:
+  using Scenario::Scenario;
+
   // Also stops the routers, so that no command is repeated on the new config service.
   void lose_config_service() {
     recorder_.add_lost_set("config", SetLoss::emptied);
@@ -19,16 +21,22 @@ class ConfigRecoveryScenario : public Scenario {
     wait_for_primary("config");
   }
 
-  Result<messages::RecoverCatalogReply> recover_catalog(
-      const std::vector<std::string>& shard_names,
-      const std::vector<std::string>& discarded_names = {}) {
+  messages::RecoverCatalogRequest make_recovery_request(
+      const std::vector<std::string>& shard_names) {
     messages::RecoverCatalogRequest request;
-    for (const std::string& name : discarded_names) request.add_discarded_names(name);
     for (const std::string& name : shard_names) {
       messages::AddShardRequest& shard = *request.add_shards();
       shard.set_name(name);
       for (Process* member : cluster_.get_members(name)) shard.add_addresses(member->get_address());
     }
+    return request;
+  }
+
+  Result<messages::RecoverCatalogReply> recover_catalog(
+      const std::vector<std::string>& shard_names,
+      const std::vector<std::string>& discarded_names = {}) {
+    messages::RecoverCatalogRequest request = make_recovery_request(shard_names);
+    for (const std::string& name : discarded_names) request.add_discarded_names(name);
     return send_request(config_methods::recover_catalog, request, "config");
   }
 
@@ -138,6 +146,72 @@ TEST_F(ConfigRecoveryScenario, FormerNameKeepsTheMarksOfARenamedCollection) {
             messages::AbsentWriteReply::ALREADY_USED);
   for (Process* router : cluster_.get_members("")) router->start();
   ASSERT_TRUE(rename_collection("renamed", collection).is_ok);
+}
+
+// Every message and every log entry of a recovery has one collection.
+class ChunkedRecoveryScenario : public ConfigRecoveryScenario {
+ protected:
+  ChunkedRecoveryScenario()
+      : ConfigRecoveryScenario(
+            [](node::Settings& settings) { settings.config.recovery_chunk_bytes = 1; }) {}
+
+  void create_collections() {
+    for (const char* name : {"older", "newer"}) {
+      const std::string command =
+          fmt::format("{{'shardCollection': 'depot.{}', 'key': {{'_id': 'hashed'}}}}", name);
+      ASSERT_TRUE(run_task(connect_client(0).administration.run_command("admin", command)).is_ok);
+    }
+  }
+
+  int count_collections() {
+    return send_request(config_methods::list_collections, {}, "config").value().collections_size();
+  }
+};
+
+TEST_F(ChunkedRecoveryScenario, MoveOfAnEarlierPageIsCommitted) {
+  create_collections();
+  const int collection_count = count_collections();
+  lose_during_move({"shard0"});
+  recover_and_check("shard2");
+  EXPECT_EQ(count_collections(), collection_count);
+}
+
+TEST_F(ChunkedRecoveryScenario, PartOfTheCatalogIsNeverUsed) {
+  create_collections();
+  const int collection_count = count_collections();
+  lose_during_move({"shard2"});
+  // The entry of depot.newer has committed when that of depot.older is replicated.
+  const auto has_older_collection = [](const Message& message) {
+    return message.body.find("depot.older") != std::string::npos;
+  };
+  MessageRule& rule = intercept_messages({.direction = MessageDirection::reply,
+                                          .source = "config",
+                                          .destination = "config",
+                                          .predicate = has_older_collection},
+                                         MessageAction::drop);
+  const messages::RecoverCatalogRequest request =
+      make_recovery_request({"shard2", "shard1", "shard0"});
+  const auto interrupted = start_task(cluster_.get_set_client("config").call_primary_idempotent(
+      config_methods::recover_catalog, request,
+      cluster_.get_client_runtime().get_deadline_after(5s)));
+  wait_for_match(rule);
+  for (Process* member : cluster_.get_members("config")) member->kill();
+  EXPECT_FALSE(finish_task(interrupted).ok());
+  rule.release();
+  for (Process* member : cluster_.get_members("config")) member->start();
+  wait_for_primary("config");
+
+  routing::RoutingRequest routing_request;
+  routing_request.set_name("depot.newer");
+  EXPECT_FALSE(
+      send_request(config_methods::get_routing, routing_request, "config").value().exists());
+  // A first addShard waits for the reports of former shards.
+  world_.run_for(3s);
+  const auto added = send_request(config_methods::add_shard, request.shards(0), "config");
+  ASSERT_FALSE(added.ok());
+  EXPECT_THAT(added.error().message, testing::HasSubstr("only a part of the catalog"));
+  recover_and_check("shard2");
+  EXPECT_EQ(count_collections(), collection_count);
 }
 
 }  // namespace
