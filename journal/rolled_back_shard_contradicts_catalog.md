@@ -19,10 +19,20 @@ drops. A range that arrives without its documents is recorded as after `reset-sh
 | The config primary polls | The shard must stop before the config service can know |
 | Refuse the shard until it is reset | It would give up every document for one missed index |
 
+The first version also applied a running rename. A tester of this fix (a model) showed that the rename may still await its target's
+drop: the source stopped serving, expired documents under the new name, and made `recover-config` fail. The repair now restarts the
+rename instead (`repair_renames_source_early.py`).
+
 **Cost:** A power cut of a whole shard is such an election. Its shard then needs the config primary, and two round trips, before it serves.
 
-**Limits:** If the surviving documents violate a missed unique index or shard key, the whole shard stays refused, with that cause in
-its errors, until the index or the collection is dropped. The session marks of a lost move are gone. Under a config primary of commit
+It also left a shard whose documents violate a lost unique index to the operator's `dropIndexes`, which waited for that very shard
+if the index had an expiry or another build had started. The config primary now removes that index, and logs an error
+(`lost_unique_index_blocks_shard.py`).
+
+Its steps also waited for a second shard to log the catalog's version, and no longer do (`repair_waits_for_second_shard.py`).
+
+**Limits:** If the surviving documents violate a lost shard key, or cannot be indexed for another cause, the whole shard stays refused,
+with that cause in its errors, until the collection is dropped. The session marks of a lost move are gone. Under a config primary of commit
 69cc460 nothing is compared.
 
 **Test:** `tests/regressions/operations/rolled_back_shard_contradicts_catalog.py`, `ShardRollbackScenario`.

@@ -208,6 +208,8 @@ Task<Status> CollectionCoordinator::rename_collection(const Step& step) {
          marks_.has_uncollected_marks(target)) {
     co_await context_.log.wait_for_change();
   }
+  const std::uint64_t key_version =
+      find_collection_at(step)->record.rekeyed_metadata().key_version();
   Condition failed(context_.runtime);
   TaskGroup monitor(context_.runtime);
   monitor.spawn(notify_after(wait_for_failing_shard(context_, owners), failed));
@@ -218,8 +220,12 @@ Task<Status> CollectionCoordinator::rename_collection(const Step& step) {
     co_return make_error(ErrorCode::unavailable, "an owner did not answer during the rename");
   }
   CO_RETURN_IF_ERROR(*renamed);
-  co_await finish_step(
-      step, [this](const Collection& source) { return finish_rename(context_.catalog, source); });
+  bool is_postponed = false;
+  co_await finish_step(step, [&](const Collection& source) {
+    is_postponed = source.record.rekeyed_metadata().key_version() != key_version;
+    return is_postponed ? CatalogChange() : finish_rename(context_.catalog, source);
+  });
+  if (is_postponed) co_return make_error(ErrorCode::unavailable, "an owner has lost the rename");
   co_return Status();
 }
 

@@ -206,6 +206,33 @@ CatalogChange finish_index_change(const Collection& collection,
   return change;
 }
 
+CatalogChange remove_violated_index(const Catalog& catalog, const Collection& collection,
+                                    const Error& violation) {
+  const auto is_violated = [&](const routing::IndexDefinition& index) {
+    return violation.message.find(fmt::format(" index: {} dup key", index.name())) !=
+           std::string::npos;
+  };
+  const bool is_indexing = collection.record.state() == CollectionRecord::INDEXING;
+  CatalogChange change;
+  if ((!is_indexing && !collection.is_active()) ||
+      std::ranges::none_of(collection.record.metadata().indexes(), is_violated)) {
+    return change;
+  }
+  if (std::ranges::any_of(get_building_indexes(collection.record), is_violated))
+    return finish_index_change(collection, messages::encode_write_error(violation));
+  CollectionRecord& record =
+      is_indexing ? *edit_collection(collection, change).mutable_record()
+                  : start_operation(catalog, collection, CollectionRecord::INDEXING, change);
+  const auto remove_index = [&](CollectionMetadata& metadata) {
+    auto& indexes = *metadata.mutable_indexes();
+    indexes.erase(std::remove_if(indexes.begin(), indexes.end(), is_violated), indexes.end());
+    metadata.set_index_version(metadata.index_version() + 1);
+  };
+  if (has_pending_metadata(record)) remove_index(*record.mutable_pending_metadata());
+  remove_index(*record.mutable_metadata());
+  return change;
+}
+
 void suspend_expiry(CollectionMetadata& metadata) {
   std::ranges::for_each(*metadata.mutable_indexes(), suspend_index_expiry);
 }

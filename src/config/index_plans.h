@@ -62,6 +62,11 @@ routing::CollectionMetadata get_built_metadata(const CollectionRecord& record);
 // Returns the collection's entry in a listing.
 messages::CollectionSummary summarize_collection(const Collection& collection);
 
+// Removes the unique index that the duplicate_key error `violation` names, also during another
+// index change. For a shard that must build a listed index again.
+CatalogChange remove_violated_index(const Catalog& catalog, const Collection& collection,
+                                    const Error& violation);
+
 // True from the start of the drop or change of a TTL index until its second round. A primary of
 // protocol version 2 ends the operation before that round, which abandons the change.
 bool has_unapplied_index_change(const CollectionRecord& record);

@@ -9,6 +9,7 @@
 #include "config/collection_plans.h"
 #include "config/index_plans.h"
 #include "config/range_plans.h"
+#include "config/rename_plans.h"
 #include "config/shard_registration.h"
 #include "messages/shard_methods.h"
 
@@ -89,10 +90,14 @@ bool lacks_index(const Collection& collection, const ShardCatalog::Collection& p
 }
 
 // `part` is null if the shard does not know the incarnation. It includes the steps of a running
-// operation, whose coordinator may have the shard's answer from before the loss.
+// operation other than a rename, whose coordinator may have the shard's answer from before the
+// loss.
 std::optional<Repair> plan_collection_repair(const Collection& collection, ShardId shard,
                                              const ShardCatalog::Collection* part) {
   messages::CreateIncarnationRequest expected = make_creation_request(collection, shard);
+  // The rename may still await the drop of its target. See restart_renames.
+  *expected.mutable_metadata() = collection.record.metadata();
+  expected.set_shard_version(to_underlying(collection.get_table().get_shard_version(shard)));
   const routing::CollectionMetadata& metadata = expected.metadata();
   const bool has_documents = part != nullptr && !part->owned_intervals().empty();
   if (expected.shard_version() > (part == nullptr ? 0 : part->shard_version())) {
@@ -138,7 +143,8 @@ std::vector<Repair> plan_repairs(const Context& context, ShardId shard, const Sh
       repairs.push_back(*std::move(repair));
   }
   for (const auto& [incarnation, part] : parts) {
-    // The shard has accepted the catalog's history, so the catalog has had every such incarnation.
+    // The shard has accepted the catalog's history, so the catalog has had every such
+    // incarnation.
     if (repairs.size() >= max_repair_count ||
         incarnation > IncarnationId{context.catalog.cluster.last_incarnation()}) {
       break;
@@ -164,6 +170,23 @@ void require_pulled_marks(const Catalog& catalog, ShardId shard, const ShardCata
         .mutable_record()
         ->mutable_metadata()
         ->set_pulls_inherited_marks(true);
+  }
+}
+
+// Makes the coordinator discard the answers to renames that the shard has not logged.
+void restart_renames(const Catalog& catalog, ShardId shard, const ShardCatalog& state,
+                     CatalogChange& change) {
+  for (const auto& [name, collection] : catalog.collections) {
+    if (collection.record.state() != CollectionRecord::RENAMING ||
+        collection.get_table().get_range_count(shard) == 0) {
+      continue;
+    }
+    const ShardCatalog::Collection* part =
+        find_part(state, to_underlying(collection.get_incarnation()));
+    if (part == nullptr ||
+        part->shard_version() < collection.record.rekeyed_metadata().key_version()) {
+      change.MergeFrom(postpone_rename(collection, std::nullopt));
+    }
   }
 }
 
@@ -209,13 +232,38 @@ Task<Status> send_step(const Context& context, ShardId shard, rpc::Method<Reques
   const Duration wait = context.options.shard_poll_wait;
   if constexpr (requires { request.wait_ms(); })
     request.set_wait_ms(static_cast<std::uint32_t>(to_milliseconds(wait)));
-  CO_ASSIGN_OR_RETURN([[maybe_unused]] const Reply reply,
-                      co_await context.shards.call_shard(shard, method, std::move(request), wait));
+  // The shard has accepted the catalog's history, and must not wait for a second shard to log it.
+  CO_ASSIGN_OR_RETURN(
+      [[maybe_unused]] const Reply reply,
+      co_await context.shards.send_request(shard, method, std::move(request), wait));
   if constexpr (std::is_same_v<Reply, messages::OperationProgress>) {
     if (reply.has_error())
       co_return Error{ErrorCode{reply.error().code()}, reply.error().message()};
   }
   co_return Status();
+}
+
+// The shard may have lost the deletion of a duplicate. It could then never serve with that index.
+Task<Status> repair_indexes(const Context& context, ShardId shard,
+                            const messages::SetIndexesRequest& request) {
+  Status status = co_await send_step(context, shard, shard_methods::set_indexes, request);
+  if (status.ok() || status.error().code != ErrorCode::duplicate_key) co_return status;
+  const routing::CollectionMetadata& metadata = request.metadata();
+  CO_RETURN_IF_ERROR(co_await context.log.commit_plan(no_deadline, [&]() -> Plan {
+    const Collection* collection =
+        context.catalog.find_collection(metadata.name(), IncarnationId{metadata.incarnation()});
+    if (collection == nullptr ||
+        collection->record.metadata().index_version() != metadata.index_version()) {
+      return CatalogChange();
+    }
+    CatalogChange change = remove_violated_index(context.catalog, *collection, status.error());
+    if (!change.collections().empty()) {
+      WAYBILL_LOG(context.runtime, error, "unique_index_removed", "shard={} cause={}", shard,
+                  status.error().message);
+    }
+    return change;
+  }));
+  co_return status;
 }
 
 Task<Status> send_repair(const Context& context, ShardId shard, const Repair& repair) {
@@ -226,7 +274,7 @@ Task<Status> send_repair(const Context& context, ShardId shard, const Repair& re
   if (const auto* request = std::get_if<messages::RekeyCollectionRequest>(&repair.request))
     co_return co_await send_step(context, shard, shard_methods::rekey_collection, *request);
   if (const auto* request = std::get_if<messages::SetIndexesRequest>(&repair.request))
-    co_return co_await send_step(context, shard, shard_methods::set_indexes, *request);
+    co_return co_await repair_indexes(context, shard, *request);
   const auto& creation = std::get<messages::CreateIncarnationRequest>(repair.request);
   if (!repair.lost_intervals.empty()) {
     CO_RETURN_IF_ERROR(
@@ -253,12 +301,16 @@ Task<Result<messages::ConfirmShardReply>> confirm_shard(
   const ShardId shard{(*record)->id()};
   CO_RETURN_IF_ERROR(co_await context.verifier.wait_for_shard(shard, false));
   std::vector<Repair> repairs;
+  bool has_restarted_renames = false;
   CO_RETURN_IF_ERROR(co_await context.log.reach_goal(deadline, [&]() -> Plan {
     CatalogChange change;
     // The shard may have lost its fence or its copy.
     abort_shard_migration(context.catalog, shard, "a shard may have lost log entries", change);
     if (change.migrations().empty()) require_pulled_marks(context.catalog, shard, state, change);
-    if (change.ByteSizeLong() == 0) repairs = plan_repairs(context, shard, state);
+    if (change.ByteSizeLong() > 0) return change;
+    repairs = plan_repairs(context, shard, state);
+    if (repairs.empty() && !std::exchange(has_restarted_renames, true))
+      restart_renames(context.catalog, shard, state, change);
     return change;
   }));
   std::vector<Task<Status>> calls;

@@ -1,4 +1,4 @@
-// A shard's members restart on disks from the middle of a migration that has since finished.
+// A shard's members restart on disks that lack a step of a catalog operation.
 
 #include "simulation/scenarios/scenario.h"
 
@@ -7,19 +7,16 @@ namespace {
 
 class ShardRollbackScenario : public Scenario {
  protected:
-  // Moves a range to shard2, and returns `shard` to the state in which it awaited the decision.
-  void lose_decision(const std::string& shard) {
+  using Disk = simulated_runtime::DiskImage;
+
+  std::vector<Disk> capture_disks(const std::string& shard) {
+    std::vector<Disk> disks;
+    for (Process* member : cluster_.get_members(shard)) disks.push_back(member->capture_disk());
+    return disks;
+  }
+
+  void restore_disks(const std::string& shard, const std::vector<Disk>& disks) {
     const std::vector<Process*> members = cluster_.get_members(shard);
-    const std::vector<MessageRule*> decisions = delay_decision(wait_for_primary(shard).get_name());
-    const auto move = start_task(move_range(moved_min, "shard2"));
-    wait_for_match(*decisions.front());
-    world_.run_for(50ms);
-    std::vector<simulated_runtime::DiskImage> disks;
-    disks.reserve(members.size());
-    for (Process* member : members) disks.push_back(member->capture_disk());
-    for (MessageRule* rule : decisions) rule->release();
-    ASSERT_TRUE(finish_task(move).is_ok);
-    world_.run_for(1s);
     recorder_.add_lost_set(shard, SetLoss::emptied);
     for (Process* member : members) member->lose_power();
     for (std::size_t index = 0; index < members.size(); ++index) {
@@ -27,6 +24,19 @@ class ShardRollbackScenario : public Scenario {
       members[index]->start();
     }
     wait_for_primary(shard);
+  }
+
+  // Moves a range to shard2, and returns `shard` to the state in which it awaited the decision.
+  void lose_decision(const std::string& shard) {
+    const std::vector<MessageRule*> decisions = delay_decision(wait_for_primary(shard).get_name());
+    const auto move = start_task(move_range(moved_min, "shard2"));
+    wait_for_match(*decisions.front());
+    world_.run_for(50ms);
+    const std::vector<Disk> disks = capture_disks(shard);
+    for (MessageRule* rule : decisions) rule->release();
+    ASSERT_TRUE(finish_task(move).is_ok);
+    world_.run_for(1s);
+    restore_disks(shard, disks);
   }
 
   void check_single_owner() {
@@ -44,6 +54,29 @@ TEST_F(ShardRollbackScenario, FencedDonorGivesUpItsRange) {
 TEST_F(ShardRollbackScenario, PreparedRecipientKeepsItsCopy) {
   lose_decision("shard2");
   check_single_owner();
+}
+
+TEST_F(ShardRollbackScenario, RenameThatAnOwnerHasLostIsRepeated) {
+  const std::vector<Disk> disks = capture_disks("shard0");
+  const std::string name = database_name + "." + collection;
+  const auto rename = [&](const std::string& source, const std::string& target) {
+    return fmt::format("{{'renameCollection': '{}', 'to': '{}'}}", source, target);
+  };
+  Client& client = connect_client(0);
+  const MessageRule& acknowledgements =
+      intercept_replies(shard_methods::rename_incarnation.id, MessageAction::observe, "shard0");
+  MessageRule& last_answer =
+      intercept_replies(shard_methods::rename_incarnation.id, MessageAction::delay, "shard1");
+  const std::string command = rename(name, "depot.scans");
+  const auto result = start_task(client.administration.run_command("admin", command));
+  wait_for_match(acknowledgements);
+  restore_disks("shard0", disks);
+  last_answer.release();
+  ASSERT_TRUE(finish_task(result).is_ok);
+  const auto catalog = send_request(shard_methods::read_catalog, {}, "shard0");
+  EXPECT_EQ(catalog->collections(0).metadata().name(), "depot.scans");
+  const std::string reversal = rename("depot.scans", name);
+  ASSERT_TRUE(run_task(client.administration.run_command("admin", reversal)).is_ok);
 }
 
 }  // namespace
