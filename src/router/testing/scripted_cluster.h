@@ -38,6 +38,7 @@ class ScriptedCluster {
       register_script(shard, messages::shard_methods::get_documents, get_documents);
       register_script(shard, messages::shard_methods::scan_documents, scan_documents);
       register_script(shard, messages::shard_methods::write_documents, write_documents);
+      register_script(shard, messages::shard_methods::locate_document, locate_document);
       register_script(shard, replication::get_status_method, get_status);
       shard.register_handler(messages::shard_methods::check_progress,
                              [this, name](auto&& request) { return answer_probe(name, request); });
@@ -71,6 +72,9 @@ class ScriptedCluster {
   };
   Script<messages::ScanRequest, messages::ScanReply> scan_documents = [](const auto&) {
     return messages::ScanReply();
+  };
+  Script<messages::LocateRequest, messages::LocateReply> locate_document = [](const auto&) {
+    return messages::LocateReply();
   };
 
   Script<replication::Empty, replication::MemberStatus> get_status = [](const auto&) {
