@@ -18,5 +18,9 @@ number the shards differently.
 config member of that commit applies the same entries, but does not hide the collections of an interrupted attempt. A shard that
 stops answering now fails the command after 11 s instead of 1 s.
 
+One map is still one entry. On six CPUs of a busy host, with maps of 17 to about 22 MB, the first attempt failed in three of four recoveries, because the
+config primary stalled or was replaced. Where the command was repeated, the second or third attempt succeeded, and all four catalogs then served every document.
+Maps that together exceed 96 MiB were not tried, nor were these maps before the fix.
+
 **Test:** `tests/regressions/limits/large_catalog_recovery.py`, and `ChunkedRecoveryScenario` for an interruption and for a move
 between pages.

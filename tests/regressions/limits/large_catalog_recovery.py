@@ -18,7 +18,8 @@ INDEX_COUNT = 63
 
 
 def recover_large_catalog():
-    with Deployment(1, 1, balancer_enabled=False) as deployment:
+    # On a busy host, large entries can cause an election, after which the command must be repeated.
+    with Deployment(1, 1, balancer_enabled=False, election_timeout_ms=1000) as deployment:
         database = deployment.connect().freight
         partial_filter = {"x": "y" * (100 if IS_CONTROL else 65_000)}
         indexes = [
