@@ -83,9 +83,11 @@ void DiskErrorMonitor::observe_reply(const Message& reply) {
 bool DiskErrorMonitor::is_set_damaged(const Process& member) const {
   if (!member.is_running()) return false;
   const replication::MemberStatus status = member.get_status();
-  return std::ranges::all_of(
-      status.replica_set().members(),
-      [this](const replication::Member& entry) { return damaged_names_.contains(entry.name()); });
+  return std::ranges::all_of(status.replica_set().members(),
+                             [this](const replication::Member& entry) {
+                               // A learner cannot become primary, so its store serves no request.
+                               return entry.is_learner() || damaged_names_.contains(entry.name());
+                             });
 }
 
 }  // namespace waybill::simulation

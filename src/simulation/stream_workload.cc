@@ -3,7 +3,7 @@
 #include <fmt/printf.h>
 
 #include "backup/archive/archive_files.h"
-#include "document/builder.h"
+#include "document/json.h"
 #include "router/changes/resume_token.h"
 #include "simulation/recovery_check.h"
 
@@ -21,7 +21,11 @@ std::string format_aggregate(std::string_view options) {
 }
 
 std::string get_batch_token(const CommandResult& result) {
-  return std::string(result.get_reply().get_path("cursor.postBatchResumeToken._data").as_string());
+  return std::string(result.get_reply().get_path("cursor.postBatchResumeToken").payload());
+}
+
+std::string_view get_position(const std::string& token) {
+  return DocumentView(token).get("_data").as_string();
 }
 
 }  // namespace
@@ -64,7 +68,7 @@ Task<> StreamWorkload::read_batch() {
   // The cursor is also lost if this task is cancelled.
   if (std::exchange(cursor_id_, 0) == 0) {
     session_.select_router(random_.draw_below(cluster_.get_router_addresses().size()));
-    command = format_aggregate(fmt::sprintf(", 'resumeAfter': {'_data': '%s'}", token_));
+    command = format_aggregate(", 'resumeAfter': " + document::to_json(DocumentView(token_)));
   }
   const CommandResult result =
       co_await session_.run_command("admin", command, CommandKind::unrepeated);
@@ -81,8 +85,7 @@ Task<> StreamWorkload::read_batch() {
 }
 
 void StreamWorkload::handle_history_error(const CommandResult& result) {
-  const std::string token = document::Builder().append_string("_data", token_).finish();
-  const HybridTime time = router::ResumeToken::parse(DocumentView(token))->get_complete_time();
+  const HybridTime time = router::ResumeToken::parse(DocumentView(token_))->get_complete_time();
   is_history_lost_ = std::ranges::any_of(cluster_.get_set_names(), [&](const std::string& name) {
     return log_monitor_.has_lost_history(name, time);
   });
@@ -138,7 +141,9 @@ Task<> StreamWorkload::finish() {
   Runtime& runtime = cluster_.get_client_runtime();
   const MonotonicTime deadline = runtime.get_deadline_after(recovery_timeout);
   std::string end_token;
-  const auto is_complete = [&] { return !end_token.empty() && token_ >= end_token; };
+  const auto is_complete = [&] {
+    return !end_token.empty() && get_position(token_) >= get_position(end_token);
+  };
   while (!is_history_lost_ && !is_complete()) {
     if (runtime.get_monotonic_time() > deadline) {
       recorder_.add_violation("change_stream", "did not catch up: " + session_.get_last_failure());

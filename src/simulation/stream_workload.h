@@ -31,7 +31,7 @@ class StreamWorkload {
   Task<> follow_changes();
   // Runs one aggregate or getMore command.
   Task<> read_batch();
-  // Returns the _data of a token that follows every acknowledged write, or no bytes.
+  // Returns the BSON of a token that follows every acknowledged write, or no bytes.
   Task<std::string> read_current_token();
   // Handles code 286, which requires that some replica set has lost the changes after the token.
   void handle_history_error(const CommandResult& result);
@@ -45,7 +45,7 @@ class StreamWorkload {
   Session session_;
   LogTrimMonitor log_monitor_;
   std::vector<checker::StreamedChange> changes_;
-  // The _data of the latest resume token. Empty if the stream is not running.
+  // The latest resume token, whole, as a driver keeps it. Empty if the stream is not running.
   std::string token_;
   std::int64_t cursor_id_ = 0;
   bool is_history_lost_ = false;
