@@ -1,6 +1,6 @@
 """After a router's clean stop, the snapshot of its cursor blocks reclamation on a member (R12).
 
-Usage: breaker1_stopped_router_keeps_snapshot.py [--control]
+Usage: stopped_router_keeps_snapshot.py [--control]
 
 A router stops on SIGTERM with one idle index scan. Another collection is then dropped.
 Expected: every member frees its table files. Got: the primary keeps them, though no cursor exists.

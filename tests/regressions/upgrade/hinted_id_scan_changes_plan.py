@@ -1,6 +1,6 @@
 """A scan with the hint `_id_` under a hashed `_id` changes its plan between two batches (W5, C1).
 
-Usage: breaker1_hinted_id_scan_changes_plan.py build|failover [--control]
+Usage: hinted_id_scan_changes_plan.py build|failover [--control]
 
 Commit 69cc460 shards the collection. No document changes.
 build: every node is upgraded, and createIndex({_id: 1}) completes while the cursor is open.
