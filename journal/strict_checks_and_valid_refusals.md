@@ -4,7 +4,8 @@
 
 | Seeds | Failure | Cause | Change |
 |---|---|---|---|
-| 73000587, 73002042, 73002398 | Code 286 although no history was lost | The workload kept only a token's `_data`. Without `_history`, a position within the outage of a power cut is [refused](start_time_in_given_up_history.md) if a member had been absent. | The workload keeps the whole token, as drivers do. The check is unchanged. |
-| 7500015 with `--emphasize power_loss` | Code 96 without permission | All three voters had read errors. The check also required damage on an empty learner, whose rebuild was failing. | Only voters count. |
+| 73000587, 73002042, 73002398 | Code 286 although no history was lost | The workload kept only a token's `_data`. Without `_history`, a position within the outage of a power cut is [refused](start_time_in_given_up_history.md) if one voter was behind, as after an absence or with an empty or old disk. | The workload keeps the whole token, as drivers do, and sends only `_data` in 30% of the resumptions. Only those may fail so, and only after such a recovery. |
+| 7500015 with `--emphasize power_loss` | Code 96 without permission | All three voters had read errors. The check also required damage on an empty learner, whose rebuild was failing. | A learner without a store does not count. |
 
-No simulated client resumes from `_data` alone now. `tests/regressions/streams` covers such tokens.
+A reviewer (a model) found my first version too loose: it sent no `_data` alone, and excused every learner. The refusal is a cost
+for start times and for tokens of commit 69cc460.

@@ -83,11 +83,13 @@ void DiskErrorMonitor::observe_reply(const Message& reply) {
 bool DiskErrorMonitor::is_set_damaged(const Process& member) const {
   if (!member.is_running()) return false;
   const replication::MemberStatus status = member.get_status();
-  return std::ranges::all_of(status.replica_set().members(),
-                             [this](const replication::Member& entry) {
-                               // A learner cannot become primary, so its store serves no request.
-                               return entry.is_learner() || damaged_names_.contains(entry.name());
-                             });
+  return std::ranges::all_of(status.replica_set().members(), [this](
+                                                                 const replication::Member& entry) {
+    if (damaged_names_.contains(entry.name())) return true;
+    // A learner without a store has no copy to offer.
+    const Process& other = cluster_.get_process(entry.name());
+    return entry.is_learner() && (!other.is_running() || other.get_status().applied_index() == 0);
+  });
 }
 
 }  // namespace waybill::simulation

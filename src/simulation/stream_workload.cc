@@ -28,6 +28,15 @@ std::string_view get_position(const std::string& token) {
   return DocumentView(token).get("_data").as_string();
 }
 
+// True if a set has recovered with a voter whose log ended well before the others.
+bool has_outdated_voter(Cluster& cluster) {
+  return std::ranges::any_of(cluster.get_set_names(), [&](const std::string& name) {
+    return std::ranges::any_of(cluster.get_members(name), [](Process* member) {
+      return member->is_running() && member->get_status().replica_set().outdated_voter_term() != 0;
+    });
+  });
+}
+
 }  // namespace
 
 StreamWorkload::StreamWorkload(Cluster& cluster, Recorder& recorder, ParameterSource& source,
@@ -68,7 +77,11 @@ Task<> StreamWorkload::read_batch() {
   // The cursor is also lost if this task is cancelled.
   if (std::exchange(cursor_id_, 0) == 0) {
     session_.select_router(random_.draw_below(cluster_.get_router_addresses().size()));
-    command = format_aggregate(", 'resumeAfter': " + document::to_json(DocumentView(token_)));
+    is_resumed_without_history_ = random_.draw_boolean(0.3);
+    command = format_aggregate(", 'resumeAfter': " +
+                               (is_resumed_without_history_
+                                    ? fmt::sprintf("{'_data': '%s'}", get_position(token_))
+                                    : document::to_json(DocumentView(token_))));
   }
   const CommandResult result =
       co_await session_.run_command("admin", command, CommandKind::unrepeated);
@@ -98,6 +111,11 @@ void StreamWorkload::handle_history_error(const CommandResult& result) {
   const std::string_view message = result.get_reply().get("errmsg").as_string();
   if (!have_faults_ended_ && !recorder_.get_removed_shards().empty() &&
       message.find("has been removed") != std::string_view::npos) {
+    return;
+  }
+  // The whole token must then resume.
+  if (is_resumed_without_history_ && has_outdated_voter(cluster_) &&
+      message.find("recovered from a lost majority") != std::string_view::npos) {
     return;
   }
   is_history_lost_ = true;

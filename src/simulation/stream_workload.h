@@ -48,6 +48,8 @@ class StreamWorkload {
   // The latest resume token, whole, as a driver keeps it. Empty if the stream is not running.
   std::string token_;
   std::int64_t cursor_id_ = 0;
+  // The last resumption sent only `_data`, as with a token of commit 69cc460.
+  bool is_resumed_without_history_ = false;
   bool is_history_lost_ = false;
   bool have_faults_ended_ = false;
   TaskGroup tasks_;
