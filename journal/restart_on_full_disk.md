@@ -12,3 +12,6 @@ explicit offsets, so that they can be repeated. An election leaves the last 512 
 The backlog still gets the other 512 KiB, because the term's first entry cannot be written before it.
 
 **Tests.** In `tests/regressions/storage`: `full_xfs_disk_prevents_restart.py` and `election_spends_restart_reserve.py`.
+
+**Open:** On commit e9ddb5d, beside 15 other clusters, `full_xfs_disk_prevents_restart.py` failed once: after 20 s one member was a candidate and two
+were recovering, with ballasts of 0, 19 and 0 MiB. Three repetitions with less load passed. It is not diagnosed.
