@@ -13,5 +13,16 @@ The backlog still gets the other 512 KiB, because the term's first entry cannot 
 
 **Tests.** In `tests/regressions/storage`: `full_xfs_disk_prevents_restart.py` and `election_spends_restart_reserve.py`.
 
-**Open:** On commit e9ddb5d, beside 15 other clusters, `full_xfs_disk_prevents_restart.py` failed once: after 20 s one member was a candidate and two
-were recovering, with ballasts of 0, 19 and 0 MiB. Three repetitions with less load passed. It is not diagnosed.
+## The other program took the ballast
+
+On commit e9ddb5d, beside 15 other clusters, the XFS script failed once, with two ballasts used up. With a filler that ran every 2 ms instead of
+every 200 ms, it failed in 2 of 2 runs.
+
+**Cause.** The ballast synced its truncation before it repeated the write. ext4 needs that, but XFS hands the blocks out at once, so the filler took
+them during the sync. A creation also began with 16 KiB, and needed several releases to reach what XFS reserves.
+
+**Fix.** The write is repeated at once, and again after the sync. A creation, also of a log segment, releases 448 KiB and takes back what it did not
+use. With the 2 ms filler, 2 of 2 runs then passed, and each ballast kept at least 10 of 20 MiB. A program that writes without any pause can
+still win each race.
+
+**Test.** `BallastTest`, whose XFS cases fail when the sync comes first.

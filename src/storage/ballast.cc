@@ -33,16 +33,16 @@ void Ballast::restore_released_bytes() {
       path_, std::min(unreleased_bytes_, file_bytes + *free_bytes - write_overhead_bytes));
 }
 
-bool Ballast::release_bytes(std::uint64_t byte_count, Priority priority) {
+std::unique_ptr<File> Ballast::release_bytes(std::uint64_t byte_count, Priority priority) {
   const std::uint64_t file_bytes = measure_file();
   const std::uint64_t kept_bytes = std::uint64_t(priority);
-  if (file_bytes <= kept_bytes) return false;
+  if (file_bytes <= kept_bytes) return nullptr;
   unreleased_bytes_ = std::max(unreleased_bytes_, file_bytes);
   const std::uint64_t released_bytes =
       std::min(file_bytes - kept_bytes, byte_count + write_overhead_bytes);
-  const auto file = file_system_.open_file(path_, OpenMode::read_write);
-  // A journaling file system reuses the blocks only after it has committed the truncation.
-  return file.ok() && (*file)->truncate(file_bytes - released_bytes).ok() && (*file)->sync().ok();
+  auto file = file_system_.open_file(path_, OpenMode::read_write);
+  if (!file.ok() || !(*file)->truncate(file_bytes - released_bytes).ok()) return nullptr;
+  return std::move(*file);
 }
 
 std::uint64_t Ballast::measure_file() const {

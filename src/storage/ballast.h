@@ -1,8 +1,10 @@
 #pragma once
 
 #include <cstdint>
+#include <memory>
 #include <mutex>
 #include <string>
+#include <utility>
 
 #include "base/bytes.h"
 #include "runtime/file_system.h"
@@ -46,21 +48,38 @@ class Ballast {
   template <typename Function>
   auto run_write(std::uint64_t byte_count, Priority priority, Function write) {
     auto result = write();
-    while (!result.ok() && result.error().code == ErrorCode::out_of_disk_space) {
+    const auto lacks_space = [&result] {
+      return !result.ok() && result.error().code == ErrorCode::out_of_disk_space;
+    };
+    while (lacks_space()) {
       const std::scoped_lock lock(mutex_);
-      if (!release_bytes(byte_count, priority)) break;
+      const std::unique_ptr<File> file = release_bytes(byte_count, priority);
+      if (!file) break;
+      // XFS reuses the blocks at once, so the other program would take them during a sync. ext4
+      // reuses them only after it has committed the truncation.
       result = write();
+      if (lacks_space() && file->sync().ok()) result = write();
       byte_count += byte_count / 2 + write_overhead_bytes;
     }
     return result;
   }
 
+  // Like run_write for a `create` that adds a directory entry. Takes back what it did not use.
+  template <typename Function>
+  auto run_creation(Priority priority, Function create) {
+    auto result = run_write(creation_bytes, priority, std::move(create));
+    restore_released_bytes();
+    return result;
+  }
+
  private:
+  // XFS needs hundreds of free kibibytes to create a directory entry, and uses few of them.
+  static constexpr std::uint64_t creation_bytes = 448 * kibibyte;
   // A write may also need blocks for a directory entry, an extent and its partial ends.
   static constexpr std::uint64_t write_overhead_bytes = 4 * direct_io_alignment;
 
-  // Returns false if `priority` may take nothing more. Requires mutex_.
-  bool release_bytes(std::uint64_t byte_count, Priority priority);
+  // Returns the truncated file, or null if `priority` may take nothing more. Requires mutex_.
+  std::unique_ptr<File> release_bytes(std::uint64_t byte_count, Priority priority);
 
   FileSystem& file_system_;
   std::string directory_;

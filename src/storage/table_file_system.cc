@@ -7,6 +7,7 @@
 
 #include <algorithm>
 #include <filesystem>
+#include <optional>
 #include <utility>
 
 #include "runtime/real/resource_shortage.h"
@@ -148,17 +149,20 @@ class TableFile final : public rocksdb::FSRandomAccessFile {
 };
 
 // Calls `write`, which must be idempotent, until it finds space or the ballast can release no more.
+// Without a `byte_count`, it creates a directory entry.
 template <typename Function>
 IOStatus run_with_ballast(const TablePolicy& policy, std::string_view path,
-                          std::uint64_t byte_count, Function write) {
+                          std::optional<std::uint64_t> byte_count, Function write) {
   if (!policy.ballast) return write();
   const auto priority =
       is_table_path(path) ? Ballast::Priority::table_file : Ballast::Priority::availability;
   IOStatus status;
-  std::ignore = policy.ballast->run_write(byte_count, priority, [&] {
+  const auto attempt_write = [&] {
     status = write();
     return convert_status(status);
-  });
+  };
+  std::ignore = byte_count ? policy.ballast->run_write(*byte_count, priority, attempt_write)
+                           : policy.ballast->run_creation(priority, attempt_write);
   return status;
 }
 
@@ -316,12 +320,9 @@ class TableFileSystem final : public rocksdb::FileSystemWrapper {
     return target()->NewWritableFile(path, options, result, context);
   }
 
-  // XFS needs hundreds of free kibibytes to create a directory entry, and uses few of them.
   template <typename Function>
   IOStatus create_entry(const std::string& path, Function create) {
-    IOStatus status = run_with_ballast(policy_, path, 0, create);
-    if (policy_.ballast) policy_.ballast->restore_released_bytes();
-    return status;
+    return run_with_ballast(policy_, path, std::nullopt, create);
   }
 
   template <typename Function>

@@ -236,17 +236,16 @@ void Log::stop() {
   pool_.reset();
 }
 
-// Runs `job`, which writes about `byte_count` bytes, until it does not fail for lack of space.
-template <typename Job>
-Task<std::invoke_result_t<Job>> Log::run_until_written(std::uint64_t byte_count, Job job) {
+// Runs `job` with the ballast and the log's priority until it does not fail for lack of space.
+template <typename Value, typename Job>
+Task<Value> Log::run_until_written(Job job) {
   while (true) {
     const bool starts_term = last_position_.term != get_durable_id().term;
     const auto priority =
         starts_term ? storage::Ballast::Priority::election : storage::Ballast::Priority::log;
-    auto result = co_await run_in_background(runtime_, ThreadPool::log,
-                                             [ballast = ballast_, byte_count, priority, job] {
-                                               return ballast->run_write(byte_count, priority, job);
-                                             });
+    Value result = co_await run_in_background(
+        runtime_, ThreadPool::log,
+        [ballast = ballast_, priority, job] { return job(*ballast, priority); });
     if (result.ok() || result.error().code != ErrorCode::out_of_disk_space) {
       if (std::exchange(space_error_, std::nullopt))
         storage::get_space_wait_gauge(runtime_, "log").set_value(0);
@@ -311,19 +310,24 @@ Task<Status> Log::open_segment() {
   if (spare) open_capacity_bytes_ = segment.file_bytes = spare->size;
 
   FileSystem& file_system = runtime_.get_file_system();
-  const auto create_file = [&file_system, spare, path, directory = directory_,
-                            use_direct_io = options_.use_direct_io]() -> Result<NewFile> {
+  const auto open_file = [&file_system, spare, path,
+                          use_direct_io = options_.use_direct_io]() -> Result<SynchronousFile> {
     // An earlier attempt may have renamed it.
     if (spare) {
       const Status renamed = file_system.rename_path(spare->path, path);
       if (!renamed.ok() && renamed.error().code != ErrorCode::not_found) return renamed.error();
     }
-    ASSIGN_OR_RETURN(auto file, SynchronousFile::open(file_system, path, use_direct_io));
+    return SynchronousFile::open(file_system, path, use_direct_io);
+  };
+  const auto create_file = [&file_system, open_file, directory = directory_](
+                               storage::Ballast& ballast,
+                               storage::Ballast::Priority priority) -> Result<NewFile> {
+    ASSIGN_OR_RETURN(auto file, ballast.run_creation(priority, open_file));
     RETURN_IF_ERROR(file_system.sync_directory(directory));
     const Result<std::uint64_t> free_bytes = file_system.get_free_bytes(directory);
     return NewFile{std::move(file), free_bytes.ok() && *free_bytes < 2 * storage::min_free_bytes};
   };
-  CO_ASSIGN_OR_RETURN(NewFile created, co_await run_until_written(0, create_file));
+  CO_ASSIGN_OR_RETURN(NewFile created, co_await run_until_written<Result<NewFile>>(create_file));
   open_file_ = std::make_shared<SynchronousFile>(std::move(created.file));
   segments_.push_back(std::move(segment));
   write_offset_ = 0;
@@ -364,11 +368,14 @@ Task<Status> Log::write_batch() {
   if (!is_large) batch_->encode();
 
   const MonotonicTime start_time = runtime_.get_monotonic_time();
-  CO_RETURN_IF_ERROR(co_await run_until_written(
-      batch_bytes, [file = open_file_, batch = batch_, offset = write_offset_, is_large] {
-        if (is_large) batch->encode();
-        return file->write_at(offset, batch->buffer.get_bytes());
-      }));
+  const auto write_records = [file = open_file_, batch = batch_, offset = write_offset_, is_large,
+                              batch_bytes](storage::Ballast& ballast,
+                                           storage::Ballast::Priority priority) {
+    if (is_large) batch->encode();
+    return ballast.run_write(batch_bytes, priority,
+                             [&] { return file->write_at(offset, batch->buffer.get_bytes()); });
+  };
+  CO_RETURN_IF_ERROR(co_await run_until_written<Status>(write_records));
   sync_duration_.record_duration(runtime_.get_monotonic_time() - start_time);
   entries = std::move(batch_->entries);
   const std::string_view bytes = batch_->buffer.get_bytes();

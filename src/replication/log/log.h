@@ -85,8 +85,8 @@ class Log {
   void evict_entries();
   void trim_first_segment();
   void limit_window(std::uint64_t byte_count);
-  template <typename Job>
-  Task<std::invoke_result_t<Job>> run_until_written(std::uint64_t byte_count, Job job);
+  template <typename Value, typename Job>
+  Task<Value> run_until_written(Job job);
   Task<> run_writer();
   Task<Status> truncate_files();
   Task<Status> write_batch();
