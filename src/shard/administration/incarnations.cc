@@ -47,6 +47,7 @@ Status stage_repair(WriteBatch& write_batch, const Collection& collection,
       add_former_name(record, record.metadata().name());
     *record.mutable_metadata() = std::move(metadata);
   } else if (gains_keys) {
+    stage_unused_layout_removal(write_batch, *collection.schema);
     *record.mutable_metadata() = std::move(metadata);
     record.clear_building_index_ids();
   }
@@ -120,6 +121,9 @@ Task<Status> rename_incarnation(LogContext& context,
     // No write has used the name of a reverted rename.
     if (record.metadata().name() != metadata.name() && request.shard_version() == 0)
       add_former_name(record, record.metadata().name());
+    // The recovery of a lost config service abandons a re-keying with this request.
+    if (record.metadata().key_version() != metadata.key_version())
+      stage_unused_layout_removal(write_batch, *collection->schema);
     *record.mutable_metadata() = metadata;
     record.set_shard_version(shard_version);
     record.clear_recent_changes();

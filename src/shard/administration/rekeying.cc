@@ -66,8 +66,13 @@ class Rekeying {
 
   Result<const Collection*> find_collection() const {
     const Collection* collection = context_.catalog.find_collection(incarnation_);
-    if (collection != nullptr) return collection;
-    return make_error(ErrorCode::namespace_not_found, "{} was dropped", request_.metadata().name());
+    // A change of key_version removes the copied documents.
+    if (collection != nullptr &&
+        (!old_schema_ || old_schema_->key_version == collection->schema->key_version)) {
+      return collection;
+    }
+    return make_error(ErrorCode::namespace_not_found, "{} was dropped or renamed",
+                      request_.metadata().name());
   }
 
   void remove_layout(const Schema& schema) {

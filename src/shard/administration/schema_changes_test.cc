@@ -233,6 +233,37 @@ TEST_F(SchemaChangesTest, RekeyingKeepsWritesThatArriveDuringTheCopy) {
   EXPECT_EQ(shards_[0]->count_keys("i"), document_count);
 }
 
+class PartialRekeyingTest : public SchemaChangesTest {
+ protected:
+  static constexpr std::int32_t document_count = 1000;
+
+  void SetUp() override {
+    SchemaChangesTest::SetUp();
+    insert_documents(document_count);
+    while (shards_[0]->count_keys("d") == document_count)
+      ASSERT_EQ(rekey_collection("{'n': 1}", 1).state(), OperationProgress::STATE_RUNNING);
+  }
+};
+
+TEST_F(PartialRekeyingTest, NewKeyVersionEndsItAndRemovesTheCopy) {
+  messages::RenameIncarnationRequest request;
+  *request.mutable_metadata() = metadata_;
+  request.mutable_metadata()->set_key_version(version_ = 3);
+  ASSERT_TRUE(call_shard(0, methods::rename_incarnation, request).ok());
+  world_.run_for(10s);
+  EXPECT_EQ(shards_[0]->count_keys("d"), document_count);
+  EXPECT_EQ(read_counter(0, document_count - 1).value(), 0);
+}
+
+TEST_F(PartialRekeyingTest, ShardWithoutRangesRemovesTheCopyBeforeItReceivesOne) {
+  restart_shard(0);
+  move_range(0, {});
+  world_.run_for(10s);
+  ASSERT_GT(shards_[0]->count_keys("d"), 0);
+  move_range(1, {.min = make_id_key(document_count)});
+  EXPECT_EQ(shards_[0]->count_keys("d"), 0);
+}
+
 TEST_F(SchemaChangesTest, LookupByShardKeyFindsSecondDocumentAfterCachingFirst) {
   insert_documents(1);
   ASSERT_EQ(rekey_collection("{'n': 1}").state(), OperationProgress::STATE_SUCCEEDED);

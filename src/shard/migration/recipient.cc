@@ -91,6 +91,7 @@ Status Recipient::stage_join(WriteBatch& write_batch, const MigrationDescription
   }
   if (collection == nullptr || collection->owned.empty()) {
     // A shard without ranges has no documents, and hears of no index change or re-keying.
+    if (collection != nullptr) stage_unused_layout_removal(write_batch, *collection->schema);
     *record.mutable_metadata() = metadata;
     record.set_has_current_keys(true);
     record.clear_building_index_ids();

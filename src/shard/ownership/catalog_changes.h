@@ -25,6 +25,14 @@ inline void stage_ownership(WriteBatch& write_batch, IncarnationId incarnation,
   }
 }
 
+// Removes what an abandoned re-keying has copied to the layout that `schema` does not use.
+inline void stage_unused_layout_removal(WriteBatch& write_batch, const Schema& schema) {
+  for (std::string prefix : {schema.document_prefix, schema.indexes_prefix}) {
+    prefix.back() ^= 1;
+    write_batch.remove_range(storage::make_prefix_range(prefix));
+  }
+}
+
 inline void stage_migration(WriteBatch& write_batch, const MigrationRecord& record) {
   write_batch.put(std::string(migration_key), record.SerializeAsString(),
                   MutationKind::put_uncached);
