@@ -9,6 +9,8 @@ namespace waybill::query {
 namespace {
 
 constexpr std::int64_t ms_per_second = 1000;
+constexpr std::int64_t us_per_ms = 1000;
+constexpr std::int64_t us_per_second = ms_per_second * us_per_ms;
 
 // Each method consumes its part of the text. A malformed part clears is_valid_.
 class IsoDateParser {
@@ -17,12 +19,21 @@ class IsoDateParser {
 
   std::optional<std::int64_t> parse() {
     const absl::CivilDay day = read_day();
-    std::int64_t unix_ms = (absl::CivilSecond(day) - absl::CivilSecond(1970)) * ms_per_second;
-    if (consume_any("Tt ")) unix_ms += read_time_ms();
-    while (consume_any(" ")) {
+    std::int64_t unix_seconds = absl::CivilSecond(day) - absl::CivilSecond(1970);
+    const bool has_space = skip_spaces();
+    const bool has_designator = consume_any("Tt");
+    std::int64_t time_us = 0;
+    if (has_designator || (has_space && count_digits() > 0)) {
+      // An hour alone needs the designator.
+      is_valid_ &= has_designator || count_digits() > 2 || text_.substr(count_digits(), 1) == ":";
+      time_us = read_time_us();
     }
-    unix_ms -= read_offset_seconds() * ms_per_second;
-    return is_valid_ && text_.empty() ? std::optional(unix_ms) : std::nullopt;
+    skip_spaces();
+    unix_seconds -= read_offset_seconds();
+    if (!is_valid_ || !text_.empty()) return std::nullopt;
+    // As in MongoDB, microseconds round toward 1970.
+    const std::int64_t unix_ms = unix_seconds * ms_per_second + time_us / us_per_ms;
+    return unix_ms + (unix_ms < 0 && time_us % us_per_ms != 0 ? 1 : 0);
   }
 
  private:
@@ -34,6 +45,13 @@ class IsoDateParser {
     if (text_.empty() || characters.find(text_.front()) == std::string_view::npos) return false;
     text_.remove_prefix(1);
     return true;
+  }
+
+  // Returns true if it has consumed any.
+  bool skip_spaces() {
+    const std::size_t count = std::min(text_.find_first_not_of(" \t"), text_.size());
+    text_.remove_prefix(count);
+    return count > 0;
   }
 
   // Reads between one and `max_digit_count` digits.
@@ -77,23 +95,23 @@ class IsoDateParser {
     return first_monday + ((week - 1) * 7 + weekday - 1);
   }
 
-  std::int64_t read_time_ms() {
+  std::int64_t read_time_us() {
     const bool is_basic = count_digits() == 4 || count_digits() == 6;
     const auto has_next_field = [&] { return is_basic ? count_digits() > 0 : consume_any(":"); };
     std::int64_t seconds = std::int64_t{read_number(2, 0, 23)} * 3600;
-    if (!has_next_field()) return seconds * ms_per_second;
+    if (!has_next_field()) return seconds * us_per_second;
     seconds += std::int64_t{read_number(2, 0, 59)} * 60;
-    if (!has_next_field()) return seconds * ms_per_second;
+    if (!has_next_field()) return seconds * us_per_second;
     seconds += read_number(2, 0, 59);
-    return seconds * ms_per_second + (!is_basic && consume_any(".") ? read_fraction_ms() : 0);
+    return seconds * us_per_second + (!is_basic && consume_any(".") ? read_fraction_us() : 0);
   }
 
-  int read_fraction_ms() {
+  int read_fraction_us() {
     const std::size_t digit_count = count_digits();
-    int milliseconds = read_number(3, 0, 999);
-    for (std::size_t count = digit_count; count < 3; ++count) milliseconds *= 10;
+    int microseconds = read_number(6, 0, 999'999);
+    for (std::size_t count = digit_count; count < 6; ++count) microseconds *= 10;
     text_.remove_prefix(count_digits());
-    return milliseconds;
+    return microseconds;
   }
 
   std::int64_t read_offset_seconds() {
