@@ -13,12 +13,21 @@ bool is_empty_timestamp(const document::Field& field) {
          field.name != "_id";
 }
 
+// After this host's clocks were stopped, the times in other nodes' messages are right long before
+// the agreed time is.
+std::uint32_t estimate_unix_seconds(Runtime& runtime) {
+  const HybridTime hybrid_time = runtime.get_hybrid_clock().get_time();
+  return get_seconds(
+      runtime.get_agreed_clock().is_overtaken(hybrid_time, runtime.get_monotonic_time())
+          ? hybrid_time
+          : make_hybrid_time(runtime.get_wall_time()));
+}
+
 }  // namespace
 
 const GeneratedValues::ObjectIdBase& GeneratedValues::get_object_id_base() {
   if (!object_id_base_) {
-    object_id_base_ = {get_seconds(make_hybrid_time(services_.runtime.get_wall_time())),
-                       services_.object_id_counter + 1};
+    object_id_base_ = {estimate_unix_seconds(services_.runtime), services_.object_id_counter + 1};
     services_.object_id_counter += statement_count_;
   }
   return *object_id_base_;
