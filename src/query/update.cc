@@ -88,8 +88,7 @@ Result<std::string> transform_document(const UpdateProgram& program, DocumentVie
                       std::nullopt,
                       program.now_ms,
                       application.timestamp,
-                      &application.assigned_offsets,
-                      &application.rewritten_offsets};
+                      &application.offsets};
     if (program.tree.has_positional_operator && !is_insert) {
       ASSIGN_OR_RETURN(input.matched_index, program.matcher.find_matched_index(original));
     }
@@ -164,8 +163,9 @@ Result<std::string> Update::apply(DocumentView document, const document::ShardKe
                                   UpdateApplication& application) const {
   const WorkBudget budget;
   ASSIGN_OR_RETURN(std::string result, transform_document(*program_, document, false, application));
-  std::ranges::sort(application.assigned_offsets);
-  std::ranges::sort(application.rewritten_offsets);
+  std::ranges::sort(application.offsets.assigned);
+  std::ranges::sort(application.offsets.rewritten);
+  std::ranges::sort(application.offsets.modified);
   const DocumentView updated(result);
   RETURN_IF_ERROR(check_dollar_fields(*program_, document, updated));
   RETURN_IF_ERROR(check_id(*program_, document, updated));

@@ -21,15 +21,23 @@ struct UpdateStatement {
   DocumentView array_filters;
 };
 
+// What the bytes of an updated document do not show. Each member holds ascending offsets of values'
+// payloads in the old document.
+struct UpdateOffsets {
+  // The subdocuments and arrays that an operator such as $set assigned as a whole.
+  std::vector<std::size_t> assigned;
+  // The arrays that $push or a `$[]` path rewrote.
+  std::vector<std::size_t> rewritten;
+  // The values that, as in MongoDB, count as modified even if their bytes are the same.
+  std::vector<std::size_t> modified;
+};
+
 // The inputs and outputs of one application of an update, beside the documents.
 struct UpdateApplication {
   // The value of $currentDate with $type "timestamp".
   std::uint64_t timestamp = 0;
-  // Output: the ascending offsets, in the old document, of the subdocuments and arrays that an
-  // operator such as $set assigned as a whole.
-  std::vector<std::size_t> assigned_offsets;
-  // Output: likewise, of the arrays that $push or a `$[]` path rewrote.
-  std::vector<std::size_t> rewritten_offsets;
+  // Output.
+  UpdateOffsets offsets;
 };
 
 struct UpdateProgram;
@@ -40,8 +48,8 @@ class Update {
   static Result<Update> compile(const UpdateStatement& statement, const QueryContext& context = {});
 
   // Returns the updated form of `document`, which must match the filter. The document counts as
-  // modified if the bytes differ. Changing `_id` or a shard key value fails with immutable_field,
-  // so the document key never changes.
+  // modified if the bytes differ or UpdateOffsets::modified is not empty. Changing `_id` or a shard
+  // key value fails with immutable_field, so the document key never changes.
   Result<std::string> apply(DocumentView document, const document::ShardKeyPattern& pattern,
                             UpdateApplication& application) const;
 

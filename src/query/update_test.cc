@@ -157,7 +157,7 @@ TEST(UpdateTest, ReportsTheContainersThatItAssignsWhole) {
   const auto get_offset = [&](ValueView value) {
     return static_cast<std::size_t>(value.payload().data() - document.bytes().data());
   };
-  EXPECT_EQ(application.assigned_offsets,
+  EXPECT_EQ(application.offsets.assigned,
             (std::vector{get_offset(document.get_path("a.b")),
                          get_offset(document.get("d").as_document().get("1"))}));
 }

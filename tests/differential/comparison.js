@@ -1,7 +1,7 @@
 // Reduces replies to text that is equal exactly if two servers agree.
 
 /** @typedef {import('./connection.js').Decoded} Decoded */
-/** @typedef {Omit<import('./commands.js').TestCommand, 'name' | 'fields'>  & {ignoresModifiedCount?: boolean}} Tolerances */
+/** @typedef {Omit<import('./commands.js').TestCommand, 'name' | 'fields'>} Tolerances */
 
 const comparedFields = ['n', 'nModified', 'upserted', 'lastErrorObject', 'value', 'values'];
 
@@ -46,7 +46,7 @@ function describeReply(reply, tolerances) {
   if (reply.has('code')) return `error ${reply.get('code')}`;
   const options = { sortsFields: hasUpserted(reply), ...tolerances };
   const lines = comparedFields
-    .filter((name) => reply.has(name) && !(name === 'nModified' && tolerances.ignoresModifiedCount))
+    .filter((name) => reply.has(name))
     .map((name) => `${name}: ${formatValue(reply.get(name), options)}`);
   for (const error of reply.get('writeErrors') ?? []) {
     lines.push(`error ${error.get('code')} at ${error.get('index')}`);

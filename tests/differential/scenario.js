@@ -3,7 +3,7 @@ import { BSON } from 'mongodb';
 import { createShardedCollection } from '../harness/sharding.js';
 import { generateCommand, generateIndex, generateInsert } from './commands.js';
 import { describeDifference, formatValue, hasError, hasUpserted } from './comparison.js';
-import { Connection, decodeValue, splitElements } from './connection.js';
+import { Connection, decodeValue } from './connection.js';
 import { avoidPlannerFailure, recognizeDifference } from './documented_differences.js';
 import { Random } from './random.js';
 
@@ -22,23 +22,6 @@ const layouts = [
   { key: { k: 1 }, middles: [{ k: 2 }, { k: 4 }] },
   { key: { k: 'hashed', _id: 1 } },
 ];
-
-/**
- * MongoDB counts some writes that change no byte, such as arithmetic on NaN, in nModified. True if
- * that explains why Waybill's count is lower: it still includes every document that changed.
- * @param {Map<string, any>[]} replies Waybill's and MongoDB's.
- * @param {Buffer} oldState
- * @param {Buffer} newState
- */
-function hasCountedUnchangedDocuments(replies, oldState, newState) {
-  const [actual, expected] = replies.map((reply) =>
-    Number(reply.get('nModified')?.slice('int:'.length)),
-  );
-  if (!(actual < expected)) return false;
-  return (
-    actual >= splitElements(oldState).filter(({ payload }) => !newState.includes(payload)).length
-  );
-}
 
 /**
  * Keeps MongoDB's optimizer, which has faults of its own, out of the reference answers: a hidden
@@ -180,14 +163,8 @@ export class Scenario {
       [this.subject, this.reference].map((server) => server.readCollection(this.name)),
     );
     this.#state = expectedState;
-    const ignoresModifiedCount = hasCountedUnchangedDocuments(
-      [actual, expected],
-      oldState,
-      expectedState,
-    );
-    if (ignoresModifiedCount) this.documentedNames.push('unchanged_document_counted');
     const haveEqualReplies = await this.#compareReplies(step, {
-      ...{ request, actual, expected, tolerances: { ...tolerances, ignoresModifiedCount } },
+      ...{ request, actual, expected, tolerances },
       replayInKeyOrder: () =>
         this.#replayInKeyOrder(request, { oldState, actualState, expectedState }),
     });

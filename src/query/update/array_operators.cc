@@ -231,6 +231,12 @@ Status prepare_array_operator(UpdateNode& leaf) {
   }
 }
 
+bool has_modifying_clauses(ValueView operand) {
+  const PushClauses clauses = get_push_clauses(operand);
+  return !clauses.sort.is_missing() ||
+         (!clauses.slice.is_missing() && !clauses.each.as_document().empty());
+}
+
 Status apply_array_operator(const UpdateNode& leaf, std::string_view name, ValueView current,
                             document::Builder& output) {
   if (!current.is_missing() && !current.is_array()) {

@@ -3,6 +3,7 @@
 
 #include <algorithm>
 
+#include "document/compare.h"
 #include "document/path.h"
 #include "query/update/update_operators.h"
 #include "query/work_budget.h"
@@ -102,6 +103,23 @@ Result<ElementUpdates> list_element_updates(const UpdateNode& parent) {
 bool assigns_whole_value(UpdateKind kind) {
   return kind == UpdateKind::set || kind == UpdateKind::minimum || kind == UpdateKind::maximum ||
          kind == UpdateKind::rename_target;
+}
+
+// True if MongoDB reports a modification although the result can be identical to `current`.
+bool is_always_modified(const UpdateNode& leaf, ValueView current) {
+  switch (leaf.kind) {
+    case UpdateKind::unset:
+      return current.is_null();
+    case UpdateKind::increment:
+    case UpdateKind::multiply:
+      return document::is_nan(current);
+    case UpdateKind::current_date:
+      return current.type() == BsonType::date;
+    case UpdateKind::push:
+      return current.is_array() && has_modifying_clauses(leaf.operand);
+    default:
+      return false;
+  }
 }
 
 class UpdateExecutor {
@@ -207,12 +225,13 @@ class UpdateExecutor {
   }
 
   Status write_leaf(const UpdateNode& leaf, ValueView current, bool is_element) {
+    if (is_always_modified(leaf, current)) input_.offsets->modified.push_back(get_offset(current));
     if (leaf.kind == UpdateKind::unset || leaf.kind == UpdateKind::rename_source) {
       if (is_element) output_.append_null(leaf.name);
       return {};
     }
     if (current.is_container() && assigns_whole_value(leaf.kind)) {
-      input_.assigned_offsets->push_back(get_offset(current));
+      input_.offsets->assigned.push_back(get_offset(current));
     }
     if (leaf.kind != UpdateKind::rename_target) {
       return apply_operator(leaf, leaf.name, current, input_, output_);
@@ -231,7 +250,7 @@ class UpdateExecutor {
     RETURN_IF_ERROR(charge_visit(node));
     if (current.is_array() &&
         (node.kind == UpdateKind::push || node.kind == UpdateKind::elements)) {
-      input_.rewritten_offsets->push_back(get_offset(current));
+      input_.offsets->rewritten.push_back(get_offset(current));
     }
     if (node.is_leaf()) return write_leaf(node, current, is_element);
     if (node.kind == UpdateKind::elements && !current.is_array()) {

@@ -10,6 +10,7 @@
 #include "document/builder.h"
 #include "query/match/match_node.h"
 #include "query/query_context.h"
+#include "query/update.h"
 
 namespace waybill::query {
 
@@ -81,9 +82,8 @@ struct UpdateInput {
   std::optional<std::uint32_t> matched_index;
   std::int64_t now_ms = 0;
   std::uint64_t timestamp = 0;
-  // These receive the offsets of an UpdateApplication, in any order.
-  std::vector<std::size_t>* assigned_offsets = nullptr;
-  std::vector<std::size_t>* rewritten_offsets = nullptr;
+  // Receives the offsets in any order.
+  UpdateOffsets* offsets = nullptr;
 };
 
 // Returns input.document with the operators of `root` applied.

@@ -10,6 +10,9 @@ namespace waybill::query {
 Status prepare_operator(UpdateNode& leaf);
 Status prepare_array_operator(UpdateNode& leaf);
 
+// True if the `operand` of $push has $sort, or has $slice and adds elements.
+bool has_modifying_clauses(ValueView operand);
+
 // Append the new value of the field `name`, whose value is `current` or missing, to `output`. Not
 // for operators that remove a field, nor for $rename.
 Status apply_operator(const UpdateNode& leaf, std::string_view name, ValueView current,

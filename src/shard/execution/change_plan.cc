@@ -185,7 +185,7 @@ class ChangePlanner {
     if (document && change_.old_document && !change_.is_replacement &&
         (is_client_write || is_large_update())) {
       update = describe_update(DocumentView(*change_.old_document), DocumentView(*document),
-                               change_.assigned_offsets, change_.rewritten_offsets);
+                               change_.offsets);
     }
     std::optional<PatchLayout> patch;
     if (update && (change_.is_recently_written || is_large_update())) {

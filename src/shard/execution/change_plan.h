@@ -8,6 +8,7 @@
 #include <string_view>
 #include <vector>
 
+#include "query/update.h"
 #include "shard/options.h"
 #include "shard/ownership/schema.h"
 #include "shard/state/log_entry.h"
@@ -23,9 +24,8 @@ struct DocumentChange {
   bool is_replacement = false;
   // The followers probably hold old_document in memory, so a patch costs them no disk read.
   bool is_recently_written = false;
-  // See query::UpdateApplication.
-  std::span<const std::size_t> assigned_offsets;
-  std::span<const std::size_t> rewritten_offsets;
+  // Null unless an update statement has made the change.
+  const query::UpdateOffsets* offsets = nullptr;
 };
 
 // The defaults are those of a client's write.

@@ -91,7 +91,7 @@ Result<CompiledStatement::Effect> CompiledStatement::apply_to_match(const Schema
   if (update_) {
     ASSIGN_OR_RETURN(std::string updated,
                      update_->apply(DocumentView(*document), schema.pattern, effect.application));
-    const bool is_modified = updated != *document;
+    const bool is_modified = updated != *document || !effect.application.offsets.modified.empty();
     effect.new_document = is_modified ? storage::make_value(std::move(updated)) : document;
     effect.result.set_modified_count(is_modified ? 1 : 0);
     effect.is_replacement = update_->is_replacement();

@@ -26,13 +26,8 @@ struct WriteInput {
 struct PreparedWrite {
   DocumentChange get_change(const WriteInput& input) const {
     if (!effect.upserted_key.empty()) return {effect.upserted_key, nullptr, effect.new_document};
-    return {input.change.key,
-            input.change.old_document,
-            effect.new_document,
-            effect.is_replacement,
-            input.change.is_recently_written,
-            effect.application.assigned_offsets,
-            effect.application.rewritten_offsets};
+    return {input.change.key,      input.change.old_document,        effect.new_document,
+            effect.is_replacement, input.change.is_recently_written, &effect.application.offsets};
   }
 
   CompiledStatement::Effect effect;
@@ -160,12 +155,10 @@ class DeferredWrite final : public WriteBatch::Preparation {
 
   const std::string& get_key() const { return key_; }
 
-  bool has_attempt_for(const Collection& collection, const WriteInput& input) const {
+  bool has_attempt_for(const WriteInput& input) const {
     if (!attempt_) return false;
     const WriteInput& prepared = attempt_->input;
     return prepared.schema == input.schema && prepared.statement == input.statement &&
-           (!attempt_->has_used_ownership ||
-            attempt_->shard_version == collection.record.shard_version()) &&
            have_same_bytes(prepared.change.old_document, input.change.old_document) &&
            have_same_bytes(prepared.change.new_document, input.change.new_document);
   }
@@ -227,15 +220,10 @@ class DeferredWrite final : public WriteBatch::Preparation {
  private:
   struct Attempt {
     Attempt(const Collection& collection, WriteInput write_input)
-        : input(std::move(write_input)),
-          shard_version(collection.record.shard_version()),
-          owned(collection.owned) {}
+        : input(std::move(write_input)), owned(collection.owned) {}
 
     WriteInput input;
-    std::uint64_t shard_version;
     IntervalSet owned;
-    // The result depends on `owned`, so any move invalidates it.
-    bool has_used_ownership = false;
     // The write's own error, which is its outcome.
     Status status;
     PreparedWrite write;
@@ -248,10 +236,16 @@ class DeferredWrite final : public WriteBatch::Preparation {
     std::size_t unique_key_count = 0;
     for (const auto& unique : write.plan.unique_keys) unique_key_count += unique.keys.size();
     if (unique_key_count > context_.options.slice_documents) {
-      attempt.has_used_ownership = true;
+      // Every other unique index starts with the shard key, so its conflicts are in the document's
+      // own range, and no move of another range invalidates the search. accept_write checks `_id`.
+      std::vector<ChangePlan::UniqueKeys> searched_keys;
+      for (ChangePlan::UniqueKeys& unique : std::exchange(write.plan.unique_keys, {})) {
+        (unique.index->get_id() == id_index_id ? write.plan.unique_keys : searched_keys)
+            .push_back(std::move(unique));
+      }
       CO_RETURN_IF_ERROR(co_await attempt.unique_check.search_snapshot(
           context_, attempt.input.schema, std::move(attempt.owned), write.get_change(attempt.input),
-          std::exchange(write.plan.unique_keys, {})));
+          std::move(searched_keys)));
     }
     if (write.fragments.empty()) co_return Status();
     co_return co_await attempt.fragments.emplace(context_, state_.fragments)
@@ -286,7 +280,7 @@ Result<StatementResult> stage_write(DocumentWriter::State& state, WriteBatch& wr
   auto* deferred = static_cast<DeferredWrite*>(write_batch.get_preparation());
   if (deferred != nullptr && deferred->get_key() != key) deferred = nullptr;
 
-  if (deferred != nullptr && deferred->has_attempt_for(collection, input)) {
+  if (deferred != nullptr && deferred->has_attempt_for(input)) {
     ASSIGN_OR_RETURN(std::optional<StatementResult> result,
                      deferred->stage_attempt(write_batch, collection));
     if (result) {

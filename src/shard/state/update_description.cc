@@ -1,6 +1,7 @@
 #include "shard/state/update_description.h"
 
 #include <algorithm>
+#include <utility>
 #include <vector>
 
 namespace waybill::shard {
@@ -13,43 +14,57 @@ using document::ValueView;
 // These bound the time of a comparison and the size of a change record.
 constexpr std::size_t max_change_count = 256;
 constexpr std::size_t max_path_bytes = 1024;
-// Changed and appended elements are not counted while their paths take a small part of the array's
-// size. The log and the event would otherwise hold all of a large array for each long $push.
-constexpr std::size_t array_bytes_per_path_byte = 16;
-// An element's index and its location in the change record.
-constexpr std::size_t element_record_bytes = 16;
+// The changes within a container are not counted if they are smaller than it, and their paths take
+// a small part of its size. The log and the event would otherwise hold all of a large array for a
+// few changes, and an event that also has the document could exceed the size limit.
+constexpr std::size_t container_bytes_per_path_byte = 4;
+// What a change record or an event needs for a change, beside its path and its value.
+constexpr std::size_t change_overhead_bytes = 10;
+
+// The sums over the changes so far.
+struct ChangeTotals {
+  std::size_t counted_change_count = 0;
+  // With change_overhead_bytes.
+  std::size_t path_bytes = 0;
+  std::size_t value_bytes = 0;
+};
+
+// The new version of a container that is being compared.
+struct Container {
+  std::size_t byte_count = 0;
+  ChangeTotals initial_totals;
+};
 
 // Each function returns false if its container must be reported whole.
 class Comparison {
  public:
   Comparison(DocumentView old_document, DocumentView new_document,
-             std::span<const std::size_t> assigned_offsets,
-             std::span<const std::size_t> rewritten_offsets)
+             const query::UpdateOffsets& offsets)
       : old_begin_(old_document.bytes().data()),
         new_begin_(new_document.bytes().data()),
-        assigned_offsets_(assigned_offsets),
-        rewritten_offsets_(rewritten_offsets) {}
+        offsets_(offsets) {}
 
   bool compare_documents(DocumentView old_document, DocumentView new_document) {
+    const Container container{new_document.bytes().size(), totals_};
     auto new_field = new_document.begin();
     std::vector<std::string_view> removed_names;
     // Updates keep the order of the fields that remain, and append the new ones.
     for (const Field& old_field : old_document) {
       if (new_field == new_document.end() || new_field->name != old_field.name) {
-        if (!add_change(old_field.name, old_field.value, {})) return false;
+        if (!add_change(container, old_field.name, old_field.value, {})) return false;
         removed_names.push_back(old_field.name);
         continue;
       }
-      if (old_field.value.is_identical(new_field->value)) {
+      if (is_unchanged(old_field.value, new_field->value)) {
         add_common_span(old_field, *new_field);
-      } else if (!add_change(old_field.name, old_field.value, new_field->value)) {
+      } else if (!add_change(container, old_field.name, old_field.value, new_field->value)) {
         return false;
       }
       ++new_field;
     }
     for (; new_field != new_document.end(); ++new_field) {
       if (std::ranges::count(removed_names, new_field->name) > 0) return false;
-      if (!add_change(new_field->name, {}, new_field->value)) return false;
+      if (!add_change(container, new_field->name, {}, new_field->value)) return false;
     }
     return true;
   }
@@ -59,33 +74,23 @@ class Comparison {
  private:
   // Describes changed and appended elements by index.
   bool compare_arrays(DocumentView old_array, DocumentView new_array) {
-    const bool is_rewritten = is_listed(rewritten_offsets_, old_array.as_array_value());
-    const std::size_t max_uncounted_count = old_array.bytes().size() / array_bytes_per_path_byte /
-                                            (path_.size() + element_record_bytes);
-    std::size_t changed_count = 0;
-    std::size_t replaced_bytes = 0;
-    const auto add_element = [&](ValueView old_value, const Field& new_element) {
-      // If most of the array has changed, the paths would only make its event larger.
-      replaced_bytes += old_value.payload().size();
-      if (changed_count++ < max_uncounted_count &&
-          (old_value.is_missing() || replaced_bytes <= old_array.bytes().size() / 2)) {
-        ++uncounted_change_count_;
-      }
-      return add_change(new_element.name, old_value, new_element.value);
-    };
+    const Container container{new_array.bytes().size(), totals_};
+    const bool is_rewritten = is_listed(offsets_.rewritten, old_array.as_array_value());
+    bool has_changed_element = false;
     auto new_element = new_array.begin();
     for (const Field& old_element : old_array) {
       if (new_element == new_array.end()) return false;
-      if (!old_element.value.is_identical(new_element->value)) {
-        if (is_rewritten && changed_count > 0) return false;
-        if (!add_element(old_element.value, *new_element)) return false;
+      if (!is_unchanged(old_element.value, new_element->value)) {
+        if (std::exchange(has_changed_element, true) && is_rewritten) return false;
+        if (!add_change(container, new_element->name, old_element.value, new_element->value))
+          return false;
       } else if (old_element.name == new_element->name) {
         add_common_span(old_element, *new_element);
       }
       ++new_element;
     }
     for (; new_element != new_array.end(); ++new_element) {
-      if (!add_element({}, *new_element)) return false;
+      if (!add_change(container, new_element->name, {}, new_element->value)) return false;
     }
     return true;
   }
@@ -104,44 +109,73 @@ class Comparison {
     }
   }
 
-  bool is_listed(std::span<const std::size_t> offsets, ValueView old_value) const {
-    const auto offset = static_cast<std::size_t>(old_value.payload().data() - old_begin_);
-    return std::ranges::binary_search(offsets, offset);
+  std::size_t get_offset(ValueView old_value) const {
+    return static_cast<std::size_t>(old_value.payload().data() - old_begin_);
   }
 
-  // Requires values that are not identical.
-  bool add_change(std::string_view name, ValueView old_value, ValueView new_value) {
+  bool is_listed(const std::vector<std::size_t>& offsets, ValueView old_value) const {
+    return std::ranges::binary_search(offsets, get_offset(old_value));
+  }
+
+  bool is_unchanged(ValueView old_value, ValueView new_value) const {
+    // The bound is inclusive because a null has an empty payload.
+    const auto next_modified = std::ranges::lower_bound(offsets_.modified, get_offset(old_value));
+    return (next_modified == offsets_.modified.end() ||
+            *next_modified > get_offset(old_value) + old_value.payload().size()) &&
+           old_value.is_identical(new_value);
+  }
+
+  bool has_small_changes(const Container& container) const {
+    const std::size_t path_bytes = totals_.path_bytes - container.initial_totals.path_bytes;
+    const std::size_t value_bytes = totals_.value_bytes - container.initial_totals.value_bytes;
+    return path_bytes <= container.byte_count / container_bytes_per_path_byte &&
+           path_bytes + value_bytes <= container.byte_count;
+  }
+
+  // Returns true if it has added the changes within the value.
+  bool compare_containers(ValueView old_value, ValueView new_value) {
+    if (old_value.type() != new_value.type() || !old_value.is_container() ||
+        is_listed(offsets_.assigned, old_value) ||
+        (is_listed(offsets_.modified, old_value) && old_value.is_identical(new_value))) {
+      return false;
+    }
+    return old_value.is_document()
+               ? compare_documents(old_value.as_document(), new_value.as_document())
+               : compare_arrays(old_value.as_document(), new_value.as_document());
+  }
+
+  // Requires values that are not unchanged.
+  bool add_change(const Container& parent, std::string_view name, ValueView old_value,
+                  ValueView new_value) {
     const bool is_ambiguous = name.empty() || name.find('.') != std::string_view::npos;
     if (is_ambiguous || path_.size() + name.size() > max_path_bytes) return false;
     const std::size_t parent_size = path_.size();
     const std::size_t change_count = changes_.size();
-    const std::size_t uncounted_change_count = uncounted_change_count_;
     const std::size_t span_count = spans_.size();
+    const Container value{new_value.payload().size(), totals_};
     path_.append(name).push_back('.');
-    const bool is_described =
-        old_value.type() == new_value.type() && !is_listed(assigned_offsets_, old_value) &&
-        (old_value.is_document()
-             ? compare_documents(old_value.as_document(), new_value.as_document())
-             : old_value.is_array() &&
-                   compare_arrays(old_value.as_document(), new_value.as_document()));
-    if (!is_described) {
+    if (!compare_containers(old_value, new_value)) {
       changes_.resize(change_count);
-      uncounted_change_count_ = uncounted_change_count;
       spans_.resize(span_count);
       changes_.push_back({path_.substr(0, path_.size() - 1), new_value});
+      totals_ = value.initial_totals;
+      ++totals_.counted_change_count;
+      totals_.path_bytes += changes_.back().path.size() + change_overhead_bytes;
+      totals_.value_bytes += value.byte_count;
+    } else if (has_small_changes(value)) {
+      totals_.counted_change_count = value.initial_totals.counted_change_count;
     }
     path_.resize(parent_size);
-    return changes_.size() <= max_change_count + uncounted_change_count_;
+    return totals_.counted_change_count <= max_change_count || has_small_changes(parent);
   }
 
   const char* old_begin_;
   const char* new_begin_;
-  std::span<const std::size_t> assigned_offsets_;
-  std::span<const std::size_t> rewritten_offsets_;
+  const query::UpdateOffsets& offsets_;
   // Of the container that is being compared, with a trailing dot.
   std::string path_;
   FieldChanges changes_;
-  std::size_t uncounted_change_count_ = 0;
+  ChangeTotals totals_;
   CommonSpans spans_;
 };
 
@@ -149,9 +183,9 @@ class Comparison {
 
 std::optional<UpdateDescription> describe_update(DocumentView old_document,
                                                  DocumentView new_document,
-                                                 std::span<const std::size_t> assigned_offsets,
-                                                 std::span<const std::size_t> rewritten_offsets) {
-  Comparison comparison(old_document, new_document, assigned_offsets, rewritten_offsets);
+                                                 const query::UpdateOffsets* offsets) {
+  const query::UpdateOffsets no_offsets;
+  Comparison comparison(old_document, new_document, offsets != nullptr ? *offsets : no_offsets);
   if (!comparison.compare_documents(old_document, new_document)) return std::nullopt;
   return comparison.take_description();
 }

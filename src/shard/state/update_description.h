@@ -3,10 +3,10 @@
 #include <absl/container/inlined_vector.h>
 
 #include <optional>
-#include <span>
 #include <string>
 
 #include "document/bson.h"
+#include "query/update.h"
 #include "shard/state/patch.h"
 
 namespace waybill::shard {
@@ -27,12 +27,11 @@ struct UpdateDescription {
 };
 
 // Returns nullopt if top-level fields were reordered or cannot be named by a path, or if the
-// changes are too many to be a summary. The containers at the ascending `assigned_offsets` of
-// `old_document` are reported whole. So are the arrays at `rewritten_offsets`, if more than one of
-// their elements changed.
-std::optional<UpdateDescription> describe_update(
-    document::DocumentView old_document, document::DocumentView new_document,
-    std::span<const std::size_t> assigned_offsets = {},
-    std::span<const std::size_t> rewritten_offsets = {});
+// changes are too many to be a summary. Of the optional `offsets`, assigned containers are reported
+// whole, and so are rewritten arrays if more than one of their elements changed. Modified values
+// are reported even if they are identical.
+std::optional<UpdateDescription> describe_update(document::DocumentView old_document,
+                                                 document::DocumentView new_document,
+                                                 const query::UpdateOffsets* offsets = nullptr);
 
 }  // namespace waybill::shard

@@ -2,8 +2,6 @@
 
 #include <gtest/gtest.h>
 
-#include <array>
-
 #include "document/builder.h"
 #include "document/json.h"
 
@@ -40,11 +38,12 @@ TEST(UpdateDescriptionTest, NamesArrayElementsUnlessTheArrayShrinks) {
 TEST(UpdateDescriptionTest, NamesAtMostOneChangedElementOfARewrittenArray) {
   const std::string old_document = document::make_document("{'a': [1, 2]}");
   const document::DocumentView old_view(old_document);
-  const std::array offsets{
-      static_cast<std::size_t>(old_view.get("a").payload().data() - old_document.data())};
+  const query::UpdateOffsets offsets{
+      .rewritten = {
+          static_cast<std::size_t>(old_view.get("a").payload().data() - old_document.data())}};
   const auto get_first_path = [&](const char* new_json) {
     const std::string new_document = document::make_document(new_json);
-    return describe_update(old_view, document::DocumentView(new_document), {}, offsets)
+    return describe_update(old_view, document::DocumentView(new_document), &offsets)
         ->fields.front()
         .path;
   };

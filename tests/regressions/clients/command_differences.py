@@ -15,6 +15,9 @@ from harness import IS_CONTROL, Cluster, run_case
 from pymongo import MongoClient
 from pymongo.errors import OperationFailure
 
+SORT_CLAUSES = {"$each": [], "$sort": 1}
+SLICE_CLAUSES = {"$each": [1, 1], "$slice": -2}
+
 
 def group_by_one_field_document(collection):
     """MongoDB groups an absent field with null if the `_id` document has one field. Got: an
@@ -217,6 +220,26 @@ def distinct_below_size_limit(collection):
     return get_error_code(lambda: collection.distinct("codes")), None
 
 
+def count_identical_results(collection):
+    """MongoDB counts each of these updates as a modification, and reports it to change streams.
+    Got: nModified 0 and no event.
+    """
+    number = 1.0 if IS_CONTROL else float("inf")
+    updates = [
+        ({"a": [1 if IS_CONTROL else None, 1]}, {"$unset": {"a.0": 1}}, {"a.0": None}),
+        ({"a": [2, 1] if IS_CONTROL else [1, 2]}, {"$push": {"a": SORT_CLAUSES}}, {"a": [1, 2]}),
+        ({"a": [0, 0] if IS_CONTROL else [1, 1]}, {"$push": {"a": SLICE_CLAUSES}}, {"a": [1, 1]}),
+        ({"a": number - number}, {"$inc": {"a": 1}}, {"a": number - number + 1}),
+    ]
+    collection.insert_many({"_id": index, **update[0]} for index, update in enumerate(updates))
+    actual = []
+    with collection.watch([{"$match": {"operationType": "update"}}]) as stream:
+        for index, (_, update, _) in enumerate(updates):
+            is_modified = collection.update_one({"_id": index}, update).modified_count == 1
+            actual.append(is_modified and stream.next()["updateDescription"]["updatedFields"])
+    return repr(actual), repr([fields for _, _, fields in updates])
+
+
 def get_error_code(operation):
     try:
         operation()
@@ -243,6 +266,7 @@ CASES = [
     distinct_below_size_limit,
     update_with_guarded_constant,
     group_by_inclusion_style_key,
+    count_identical_results,
 ]
 REFUSABLE_CASES = [delete_last_in_natural_order, delete_by_key_with_hint]
 

@@ -1,0 +1,16 @@
+# Updates with an identical result were not counted
+
+**Found by** the differential test; the manual listed it as a difference.
+
+**Symptom:** `$unset` of a null array element gave `nModified` 0 and no event. MongoDB 7.0.34 gives 1 and an event. The same held for
+`$inc` and `$mul` on NaN, and for `$push` with `$sort`, or with a `$slice` that removes what it adds.
+
+**Cause:** A document counted as modified only if its bytes differed.
+
+**Fix:** The update lists the values that such an operator wrote, also for `$currentDate`, which can repeat a millisecond. The write is then
+logged, and its description names them.
+
+**Cost:** These updates write the document again.
+
+**Tests:** `tests/regressions/clients/command_differences.py count_identical_results`. The differential test no longer accepts a lower
+`nModified`; 200,000 commands from seed 1000 showed none.
