@@ -36,6 +36,16 @@ void WriteCommand::record_progress() {
   context_.server.extend_request_deadline(*timeout_);
 }
 
+std::uint64_t WriteCommand::select_shard_version(const KeyAccess& access) const {
+  if (!key_version_) return header_.shard_version();
+  const Collection* collection =
+      context_.catalog.find_latest_collection(IncarnationId{header_.incarnation()});
+  const bool is_adopted =
+      collection != nullptr && collection->record.shard_version() > header_.shard_version() &&
+      collection->schema->key_version == *key_version_ && is_owned(collection->owned, access);
+  return is_adopted ? collection->record.shard_version() : header_.shard_version();
+}
+
 Task<Status> WriteCommand::run_step(const KeyAccess& access, Step step, bool is_repeating) {
   while (true) {
     if (!is_repeating) record_progress();
@@ -46,9 +56,20 @@ Task<Status> WriteCommand::run_step(const KeyAccess& access, Step step, bool is_
                           write_batch_.get_preparation() == nullptr;
     if (is_small ? !context_.replica.has_capacity() : write_batch_.lacks_capacity())
       CO_RETURN_IF_ERROR(co_await write_batch_.wait_for_capacity());
-    CO_ASSIGN_OR_RETURN(const Collection* collection,
-                        co_await context_.ownership_check.admit_request(
-                            header_, access, context_.ownership_check.get_deadline(header_)));
+    const std::uint64_t shard_version = select_shard_version(access);
+    std::optional<messages::RequestHeader> adopted_header;
+    if (shard_version != header_.shard_version())
+      adopted_header.emplace(header_).set_shard_version(shard_version);
+    Result<const Collection*> admitted = co_await context_.ownership_check.admit_request(
+        adopted_header ? *adopted_header : header_, access,
+        context_.ownership_check.get_deadline(header_));
+    // The version can rise while the step waits behind a fence.
+    if (!admitted.ok() && admitted.error().code == ErrorCode::stale_routing &&
+        select_shard_version(access) > shard_version) {
+      continue;
+    }
+    CO_ASSIGN_OR_RETURN(const Collection* collection, std::move(admitted));
+    if (allows_moves_) key_version_ = collection->schema->key_version;
     Result<bool> has_run = run_session_step(*collection, step);
     if (has_run.ok() && !*has_run) {
       CO_ASSIGN_OR_RETURN(inherited_mark_,

@@ -30,6 +30,11 @@ class WriteCommand {
   // `is_repeating` work that concurrent writes can invalidate any number of times.
   Task<Status> run_step(const KeyAccess& access, Step step, bool is_repeating = false);
 
+  // Once a step has run, later ones then accept a higher shard version if the shard still owns
+  // their keys. Work that began again after each move of any range might never end. Such a step
+  // must read its document again, because the range may have moved away and back.
+  void allow_moves_of_other_keys() { allows_moves_ = true; }
+
   // True if `error` is the outcome of a statement, and not a reason to repeat or refuse it.
   bool is_statement_error(const Error& error) const {
     return !write_batch_.has_missing() && !is_internal_code(error.code);
@@ -43,12 +48,18 @@ class WriteCommand {
   Result<bool> run_session_step(const Collection& collection, Step step);
 
   void record_progress();
+  // Returns the shard's version if a step may run under it in place of the request's, and otherwise
+  // the request's.
+  std::uint64_t select_shard_version(const KeyAccess& access) const;
 
   WriteContext& context_;
   const messages::RequestHeader& header_;
   const messages::WriteIdentity& identity_;
   query::QueryContext query_context_;
   WriteBatch write_batch_;
+  bool allows_moves_ = false;
+  // With allows_moves_: that of the first step, which a rename or a new shard key changes.
+  std::optional<std::uint64_t> key_version_;
   // The time that the request had left at its first step.
   std::optional<Duration> timeout_;
   // The config service's answer, once it has been asked.

@@ -1,5 +1,3 @@
-#include <absl/cleanup/cleanup.h>
-
 #include "messages/write_error.h"
 #include "shard/execution/document_writer.h"
 #include "shard/execution/first_match_search.h"
@@ -69,6 +67,7 @@ class StatementBatch {
       prevent_demotion(context_.runtime);
     }
     Status status = validate_request(request_);
+    if (status.ok() && !get_statement().is_multi()) command_.allow_moves_of_other_keys();
     // A reply that precedes the deadline shows the router progress, and it sends the rest again.
     const MonotonicTime start_time = context_.runtime.get_monotonic_time();
     const MonotonicTime reply_time =
@@ -267,9 +266,7 @@ class StatementBatch {
     const Status syntax = co_await compile_statement(context_, compiled);
     FirstMatchSearch search(context_, compiled);
 
-    std::uint64_t key_version = 0;
     const auto step = [&](const Collection& collection, WriteSession& session) -> Status {
-      key_version = collection.schema->key_version;
       ASSIGN_OR_RETURN(const bool is_repeat, answer_from_record(session));
       if (is_repeat) return {};
       if (!syntax.ok()) return finish_statement(session, syntax.error(), hull.min, hull.max);
@@ -284,37 +281,13 @@ class StatementBatch {
                                   write_batch_, collection, compiled, match.key, match.document),
                               hull.min, hull.max);
     };
-    // Later statements are checked against the router's version again.
-    const absl::Cleanup restore_version = [this, version = request_.header().shard_version()] {
-      request_.mutable_header()->set_shard_version(version);
-    };
     CO_RETURN_IF_ERROR(co_await command_.run_step(access, step));
     while (reply_.results_size() == result_count) {
       CO_RETURN_IF_ERROR(co_await search.advance());
-      Status status = co_await command_.run_step(access, step, search.is_repeating());
-      while (!status.ok() && status.error().code == ErrorCode::stale_routing &&
-             adopt_shard_version(intervals, key_version)) {
-        status = co_await command_.run_step(access, step, search.is_repeating());
-      }
-      CO_RETURN_IF_ERROR(std::move(status));
+      CO_RETURN_IF_ERROR(co_await command_.run_step(access, step, search.is_repeating()));
     }
     search.add_profile(reply_);
     co_return Status();
-  }
-
-  // Returns true if the shard's version has risen only by moves of other keys than `intervals`. A
-  // search that began again after each of those might never end.
-  bool adopt_shard_version(std::span<const KeyInterval> intervals, std::uint64_t key_version) {
-    const Collection* collection =
-        context_.catalog.find_latest_collection(IncarnationId{request_.header().incarnation()});
-    const auto is_owned = [&](const KeyInterval& keys) { return collection->owned.contains(keys); };
-    if (collection == nullptr || collection->schema->key_version != key_version ||
-        collection->record.shard_version() <= request_.header().shard_version() ||
-        !std::ranges::all_of(intervals, is_owned)) {
-      return false;
-    }
-    request_.mutable_header()->set_shard_version(collection->record.shard_version());
-    return true;
   }
 
   Result<bool> answer_from_record(WriteSession& session) {

@@ -14,13 +14,13 @@ bool is_fenced(const KeyInterval& fence, const KeyAccess& access) {
                              [&](const KeyInterval& interval) { return fence.overlaps(interval); });
 }
 
+}  // namespace
+
 bool is_owned(const IntervalSet& owned, const KeyAccess& access) {
   const auto contains = [&](const auto& keys) { return owned.contains(keys); };
   return std::ranges::all_of(access.keys, contains) &&
          (access.restrict_to_owned || std::ranges::all_of(access.intervals, contains));
 }
-
-}  // namespace
 
 Verdict check_request(const Catalog& catalog, const messages::RequestHeader& header,
                       const KeyAccess& access) {

@@ -23,6 +23,8 @@ struct KeyAccess {
   bool is_follower = false;
 };
 
+bool is_owned(const IntervalSet& owned, const KeyAccess& access);
+
 enum class Verdict : std::uint8_t { serve, dropped, stale, behind, fenced, misrouted };
 
 // The version and ownership check.
