@@ -11,3 +11,11 @@ as the possible excess. The router scans unless the total less the excess reache
 segments remain would have made every large collection's `count` a scan, since they are not all measured again.
 
 **Tests:** `tests/regressions/routing/count_is_stale_after_failover.py`.
+
+## Documents of mixed sizes
+
+A tester of this fix (a model) deleted 80,000 small documents beside 160 of 8 MB, and got 1,070,160 for 990,160 after a step-down. The excess
+assumed documents of the average size. A checkpoint is now also due after 8,192 removals, and the excess is at least eight times that.
+An excess survives until its segment is measured again, so more than eight failovers that each follow such removals could exceed it; that was not tried.
+
+**Test:** `StatisticsTest.CheckpointBoundsTheRemovalsOfSmallDocuments`. The tester's script writes 1.3 GB, so it is not among the cases.

@@ -50,8 +50,22 @@ Duration ConflictTicket::get_idle_timeout() const {
                   context_.request.max_time ? remaining : remaining / 4);
 }
 
-Task<bool> ConflictTicket::wait_for_lease(Duration attempt_duration) {
+Duration ConflictTicket::get_lease_duration(Duration attempt_duration) const {
+  return std::max(get_idle_timeout(), attempts_per_lease * attempt_duration);
+}
+
+bool ConflictTicket::may_write(std::string_view key) const {
+  return has_lease_ ||
+         (key == key_ && context_.services.runtime.get_monotonic_time() >= key_free_time_);
+}
+
+Task<bool> ConflictTicket::wait_for_lease(std::string key, Duration attempt_duration) {
   Services& services = context_.services;
+  // A statement that wrote `key` without the lease has lost it.
+  if (key != key_ || may_write(key)) {
+    key_ = std::move(key);
+    key_free_time_ = services.runtime.get_deadline_after(get_lease_duration(attempt_duration));
+  }
   messages::AcquireLeaseRequest request;
   *request.mutable_ticket() = ticket_;
   has_lease_ = false;
@@ -61,7 +75,7 @@ Task<bool> ConflictTicket::wait_for_lease(Duration attempt_duration) {
     ShardState* state = services.shards.find_shard(shard_);
     if (state == nullptr || timeout <= Duration()) break;
     request.set_timeout_ms(to_milliseconds(timeout));
-    request.set_lease_ms(to_milliseconds(std::max(timeout, attempts_per_lease * attempt_duration)));
+    request.set_lease_ms(to_milliseconds(get_lease_duration(attempt_duration)));
     const Result<messages::AcquireLeaseReply> reply = co_await state->client->call_primary(
         messages::shard_methods::acquire_lease, request,
         std::min(context_.get_deadline(), services.runtime.get_deadline_after(2 * timeout)));

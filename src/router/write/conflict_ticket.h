@@ -15,21 +15,28 @@ class ConflictTicket {
   ~ConflictTicket();
 
   ShardId get_shard() const { return shard_; }
-  bool has_lease() const { return has_lease_; }
+  // True with the lease, or if `key` has been the statement's best match for as long as a lease
+  // lasts, which shows that the holder wants other documents.
+  bool may_write(std::string_view key) const;
   // Suspends until the statement has the lease, or the queue stops advancing. Returns true if other
-  // statements have completed meanwhile. `attempt_duration` is that of the last attempt.
-  Task<bool> wait_for_lease(Duration attempt_duration);
+  // statements have completed meanwhile. `key` and `attempt_duration` are those of the last
+  // attempt.
+  Task<bool> wait_for_lease(std::string key, Duration attempt_duration);
   // The statement has a result.
   void record_completion() { has_completed_ = true; }
 
  private:
   // How long the statement waits for a queue that does not advance.
   Duration get_idle_timeout() const;
+  Duration get_lease_duration(Duration attempt_duration) const;
 
   Context& context_;
   ShardId shard_;
   messages::QueueTicket ticket_;
   bool has_lease_ = false;
+  // The best match of the last attempts, and when it may be written without the lease.
+  std::string key_;
+  MonotonicTime key_free_time_ = no_deadline;
   bool has_completed_ = false;
 };
 

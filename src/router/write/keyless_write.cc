@@ -19,13 +19,15 @@ static_assert(max_round > 100 * max_statement_count);
 // the collection's ranges.
 constexpr Duration min_retained_search_duration = 50ms;
 
-// Statements that differ only in their filters' values, such as the current time, share a queue.
+// Statements share a queue unless their equalities differ. So those that differ in a bound, such as
+// the current time, do.
 std::uint64_t make_queue_id(std::string_view collection_name, const WriteStatement& statement) {
   constexpr std::size_t max_name_bytes = 1024;
   std::string name(collection_name);
   for (const document::Field& field : statement.filter) {
     if (name.size() >= max_name_bytes) break;
     name.append(1, '\0').append(field.name.substr(0, max_name_bytes));
+    if (!field.value.is_container()) name.append(field.value.payload().substr(0, max_name_bytes));
   }
   return compute_checksum(
       name.append(get_optional_bytes(statement.sort).substr(0, max_name_bytes)));
@@ -134,7 +136,8 @@ Task<Status> KeylessAttempt::run_attempt() {
     set_result(messages::make_failed_result(*std::move(statement_error_)));
     co_return {};
   }
-  if (is_contended_ && candidate_ && !(state_.ticket && state_.ticket->has_lease())) {
+  if (is_contended_ && candidate_ &&
+      (!state_.ticket || !state_.ticket->may_write(candidate_->key()))) {
     co_await wait_for_turn("an earlier write is waiting for the same documents");
     co_return {};
   }
@@ -266,6 +269,7 @@ Task<> KeylessAttempt::wait_for_turn(std::string_view conflict_reason) {
   if (queue_shard_) {
     if (!state_.ticket) state_.ticket.emplace(context_, *queue_shard_, queue_id_);
     has_advanced = co_await state_.ticket->wait_for_lease(
+        candidate_ ? candidate_->key() : std::string(),
         context_.services.runtime.get_monotonic_time() - start_time_);
   }
   if (has_advanced) {

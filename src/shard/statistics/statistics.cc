@@ -27,6 +27,7 @@ void Statistics::record_size_change(IncarnationId incarnation, std::string_view 
   usage->second.segments.add_size(key, change);
   usage->second.is_changed = usage->second.needs_checkpoint = true;
   usage->second.unlogged_bytes += std::abs(change.bytes);
+  if (change.count < 0) usage->second.unlogged_removal_count -= change.count;
   if (usage->second.is_checkpoint_urgent()) checkpoint_requested_.notify_all();
   if (measurement_ && measurement_->incarnation == incarnation &&
       measurement_->interval.contains(key)) {
@@ -191,7 +192,7 @@ Task<Status> Statistics::log_checkpoint(IncarnationId incarnation) {
     if (collection == nullptr || !is_complete(*collection)) return {};
     CollectionUsage& usage = usages_.at(incarnation);
     if (!std::exchange(usage.needs_checkpoint, false)) return {};
-    usage.unlogged_bytes = 0;
+    usage.unlogged_bytes = usage.unlogged_removal_count = 0;
     messages::CollectionStatistics checkpoint;
     checkpoint.set_shard_version(collection->record.shard_version());
     usage.segments.export_segments(checkpoint);

@@ -18,7 +18,7 @@ class OwnershipCheck;
 // The primary's record of the size and load of its collections. Nothing that a client reads or
 // writes depends on it, so it lives in memory, and the log holds only checkpoints. A successor
 // measures up to max_segment_bytes of each collection again. Beyond that it keeps the checkpoint's
-// sizes, which lack at most an eighth of one segment's bytes.
+// sizes, which lack at most an eighth of one segment's bytes, and max_unlogged_removals removals.
 class Statistics {
  public:
   // `context` is first used by run_maintenance.
@@ -45,6 +45,8 @@ class Statistics {
       const messages::CollectionSizeRequest& request);
 
  private:
+  static constexpr std::int64_t max_unlogged_removals = 8192;
+
   struct CollectionUsage {
     std::uint64_t key_version = 0;
     SegmentMap segments;
@@ -55,12 +57,15 @@ class Statistics {
     // The sum of the sizes of the changes since the last checkpoint, and the most that it may be.
     std::int64_t unlogged_bytes = 0;
     std::int64_t max_unlogged_bytes = std::numeric_limits<std::int64_t>::max();
+    std::int64_t unlogged_removal_count = 0;
     // How much more of the checkpoint's segments this primary measures again.
     std::int64_t inherited_budget_bytes = 0;
     LoadSample current_load;
     LoadSample last_load;
 
-    bool is_checkpoint_urgent() const { return unlogged_bytes > max_unlogged_bytes; }
+    bool is_checkpoint_urgent() const {
+      return unlogged_bytes > max_unlogged_bytes || unlogged_removal_count > max_unlogged_removals;
+    }
   };
 
   struct SizeChange {

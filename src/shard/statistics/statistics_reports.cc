@@ -80,8 +80,10 @@ Task<Result<messages::CollectionSizeReply>> Statistics::get_collection_size(
     // A checkpoint lacks less than max_segment_bytes of changes, unless the collection is smaller.
     const std::uint64_t part_count =
         statistics.document_bytes() / context_.options.max_segment_bytes;
-    reply.set_max_excess_count(statistics.document_count() /
-                               std::max<std::uint64_t>(part_count, 1));
+    // The removed documents may be smaller than the average. Each failover can add an excess.
+    reply.set_max_excess_count(std::max<std::uint64_t>(
+        statistics.document_count() / std::max<std::uint64_t>(part_count, 1),
+        8 * max_unlogged_removals));
   }
   if (request.includes_indexes()) {
     CO_ASSIGN_OR_RETURN(const auto sizes,

@@ -47,6 +47,33 @@ TEST_F(StatisticsTest, NewPrimaryMeasuresOnlyItsBudgetOfLargeCollection) {
             2 * options_.max_segment_bytes);
 }
 
+TEST_F(StatisticsTest, CheckpointBoundsTheRemovalsOfSmallDocuments) {
+  constexpr std::int32_t small_count = 9000;
+  constexpr std::int32_t large_count = 64;
+  options_ = {};
+  options_.min_segment_bytes = options_.max_segment_bytes = 8 * mebibyte;
+  options_.statistics_checkpoint_interval = 1h;
+  restart_shard(0);
+  insert_documents(small_count);
+  const std::string fields = fmt::format("'scan': '{}'", std::string(256 * kibibyte, 'x'));
+  for (std::int32_t id = 0; id < large_count; ++id)
+    ASSERT_TRUE(send_write(0, make_write(make_insert(small_count + id, fields))).ok());
+  world_.run_for(5s);
+  ASSERT_EQ(get_statistics(0).document_count(), small_count + large_count);
+
+  for (std::int32_t id = 0; id < small_count; ++id) {
+    messages::Statement removal = make_insert(id);
+    removal.set_kind(messages::STATEMENT_KIND_DELETE);
+    removal.clear_document();
+    ASSERT_EQ(send_write(0, make_write(removal))->count(), 1);
+  }
+  world_.run_for(1s);
+  // The successor measures nothing again.
+  options_.max_segment_bytes = 0;
+  restart_shard(0);
+  EXPECT_LE(get_statistics(0).document_count(), large_count + 8192);
+}
+
 TEST_F(StatisticsTest, NewPrimaryReportsThatItsLoadIsUnknown) {
   const auto is_load_incomplete = [this] {
     return call_shard(0, methods::get_statistics, messages::StatisticsRequest())
