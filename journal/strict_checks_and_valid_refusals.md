@@ -10,7 +10,4 @@
 A reviewer (a model) found my first version too loose: it sent no `_data` alone, and excused every learner. The refusal is a cost
 for start times and for tokens of commit 69cc460.
 
-**Open:** Seed 73001907 (1 of 5,000) still fails, with a whole token. Its config service rebooted with one empty disk and one lagging
-member. Two voters then lack a committed entry, exactly as with two old disks, so the recovery counts as lossy. Accepting the token
-would hide given-up writes in that other case. The check was not widened.
-`tests/regressions/streams/lagging_and_empty_members_end_stream.py` shows it on real processes.
+Seed 73001907, which failed with a whole token, was [a product bug](lagging_and_empty_members_end_stream.md).

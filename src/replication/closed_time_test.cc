@@ -43,10 +43,39 @@ TEST_F(ClosedTimeTest, NearbyTimeNeedsNoEntry) {
   EXPECT_GT(read_next_time(), add_ticks(1000));
 }
 
+TEST_F(ClosedTimeTest, TimeIsLoggedWhileAVoterLacksTheLastEntry) {
+  set_.kill_member(set_.list_others(primary_)[0]);
+  set_.write_commands(1);
+  last_ = set_.get_replica(primary_).get_last_position();
+  ASSERT_TRUE(close_time(add_ticks(1000)).ok());
+  EXPECT_GE(set_.get_replica(primary_).get_applied_time(), add_ticks(1000));
+}
+
+TEST_F(ClosedTimeTest, LaggingVoterCostsOneEntryPerHeartbeatInterval) {
+  set_.kill_member(set_.list_others(primary_)[0]);
+  set_.write_commands(1);
+  const auto start_time = set_.get_world().get_time();
+  for (int count = 0; count < 5; ++count) {
+    last_ = set_.get_replica(primary_).get_last_position();
+    ASSERT_TRUE(close_time(add_ticks(10)).ok());
+  }
+  EXPECT_GE(set_.get_world().get_time() - start_time, 4 * Options().get_heartbeat_interval());
+}
+
+TEST_F(ClosedTimeTest, VoterThatIsBrieflyBehindCostsNoFurtherEntry) {
+  set_.get_world().get_host(set_.list_others(primary_)[0]).job_latency = {5ms, 6ms};
+  ASSERT_TRUE(close_time(add_ticks(1'000'000)).ok());
+  last_ = set_.get_replica(primary_).get_last_position();
+  ASSERT_TRUE(close_time(add_ticks(1000)).ok());
+  EXPECT_EQ(set_.get_replica(primary_).get_last_position().index, last_.index);
+}
+
 TEST_F(ClosedTimeTest, SuccessorOfIsolatedPrimaryStartsAfterItsClosedTime) {
   // No wall clock reaches this time, so only the log can order the successor after it.
   const HybridTime future_time{to_underlying(last_.time) + (std::uint64_t{3600} << 32)};
   ASSERT_TRUE(close_time(future_time).ok());
+  // The reservation requires every voter's acknowledgement.
+  set_.get_world().run_for(100ms);
   last_ = set_.get_replica(primary_).get_last_position();
   set_.get_world().get_fabric().isolate_host(primary_);
   ASSERT_TRUE(close_time(add_ticks(1000)).ok());

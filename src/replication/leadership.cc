@@ -175,14 +175,40 @@ Task<Result<LogIndex>> Leadership::commit_through_time(HybridTime time, Monotoni
   co_return applied_index;
 }
 
+bool Leadership::is_durable_on_all_voters(LogIndex index) const {
+  const auto holds_entry = [index](const FollowerProgress& follower) {
+    return !follower.is_voter || follower.durable_index >= index;
+  };
+  return log_->get_durable_index() >= index &&
+         std::ranges::all_of(consensus_.get_core().find_primary_role()->followers, holds_entry);
+}
+
 // Every successor holds this term's committed entries and starts after their reservations. So the
 // result is true even if this member has been deposed without knowing it.
+//
+// A reservation is used only while every voter holds its entry. A voter that lacks the entry, and
+// one other that loses its disk, look like two old disks (Tally::is_lossy), after which readers
+// cannot resume from a time later than the last entry.
 Task<Status> Leadership::close_time(HybridTime time, MonotonicTime deadline) {
   if (!is_serving()) co_return make_inactive_error();
   if (context_.applied_position.time >= time) co_return Status();
   context_.runtime.get_hybrid_clock().observe_time(time);
-  if (time > get_reservation_end(log_->get_last_position())) {
+  const LogPosition last = log_->get_last_position();
+  const auto needs_entry = [&] {
+    return log_->get_last_position().time < time &&
+           (time > get_reservation_end(last) || !is_durable_on_all_voters(last.index));
+  };
+  // However many readers poll, a lagging voter costs one entry per heartbeat interval.
+  const MonotonicTime append_time =
+      std::min(deadline, closing_entry_time_ + context_.options.get_heartbeat_interval());
+  while (time <= get_reservation_end(last) && needs_entry() &&
+         context_.runtime.get_monotonic_time() < append_time) {
+    co_await consensus_.get_progress_condition().wait(append_time);
+    if (!is_serving()) co_return make_inactive_error();
+  }
+  if (needs_entry()) {
     WAYBILL_PROBE(context_.runtime, "time_reservation_renewed");
+    closing_entry_time_ = context_.runtime.get_monotonic_time();
     append_entry(EntryKind::no_op, {}, false);
   }
   co_return co_await wait_for_commit(get_last_index(), deadline);

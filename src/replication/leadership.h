@@ -64,12 +64,15 @@ class Leadership {
   // Returns the applied index, once it is known to be current and to reach the hybrid time `time`.
   Task<Result<LogIndex>> commit_through_time(HybridTime time, MonotonicTime deadline);
   // Succeeds once every entry of at most `time` that will ever be committed has been applied. It
-  // sends no message if `time` is close to that of the last entry.
+  // sends no message if `time` is close to that of the last entry, and every voter holds that
+  // entry.
   Task<Status> close_time(HybridTime time, MonotonicTime deadline);
 
  private:
   const Error* find_space_error() const;
   void handle_release();
+  // Requires is_active().
+  bool is_durable_on_all_voters(LogIndex index) const;
 
   MemberContext& context_;
   Consensus& consensus_;
@@ -79,6 +82,8 @@ class Leadership {
   std::shared_ptr<Log> log_;
   Term term_;
   MonotonicTime request_time_ = context_.runtime.get_monotonic_time();
+  // When close_time last appended an entry.
+  MonotonicTime closing_entry_time_ = MonotonicTime::min();
   bool is_active_ = true;
   bool is_transferring_ = false;
   GroupCommit group_commit_;

@@ -25,7 +25,7 @@ def case():
             time.sleep(1.02 - time.time() % 1)
             parcels.insert_one({"_id": 1})
             stream.next()
-            # Moves the token past the shard's last entry, within the same second.
+            # Moves the token past the shard's last write, within the same second.
             client.admin.command("balancerStop")
             assert stream.try_next() is None
             token = stream.resume_token
