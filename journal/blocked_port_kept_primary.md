@@ -16,11 +16,8 @@ connection, or with routers' complaints while no request arrives, that takes it 
 and would win again, so it does not campaign for ten election timeouts.
 
 **Cost.** Without complaining routers, detection waits for the stream's ping, which takes a second. Followers of 69cc460 report nothing.
-If a second member is down, the blocked one and the third cannot serve in any role.
+If a second member is down, the other two need [reverse streams](blocked_port_and_dead_member.md).
 
 **Tests.** `LivenessTest` in `src/replication/control/liveness_test.cc`; the simulator's faults `blocked_port` and
 `blocked_primary_port`; `primary_with_blocked_port_is_not_replaced.py` and `member_with_blocked_port_wins_election.py` in
 `tests/regressions/replication`.
-
-**Open:** On commit e9ddb5d, beside 15 other clusters, successive stalls were 2.3, 2.0, 4.2, 3.7, 5.9, 8.0 and 12.1 s, against the script's limit of 10.
-Three repetitions with less load passed. The growth suggests a back-off that is not reset; that is not diagnosed.

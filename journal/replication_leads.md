@@ -14,10 +14,3 @@ and every patch that builds on it.
 
 An earlier promise check logged `apply_failed` five times. I found no copy of those logs, so their cause is unknown. A follower that meets injected damage logs
 that event before its repair.
-
-## One member dead, and another's port blocked
-
-This one shows, and is not fixed (`tests/regressions/replication/blocked_port_and_dead_member_stop_set.py`). Two of three members are faulty, and the set refuses
-requests without losing any. The blocked member cannot be primary, because routers cannot reach it. The third would need the blocked one's vote, its
-heartbeat replies and, if that log is longer, its entries, all over connections that the blocked member opens. Calls go only from the side that opens
-a connection, so that takes a second direction in the RPC layer or a reverse form of three messages. I built neither.

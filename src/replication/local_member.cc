@@ -9,7 +9,7 @@
 
 namespace waybill::replication {
 
-LocalMember::LocalMember(Runtime& runtime, Options options, const rpc::Server& server,
+LocalMember::LocalMember(Runtime& runtime, Options options, rpc::Server& server,
                          storage::Store& store, StateMachine& state_machine)
     : context_{runtime, std::move(options), server.get_identity().member_name, store, server},
       state_machine_(state_machine),
@@ -59,7 +59,9 @@ void LocalMember::complete_local_state(LocalState& local) const {
   local.is_installing = rebuild_.is_installing();
   local.is_halted = applier_.find_failure() != nullptr;
   local.stall = measure_stall();
-  if (leadership_) local.request_time = leadership_->get_request_time();
+  if (!leadership_) return;
+  local.request_time =
+      std::max(leadership_->get_request_time(), context_.server.get_fragment_time());
 }
 
 // Every member syncs the same entries, so their ages are comparable. Applying and reading count

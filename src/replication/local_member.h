@@ -20,7 +20,7 @@ namespace waybill::replication {
 // state machine afterwards.
 class LocalMember final : Consensus::Listener {
  public:
-  LocalMember(Runtime& runtime, Options options, const rpc::Server& server, storage::Store& store,
+  LocalMember(Runtime& runtime, Options options, rpc::Server& server, storage::Store& store,
               StateMachine& state_machine);
   ~LocalMember();
 

@@ -16,7 +16,7 @@ struct MemberContext {
   const Options options;
   const std::string name;
   storage::Store& store;
-  const rpc::Server& server;
+  rpc::Server& server;
 
   // Each has one writer: LocalMember, registry_watcher.cc, Rebuild, Repair and Applier.
   bool is_started = false;

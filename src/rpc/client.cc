@@ -7,6 +7,7 @@
 
 #include "rpc/fragments.h"
 #include "rpc/handshake.h"
+#include "rpc/reverse_streams.h"
 #include "runtime/executor.h"
 #include "runtime/task_group.h"
 
@@ -101,7 +102,8 @@ class Client::Connection final : StreamHandler {
   using ReplyStage = PendingCall::ReplyStage;
 
   Status open_stream() {
-    stream_ = runtime_.get_network().connect(peer_.address, Channel::internal);
+    if (client_.reverse_streams_ != nullptr) stream_ = client_.reverse_streams_->take_stream(peer_);
+    if (!stream_) stream_ = runtime_.get_network().connect(peer_.address, Channel::internal);
     stream_->set_handler(*this);
     writer_.emplace(*stream_);
     Hello hello = make_hello(client_.identity_, peer_);

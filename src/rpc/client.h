@@ -13,6 +13,8 @@
 
 namespace waybill::rpc {
 
+class ReverseStreams;
+
 struct ClientOptions {
   // An abandoned or timed-out call sends a ping. If nothing arrives within this time, the next call
   // replaces the connection, so a healed partition does not wait for TCP's retransmission back-off.
@@ -97,6 +99,9 @@ class Client {
   bool has_received_data(const Peer& peer) const;
   // For a client that calls only its own replica set: supplies the set_id of peers that have none.
   void bind_set_id(SetIdSource source) { get_default_set_id_ = std::move(source); }
+  // From now on, a new connection uses the stream that its peer offers in `streams`, if any.
+  // `streams` must outlive the calls.
+  void bind_reverse_streams(ReverseStreams& streams) { reverse_streams_ = &streams; }
 
   // The steps of call(), for a caller that waits for other events too. `request` is not used later,
   // except under PendingCall::may_borrow_request.
@@ -108,6 +113,7 @@ class Client {
   Identity identity_;
   ClientOptions options_;
   SetIdSource get_default_set_id_ = [] { return 0; };
+  ReverseStreams* reverse_streams_ = nullptr;
   std::map<Peer, std::unique_ptr<Connection>> connections_;
 };
 

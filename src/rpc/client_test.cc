@@ -54,6 +54,30 @@ TEST_F(RpcTest, MatchesRepliesThatArriveOutOfOrder) {
   EXPECT_EQ(replies[2]->message(), "fast");
 }
 
+TEST_F(RpcTest, CallsOverAReverseStreamThatOutlastsItsOffer) {
+  Server caller_server(runtime, {"cluster", "shard0-1", "shard0"});
+  ASSERT_TRUE(caller_server.listen("127.0.0.1:0").ok());
+  const Peer caller{"shard0-1", fmt::format("127.0.0.1:{}", caller_server.get_port())};
+  ReverseStreams& streams = caller_server.get_reverse_streams();
+  client.bind_reverse_streams(streams);
+  // No direct connection can succeed.
+  peer = {"shard0-0", "no port"};
+  EXPECT_FALSE(runtime.run_task(call_echo(0, "direct")).ok());
+  const auto wait_until = [&](const auto& is_done) {
+    const MonotonicTime deadline = runtime.get_deadline_after(30s);
+    while (!is_done() && runtime.get_monotonic_time() < deadline) {
+      runtime.run_task([](Runtime& loop) -> Task<> { co_await sleep_for(loop, 1ms); }(runtime));
+    }
+  };
+  server.offer_reverse_stream(caller, peer.address);
+  wait_until([&] { return runtime.run_task(call_echo(0, "reverse")).ok(); });
+  EXPECT_EQ(execution_count, 1);
+
+  server.withdraw_reverse_stream(caller);
+  EXPECT_EQ(runtime.run_task(call_echo(0, "in use"))->message(), "in use");
+  EXPECT_EQ(streams.take_stream(peer), nullptr);
+}
+
 TEST_F(RpcTest, MergesSharedFieldsIntoTheReply) {
   constexpr Method<ErrorBody, ErrorBody> shared_method{2};
   const auto share_request = [](ErrorBody& request) -> Task<Result<SharedReply<ErrorBody>>> {

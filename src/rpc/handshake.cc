@@ -44,7 +44,11 @@ Result<AcceptedHello> check_hello(std::string_view body, const Identity& identit
     return make_error(ErrorCode::wrong_peer, "{} expected {}, but reached {}", hello.sender_name(),
                       hello.target_name(), identity.member_name);
   }
-  return AcceptedHello{version, hello.target_set_id()};
+  AcceptedHello accepted{version, hello.target_set_id()};
+  if (!hello.server_address().empty()) {
+    accepted.offering_peer = Peer{hello.sender_name(), hello.server_address()};
+  }
+  return accepted;
 }
 
 }  // namespace waybill::rpc

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <optional>
 #include <string_view>
 
 #include "base/result.h"
@@ -14,6 +15,8 @@ struct AcceptedHello {
   // The newest version that both sides support.
   std::uint16_t version;
   std::uint64_t target_set_id;
+  // Set if the sender offers the connection as a reverse stream.
+  std::optional<Peer> offering_peer;
 };
 
 // Checks the body of a hello frame against the server's identity. Fails with wrong_peer.

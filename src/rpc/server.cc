@@ -53,6 +53,8 @@ class Server::Connection final : StreamHandler {
     stream_->set_handler(*this);
   }
 
+  bool has_hello() const { return hello_.has_value(); }
+
   void send_reply(Caller caller, const google::protobuf::MessageLite& reply,
                   std::span<const SharedField> shared_fields) {
     Status status = check_set_id();
@@ -323,13 +325,14 @@ class Server::Connection final : StreamHandler {
       return hello.error();
     }
     hello_ = *hello;
+    if (hello->offering_peer) return {};
     Acceptance acceptance;
     acceptance.set_version(hello->version);
     return write_frame(*stream_, make_header(FrameKind::acceptance, 0), &acceptance);
   }
 
   Status handle_fragment(const Frame& fragment) {
-    fragment_time_ = runtime_.get_scheduler().get_recent_time();
+    server_.fragment_time_ = fragment_time_ = runtime_.get_scheduler().get_recent_time();
     const auto admit_frame = [this] { return server_.has_large_request_capacity(); };
     ASSIGN_OR_RETURN(std::optional<AssembledFrame> assembled,
                      assembler_.add_fragment(fragment, admit_frame));
@@ -354,7 +357,7 @@ class Server::Connection final : StreamHandler {
 
   Status handle_frame(const Frame& frame) {
     if (frame.header.kind == FrameKind::hello) return hello_ ? Status() : handle_hello(frame);
-    if (!hello_) return reject_frame(frame);
+    if (!hello_ || hello_->offering_peer) return reject_frame(frame);
     switch (frame.header.kind) {
       case FrameKind::request:
         if (record_call_id(frame.header.call_id)) receive_request(frame, nullptr);
@@ -403,6 +406,11 @@ class Server::Connection final : StreamHandler {
 
   std::size_t handle_data(std::string_view data) override {
     const Result<std::size_t> consumed_bytes = handle_frames(data);
+    if (consumed_bytes.ok() && hello_ && hello_->offering_peer) {
+      server_.reverse_streams_.add_stream(*hello_->offering_peer, std::move(stream_));
+      server_.connections_.erase(std::uint64_t{id_});
+      return data.size();
+    }
     if (consumed_bytes.ok()) return *consumed_bytes;
     WAYBILL_LOG(runtime_, warning, "internal_connection_refused", "peer={} cause={}",
                 stream_->get_peer_address(), consumed_bytes.error().message);
@@ -454,8 +462,7 @@ Server::~Server() { stop(); }
 
 Status Server::listen(const std::string& address) {
   const auto handle_accept = [this](std::unique_ptr<Stream> stream) {
-    const std::uint64_t id = ++last_connection_id_;
-    connections_.emplace(id, std::make_unique<Connection>(*this, id, std::move(stream)));
+    add_connection(std::move(stream));
   };
   ASSIGN_OR_RETURN(listener_,
                    runtime_.get_network().listen(address, Channel::internal, handle_accept));
@@ -466,6 +473,35 @@ void Server::stop() {
   listener_.reset();
   uncancellable_requests_->cancel_all();
   connections_.clear();
+  reverse_streams_.clear();
+}
+
+std::uint64_t Server::add_connection(std::unique_ptr<Stream> stream) {
+  const std::uint64_t id = ++last_connection_id_;
+  connections_.emplace(id, std::make_unique<Connection>(*this, id, std::move(stream)));
+  return id;
+}
+
+bool Server::has_unused_offer(const Peer& caller) const {
+  const auto offer = offered_connection_ids_.find(caller);
+  if (offer == offered_connection_ids_.end()) return false;
+  const auto connection = connections_.find(offer->second);
+  return connection != connections_.end() && !connection->second->has_hello();
+}
+
+void Server::offer_reverse_stream(const Peer& caller, const std::string& own_address) {
+  if (!listener_ || has_unused_offer(caller)) return;
+  std::unique_ptr<Stream> stream =
+      runtime_.get_network().connect(caller.address, Channel::internal);
+  Hello hello = make_hello(identity_, caller);
+  hello.set_server_address(own_address);
+  if (!write_frame(*stream, {FrameKind::hello}, &hello).ok()) return;
+  offered_connection_ids_[caller] = add_connection(std::move(stream));
+}
+
+void Server::withdraw_reverse_stream(const Peer& caller) {
+  if (has_unused_offer(caller)) connections_.erase(offered_connection_ids_.at(caller));
+  offered_connection_ids_.erase(caller);
 }
 
 void Server::extend_request_deadline(Duration timeout) {

@@ -11,6 +11,7 @@
 
 #include "base/result.h"
 #include "rpc/method.h"
+#include "rpc/reverse_streams.h"
 #include "rpc/shared_reply.h"
 #include "runtime/network.h"
 #include "runtime/task_group.h"
@@ -56,6 +57,15 @@ class Server {
   // Closes the listener and all connections, and cancels running handlers.
   void stop();
 
+  // For a `caller` that cannot connect to `own_address`: opens a connection to it, on which it can
+  // call this server. No effect while the previous one is open and unused. The caller must support
+  // protocol version 3.
+  void offer_reverse_stream(const Peer& caller, const std::string& own_address);
+  // Closes the unused connection of offer_reverse_stream, if any.
+  void withdraw_reverse_stream(const Peer& caller);
+  // The streams that other servers have offered to this node. See Client::bind_reverse_streams.
+  ReverseStreams& get_reverse_streams() { return reverse_streams_; }
+
   // For a running handler of a method with Cancellation::at_any_time: moves the request's deadline
   // to `timeout` from now, here and in the caller. The request must say that its caller allows
   // this, because an older client closes the connection. No effect on a request without a caller.
@@ -68,6 +78,9 @@ class Server {
   // The bytes that wait for the sockets of the connections that have queued a reply of class
   // maintenance after `since`.
   std::size_t count_unsent_maintenance_bytes(MonotonicTime since) const;
+
+  // When a fragment of a large request last arrived on any connection.
+  MonotonicTime get_fragment_time() const { return fragment_time_; }
 
   const Identity& get_identity() const { return identity_; }
   // Makes the server refuse, with wrong_peer, callers whose Peer::set_id names another set.
@@ -103,6 +116,8 @@ class Server {
     }
   }
 
+  std::uint64_t add_connection(std::unique_ptr<Stream> stream);
+  bool has_unused_offer(const Peer& caller) const;
   void add_registration(Registration registration);
   bool has_large_request_capacity() const;
   void send_reply(Caller caller, const google::protobuf::MessageLite& reply,
@@ -115,8 +130,12 @@ class Server {
   std::map<std::uint16_t, Registration> registrations_;
   // Of the large requests that are queued or running.
   std::size_t large_request_bytes_ = 0;
+  MonotonicTime fragment_time_ = MonotonicTime::min();
   std::map<std::uint64_t, std::unique_ptr<Connection>> connections_;
   std::uint64_t last_connection_id_ = 0;
+  // The last connection of offer_reverse_stream, by caller.
+  std::map<Peer, std::uint64_t> offered_connection_ids_;
+  ReverseStreams reverse_streams_;
   std::uint32_t last_request_id_ = 0;
   std::unique_ptr<Listener> listener_;
   // The running requests that outlive their connections.

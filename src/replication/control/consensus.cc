@@ -8,6 +8,8 @@ namespace {
 
 // A real vote includes a sync. This only frees the call: elections never wait for it.
 constexpr int vote_call_timeouts = 64;
+// Enough for the voter to give up its own connections, and for an election and a hand-over.
+constexpr Duration reverse_stream_offer_duration = 10s;
 
 Core::Configuration make_configuration(const MemberContext& context) {
   const Options& options = context.options;
@@ -44,6 +46,7 @@ Consensus::Consensus(MemberContext& context, const rpc::Identity& identity, LogS
 
 void Consensus::bind_client(rpc::Client& client) const {
   client.bind_set_id([this] { return get_set_id(); });
+  client.bind_reverse_streams(context_.server.get_reverse_streams());
 }
 
 Task<Status> Consensus::start() {
@@ -57,6 +60,7 @@ Task<Status> Consensus::start() {
   CO_ASSIGN_OR_RETURN(DiskState disk, marker_.open(context_.options.marker_path, hard_state,
                                                    logs_.get_active_log()->get_term_index(),
                                                    context_.applied_position.index));
+  start_time_ = context_.runtime.get_monotonic_time();
   core_.start(observe_local_state(), hard_state, std::move(disk));
   refresh_members();
   if (removal) run_step([&](Core& core) { core.learn_members(*removal); });
@@ -173,6 +177,27 @@ Task<> Consensus::send_message(rpc::Peer peer, VoteRequest request) {
   run_step([&](Core& core) {
     core.handle_vote_reply(peer.name, request, reply.ok() ? std::optional(*reply) : std::nullopt);
   });
+  // The voter's calls may have failed before this process started.
+  const MonotonicTime now = context_.runtime.get_monotonic_time();
+  if (reply.ok() && reply->is_candidate_unreachable() &&
+      now - start_time_ >= core_.get_unreachable_duration() &&
+      offer_deadlines_.insert_or_assign(peer, now + reverse_stream_offer_duration).second) {
+    tasks_.spawn(offer_reverse_streams(peer));
+  }
+}
+
+// Each of the voter's clients needs a stream of its own, so a used one is replaced.
+Task<> Consensus::offer_reverse_streams(rpc::Peer voter) {
+  Runtime& runtime = context_.runtime;
+  WAYBILL_LOG(runtime, warning, "member_unreachable",
+              "{} cannot connect to this member, which opens connections for it", voter.name);
+  while (runtime.get_monotonic_time() < offer_deadlines_.at(voter)) {
+    const Member* member = find_member(core_.get_members(), context_.name);
+    if (member != nullptr) context_.server.offer_reverse_stream(voter, member->address());
+    co_await sleep_for(runtime, context_.options.get_heartbeat_interval());
+  }
+  context_.server.withdraw_reverse_stream(voter);
+  offer_deadlines_.erase(voter);
 }
 
 FollowerReport Consensus::handle_heartbeat(const Heartbeat& heartbeat) {

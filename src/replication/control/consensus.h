@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <string>
 #include <type_traits>
 
@@ -91,7 +92,7 @@ class Consensus {
   Status check_serving() const;
 
   rpc::Client& get_control_client() { return client_; }
-  // Makes `client` refuse the members of a set with another identifier.
+  // Makes `client` refuse the members of a set with another identifier, and use reverse streams.
   void bind_client(rpc::Client& client) const;
 
   // Notified when the term, the role or get_primary_name changes.
@@ -121,6 +122,7 @@ class Consensus {
   Task<> send_message(rpc::Peer peer, FollowerReport report);
   Task<> send_message(rpc::Peer peer, VoteRequest request);
   MonotonicTime get_reply_deadline() const;
+  Task<> offer_reverse_streams(rpc::Peer voter);
   Task<> run_ticks();
   Task<> run_hard_state_writes();
 
@@ -136,6 +138,9 @@ class Consensus {
   rpc::Client client_;
   Published published_;
   bool is_serving_primary_ = false;
+  MonotonicTime start_time_;
+  // Until when offer_reverse_streams runs, by voter.
+  std::map<rpc::Peer, MonotonicTime> offer_deadlines_;
   MonotonicTime tick_deadline_ = no_deadline;
   Condition tick_due_;
   Condition hard_state_changed_;

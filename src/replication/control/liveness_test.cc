@@ -251,6 +251,17 @@ TEST_P(LivenessTest, PrimaryWithABlockedPortIsReplacedOnce) {
   EXPECT_EQ(count_elections(), 1);
 }
 
+TEST_P(LivenessTest, SuccessiveUnreachablePrimariesDoNotSlowTheHandOver) {
+  for (int round = 0; round < 10; ++round) {
+    const std::string primary = set_.wait_for_primary();
+    get_world().get_fabric().block_connections("client", primary);
+    EXPECT_LT(measure_failover(primary), 1500ms) << "round " << round;
+    get_world().get_fabric().heal_all();
+    get_world().run_for(2s);
+  }
+  EXPECT_EQ(count_elections(), 10);
+}
+
 TEST_P(LivenessTest, PrimaryThatOnlyClientsReachIsReplaced) {
   const std::string primary = set_.wait_for_primary();
   for (const std::string& name : set_.list_others(primary)) {
@@ -280,6 +291,33 @@ TEST_P(LivenessTest, WinnerWithABlockedPortYieldsToTheOtherTwo) {
   set_.start_member(primary);
   EXPECT_LT(measure_failover(blocked), 2s);
   set_.write_commands(1);
+}
+
+TEST_P(LivenessTest, MemberWithABlockedPortFormsAQuorumWithTheOnlyOther) {
+  for (const bool has_longer_log : {false, true}) {
+    simulated_runtime::Fabric& fabric = get_world().get_fabric();
+    const std::string primary = set_.wait_for_primary();
+    const std::vector<std::string> followers = set_.list_others(primary);
+    const std::string& blocked = followers[0];
+    fabric.block_link(primary, has_longer_log ? followers[1] : blocked);
+    get_world().run_for(100ms);
+    for (const char* name : {"a", "b", "c", "client"}) fabric.block_connections(name, blocked);
+    set_.kill_member(primary);
+    set_.write_commands(1);
+    EXPECT_EQ(set_.find_primary(), followers[1]);
+    const std::uint64_t election_count = count_elections();
+    get_world().run_for(15s);
+    set_.write_commands(1);
+    EXPECT_EQ(count_elections(), election_count);
+    fabric.heal_all();
+    // New processes have no reverse streams.
+    set_.kill_member(blocked);
+    for (const std::string& name : {primary, blocked}) set_.start_member(name);
+    get_world().run_for(5s);
+  }
+  writers_.cancel_all();
+  set_.wait_until_converged();
+  EXPECT_TRUE(set_.check_commands().ok());
 }
 
 TEST_P(LivenessTest, PrimaryThatClientsDoNotReachHandsOverToTheFollowerThatPulls) {

@@ -57,6 +57,9 @@ VoteReply Core::handle_vote_request(const VoteRequest& request) {
   const std::uint64_t epoch = get_disk_epoch(request.members(), get_name());
   if (disk_.is_trusted_by_operator && epoch > disk_.epoch) observe_disk_epoch(epoch);
   VoteReply reply = make_vote_reply(Term{request.term()}, request.candidate_name());
+  reply.set_is_candidate_unreachable(
+      pre_vote_ && local_.now - pre_vote_->start_time >= get_unreachable_duration() &&
+      std::ranges::count(list_silent_voters(), request.candidate_name()) > 0);
   const ReplicaSet* newer_members = find_newer_members(request);
   if (newer_members != nullptr) *reply.mutable_newer_members() = *newer_members;
   reply.set_is_granted(grant_vote(request));

@@ -6,6 +6,13 @@
 #include "base/bytes.h"
 
 namespace waybill::replication {
+namespace {
+
+// In election timeouts: how long no request may reach a primary of which routers complain, until
+// its stall is unlimited.
+constexpr int max_request_silence_factor = 4;
+
+}  // namespace
 
 Core::Core(Configuration configuration, ReplicaSet members)
     : configuration_(std::move(configuration)),
@@ -33,7 +40,7 @@ void Core::observe_local_state(const LocalState& local) {
   CHECK(local.durable_index <= local.last_entry.index, "durable_index={} exceeds last_index={}",
         local.durable_index, local.last_entry.index);
   raise_commit_index(local.applied_index);
-  // Damage is not remembered after its repair.
+  // An unlimited stall, such as damage, is not remembered after its end.
   const Duration stall = get_stall();
   peak_stall_.record_sample(local.now, stall == Duration::max() ? Duration::zero() : stall);
   advance_role();
@@ -213,7 +220,13 @@ Duration Core::get_stall() const {
   for (const FollowerProgress& follower : primary->followers) {
     const Duration cut = follower.client_cut - follower.round_trip;
     if (follower.is_voter && is_available(follower) && cut > Duration::zero()) {
-      const bool is_confirmed = follower.complaint_time - local_.request_time >= timeout;
+      const Duration request_silence = follower.complaint_time - local_.request_time;
+      // A primary that serves nobody must not wait for twice the stalls that its followers
+      // remember. It would remember that wait, and so double it for the next primary.
+      if (std::min(cut + timeout, request_silence) >= max_request_silence_factor * timeout) {
+        return Duration::max();
+      }
+      const bool is_confirmed = request_silence >= timeout;
       stall = std::max(stall, is_confirmed ? cut + timeout : cut - timeout / 2);
     }
   }

@@ -122,11 +122,14 @@ class Core {
   // True if `follower` is not recovering and answers heartbeats.
   bool is_available(const FollowerProgress& follower) const;
   // The local stall, or for a primary the time that clients have not reached it, if that is longer.
+  // Duration::max() once no client at all has reached it for several election timeouts.
   Duration get_stall() const;
   // Whether get_stall is the time that clients have not reached this primary.
   bool is_cut_off() const { return get_stall() > local_.stall; }
   // The voters that have not answered the current campaign.
   std::vector<std::string> list_silent_voters() const;
+  // How long a running voter must be silent in a campaign to count as unreachable.
+  Duration get_unreachable_duration() const { return 5 * configuration_.election_timeout; }
   // Tally::lost_index of the current campaign.
   LogIndex get_lost_index() const { return pre_vote_ ? pre_vote_->lost_index : 0; }
 

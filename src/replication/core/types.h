@@ -73,7 +73,7 @@ struct LocalState {
   // How long the member's own disk or store has delayed its oldest pending work.
   // Duration::max() while the store is damaged or being replaced.
   Duration stall{};
-  // See Leadership::get_request_time.
+  // Leadership::get_request_time, or when a fragment of a large request has arrived since.
   MonotonicTime request_time;
 };
 
