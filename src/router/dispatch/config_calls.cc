@@ -11,8 +11,8 @@ Task<Status> run_catalog_command(Context& context, Task<Status> (*handler)(Conte
                       co_await call_config(context, methods::configure_balancer, status_request));
   context.services.are_tickets_enforced = reply.enforces_tickets();
   Status status = co_await handler(context);
-  // The failed request may have followed one that changed the catalog.
-  if (!status.ok()) status.error().outcome_unknown = true;
+  // The failed request may have followed one that changed the catalog, so no driver may repeat it.
+  if (!status.ok() && is_internal_code(status.error().code)) status.error().outcome_unknown = true;
   co_return status;
 }
 
