@@ -4,17 +4,39 @@
 #include "messages/config_methods.h"
 #include "messages/shard_methods.h"
 #include "messages/shard_record.h"
+#include "shard/administration/incarnations.h"
 
 namespace waybill::shard {
 
 Task<Status> ConversionPeers::send_document(std::string key, storage::Value document) {
   CO_RETURN_IF_ERROR(co_await load_owners());
+  const ShardId owner = table_->find_owner(key);
+  if (!owners_with_marks_.contains(owner)) {
+    CO_RETURN_IF_ERROR(co_await send_marks(owner));
+    owners_with_marks_.insert(owner);
+  }
   messages::AdoptDocumentRequest request;
-  request.set_incarnation(to_underlying(schema_->incarnation));
   request.set_document(*document);
-  CO_RETURN_IF_ERROR(co_await shards_.at(table_->find_owner(key))
-                         ->call_primary_idempotent(messages::shard_methods::adopt_document, request,
-                                                   get_call_deadline()));
+  co_return co_await send_request(owner, std::move(request));
+}
+
+Task<Status> ConversionPeers::send_marks(ShardId owner) {
+  messages::ReadMarksRequest read;
+  read.set_incarnation(to_underlying(schema_->incarnation));
+  do {
+    CO_ASSIGN_OR_RETURN(const messages::ReadMarksReply chunk, co_await read_marks(context_, read));
+    messages::AdoptDocumentRequest request;
+    *request.mutable_marks() = chunk.marks();
+    CO_RETURN_IF_ERROR(co_await send_request(owner, std::move(request)));
+    read.set_resume_key(chunk.resume_key());
+  } while (!read.resume_key().empty());
+  co_return Status();
+}
+
+Task<Status> ConversionPeers::send_request(ShardId owner, messages::AdoptDocumentRequest request) {
+  request.set_incarnation(to_underlying(schema_->incarnation));
+  CO_RETURN_IF_ERROR(co_await shards_.at(owner)->call_primary_idempotent(
+      messages::shard_methods::adopt_document, request, get_call_deadline()));
   co_return Status();
 }
 

@@ -2,7 +2,9 @@
 
 #include <map>
 #include <optional>
+#include <set>
 
+#include "messages/key_conversion.pb.h"
 #include "replication/replica_set_client.h"
 #include "routing/routing_table.h"
 #include "shard/ownership/catalog.h"
@@ -23,6 +25,8 @@ class ConversionPeers {
 
  private:
   Task<Status> load_owners();
+  Task<Status> send_marks(ShardId owner);
+  Task<Status> send_request(ShardId owner, messages::AdoptDocumentRequest request);
   MonotonicTime get_call_deadline() const;
 
   LogContext& context_;
@@ -30,6 +34,7 @@ class ConversionPeers {
   std::shared_ptr<const Schema> schema_;
   std::optional<routing::RoutingTable> table_;
   std::map<ShardId, std::unique_ptr<replication::ReplicaSetClient>> shards_;
+  std::set<ShardId> owners_with_marks_;
 };
 
 // True if a document's key can cross a bound of the shard's ranges when it is converted.

@@ -6,6 +6,7 @@
 #include "shard/administration/conversion_peers.h"
 #include "shard/execution/document_writer.h"
 #include "shard/ownership/catalog_changes.h"
+#include "shard/sessions/session_records.h"
 #include "shard/statistics/statistics.h"
 #include "storage/range_reader.h"
 
@@ -98,14 +99,14 @@ class KeyConversion {
     CO_ASSIGN_OR_RETURN(const Collection* collection, find_collection());
     CO_ASSIGN_OR_RETURN(std::string key, collection->schema->pattern.extract_document_key(
                                              DocumentView(*entry.document)));
-    const bool is_owned = collection->owned.contains(entry.key);
-    if (is_owned != collection->owned.contains(key)) {
-      if (is_owned) {
-        const Status sent = co_await send_document(entry, key);
-        if (sent.ok() || sent.error().code != ErrorCode::illegal_operation) co_return sent;
-        WAYBILL_LOG(context_.runtime, error, "key_not_converted", "key=0x{}: {}", to_hex(entry.key),
-                    sent.error().message);
-      }
+    if (!collection->owned.contains(entry.key)) {
+      // An orphan must stay within its range, which the cleaner removes.
+      key = entry.key;
+    } else if (!collection->owned.contains(key)) {
+      const Status sent = co_await send_document(entry, key);
+      if (sent.ok() || sent.error().code != ErrorCode::illegal_operation) co_return sent;
+      WAYBILL_LOG(context_.runtime, error, "key_not_converted", "key=0x{}: {}", to_hex(entry.key),
+                  sent.error().message);
       key = entry.key;
     }
     if (key == entry.key) {
@@ -220,6 +221,13 @@ Task<Result<messages::Acknowledgement>> KeyConverter::adopt_document(
       return make_error(ErrorCode::illegal_operation, "the owner of the new key already serves {}",
                         schema.name);
     }
+    for (const messages::SessionMark& source : request.marks()) {
+      const HighWaterMark mark = make_inherited_mark(source, context_.catalog.get_logged_time_ms());
+      RETURN_IF_ERROR(write_batch.defer_missing(stage_merged_mark(
+          write_batch, make_high_water_mark_key(schema.incarnation, source.session()),
+          seal_mark(mark, HighWaterMark::EXPIRED))));
+    }
+    if (document->empty()) return {};
     ASSIGN_OR_RETURN(key, schema.pattern.extract_document_key(DocumentView(*document)));
     if (!collection->owned.contains(key)) {
       return make_error(ErrorCode::shard_behind, "the shard does not own key=0x{}", to_hex(key));
