@@ -3,7 +3,7 @@
 **Found by** a tester of the clients (a model).
 
 **Symptom:** While one hub's consumers kept losing their documents to deletes by key, the only consumer of another hub
-waited up to 14 s, or failed with code 262. This was a regression of [the shards' queues](work_queue_starves.md).
+waited up to 14 s, or failed with code 262. This was a regression of [the shards' queues](work_queue_starvation.md).
 
 **Cause:** Statements shared a queue whenever their filters had the same fields, and none could write without the lease
 while its holder kept losing.

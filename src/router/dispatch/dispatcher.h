@@ -99,13 +99,14 @@ class Dispatcher {
                                      rpc::Method<Request, Reply> method, Request& request,
                                      const ReadSettings& settings) {
     const messages::ReadMode mode = select_read_mode(settings);
+    if (settings.after_time != HybridTime{})
+      request.mutable_options()->set_after_time(to_underlying(settings.after_time));
     if (mode == messages::READ_MODE_PRIMARY) {
       return client.call_primary(method, request, get_primary_read_deadline(settings),
                                  attempt_deadline_);
     }
     messages::ReadOptions& options = *request.mutable_options();
     options.set_mode(mode);
-    options.set_after_time(to_underlying(settings.after_time));
     options.set_max_lag_ms(settings.max_lag_ms);
     if (mode == messages::READ_MODE_FOLLOWER) {
       return client.call_follower(method, request, attempt_deadline_);

@@ -31,7 +31,7 @@ bool observe_read_time(Context& context) {
   ReadSettings& read = context.request.read;
   if (observe_client_time(context.services, read.after_time)) return true;
   if (read.preference != ReadPreference::primary) return false;
-  // A primary's answer is linearizable, so it needs no time.
+  // No primary has issued the time, and a primary's answer is linearizable without it.
   read.after_time = {};
   return true;
 }
