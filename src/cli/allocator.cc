@@ -22,9 +22,11 @@
 
 // One arena: memory that one thread frees is then reusable by all, and one hook covers the heap.
 // The thread caches are large enough for the allocations of one turn of the event loop. Slabs of
-// 15 pages hold 15 to 48 documents, not 1 to 16, so fewer of them change state.
+// 15 pages hold 15 to 48 documents, not 1 to 16, so fewer of them change state. A request may
+// split a freed extent of any size. By default it splits none over 64 times its own, so many small
+// blocks that were freed together would stay resident and unused until they decay.
 const char* malloc_conf =
-    "narenas:1,oversize_threshold:0,slab_sizes:1025-4096:15,"
+    "narenas:1,oversize_threshold:0,slab_sizes:1025-4096:15,lg_extent_max_active_fit:64,"
     "tcache_gc_incr_bytes:4194304,lg_tcache_nslots_mul:4,tcache_nslots_small_max:1024";
 
 namespace waybill::cli {
