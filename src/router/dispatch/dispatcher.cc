@@ -25,22 +25,41 @@ void set_router_time(const Context& context, messages::RequestHeader& header) {
   }
 }
 
-// After a shard's clock_unconfirmed. Fails if the command's $$NOW is wrong: another shard may have
-// used it, so only a new command can take a new one.
-Task<Status> verify_command_time(Context& context, MonotonicTime deadline) {
+// Fails if the command's $$NOW differs from the agreed time.
+Status check_pinned_time(const Context& context) {
   Runtime& runtime = context.services.runtime;
-  if (context.is_clock_verified) co_return Status();
-  context.is_clock_verified = co_await verify_agreed_clock(runtime, deadline);
   const AgreedClock::Offset offset =
       AgreedClock::get_offset(runtime.get_wall_time(), runtime.get_monotonic_time());
   const Duration error = context.pinned_clock_offset.value_or(offset) - offset;
-  if (std::chrono::abs(error) <= AgreedClock::max_difference) co_return Status();
-  co_return make_error(ErrorCode::clock_unconfirmed,
-                       "the router's time was off by {} ms when the command began",
-                       to_milliseconds(error));
+  if (std::chrono::abs(error) <= AgreedClock::max_difference) return {};
+  return make_error(ErrorCode::clock_unconfirmed,
+                    "the router's time was off by {} ms when the command began",
+                    to_milliseconds(error));
+}
+
+// After a shard's clock_unconfirmed. Fails if the command's $$NOW is wrong: another shard may have
+// used it, so only a new command can take a new one.
+Task<Status> verify_command_time(Context& context, MonotonicTime deadline) {
+  if (context.is_clock_verified) co_return Status();
+  context.is_clock_verified = co_await verify_agreed_clock(context.services.runtime, deadline);
+  co_return check_pinned_time(context);
 }
 
 }  // namespace
+
+Task<Status> confirm_command_time(Context& context) {
+  Runtime& runtime = context.services.runtime;
+  const AgreedClock& clock = runtime.get_agreed_clock();
+  if (!clock.is_confirmed() ||
+      clock.is_overtaken(runtime.get_hybrid_clock().get_time(), runtime.get_monotonic_time())) {
+    const bool is_verified = co_await verify_agreed_clock(runtime, context.get_deadline());
+    if (!is_verified) {
+      co_return make_error(ErrorCode::clock_unconfirmed,
+                           "no second clock confirms the router's time for $$NOW");
+    }
+  }
+  co_return check_pinned_time(context);
+}
 
 Dispatcher::Dispatcher(Context& context, std::string_view collection_name)
     : context_(context),

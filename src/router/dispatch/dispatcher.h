@@ -206,6 +206,10 @@ class Dispatcher {
   std::vector<Wait> retained_waits_;
 };
 
+// For a command whose $$NOW no shard checks. Fails with clock_unconfirmed if it is wrong, or if
+// the router's time is in doubt and no second clock confirms it.
+Task<Status> confirm_command_time(Context& context);
+
 // Awaits `tasks` concurrently; without further coroutines if there is only one.
 template <typename T>
 Task<std::vector<T>> await_calls(Runtime& runtime, std::vector<Task<T>> tasks) {

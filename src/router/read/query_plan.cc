@@ -2,6 +2,7 @@
 
 #include "router/catalog/config_collections.h"
 #include "router/context.h"
+#include "router/dispatch/dispatcher.h"
 #include "router/evaluation.h"
 #include "router/protocol/namespace_name.h"
 #include "router/read/let_variables.h"
@@ -40,15 +41,25 @@ Task<Result<Compiled>> compile_stages(Context& context, const QueryPlan& plan,
       });
 }
 
+bool may_contain_now(std::string_view bytes) {
+  // A check is always correct, and cheaper than a long search.
+  return bytes.size() > max_inline_bytes || bytes.find("$$NOW") != std::string_view::npos;
+}
+
+bool may_use_now(const QueryPlan& plan) {
+  const messages::ScanRequest& scan = plan.scan;
+  return scan.uses_router_time() || may_contain_now(scan.filter()) ||
+         may_contain_now(scan.projection()) || may_contain_now(scan.stages()) ||
+         may_contain_now(scan.let_variables());
+}
+
 void adopt_pipeline(query::PipelinePlan pipeline, QueryPlan& plan) {
   plan.scan.set_filter(std::move(pipeline.filter));
   plan.scan.set_sort(std::move(pipeline.sort));
   plan.scan.set_limit(pipeline.limit.value_or(0));
   plan.scan.set_stages(std::move(pipeline.shard_stages));
   plan.router_stages = std::move(pipeline.router_stages);
-  // A check is always correct, and cheaper than a long search.
-  plan.scan.set_uses_router_time(plan.router_stages.size() > max_inline_bytes ||
-                                 plan.router_stages.find("$$NOW") != std::string::npos);
+  plan.scan.set_uses_router_time(may_contain_now(plan.router_stages));
 }
 
 }  // namespace
@@ -133,6 +144,9 @@ Task<Result<std::unique_ptr<DocumentSource>>> open_source(
   }
   std::unique_ptr<DocumentSource> source;
   if (input) {
+    // A stream opens a source for each batch, but only its first command has pinned $$NOW.
+    if (context.pinned_clock_offset && may_use_now(plan))
+      CO_RETURN_IF_ERROR(co_await confirm_command_time(context));
     source = std::make_unique<LocalScan>(plan.scan, std::move(*input));
   } else {
     source = std::make_unique<ShardScan>(context.services.runtime, plan.collection_name, plan.read,

@@ -143,8 +143,9 @@ Task<Status> ShardScan::plan_windows(Context& context) {
   // A positional projection reads the filter, and so does the planner when there is a sort.
   can_omit_filter_ = windows_.is_exact() && has_free_plan && !is_ordered_ &&
                      !query::has_positional_field(DocumentView(scan_.projection()));
+  // Only a scan has the shard check the time for the router's stages.
   reads_by_key_ = windows_.are_document_keys() && has_free_plan && scan_.sort().empty() &&
-                  scan_.stages().empty();
+                  scan_.stages().empty() && !scan_.uses_router_time();
   co_return {};
 }
 
