@@ -6,14 +6,15 @@
 
 **Cause:** Null also matches `undefined`, so the equality is two ranges of the index, and their concatenation is not sorted.
 
-**Fix:** The plan omits the range of `undefined`, and each batch checks that it is empty in the state that it reads. If the first batch finds
-an entry, the shard plans again and sorts in memory. A later batch reads the same snapshot, or after its loss fails with code 175.
+**First fix:** The plan omitted the range of `undefined`, and each batch checked that it was empty. An empty array has that key too, so one such
+document made its shard sort in memory, and a cursor that lost its snapshot could fail with code 175.
 
-**Still open:** An empty array has that key too, so one such document makes its shard sort in memory. A merge of the two ranges was not
-built: a position, and the tracking of moved documents, assume that the scan visits entries in the order of their keys.
+**Fix:** The scan merges the ranges (`shard/index/merged_entries.h`). The two keys have the same length, so it reads an entry of `undefined` as if it had
+null. Positions and the tracking of moved documents then still see one ordered range. Skipping only the empty arrays, which never match, was not built: an
+entry does not show which of the two it stands for, so a first batch would have to fetch all their documents.
 
-**Cost:** one more seek for each batch. A member of 69cc460 cannot continue this plan, so during an upgrade such a cursor fails with code 175
+**Cost:** one more seek for each interval of a batch, and copies of the entries if it finds any. A member of 69cc460 cannot continue this plan, so during an upgrade such a cursor fails with code 175
 if its upgraded member dies and an old one takes over.
 
-**Tests:** `tests/regressions/clients/command_differences.py sort_by_index_after_null`, `tests/cluster/index_scans.test.js`. The case
-`sort_by_index_after_empty_array` shows what is open.
+**Tests:** `tests/regressions/clients/command_differences.py sort_by_index_after_null`, `tests/cluster/index_scans.test.js`. Also the case
+`sort_by_index_after_empty_array`, and `merged_entries_test.cc`.

@@ -224,7 +224,7 @@ test('the shard key sorts after one value of its prefix, and not after several',
   assert.deepEqual([ids.length, new Set(ids).size], [200, 200]);
 });
 
-test('an index sorts after an equality on null, unless it has the key of an empty array', async () => {
+test('an index sorts after an equality on null, also with the key of an empty array', async () => {
   const parcels = await createShardedCollection(client, 'scans.nulls', { _id: 1 }, [{ _id: 400 }]);
   await parcels.createIndex({ deleted: 1, rank: 1 });
   const makeFields = (_id) => [{}, { deleted: null }, { deleted: true }][_id % 3];
@@ -238,7 +238,7 @@ test('an index sorts after an equality on null, unless it has the key of an empt
       const openCursor = () => parcels.find({ deleted: null }, { sort: { rank }, batchSize: 7 });
       const ranks = (await openCursor().toArray()).map((parcel) => parcel.rank * rank);
       assert.deepEqual([ranks.length, ranks], [hasEmptyArray ? 401 : 400, sortNumbers(ranks)]);
-      assert.equal(await sortsInMemory(openCursor()), hasEmptyArray);
+      assert.ok(!(await sortsInMemory(openCursor())));
     }
   }
 });

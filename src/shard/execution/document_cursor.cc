@@ -188,14 +188,13 @@ Status DocumentCursor::read_single_document(StoreContext& context, Batch& batch)
   return {};
 }
 
-Result<bool> DocumentCursor::has_entry(const Batch& batch, const ScanPlan& plan,
-                                       std::span<const KeyInterval> intervals) const {
+Result<bool> DocumentCursor::has_multikey_marker(const Batch& batch, const ScanPlan& plan) const {
   bool is_found = false;
   const storage::Visitor note_entry = [&](std::string_view /*key*/, std::string_view /*value*/) {
     is_found = true;
     return false;
   };
-  for (const KeyInterval& interval : intervals) {
+  for (const KeyInterval& interval : plan.multikey_markers) {
     const std::string prefix = schema_->make_index_prefix(plan.index->get_id());
     RETURN_IF_ERROR(batch.snapshot.visit_range(make_interval_range(prefix, interval),
                                                storage::Direction::ascending, note_entry,
@@ -242,11 +241,6 @@ Status DocumentCursor::read_entries(Batch& batch) {
     if (batch.is_last_read) batch.end_time += batch.runtime->get_monotonic_time() - start_time;
   }
   if (!batch.is_multikey) {
-    ASSIGN_OR_RETURN(has_omitted_entry_, has_entry(batch, plan_, plan_.omitted_intervals));
-    if (has_omitted_entry_) {
-      return messages::make_lost_changes_error(
-          "the index now has an empty array or `undefined` where the filter selects null");
-    }
     ASSIGN_OR_RETURN(batch.is_multikey, has_multikey_marker(batch, plan_));
   }
   if (includes_unvisited_) {
@@ -310,8 +304,13 @@ Status DocumentCursor::read_interval(Batch& batch, const KeyInterval& interval) 
   const auto direction =
       is_ascending() ? storage::Direction::ascending : storage::Direction::descending;
   const auto policy = is_streaming_ ? storage::CachePolicy::bypass : storage::CachePolicy::keep;
-  RETURN_IF_ERROR(batch.snapshot.visit_range(make_interval_range(prefix_, interval), direction,
-                                             visit, batch.mode, policy));
+  const auto read_range = [&](const KeyInterval& entries, const storage::Visitor& visitor) {
+    return batch.snapshot.visit_range(make_interval_range(prefix_, entries), direction, visitor,
+                                      batch.mode, policy);
+  };
+  RETURN_IF_ERROR(plan_.merged_prefixes.empty()
+                      ? read_range(interval, visit)
+                      : visit_merged_entries(plan_, prefix_, interval, read_range, visit));
   return status;
 }
 
@@ -406,6 +405,10 @@ Result<std::optional<std::string>> DocumentCursor::find_first_entry(
     std::string_view key, std::string_view document) const {
   const std::vector<KeyInterval>& intervals = get_entry_intervals();
   ASSIGN_OR_RETURN(std::vector<std::string> entries, plan_.index->get_keys(DocumentView(document)));
+  if (!plan_.merged_prefixes.empty()) {
+    for (std::string& entry : entries) entry = get_merged_entry(plan_, std::move(entry));
+    std::ranges::sort(entries);
+  }
   if (!is_ascending()) std::ranges::reverse(entries);
   for (std::string& entry : entries) {
     if (document::interval_set_contains(intervals, entry.append(key))) return std::move(entry);
@@ -415,7 +418,8 @@ Result<std::optional<std::string>> DocumentCursor::find_first_entry(
 
 bool DocumentCursor::covers_entry(std::string_view document_key, std::string_view entry) const {
   return document::interval_set_contains(intervals_, document_key) &&
-         document::interval_set_contains(get_entry_intervals(), entry);
+         document::interval_set_contains(get_entry_intervals(),
+                                         get_merged_entry(plan_, std::string(entry)));
 }
 
 Result<std::vector<std::string>> DocumentCursor::list_entries(std::string_view key,

@@ -9,6 +9,7 @@
 #include "query/matcher.h"
 #include "runtime/executor.h"
 #include "shard/execution/moved_documents.h"
+#include "shard/index/merged_entries.h"
 #include "shard/ownership/catalog.h"
 #include "shard/state/contexts.h"
 
@@ -44,7 +45,9 @@ class DocumentCursor {
 
   // These require a plan with an index. An entry is an index key followed by a document key.
   bool covers_entry(std::string_view document_key, std::string_view entry) const;
-  bool has_passed_entry(std::string_view entry) const { return !remaining_.contains(entry); }
+  bool has_passed_entry(std::string_view entry) const {
+    return !remaining_.contains(get_merged_entry(plan_, std::string(entry)));
+  }
   // Returns the covered entries of a document.
   Result<std::vector<std::string>> list_entries(std::string_view key,
                                                 std::string_view document) const;
@@ -82,8 +85,6 @@ class DocumentCursor {
   // True if the last batch failed because the visitor evaluated expressions for longer than a
   // quantum. Repeat it with a new cursor and visitor, after avoid_loop_thread.
   bool was_visit_interrupted() const { return was_visit_interrupted_; }
-  // True if the last batch failed because its state has an entry in ScanPlan::omitted_intervals.
-  bool has_omitted_entry() const { return has_omitted_entry_; }
   // For is_in_last_batch, the reads from here on form one batch.
   void begin_batch() { remaining_before_batch_ = remaining_; }
   // True if the last batch would have examined this document, had its state held it.
@@ -138,11 +139,7 @@ class DocumentCursor {
   Status read_entries(Batch& batch);
   Status visit_unvisited_documents(Batch& batch);
   Status read_interval(Batch& batch, const KeyInterval& interval);
-  Result<bool> has_entry(const Batch& batch, const ScanPlan& plan,
-                         std::span<const KeyInterval> intervals) const;
-  Result<bool> has_multikey_marker(const Batch& batch, const ScanPlan& plan) const {
-    return has_entry(batch, plan, plan.multikey_markers);
-  }
+  Result<bool> has_multikey_marker(const Batch& batch, const ScanPlan& plan) const;
   // Returns nullopt if the branches have more than batch.max_entries index entries.
   Result<std::optional<std::vector<KeyInterval>>> find_candidates(const Batch& batch);
   Status visit_index_entry(Batch& batch, std::string_view key, std::string_view value);
@@ -178,7 +175,6 @@ class DocumentCursor {
   KeyInterval remaining_before_batch_;
   bool is_complete_ = false;
   bool was_visit_interrupted_ = false;
-  bool has_omitted_entry_ = false;
   std::uint64_t examined_key_count_ = 0;
   std::uint64_t examined_document_count_ = 0;
 };

@@ -18,9 +18,9 @@ namespace {
 
 using document::DocumentView;
 
-// In ScanPosition.index_id: the plan has omitted intervals. A member of protocol version 2, which
+// In ScanPosition.index_id: the plan has merged prefixes. A member of protocol version 2, which
 // would continue in another order, then finds no such index.
-constexpr std::uint64_t omission_flag = std::uint64_t{1} << 63;
+constexpr std::uint64_t merge_flag = std::uint64_t{1} << 63;
 
 // Each result of $unwind adds to the work limit of its document.
 bool has_unwind_stage(DocumentView stages) {
@@ -81,11 +81,11 @@ struct Scan {
                              .hint = get_hint(request.hint()),
                              .explain = request.explain()};
     if (request.has_position()) {
-      plan_request.required_index_id = request.position().index_id() & ~omission_flag;
-      plan_request.allows_omission = (request.position().index_id() & omission_flag) != 0;
+      plan_request.required_index_id = request.position().index_id() & ~merge_flag;
+      plan_request.allows_merge = (request.position().index_id() & merge_flag) != 0;
     } else if (request.tracks_position()) {
       plan_request.allows_reversal = true;
-      plan_request.allows_omission = allows_omission;
+      plan_request.allows_merge = true;
     }
     const DocumentView filter = request.is_filter_implied() ? DocumentView() : plan_request.filter;
     ASSIGN_OR_RETURN(query::Matcher matcher, query::Matcher::compile(filter, query_context));
@@ -136,8 +136,8 @@ struct Scan {
         position.set_replica_set_id(replica_set_id);
         position.set_log_index(log_position.index);
         position.set_log_time(to_underlying(log_position.time));
-        if (!scan_plan.omitted_intervals.empty())
-          position.set_index_id(position.index_id() | omission_flag);
+        if (!scan_plan.merged_prefixes.empty())
+          position.set_index_id(position.index_id() | merge_flag);
         Status status = cursor->get_moved_documents().fill_position(position);
         if (!status.ok() && !ignores_error(status.error())) return std::move(status).error();
         if (!status.ok()) {
@@ -157,8 +157,6 @@ struct Scan {
   query::QueryContext query_context;
   // Compiling or evaluating the expressions takes longer than a quantum.
   bool is_slow = false;
-  // False once the first batch has found an entry that its plan omitted.
-  bool allows_omission = true;
   // A thread is running the stages. That work is bounded, and waits for no disk and no queue.
   std::atomic<bool> is_evaluating = false;
   std::uint64_t shard_version = 0;
@@ -364,13 +362,8 @@ Task<Result<ScanOutput::Reply>> scan_documents(ReadContext& context,
         reads_current_state ? context.replica.get_applied_time() : snapshot->get_position().time;
     Status status = co_await read_batch(context, scan, snapshot);
     if (status.ok()) break;
-    if (scan->cursor->has_omitted_entry() && !scan->request.has_position()) {
-      scan->allows_omission = false;
-    } else if (scan->cursor->was_visit_interrupted()) {
-      scan->is_slow = true;
-    } else {
-      co_return std::move(status).error();
-    }
+    if (!scan->cursor->was_visit_interrupted()) co_return std::move(status).error();
+    scan->is_slow = true;
     scan->cursor.reset();
   }
   if (!scan->needs_snapshot()) snapshot.reset();

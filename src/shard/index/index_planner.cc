@@ -15,6 +15,9 @@ using query::MatchKind;
 using query::MatchNode;
 using query::ValueBounds;
 
+// Each equality on null doubles them, and each costs a seek for every few entries.
+constexpr std::size_t max_merged_prefix_count = 128;
+
 std::string get_null_key() { return document::encode_key(document::null_value); }
 
 std::string_view get_first_component(std::string_view path) {
@@ -309,26 +312,34 @@ ScoredPlan IndexPlanner::plan_index_scan(const Index& index) const {
   return *std::move(result);
 }
 
-std::optional<ScoredPlan> IndexPlanner::plan_with_omission(const Index& index) const {
+std::optional<ScoredPlan> IndexPlanner::plan_merged_scan(const Index& index) const {
   const std::span<const IndexField> fields = index.get_specification().fields;
   if (sort_.empty() || std::ranges::count(fields.subspan(1), sort_.get_fields().front().path,
                                           &IndexField::path) == 0) {
     return std::nullopt;
   }
-  const ScanPlan whole = plan_index_scan(index).plan;
-  if (whole.is_sorted) return std::nullopt;
+  if (plan_index_scan(index).plan.is_sorted) return std::nullopt;
   IndexPlanner planner = *this;
   planner.omits_undefined_ = true;
   ScoredPlan result = planner.plan_index_scan(index);
-  if (!result.plan.is_sorted) return std::nullopt;
-  std::vector<KeyInterval>& omitted = result.plan.omitted_intervals;
-  omitted = document::subtract_interval_sets(whole.intervals, result.plan.intervals);
-  std::ranges::move(
-      document::subtract_interval_sets(whole.multikey_intervals, result.plan.multikey_intervals),
-      std::back_inserter(omitted));
-  document::normalize_intervals(omitted);
-  // ScanPlan::omitted_intervals is how a later batch recognizes this plan.
-  if (omitted.empty()) return std::nullopt;
+  const query::IndexSpecification& specification = index.get_specification();
+  const std::vector<ValueBounds> null_bounds = planner.get_multikey_bounds(specification);
+  const std::optional<std::size_t> sort_start = find_sort_start(specification, null_bounds);
+  if (!result.plan.is_sorted || !sort_start) return std::nullopt;
+  const std::vector<ValueBounds> all_bounds = get_multikey_bounds(specification);
+  std::vector<std::string> prefixes(1);
+  for (std::size_t field = 0; field < *sort_start; ++field) {
+    result.plan.null_prefix += null_bounds[field].get_points().front();
+    for (const std::string& prefix : std::exchange(prefixes, {})) {
+      for (const std::string& point : all_bounds[field].get_points())
+        prefixes.push_back(prefix + point);
+    }
+    if (prefixes.size() > max_merged_prefix_count) return std::nullopt;
+  }
+  std::erase(prefixes, result.plan.null_prefix);
+  // ScanPlan::merged_prefixes is how a later batch recognizes this plan.
+  if (prefixes.empty()) return std::nullopt;
+  result.plan.merged_prefixes = std::move(prefixes);
   return result;
 }
 

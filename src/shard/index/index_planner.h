@@ -46,8 +46,8 @@ class IndexPlanner {
   ScoredPlan plan_key_scan(const document::ShardKeyPattern& pattern, bool is_partial_filter = false,
                            bool allows_reversal = false) const;
   ScoredPlan plan_index_scan(const Index& index) const;
-  // Returns a sorted plan that has ScanPlan::omitted_intervals, if there is one.
-  std::optional<ScoredPlan> plan_with_omission(const Index& index) const;
+  // Returns a sorted plan that has ScanPlan::merged_prefixes, if there is one.
+  std::optional<ScoredPlan> plan_merged_scan(const Index& index) const;
   // False if a sparse or partial index can lack matching documents, or if the proof that it
   // cannot exceeds the live query::WorkBudget.
   bool is_index_complete(const Index& index) const;

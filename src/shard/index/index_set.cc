@@ -29,7 +29,7 @@ bool is_usable(const Index& index, const PlanRequest& request) {
 
 ScoredPlan plan_index(const IndexPlanner& planner, const Index& index, const PlanRequest& request) {
   std::optional<ScoredPlan> plan;
-  if (request.allows_omission) plan = planner.plan_with_omission(index);
+  if (request.allows_merge) plan = planner.plan_merged_scan(index);
   return plan ? *std::move(plan) : planner.plan_index_scan(index);
 }
 

@@ -38,8 +38,8 @@ struct PlanRequest {
   bool explain = false;
   // The plan may have ScanPlan::is_reversed_after_equalities.
   bool allows_reversal = false;
-  // The plan may have ScanPlan::omitted_intervals. With required_index_id, it has them.
-  bool allows_omission = false;
+  // The plan may have ScanPlan::merged_prefixes. With required_index_id, it has them.
+  bool allows_merge = false;
 };
 
 struct ScanPlan {
@@ -59,9 +59,11 @@ struct ScanPlan {
   bool is_sorted = true;
   // A descending scan in key order, which a member of protocol version 2 would plan as ascending.
   bool is_reversed_after_equalities = false;
-  // An equality on null also selects the key `undefined`, which few indexes have. The plan omits
-  // those entries to give the sort order, so it is valid only in a state without any.
-  std::vector<document::KeyInterval> omitted_intervals;
+  // An equality on null also selects the key `undefined`, which an empty array has too. To give the
+  // sort order, the plan's intervals and positions have only null, in their common `null_prefix`.
+  // The scan reads each entry with one of the equally long `merged_prefixes` as if it had that one.
+  std::string null_prefix;
+  std::vector<std::string> merged_prefixes;
   // Without an index: the branches of an $or, each with an index or with intervals of document
   // keys. Every match is found by one of them, so the scan may skip all other documents.
   std::vector<ScanPlan> branches;
