@@ -259,6 +259,22 @@ TEST_F(InterruptedReplacementTest, RemovalThatWouldLeaveNoQuorumWaits) {
   EXPECT_EQ(members->version(), 4);
 }
 
+TEST_F(InterruptedReplacementTest, OldMemberAndSuccessorRecoverTogetherAfterAReboot) {
+  set_.wait_until_converged();
+  for (const std::string& name : {removed_, std::string("d")}) {
+    set_.start_member(name);
+    set_.cut_power(name);
+  }
+  set_.start_member("d");
+  set_.get_world().run_for(5s);
+  // The absent voter does not know the successor's new disk epoch.
+  EXPECT_EQ(set_.get_state("d"), "recovering");
+  set_.start_member(removed_);
+  set_.wait_until_converged();
+  EXPECT_EQ(count_current_voters(), 4);
+  EXPECT_TRUE(set_.check_commands().ok());
+}
+
 TEST_F(InterruptedReplacementTest, OtherPairsOfVotersAreNoQuorum) {
   set_.kill_member(set_.list_others(set_.wait_until_converged())[0]);
   set_.start_member("d");

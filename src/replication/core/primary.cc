@@ -42,6 +42,21 @@ Value find_quorum_value(const Primary& primary, Value own_value, Value FollowerP
   return std::max(majority_value, retained_value.value_or(majority_value));
 }
 
+// `own_index` is the last entry that the primary has witnessed. While the old member of a
+// replacement and its successor both recover, no majority is trusted. The retained voters then
+// confirm the term. Neither of the others can be trusted again without the epochs that its process
+// has reported.
+bool is_admission_witnessed(const Primary& primary, LogIndex own_index, LogIndex admission_index) {
+  constexpr auto field = &FollowerProgress::witnessed_index;
+  const auto knows_epoch = [&](const FollowerProgress& follower) {
+    return !follower.is_voter ||
+           std::max(follower.witnessed_index, follower.reported_witnessed_index) >= admission_index;
+  };
+  return find_majority_value(primary, own_index, field) >= admission_index ||
+         (find_quorum_value(primary, own_index, field) >= admission_index &&
+          own_index >= admission_index && std::ranges::all_of(primary.followers, knows_epoch));
+}
+
 Admission make_admission(std::uint64_t process_id, std::uint64_t disk_epoch, LogIndex index) {
   Admission admission;
   admission.set_process_id(process_id);
@@ -190,6 +205,7 @@ FollowerProgress* Core::record_report(const FollowerReport& report) {
   const std::uint64_t epoch = get_disk_epoch(members_, follower->name);
   follower->report_time_ns = report.time_ns();
   follower->is_recovering = report.is_recovering() || report.disk_epoch() < epoch;
+  follower->reported_witnessed_index = report.witnessed_index();
   follower->peak_stall = Duration(report.peak_stall_ns());
   const Duration client_cut(report.client_cut_ns());
   if (std::exchange(follower->client_cut, client_cut) != client_cut)
@@ -295,8 +311,7 @@ void Core::advance_primary(Primary& primary) {
     follower.is_admission_granted =
         admission_index == primary.first_index
             ? is_first_entry_witnessed(primary)
-            : find_majority_value(primary, own_index, &FollowerProgress::witnessed_index) >=
-                  admission_index;
+            : is_admission_witnessed(primary, own_index, admission_index);
     if (follower.is_admission_granted) send_heartbeat(follower);
   }
 }

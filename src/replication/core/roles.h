@@ -68,6 +68,9 @@ struct FollowerProgress {
   std::uint64_t process_id = 0;
   std::int64_t report_time_ns = 0;
   bool is_recovering = true;
+  // As witnessed_index, but also while the member is recovering. Only its memory then holds the
+  // epochs, and its marker does from the end of that recovery.
+  LogIndex reported_witnessed_index = 0;
   Duration peak_stall{};
   Duration client_cut{};
   // When client_cut last changed.
