@@ -7,7 +7,7 @@ returns one inverted bit. The command inserts the document and fails. The operat
 
 Expected (K3, K5, V5): after the run that exits with 0, the shard holds the backup's documents.
 Got: one document differs for good, because `--shard` keeps existing documents.
---control omits the fault.
+--control omits the fault, so the first run exits with 0.
 """
 
 import os
@@ -45,15 +45,19 @@ def case():
             "shard0",
         ]
         first = run_waybill(*arguments, check=False)
-        print("fault:", (fault.disarm() or "none").partition(" @")[0])
+        injected_fault = fault.disarm()
+        print("fault:", (injected_fault or "none").partition(" @")[0])
+        assert injected_fault or IS_CONTROL, "no read has returned an inverted bit"
         print(f"the first restore exited with {first.returncode}: {first.stderr.strip()}")
-        second = run_waybill(*arguments)
+        assert first.returncode == 0 or not IS_CONTROL, "the restore has failed without a fault"
+        # A restore that has succeeded cannot be repeated.
+        last = first if first.returncode == 0 else run_waybill(*arguments)
         found = list(cluster.connect().test.parcels.find().sort("_id"))
         if found != expected:
             wrong_count = sum(document not in expected for document in found)
             return (
                 f"{wrong_count} of {len(found)} documents differ after a restore that exited with "
-                f"0: {second.stdout}"
+                f"0: {last.stdout}"
             )
 
 
