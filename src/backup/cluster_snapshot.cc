@@ -76,22 +76,42 @@ Task<Result<std::string>> ClusterSnapshot::try_acquire(Duration margin) {
   };
   CO_ASSIGN_OR_RETURN(catalog_, co_await config::load_catalog(std::move(scan)));
   CO_RETURN_IF_ERROR(config::require_shards(catalog_));
+  std::string reason = find_unstable_collection();
   for (const auto& [id, shard] : shards_) {
-    CO_ASSIGN_OR_RETURN(is_converting_keys_, co_await has_unconverted_keys(*shard));
-    if (is_converting_keys_) co_return fmt::format("shard {} is converting its keys", id);
+    CO_ASSIGN_OR_RETURN(std::string mismatch, co_await find_mismatched_keys(id));
+    if (reason.empty()) reason = std::move(mismatch);
   }
-  co_return find_unstable_collection();
+  co_return reason;
 }
 
-Task<Result<bool>> ClusterSnapshot::has_unconverted_keys(replication::ReplicaSetClient& shard) {
+Task<Result<std::string>> ClusterSnapshot::find_mismatched_keys(ShardId id) {
+  replication::ReplicaSetClient& shard = *shards_.at(id);
+  std::map<IncarnationId, const config::Collection*> owned_collections;
+  for (const auto& [name, collection] : catalog_.collections) {
+    if (collection.record.state() != config::CollectionRecord::DROPPING &&
+        collection.get_table().get_range_count(id) > 0) {
+      owned_collections[collection.get_incarnation()] = &collection;
+    }
+  }
   storage::KeyRange range = storage::make_prefix_range(shard::collection_tag);
+  std::string mismatch;
   while (true) {
     CO_ASSIGN_OR_RETURN(const storage::ScanResult result, co_await scan_set(shard, range));
     for (const auto& [key, value] : result.entries) {
       CO_ASSIGN_OR_RETURN(const auto record, shard::parse_record<shard::CollectionRecord>(value));
-      if (!record.is_dropped() && !record.has_current_keys()) co_return true;
+      if (record.is_dropped()) continue;
+      if (!record.has_current_keys()) {
+        is_converting_keys_ = true;
+        co_return fmt::format("shard {} is converting its keys", id);
+      }
+      const auto owned = owned_collections.find(IncarnationId{record.metadata().incarnation()});
+      if (owned != owned_collections.end() &&
+          owned->second->record.metadata().shard_key() != record.metadata().shard_key()) {
+        mismatch = fmt::format("{} has lost the shard key of {}, and awaits its repair",
+                               shard.get_replica_set().name(), owned->second->get_name());
+      }
     }
-    if (result.is_complete) co_return false;
+    if (result.is_complete) co_return mismatch;
     range = result.remaining_range;
   }
 }

@@ -54,8 +54,10 @@ class ClusterSnapshot {
   Task<Result<storage::ScanResult>> scan_set(replication::ReplicaSetClient& set,
                                              storage::KeyRange range);
   std::string find_unstable_collection() const;
-  // True if the shard was converting the keys of format 1, and so may have been sending a document.
-  Task<Result<bool>> has_unconverted_keys(replication::ReplicaSetClient& shard);
+  // Returns why the shard's documents are not under the keys that the catalog implies, or an empty
+  // string. Sets is_converting_keys_ if it was converting the keys of format 1, and so may have
+  // been sending a document.
+  Task<Result<std::string>> find_mismatched_keys(ShardId id);
 
   ClusterAccess cluster_;
   std::map<ShardId, std::unique_ptr<replication::ReplicaSetClient>> shards_;

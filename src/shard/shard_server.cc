@@ -156,7 +156,7 @@ class ShardServer::Components final : StateMachine::Listener {
     server.register_handler(messages::config_methods::list_users,
                             [this](auto&& request) { return user_relay_.list_users(request); });
     server.register_handler(methods::get_collection_size, [this](auto&& request) {
-      return statistics_.get_collection_size(request);
+      return run_if_confirmed(statistics_.get_collection_size(request));
     });
   }
 
