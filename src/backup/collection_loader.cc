@@ -1,5 +1,6 @@
 #include "backup/collection_loader.h"
 
+#include "base/bytes.h"
 #include "messages/config_methods.h"
 #include "messages/shard_methods.h"
 #include "messages/shard_record.h"
@@ -72,6 +73,10 @@ Task<Status> CollectionLoader::load_file(const std::string& directory, const Doc
   Runtime& runtime = cluster_.runtime;
   Session session{
       fmt::format("restore-{:x}-{:x}", runtime.generate_random(), runtime.generate_random())};
+  if (lost_ranges_ != nullptr) {
+    session = {fmt::format("restore-{:x}", compute_checksum(load_name_ + file.name())),
+               std::int64_t{load_number_} << 32};
+  }
   const DocumentHandler handler = [&](std::vector<std::string> documents) {
     return insert_documents(session, std::move(documents), guard);
   };
@@ -108,6 +113,9 @@ Task<Status> CollectionLoader::insert_documents(Session& session,
       remaining = remaining.subspan(*executed_count);
     } else if (executed_count.error().code == ErrorCode::stale_routing) {
       CO_RETURN_IF_ERROR(co_await refresh_routing());
+    } else if (executed_count.error().code == ErrorCode::transaction_too_old) {
+      co_return make_error(ErrorCode::conflicting_operation_in_progress,
+                           "another restore --shard has taken over the load of {}", name_);
     } else {
       co_return executed_count.error();
     }

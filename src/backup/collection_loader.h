@@ -32,8 +32,14 @@ class CollectionLoader {
   }
 
   // From now on, skips the documents outside `lost`, which outlives the loader, those that exist,
-  // and those that a unique index refuses.
-  void restrict_to_ranges(const messages::LostRanges& lost) { lost_ranges_ = &lost; }
+  // and those that a unique index refuses. Loaders with one `load_name` share their sessions, so a
+  // shard refuses this one once it has executed the statements of a higher `load_number`.
+  void restrict_to_ranges(const messages::LostRanges& lost, std::string load_name,
+                          std::uint32_t load_number) {
+    lost_ranges_ = &lost;
+    load_name_ = std::move(load_name);
+    load_number_ = load_number;
+  }
 
   // Inserts the documents of `backup`, and shows them to `guard` unless it is null.
   Task<Status> load_files(const std::string& directory, const CollectionBackup& backup,
@@ -66,6 +72,8 @@ class CollectionLoader {
   std::map<ShardId, replication::ReplicaSetClient> shards_;
   std::vector<std::string> available_shard_names_;
   const messages::LostRanges* lost_ranges_ = nullptr;
+  std::string load_name_;
+  std::uint32_t load_number_ = 0;
   std::uint64_t conflict_count_ = 0;
   std::string first_conflict_;
   std::uint64_t inserted_count_ = 0;

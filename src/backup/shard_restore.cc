@@ -1,5 +1,7 @@
 #include "backup/shard_restore.h"
 
+#include <set>
+
 #include "backup/archive/archive_files.h"
 #include "backup/backup.h"
 #include "backup/collection_loader.h"
@@ -44,11 +46,46 @@ bool covers_all_keys(const messages::LostRanges& lost) {
          lost.intervals(0).max() == document::key_space_max;
 }
 
+// See FinishRestoreRequest.load_number.
+std::uint32_t choose_load_number(const messages::ListCollectionsReply& listed) {
+  std::uint32_t last_number = 0;
+  for (const messages::CollectionSummary& collection : listed.collections()) {
+    for (const messages::LostRanges& lost : collection.lost_ranges())
+      last_number = std::max(last_number, lost.load_number());
+  }
+  return last_number + 1;
+}
+
+struct ShardRestore {
+  ClusterAccess cluster;
+  const std::string& directory;
+  std::uint64_t backup_time;
+  std::uint32_t load_number;
+  Progress& progress;
+  // The incarnations and successor_set_ids whose load this command has begun.
+  std::set<std::pair<std::uint64_t, std::uint64_t>> begun_loads;
+};
+
+Task<Status> begin_load(ShardRestore& restore, std::uint64_t incarnation,
+                        std::uint64_t successor_set_id) {
+  if (!restore.begun_loads.emplace(incarnation, successor_set_id).second) co_return Status();
+  messages::FinishRestoreRequest start;
+  start.set_is_start(true);
+  start.set_backup_time(restore.backup_time);
+  start.set_load_number(restore.load_number);
+  start.add_successor_set_ids(successor_set_id);
+  start.add_incarnations(incarnation);
+  CO_RETURN_IF_ERROR(co_await call_with_retries(restore.cluster.runtime, restore.cluster.config,
+                                                methods::finish_restore, start));
+  co_return Status();
+}
+
 // Returns false, after a notice, if it left out documents that may have been lost.
-Task<Result<bool>> load_lost_ranges(ClusterAccess cluster, const std::string& directory,
-                                    const CollectionBackup& backup, std::uint64_t backup_time,
-                                    const routing::CollectionMetadata& current,
-                                    const messages::LostRanges& lost, Progress& progress) {
+Task<Result<bool>> load_lost_ranges(ShardRestore& restore, const CollectionBackup& backup,
+                                    const messages::CollectionSummary& collection, int loss_index) {
+  const routing::CollectionMetadata& current = collection.metadata();
+  const messages::LostRanges& lost = collection.lost_ranges(loss_index);
+  Progress& progress = restore.progress;
   progress.step = "loading " + current.name();
   // Until the collection was sharded, the fields of its shard key could still change.
   if (backup.metadata().shard_key() != current.shard_key() && !covers_all_keys(lost)) {
@@ -60,7 +97,7 @@ Task<Result<bool>> load_lost_ranges(ClusterAccess cluster, const std::string& di
   }
   CO_ASSIGN_OR_RETURN(
       auto pattern, document::ShardKeyPattern::parse(document::DocumentView(current.shard_key())));
-  CollectionLoader loader(cluster, current.name(), std::move(pattern));
+  CollectionLoader loader(restore.cluster, current.name(), std::move(pattern));
   CO_RETURN_IF_ERROR(co_await loader.refresh_routing());
   const messages::CollectionReference reference = loader.make_reference();
   if (reference.incarnation() != current.incarnation() ||
@@ -70,15 +107,11 @@ Task<Result<bool>> load_lost_ranges(ClusterAccess cluster, const std::string& di
         "{} was dropped, renamed or sharded during the restore; repeat the command",
         current.name());
   }
-  messages::FinishRestoreRequest start;
-  start.set_is_start(true);
-  start.set_backup_time(backup_time);
-  start.add_successor_set_ids(lost.successor_set_id());
-  start.add_incarnations(current.incarnation());
-  CO_RETURN_IF_ERROR(
-      co_await call_with_retries(cluster.runtime, cluster.config, methods::finish_restore, start));
-  loader.restrict_to_ranges(lost);
-  CO_RETURN_IF_ERROR(co_await loader.load_files(directory, backup, progress, nullptr));
+  CO_RETURN_IF_ERROR(co_await begin_load(restore, current.incarnation(), lost.successor_set_id()));
+  loader.restrict_to_ranges(
+      lost, fmt::format("{}-{}-{}", current.incarnation(), loss_index, restore.backup_time),
+      restore.load_number);
+  CO_RETURN_IF_ERROR(co_await loader.load_files(restore.directory, backup, progress, nullptr));
   progress.notices.push_back(fmt::format("{}: inserted {} documents on {}.", current.name(),
                                          loader.get_inserted_count(), lost.shard_name()));
   if (loader.get_conflict_count() > 0) {
@@ -99,7 +132,9 @@ Task<Status> restore_shard(ClusterAccess cluster, const std::string& directory,
       const messages::ListCollectionsReply listed,
       co_await call_with_retries(cluster.runtime, cluster.config, methods::list_collections, {}));
   CO_RETURN_IF_ERROR(co_await check_same_cluster(cluster, manifest, listed));
+  ShardRestore restore{cluster, directory, manifest.time(), choose_load_number(listed), progress};
   messages::FinishRestoreRequest completion;
+  completion.set_load_number(restore.load_number);
   completion.set_backup_time(manifest.time());
   std::string_view refusal = "has not been reset";
   bool has_loss = false;
@@ -115,7 +150,8 @@ Task<Status> restore_shard(ClusterAccess cluster, const std::string& directory,
           return lost.shard_name() == shard_name && lost.restored_time() == 0 &&
                  lost.reset_time() >= manifest.time();
         });
-    for (const messages::LostRanges& lost : collection.lost_ranges()) {
+    for (int loss_index = 0; loss_index < collection.lost_ranges_size(); ++loss_index) {
+      const messages::LostRanges& lost = collection.lost_ranges(loss_index);
       if (lost.shard_name() != shard_name || (has_pending_loss && lost.restored_time() != 0))
         continue;
       if (lost.reset_time() < manifest.time()) {
@@ -136,17 +172,19 @@ Task<Status> restore_shard(ClusterAccess cluster, const std::string& directory,
             current.name(), format_time(HybridTime{lost.restored_time()})));
       } else {
         has_loss = true;
-        if (lost.first_backup_time() != 0 && lost.first_backup_time() != manifest.time()) {
+        const std::uint64_t other_time = lost.first_backup_time() != manifest.time()
+                                             ? lost.first_backup_time()
+                                             : lost.other_backup_time();
+        if (other_time != 0) {
           is_mixed = true;
           progress.notices.push_back(fmt::format(
               "{} keeps the documents that an unfinished restore loaded from the backup of {}. For "
               "this backup's versions, restore it with --collection and --as.",
-              current.name(), format_time(HybridTime{lost.first_backup_time()})));
+              current.name(), format_time(HybridTime{other_time})));
         }
         completion.add_successor_set_ids(lost.successor_set_id());
         CO_ASSIGN_OR_RETURN(const bool is_loaded,
-                            co_await load_lost_ranges(cluster, directory, *backup, manifest.time(),
-                                                      current, lost, progress));
+                            co_await load_lost_ranges(restore, *backup, collection, loss_index));
         is_complete = is_complete && is_loaded;
       }
     }

@@ -3,6 +3,7 @@
 #include "config/cluster_plans.h"
 #include "config/collection_plans.h"
 #include "config/range_plans.h"
+#include "config/rename_plans.h"
 #include "config/shard_registration.h"
 #include "messages/shard_methods.h"
 #include "messages/shard_record.h"
@@ -63,8 +64,22 @@ Plan plan_succession(const Catalog& catalog, const std::string& name,
   return change;
 }
 
+// Makes the coordinator discard the lost set's answers to renames. The successor gets the former
+// names, because a rename may still await the drop of its target.
+CatalogChange postpone_renames(const Catalog& catalog, ShardId shard) {
+  CatalogChange change;
+  for (const auto& [name, collection] : catalog.collections) {
+    if (collection.record.state() == CollectionRecord::RENAMING &&
+        collection.get_table().get_range_count(shard) > 0) {
+      change.MergeFrom(postpone_rename(collection, std::nullopt));
+    }
+  }
+  return change;
+}
+
 // Gives `successor` the ownership and the tombstones that the lost shard had. They cannot change
-// meanwhile, because a migration needs the shard's answer, and the catalog still names the old set.
+// meanwhile, because a migration or a rename needs the shard's answer, and the catalog still names
+// the old set.
 Task<Status> recreate_collections(const Context& context, ShardId shard,
                                   ReplicaSetClient& successor) {
   std::vector<Task<Result<messages::Acknowledgement>>> calls;
@@ -121,6 +136,8 @@ Task<Status> replace_lost_shard(const Context& context, const ReplicaSet& replic
     }
     return change;
   }));
+  CO_RETURN_IF_ERROR(co_await context.log.commit_plan(
+      no_deadline, [&]() -> Plan { return postpone_renames(catalog, shard); }));
   ReplicaSetClient successor = context.shards.connect_to_set(replica_set);
   CO_RETURN_IF_ERROR(co_await recreate_collections(context, shard, successor));
   co_return co_await context.log.reach_goal(no_deadline, [&] {
@@ -144,6 +161,26 @@ Task<> retire_set(const Context& context, ShardRecord lost) {
     if (found != unretired.end()) unretired.erase(found);
     return change;
   });
+}
+
+Status record_restore_step(const std::string& collection_name,
+                           const messages::FinishRestoreRequest& request,
+                           messages::LostRanges& ranges) {
+  if (ranges.load_number() > request.load_number() ||
+      (request.is_start() && ranges.load_number() == request.load_number())) {
+    return make_error(ErrorCode::conflicting_operation_in_progress,
+                      "another restore --shard has taken over the load of {}", collection_name);
+  }
+  if (ranges.restored_time() != 0) return {};
+  if (!request.is_start()) {
+    ranges.set_restored_time(request.backup_time());
+    return {};
+  }
+  ranges.set_load_number(request.load_number());
+  if (ranges.first_backup_time() == 0) ranges.set_first_backup_time(request.backup_time());
+  if (ranges.first_backup_time() != request.backup_time())
+    ranges.set_other_backup_time(request.backup_time());
+  return {};
 }
 
 }  // namespace
@@ -187,26 +224,20 @@ Task<Result<ShardRecord>> reset_shard(const Context& context, CommandRunner& com
 
 Plan plan_restore_completion(const Catalog& catalog,
                              const messages::FinishRestoreRequest& request) {
-  const auto is_restored = [&](const messages::LostRanges& ranges) {
-    return std::ranges::count(request.successor_set_ids(), ranges.successor_set_id()) > 0 &&
-           (request.is_start() ? ranges.first_backup_time() : ranges.restored_time()) == 0;
+  const auto is_named = [&](const messages::LostRanges& ranges) {
+    return std::ranges::count(request.successor_set_ids(), ranges.successor_set_id()) > 0;
   };
   CatalogChange change;
   for (const auto& [name, collection] : catalog.collections) {
     if (!collection.is_visible() ||
         std::ranges::count(request.incarnations(), to_underlying(collection.get_incarnation())) ==
             0 ||
-        std::ranges::none_of(collection.record.lost_ranges(), is_restored)) {
+        std::ranges::none_of(collection.record.lost_ranges(), is_named)) {
       continue;
     }
     auto& lost = *edit_collection(collection, change).mutable_record()->mutable_lost_ranges();
     for (messages::LostRanges& ranges : lost) {
-      if (!is_restored(ranges)) continue;
-      if (request.is_start()) {
-        ranges.set_first_backup_time(request.backup_time());
-      } else {
-        ranges.set_restored_time(request.backup_time());
-      }
+      if (is_named(ranges)) RETURN_IF_ERROR(record_restore_step(name, request, ranges));
     }
   }
   return change;
