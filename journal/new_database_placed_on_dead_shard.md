@@ -11,6 +11,6 @@ can create a database first asks every shard that is not yet known to be unreach
 
 **Cost:** One call to each shard for a new database, and up to 1 s for the first one after a shard's death.
 
-**Not changed:** A database stays on its shard if that dies later. A hashed `shardCollection` still gives ranges to every shard, and waits for them.
+**Not changed:** A database stays on its shard if that dies later. For a hashed `shardCollection`, see `hashed_collection_waits_for_dead_shard.md`.
 
 **Test:** `tests/regressions/clients/new_database_placed_on_dead_shard.py`.

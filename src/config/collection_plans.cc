@@ -70,6 +70,10 @@ Plan start_incarnation(const Catalog& catalog, CollectionMetadata metadata,
       assign_primary_shard(catalog, messages::get_database_part(metadata.name()), change));
   std::vector<ShardId> owners = catalog.get_available_shards();
   std::ranges::rotate(owners, std::ranges::find(owners, primary_shard));
+  // The creation would wait for such a shard. The balancer gives it ranges once it is back.
+  const auto is_unreachable = [&](ShardId id) { return catalog.unreachable_shards.contains(id); };
+  if (!split_keys.empty() && !std::ranges::all_of(owners, is_unreachable))
+    std::erase_if(owners, is_unreachable);
   owners.resize(std::min(owners.size(), split_keys.size() + 1));
 
   metadata.set_incarnation(allocate_incarnation(catalog, now, change));
@@ -261,12 +265,6 @@ messages::CreateIncarnationRequest make_creation_request(const Collection& colle
   messages::CreateIncarnationRequest request;
   *request.mutable_metadata() = collection.record.metadata();
   request.set_shard_version(to_underlying(collection.get_table().get_shard_version(owner)));
-  // The successor of a lost shard, which may have acknowledged the rename.
-  if (collection.record.state() == CollectionRecord::RENAMING &&
-      collection.get_table().get_range_count(owner) > 0) {
-    *request.mutable_metadata() = collection.record.rekeyed_metadata();
-    request.set_shard_version(request.metadata().key_version());
-  }
   auto& intervals = *request.mutable_owned_intervals();
   collection.get_table().visit_ranges(
       document::key_space_min, document::key_space_max, [&](const routing::RangeView& range) {

@@ -10,6 +10,7 @@
 #include "config/cluster_plans.h"
 #include "config/collection_plans.h"
 #include "config/index_plans.h"
+#include "config/membership_monitor.h"
 #include "config/range_plans.h"
 #include "config/rename_plans.h"
 #include "config/shard_registration.h"
@@ -191,14 +192,21 @@ CommandService::ChangeReply CommandService::create_collection(
 
 CommandService::ChangeReply CommandService::shard_collection(
     const messages::ShardCollectionRequest& request) {
+  // A new hashed collection gets ranges on every shard that answers. Later commands wait for a
+  // request that has a ticket, so only the first one probes.
+  const auto pattern =
+      document::ShardKeyPattern::parse(document::DocumentView(request.shard_key()));
+  if (request.has_identity() && !request.identity().has_ticket() && pattern.ok() &&
+      pattern->has_hashed_prefix() && catalog_.find_collection(request.name()) == nullptr) {
+    CO_RETURN_IF_ERROR(context_.log.get_replica().check_primary());
+    co_await probe_available_shards(context_);
+  }
   const auto planner = [this, &request, operation_id = std::uint64_t{0}]() mutable {
     return plan_sharding(catalog_, request, context_.runtime.generate_hybrid_time(), operation_id);
   };
-  return change_collection(request.name(),
-                           {.identity = find_identity(request),
-                            .kind = CommandKind::operation,
-                            .planner = planner,
-                            .database = messages::get_database_part(request.name())});
+  CommandRunner::Command command{find_identity(request), CommandKind::operation, planner};
+  command.database = messages::get_database_part(request.name());
+  co_return co_await change_collection(request.name(), std::move(command));
 }
 
 CommandService::ChangeReply CommandService::rename_collection(

@@ -84,6 +84,14 @@ Task<> probe_database_candidates(const Context& context, std::string_view databa
   co_await probes.wait_until_empty();
 }
 
+Task<> probe_available_shards(const Context& context) {
+  if (context.catalog.shards.size() < 2) co_return;
+  TaskGroup probes(context.runtime);
+  for (const ShardId shard : context.catalog.get_available_shards())
+    probes.spawn(probe_shard(context, shard));
+  co_await probes.wait_until_empty();
+}
+
 Task<> run_membership_monitor(const Context& context) {
   const Options& options = context.options;
   const auto lacks_identifier = [](const auto& entry) { return entry.second.set_id() == 0; };

@@ -12,4 +12,7 @@ Task<> run_membership_monitor(const Context& context);
 // become unreachable since the monitor's last poll, so that the database is placed on another one.
 Task<> probe_database_candidates(const Context& context, std::string_view database);
 
+// Updates Catalog::unreachable_shards, also for those that have returned since the last poll.
+Task<> probe_available_shards(const Context& context);
+
 }  // namespace waybill::config
