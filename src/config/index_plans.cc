@@ -212,17 +212,19 @@ CatalogChange remove_violated_index(const Catalog& catalog, const Collection& co
     return violation.message.find(fmt::format(" index: {} dup key", index.name())) !=
            std::string::npos;
   };
-  const bool is_indexing = collection.record.state() == CollectionRecord::INDEXING;
+  const CollectionRecord::State state = collection.record.state();
   CatalogChange change;
-  if ((!is_indexing && !collection.is_active()) ||
+  if (state == CollectionRecord::DROPPING ||
       std::ranges::none_of(collection.record.metadata().indexes(), is_violated)) {
     return change;
   }
   if (std::ranges::any_of(get_building_indexes(collection.record), is_violated))
     return finish_index_change(collection, messages::encode_write_error(violation));
+  // A running operation waits for the shard, so the removal cannot wait for that operation.
   CollectionRecord& record =
-      is_indexing ? *edit_collection(collection, change).mutable_record()
-                  : start_operation(catalog, collection, CollectionRecord::INDEXING, change);
+      collection.is_active()
+          ? start_operation(catalog, collection, CollectionRecord::INDEXING, change)
+          : *edit_collection(collection, change).mutable_record();
   const auto remove_index = [&](CollectionMetadata& metadata) {
     auto& indexes = *metadata.mutable_indexes();
     indexes.erase(std::remove_if(indexes.begin(), indexes.end(), is_violated), indexes.end());
@@ -230,6 +232,14 @@ CatalogChange remove_violated_index(const Catalog& catalog, const Collection& co
   };
   if (has_pending_metadata(record)) remove_index(*record.mutable_pending_metadata());
   remove_index(*record.mutable_metadata());
+  if (state == CollectionRecord::RENAMING) remove_index(*record.mutable_rekeyed_metadata());
+  if (state == CollectionRecord::REKEYING) {
+    // The re-keying builds the index again, or fails. The shard refuses its earlier requests, whose
+    // index_version is now below its own.
+    const std::uint64_t version = record.rekeyed_metadata().index_version();
+    record.mutable_metadata()->set_index_version(version + 1);
+    record.mutable_rekeyed_metadata()->set_index_version(version + 2);
+  }
   return change;
 }
 

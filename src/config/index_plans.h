@@ -63,7 +63,7 @@ routing::CollectionMetadata get_built_metadata(const CollectionRecord& record);
 messages::CollectionSummary summarize_collection(const Collection& collection);
 
 // Removes the unique index that the duplicate_key error `violation` names, also during another
-// index change. For a shard that must build a listed index again.
+// operation. For a shard that must build a listed index again.
 CatalogChange remove_violated_index(const Catalog& catalog, const Collection& collection,
                                     const Error& violation);
 

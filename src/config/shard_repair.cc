@@ -95,15 +95,15 @@ bool lacks_index(const Collection& collection, const ShardCatalog::Collection& p
 std::optional<Repair> plan_collection_repair(const Collection& collection, ShardId shard,
                                              const ShardCatalog::Collection* part) {
   messages::CreateIncarnationRequest expected = make_creation_request(collection, shard);
-  // The rename may still await the drop of its target. See restart_renames.
-  *expected.mutable_metadata() = collection.record.metadata();
-  expected.set_shard_version(to_underlying(collection.get_table().get_shard_version(shard)));
   const routing::CollectionMetadata& metadata = expected.metadata();
   const bool has_documents = part != nullptr && !part->owned_intervals().empty();
   if (expected.shard_version() > (part == nullptr ? 0 : part->shard_version())) {
     if (has_documents && part->metadata().shard_key() != metadata.shard_key()) {
       messages::RekeyCollectionRequest request;
-      request.set_operation_id(std::max<std::uint64_t>(collection.record.operation_id(), 1));
+      // The shard repeats a failed re-keying only under a higher identifier, which the removal of
+      // an index must give it.
+      request.set_operation_id(std::max<std::uint64_t>(collection.record.operation_id(), 1) +
+                               metadata.index_version());
       *request.mutable_metadata() = metadata;
       request.set_shard_version(part->shard_version() + 1);
       request.set_is_repair(true);
@@ -244,9 +244,11 @@ Task<Status> send_step(const Context& context, ShardId shard, rpc::Method<Reques
 }
 
 // The shard may have lost the deletion of a duplicate. It could then never serve with that index.
+template <typename Request>
 Task<Status> repair_indexes(const Context& context, ShardId shard,
-                            const messages::SetIndexesRequest& request) {
-  Status status = co_await send_step(context, shard, shard_methods::set_indexes, request);
+                            rpc::Method<Request, messages::OperationProgress> method,
+                            const Request& request) {
+  Status status = co_await send_step(context, shard, method, request);
   if (status.ok() || status.error().code != ErrorCode::duplicate_key) co_return status;
   const routing::CollectionMetadata& metadata = request.metadata();
   CO_RETURN_IF_ERROR(co_await context.log.commit_plan(no_deadline, [&]() -> Plan {
@@ -272,9 +274,9 @@ Task<Status> send_repair(const Context& context, ShardId shard, const Repair& re
   if (const auto* request = std::get_if<messages::DropIncarnationRequest>(&repair.request))
     co_return co_await send_step(context, shard, shard_methods::drop_incarnation, *request);
   if (const auto* request = std::get_if<messages::RekeyCollectionRequest>(&repair.request))
-    co_return co_await send_step(context, shard, shard_methods::rekey_collection, *request);
+    co_return co_await repair_indexes(context, shard, shard_methods::rekey_collection, *request);
   if (const auto* request = std::get_if<messages::SetIndexesRequest>(&repair.request))
-    co_return co_await repair_indexes(context, shard, *request);
+    co_return co_await repair_indexes(context, shard, shard_methods::set_indexes, *request);
   const auto& creation = std::get<messages::CreateIncarnationRequest>(repair.request);
   if (!repair.lost_intervals.empty()) {
     CO_RETURN_IF_ERROR(

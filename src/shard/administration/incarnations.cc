@@ -124,6 +124,13 @@ Task<Status> rename_incarnation(LogContext& context,
     // The recovery of a lost config service abandons a re-keying with this request.
     if (record.metadata().key_version() != metadata.key_version())
       stage_unused_layout_removal(write_batch, *collection->schema);
+    // The repair of another owner may have removed an index during the rename.
+    for (const routing::IndexDefinition& index : record.metadata().indexes()) {
+      if (std::ranges::count(metadata.indexes(), index.id(), &routing::IndexDefinition::id) > 0)
+        continue;
+      write_batch.remove_range(
+          storage::make_prefix_range(collection->schema->make_index_prefix(index.id())));
+    }
     *record.mutable_metadata() = metadata;
     record.set_shard_version(shard_version);
     record.clear_recent_changes();

@@ -94,6 +94,10 @@ class Rekeying {
       return make_error(ErrorCode::shard_behind, "this member does not own all of {}",
                         request_.metadata().name());
     }
+    if (request_.metadata().index_version() < record.metadata().index_version()) {
+      return make_error(ErrorCode::stale_routing, "index_version={} is below the current {}",
+                        request_.metadata().index_version(), record.metadata().index_version());
+    }
     old_schema_ = collection->schema;
     remove_layout(*new_schema_);
     stage_collection(write_batch_, incarnation_, record);
@@ -172,10 +176,40 @@ class Rekeying {
       documents.reserve(chunk.entries.size());
       for (auto& [key, value] : chunk.entries)
         documents.push_back(storage::make_value(std::move(value)));
+      if (request_.is_repair()) CO_RETURN_IF_ERROR(co_await discard_keyless_documents(documents));
       CO_RETURN_IF_ERROR(co_await write_documents(Action::insert, documents));
       count += documents.size();
       if (chunk.entries.size() < request.max_entries) break;
     }
+    co_return Status();
+  }
+
+  // Moves the documents that have no valid shard key from `documents` to a file. The entries that
+  // the shard has lost had deleted or replaced each of them, because the first re-keying succeeded.
+  Task<Status> discard_keyless_documents(std::vector<storage::Value>& documents) {
+    std::string content;
+    std::string cause;
+    const std::size_t count = std::erase_if(documents, [&](const storage::Value& document) {
+      const auto key = new_schema_->pattern.extract_document_key(document::DocumentView(*document));
+      if (key.ok()) return false;
+      content.append(*document);
+      cause = key.error().message;
+      return true;
+    });
+    if (count == 0) co_return Status();
+    const std::string& directory = context_.options.replication.directory;
+    const std::string path = fmt::format("{}/discarded-{}-{:016x}.bson", directory, incarnation_,
+                                         compute_checksum(content));
+    auto write = [&file_system = context_.runtime.get_file_system(), path,
+                  content = std::move(content)] {
+      return replace_file(file_system, path, content);
+    };
+    const Status status =
+        co_await run_in_background(context_.runtime, ThreadPool::maintenance, std::move(write));
+    // An internal code makes the next request repeat the re-keying.
+    if (!status.ok()) co_return Error{ErrorCode::cancelled, status.error().message};
+    WAYBILL_LOG(context_.runtime, error, "documents_discarded",
+                "collection={} count={} file={} cause={}", new_schema_->name, count, path, cause);
     co_return Status();
   }
 

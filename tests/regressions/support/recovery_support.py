@@ -76,3 +76,10 @@ def make_primary(deployment, member):
             return
         deployment.run("step-down", member.set_name, check=False)
     raise RuntimeError(f"{member.name} did not become primary")
+
+
+def lose_majority(deployment, survivor):
+    """Restarts the set of `survivor` as after a reboot, with the other members' disks empty."""
+    reboot_set(
+        deployment, survivor.set_name, lambda member: member is survivor or member.remove_data()
+    )
