@@ -4,6 +4,9 @@
 #include <absl/strings/str_split.h>
 #include <absl/time/time.h>
 
+#include <csignal>
+#include <cstdio>
+
 #include "backup/archive/archive_files.h"
 #include "backup/archive/archiver.h"
 #include "backup/archive/roll_forward.h"
@@ -46,10 +49,14 @@ Task<> follow_credentials(cluster::Administrator& administrator) {
 }
 
 Status run_archive(const Arguments& arguments) {
+  // As for a node: a closed terminal and log rotation send it, and systemd restarts nothing after
+  // it.
+  std::ignore = std::signal(SIGHUP, SIG_IGN);
   return run_on_cluster(arguments.target, [&](cluster::Administrator& administrator) -> Status {
     RealRuntime& runtime = administrator.get_runtime();
     runtime.get_logger().configure(LogLevel::warning, [](LogLevel, auto event, auto message) {
-      fmt::print(stderr, "{}: {}\n", event, message);
+      // fmt::print would throw once the terminal or the pipe is closed.
+      std::ignore = std::fputs(fmt::format("{}: {}\n", event, message).c_str(), stderr);
     });
     node::HttpServer server(
         runtime, [&](const auto& request) { return serve_metrics(administrator, request); });

@@ -134,11 +134,11 @@ ArchiveEnd find_archive_end(FileSystem& file_system, const std::string& set_dire
 }
 
 Status visit_archive(FileSystem& file_system, const std::string& set_directory,
-                     absl::FunctionRef<void(const messages::Change& change)> visitor) {
+                     absl::FunctionRef<void(const ArchiveFrame& frame)> visitor) {
   ASSIGN_OR_RETURN(const std::vector<ArchiveFile> files, list_files(file_system, set_directory));
   for (const ArchiveFile& file : files) {
     Status status = visit_frames(file_system, file.path, [&](const ArchiveFrame& frame) {
-      std::ranges::for_each(frame.changes(), visitor);
+      visitor(frame);
       return true;
     });
     if (!status.ok() && status.error().code != ErrorCode::corruption) return status;

@@ -62,9 +62,9 @@ struct ArchiveEnd {
 ArchiveEnd find_archive_end(FileSystem& file_system, const std::string& set_directory,
                             bool requires_durability = false);
 
-// Visits the changes of every intact frame, whatever gaps and overlaps there are.
+// Visits every intact frame, whatever gaps and overlaps there are.
 Status visit_archive(FileSystem& file_system, const std::string& set_directory,
-                     absl::FunctionRef<void(const messages::Change& change)> visitor);
+                     absl::FunctionRef<void(const ArchiveFrame& frame)> visitor);
 
 // Visits each change after `after_time` and up to `end_time` once, in order. Fails with
 // `corruption` if the intact frames do not cover that interval, and names the unreadable files.

@@ -34,11 +34,7 @@ class Archiver {
         tasks_(runtime_) {}
 
   Task<Status> run() {
-    messages::ListShardsRequest request;
-    request.set_is_linearizable(true);
-    CO_ASSIGN_OR_RETURN(const messages::ListShardsReply listed,
-                        co_await call_with_retries(runtime_, cluster_.config,
-                                                   messages::config_methods::list_shards, request));
+    CO_ASSIGN_OR_RETURN(const messages::ListShardsReply listed, co_await wait_for_shards());
     const HybridTime listed_time = runtime_.get_hybrid_clock().get_time();
     cluster_.config.expect_set_id(listed.config_set_id());
     replication::ReplicaSet config_set = cluster_.config.get_replica_set();
@@ -53,6 +49,7 @@ class Archiver {
     first_cluster_time_ = cluster_time_;
     Source& config_source = add_source(config_set, is_new);
     config_source.periods[0];
+    config_set_id_ = config_set.id();
     config_source.client.follow_members();
     for (const messages::ShardRecord& shard : listed.shards()) {
       if (Period* period = add_shard(shard, is_new)) period->listed_time = listed_time;
@@ -63,7 +60,7 @@ class Archiver {
       if (!is_visited) {
         const Status status =
             visit_archive(file_system, config_directory,
-                          [this](const Change& change) { observe_change(change); });
+                          [this](const ArchiveFrame& frame) { observe_frame(frame); });
         is_visited = report_unreadable(status);
       }
       co_await sleep_for(runtime_, poll_interval);
@@ -112,6 +109,19 @@ class Archiver {
     int unreadable_count = 0;
   };
 
+  // A catalog without shards may be on empty disks, which the original ones can yet replace.
+  Task<Result<messages::ListShardsReply>> wait_for_shards() {
+    messages::ListShardsRequest request;
+    request.set_is_linearizable(true);
+    while (true) {
+      Result<messages::ListShardsReply> listed = co_await call_with_retries(
+          runtime_, cluster_.config, messages::config_methods::list_shards, request);
+      if (!listed.ok() || !listed->shards().empty()) co_return listed;
+      WAYBILL_LOG(runtime_, warning, "archive_delayed", "the config service lists no shard");
+      co_await sleep_for(runtime_, poll_interval);
+    }
+  }
+
   Source& add_source(const replication::ReplicaSet& replica_set, bool is_new) {
     std::unique_ptr<Source>& source = sources_[replica_set.id()];
     if (source) {
@@ -150,6 +160,23 @@ class Archiver {
       if (period.end_time || time <= period.listed_time) continue;
       period.end_time = time;
       period.is_lost = is_loss;
+    }
+  }
+
+  // For the frames that an earlier process has written.
+  void observe_frame(const ArchiveFrame& frame) {
+    for (const Change& change : frame.changes()) observe_change(change);
+    for (const auto& [set_id, time] : frame.finished_set_times()) {
+      const auto found = sources_.find(set_id);
+      if (found != sources_.end() && found->second->position < HybridTime{time})
+        found->second->move_to(found->second->written_time = HybridTime{time});
+    }
+  }
+
+  void add_finished_sets(ArchiveFrame& frame) const {
+    for (const auto& [set_id, source] : sources_) {
+      if (source->find_unfinished_period() == nullptr && source->position == source->written_time)
+        (*frame.mutable_finished_set_times())[set_id] = to_underlying(source->position);
     }
   }
 
@@ -316,6 +343,7 @@ class Archiver {
     if (frame_bytes == 0) co_return Status();
     const HybridTime complete_time{frame.complete_time()};
     for (const Change& change : frame.changes()) observe_change(change);
+    if (source.client.get_replica_set().id() == config_set_id_) add_finished_sets(frame);
     CO_RETURN_IF_ERROR(co_await run_in_background(
         runtime_, ThreadPool::read,
         [writer, frame = std::move(frame)] { return writer->append_frame(frame); }));
@@ -328,6 +356,7 @@ class Archiver {
   ClusterAccess cluster_;
   Runtime& runtime_;
   std::string directory_;
+  std::uint64_t config_set_id_ = 0;
   HybridTime start_time_{};
   HybridTime first_cluster_time_{};
   HybridTime cluster_time_{};
