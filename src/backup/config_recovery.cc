@@ -1,20 +1,42 @@
 #include "backup/config_recovery.h"
 
+#include <utility>
+
 #include "backup/restore.h"
 #include "messages/config_methods.h"
 
 namespace waybill::backup {
+namespace {
+
+namespace methods = messages::config_methods;
+
+constexpr int max_attempt_count = 10;
+
+// Repeats the request if the config primary is replaced, as after the entry of a large routing
+// table. An attempt has no deadline, because its duration grows with the catalog.
+Task<Result<messages::RecoverCatalogReply>> request_recovery(
+    ClusterAccess cluster, const messages::RecoverCatalogRequest& request) {
+  bool has_timed_out = false;
+  for (int attempt_count = 1;; ++attempt_count) {
+    Result<messages::RecoverCatalogReply> reply =
+        co_await cluster.config.call_primary(methods::recover_catalog, request, no_deadline,
+                                             cluster.runtime.get_deadline_after(request_timeout));
+    if (reply.ok() || attempt_count == max_attempt_count) co_return reply;
+    const ErrorCode code = reply.error().code;
+    // A stall of the config members ends, but a shard without a primary times out every time.
+    if (code == ErrorCode::timeout && !std::exchange(has_timed_out, true)) continue;
+    if (code != ErrorCode::not_primary && code != ErrorCode::unavailable) co_return reply;
+  }
+}
+
+}  // namespace
 
 Task<Status> recover_config_service(ClusterAccess cluster, messages::RecoverCatalogRequest request,
                                     const Manifest& manifest, Progress& progress) {
-  namespace methods = messages::config_methods;
   progress.start_step("reading the shards' catalogs");
   *request.mutable_users() = manifest.users();
-  // One attempt, because its duration grows with the number of shards and collections.
-  CO_ASSIGN_OR_RETURN(
-      const messages::RecoverCatalogReply reply,
-      co_await cluster.config.call_primary(methods::recover_catalog, request, no_deadline,
-                                           cluster.runtime.get_deadline_after(request_timeout)));
+  CO_ASSIGN_OR_RETURN(const messages::RecoverCatalogReply reply,
+                      co_await request_recovery(cluster, request));
   progress.notices.assign(reply.notices().begin(), reply.notices().end());
   if (!reply.has_stored_users()) {
     for (const messages::UserRecord& user : manifest.users())
