@@ -181,6 +181,7 @@ Task<Result<messages::ListUsersReply>> ReadService::list_users(
   CO_RETURN_IF_ERROR(co_await prepare_read(request.is_linearizable(), /*skips_verification=*/true));
   messages::ListUsersReply reply;
   reply.set_version(context_.catalog.cluster.users_version());
+  reply.set_is_unverified(context_.catalog.shards.empty() || !context_.verifier.is_verified());
   if (reply.version() > request.known_version()) {
     for (const auto& [name, user] : context_.catalog.users) *reply.add_users() = user;
   }

@@ -26,7 +26,7 @@ Task<Result<messages::ListShardsReply>> ClusterObserver::list_shards() {
   auto reply = co_await config_client_.call_any_member(messages::config_methods::list_shards,
                                                        request, deadline);
   if (!reply.ok()) co_return reply;
-  config_client_.expect_set_id(reply->config_set_id());
+  if (!reply->shards().empty()) config_client_.expect_set_id(reply->config_set_id());
   known_shards_ = *reply;
   co_return reply;
 }

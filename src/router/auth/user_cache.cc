@@ -63,6 +63,9 @@ Task<> UserCache::poll_users() {
 Task<> UserCache::store_reply(Task<Result<messages::ListUsersReply>> call,
                               std::optional<messages::ListUsersReply>& reply, Condition& answered) {
   Result<messages::ListUsersReply> result = co_await call;
+  // A shard has shown that the catalog is outdated.
+  if (!result.ok() && result.error().code == ErrorCode::illegal_operation && is_unverified_)
+    install_users({});
   if (!result.ok()) co_return;
   reply = *std::move(result);
   answered.notify_all();
@@ -71,7 +74,7 @@ Task<> UserCache::store_reply(Task<Result<messages::ListUsersReply>> call,
 Task<Status> UserCache::load_users() {
   using messages::config_methods::list_users;
   messages::ListUsersRequest request;
-  request.set_known_version(version_);
+  request.set_known_version(is_unverified_ ? 0 : version_);
   request.set_is_linearizable(true);
   const MonotonicTime deadline = runtime_.get_deadline_after(load_timeout);
   std::optional<messages::ListUsersReply> reply;
@@ -92,12 +95,13 @@ Task<Status> UserCache::load_users() {
                             reply, answered));
   }
   is_config_unreachable_ = false;
-  if (reply->version() > version_) install_users(*reply);
+  if (is_unverified_ || reply->version() > version_) install_users(*reply);
   co_return {};
 }
 
 void UserCache::install_users(const messages::ListUsersReply& reply) {
   version_ = reply.version();
+  is_unverified_ = reply.is_unverified();
   for (auto& [key, cached] : users_) cached->is_dropped = cached->version != 0;
   for (const messages::UserRecord& record : reply.users()) {
     Result<security::User> user = security::parse_user(record.content());

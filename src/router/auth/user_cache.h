@@ -54,8 +54,8 @@ class UserCache {
   Task<> poll_users();
   Task<Status> load_users();
   // Sets `reply` if the call succeeds, and then notifies `answered`.
-  static Task<> store_reply(Task<Result<messages::ListUsersReply>> call,
-                            std::optional<messages::ListUsersReply>& reply, Condition& answered);
+  Task<> store_reply(Task<Result<messages::ListUsersReply>> call,
+                     std::optional<messages::ListUsersReply>& reply, Condition& answered);
   void install_users(const messages::ListUsersReply& reply);
 
   Runtime& runtime_;
@@ -63,6 +63,9 @@ class UserCache {
   ShardDirectory& shards_;
   Users users_;
   std::uint64_t version_ = 0;
+  // users_ is from a reply with is_unverified. Any later reply replaces it, and a refusal clears
+  // it.
+  bool is_unverified_ = false;
   PollTimer poll_timer_;
   // The last poll timed out, and no load has succeeded since.
   bool is_config_unreachable_ = false;

@@ -73,7 +73,8 @@ void ShardDirectory::observe_version(std::uint64_t version) {
 }
 
 void ShardDirectory::install_shards(const messages::ListShardsReply& reply) {
-  config_client_.expect_set_id(reply.config_set_id());
+  // A catalog without shards may be on empty disks, which the original ones can yet replace.
+  if (!reply.shards().empty()) config_client_.expect_set_id(reply.config_set_id());
   if (reply.version() < version_) return;
   version_ = reply.version();
   for (const messages::ShardRecord& record : reply.shards()) {

@@ -11,26 +11,11 @@ Got: no login succeeds until shard1 returns.
 import os
 import time
 
-from deployment import Deployment
-from harness import IS_CONTROL, run_case, run_waybill
+from deployment import SecureDeployment
+from harness import IS_CONTROL, run_case
 from recovery_support import call_or_none
 
 LOGIN_TIMEOUT_S = int(os.environ.get("LOGIN_TIMEOUT_S", "15"))
-
-
-class SecureDeployment(Deployment):
-    def __init__(self, *arguments, **settings):
-        super().__init__(*arguments, **settings)
-        self.credentials = os.path.join(self.root, "credentials")
-        run_waybill("generate-credentials", "--directory", self.credentials, "--host", "localhost")
-        self.settings["credentials_directory"] = self.credentials
-        self.write_settings()
-
-    def connect(self, router_index=0, **options):
-        with open(os.path.join(self.credentials, "root-password")) as password:
-            options = {"username": "root", "password": password.read().strip(), **options}
-        authority = os.path.join(self.credentials, "authority.pem")
-        return super().connect(router_index, tls=True, tlsCAFile=authority, **options)
 
 
 def read_parcel(deployment, **options):
