@@ -62,12 +62,17 @@ class CatalogLog final : private replication::StateMachine {
   template <typename Planner>
   Task<Status> commit_plan(MonotonicTime deadline, Planner planner) {
     bool is_planned = false;
-    co_return co_await reach_goal(deadline, [&]() -> Plan {
-      if (is_planned) return CatalogChange();
+    bool is_committed = false;
+    Status status = co_await reach_goal(deadline, [&]() -> Plan {
+      is_committed = is_planned;
+      if (is_committed) return CatalogChange();
       Plan plan = planner();
       is_planned = plan.ok();
       return plan;
     });
+    // The followers confirm the primary late while they apply a large change.
+    const bool is_late = !status.ok() && status.error().code == ErrorCode::timeout;
+    co_return is_committed&& is_late ? Status() : std::move(status);
   }
 
   // Appends `change` without waiting. Only for the role listener, when nothing is uncommitted.

@@ -2,9 +2,9 @@
 
 The first argument selects the check:
   same       Both load one backup. After the second has exited with 0, a client deletes every
-             document. Expected: none returns. Got: the first inserted them again, and exited with 0.
-  different  The second loads a later backup. Expected: a command exits with 0 only if every document
-             has its backup's version. Got: the first exited with 0, with versions of both.
+             document. Expected: none returns. Got: the first inserted them again.
+  different  The second loads a later backup. Expected: a command exits with 0 only if every
+             document has its backup's version. Got: the first exited with 0, with versions of both.
   repeated   As `different`, but the second is killed during its load and the first command is
              repeated, with the same expectation.
 --control starts no second command.

@@ -3,7 +3,7 @@
 app.staging (shard0) is renamed to live.parcels (shard1) with dropTarget while shard1 is down. The
 source keeps serving. Then shard0 loses its disks and is reset.
 
-Expected: app.staging serves and can be restored while shard1 is down (T1), and the rename then ends.
+Expected: app.staging serves and can be restored while shard1 is down (T1), and the rename ends.
 Got: code 262, because the new members held the collection under the target's name.
 --control does not lose shard0.
 """

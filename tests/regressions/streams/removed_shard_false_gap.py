@@ -1,7 +1,7 @@
 """An archiver reports a gap in a removed shard whose files the retention rule has deleted.
 
-shard1 trims its log, is removed and keeps running. After a new backup, its archive files are deleted
-as backup.md allows, while the config service's file is still being written. The archiver restarts.
+shard1 trims its log, is removed and keeps running. After a new backup, its files are deleted as
+backup.md allows, while the config service's file is still being written. The archiver restarts.
 
 Expected: no `archive_gap`, and the backup rolls forward.
 Got: `archive_gap` with the advice to take a new backup, and the metric of `WaybillArchiveGap`.
