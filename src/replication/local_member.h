@@ -53,7 +53,10 @@ class LocalMember final : Consensus::Listener {
   void handle_heartbeat(const Heartbeat& heartbeat) override;
   void handle_lag_sample(const LagSample& sample) override { lag_tracker_.add_sample(sample); }
   void append_membership(const ReplicaSet& members) override;
-  void handle_progress() override { leadership_->observe_progress(); }
+  void handle_progress() override {
+    leadership_->observe_progress();
+    repair_.expire_last_copy();
+  }
   void handle_healthier_follower(const std::string& member_name) override;
 
   Duration measure_stall() const;

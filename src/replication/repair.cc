@@ -102,6 +102,12 @@ void Repair::observe_members(const ReplicaSet& members) {
   if (members.version() > reported_set_.version()) reported_set_ = members;
 }
 
+void Repair::expire_last_copy() {
+  if (consensus_.get_core().get_members().version() != peers_version_) {
+    context_.store.set_is_last_copy(false);
+  }
+}
+
 const Error* Repair::find_damage() const {
   const Error* failure = applier_.find_failure();
   return failure != nullptr ? failure : context_.store.find_damage();
@@ -200,6 +206,7 @@ std::vector<rpc::Peer> Repair::list_peers() const {
 
 Task<Repair::Sources> Repair::find_sources(LogIndex minimum_index) {
   const std::vector<rpc::Peer> peers = list_peers();
+  const std::uint64_t version = consensus_.get_core().get_members().version();
   const Empty request;
   const MonotonicTime deadline = context_.runtime.get_deadline_after(ClientOptions().probe_timeout);
   std::vector<Task<Result<MemberStatus>>> calls;
@@ -211,6 +218,8 @@ Task<Repair::Sources> Repair::find_sources(LogIndex minimum_index) {
   const auto replies = co_await when_all(context_.runtime, std::move(calls));
   context_.store.set_is_last_copy(std::ranges::all_of(
       replies, [](const auto& status) { return status.ok() && !status->damage().empty(); }));
+  peers_version_ = version;
+  expire_last_copy();
   Sources sources;
   for (std::size_t index = 0; index < peers.size(); ++index) {
     const Result<MemberStatus>& status = replies[index];

@@ -23,6 +23,8 @@ class Repair {
   // heartbeats and votes, learns its peers from them.
   void observe_primary(rpc::Peer primary) { observed_primary_ = std::move(primary); }
   void observe_members(const ReplicaSet& members);
+  // Call after each step of a primary. A member that has just been added may get an intact copy.
+  void expire_last_copy();
 
  private:
   struct Source {
@@ -54,6 +56,8 @@ class Repair {
   // The newest membership that a peer has reported. The settings may name replaced members.
   ReplicaSet reported_set_;
   std::optional<rpc::Peer> observed_primary_;
+  // The membership version of the peers that last decided Store::set_is_last_copy.
+  std::uint64_t peers_version_ = 0;
   std::size_t attempt_count_ = 0;
   MonotonicTime next_copy_time_ = MonotonicTime::min();
   MonotonicTime next_merge_time_ = MonotonicTime::min();

@@ -1,5 +1,6 @@
 #include <gtest/gtest.h>
 
+#include "replication/methods.h"
 #include "replication/testing/test_set.h"
 
 namespace waybill::replication::testing {
@@ -72,6 +73,28 @@ TEST_F(RepairTest, DamagedPrimaryHandsOverAndIsRepaired) {
   scrub_member(primary_);
   expect_one_repair();
   EXPECT_NE(set_.find_primary(), primary_);
+}
+
+TEST_F(RepairTest, PrimaryNoLongerClaimsTheLastCopyOnceALearnerIsAdded) {
+  for (const char* name : member_names) damage_command(name);
+  for (const char* name : member_names) scrub_member(name);
+  // Between two of the primary's checks of its peers, which are an election timeout apart.
+  set_.get_world().run_for(2100ms);
+  primary_ = set_.wait_for_primary();
+  storage::Store& store = set_.get_member(primary_).get_store();
+  const auto claims_last_copy = [&] {
+    Error error{ErrorCode::corruption, "damaged"};
+    store.report_read_error(store.get_snapshot(), error);
+    return !error.detail.empty();
+  };
+  ASSERT_TRUE(claims_last_copy());
+  ChangeMembersRequest request;
+  *request.mutable_added() = make_member("d");
+  request.set_removed_name(set_.list_others(primary_)[0]);
+  request.set_timeout_ms(20);
+  std::ignore = set_.call_member(primary_, change_members_method, request);
+  ASSERT_EQ(set_.get_replica(primary_).get_status().replica_set().members_size(), 4);
+  EXPECT_FALSE(claims_last_copy());
 }
 
 TEST_F(RepairTest, DamageDoesNotSpreadThroughARebuild) {
