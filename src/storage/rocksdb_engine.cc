@@ -289,16 +289,14 @@ class RocksDbEngine final : public Engine {
     options.listeners.push_back(error_listener_);
     RETURN_IF_ERROR(check_current_file(*environment_, directory));
     RETURN_IF_ERROR(verify_manifest_end(*environment_, directory));
-    rocksdb::DB* database = nullptr;
-    try {
-      RETURN_IF_ERROR(convert_status(rocksdb::DB::Open(options, directory, &database)));
-    } catch (const std::system_error& error) {
-      // The first database of a process starts the threads that all of them share.
-      return make_system_error("create", "RocksDB's threads", error.code().value());
+    Status opened = open_database(options, directory);
+    if (!opened.ok() && opened.error().code == ErrorCode::corruption) {
+      const Result<bool> is_truncated = truncate_torn_manifest_append(options, directory);
+      if (is_truncated.ok() && *is_truncated) opened = open_database(options, directory);
     }
-    database_.reset(database);
-    RETURN_IF_ERROR(verify_key_ranges(*database));
-    reclaimer_.emplace(*database, policy_.is_reclaiming);
+    RETURN_IF_ERROR(opened);
+    RETURN_IF_ERROR(verify_key_ranges(*database_));
+    reclaimer_.emplace(*database_, policy_.is_reclaiming);
     page_cache_bytes_ = resources.page_cache_bytes;
     choose_lookup_mode();
     resize_block_cache();
@@ -385,6 +383,18 @@ class RocksDbEngine final : public Engine {
   }
 
  private:
+  Status open_database(const rocksdb::Options& options, const std::string& directory) {
+    rocksdb::DB* database = nullptr;
+    try {
+      RETURN_IF_ERROR(convert_status(rocksdb::DB::Open(options, directory, &database)));
+    } catch (const std::system_error& error) {
+      // The first database of a process starts the threads that all of them share.
+      return make_system_error("create", "RocksDB's threads", error.code().value());
+    }
+    database_.reset(database);
+    return {};
+  }
+
   // Without a snapshot, RocksDB 7.8 may give the file an old sequence number, and a compaction then
   // keeps the overwritten values. Or it gives 0, and a compaction drops the file's keys. See
   // journal/rocksdb_version.md.

@@ -7,10 +7,12 @@
 #include <sys/syscall.h>
 #include <sys/uio.h>
 
+#include <filesystem>
 #include <random>
 #include <thread>
 
 #include "base/bytes.h"
+#include "storage/table_file_system.h"
 #include "storage/testing/rocksdb_fixture.h"
 
 namespace waybill::storage {
@@ -132,6 +134,44 @@ class RocksDbFaultTest : public RocksDbStoreTest {
     }
   }
 
+  std::string get_manifest_path() {
+    std::string path = directory_ + "/" + *read_file(get_file_system(), directory_ + "/CURRENT");
+    path.pop_back();
+    return path;
+  }
+
+  void zero_manifest_end(std::size_t byte_count) {
+    const auto file = *get_file_system().open_file(get_manifest_path(), OpenMode::read_write);
+    ASSERT_TRUE(file->write_at(*file->get_size() - byte_count, std::string(byte_count, 0)).ok());
+  }
+
+  void expect_open_to_report_damage() {
+    const std::string manifest = *read_file(get_file_system(), get_manifest_path());
+    const Result<std::unique_ptr<Engine>> engine = open_engine();
+    ASSERT_FALSE(engine.ok());
+    EXPECT_EQ(engine.error().code, ErrorCode::corruption);
+    EXPECT_EQ(*read_file(get_file_system(), get_manifest_path()), manifest);
+  }
+
+  void expect_content_after_open() {
+    const Result<std::unique_ptr<Engine>> engine = open_engine();
+    ASSERT_TRUE(engine.ok()) << engine.error().to_string();
+    expect_content(**engine);
+  }
+
+  // Compacts the closed engine. Returns a directory with copies of the former table files.
+  std::string compact_tables() {
+    const std::string copy_directory = directory_ + "/inputs";
+    std::filesystem::create_directory(copy_directory);
+    for (const auto& entry : std::filesystem::directory_iterator(directory_)) {
+      if (entry.path().extension() == ".sst") std::filesystem::copy(entry, copy_directory);
+    }
+    rocksdb::DB* opened = nullptr;
+    EXPECT_TRUE(rocksdb::DB::Open({}, directory_, &opened).ok());
+    EXPECT_TRUE(std::unique_ptr<rocksdb::DB>(opened)->CompactRange({}, nullptr, nullptr).ok());
+    return copy_directory;
+  }
+
   // Calls `run_trial` with the fault at each call in turn. It must call end_fault.
   template <typename Function>
   void fault_each_call(Operation operation, int error_number, Function run_trial) {
@@ -243,8 +283,7 @@ TEST_F(RocksDbFaultTest, AFileThatWasIngestedWithAWrongKeyRangeIsDamage) {
 
 TEST_F(RocksDbFaultTest, AnInvertedByteOfTheManifestDoesNotOpenAnOlderState) {
   ASSERT_TRUE((*open_engine())->write(make_next_batch()).ok());
-  std::string path = directory_ + "/" + *read_file(get_file_system(), directory_ + "/CURRENT");
-  path.pop_back();
+  const std::string path = get_manifest_path();
   const std::string content = *read_file(get_file_system(), path);
   const auto file = *get_file_system().open_file(path, OpenMode::read_write);
   for (std::size_t offset = 0; offset < content.size(); ++offset) {
@@ -261,6 +300,56 @@ TEST_F(RocksDbFaultTest, AnInvertedByteOfTheManifestDoesNotOpenAnOlderState) {
   expect_content(**engine);
 }
 
+TEST_F(RocksDbFaultTest, ATornRecordOfAnIngestionIsTruncatedOnlyIfItWasNotCommitted) {
+  Model previous_content;
+  std::string newest_name;
+  {
+    const auto engine = *open_engine();
+    ASSERT_TRUE(engine->write(make_next_batch()).ok());
+    previous_content = content_;
+    ASSERT_TRUE(engine->write(make_next_batch()).ok());
+    for (const EngineFile& file : engine->list_files()) {
+      if (file.name.ends_with(".sst")) newest_name = std::max(newest_name, file.name);
+    }
+  }
+  zero_manifest_end(20);
+  expect_open_to_report_damage();
+  // The state before the record's sync, during a compaction.
+  std::filesystem::create_hard_link(directory_ + "/" + newest_name,
+                                    fmt::format("{}/{}", directory_, batch_file_name));
+  ASSERT_TRUE(replace_file(get_file_system(), directory_ + "/000099.sst", "without footer").ok());
+  content_ = previous_content;
+  expect_content_after_open();
+  ASSERT_TRUE((*open_engine())->write(make_next_batch()).ok());
+  expect_content_after_open();
+}
+
+TEST_F(RocksDbFaultTest, ATornRecordOfACompactionIsTruncatedOnlyIfItsInputsExist) {
+  for (int count = 0; count < 2; ++count) {
+    ASSERT_TRUE((*open_engine())->write(make_next_batch()).ok());
+  }
+  const std::string copy_directory = compact_tables();
+  zero_manifest_end(20);
+  expect_open_to_report_damage();
+  std::filesystem::copy(copy_directory, directory_);
+  expect_content_after_open();
+}
+
+TEST_F(RocksDbFaultTest, ZerosOverTheRecordsOfIngestionsAndTheirCompactionAreDamage) {
+  std::size_t empty_state_bytes = 0;
+  {
+    const auto engine = *make_rocksdb_engine_factory("level0_file_num_compaction_trigger=2")
+                             .open_engine(directory_, {mebibyte});
+    empty_state_bytes = std::filesystem::file_size(get_manifest_path());
+    // The first file enters the last level.
+    for (int count = 0; count < 3; ++count) ASSERT_TRUE(engine->write(make_next_batch()).ok());
+    while (engine->list_files().size() > 2) std::this_thread::sleep_for(1ms);
+  }
+  // The header of the next record stays.
+  zero_manifest_end(std::filesystem::file_size(get_manifest_path()) - empty_state_bytes - 7);
+  expect_open_to_report_damage();
+}
+
 TEST_F(RocksDbFaultTest, AScrubFindsAnyInvertedByteOrTruncationOfTheManifest) {
   const auto engine = *open_engine();
   ASSERT_TRUE(engine->write(make_next_batch()).ok());
@@ -269,8 +358,7 @@ TEST_F(RocksDbFaultTest, AScrubFindsAnyInvertedByteOrTruncationOfTheManifest) {
            engine->verify_file_list().ok();
   };
   ASSERT_TRUE(is_intact());
-  std::string path = directory_ + "/" + *read_file(get_file_system(), directory_ + "/CURRENT");
-  path.pop_back();
+  const std::string path = get_manifest_path();
   const std::string content = *read_file(get_file_system(), path);
   const auto file = *get_file_system().open_file(path, OpenMode::read_write);
   for (std::size_t offset = 0; offset < content.size(); ++offset) {

@@ -20,6 +20,13 @@ Status verify_manifest_records(rocksdb::DB& database);
 // length.
 Status verify_manifest_end(rocksdb::Env& environment, const std::string& directory);
 
+// Call it after the database in `directory` has failed to open. A power loss can leave an append to
+// the MANIFEST with its full size and unwritten sectors, which RocksDB takes for damage. Truncates
+// such an append and returns true, but only if the table files show that the remaining records
+// hold every committed write. Otherwise changes nothing.
+Result<bool> truncate_torn_manifest_append(const rocksdb::Options& engine_options,
+                                           const std::string& directory);
+
 // Verifies that each ingested file's keys lie within its recorded range. Commit 69cc460 recorded a
 // wrong range after a failed read. A file that cannot be read passes: reads report that.
 Status verify_key_ranges(rocksdb::DB& database);
