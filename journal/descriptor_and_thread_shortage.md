@@ -17,6 +17,16 @@ a new engine also outlast a failure. If RocksDB's shared threads cannot start wi
 | An error code that callers treat like a full disk | A truncation of the log, a switch of the MANIFEST and an install cannot be repeated from their start. |
 | Spare descriptors, which a failed call releases | The listener could take them first, and RocksDB needs one for each table file. |
 
-**Untested.** The failure paths of the allocator's and RocksDB's threads.
+## Inside `DB::Open`
 
-**Tests.** `ResourceShortageTest`, and `tests/regressions/disks/descriptor_shortage_stops_member.py`.
+A tester (a model) suspected this by reading. With a preloaded `pthread_create` that fails from its n-th call, a restarting member exited with a message for the
+first four calls, and in most runs with SIGSEGV for the fifth. That is RocksDB's timer thread, which starts last. The exception leaked an open database, whose
+deletion job then used the destroyed environment.
+
+An empty database in memory now starts the shared threads and stays open, so no open of a store creates a thread. Leaking the environment too would have ended
+the crash. But a member whose store did not open starts the timer only when it verifies a copy, and the leaked database would keep that directory's lock.
+
+**Remainder.** If the limit allows RocksDB's threads but not the log's writer, the member waits for threads, and logs that only once the shortage ends or it stops.
+
+**Tests.** `ResourceShortageTest`, `tests/regressions/disks/descriptor_shortage_stops_member.py` and
+`tests/regressions/storage/thread_shortage_at_start_crashes.py`.

@@ -116,6 +116,24 @@ rocksdb::Options make_options(rocksdb::Env& environment,
   return options;
 }
 
+// DB::Open throws if it cannot start one of the threads that all databases share, and then leaks a
+// database whose jobs go on using its environment. An empty database in memory therefore starts
+// them. It stays open, because the timer's thread would end with the last database.
+Status start_shared_threads() {
+  static rocksdb::Env* const environment = rocksdb::NewMemEnv(rocksdb::Env::Default());
+  static rocksdb::DB* database = nullptr;
+  static const Status status = []() -> Status {
+    try {
+      return convert_status(
+          rocksdb::DB::Open(make_options(*environment, make_block_cache(min_block_cache_bytes)),
+                            "/shared-threads", &database));
+    } catch (const std::system_error& error) {
+      return make_system_error("create", "RocksDB's threads", error.code().value());
+    }
+  }();
+  return status;
+}
+
 // It starts the thread that deletes files.
 Result<std::shared_ptr<rocksdb::SstFileManager>> make_file_manager(rocksdb::Env& environment) {
   while (true) {
@@ -274,6 +292,7 @@ class RocksDbEngine final : public Engine {
  public:
   Status open(const std::string& directory, const EngineResources& resources,
               const std::string& option_overrides) {
+    RETURN_IF_ERROR(start_shared_threads());
     policy_.limiter = resources.limiter;
     policy_.ballast = resources.ballast;
     cache_bytes_ = std::max(resources.cache_bytes, min_block_cache_bytes);
@@ -385,12 +404,7 @@ class RocksDbEngine final : public Engine {
  private:
   Status open_database(const rocksdb::Options& options, const std::string& directory) {
     rocksdb::DB* database = nullptr;
-    try {
-      RETURN_IF_ERROR(convert_status(rocksdb::DB::Open(options, directory, &database)));
-    } catch (const std::system_error& error) {
-      // The first database of a process starts the threads that all of them share.
-      return make_system_error("create", "RocksDB's threads", error.code().value());
-    }
+    RETURN_IF_ERROR(convert_status(rocksdb::DB::Open(options, directory, &database)));
     database_.reset(database);
     return {};
   }
