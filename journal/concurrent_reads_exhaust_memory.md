@@ -10,7 +10,7 @@ past 2.5 GiB.
 **Fix:** On a member, a slow projection or stage waits for a budget of 64 MiB. With that alone 16 to 23 of the 600 reads
 succeeded, because each first built its result on the loop and discarded it. An attempt on the loop now stops before an
 operator whose arguments exhaust its budget, and 596 and 600 succeeded in two runs, with members below 256 MiB. The
-budget does not cover a scan that first becomes slow in the background, nor a scan's unsent stage results. A router
+budget does not cover a scan that first becomes slow in the background. A router
 charges input and output to `max_running_query_bytes`.
 
 **`$unwind`:** With that, the router still peaked at 1,881 to 2,827 MiB, against the 2,560 MiB of its three budgets, because

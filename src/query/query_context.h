@@ -28,6 +28,9 @@ struct QueryContext {
   std::uint64_t random_seed = 0;
   // How many $rand were compiled with this context; each has its own sequence.
   mutable std::uint64_t random_count = 0;
+  // $rand then depends only on random_seed and the document's `_id`, so a filter gives the same
+  // result whenever a write evaluates it again.
+  bool repeats_random_values = false;
   // An expression of constants then fails only if it is evaluated, as in an update's pipeline.
   bool defers_constant_errors = false;
   // For a router of protocol version 2, which does not merge the $group key {} with {field: null}.

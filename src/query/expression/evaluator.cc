@@ -98,6 +98,13 @@ Result<ValueView> evaluate_view(const Expression& expression, Scope& scope, Valu
     case Kind::random:
       storage = Value::make_double(draw_fraction(expression.random_state));
       return storage.view();
+    case Kind::repeatable_random: {
+      const std::string_view id = WorkBudget::find_field(scope.document, "_id").payload();
+      WorkBudget::charge_bytes(id.size());
+      std::uint64_t state = compute_checksum(id, expression.random_state) + ++scope.random_count;
+      storage = Value::make_double(draw_fraction(state));
+      return storage.view();
+    }
     default:
       ASSIGN_OR_RETURN(storage, expression.kind == Kind::call
                                     ? evaluate_call(expression, scope)

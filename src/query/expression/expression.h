@@ -24,6 +24,8 @@ struct Expression {
     array,
     document,
     random,
+    // See QueryContext::repeats_random_values.
+    repeatable_random,
     call,
   };
 

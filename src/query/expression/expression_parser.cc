@@ -186,8 +186,9 @@ class ExpressionParser {
       if (!operand.is_container() || !operand.as_document().empty()) {
         return make_error(ErrorCode{3040501}, "$rand does not accept arguments");
       }
+      const bool is_repeatable = random_source_ == &context_ && context_.repeats_random_values;
       return Expression{
-          .kind = Kind::random,
+          .kind = is_repeatable ? Kind::repeatable_random : Kind::random,
           .random_state = random_source_->random_seed + ++random_source_->random_count};
     }
     Expression call{.kind = Kind::call, .definition = find_operator(name)};

@@ -23,6 +23,8 @@ struct Scope {
   // The values of the enclosing variables, outermost first.
   absl::InlinedVector<ValueView, 4> variables;
   WorkBudget budget;
+  // How many repeatable values of $rand this evaluation has drawn.
+  std::uint64_t random_count = 0;
 };
 
 // Returns a view into the scope's values, into `expression` or into `storage`.

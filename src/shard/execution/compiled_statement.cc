@@ -8,10 +8,16 @@ namespace waybill::shard {
 using document::DocumentView;
 
 CompiledStatement::CompiledStatement(std::shared_ptr<const messages::Statement> statement,
-                                     const query::QueryContext& context, Input input)
-    : statement_(std::move(statement)), context_(context), input_(input) {
+                                     const query::QueryContext& context, std::uint64_t filter_seed,
+                                     Input input)
+    : statement_(std::move(statement)),
+      context_(context),
+      filter_seed_(filter_seed),
+      input_(input) {
   // The statements of a request share `context`, and each needs its own values of $rand.
-  context_.random_seed += std::uint64_t{statement_->index()} << 32;
+  const std::uint64_t seed_offset = std::uint64_t{statement_->index()} << 32;
+  context_.random_seed += seed_offset;
+  filter_seed_ += seed_offset;
 }
 
 bool CompiledStatement::may_need_timestamp() const {
@@ -45,7 +51,11 @@ Status CompiledStatement::compile() {
     ASSIGN_OR_RETURN(update_, query::Update::compile(update, context_));
   }
   if (!statement.is_filter_exact() && !filter.empty()) {
-    ASSIGN_OR_RETURN(matcher_, query::Matcher::compile(filter, context_));
+    query::QueryContext filter_context = context_;
+    filter_context.random_seed = filter_seed_;
+    filter_context.random_count = 0;
+    filter_context.repeats_random_values = true;
+    ASSIGN_OR_RETURN(matcher_, query::Matcher::compile(filter, filter_context));
   }
   if (!statement.projection().empty()) {
     ASSIGN_OR_RETURN(projection_, query::Projection::compile(DocumentView(statement.projection()),

@@ -30,14 +30,18 @@ class CompiledStatement {
   // For a slow_candidate, the filter is known to exceed a quantum.
   enum class Input : std::uint8_t { candidate, slow_candidate, match };
 
-  // `context` must view only memory that `statement` keeps alive.
+  // `context` must view only memory that `statement` keeps alive. `filter_seed` seeds the filter's
+  // $rand, and must be the same in all requests of one command.
   CompiledStatement(std::shared_ptr<const messages::Statement> statement,
-                    const query::QueryContext& context, Input input);
+                    const query::QueryContext& context, std::uint64_t filter_seed, Input input);
 
   const messages::Statement& get_statement() const { return *statement_; }
   Input get_input() const { return input_; }
   void set_input(Input input) { input_ = input; }
   bool evaluates_slow_filter() const { return input_ == Input::slow_candidate; }
+  bool returns_document() const {
+    return statement_->returned_document() != messages::RETURNED_DOCUMENT_NONE;
+  }
   // Of the BSON that `compile` reads.
   std::size_t get_byte_count() const;
   PlanRequest make_plan_request() const;
@@ -64,6 +68,7 @@ class CompiledStatement {
 
   std::shared_ptr<const messages::Statement> statement_;
   query::QueryContext context_;
+  std::uint64_t filter_seed_;
   Input input_;
   bool is_compiled_ = false;
   query::Matcher matcher_;

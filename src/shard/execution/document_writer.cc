@@ -4,6 +4,7 @@
 #include "document/json.h"
 #include "query/work_budget.h"
 #include "runtime/executor.h"
+#include "runtime/task_group.h"
 #include "shard/execution/unique_check.h"
 #include "shard/statistics/statistics.h"
 
@@ -195,6 +196,8 @@ class DeferredWrite final : public WriteBatch::Preparation {
     }
     WAYBILL_PROBE(runtime, "shard_write_prepared_in_background");
     if (get_work_class(runtime) == WorkClass::point) set_work_class(runtime, WorkClass::bulk);
+    // No write waits for the size lock while it holds a permit.
+    result_permit_.reset();
     if (get_input_bytes(attempt_->input) > context_.options.slice_bytes) {
       // One such write at a time bounds their memory and their share of the log.
       // A client's write keeps its lock behind a fence, which a re-keying lifts only after its own.
@@ -202,6 +205,14 @@ class DeferredWrite final : public WriteBatch::Preparation {
       if (!size_lock_)
         size_lock_.emplace(state_.key_locks, concatenate_key(fragment_tag, is_copy ? "copy" : ""));
       CO_RETURN_IF_ERROR(co_await size_lock_->wait_until_granted(deadline));
+    }
+    if (attempt_->input.statement && attempt_->input.statement->returns_document()) {
+      result_permit_ = co_await run_with_deadline(
+          runtime, state_.result_budget.acquire(work_sizes::batch_bytes), deadline);
+      if (!result_permit_) {
+        co_return make_error(ErrorCode::overloaded,
+                             "a write waited for earlier large results until its deadline");
+      }
     }
     Result<PreparedWrite> write = co_await run_in_background(
         runtime, ThreadPool::compute,
@@ -214,6 +225,8 @@ class DeferredWrite final : public WriteBatch::Preparation {
       co_return Status();
     }
     attempt_->write = *std::move(write);
+    if (attempt_->write.effect.result.document().size() <= context_.options.slice_bytes)
+      result_permit_.reset();
     co_return co_await complete_attempt(*attempt_);
   }
 
@@ -257,6 +270,7 @@ class DeferredWrite final : public WriteBatch::Preparation {
   std::string key_;
   std::optional<KeyLocks::Ticket> document_lock_;
   std::optional<KeyLocks::Ticket> size_lock_;
+  std::optional<storage::LoadBudget::Permit> result_permit_;
   std::optional<Attempt> attempt_;
 };
 

@@ -9,11 +9,13 @@
 #include <memory>
 #include <string_view>
 
+#include "base/work_sizes.h"
 #include "shard/execution/change_plan.h"
 #include "shard/execution/compiled_statement.h"
 #include "shard/ownership/catalog.h"
 #include "shard/state/fragment_log.h"
 #include "shard/state/key_locks.h"
+#include "storage/load_budget.h"
 
 namespace waybill::shard {
 
@@ -31,10 +33,14 @@ class DocumentWriter {
     Statistics& statistics;
     KeyLocks key_locks;
     FragmentRegistry fragments;
+    // Bounds the large documents that writes return, while they wait for their log entries and
+    // until they are sent.
+    storage::LoadBudget result_budget;
   };
 
   DocumentWriter(Runtime& runtime, Statistics& statistics)
-      : state_{statistics, KeyLocks(runtime), FragmentRegistry(runtime)} {}
+      : state_{statistics, KeyLocks(runtime), FragmentRegistry(runtime),
+               storage::LoadBudget(runtime, 16 * work_sizes::batch_bytes)} {}
 
   // Executes an update or delete on the latest `document` under `key`; see
   // CompiledStatement::evaluate.
@@ -54,6 +60,11 @@ class DocumentWriter {
   // A change by other rules, which the statistics do not count.
   Status stage_change(WriteBatch& write_batch, const Collection& collection, DocumentChange change,
                       ChangeRules rules);
+
+  // Returns the same bytes, which count toward State::result_budget until they are destroyed.
+  storage::Value track_result(storage::Value result) {
+    return state_.result_budget.track_value(std::move(result));
+  }
 
   // See FragmentRegistry::run_cleanup.
   Task<> run_cleanup(LogContext& context) { return state_.fragments.run_cleanup(context); }

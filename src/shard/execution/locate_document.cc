@@ -12,6 +12,7 @@ std::shared_ptr<const messages::WriteRequest> take_query(messages::LocateRequest
   auto query = std::make_shared<messages::WriteRequest>();
   query->set_let_variables(std::move(*request.mutable_let_variables()));
   messages::Statement& statement = *query->add_statements();
+  statement.set_index(request.statement_index());
   statement.set_kind(messages::STATEMENT_KIND_DELETE);
   statement.set_filter(std::move(*request.mutable_filter()));
   statement.set_sort(std::move(*request.mutable_sort()));
@@ -122,7 +123,7 @@ Task<Result<messages::LocateReply>> locate_document(WriteContext& context,
   WriteCommand command(context, request.header(), request.identity(), query->let_variables());
   auto statement = std::make_shared<CompiledStatement>(
       std::shared_ptr<const messages::Statement>(query, &query->statements(0)),
-      command.get_query_context(), CompiledStatement::Input::match);
+      command.get_query_context(), command.compute_filter_seed(), CompiledStatement::Input::match);
   Status statement_status;
   Result<messages::LocateReply> reply =
       co_await search_document(command, request, statement, statement_status);

@@ -133,7 +133,19 @@ Result<ScanOutput::Reply> ScanOutput::take_reply() {
     add_results(std::move(results));
   }
   reply_.set_is_sorted(is_sorted_);
-  Reply reply{std::move(reply_)};
+  // The result budget tracks shared fields until they are sent. They follow the message's
+  // documents, and a batch usually ends with its large ones.
+  auto& documents = *reply_.mutable_documents();
+  int first_large_index = documents.size();
+  while (first_large_index > 0 && documents[first_large_index - 1].size() > work_sizes::slice_bytes)
+    --first_large_index;
+  Reply reply;
+  for (int index = first_large_index; index < documents.size(); ++index) {
+    reply.add_field(messages::ScanReply::kDocumentsFieldNumber)
+        .add_part(std::move(documents[index]));
+  }
+  documents.DeleteSubrange(first_large_index, documents.size() - first_large_index);
+  reply.message = std::move(reply_);
   if (packed_count_ > 0) {
     reply.add_field(messages::ScanReply::kDocumentsFieldNumber)
         .add_part(std::move(packed_documents_));

@@ -23,6 +23,10 @@ class WriteCommand {
   WriteBatch& get_write_batch() { return write_batch_; }
   MonotonicTime get_deadline() const { return get_request_deadline(context_.runtime); }
   const query::QueryContext& get_query_context() const { return query_context_; }
+  // See CompiledStatement.
+  std::uint64_t compute_filter_seed() const {
+    return compute_checksum(identity_.session(), identity_.transaction_number());
+  }
 
   // Checks version, ownership and the session's high-water mark, runs `step` and appends what it
   // staged, with no suspension between them. Repeats all of it after each WriteBatch::load_missing.

@@ -62,7 +62,7 @@ class StatementBatch {
   StatementBatch& operator=(const StatementBatch&) = delete;
   ~StatementBatch() { release_statement(context_, compiled_); }
 
-  Task<Result<messages::WriteReply>> execute() {
+  Task<Result<rpc::SharedReply<messages::WriteReply>>> execute() {
     if (request_.statements_size() == 1 && !get_statement().key().empty()) {
       prevent_demotion(context_.runtime);
     }
@@ -86,17 +86,32 @@ class StatementBatch {
       status.error().outcome_unknown |= write_batch_.has_appended();
       co_return std::move(status).error();
     }
+    rpc::SharedReply<messages::WriteReply> reply = take_reply();
     status = co_await command_.wait_for_commit();
     if (!status.ok()) {
       // Also if this request appended nothing: it may have found the record of an earlier one.
       status.error().outcome_unknown = true;
       co_return std::move(status).error();
     }
-    reply_.set_operation_time(to_underlying(write_batch_.get_operation_time()));
-    co_return std::move(reply_);
+    reply.message.set_operation_time(to_underlying(write_batch_.get_operation_time()));
+    co_return std::move(reply);
   }
 
  private:
+  // A large document counts toward the result budget from here until it is sent. Only
+  // findAndModify returns one, and it has one statement.
+  rpc::SharedReply<messages::WriteReply> take_reply() {
+    rpc::SharedReply<messages::WriteReply> reply{std::move(reply_)};
+    const StatementResult& last = *reply.message.results().rbegin();
+    if (last.document().size() <= context_.options.slice_bytes) return reply;
+    reply.add_field(messages::WriteReply::kResultsFieldNumber)
+        .parts.push_back(
+            context_.document_writer.track_result(storage::make_value(last.SerializeAsString())));
+    // RemoveLast would keep the memory.
+    reply.message.mutable_results()->DeleteSubrange(reply.message.results_size() - 1, 1);
+    return reply;
+  }
+
   const Statement& get_statement() const { return request_.statements(reply_.results_size()); }
 
   const std::shared_ptr<CompiledStatement>& get_compiled_statement(Input input) {
@@ -105,7 +120,7 @@ class StatementBatch {
       release_statement(context_, compiled_);
       compiled_ = std::make_shared<CompiledStatement>(
           std::shared_ptr<const Statement>(shared_request_, &get_statement()),
-          command_.get_query_context(), input);
+          command_.get_query_context(), command_.compute_filter_seed(), input);
     }
     return compiled_;
   }
@@ -330,8 +345,8 @@ class StatementBatch {
 
 }  // namespace
 
-Task<Result<messages::WriteReply>> write_documents(WriteContext& context,
-                                                   messages::WriteRequest& request) {
+Task<Result<rpc::SharedReply<messages::WriteReply>>> write_documents(
+    WriteContext& context, messages::WriteRequest& request) {
   StatementBatch batch(context, request);
   co_return co_await batch.execute();
 }

@@ -5,6 +5,7 @@
 #include "messages/conflict_queue.pb.h"
 #include "messages/shard.pb.h"
 #include "rpc/server.h"
+#include "rpc/shared_reply.h"
 #include "shard/state/contexts.h"
 
 namespace waybill::shard {
@@ -25,8 +26,8 @@ struct WriteContext : LogContext {
 };
 
 // These take the content of `request`.
-Task<Result<messages::WriteReply>> write_documents(WriteContext& context,
-                                                   messages::WriteRequest& request);
+Task<Result<rpc::SharedReply<messages::WriteReply>>> write_documents(
+    WriteContext& context, messages::WriteRequest& request);
 Task<Result<messages::LocateReply>> locate_document(WriteContext& context,
                                                     messages::LocateRequest& request);
 
