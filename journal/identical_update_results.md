@@ -10,7 +10,9 @@
 **Fix:** The update lists the values that such an operator wrote, also for `$currentDate`, which can repeat a millisecond. The write is then
 logged, and its description names them.
 
+The first version also counted the sort of an empty array, which MongoDB does not; a tester of this fix (a model) found that.
+
 **Cost:** These updates write the document again.
 
-**Tests:** `tests/regressions/clients/command_differences.py count_identical_results`. The differential test no longer accepts a lower
+**Tests:** `tests/regressions/clients/command_differences.py count_identical_results`, `clients/sorted_push_on_empty_array.py`. The differential test no longer accepts a lower
 `nModified`; 200,000 commands from seed 1000 showed none.

@@ -231,10 +231,10 @@ Status prepare_array_operator(UpdateNode& leaf) {
   }
 }
 
-bool has_modifying_clauses(ValueView operand) {
+bool has_modifying_clauses(ValueView operand, DocumentView array) {
   const PushClauses clauses = get_push_clauses(operand);
-  return !clauses.sort.is_missing() ||
-         (!clauses.slice.is_missing() && !clauses.each.as_document().empty());
+  if (clauses.sort.is_missing() && clauses.slice.is_missing()) return false;
+  return !clauses.each.as_document().empty() || (!clauses.sort.is_missing() && !array.empty());
 }
 
 Status apply_array_operator(const UpdateNode& leaf, std::string_view name, ValueView current,

@@ -116,7 +116,7 @@ bool is_always_modified(const UpdateNode& leaf, ValueView current) {
     case UpdateKind::current_date:
       return current.type() == BsonType::date;
     case UpdateKind::push:
-      return current.is_array() && has_modifying_clauses(leaf.operand);
+      return current.is_array() && has_modifying_clauses(leaf.operand, current.as_document());
     default:
       return false;
   }

@@ -10,8 +10,8 @@ namespace waybill::query {
 Status prepare_operator(UpdateNode& leaf);
 Status prepare_array_operator(UpdateNode& leaf);
 
-// True if the `operand` of $push has $sort, or has $slice and adds elements.
-bool has_modifying_clauses(ValueView operand);
+// True if the `operand` of $push sorts any element of `array`, or adds any and has $sort or $slice.
+bool has_modifying_clauses(ValueView operand, DocumentView array);
 
 // Append the new value of the field `name`, whose value is `current` or missing, to `output`. Not
 // for operators that remove a field, nor for $rename.

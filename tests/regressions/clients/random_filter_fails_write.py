@@ -21,7 +21,7 @@ def case():
         parcels = client.tracking.parcels
         if not IS_CONTROL:
             client.admin.command("shardCollection", parcels.full_name, key={"_id": "hashed"})
-        parcels.insert_many({"_id": key} for key in range(PARCEL_COUNT))
+        parcels.insert_many([{"_id": key} for key in range(PARCEL_COUNT)], ordered=False)
         query = {"$expr": {"$lt": [{"$rand": {}}, SAMPLE_RATE]}}
         for _ in range(5):
             start_time = time.monotonic()
