@@ -15,12 +15,15 @@ using cluster::Administrator;
 using cluster::LocalCluster;
 
 // Runs `action` on the replica set that is named arguments.name or has a member of that name.
+// `may_use_settings` is for an action that needs no config service.
 Status run_on_replica_set(
     const ClusterArguments& arguments,
-    const std::function<Status(Administrator&, const replication::ReplicaSet&)>& action) {
+    const std::function<Status(Administrator&, const replication::ReplicaSet&)>& action,
+    bool may_use_settings = false) {
   if (arguments.target.directory.empty()) {
     return run_on_cluster(arguments.target, [&](Administrator& administrator) -> Status {
-      ASSIGN_OR_RETURN(const auto replica_set, administrator.find_replica_set(arguments.name));
+      ASSIGN_OR_RETURN(const auto replica_set,
+                       administrator.find_replica_set(arguments.name, may_use_settings));
       return action(administrator, replica_set);
     });
   }
@@ -37,7 +40,8 @@ Status run_on_replica_set(
 
 Status trust_disk(const ClusterArguments& arguments) {
   return run_on_replica_set(
-      arguments, [&](Administrator& administrator, const auto& replica_set) -> Status {
+      arguments,
+      [&](Administrator& administrator, const auto& replica_set) -> Status {
         RETURN_IF_ERROR(confirm_action(
             arguments,
             fmt::format(
@@ -45,7 +49,8 @@ Status trust_disk(const ClusterArguments& arguments) {
                 "that disk is old or empty, writes that {} acknowledged may be lost for good.",
                 arguments.name, replica_set.name())));
         return administrator.trust_disk(replica_set, arguments.name);
-      });
+      },
+      /*may_use_settings=*/true);
 }
 
 Status reset_shard(const ClusterArguments& arguments) {

@@ -134,17 +134,26 @@ std::vector<node::Problem> Administrator::find_problems(
   return node::find_problems(reports, nullptr);
 }
 
-Result<replication::ReplicaSet> Administrator::find_replica_set(const std::string& name) {
+Result<replication::ReplicaSet> Administrator::find_replica_set(const std::string& name,
+                                                                bool may_use_settings) {
   const auto shards = runtime_.run_task(observer_.list_shards());
   std::vector replica_sets{observer_.get_config_client().get_replica_set()};
   if (shards.ok()) {
     std::ranges::transform(shards->shards(), std::back_inserter(replica_sets),
                            messages::make_replica_set);
+  } else if (may_use_settings && !settings_.set_name.empty()) {
+    replica_sets.emplace_back(settings_.members).set_name(settings_.set_name);
   }
   node::adopt_reported_members(replica_sets, query_members(replica_sets));
   for (replication::ReplicaSet& replica_set : replica_sets) {
     if (replica_set.name() == name || replication::find_member(replica_set, name) != nullptr)
       return replica_set;
+  }
+  if (!shards.ok() && may_use_settings) {
+    return make_error(shards.error().code,
+                      "{}; without the config service, pass a further --settings file with the "
+                      "'shard' and 'members' of '{}'",
+                      shards.error().message, name);
   }
   RETURN_IF_ERROR(shards);
   return make_error(ErrorCode::node_not_found, "the cluster has no replica set or member '{}'",

@@ -32,7 +32,10 @@ class Administrator {
   // Compares `reports` with the catalog of a config member that has answered.
   std::vector<node::Problem> find_problems(const std::vector<node::MemberReport>& reports);
   // Returns the config set or the registered shard that has this name or a member with this name.
-  Result<replication::ReplicaSet> find_replica_set(const std::string& name);
+  // With `may_use_settings`, the shard of the settings counts if the config service does not
+  // answer.
+  Result<replication::ReplicaSet> find_replica_set(const std::string& name,
+                                                   bool may_use_settings = false);
 
   // See AddShardRequest for `accepts_data_loss`.
   Status register_shard(const replication::ReplicaSet& shard, bool accepts_data_loss = false);
