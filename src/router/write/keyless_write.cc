@@ -1,6 +1,7 @@
 #include "router/write/keyless_write.h"
 
 #include <algorithm>
+#include <array>
 
 #include "document/json.h"
 #include "messages/write_error.h"
@@ -18,6 +19,13 @@ static_assert(max_round > 100 * max_statement_count);
 // A shorter search is repeated whole, because recording its intervals takes time proportional to
 // the collection's ranges.
 constexpr Duration min_retained_search_duration = 50ms;
+
+// A higher attempt ends the search of a lower one, so two runs of one statement could prevent each
+// other from finishing. The first that a run meets is usually that of a router that has failed.
+Duration get_poll_duration(int preemption_count) {
+  constexpr std::array<Duration, 4> durations{0ms, 500ms, 4s, 32s};
+  return durations[std::min<std::size_t>(preemption_count, durations.size() - 1)];
+}
 
 // Statements share a queue unless their equalities differ. So those that differ in a bound, such as
 // the current time, do.
@@ -86,6 +94,7 @@ class KeylessAttempt {
   routing::RoutingPosition position_;
   std::uint64_t queue_id_;
   MonotonicTime start_time_;
+  // Zero only looks for a record.
   std::uint64_t attempt_ = 0;
   // The shard in whose queue the statement would wait. Shards at protocol version 2 keep none.
   std::optional<ShardId> queue_shard_;
@@ -97,12 +106,14 @@ class KeylessAttempt {
 };
 
 Task<Status> KeylessAttempt::run_attempt() {
-  if (++command_.locate_round > max_round) {
+  const bool is_poll = start_time_ < state_.poll_end_time;
+  if (!is_poll && ++command_.locate_round > max_round) {
     co_return make_error(ErrorCode::unavailable, "a write without the shard key failed {} attempts",
                          max_round);
   }
   attempt_ = command_.locate_round << attempt_random_bits |
              context_.services.runtime.generate_random() >> (64 - attempt_random_bits);
+  if (is_poll) attempt_ = 0;
   // An upsert is looked up only for its record: it may have run before the collection was sharded.
   IntervalSet intervals;
   if (!statement_.is_upsert) {
@@ -218,6 +229,19 @@ Task<bool> KeylessAttempt::locate_candidate(const std::vector<ShardId>& owners,
     context_.observe_operation_time(reply->operation_time());
     set_result(std::move(*reply->mutable_recorded_result()));
     co_return false;
+  }
+  if (attempt_ == 0) {
+    for (const Result<messages::LocateReply>& reply : replies) {
+      if (!reply.ok()) accept_location(reply);
+    }
+    record_conflict("another router is running the same statement");
+    co_return false;
+  }
+  if (std::ranges::any_of(
+          replies, [](const auto& reply) { return reply.ok() && reply->higher_attempt() != 0; })) {
+    state_.poll_end_time = runtime.get_deadline_after(get_poll_duration(state_.preemption_count++));
+    // The other run may need the queue's lease.
+    if (state_.preemption_count > 1) state_.ticket.reset();
   }
   for (std::size_t position = 0; position < owners.size(); ++position) {
     if (replies[position].ok()) select_queue_shard(owners[position], *replies[position]);

@@ -23,11 +23,17 @@ struct KeylessState {
   void clear() {
     search.reset();
     ticket.reset();
+    preemption_count = 0;
+    poll_end_time = {};
   }
 
   std::optional<Search> search;
   // Set once the statement has lost a document to another write, or has found its queue contended.
   std::optional<ConflictTicket> ticket;
+  // How many attempts have met a higher one of another router or connection.
+  int preemption_count = 0;
+  // Until then, attempts only look for the record of that other one.
+  MonotonicTime poll_end_time{};
 };
 
 // Makes one attempt at the single-document statement `index`, whose candidates span shards: looks
