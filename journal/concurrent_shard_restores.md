@@ -18,4 +18,6 @@ The catalog also records a second backup. A check of the catalog before each bat
 
 **Limit:** An earlier command with another backup loads to its end before it fails. The later one then also fails, and names that backup.
 
+The checkpoints of `repeated_shard_restore_undoes_deletes.md` have since replaced the transaction numbers and removed this limit.
+
 **Test:** `tests/regressions/operations/concurrent_shard_restores.py`.

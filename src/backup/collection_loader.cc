@@ -1,6 +1,5 @@
 #include "backup/collection_loader.h"
 
-#include "base/bytes.h"
 #include "messages/config_methods.h"
 #include "messages/shard_methods.h"
 #include "messages/shard_record.h"
@@ -9,19 +8,6 @@ namespace waybill::backup {
 namespace {
 
 constexpr int max_statements_per_request = 1000;
-
-bool is_duplicate_id(const messages::WriteError& error) {
-  if (error.details().empty()) return false;
-  const document::ValueView pattern = document::DocumentView(error.details()).get("keyPattern");
-  return pattern.is_document() && pattern.as_document().count_fields() == 1 &&
-         !pattern.as_document().get("_id").is_missing();
-}
-
-bool contains_key(const messages::LostRanges& ranges, const std::string& key) {
-  const auto interval =
-      std::ranges::upper_bound(ranges.intervals(), key, {}, &messages::Interval::max);
-  return interval != ranges.intervals().end() && interval->min() <= key;
-}
 
 }  // namespace
 
@@ -73,10 +59,6 @@ Task<Status> CollectionLoader::load_file(const std::string& directory, const Doc
   Runtime& runtime = cluster_.runtime;
   Session session{
       fmt::format("restore-{:x}-{:x}", runtime.generate_random(), runtime.generate_random())};
-  if (lost_ranges_ != nullptr) {
-    session = {fmt::format("restore-{:x}", compute_checksum(load_name_ + file.name())),
-               std::int64_t{load_number_} << 32};
-  }
   const DocumentHandler handler = [&](std::vector<std::string> documents) {
     return insert_documents(session, std::move(documents), guard);
   };
@@ -93,29 +75,31 @@ Task<Status> CollectionLoader::insert_documents(Session& session,
   ++session.transaction_number;
   std::vector<messages::Statement> statements;
   for (std::size_t index = 0; index < documents.size(); ++index) {
-    Result<std::string> extracted =
-        pattern_.extract_document_key(document::DocumentView(documents[index]));
-    if (!extracted.ok() && lost_ranges_ != nullptr) {
-      if (conflict_count_++ == 0) first_conflict_ = extracted.error().message;
-      continue;
-    }
-    CO_ASSIGN_OR_RETURN(std::string key, std::move(extracted));
-    if (lost_ranges_ != nullptr && !contains_key(*lost_ranges_, key)) continue;
-    messages::Statement& statement = statements.emplace_back();
-    statement.set_index(index);
-    statement.set_key(std::move(key));
-    statement.set_document(std::move(documents[index]));
+    CO_ASSIGN_OR_RETURN(statements.emplace_back(), make_statement(index, std::move(documents[index])));
   }
+  co_return co_await insert_statements(session, statements, nullptr);
+}
+
+Result<messages::Statement> CollectionLoader::make_statement(std::uint32_t index,
+                                                             std::string document) const {
+  messages::Statement statement;
+  statement.set_index(index);
+  ASSIGN_OR_RETURN(*statement.mutable_key(),
+                   pattern_.extract_document_key(document::DocumentView(document)));
+  statement.set_document(std::move(document));
+  return statement;
+}
+
+Task<Status> CollectionLoader::insert_statements(const Session& session,
+                                                 std::span<const messages::Statement> statements,
+                                                 std::vector<Duplicate>* duplicates) {
   std::span<const messages::Statement> remaining = statements;
   while (!remaining.empty()) {
-    const Result<int> executed_count = co_await send_statements(session, remaining);
+    const Result<int> executed_count = co_await send_statements(session, remaining, duplicates);
     if (executed_count.ok()) {
       remaining = remaining.subspan(*executed_count);
     } else if (executed_count.error().code == ErrorCode::stale_routing) {
       CO_RETURN_IF_ERROR(co_await refresh_routing());
-    } else if (executed_count.error().code == ErrorCode::transaction_too_old) {
-      co_return make_error(ErrorCode::conflicting_operation_in_progress,
-                           "another restore --shard has taken over the load of {}", name_);
     } else {
       co_return executed_count.error();
     }
@@ -124,7 +108,8 @@ Task<Status> CollectionLoader::insert_documents(Session& session,
 }
 
 Task<Result<int>> CollectionLoader::send_statements(
-    const Session& session, std::span<const messages::Statement> statements) {
+    const Session& session, std::span<const messages::Statement> statements,
+ std::vector<Duplicate>* duplicates) {
   const ShardId owner = table_->find_owner(statements.front().key());
   const auto shard = shards_.find(owner);
   if (shard == shards_.end())
@@ -146,19 +131,20 @@ Task<Result<int>> CollectionLoader::send_statements(
       const messages::WriteReply reply,
       co_await call_with_retries(cluster_.runtime, shard->second,
                                  messages::shard_methods::write_documents, request));
-  for (const messages::StatementResult& result : reply.results()) {
+  const int executed_count = std::min(reply.results_size(), request.statements_size());
+  for (int index = 0; index < executed_count; ++index) {
+    const messages::StatementResult& result = reply.results(index);
     if (!result.has_error()) {
       ++inserted_count_;
-    } else if (lost_ranges_ != nullptr &&
+    } else if (duplicates != nullptr &&
                ErrorCode{result.error().code()} == ErrorCode::duplicate_key) {
-      if (!is_duplicate_id(result.error()) && conflict_count_++ == 0)
-        first_conflict_ = result.error().message();
+      duplicates->push_back({request.statements(index).index(), result.error()});
     } else {
       co_return make_error(ErrorCode{result.error().code()}, "cannot insert into {}: {}", name_,
                            result.error().message());
     }
   }
-  co_return std::min(reply.results_size(), request.statements_size());
+  co_return executed_count;
 }
 
 }  // namespace waybill::backup

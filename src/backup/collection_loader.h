@@ -31,39 +31,37 @@ class CollectionLoader {
     return available_shard_names_;
   }
 
-  // From now on, skips the documents outside `lost`, which outlives the loader, those that exist,
-  // and those that a unique index refuses. Loaders with one `load_name` share their sessions, so a
-  // shard refuses this one once it has executed the statements of a higher `load_number`.
-  void restrict_to_ranges(const messages::LostRanges& lost, std::string load_name,
-                          std::uint32_t load_number) {
-    lost_ranges_ = &lost;
-    load_name_ = std::move(load_name);
-    load_number_ = load_number;
-  }
-
   // Inserts the documents of `backup`, and shows them to `guard` unless it is null.
   Task<Status> load_files(const std::string& directory, const CollectionBackup& backup,
                           Progress& progress, ExpiryGuard* guard);
   std::uint64_t get_inserted_count() const { return inserted_count_; }
-  // Of the documents that a unique index or the shard key refused.
-  std::uint64_t get_conflict_count() const { return conflict_count_; }
-  const std::string& get_first_conflict() const { return first_conflict_; }
 
- private:
-  // One sequence of insert_documents calls, with at most one in progress.
+  // One sequence of insert_statements calls, with at most one in progress.
   struct Session {
     std::string id;
     std::int64_t transaction_number = 0;
   };
+  // A statement that failed with duplicate_key.
+  struct Duplicate {
+    std::uint32_t statement_index;
+    messages::WriteError error;
+  };
 
+  Result<messages::Statement> make_statement(std::uint32_t index, std::string document) const;
+  // Fastest if the statements are in key order. A duplicate key fails it unless it has `duplicates`.
+  Task<Status> insert_statements(const Session& session,
+                                 std::span<const messages::Statement> statements,
+                                 std::vector<Duplicate>* duplicates);
+
+ private:
   Task<Status> load_file(const std::string& directory, const DocumentFile& file, Progress& progress,
                          ExpiryGuard* guard);
-  // Fastest if the documents are in key order.
   Task<Status> insert_documents(Session& session, std::vector<std::string> documents,
                                 ExpiryGuard* guard);
   // Sends the leading statements that have one owner, and returns how many were executed.
   Task<Result<int>> send_statements(const Session& session,
-                                    std::span<const messages::Statement> statements);
+                                    std::span<const messages::Statement> statements,
+ std::vector<Duplicate>* duplicates);
 
   ClusterAccess cluster_;
   std::string name_;
@@ -71,11 +69,6 @@ class CollectionLoader {
   std::optional<routing::RoutingTable> table_;
   std::map<ShardId, replication::ReplicaSetClient> shards_;
   std::vector<std::string> available_shard_names_;
-  const messages::LostRanges* lost_ranges_ = nullptr;
-  std::string load_name_;
-  std::uint32_t load_number_ = 0;
-  std::uint64_t conflict_count_ = 0;
-  std::string first_conflict_;
   std::uint64_t inserted_count_ = 0;
 };
 

@@ -4,7 +4,7 @@
 
 #include "backup/archive/archive_files.h"
 #include "backup/backup.h"
-#include "backup/collection_loader.h"
+#include "backup/lost_range_loader.h"
 #include "messages/config_methods.h"
 
 namespace waybill::backup {
@@ -24,18 +24,35 @@ const CollectionBackup* find_backup(const Manifest& manifest,
   return found == manifest.collections().end() ? nullptr : &*found;
 }
 
+// Incarnations are no evidence: clusters of format 1 count them from 1, and later ones take them from
+// the clock. recover-config changes the config service's identifier, and reset-shard a shard's.
+bool has_common_set(const Manifest& manifest, const messages::ListShardsReply& shards,
+                    const messages::ListCollectionsReply& listed) {
+  if (manifest.config_set_id() == shards.config_set_id()) return true;
+  std::set<std::uint64_t> set_ids;
+  for (const messages::ShardRecord& shard : shards.shards()) set_ids.insert(shard.set_id());
+  for (const messages::CollectionSummary& collection : listed.collections()) {
+    for (const messages::LostRanges& lost : collection.lost_ranges())
+      set_ids.insert(lost.lost_set_id());
+  }
+  return std::ranges::any_of(manifest.shards(), [&](const messages::ShardRecord& shard) {
+    return shard.set_id() != 0 && set_ids.contains(shard.set_id());
+  });
+}
+
 Task<Status> check_same_cluster(ClusterAccess cluster, const Manifest& manifest,
                                 const messages::ListCollectionsReply& listed) {
   CO_ASSIGN_OR_RETURN(
       const messages::ListShardsReply shards,
       co_await call_with_retries(cluster.runtime, cluster.config, methods::list_shards, {}));
-  // The identifier changes with recover-config, and the backups of format 1 clusters lack it.
-  if (shards.config_set_id() == manifest.config_set_id() ||
-      std::ranges::any_of(listed.collections(), [&](const auto& collection) {
-        return find_backup(manifest, collection.metadata()) != nullptr;
-      })) {
-    co_return Status();
-  }
+  const bool is_same_cluster =
+      manifest.config_set_id() != 0
+          ? has_common_set(manifest, shards, listed)
+          // A backup of format 1 has no identifiers.
+          : std::ranges::any_of(listed.collections(), [&](const auto& collection) {
+              return find_backup(manifest, collection.metadata()) != nullptr;
+            });
+  if (is_same_cluster) co_return Status();
   co_return make_error(ErrorCode::invalid_options,
                        "the backup was taken from another cluster; to use its documents, restore "
                        "each collection with --collection and --as");
@@ -46,7 +63,7 @@ bool covers_all_keys(const messages::LostRanges& lost) {
          lost.intervals(0).max() == document::key_space_max;
 }
 
-// See FinishRestoreRequest.load_number.
+// See LoadReference.load_number.
 std::uint32_t choose_load_number(const messages::ListCollectionsReply& listed) {
   std::uint32_t last_number = 0;
   for (const messages::CollectionSummary& collection : listed.collections()) {
@@ -62,29 +79,47 @@ struct ShardRestore {
   std::uint64_t backup_time;
   std::uint32_t load_number;
   Progress& progress;
-  // The incarnations and successor_set_ids whose load this command has begun.
-  std::set<std::pair<std::uint64_t, std::uint64_t>> begun_loads;
 };
 
-Task<Status> begin_load(ShardRestore& restore, std::uint64_t incarnation,
-                        std::uint64_t successor_set_id) {
-  if (!restore.begun_loads.emplace(incarnation, successor_set_id).second) co_return Status();
-  messages::FinishRestoreRequest start;
+bool is_same_loss(const messages::LostRanges& left, const messages::LostRanges& right) {
+  return left.successor_set_id() == right.successor_set_id() &&
+         left.reset_time() == right.reset_time();
+}
+
+Error make_replacement_error(const std::string& name) {
+  return make_error(ErrorCode::query_plan_killed,
+                    "{} was dropped, renamed or sharded during the restore; repeat the command", name);
+}
+
+// Takes the load over from earlier commands, and returns `lost` with their last checkpoints.
+Task<Result<messages::LostRanges>> begin_load(ShardRestore& restore, const std::string& name,
+                                              const messages::LostRanges& lost,
+                                              messages::FinishRestoreRequest start) {
+  const ClusterAccess cluster = restore.cluster;
   start.set_is_start(true);
-  start.set_backup_time(restore.backup_time);
-  start.set_load_number(restore.load_number);
-  start.add_successor_set_ids(successor_set_id);
-  start.add_incarnations(incarnation);
-  CO_RETURN_IF_ERROR(co_await call_with_retries(restore.cluster.runtime, restore.cluster.config,
-                                                methods::finish_restore, start));
-  co_return Status();
+  CO_RETURN_IF_ERROR(
+      co_await call_with_retries(cluster.runtime, cluster.config, methods::finish_restore, start));
+  messages::ListCollectionsRequest request;
+  request.set_name(name);
+  CO_ASSIGN_OR_RETURN(
+      const messages::ListCollectionsReply listed,
+      co_await call_with_retries(cluster.runtime, cluster.config, methods::list_collections, request));
+  for (const messages::CollectionSummary& collection : listed.collections()) {
+    if (collection.metadata().incarnation() != start.load().incarnation()) continue;
+    for (const messages::LostRanges& latest : collection.lost_ranges()) {
+      if (!is_same_loss(latest, lost)) continue;
+      if (latest.load_number() == restore.load_number) co_return latest;
+      co_return make_error(ErrorCode::conflicting_operation_in_progress,
+                           "another restore --shard has taken over the load of {}", name);
+    }
+  }
+  co_return make_replacement_error(name);
 }
 
 // Returns false, after a notice, if it left out documents that may have been lost.
 Task<Result<bool>> load_lost_ranges(ShardRestore& restore, const CollectionBackup& backup,
-                                    const messages::CollectionSummary& collection, int loss_index) {
-  const routing::CollectionMetadata& current = collection.metadata();
-  const messages::LostRanges& lost = collection.lost_ranges(loss_index);
+                                    const routing::CollectionMetadata& current,
+                                    const messages::LostRanges& lost) {
   Progress& progress = restore.progress;
   progress.step = "loading " + current.name();
   // Until the collection was sharded, the fields of its shard key could still change.
@@ -102,25 +137,43 @@ Task<Result<bool>> load_lost_ranges(ShardRestore& restore, const CollectionBacku
   const messages::CollectionReference reference = loader.make_reference();
   if (reference.incarnation() != current.incarnation() ||
       reference.key_version() != current.key_version()) {
-    co_return make_error(
-        ErrorCode::query_plan_killed,
-        "{} was dropped, renamed or sharded during the restore; repeat the command",
-        current.name());
+    co_return make_replacement_error(current.name());
   }
-  CO_RETURN_IF_ERROR(co_await begin_load(restore, current.incarnation(), lost.successor_set_id()));
-  loader.restrict_to_ranges(
-      lost, fmt::format("{}-{}-{}", current.incarnation(), loss_index, restore.backup_time),
-      restore.load_number);
-  CO_RETURN_IF_ERROR(co_await loader.load_files(restore.directory, backup, progress, nullptr));
+  messages::FinishRestoreRequest request;
+  request.set_backup_time(restore.backup_time);
+  messages::LoadReference& load = *request.mutable_load();
+  load.set_incarnation(current.incarnation());
+  load.set_successor_set_id(lost.successor_set_id());
+  load.set_reset_time(lost.reset_time());
+  load.set_load_number(restore.load_number);
+  CO_ASSIGN_OR_RETURN(const messages::LostRanges latest,
+                      co_await begin_load(restore, current.name(), lost, request));
+  CO_ASSIGN_OR_RETURN(const LoadOutcome outcome,
+                      co_await load_lost_documents({restore.cluster, loader, load, latest, restore.directory, backup, progress}));
   progress.notices.push_back(fmt::format("{}: inserted {} documents on {}.", current.name(),
                                          loader.get_inserted_count(), lost.shard_name()));
-  if (loader.get_conflict_count() > 0) {
+  if (outcome.uncertain_count > 0) {
+    progress.notices.push_back(fmt::format(
+        "{}: the outcome of {} inserts of an interrupted restore is no longer recorded. They were "
+        "repeated, also for documents that have been deleted since.",
+        current.name(), outcome.uncertain_count));
+  }
+  if (outcome.refused_count > 0) {
     progress.notices.push_back(
         fmt::format("{}: a unique index or the shard key refused {} documents, first with: {}. "
                     "Remove the cause, and repeat the command.",
-                    current.name(), loader.get_conflict_count(), loader.get_first_conflict()));
+                    current.name(), outcome.refused_count, outcome.first_refusal));
   }
-  co_return loader.get_conflict_count() == 0;
+  if (outcome.is_truncated) {
+    progress.notices.push_back(fmt::format(
+        "{}: the load has stopped early, because too many documents were refused; a "
+"repetition continues it.", current.name()));
+    co_return false;
+  }
+  request.set_is_partial(outcome.refused_count > 0);
+  CO_RETURN_IF_ERROR(co_await call_with_retries(restore.cluster.runtime, restore.cluster.config,
+                                                methods::finish_restore, request));
+  co_return !request.is_partial();
 }
 
 }  // namespace
@@ -133,9 +186,6 @@ Task<Status> restore_shard(ClusterAccess cluster, const std::string& directory,
       co_await call_with_retries(cluster.runtime, cluster.config, methods::list_collections, {}));
   CO_RETURN_IF_ERROR(co_await check_same_cluster(cluster, manifest, listed));
   ShardRestore restore{cluster, directory, manifest.time(), choose_load_number(listed), progress};
-  messages::FinishRestoreRequest completion;
-  completion.set_load_number(restore.load_number);
-  completion.set_backup_time(manifest.time());
   std::string_view refusal = "has not been reset";
   bool has_loss = false;
   std::vector<std::string> incomplete_names;
@@ -150,10 +200,15 @@ Task<Status> restore_shard(ClusterAccess cluster, const std::string& directory,
           return lost.shard_name() == shard_name && lost.restored_time() == 0 &&
                  lost.reset_time() >= manifest.time();
         });
-    for (int loss_index = 0; loss_index < collection.lost_ranges_size(); ++loss_index) {
-      const messages::LostRanges& lost = collection.lost_ranges(loss_index);
+    for (const messages::LostRanges& lost : collection.lost_ranges()) {
+      // recover-config may have found a loss in the lists of two config services.
+      const auto first_copy = std::ranges::find_if(
+          collection.lost_ranges(), [&](const auto& other) { return is_same_loss(other, lost); });
+      if (&*first_copy != &lost) continue;
       if (lost.shard_name() != shard_name || (has_pending_loss && lost.restored_time() != 0))
         continue;
+      const std::uint64_t loaded_time =
+ lost.restored_time() != 0 ? lost.restored_time() : lost.partial_backup_time();
       if (lost.reset_time() < manifest.time()) {
         refusal = "was reset before this backup was taken; use an earlier one";
       } else if (lost.restored_time() >= manifest.time()) {
@@ -162,14 +217,14 @@ Task<Status> restore_shard(ClusterAccess cluster, const std::string& directory,
         has_loss = true;
         progress.notices.push_back(fmt::format(
             "{} is not in the backup; its documents on {} stay lost.", current.name(), shard_name));
-      } else if (lost.restored_time() != 0) {
+      } else if (loaded_time != 0 && loaded_time != manifest.time()) {
         // A document that exists may be the earlier backup's version or a client's later write.
         has_loss = true;
         is_complete = false;
         progress.notices.push_back(fmt::format(
             "{} was restored from the backup of {}, and is left unchanged. For this backup's "
             "documents, restore it with --collection and --as.",
-            current.name(), format_time(HybridTime{lost.restored_time()})));
+            current.name(), format_time(HybridTime{loaded_time})));
       } else {
         has_loss = true;
         const std::uint64_t other_time = lost.first_backup_time() != manifest.time()
@@ -178,24 +233,20 @@ Task<Status> restore_shard(ClusterAccess cluster, const std::string& directory,
         if (other_time != 0) {
           is_mixed = true;
           progress.notices.push_back(fmt::format(
-              "{} keeps the documents that an unfinished restore loaded from the backup of {}. For "
-              "this backup's versions, restore it with --collection and --as.",
+              "{} keeps the documents that an unfinished restore loaded from the backup of {}, and "
+              "those deleted since may return. For this backup's versions, restore it with --collection and --as.",
               current.name(), format_time(HybridTime{other_time})));
         }
-        completion.add_successor_set_ids(lost.successor_set_id());
         CO_ASSIGN_OR_RETURN(const bool is_loaded,
-                            co_await load_lost_ranges(restore, *backup, collection, loss_index));
+                            co_await load_lost_ranges(restore, *backup, current, lost));
         is_complete = is_complete && is_loaded;
       }
     }
     if (!is_complete || is_mixed) incomplete_names.push_back(current.name());
-    if (is_complete && backup != nullptr) completion.add_incarnations(current.incarnation());
   }
   if (!has_loss) {
     co_return make_error(ErrorCode::illegal_operation, "shard '{}' {}", shard_name, refusal);
   }
-  CO_RETURN_IF_ERROR(co_await call_with_retries(cluster.runtime, cluster.config,
-                                                methods::finish_restore, completion));
   if (incomplete_names.empty()) co_return Status();
   co_return make_error(ErrorCode::operation_failed, "everything is restored but documents of {}",
                        fmt::join(incomplete_names, ", "));

@@ -80,6 +80,8 @@ CommandService::CommandService(const Context& context, rpc::Server& server,
               &plan_database_creation);
   add_planner(server, methods::finish_restore, CommandKind::single_change,
               &plan_restore_completion);
+  server.register_handler(methods::record_checkpoint,
+                          [this](auto&& request) { return record_checkpoint(context_, request); });
   add_planner(server, methods::change_user, CommandKind::single_change, &plan_user_change);
   // It needs no other shard's confirmation of the catalog, and a whole shard waits for it.
   server.register_handler(methods::confirm_shard,

@@ -1,5 +1,6 @@
 #include "config/shard_reset.h"
 
+#include "config/catalog_verifier.h"
 #include "config/cluster_plans.h"
 #include "config/collection_plans.h"
 #include "config/range_plans.h"
@@ -110,6 +111,7 @@ Plan plan_shard_reset(const Catalog& catalog, const ReplicaSet& successor, Hybri
         *edit_collection(collection, change).mutable_record()->add_lost_ranges();
     ranges.set_shard_name(lost.name());
     ranges.set_successor_set_id(successor.id());
+    ranges.set_lost_set_id(lost.set_id());
     ranges.set_reset_time(to_underlying(now));
     *ranges.mutable_intervals() = make_creation_request(collection, shard).owned_intervals();
   }
@@ -163,24 +165,27 @@ Task<> retire_set(const Context& context, ShardRecord lost) {
   });
 }
 
-Status record_restore_step(const std::string& collection_name,
-                           const messages::FinishRestoreRequest& request,
-                           messages::LostRanges& ranges) {
-  if (ranges.load_number() > request.load_number() ||
-      (request.is_start() && ranges.load_number() == request.load_number())) {
-    return make_error(ErrorCode::conflicting_operation_in_progress,
-                      "another restore --shard has taken over the load of {}", collection_name);
+// Applies `edit(LostRanges&)`, which returns false if another command has preceded this one, to the
+// loss that `load` names. Plans nothing if the collection has been dropped.
+template <typename Edit>
+Plan plan_load_step(const Catalog& catalog, const messages::LoadReference& load, Edit edit) {
+  CatalogChange change;
+  for (const auto& [name, collection] : catalog.collections) {
+    if (!collection.is_visible() || collection.get_incarnation() != IncarnationId{load.incarnation()})
+      continue;
+    for (messages::LostRanges& ranges :
+         *edit_collection(collection, change).mutable_record()->mutable_lost_ranges()) {
+      if (ranges.successor_set_id() != load.successor_set_id() ||
+          ranges.reset_time() != load.reset_time()) {
+        continue;
+      }
+      if (ranges.restored_time() != 0 || ranges.load_number() > load.load_number() || !edit(ranges)) {
+        return make_error(ErrorCode::conflicting_operation_in_progress,
+                          "another restore --shard has taken over the load of {}", name);
+      }
+    }
   }
-  if (ranges.restored_time() != 0) return {};
-  if (!request.is_start()) {
-    ranges.set_restored_time(request.backup_time());
-    return {};
-  }
-  ranges.set_load_number(request.load_number());
-  if (ranges.first_backup_time() == 0) ranges.set_first_backup_time(request.backup_time());
-  if (ranges.first_backup_time() != request.backup_time())
-    ranges.set_other_backup_time(request.backup_time());
-  return {};
+  return change;
 }
 
 }  // namespace
@@ -224,23 +229,44 @@ Task<Result<ShardRecord>> reset_shard(const Context& context, CommandRunner& com
 
 Plan plan_restore_completion(const Catalog& catalog,
                              const messages::FinishRestoreRequest& request) {
-  const auto is_named = [&](const messages::LostRanges& ranges) {
-    return std::ranges::count(request.successor_set_ids(), ranges.successor_set_id()) > 0;
-  };
-  CatalogChange change;
-  for (const auto& [name, collection] : catalog.collections) {
-    if (!collection.is_visible() ||
-        std::ranges::count(request.incarnations(), to_underlying(collection.get_incarnation())) ==
-            0 ||
-        std::ranges::none_of(collection.record.lost_ranges(), is_named)) {
-      continue;
+  const std::uint64_t backup_time = request.backup_time();
+  return plan_load_step(catalog, request.load(), [&](messages::LostRanges& ranges) {
+    if (request.is_start()) {
+      if (ranges.load_number() == request.load().load_number()) return false;
+      ranges.set_load_number(request.load().load_number());
+      if (ranges.first_backup_time() == 0) ranges.set_first_backup_time(backup_time);
+      if (ranges.first_backup_time() != backup_time) ranges.set_other_backup_time(backup_time);
+    } else if (request.is_partial()) {
+      ranges.set_partial_backup_time(backup_time);
+    } else {
+      ranges.set_restored_time(backup_time);
+      ranges.clear_checkpoints();
     }
-    auto& lost = *edit_collection(collection, change).mutable_record()->mutable_lost_ranges();
-    for (messages::LostRanges& ranges : lost) {
-      if (is_named(ranges)) RETURN_IF_ERROR(record_restore_step(name, request, ranges));
+    return true;
+  });
+}
+
+Plan plan_checkpoint(const Catalog& catalog, const messages::RecordCheckpointRequest& request) {
+  return plan_load_step(catalog, request.load(), [&](messages::LostRanges& ranges) {
+    const messages::LoadCheckpoint& checkpoint = request.checkpoint();
+    const auto stored = std::ranges::find(*ranges.mutable_checkpoints(), checkpoint.file_checksum(),
+                                          &messages::LoadCheckpoint::file_checksum);
+    if (stored == ranges.mutable_checkpoints()->end()) {
+      *ranges.add_checkpoints() = checkpoint;
+    } else if (stored->sequence() < checkpoint.sequence()) {
+      *stored = checkpoint;
     }
-  }
-  return change;
+    return true;
+  });
+}
+
+Task<Result<messages::ConfigAcknowledgement>> record_checkpoint(
+    const Context& context, const messages::RecordCheckpointRequest& request) {
+  const MonotonicTime deadline = context.runtime.get_deadline_after(context.options.request_wait);
+  CO_RETURN_IF_ERROR(co_await context.verifier.wait_until_verified(deadline));
+  CO_RETURN_IF_ERROR(co_await context.log.commit_plan(
+      deadline, [&] { return plan_checkpoint(context.catalog, request); }));
+  co_return messages::ConfigAcknowledgement();
 }
 
 Task<> retire_lost_sets(const Context& context) {

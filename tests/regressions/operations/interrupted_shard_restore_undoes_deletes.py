@@ -1,0 +1,73 @@
+"""The repetition of a killed `restore --shard` brings back documents that clients deleted (B1, V5).
+
+The command is killed several times during its load. Each time, a client deletes what has been
+loaded. A unique index refuses some documents until the last run.
+Expected: every document of the backup is inserted exactly once. --control kills no command.
+"""
+
+import signal
+import subprocess
+import time
+
+from archive_support import take_backup
+from deployment import Deployment
+from harness import IS_CONTROL, WAYBILL, run_case
+from recovery_support import reboot_set, remove_data
+
+DOCUMENT_COUNT = 20_000
+KILL_COUNT = 4
+DOCUMENTS_PER_RUN = 2500
+REFUSED_KEYS = range(7, DOCUMENT_COUNT, 1000)
+RESTORED_FILTER = {"_id": {"$type": "int"}}
+
+
+def kill_after_inserts(process, parcels):
+    while process.poll() is None:
+        process.send_signal(signal.SIGSTOP)
+        if parcels.count_documents(RESTORED_FILTER) >= DOCUMENTS_PER_RUN:
+            process.kill()
+        else:
+            process.send_signal(signal.SIGCONT)
+            time.sleep(0.005)
+
+
+def delete_restored(parcels):
+    keys = parcels.distinct("_id", RESTORED_FILTER)
+    assert parcels.delete_many({"_id": {"$in": keys}}).deleted_count == len(keys)
+    return keys
+
+
+def case():
+    with Deployment(1, 1) as deployment:
+        parcels = deployment.connect().app.parcels
+        parcels.create_index("code", unique=True)
+        parcels.insert_many(
+            {"_id": key, "code": key, "padding": "x" * 500} for key in range(DOCUMENT_COUNT)
+        )
+        arguments = [*deployment.target_arguments, "--input", take_backup(deployment)]
+        command = [WAYBILL, "restore", *arguments, "--shard", "shard0"]
+        reboot_set(deployment, "shard0", remove_data)
+        deployment.run("reset-shard", "shard0", "--yes")
+        parcels.insert_many({"_id": f"conflict{key}", "code": key} for key in REFUSED_KEYS)
+
+        keys = []
+        for _ in range(0 if IS_CONTROL else KILL_COUNT):
+            process = subprocess.Popen(command, stdin=subprocess.DEVNULL)
+            try:
+                kill_after_inserts(process, parcels)
+            finally:
+                process.kill()
+            keys += delete_restored(parcels)
+            print(f"exit status {process.wait()}, {len(keys)} documents deleted")
+        assert subprocess.run(command, check=False).returncode == 1
+        if not IS_CONTROL:
+            keys += delete_restored(parcels)
+        parcels.delete_many({"_id": {"$type": "string"}})
+        assert subprocess.run(command, check=False).returncode == 0
+        keys += delete_restored(parcels)
+        if sorted(keys) != list(range(DOCUMENT_COUNT)):
+            return f"{len(keys)} inserts of {len(set(keys))} documents, expected {DOCUMENT_COUNT}"
+        return None
+
+
+run_case(case)
