@@ -105,10 +105,10 @@ Task<Result<Manifest>> copy_cluster(BackupJob job) {
 
   std::vector<Task<Status>> copies;
   for (const auto& [name, collection] : catalog.collections) {
-    // A drop cannot be undone, and some shards may already have deleted their part.
-    if (!collection.is_visible() || collection.record.state() == config::CollectionRecord::DROPPING)
-      continue;
+    const std::optional<std::string> name_in_cut = job.snapshot.find_name_in_cut(collection);
+    if (!name_in_cut) continue;
     CO_RETURN_IF_ERROR(plan_collection(job, collection, manifest, copies));
+    manifest.mutable_collections()->rbegin()->mutable_metadata()->set_name(*name_in_cut);
   }
   job.progress.start_step("copying");
   CO_RETURN_IF_ERROR(co_await run_in_parallel(job.runtime, std::move(copies)));

@@ -27,6 +27,7 @@ Task<Status> ClusterSnapshot::acquire() {
   for (int attempt = 1;;) {
     catalog_ = {};
     last_entry_times_.clear();
+    undropped_parts_.clear();
     is_converting_keys_ = false;
     CO_ASSIGN_OR_RETURN(const std::string reason, co_await try_acquire(attempt * first_margin));
     if (reason.empty()) co_return Status();
@@ -88,10 +89,8 @@ Task<Result<std::string>> ClusterSnapshot::find_mismatched_keys(ShardId id) {
   replication::ReplicaSetClient& shard = *shards_.at(id);
   std::map<IncarnationId, const config::Collection*> owned_collections;
   for (const auto& [name, collection] : catalog_.collections) {
-    if (collection.record.state() != config::CollectionRecord::DROPPING &&
-        collection.get_table().get_range_count(id) > 0) {
+    if (!collection.record.has_tombstones() && collection.get_table().get_range_count(id) > 0)
       owned_collections[collection.get_incarnation()] = &collection;
-    }
   }
   storage::KeyRange range = storage::make_prefix_range(shard::collection_tag);
   std::string mismatch;
@@ -105,8 +104,12 @@ Task<Result<std::string>> ClusterSnapshot::find_mismatched_keys(ShardId id) {
         co_return fmt::format("shard {} is converting its keys", id);
       }
       const auto owned = owned_collections.find(IncarnationId{record.metadata().incarnation()});
-      if (owned != owned_collections.end() &&
-          owned->second->record.metadata().shard_key() != record.metadata().shard_key()) {
+      if (owned == owned_collections.end()) continue;
+      const bool has_same_key =
+          owned->second->record.metadata().shard_key() == record.metadata().shard_key();
+      if (owned->second->record.state() == config::CollectionRecord::DROPPING) {
+        if (has_same_key) undropped_parts_.emplace(id, owned->first);
+      } else if (!has_same_key) {
         mismatch = fmt::format("{} has lost the shard key of {}, and awaits its repair",
                                shard.get_replica_set().name(), owned->second->get_name());
       }
@@ -133,16 +136,39 @@ std::string ClusterSnapshot::find_unstable_collection() const {
     if (collection.record.state() == config::CollectionRecord::REKEYING) {
       return fmt::format("{} is being sharded", name);
     }
-    // The cut may lack the dropped target without having its successor.
-    if (collection.record.state() == config::CollectionRecord::RENAMING) {
-      return fmt::format("{} is being renamed", name);
-    }
     for (const ShardId owner : collection.get_table().get_owners()) {
       if (!shards_.contains(owner))
         return fmt::format("{} is on a shard that was just added", name);
     }
   }
   return {};
+}
+
+std::optional<std::string> ClusterSnapshot::find_name_in_cut(
+    const config::Collection& collection) const {
+  if (!collection.is_visible()) return std::nullopt;
+  const auto is_renamed_to_collection = [&](const auto& entry) {
+    const config::CollectionRecord& record = entry.second.record;
+    return record.state() == config::CollectionRecord::RENAMING &&
+           record.rekeyed_metadata().name() == collection.get_name();
+  };
+  // A drop cannot be undone, and some shards may already have deleted their part.
+  if (collection.record.state() == config::CollectionRecord::DROPPING &&
+      !(is_drop_pending(collection) &&
+        std::ranges::any_of(catalog_.collections, is_renamed_to_collection))) {
+    return std::nullopt;
+  }
+  if (collection.record.state() != config::CollectionRecord::RENAMING) return collection.get_name();
+  const std::string& new_name = collection.record.rekeyed_metadata().name();
+  const config::Collection* target = catalog_.find_collection(new_name);
+  return target != nullptr && is_drop_pending(*target) ? collection.get_name() : new_name;
+}
+
+bool ClusterSnapshot::is_drop_pending(const config::Collection& collection) const {
+  return collection.is_visible() &&
+         std::ranges::all_of(collection.get_table().get_owners(), [&](ShardId owner) {
+           return undropped_parts_.contains({owner, collection.get_incarnation()});
+         });
 }
 
 std::vector<replication::ReplicaSetClient*> ClusterSnapshot::list_sets() const {

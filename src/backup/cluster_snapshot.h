@@ -2,6 +2,8 @@
 
 #include <map>
 #include <memory>
+#include <optional>
+#include <set>
 
 #include "backup/job.h"
 #include "config/catalog.h"
@@ -35,12 +37,17 @@ class ClusterSnapshot {
     return last_entry_times_;
   }
   const config::Catalog& get_catalog() const { return catalog_; }
+  // Returns the name under which the cut holds `collection`, or nullopt if it omits it. A rename in
+  // progress counts as complete, unless the cut still has all of the target that it replaces.
+  std::optional<std::string> find_name_in_cut(const config::Collection& collection) const;
   // Reads the first part of `range` on a shard that owns a range in the catalog.
   Task<Result<storage::ScanResult>> scan_shard(ShardId shard, storage::KeyRange range) {
     return scan_set(*shards_.at(shard), std::move(range));
   }
 
  private:
+  // True if no owner of `collection`, which is being dropped, has logged that.
+  bool is_drop_pending(const config::Collection& collection) const;
   // Returns an empty reason on success, and otherwise why another attempt may succeed.
   Task<Result<std::string>> try_acquire(Duration margin);
   Task<Result<HybridTime>> find_latest_time();
@@ -61,6 +68,8 @@ class ClusterSnapshot {
 
   ClusterAccess cluster_;
   std::map<ShardId, std::unique_ptr<replication::ReplicaSetClient>> shards_;
+  // The parts of the collections in state DROPPING that their owners have not dropped.
+  std::set<std::pair<ShardId, IncarnationId>> undropped_parts_;
   std::uint64_t config_set_id_ = 0;
   HybridTime time_{};
   std::map<std::uint64_t, std::uint64_t> last_entry_times_;

@@ -75,7 +75,8 @@ Task<Status> CollectionLoader::insert_documents(Session& session,
   ++session.transaction_number;
   std::vector<messages::Statement> statements;
   for (std::size_t index = 0; index < documents.size(); ++index) {
-    CO_ASSIGN_OR_RETURN(statements.emplace_back(), make_statement(index, std::move(documents[index])));
+    CO_ASSIGN_OR_RETURN(statements.emplace_back(),
+                        make_statement(index, std::move(documents[index])));
   }
   co_return co_await insert_statements(session, statements, nullptr);
 }
@@ -107,9 +108,9 @@ Task<Status> CollectionLoader::insert_statements(const Session& session,
   co_return Status();
 }
 
-Task<Result<int>> CollectionLoader::send_statements(
-    const Session& session, std::span<const messages::Statement> statements,
- std::vector<Duplicate>* duplicates) {
+Task<Result<int>> CollectionLoader::send_statements(const Session& session,
+                                                    std::span<const messages::Statement> statements,
+                                                    std::vector<Duplicate>* duplicates) {
   const ShardId owner = table_->find_owner(statements.front().key());
   const auto shard = shards_.find(owner);
   if (shard == shards_.end())

@@ -48,7 +48,8 @@ class CollectionLoader {
   };
 
   Result<messages::Statement> make_statement(std::uint32_t index, std::string document) const;
-  // Fastest if the statements are in key order. A duplicate key fails it unless it has `duplicates`.
+  // Fastest if the statements are in key order. A duplicate key fails it unless it has
+  // `duplicates`.
   Task<Status> insert_statements(const Session& session,
                                  std::span<const messages::Statement> statements,
                                  std::vector<Duplicate>* duplicates);
@@ -61,7 +62,7 @@ class CollectionLoader {
   // Sends the leading statements that have one owner, and returns how many were executed.
   Task<Result<int>> send_statements(const Session& session,
                                     std::span<const messages::Statement> statements,
- std::vector<Duplicate>* duplicates);
+                                    std::vector<Duplicate>* duplicates);
 
   ClusterAccess cluster_;
   std::string name_;

@@ -57,7 +57,8 @@ class FileLoader {
   }
 
   // Loads the batches that start in [begin_index, end_index).
-  Task<Status> load_batches(std::uint64_t begin_index, std::uint64_t end_index, Progress& progress) {
+  Task<Status> load_batches(std::uint64_t begin_index, std::uint64_t end_index,
+                            Progress& progress) {
     std::uint64_t document_count = 0;
     std::uint64_t batch_count = 0;
     const DocumentHandler handler = [&](std::vector<std::string> documents) {
@@ -118,10 +119,13 @@ class FileLoader {
                                               load_.lost.reset_time(), file_.checksum());
     while (true) {
       const CollectionLoader::Session session{
-          fmt::format("restore-{:x}-{:x}", compute_checksum(load_name), checkpoint_.session_nonce()),
-          static_cast<std::int64_t>(((checkpoint_.sequence() + 1) << batch_index_bits) + batch_index)};
+          fmt::format("restore-{:x}-{:x}", compute_checksum(load_name),
+                      checkpoint_.session_nonce()),
+          static_cast<std::int64_t>(((checkpoint_.sequence() + 1) << batch_index_bits) +
+                                    batch_index)};
       std::vector<CollectionLoader::Duplicate> duplicates;
-      const Status status = co_await load_.loader.insert_statements(session, statements, &duplicates);
+      const Status status =
+          co_await load_.loader.insert_statements(session, statements, &duplicates);
       if (status.ok()) co_return duplicates;
       if (status.error().code != ErrorCode::transaction_too_old &&
           status.error().code != ErrorCode::incomplete_transaction_history) {
@@ -142,7 +146,8 @@ class FileLoader {
     *request.mutable_load() = load_.reference;
     *request.mutable_checkpoint() = checkpoint_;
     CO_RETURN_IF_ERROR(co_await call_with_retries(load_.cluster.runtime, load_.cluster.config,
-                                                  messages::config_methods::record_checkpoint, request));
+                                                  messages::config_methods::record_checkpoint,
+                                                  request));
     co_return Status();
   }
 
@@ -163,7 +168,8 @@ Task<Status> load_file(const LostRangeLoad& load, const DocumentFile& file, Load
 Task<Result<LoadOutcome>> load_lost_documents(LostRangeLoad load) {
   LoadOutcome outcome;
   std::vector<Task<Status>> loads;
-  for (const DocumentFile& file : load.backup.files()) loads.push_back(load_file(load, file, outcome));
+  for (const DocumentFile& file : load.backup.files())
+    loads.push_back(load_file(load, file, outcome));
   CO_RETURN_IF_ERROR(co_await run_in_parallel(load.cluster.runtime, std::move(loads)));
   co_return outcome;
 }

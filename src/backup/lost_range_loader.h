@@ -32,7 +32,8 @@ struct LoadOutcome {
   std::uint64_t uncertain_count = 0;
 };
 
-// Inserts the backup's documents in `load.lost` that no earlier load has inserted or found to exist.
+// Inserts the backup's documents in `load.lost` that no earlier load has inserted or found to
+// exist.
 Task<Result<LoadOutcome>> load_lost_documents(LostRangeLoad load);
 
 }  // namespace waybill::backup

@@ -24,8 +24,9 @@ const CollectionBackup* find_backup(const Manifest& manifest,
   return found == manifest.collections().end() ? nullptr : &*found;
 }
 
-// Incarnations are no evidence: clusters of format 1 count them from 1, and later ones take them from
-// the clock. recover-config changes the config service's identifier, and reset-shard a shard's.
+// Incarnations are no evidence: clusters of format 1 count them from 1, and later ones take them
+// from the clock. recover-config changes the config service's identifier, and reset-shard a
+// shard's.
 bool has_common_set(const Manifest& manifest, const messages::ListShardsReply& shards,
                     const messages::ListCollectionsReply& listed) {
   if (manifest.config_set_id() == shards.config_set_id()) return true;
@@ -88,7 +89,8 @@ bool is_same_loss(const messages::LostRanges& left, const messages::LostRanges& 
 
 Error make_replacement_error(const std::string& name) {
   return make_error(ErrorCode::query_plan_killed,
-                    "{} was dropped, renamed or sharded during the restore; repeat the command", name);
+                    "{} was dropped, renamed or sharded during the restore; repeat the command",
+                    name);
 }
 
 // Takes the load over from earlier commands, and returns `lost` with their last checkpoints.
@@ -101,9 +103,9 @@ Task<Result<messages::LostRanges>> begin_load(ShardRestore& restore, const std::
       co_await call_with_retries(cluster.runtime, cluster.config, methods::finish_restore, start));
   messages::ListCollectionsRequest request;
   request.set_name(name);
-  CO_ASSIGN_OR_RETURN(
-      const messages::ListCollectionsReply listed,
-      co_await call_with_retries(cluster.runtime, cluster.config, methods::list_collections, request));
+  CO_ASSIGN_OR_RETURN(const messages::ListCollectionsReply listed,
+                      co_await call_with_retries(cluster.runtime, cluster.config,
+                                                 methods::list_collections, request));
   for (const messages::CollectionSummary& collection : listed.collections()) {
     if (collection.metadata().incarnation() != start.load().incarnation()) continue;
     for (const messages::LostRanges& latest : collection.lost_ranges()) {
@@ -149,7 +151,8 @@ Task<Result<bool>> load_lost_ranges(ShardRestore& restore, const CollectionBacku
   CO_ASSIGN_OR_RETURN(const messages::LostRanges latest,
                       co_await begin_load(restore, current.name(), lost, request));
   CO_ASSIGN_OR_RETURN(const LoadOutcome outcome,
-                      co_await load_lost_documents({restore.cluster, loader, load, latest, restore.directory, backup, progress}));
+                      co_await load_lost_documents({restore.cluster, loader, load, latest,
+                                                    restore.directory, backup, progress}));
   progress.notices.push_back(fmt::format("{}: inserted {} documents on {}.", current.name(),
                                          loader.get_inserted_count(), lost.shard_name()));
   if (outcome.uncertain_count > 0) {
@@ -165,9 +168,10 @@ Task<Result<bool>> load_lost_ranges(ShardRestore& restore, const CollectionBacku
                     current.name(), outcome.refused_count, outcome.first_refusal));
   }
   if (outcome.is_truncated) {
-    progress.notices.push_back(fmt::format(
-        "{}: the load has stopped early, because too many documents were refused; a "
-"repetition continues it.", current.name()));
+    progress.notices.push_back(
+        fmt::format("{}: the load has stopped early, because too many documents were refused; a "
+                    "repetition continues it.",
+                    current.name()));
     co_return false;
   }
   request.set_is_partial(outcome.refused_count > 0);
@@ -208,7 +212,7 @@ Task<Status> restore_shard(ClusterAccess cluster, const std::string& directory,
       if (lost.shard_name() != shard_name || (has_pending_loss && lost.restored_time() != 0))
         continue;
       const std::uint64_t loaded_time =
- lost.restored_time() != 0 ? lost.restored_time() : lost.partial_backup_time();
+          lost.restored_time() != 0 ? lost.restored_time() : lost.partial_backup_time();
       if (lost.reset_time() < manifest.time()) {
         refusal = "was reset before this backup was taken; use an earlier one";
       } else if (lost.restored_time() >= manifest.time()) {
@@ -234,7 +238,8 @@ Task<Status> restore_shard(ClusterAccess cluster, const std::string& directory,
           is_mixed = true;
           progress.notices.push_back(fmt::format(
               "{} keeps the documents that an unfinished restore loaded from the backup of {}, and "
-              "those deleted since may return. For this backup's versions, restore it with --collection and --as.",
+              "those deleted since may return. For this backup's versions, restore it with "
+              "--collection and --as.",
               current.name(), format_time(HybridTime{other_time})));
         }
         CO_ASSIGN_OR_RETURN(const bool is_loaded,

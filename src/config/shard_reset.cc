@@ -171,7 +171,8 @@ template <typename Edit>
 Plan plan_load_step(const Catalog& catalog, const messages::LoadReference& load, Edit edit) {
   CatalogChange change;
   for (const auto& [name, collection] : catalog.collections) {
-    if (!collection.is_visible() || collection.get_incarnation() != IncarnationId{load.incarnation()})
+    if (!collection.is_visible() ||
+        collection.get_incarnation() != IncarnationId{load.incarnation()})
       continue;
     for (messages::LostRanges& ranges :
          *edit_collection(collection, change).mutable_record()->mutable_lost_ranges()) {
@@ -179,7 +180,8 @@ Plan plan_load_step(const Catalog& catalog, const messages::LoadReference& load,
           ranges.reset_time() != load.reset_time()) {
         continue;
       }
-      if (ranges.restored_time() != 0 || ranges.load_number() > load.load_number() || !edit(ranges)) {
+      if (ranges.restored_time() != 0 || ranges.load_number() > load.load_number() ||
+          !edit(ranges)) {
         return make_error(ErrorCode::conflicting_operation_in_progress,
                           "another restore --shard has taken over the load of {}", name);
       }

@@ -54,6 +54,11 @@ Status CatalogReplay::apply_collection(const config::CollectionChange& change, H
   }
   // A backup omits a collection whose drop had begun.
   if (!is_known && record.state() == config::CollectionRecord::DROPPING) return {};
+  // A backup may hold a rename as complete that the catalog then postpones.
+  if (is_known && record.state() == config::CollectionRecord::RENAMING &&
+      collections_.at(incarnation).backup.metadata().name() == record.rekeyed_metadata().name()) {
+    return {};
+  }
   // A rename may replace another collection.
   std::erase_if(collections_, [&](const auto& entry) {
     return entry.first != incarnation &&
