@@ -228,6 +228,12 @@ Task<Result<std::vector<std::string>>> rebuild_catalog(
   // A failure here leaves the shards to their former config service, whose disks may yet return.
   CO_RETURN_IF_ERROR(co_await check_other_shards(context, *shards, discarded));
   CO_RETURN_IF_ERROR(co_await plan_on_primary(context, shards, discarded));
+  std::set<std::uint64_t> former_ids;
+  // An interrupted attempt has replaced the identifier, but not the list.
+  for (const ShardCatalog& shard : *shards)
+    former_ids.insert({shard.config_set_id(), shard.shard_list().config_set_id()});
+  former_ids.erase(0);
+  former_ids.erase(context.log.get_replica().get_replica_set().id());
 
   // No catalog is final until every shard refuses the former config service.
   for (int pass = 0; pass < 2; ++pass) {
@@ -252,6 +258,7 @@ Task<Result<std::vector<std::string>>> rebuild_catalog(
     cluster.set_is_balancer_enabled(change.cluster().is_balancer_enabled());
     cluster.clear_staging_id();
     cluster.set_recovery_checksum(checksum);
+    cluster.mutable_former_config_set_ids()->Assign(former_ids.begin(), former_ids.end());
     add_uncollected_marks(*shards, cluster);
     *change.mutable_cluster() = std::move(cluster);
     add_users(catalog, request, change);

@@ -325,12 +325,23 @@ Task<Status> CatalogVerifier::send_version(ShardId shard, ShardState& state) {
   const std::uint64_t version = get_catalog_version();
   messages::ClaimShardRequest request;
   *request.mutable_history() = catalog.cluster.history();
+  *request.mutable_former_config_set_ids() = catalog.cluster.former_config_set_ids();
+  // A shard that cannot log the version must not hold up the verification.
+  const bool needs_check = !is_verified_ && !state.version;
+  messages::ClaimShardRequest check = request;
+  check.set_is_check(true);
   messages::ShardList list = make_shard_list(catalog);
   const std::uint64_t list_checksum = compute_checksum(list.SerializeAsString());
   if (state.list_checksum != list_checksum) {
     list.set_config_set_id(get_config_set_id());
     list.set_version(version);
     *request.mutable_shard_list() = std::move(list);
+  }
+  if (needs_check) {
+    CO_RETURN_IF_ERROR(
+        co_await context_.shards.send_request(shard, messages::shard_methods::claim_shard, check));
+    state.version = 0;
+    changed_.notify_all();
   }
   CO_RETURN_IF_ERROR(co_await context_.shards.send_request(
       shard, messages::shard_methods::claim_shard, std::move(request)));

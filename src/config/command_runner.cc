@@ -116,6 +116,7 @@ Plan CommandRunner::plan_start(Attempt& attempt) {
   const Command& command = attempt.command;
   const bool has_ticket = attempt.ticket.term() != 0;
   const bool is_first_plan = !std::exchange(attempt.has_planned, true);
+  const bool has_waited = !attempt.deferral.ok();
   Plan plan = command.planner();
   attempt.deferral = is_deferral(plan) ? Status(plan.error()) : Status();
   if (is_deferral(plan)) {
@@ -130,7 +131,7 @@ Plan CommandRunner::plan_start(Attempt& attempt) {
       WAYBILL_PROBE(context_.runtime, "config_command_ticket_revoked");
       revoke_tickets_below(attempt.sequence + 1);
     }
-    attempt.refusal.emplace();
+    attempt.refusal.emplace().set_has_advanced(has_waited);
     return CatalogChange();
   }
   std::optional<CommandRecord> record = describe_command(context_.catalog, command.kind, *plan);

@@ -37,7 +37,8 @@ bool CommandProgress::observe_error(Error& error, CommandIdentity& identity, Mon
   issue_time_us_ = status.issue_time_us();
   receipt_time_ = now;
   may_have_used_ticket_ = false;
-  return true;
+  // The caller renews its deadline for progress.
+  return !status.has_advanced();
 }
 
 }  // namespace waybill::messages

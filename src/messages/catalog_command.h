@@ -22,8 +22,8 @@ class CommandProgress {
   // Prepares `identity` for an attempt that its sender awaits until `deadline`.
   void set_start_deadline(CommandIdentity& identity, MonotonicTime deadline) const;
 
-  // Returns true if `error` gave `identity` a new ticket. Sets error.outcome_unknown if any attempt
-  // may have had an effect, and replaces `error` if the outcome can no longer be learned.
+  // Returns true if `error` only gave `identity` a new ticket. Sets error.outcome_unknown if any
+  // attempt may have had an effect, and replaces `error` if the outcome can no longer be learned.
   bool observe_error(Error& error, CommandIdentity& identity, MonotonicTime now);
 
  private:

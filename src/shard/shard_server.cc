@@ -217,8 +217,7 @@ class ShardServer::Components final : StateMachine::Listener {
 
   void start_primary_tasks() override {
     resolver_.start_tasks();
-    if (awaits_confirmation(context_))
-      primary_tasks_.spawn(confirmation_.confirm_catalog(), WorkClass::point);
+    primary_tasks_.spawn(confirmation_.confirm_catalog(), WorkClass::point);
     primary_tasks_.spawn(document_writer_.run_cleanup(context_));
     primary_tasks_.spawn(donor_.run_release());
     primary_tasks_.spawn(statistics_.run_maintenance());

@@ -1,5 +1,7 @@
 #include "shard/administration/catalog_confirmation.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include "messages/config_methods.h"
 #include "shard/administration/config_record.h"
 #include "shard/administration/shard_claim.h"
@@ -28,14 +30,19 @@ CatalogConfirmation::CatalogConfirmation(LogContext& context, rpc::Client& clien
 }
 
 Task<> CatalogConfirmation::confirm_catalog() {
-  while (awaits_confirmation(context_)) {
+  const absl::Cleanup withdraw = [this] { context_.catalog.set_unlogged_confirmation(0); };
+  while (true) {
+    // The first claim of a shard that has lost it begins a wait within the term.
+    while (!awaits_confirmation(context_)) {
+      cause_.clear();
+      co_await context_.catalog.wait_for_change();
+    }
     const Status status = co_await request_confirmation();
-    if (status.ok()) break;
+    if (status.ok()) continue;
     if (std::exchange(cause_, status.error().message) != status.error().message)
       WAYBILL_LOG(context_.runtime, warning, "shard_unconfirmed", "{}", cause_);
     co_await sleep_for(context_.runtime, context_.options.retry_delay);
   }
-  cause_.clear();
 }
 
 Task<Status> CatalogConfirmation::request_confirmation() {
@@ -49,7 +56,6 @@ Task<Status> CatalogConfirmation::request_confirmation() {
   CO_ASSIGN_OR_RETURN(const messages::ListShardsReply list,
                       co_await config_.call_primary_idempotent(config_methods::list_shards, listing,
                                                                get_deadline()));
-  WriteBatch write_batch(context_);
   // A primary of protocol version 2 cannot compare, and the shard serves as that release does.
   if (list.confirms_shards()) {
     const messages::ConfirmShardRequest request = make_request(context_);
@@ -59,8 +65,9 @@ Task<Status> CatalogConfirmation::request_confirmation() {
     if (!reply.difference().empty())
       co_return make_error(ErrorCode::shard_behind, "it lacks {}", reply.difference());
   }
-  const WriteBatch::Step step = [&] { return stage_confirmation(write_batch); };
-  co_return co_await write_batch.commit_step(step);
+  Status status = co_await commit_confirmation(context_);
+  if (!status.ok()) context_.catalog.set_unlogged_confirmation(0);
+  co_return status;
 }
 
 Task<Status> CatalogConfirmation::wait_for_confirmation() const {

@@ -13,7 +13,7 @@ class CatalogConfirmation {
  public:
   CatalogConfirmation(LogContext& context, rpc::Client& client);
 
-  // On the primary. Returns once awaits_confirmation is false.
+  // The primary's task. It never returns.
   Task<> confirm_catalog();
 
   // Waits up to behind_timeout for the confirmation. Fails with shard_behind.

@@ -31,40 +31,59 @@ bool contains_version(const messages::CatalogHistory& history, const ConfigRecor
   return true;
 }
 
-}  // namespace
+Status check_history(const LogContext& context, const messages::CatalogHistory& history,
+                     const ConfigRecord& record) {
+  if (contains_version(history, record)) return {};
+  return mark_catalog_outdated(make_error(
+      ErrorCode::illegal_operation,
+      "{} has logged catalog_version={} of epoch={:016x}, which this config service with "
+      "catalog_version={} has lost; see 'A lost replica set' in operations.md",
+      context.replica.get_replica_set().name(), record.catalog_version(), record.epoch_id(),
+      history.version()));
+}
 
-Result<ConfigRecord> read_config_record(WriteBatch& write_batch) {
-  ASSIGN_OR_RETURN(const storage::Value value, write_batch.read(config_set_id_key));
+Result<ConfigRecord> parse_config_record(const storage::Value& value) {
   if (!value) return ConfigRecord();
   return parse_record<ConfigRecord>(std::string_view(*value).substr(sizeof(std::uint64_t)));
 }
 
-Status stage_config_set_id(WriteBatch& write_batch, std::uint64_t config_set_id) {
-  if (write_batch.get_context().catalog.get_config_set_id() == config_set_id) return {};
+}  // namespace
+
+Result<ConfigRecord> read_config_record(WriteBatch& write_batch) {
+  ASSIGN_OR_RETURN(const storage::Value value, write_batch.read(config_set_id_key));
+  return parse_config_record(value);
+}
+
+Status stage_config_set_id(WriteBatch& write_batch, std::uint64_t config_set_id,
+                           bool is_confirmed) {
+  const LogContext& context = write_batch.get_context();
+  const bool is_new = context.catalog.get_config_set_id() != config_set_id;
+  if (!is_new && !(is_confirmed && awaits_confirmation(context))) return {};
   ASSIGN_OR_RETURN(ConfigRecord record, read_config_record(write_batch));
-  record.clear_catalog_version();
-  record.clear_epoch_id();
-  // The new catalog is built from the shards.
-  record.clear_confirmed_term();
+  if (is_new) {
+    record.clear_catalog_version();
+    record.clear_epoch_id();
+  }
+  if (is_confirmed) record.set_confirmed_term(get_term(context));
   stage_config_record(write_batch, config_set_id, record);
   return {};
+}
+
+Task<Status> check_catalog_history(LogContext& context, const messages::CatalogHistory& history) {
+  CO_ASSIGN_OR_RETURN(const replication::Term term, context.replica.check_primary());
+  CO_ASSIGN_OR_RETURN(const storage::Value value, co_await context.store.get(config_set_id_key));
+  CO_ASSIGN_OR_RETURN(const ConfigRecord record, parse_config_record(value));
+  CO_RETURN_IF_ERROR(check_history(context, history, record));
+  co_return co_await context.replica.confirm_primary(term, get_request_deadline(context.runtime));
 }
 
 Status stage_catalog_version(WriteBatch& write_batch, const messages::ClaimShardRequest& request) {
   const LogContext& context = write_batch.get_context();
   const messages::CatalogHistory& history = request.history();
   ASSIGN_OR_RETURN(ConfigRecord record, read_config_record(write_batch));
-  if (!contains_version(history, record)) {
-    return mark_catalog_outdated(make_error(
-        ErrorCode::illegal_operation,
-        "{} has logged catalog_version={} of epoch={:016x}, which this config service with "
-        "catalog_version={} has lost; see 'A lost replica set' in operations.md",
-        context.replica.get_replica_set().name(), record.catalog_version(), record.epoch_id(),
-        history.version()));
-  }
+  RETURN_IF_ERROR(check_history(context, history, record));
   const std::string previous = record.SerializeAsString();
   record.set_catalog_version(history.version());
-  if (record.confirmed_term() == 0) record.set_confirmed_term(get_term(context));
   if (!history.epochs().empty()) record.set_epoch_id(history.epochs().rbegin()->id());
   if (request.has_shard_list()) *record.mutable_shard_list() = request.shard_list();
   if (record.SerializeAsString() != previous)
@@ -73,18 +92,23 @@ Status stage_catalog_version(WriteBatch& write_batch, const messages::ClaimShard
 }
 
 bool awaits_confirmation(const LogContext& context) {
-  const std::uint64_t confirmed_term = context.catalog.get_confirmed_term();
-  return confirmed_term != 0 && replication::follows_recovery(replication::Term{confirmed_term},
-                                                              replication::Term{get_term(context)});
+  const Catalog& catalog = context.catalog;
+  // A shard of format 1 has collections before it is claimed.
+  return replication::follows_recovery(replication::Term{catalog.get_confirmed_term()},
+                                       replication::Term{get_term(context)}) &&
+         (catalog.get_config_set_id() != 0 || !catalog.get_collections().empty());
 }
 
-Status stage_confirmation(WriteBatch& write_batch) {
-  const LogContext& context = write_batch.get_context();
-  if (!awaits_confirmation(context)) return {};
-  ASSIGN_OR_RETURN(ConfigRecord record, read_config_record(write_batch));
-  record.set_confirmed_term(get_term(context));
-  stage_config_record(write_batch, context.catalog.get_config_set_id(), record);
-  return {};
+Task<Status> commit_confirmation(LogContext& context) {
+  context.catalog.set_unlogged_confirmation(get_term(context));
+  WriteBatch write_batch(context);
+  const WriteBatch::Step step = [&]() -> Status {
+    ASSIGN_OR_RETURN(ConfigRecord record, read_config_record(write_batch));
+    record.set_confirmed_term(get_term(context));
+    stage_config_record(write_batch, context.catalog.get_config_set_id(), record);
+    return {};
+  };
+  co_return co_await write_batch.commit_step(step);
 }
 
 Error mark_catalog_outdated(Error refusal) {

@@ -11,16 +11,21 @@ namespace waybill::shard {
 Result<ConfigRecord> read_config_record(WriteBatch& write_batch);
 
 // Passes the shard to `config_set_id`. It keeps the list of shards of the former config service.
-Status stage_config_set_id(WriteBatch& write_batch, std::uint64_t config_set_id);
+// `is_confirmed` says that the new catalog has nothing for the shard that the shard lacks.
+Status stage_config_set_id(WriteBatch& write_batch, std::uint64_t config_set_id, bool is_confirmed);
+
+// The check of stage_catalog_version, against the applied state and without a log entry.
+Task<Status> check_catalog_history(LogContext& context, const messages::CatalogHistory& history);
 
 // Logs the request's catalog version and list of shards. Fails if its history lacks the version
 // that the shard has logged.
 Status stage_catalog_version(WriteBatch& write_batch, const messages::ClaimShardRequest& request);
 
-// True from an election that may have lost entries until stage_confirmation is applied. See
+// True from an election that may have lost entries until commit_confirmation. See
 // messages.ConfirmShardRequest.
 bool awaits_confirmation(const LogContext& context);
-Status stage_confirmation(WriteBatch& write_batch);
+// Takes effect on the primary at once, because an exhausted disk must not stop reads.
+Task<Status> commit_confirmation(LogContext& context);
 
 // Adds the messages.ClaimRefusal that tells a config service to stop serving.
 Error mark_catalog_outdated(Error refusal);

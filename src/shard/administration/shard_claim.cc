@@ -102,10 +102,25 @@ messages::ShardCatalog describe_catalog(const LogContext& context,
 Task<Result<replication::ReplicaSet>> claim_shard(LogContext& context,
                                                   const messages::ClaimShardRequest& request) {
   WriteBatch write_batch(context);
+  // The shard has lost its passing to this config service, and is repaired like any other loss.
+  if (awaits_confirmation(context) && std::ranges::count(request.former_config_set_ids(),
+                                                         context.catalog.get_config_set_id()) > 0) {
+    const WriteBatch::Step pass = [&] {
+      return stage_config_set_id(write_batch, request.config_set_id(), false);
+    };
+    CO_RETURN_IF_ERROR(co_await write_batch.commit_step(pass));
+  }
+  if (request.is_check()) {
+    CO_RETURN_IF_ERROR(co_await check_catalog_history(context, request.history()));
+    CO_RETURN_IF_ERROR(check_claim(context, request));
+    co_return context.replica.get_replica_set();
+  }
   const WriteBatch::Step step = [&]() -> Status {
     RETURN_IF_ERROR(check_claim(context, request));
     if (request.has_history()) return stage_catalog_version(write_batch, request);
-    return stage_config_set_id(write_batch, request.config_set_id());
+    const bool is_unused =
+        context.catalog.get_config_set_id() == 0 && context.catalog.get_collections().empty();
+    return stage_config_set_id(write_batch, request.config_set_id(), is_unused);
   };
   CO_RETURN_IF_ERROR(co_await write_batch.commit_step(step));
   co_return context.replica.get_replica_set();
@@ -134,7 +149,8 @@ Task<Result<messages::ShardCatalog>> read_catalog(LogContext& context,
     const std::uint64_t id = request.new_config_set_id();
     if (id == 0) return {};
     if (id != messages::retired_config_set_id) RETURN_IF_ERROR(check_not_retired(context));
-    return stage_config_set_id(write_batch, id);
+    // The new catalog is built from the shards.
+    return stage_config_set_id(write_batch, id, true);
   };
   CO_RETURN_IF_ERROR(co_await write_batch.commit_step(claim));
   messages::ShardCatalog description;

@@ -101,7 +101,7 @@ void Catalog::clear() {
   migration_.Clear();
   logged_time_ms_ = 0;
   config_set_id_ = 0;
-  confirmed_term_ = 0;
+  confirmed_term_ = unlogged_term_ = 0;
   applied_fence_.reset();
   end_pending_change();
 }
@@ -119,6 +119,11 @@ void Catalog::block_requests(IncarnationId incarnation, KeyInterval interval) {
 
 void Catalog::anticipate_move(Collection collection) {
   moved_collection_ = std::move(collection);
+  changed_.notify_all();
+}
+
+void Catalog::set_unlogged_confirmation(std::uint64_t term) {
+  unlogged_term_ = term;
   changed_.notify_all();
 }
 

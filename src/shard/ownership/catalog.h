@@ -49,7 +49,9 @@ class Catalog {
   std::uint64_t get_config_set_id() const { return config_set_id_; }
 
   // See ConfigRecord.confirmed_term.
-  std::uint64_t get_confirmed_term() const { return confirmed_term_; }
+  std::uint64_t get_confirmed_term() const { return std::max(confirmed_term_, unlogged_term_); }
+  // The primary's confirmed term while its log entry is pending. Zero withdraws it.
+  void set_unlogged_confirmation(std::uint64_t term);
 
   // Returns the keys of `incarnation` whose requests must wait, or null.
   const KeyInterval* find_fence(IncarnationId incarnation, bool is_write) const;
@@ -91,6 +93,7 @@ class Catalog {
   std::int64_t logged_time_ms_ = 0;
   std::uint64_t config_set_id_ = 0;
   std::uint64_t confirmed_term_ = 0;
+  std::uint64_t unlogged_term_ = 0;
   std::optional<Fence> applied_fence_;
 
   bool has_pending_change_ = false;

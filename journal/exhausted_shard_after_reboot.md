@@ -1,0 +1,16 @@
+# A shard without a free byte served no reads after a reboot
+
+**Found by** a tester of the core (a model).
+
+**Symptom:** With its ballast used up, a rebooted shard elected a primary but refused reads. With two shards, a reboot
+of the config members instead stopped the listings of every database.
+
+**Cause:** Both the shard's confirmation and its acceptance of the catalog's history needed a log entry.
+
+**Fix:** The confirmation takes effect on the primary before it is logged. A config primary that verifies its catalog
+first asks each shard only to check the history. **Still open:** If the followers lack more of the primary's log than
+the ballast's 512 KiB for elections, no quorum can store the first entry of a term. Electing a shorter log instead could
+lose writes, since a rebooted member cannot know what was committed.
+
+**Tests:** `tests/regressions/storage/exhausted_shard_reboot_refuses_reads.py`, with and without `config`. Its `backlog`
+case is expected to fail.

@@ -1,0 +1,90 @@
+"""A shard without a free byte serves no read after a reboot of its members (R11).
+
+The members of shard1 share a tmpfs (private mount namespace; needs root) that another program
+fills, and updates use up their ballast. Then all three stop, lose their markers and start. They
+elect a primary, but it cannot log the config service's confirmation.
+
+`config` instead creates a collection on shard0 and reboots the config members. Listings and catalog
+commands then fail for every database, because shard1 cannot log the catalog's version.
+`backlog` updates until the primary's own ballast is used up, so that its log can be megabytes
+longer than the followers', which then cannot store the first entry of a new term.
+`--control` keeps the markers, as a restart without a reboot does.
+"""
+
+import os
+import subprocess
+import sys
+import threading
+
+from deployment import Deployment
+from harness import IS_CONTROL, run_case, wait_until
+
+if os.environ.get("IS_IN_MOUNT_NAMESPACE") != "1":
+    os.execvpe(
+        "unshare",
+        ["unshare", "-m", sys.executable, *sys.argv],
+        {**os.environ, "IS_IN_MOUNT_NAMESPACE": "1"},
+    )
+
+REBOOTS_CONFIG = "config" in sys.argv
+
+
+def fill_disk(directory, finished):
+    with open(f"{directory}/filler", "wb", buffering=0) as filler:
+        while not finished.wait(0.01):
+            try:
+                while True:
+                    filler.write(bytes(1 << 16))
+            except OSError:
+                pass
+
+
+def check_reboot(deployment, disk_directory, finished):
+    client = deployment.connect(retryReads=False, retryWrites=False)
+    client.admin.command("enableSharding", "other", primaryShard="shard0")
+    client.admin.command("enableSharding", "full", primaryShard="shard1")
+    client.full.parcels.insert_one({"_id": 1, "pad": bytes(200_000)})
+    threading.Thread(target=fill_disk, args=(disk_directory, finished), daemon=True).start()
+
+    def is_exhausted():
+        update = {"q": {"_id": 1}, "u": {"$set": {"pad": os.urandom(200_000)}}}
+        reply = client.full.command(
+            "update", "parcels", updates=[update], maxTimeMS=1500, check=False
+        )
+        return reply.get("code") == 14031 if "backlog" in sys.argv else not reply["ok"]
+
+    wait_until(is_exhausted, "shard1 to use up its ballast")
+    if client.full.parcels.find_one({"_id": 1}) is None:
+        raise RuntimeError("the document is missing before the reboot")
+    if REBOOTS_CONFIG:
+        client.other.create_collection("parcels")
+    set_name = "config" if REBOOTS_CONFIG else "shard1"
+    for member in deployment.sets[set_name]:
+        member.stop()
+    for member in deployment.sets[set_name]:
+        if not IS_CONTROL:
+            member.remove_marker()
+        member.start()
+    if REBOOTS_CONFIG:
+        reply = client.other.command("listCollections", maxTimeMS=20_000, check=False)
+    else:
+        reply = client.full.command("find", "parcels", maxTimeMS=20_000, check=False)
+    return None if reply["ok"] else f"code {reply['code']}: {reply['errmsg']}"
+
+
+def check_exhausted_shard():
+    deployment, finished = Deployment(shard_count=2, balancer_enabled=False), threading.Event()
+    disk_directory = os.path.join(deployment.root, "disk")
+    os.mkdir(disk_directory)
+    subprocess.run(["mount", "-t", "tmpfs", "-o", "size=160m", "tmpfs", disk_directory], check=True)
+    for member in deployment.sets["shard1"]:
+        member.data_directory = os.path.join(disk_directory, member.name)
+    with deployment:
+        try:
+            return check_reboot(deployment, disk_directory, finished)
+        finally:
+            finished.set()
+            subprocess.run(["umount", "--lazy", disk_directory], check=False)
+
+
+run_case(check_exhausted_shard)
