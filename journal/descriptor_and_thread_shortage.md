@@ -23,7 +23,7 @@ A tester (a model) suspected this by reading. With a preloaded `pthread_create` 
 first four calls, and in most runs with SIGSEGV for the fifth. That is RocksDB's timer thread, which starts last. The exception leaked an open database, whose
 deletion job then used the destroyed environment.
 
-An empty database in memory now starts the shared threads and stays open, so no open of a store creates a thread. Leaking the environment too would have ended
+An empty database in memory now starts the shared threads and stays open, so `DB::Open` of a store creates no thread. It costs about 0.4 MB per member. Leaking the environment too would have ended
 the crash. But a member whose store did not open starts the timer only when it verifies a copy, and the leaked database would keep that directory's lock.
 
 **Remainder.** If the limit allows RocksDB's threads but not the log's writer, the member waits for threads, and logs that only once the shortage ends or it stops.
