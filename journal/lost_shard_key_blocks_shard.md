@@ -11,6 +11,6 @@ of the shard failed with 262, and the manual's only remedy was to drop the colle
 is written to a synced file on the primary, and left out. The first re-keying succeeded, so a lost write had deleted or replaced that version.
 Making the collection unsharded again was rejected, because its ranges may have moved.
 
-**Limit:** By reading, a lost index that fails for another cause, such as parallel arrays, still needs `dropIndexes`, which waits during a rename.
+**Limit:** A lost index that fails for another cause still blocks the shard until `dropIndexes`, which worked for an array under a hashed index. By reading, that command waits during a rename.
 
 **Test:** `tests/regressions/operations/lost_shard_key_blocks_shard.py`.

@@ -11,6 +11,6 @@ shard had its documents under the former ones.
 **Fix:** The size waits as a read does. A backup compares each owner's shard key with the catalog's at its cut, and otherwise takes another cut; five take 30 s.
 
 **Not changed:** `count` was refused already, because below 1,000,000 documents it scans. `read_changes` still does not wait. It returns only
-the log's writes and the recovery's entry, and by reading, the repair adds no change to either, so waiting would give the same answer later.
+the log's writes and the recovery's entry, and the repair adds no change to either: after a lost move, drop and index, a stream returned the same nine events before and after it.
 
 **Test:** `tests/regressions/operations/unconfirmed_shard_answers.py`.

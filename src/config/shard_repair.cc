@@ -97,6 +97,9 @@ std::optional<Repair> plan_collection_repair(const Collection& collection, Shard
   messages::CreateIncarnationRequest expected = make_creation_request(collection, shard);
   const routing::CollectionMetadata& metadata = expected.metadata();
   const bool has_documents = part != nullptr && !part->owned_intervals().empty();
+  // The shard has lost the moves of its removal, and has been added again under a new identifier.
+  if (has_documents && expected.shard_version() == 0)
+    expected.set_shard_version(to_underlying(collection.get_table().get_version()));
   if (expected.shard_version() > (part == nullptr ? 0 : part->shard_version())) {
     if (has_documents && part->metadata().shard_key() != metadata.shard_key()) {
       messages::RekeyCollectionRequest request;
@@ -285,6 +288,17 @@ Task<Status> send_repair(const Context& context, ShardId shard, const Repair& re
   co_return co_await send_step(context, shard, shard_methods::create_incarnation, creation);
 }
 
+// For a set whose identifier the catalog does not list. `record` has its name, or is null. A router
+// with an old map may still send to it, so it must not serve ranges. addShard leads to its repair.
+std::string find_unlisted_difference(const messages::ShardRecord* record,
+                                     const ShardCatalog& state) {
+  if (record != nullptr && record->successor_set_id() == state.shard().set_id()) return {};
+  if (record != nullptr && record->set_id() == 0) return "the confirmation of its identity";
+  const auto owns_ranges = [](const auto& part) { return !part.owned_intervals().empty(); };
+  if (!state.has_migration() && std::ranges::none_of(state.collections(), owns_ranges)) return {};
+  return "its removal or replacement, which has taken its ranges";
+}
+
 }  // namespace
 
 Task<Result<messages::ConfirmShardReply>> confirm_shard(
@@ -296,6 +310,7 @@ Task<Result<messages::ConfirmShardReply>> confirm_shard(
   messages::ConfirmShardReply reply;
   const auto record = context.catalog.resolve_shard(state.shard().name());
   if (!record.ok() || (*record)->set_id() != state.shard().set_id()) {
+    reply.set_difference(find_unlisted_difference(record.ok() ? *record : nullptr, state));
     // The set has been removed or replaced, unless this catalog is outdated.
     CO_RETURN_IF_ERROR(co_await context.verifier.wait_until_verified(deadline));
     co_return reply;

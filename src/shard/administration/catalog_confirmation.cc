@@ -76,11 +76,14 @@ Task<Status> CatalogConfirmation::wait_for_confirmation() const {
   while (awaits_confirmation(context_)) {
     const bool has_changed = co_await context_.catalog.wait_for_change(deadline);
     if (has_changed) continue;
-    co_return make_error(ErrorCode::shard_behind,
-                         "{} may have lost log entries, and the config service has not confirmed "
-                         "its collections{}{}",
-                         context_.replica.get_replica_set().name(), cause_.empty() ? "" : ": ",
-                         cause_);
+    Error error =
+        make_error(ErrorCode::shard_behind,
+                   "{} may have lost log entries, and the config service has not confirmed "
+                   "its collections{}{}",
+                   context_.replica.get_replica_set().name(), cause_.empty() ? "" : ": ", cause_);
+    // Any detail makes a router refresh its map after a while. This shard may have been removed.
+    error.detail = "unconfirmed";
+    co_return error;
   }
   co_return Status();
 }
