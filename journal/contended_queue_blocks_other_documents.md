@@ -13,3 +13,7 @@ write without the lease once their best match has stayed the same for as long as
 have taken it by then. The longest claim then took 0.26 s with equalities and 2.4 s with bounds, on a busy host.
 
 **Tests:** `tests/regressions/clients/contended_queue_blocks_other_documents.py`, with and without `ranges`.
+
+A tester of this fix (a model) then starved consumers whose different values all matched an array: 113 claims failed with code 262. A statement
+whose match has an array in a field of its filter now waits in a queue without the values, and every statement yields to that queue
+(`tests/regressions/clients/queue_with_distinct_equalities_starves.py`).

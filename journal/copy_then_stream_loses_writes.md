@@ -14,3 +14,7 @@ commit to a read in a causally consistent session. It logs no entry to reserve t
 because reads must go on with an exhausted disk; the read's confirmation carries its clock to a quorum instead.
 
 **Tests:** `tests/regressions/streams/copy_then_stream_loses_writes.py`.
+
+The first version waited for any pending entry. A tester of this fix (a model) showed that a write which waits for disk space then blocked every
+read of such sessions. A read now waits only if a pending entry changes one of its keys, or a document within its scan's bounds
+(`tests/regressions/storage/causal_read_blocks_on_exhausted_disk.py`). Such a read cannot be answered before that write's outcome is known.

@@ -26,3 +26,7 @@ use. With the 2 ms filler, 2 of 2 runs then passed, and each ballast kept at lea
 still win each race.
 
 **Test.** `BallastTest`, whose XFS cases fail when the sync comes first.
+
+A tester of this fix (a model) found that on XFS the ballast never took anything back, so one restart spent the election's part. XFS needs the
+whole range of an allocation free, also the part that a file already has. The ballast now allocates only what it adds, and leaves 32 KiB for
+metadata. `exhausted_xfs_restart_has_no_primary.py` shows it. Its `--rolling` case failed in 1 of 2 runs, and is [still open](exhausted_shard_after_reboot.md).

@@ -11,3 +11,7 @@ A reviewer (a model) found my first version too loose: it sent no `_data` alone,
 for start times and for tokens of commit 69cc460.
 
 Seed 73001907, which failed with a whole token, was [a product bug](lagging_and_empty_members_end_stream.md).
+
+Seeds 82005749 and 82007101 of commit a0bad65 failed in the check of code 14031. In the one that was traced, a primary with a full disk recorded
+the refusal and handed over, and the retry got that record 4 ms later. The check knew of the full disk only as of its last tick, which preceded the
+write. It now takes the time of the reply while a member's disk is full.

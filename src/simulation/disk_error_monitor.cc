@@ -64,6 +64,8 @@ void DiskErrorMonitor::expire_faults(Duration interval) {
 void DiskErrorMonitor::observe_reply(const Message& reply) {
   const Duration now = cluster_.get_world().get_time();
   if (!full_time_by_set_.empty() && reports_full_disk(reply)) {
+    for (const auto& [name, duration] : full_duration_by_member_)
+      full_time_by_set_[cluster_.get_process(name).get_set_name()] = now;
     const auto full_time =
         full_time_by_set_.find(cluster_.get_process(reply.source).get_set_name());
     if (full_duration_by_member_.contains(reply.source)) {

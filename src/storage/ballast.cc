@@ -27,10 +27,12 @@ void Ballast::restore_released_bytes() {
     return;
   }
   const Result<std::uint64_t> free_bytes = file_system_.get_free_bytes(directory_);
-  if (!free_bytes.ok() || *free_bytes <= write_overhead_bytes) return;
+  // An allocation fails as a whole if it leaves no room for its metadata and its partial blocks.
+  constexpr std::uint64_t kept_free_bytes = 2 * write_overhead_bytes;
+  if (!free_bytes.ok() || *free_bytes <= kept_free_bytes) return;
   // Another writer may take the free bytes first.
   std::ignore = file_system_.allocate_file(
-      path_, std::min(unreleased_bytes_, file_bytes + *free_bytes - write_overhead_bytes));
+      path_, std::min(unreleased_bytes_, file_bytes + *free_bytes - kept_free_bytes));
 }
 
 std::unique_ptr<File> Ballast::release_bytes(std::uint64_t byte_count, Priority priority) {

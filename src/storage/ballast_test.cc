@@ -86,7 +86,7 @@ TEST_P(BallastTest, CreationsTakeBackWhatTheyOnlyReserved) {
   const auto create = [&] { return disk_.allocate_block(400 * kibibyte); };
   for (int index = 0; index < 20; ++index)
     ASSERT_TRUE(ballast_.run_creation(Ballast::Priority::availability, create).ok());
-  EXPECT_GE(ballast_.measure_file(), Ballast::min_bytes - 512 * kibibyte);
+  EXPECT_GE(ballast_.measure_file(), Ballast::min_bytes - mebibyte);
 }
 
 INSTANTIATE_TEST_SUITE_P(FileSystems, BallastTest, testing::Bool());

@@ -27,15 +27,17 @@ Duration get_poll_duration(int preemption_count) {
   return durations[std::min<std::size_t>(preemption_count, durations.size() - 1)];
 }
 
-// Statements share a queue unless their equalities differ. So those that differ in a bound, such as
-// the current time, do.
-std::uint64_t make_queue_id(std::string_view collection_name, const WriteStatement& statement) {
+// Statements that differ only in a bound, such as the current time, share a queue. Equalities with
+// different values compete only for a document with an array.
+std::uint64_t make_queue_id(std::string_view collection_name, const WriteStatement& statement,
+                            bool is_for_arrays) {
   constexpr std::size_t max_name_bytes = 1024;
   std::string name(collection_name);
   for (const document::Field& field : statement.filter) {
     if (name.size() >= max_name_bytes) break;
     name.append(1, '\0').append(field.name.substr(0, max_name_bytes));
-    if (!field.value.is_container()) name.append(field.value.payload().substr(0, max_name_bytes));
+    if (!is_for_arrays && !field.value.is_container())
+      name.append(field.value.payload().substr(0, max_name_bytes));
   }
   return compute_checksum(
       name.append(get_optional_bytes(statement.sort).substr(0, max_name_bytes)));
@@ -61,7 +63,8 @@ class KeylessAttempt {
         statement_(command.statements[index]),
         state_(state),
         position_(view.table->get_position()),
-        queue_id_(make_queue_id(context.request.collection_name, statement_)),
+        queue_id_(make_queue_id(context.request.collection_name, statement_, false)),
+        array_queue_id_(make_queue_id(context.request.collection_name, statement_, true)),
         start_time_(context.services.runtime.get_monotonic_time()) {}
 
   Task<Status> run_attempt();
@@ -93,6 +96,7 @@ class KeylessAttempt {
   KeylessState& state_;
   routing::RoutingPosition position_;
   std::uint64_t queue_id_;
+  std::uint64_t array_queue_id_;
   MonotonicTime start_time_;
   // Zero only looks for a record.
   std::uint64_t attempt_ = 0;
@@ -186,6 +190,7 @@ messages::LocateRequest KeylessAttempt::make_locate_request(const IntervalSet& i
   request.set_attempt(attempt_);
   request.set_allows_stale_search(true);
   request.set_queue_id(queue_id_);
+  request.set_array_queue_id(array_queue_id_);
   request.set_has_all_intervals(!statement_.is_upsert && !state_.search);
   copy_intervals(intervals, *request.mutable_intervals());
   request.mutable_filter()->assign(get_optional_bytes(statement_.filter));
@@ -291,7 +296,10 @@ Task<> KeylessAttempt::wait_for_turn(std::string_view conflict_reason) {
   state_.search.reset();
   bool has_advanced = false;
   if (queue_shard_) {
-    if (!state_.ticket) state_.ticket.emplace(context_, *queue_shard_, queue_id_);
+    if (!state_.ticket) {
+      const bool has_array = candidate_ && candidate_->has_array_field();
+      state_.ticket.emplace(context_, *queue_shard_, has_array ? array_queue_id_ : queue_id_);
+    }
     has_advanced = co_await state_.ticket->wait_for_lease(
         candidate_ ? candidate_->key() : std::string(),
         context_.services.runtime.get_monotonic_time() - start_time_);

@@ -154,10 +154,13 @@ Status PosixFileSystem::allocate_file(const std::string& path, std::uint64_t siz
   struct stat attributes{};
   if (::stat(path.c_str(), &attributes) == 0 && attributes.st_size == off_t(size)) return {};
   const FileDescriptor file = open_descriptor(path, O_WRONLY | O_CREAT);
-  if (!file.is_open() || ::fallocate(file.get(), 0, 0, off_t(size)) != 0 ||
-      ::ftruncate(file.get(), off_t(size)) != 0) {
-    return make_system_error("allocate", path);
-  }
+  const off_t added_bytes = off_t(size) - attributes.st_size;
+  // XFS needs the whole range free, even the part that is already allocated.
+  const bool is_resized =
+      file.is_open() &&
+      (added_bytes > 0 ? ::fallocate(file.get(), 0, attributes.st_size, added_bytes)
+                       : ::ftruncate(file.get(), off_t(size))) == 0;
+  if (!is_resized) return make_system_error("allocate", path);
   return {};
 }
 

@@ -135,6 +135,8 @@ Task<Result<Reply>> get_documents(ReadContext& context, const messages::GetReque
     if (access.keys.size() == context.options.slice_documents) break;
     access.keys.push_back(key);
   }
+  if (authority.is_behind_session() && context.has_pending_write(request.header(), access))
+    CO_RETURN_IF_ERROR(co_await authority.wait_for_pending_entries());
   Documents documents;
   storage::Store::Pin pin;
   while (true) {

@@ -1,3 +1,4 @@
+#include "query/path_values.h"
 #include "shard/execution/conflict_queues.h"
 #include "shard/execution/document_writer.h"
 #include "shard/execution/first_match_search.h"
@@ -6,6 +7,8 @@
 
 namespace waybill::shard {
 namespace {
+
+using document::DocumentView;
 
 // Returns the delete that has the same match, for background jobs to share.
 std::shared_ptr<const messages::WriteRequest> take_query(messages::LocateRequest& request) {
@@ -18,6 +21,17 @@ std::shared_ptr<const messages::WriteRequest> take_query(messages::LocateRequest
   statement.set_sort(std::move(*request.mutable_sort()));
   statement.set_hint(std::move(*request.mutable_hint()));
   return query;
+}
+
+// True also for a filter with too many fields to check.
+bool has_array_field(DocumentView document, DocumentView filter) {
+  std::vector<std::string_view> paths;
+  for (const document::Field& field : filter) {
+    if (paths.size() == query::max_key_path_count) return true;
+    paths.push_back(field.name);
+  }
+  const Result<query::ArrayPaths> found = query::find_array_paths(document, paths);
+  return !found.ok() || found->array_mask != 0;
 }
 
 // Sets `statement_status` if the statement fails. Like any reply, that asserts that the shard has
@@ -79,6 +93,10 @@ Task<Result<messages::LocateReply>> search_document(WriteCommand& command,
     } else if (std::optional<FirstMatchSearch::Match>& match = *outcome) {
       reply.emplace().set_key(std::move(match->key));
       reply->set_sort_key(std::move(match->sort_key));
+      const std::string& filter = statement->get_statement().filter();
+      reply->set_has_array_field(
+          match->document && !filter.empty() &&
+          has_array_field(DocumentView(*match->document), DocumentView(filter)));
     }
     return {};
   };
@@ -110,7 +128,8 @@ Task<Result<messages::LocateReply>> search_document(WriteCommand& command,
   }
   CO_RETURN_IF_ERROR(co_await command.wait_for_commit());
   search.add_profile(*reply);
-  reply->set_is_contended(context.conflict_queues.is_contended(request.queue_id()));
+  reply->set_is_contended(context.conflict_queues.is_contended(request.queue_id()) ||
+                          context.conflict_queues.is_contended(request.array_queue_id()));
   reply->set_operation_time(to_underlying(context.replica.get_applied_time()));
   co_return *std::move(reply);
 }

@@ -20,7 +20,7 @@ class ReadAuthority {
 
   bool is_follower() const { return is_follower_; }
 
-  // A member waits for the session's time here, so the ownership check that follows sees every
+  // A follower waits for the session's time here, so the ownership check that follows sees every
   // fence and tombstone that precedes that time.
   Task<Status> acquire(std::int64_t router_time_ms = 0) {
     if (is_follower_) {
@@ -29,8 +29,18 @@ class ReadAuthority {
                                                         WallTime(router_time_ms * 1ms));
     }
     CO_ASSIGN_OR_RETURN(term_, replica_.check_primary());
-    if (replica_.get_applied_time() >= HybridTime{options_.after_time()}) co_return Status();
-    // The request has advanced this node's clock, so only a pending entry can precede after_time.
+    co_return Status();
+  }
+
+  // True on a primary whose pending entries may precede the session's time. The request has
+  // advanced this node's clock, so no later entry can.
+  bool is_behind_session() const {
+    return !is_follower_ && replica_.get_applied_time() < HybridTime{options_.after_time()};
+  }
+
+  // Call it after `acquire` if is_behind_session(), and a pending entry changes what is read. Other
+  // reads must not wait, because an entry may be waiting for disk space.
+  Task<Status> wait_for_pending_entries() {
     Status committed = co_await replica_.wait_for_commit(replica_.get_last_position(), deadline_);
     if (!committed.ok()) committed.error().outcome_unknown = false;
     co_return committed;

@@ -12,18 +12,22 @@
 
 namespace waybill::shard {
 
+struct KeyAccess;
+class Overlay;
 class OwnershipCheck;
 class Statistics;
 
 inline constexpr std::uint64_t result_permit_bytes = work_sizes::batch_bytes;
 
-// Reads see only the applied state, so they have no access to the pending writes.
+// Reads see only the applied state.
 struct ReadContext : StoreContext {
   replication::Replica& replica;
   const Catalog& catalog;
   OwnershipCheck& ownership_check;
   Statistics& statistics;
   rpc::Server& server;
+  // Only for has_pending_write.
+  Overlay& overlay;
   // Bounds the results that background evaluations build, until they are sent. An evaluation holds
   // a permit of result_permit_bytes, and track_result counts what it built.
   storage::LoadBudget result_budget{runtime, 16 * result_permit_bytes};
@@ -33,6 +37,9 @@ struct ReadContext : StoreContext {
     if (result->size() <= options.slice_bytes) return result;
     return result_budget.track_value(std::move(result));
   }
+
+  // True if an entry that is not applied yet may change a document of `access`.
+  bool has_pending_write(const messages::RequestHeader& header, const KeyAccess& access);
 };
 
 Task<Result<rpc::SharedReply<messages::GetReply>>> get_documents(

@@ -345,6 +345,10 @@ Task<Result<ScanOutput::Reply>> scan_documents(ReadContext& context,
 
   KeyAccess access = scan->get_access();
   access.is_follower = authority.is_follower();
+  if (reads_current_state && authority.is_behind_session() &&
+      context.has_pending_write(scan->request.header(), access)) {
+    CO_RETURN_IF_ERROR(co_await authority.wait_for_pending_entries());
+  }
   HybridTime operation_time{};
   std::optional<storage::Snapshot> snapshot;
   storage::LoadBudget::Permit result_permit;

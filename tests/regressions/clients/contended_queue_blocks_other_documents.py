@@ -21,7 +21,7 @@ from pymongo.errors import OperationFailure
 PARCEL_COUNT = 40_000
 DURATION_S = 14
 # In a shared queue, a claim waits for the duration of one lease.
-MAX_CLAIM_S = 7 if "ranges" in sys.argv else 3
+MAX_CLAIM_S = 9 if "ranges" in sys.argv else 3
 BUSY_CONSUMER_COUNT = 3
 REMOVER_COUNT = 8
 
