@@ -52,7 +52,7 @@ Task<> ClusterSnapshot::release() {
 
 Task<Result<std::string>> ClusterSnapshot::try_acquire(Duration margin) {
   Runtime& runtime = cluster_.runtime;
-  CO_ASSIGN_OR_RETURN(const HybridTime latest_time, co_await find_latest_time());
+  CO_ASSIGN_OR_RETURN(HybridTime latest_time, co_await find_latest_time());
   for (const auto& [id, shard] : shards_) {
     const replication::ReplicaSet& replica_set = shard->get_replica_set();
     if (replica_set.id() != 0) continue;
@@ -60,6 +60,13 @@ Task<Result<std::string>> ClusterSnapshot::try_acquire(Duration margin) {
     co_return fmt::format("the config service has not confirmed the identity of {}; see its log",
                           replica_set.name());
   }
+  CO_ASSIGN_OR_RETURN(std::string repair, co_await find_shard_under_repair());
+  if (!repair.empty()) {
+    co_await sleep_for(runtime, margin);
+    co_return repair;
+  }
+  // The cut must follow the end of each repair.
+  latest_time = std::max(latest_time, runtime.get_hybrid_clock().get_time());
   // Members tell holds apart by their time, so jobs that start in one second need different ones.
   time_ =
       HybridTime{to_underlying(make_hybrid_time(WallTime(get_seconds(latest_time) * 1s) + margin)) +
@@ -83,6 +90,23 @@ Task<Result<std::string>> ClusterSnapshot::try_acquire(Duration margin) {
     if (reason.empty()) reason = std::move(mismatch);
   }
   co_return reason;
+}
+
+Task<Result<std::string>> ClusterSnapshot::find_shard_under_repair() {
+  std::vector<Task<Result<bool>>> calls;
+  calls.reserve(shards_.size());
+  for (const auto& [id, shard] : shards_)
+    calls.push_back(is_under_repair(cluster_.runtime, *shard));
+  const auto replies = co_await when_all(cluster_.runtime, std::move(calls));
+  auto reply = replies.begin();
+  for (const auto& [id, shard] : shards_) {
+    CO_ASSIGN_OR_RETURN(const bool is_unconfirmed, *reply++);
+    if (is_unconfirmed) {
+      co_return fmt::format("{} awaits its repair; see shard_unconfirmed in its log",
+                            shard->get_replica_set().name());
+    }
+  }
+  co_return std::string();
 }
 
 Task<Result<std::string>> ClusterSnapshot::find_mismatched_keys(ShardId id) {

@@ -50,6 +50,8 @@ class ClusterSnapshot {
   bool is_drop_pending(const config::Collection& collection) const;
   // Returns an empty reason on success, and otherwise why another attempt may succeed.
   Task<Result<std::string>> try_acquire(Duration margin);
+  // Returns a reason as try_acquire does.
+  Task<Result<std::string>> find_shard_under_repair();
   Task<Result<HybridTime>> find_latest_time();
   Task<Result<replication::LogTimeReply>> get_log_time(replication::ReplicaSetClient& set);
   // Returns the first refusal by a member that is up.

@@ -1,7 +1,9 @@
 #include "backup/job.h"
 
 #include "backup/backup_files.h"
+#include "config/shard_registration.h"
 #include "messages/node_methods.h"
+#include "messages/shard_methods.h"
 #include "runtime/executor.h"
 
 namespace waybill::backup {
@@ -41,6 +43,14 @@ Task<Result<HybridTime>> read_cluster_time(ClusterAccess cluster) {
   CO_RETURN_IF_ERROR(
       co_await call_with_retries(cluster.runtime, cluster.config, messages::read_clock_method, {}));
   co_return cluster.runtime.get_hybrid_clock().get_time();
+}
+
+Task<Result<bool>> is_under_repair(Runtime& runtime, replication::ReplicaSetClient& shard) {
+  const messages::ReadCatalogRequest request = config::make_short_catalog_request();
+  CO_ASSIGN_OR_RETURN(
+      const messages::ShardCatalog catalog,
+      co_await call_with_retries(runtime, shard, messages::shard_methods::read_catalog, request));
+  co_return catalog.awaits_confirmation();
 }
 
 std::vector<rpc::Peer> list_peers(const replication::ReplicaSet& replica_set) {

@@ -39,6 +39,10 @@ inline constexpr Duration request_timeout = 60s;
 // Returns the hybrid time after the config primary has advanced it to its agreed wall time.
 Task<Result<HybridTime>> read_cluster_time(ClusterAccess cluster);
 
+// True while the config service has not finished the repair of a shard that may have lost entries.
+// Until then, the shard's documents may contradict the catalog, which may lack some of its losses.
+Task<Result<bool>> is_under_repair(Runtime& runtime, replication::ReplicaSetClient& shard);
+
 // Returns the members as peers that answer only while their set has the identifier of
 // `replica_set`.
 std::vector<rpc::Peer> list_peers(const replication::ReplicaSet& replica_set);

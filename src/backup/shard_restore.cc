@@ -6,6 +6,7 @@
 #include "backup/backup.h"
 #include "backup/lost_range_loader.h"
 #include "messages/config_methods.h"
+#include "messages/shard_record.h"
 
 namespace waybill::backup {
 namespace {
@@ -41,11 +42,8 @@ bool has_common_set(const Manifest& manifest, const messages::ListShardsReply& s
   });
 }
 
-Task<Status> check_same_cluster(ClusterAccess cluster, const Manifest& manifest,
-                                const messages::ListCollectionsReply& listed) {
-  CO_ASSIGN_OR_RETURN(
-      const messages::ListShardsReply shards,
-      co_await call_with_retries(cluster.runtime, cluster.config, methods::list_shards, {}));
+Status check_same_cluster(const Manifest& manifest, const messages::ListShardsReply& shards,
+                          const messages::ListCollectionsReply& listed) {
   const bool is_same_cluster =
       manifest.config_set_id() != 0
           ? has_common_set(manifest, shards, listed)
@@ -53,10 +51,48 @@ Task<Status> check_same_cluster(ClusterAccess cluster, const Manifest& manifest,
           : std::ranges::any_of(listed.collections(), [&](const auto& collection) {
               return find_backup(manifest, collection.metadata()) != nullptr;
             });
-  if (is_same_cluster) co_return Status();
-  co_return make_error(ErrorCode::invalid_options,
-                       "the backup was taken from another cluster; to use its documents, restore "
-                       "each collection with --collection and --as");
+  if (is_same_cluster) return {};
+  return make_error(ErrorCode::invalid_options,
+                    "the backup was taken from another cluster; to use its documents, restore "
+                    "each collection with --collection and --as");
+}
+
+// The catalog learns of the ranges that a lost majority has emptied only during the shard's repair.
+Task<Status> wait_for_repair(ClusterAccess cluster, const messages::ListShardsReply& shards,
+                             const std::string& shard_name) {
+  const auto record = std::ranges::find(shards.shards(), shard_name, &messages::ShardRecord::name);
+  if (record == shards.shards().end()) co_return Status();
+  replication::ReplicaSetClient shard(cluster.runtime, cluster.client,
+                                      messages::make_replica_set(*record));
+  const MonotonicTime deadline = cluster.runtime.get_deadline_after(request_timeout);
+  while (cluster.runtime.get_monotonic_time() < deadline) {
+    const Result<bool> is_unconfirmed = co_await is_under_repair(cluster.runtime, shard);
+    if (!is_unconfirmed.ok() && is_unconfirmed.error().code == ErrorCode::wrong_peer) {
+      co_return make_error(ErrorCode::illegal_operation,
+                           "shard '{}' has not been reset since its loss: {}", shard_name,
+                           is_unconfirmed.error().message);
+    }
+    CO_RETURN_IF_ERROR(is_unconfirmed);
+    if (!*is_unconfirmed) co_return Status();
+    co_await sleep_for(cluster.runtime, 100ms);
+  }
+  co_return make_error(
+      ErrorCode::timeout,
+      "{} awaits its repair; see shard_unconfirmed in its log, and repeat the command", shard_name);
+}
+
+std::string describe_missing_backup(const Manifest& manifest, const std::string& name,
+                                    const std::string& shard_name) {
+  if (std::ranges::none_of(manifest.collections(), [&](const CollectionBackup& backup) {
+        return backup.metadata().name() == name;
+      })) {
+    return fmt::format("{} is not in the backup; its documents on {} stay lost.", name, shard_name);
+  }
+  return fmt::format(
+      "{} was created, restored or replaced after the backup; its documents on {} stay lost. For "
+      "those "
+      "of the backup's collection of that name, restore it with --collection and --as.",
+      name, shard_name);
 }
 
 bool covers_all_keys(const messages::LostRanges& lost) {
@@ -185,10 +221,16 @@ Task<Result<bool>> load_lost_ranges(ShardRestore& restore, const CollectionBacku
 Task<Status> restore_shard(ClusterAccess cluster, const std::string& directory,
                            const Manifest& manifest, std::string shard_name, Progress& progress) {
   progress.start_step("checking the cluster", count_bytes(manifest));
+  messages::ListShardsRequest linearizable;
+  linearizable.set_is_linearizable(true);
+  CO_ASSIGN_OR_RETURN(const messages::ListShardsReply shards,
+                      co_await call_with_retries(cluster.runtime, cluster.config,
+                                                 methods::list_shards, linearizable));
+  CO_RETURN_IF_ERROR(co_await wait_for_repair(cluster, shards, shard_name));
   CO_ASSIGN_OR_RETURN(
       const messages::ListCollectionsReply listed,
       co_await call_with_retries(cluster.runtime, cluster.config, methods::list_collections, {}));
-  CO_RETURN_IF_ERROR(co_await check_same_cluster(cluster, manifest, listed));
+  CO_RETURN_IF_ERROR(check_same_cluster(manifest, shards, listed));
   ShardRestore restore{cluster, directory, manifest.time(), choose_load_number(listed), progress};
   std::string_view refusal = "has not been reset";
   bool has_loss = false;
@@ -219,8 +261,7 @@ Task<Status> restore_shard(ClusterAccess cluster, const std::string& directory,
         refusal = "has been restored since its reset, from this backup or a later one";
       } else if (backup == nullptr) {
         has_loss = true;
-        progress.notices.push_back(fmt::format(
-            "{} is not in the backup; its documents on {} stay lost.", current.name(), shard_name));
+        progress.notices.push_back(describe_missing_backup(manifest, current.name(), shard_name));
       } else if (loaded_time != 0 && loaded_time != manifest.time()) {
         // A document that exists may be the earlier backup's version or a client's later write.
         has_loss = true;

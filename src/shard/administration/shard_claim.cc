@@ -157,6 +157,7 @@ Task<Result<messages::ShardCatalog>> read_catalog(LogContext& context,
   const WriteBatch::Step read = [&]() -> Status {
     ASSIGN_OR_RETURN(const ConfigRecord record, read_config_record(write_batch));
     description = describe_catalog(context, request);
+    description.set_awaits_confirmation(awaits_confirmation(context));
     if (record.has_shard_list()) *description.mutable_shard_list() = record.shard_list();
     return {};
   };
