@@ -22,6 +22,7 @@ Task<> poll_member(rpc::Client& client, rpc::Peer peer, MonotonicTime deadline, 
 
 Task<bool> reaches_any_member(Runtime& runtime, rpc::Client& client,
                               std::vector<ReplicaSet> replica_sets, MonotonicTime deadline) {
+  const MonotonicTime start_time = runtime.get_monotonic_time();
   Poll poll{Condition(runtime)};
   TaskGroup calls(runtime);
   for (const ReplicaSet& replica_set : replica_sets) {
@@ -31,7 +32,15 @@ Task<bool> reaches_any_member(Runtime& runtime, rpc::Client& client,
     }
   }
   while (!poll.is_answered && poll.pending_count > 0) co_await poll.changed.wait();
-  co_return poll.is_answered;
+  if (poll.is_answered) co_return true;
+  // On a slow link, the calls may have waited behind a large request.
+  for (const ReplicaSet& replica_set : replica_sets) {
+    for (const Member& member : replica_set.members()) {
+      const rpc::Peer peer{member.name(), member.address(), replica_set.id()};
+      if (client.get_credit_time(peer) > start_time) co_return true;
+    }
+  }
+  co_return false;
 }
 
 }  // namespace waybill::replication

@@ -295,6 +295,10 @@ Duration ReplicaSetClient::get_silence_timeout(const MemberState& member,
          std::clamp(std::max(member.probe_duration, other_probe_duration), delay, 2 * delay);
 }
 
+MonotonicTime ReplicaSetClient::get_progress_time(const MemberState& member) const {
+  return std::max(member.late_answer_time, client_.get_credit_time(member.peer));
+}
+
 Task<> ReplicaSetClient::probe_member(MemberPointer member) {
   // Another member's silence counts only while this one answers. Otherwise the client may be cut
   // off.
@@ -308,7 +312,7 @@ Task<> ReplicaSetClient::probe_member(MemberPointer member) {
     member->silent_since = std::min(member->silent_since, start_time);
     for (const MemberPointer& other : members_) {
       const MonotonicTime since =
-          std::max({other->silent_since, other->late_answer_time, answering_since});
+          std::max({other->silent_since, get_progress_time(*other), answering_since});
       if (since < start_time - get_silence_timeout(*other, member->probe_duration)) {
         request.add_silent_names(other->peer.name);
       }
@@ -325,8 +329,8 @@ Task<> ReplicaSetClient::probe_member(MemberPointer member) {
       observe_reply(*member, *reply);
       co_await yield(runtime_);
     } else {
-      // The probe may have waited behind the answers to earlier calls.
-      if (reply.error().code != ErrorCode::timeout || member->late_answer_time < start_time) {
+      // The probe may have waited behind earlier calls or their answers.
+      if (reply.error().code != ErrorCode::timeout || get_progress_time(*member) < start_time) {
         member->unreachable_time = runtime_.get_monotonic_time();
         member->failure = reply.error();
       }

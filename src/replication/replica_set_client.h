@@ -190,6 +190,8 @@ class ReplicaSetClient {
   void start_probes();
   // How long `member` may leave a probe unanswered before the other members are told.
   Duration get_silence_timeout(const MemberState& member, Duration other_probe_duration) const;
+  // When `member` last answered a late call, or reported that it is reading a large one.
+  MonotonicTime get_progress_time(const MemberState& member) const;
   void notify_watchers();
   void adopt_members(ReplicaSet replica_set);
   void observe_reply(const MemberState& sender, const FindPrimaryReply& reply);

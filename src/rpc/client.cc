@@ -94,6 +94,7 @@ class Client::Connection final : StreamHandler {
     return last_input_time_ + client_.options_.silence_timeout;
   }
   bool has_received_data() const { return last_input_time_ != MonotonicTime(); }
+  MonotonicTime get_credit_time() const { return credit_time_; }
   const Peer& get_peer() const { return peer_; }
   std::uint16_t get_version() const { return version_; }
 
@@ -239,6 +240,7 @@ class Client::Connection final : StreamHandler {
       case FrameKind::fragment:
         return handle_fragment(frame);
       case FrameKind::credit:
+        credit_time_ = last_input_time_;
         writer_->handle_credit(frame.header);
         return {};
       case FrameKind::pong:
@@ -295,6 +297,7 @@ class Client::Connection final : StreamHandler {
   FrameAssembler assembler_;
   std::uint16_t version_ = client_.identity_.versions.oldest;
   MonotonicTime last_input_time_;
+  MonotonicTime credit_time_ = MonotonicTime::min();
   IntrusiveList<PendingCall> calls_;
   absl::flat_hash_map<std::uint64_t, PendingCall*> calls_by_id_;
   std::uint64_t last_call_id_ = 0;
@@ -336,6 +339,11 @@ std::uint16_t Client::get_protocol_version(const Peer& peer) const {
 bool Client::has_received_data(const Peer& peer) const {
   const auto found = connections_.find(peer);
   return found != connections_.end() && found->second->has_received_data();
+}
+
+MonotonicTime Client::get_credit_time(const Peer& peer) const {
+  const auto found = connections_.find(peer);
+  return found == connections_.end() ? MonotonicTime::min() : found->second->get_credit_time();
 }
 
 void Client::start_call(PendingCall& pending, const MethodDescriptor& method, const Peer& peer,

@@ -97,6 +97,9 @@ class Client {
   std::uint16_t get_protocol_version(const Peer& peer) const;
   // Whether any connection to `peer` has delivered data.
   bool has_received_data(const Peer& peer) const;
+  // When `peer` last reported that it is reading a large request. On a slow link, later requests
+  // wait behind the fragments that the kernel holds. MonotonicTime::min() if it never has.
+  MonotonicTime get_credit_time(const Peer& peer) const;
   // For a client that calls only its own replica set: supplies the set_id of peers that have none.
   void bind_set_id(SetIdSource source) { get_default_set_id_ = std::move(source); }
   // From now on, a new connection uses the stream that its peer offers in `streams`, if any.

@@ -222,8 +222,8 @@ std::size_t FrameAssembler::count_admitted_bytes() const {
   return byte_count;
 }
 
-void FrameAssembler::write_credit(Stream& stream, std::size_t input_bytes) {
-  if (std::exchange(credited_bytes_, received_bytes_) == received_bytes_) return;
+void FrameAssembler::write_credit(Stream& stream, std::size_t input_bytes, bool is_forced) {
+  if (std::exchange(credited_bytes_, received_bytes_) == received_bytes_ && !is_forced) return;
   const bool has_backlog = input_bytes >= min_window_bytes - fragment_bytes;
   append_frame_header(stream.get_output_buffer(), {FrameKind::credit, has_backlog, received_bytes_},
                       0);

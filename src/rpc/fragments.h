@@ -111,8 +111,9 @@ class FrameAssembler {
       const Frame& fragment, absl::FunctionRef<bool()> admit_frame = [] { return true; });
   // Returns the final size of the incomplete frames that have been admitted.
   std::size_t count_admitted_bytes() const;
-  // Call it after handling `input_bytes` that arrived together.
-  void write_credit(Stream& stream, std::size_t input_bytes);
+  // Call it after handling `input_bytes` that arrived together. Unless `is_forced`, it writes a
+  // credit only for new bytes of class bulk.
+  void write_credit(Stream& stream, std::size_t input_bytes, bool is_forced = false);
 
  private:
   struct PartialFrame {

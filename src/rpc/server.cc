@@ -20,6 +20,8 @@ constexpr std::size_t max_batch_frames = 32;
 constexpr std::size_t request_overhead_bytes = kibibyte;
 // After this time without a fragment, a caller's incomplete requests no longer keep out others.
 constexpr Duration fragment_timeout = 1s;
+// Of the credits that are sent while a request is arriving. See Client::get_credit_time.
+constexpr Duration forced_credit_interval = 25ms;
 
 }  // namespace
 
@@ -399,7 +401,11 @@ class Server::Connection final : StreamHandler {
       if (frame_count % max_batch_frames == 0) start_requests();
     }
     start_requests();
-    assembler_.write_credit(*stream_, data.size());
+    const MonotonicTime now = runtime_.get_scheduler().get_recent_time();
+    const bool is_credit_due = now >= forced_credit_time_ && hello_ && !hello_->offering_peer &&
+                               (offset < data.size() || assembler_.count_admitted_bytes() > 0);
+    if (is_credit_due) forced_credit_time_ = now + forced_credit_interval;
+    assembler_.write_credit(*stream_, data.size(), is_credit_due);
     stream_->reserve_input(get_frame_size(data.substr(offset)));
     return offset;
   }
@@ -445,6 +451,7 @@ class Server::Connection final : StreamHandler {
   MonotonicTime urgent_reply_time_;
   MonotonicTime maintenance_reply_time_ = MonotonicTime::min();
   MonotonicTime fragment_time_;
+  MonotonicTime forced_credit_time_ = MonotonicTime::min();
   bool carries_only_control_ = true;
   FrameWriter writer_;
   FrameAssembler assembler_;
