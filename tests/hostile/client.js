@@ -123,6 +123,9 @@ export class Client {
   history = [];
   /** Whether an attempt of the last command, before the one that was answered, may have applied. */
   wasRepeated = false;
+  /** When the latest attempt of a command began, by performance.now(). */
+  attemptStartMs = 0;
+  hangTimeoutMs = hangTimeoutMs;
   /** Whether another client's shardCollection is running, which ends the collection's cursors. */
   isShardingConcurrent = false;
   /** @type {Record<string, Buffer>} The messages of a reply that was a finding, by file name. */
@@ -153,10 +156,11 @@ export class Client {
     const startMs = performance.now();
     const updateCount =
       Array.isArray(command.updates) && !command.maxTimeMS ? command.updates.length : 0;
-    const timeoutMs = hangTimeoutMs + updateTimeoutMs * updateCount;
+    const timeoutMs = this.hangTimeoutMs + updateTimeoutMs * updateCount;
     this.history.push(`${new Date().toISOString()} ${describeValue(command).slice(0, 3000)}`);
     for (this.wasRepeated = false; ; this.wasRepeated = true) {
       this.signal.throwIfAborted();
+      this.attemptStartMs = performance.now();
       const reply = await this.#sendMessage(message, timeoutMs);
       /** @type {Document} */
       const { bytes, cursor, ...summary } = reply ?? { bytes: null, errmsg: 'connection closed' };
@@ -175,11 +179,13 @@ export class Client {
    * Runs `command`, while `killer` sends killOp for it whenever currentOp lists it.
    * @param {Document} command
    * @param {Client} killer
+   * @param {(isFinished: () => boolean) => Promise<void>} [waitBeforeKill]
    */
-  async runKilledCommand(command, killer) {
+  async runKilledCommand(command, killer, waitBeforeKill) {
     const comment = randomUUID();
     let isFinished = false;
     const killOperations = async () => {
+      await waitBeforeKill?.(() => isFinished);
       while (!isFinished) {
         const filter = { 'command.comment': comment, $db: 'admin' };
         const { inprog } = await killer.requireCommand({ currentOp: 1, ...filter });

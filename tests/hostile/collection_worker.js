@@ -4,8 +4,9 @@ import { setTimeout as sleep } from 'node:timers/promises';
 import { isDeepStrictEqual } from 'node:util';
 import { BSON } from 'mongodb';
 import { generateFilter } from '../differential/filters.js';
+import { runBulkUpdate } from './bulk_update.js';
 import { ChangeReader, compareEvents } from './change_reader.js';
-import { Client, Finding, findPayload, hangTimeoutMs } from './client.js';
+import { Client, Finding, findPayload } from './client.js';
 import { CommandGenerator } from './commands.js';
 import { FieldList, RawValue } from './encoding.js';
 import { ExtremeValues, makeArray } from './values.js';
@@ -22,10 +23,11 @@ const maxDocumentCount = 2000;
 const abandonedWriteMs = 10_000;
 /**
  * An update of every document can write gigabytes, and each statement without the shard key waits
- * for two commits. Such a command gets this maxTimeMS, and must show progress if that expires.
+ * for two commits. The update is killed at its first write after this time. A long batch gets it as
+ * maxTimeMS, and must show progress if that expires.
  */
 const maxBulkWriteMs = 5000;
-/** An update of up to this many documents, or a batch of as many statements, has no maxTimeMS. */
+/** An update of up to this many documents, or a batch of as many statements, must complete. */
 const maxUnlimitedCount = 32;
 const timeoutCodes = [50, 262];
 const interruptedCode = 11601;
@@ -192,12 +194,9 @@ export class CollectionWorker {
   /**
    * Runs a read or a write, and accounts for the documents that it adds or removes.
    * @param {import('./commands.js').Command} [dataCommand]
-   * @param {number} [bulkWriteMs]
+   * @param {number} [maxTimeMS] Ends a multi-document update, instead of killOp.
    */
-  async runDataCommand(
-    { name, fields } = this.generator.generateDataCommand(),
-    bulkWriteMs = maxBulkWriteMs,
-  ) {
+  async runDataCommand({ name, fields } = this.generator.generateDataCommand(), maxTimeMS) {
     const { random, client } = this;
     const isWrite = writeNames.includes(name);
     const isMultiWrite = (fields.updates ?? fields.deletes)?.some?.(
@@ -217,11 +216,13 @@ export class CollectionWorker {
     const statements = fields.updates ?? fields.deletes;
     const isLongBatch = Array.isArray(statements) && statements.length > maxDocumentCount;
     const isBulk = isLongBatch || oldDigests.length > maxUnlimitedCount;
-    if (isBulk) command.maxTimeMS = bulkWriteMs;
+    if (isLongBatch || maxTimeMS) command.maxTimeMS = maxTimeMS ?? maxBulkWriteMs;
     const isKilled = (isRetryable || !isWrite || random.drawChance(20)) && random.drawChance(5);
-    let reply = await (isKilled
-      ? client.runKilledCommand(command, this.secondClient)
-      : client.runCommand(command));
+    const isWatched = isBulk && !isKilled && !command.maxTimeMS;
+    let reply;
+    if (isKilled) reply = await client.runKilledCommand(command, this.secondClient);
+    else if (isWatched) reply = await runBulkUpdate(client, command, maxBulkWriteMs);
+    else reply = await client.runCommand(command);
     let wasRepeated = client.wasRepeated;
     if (isRetryable && !isBulk && !reply?.ok && (isKilled || 'maxTimeMS' in command)) {
       delete command.maxTimeMS;
@@ -242,15 +243,13 @@ export class CollectionWorker {
       if (isRetryable && reply.ok && random.drawChance(15)) await this.#retryWrite(command, reply);
       return;
     }
-    const digests = await this.checkDocuments();
-    if (!isBulk || !timeoutCodes.includes(reply.code)) return;
-    if (isLongBatch) {
+    await this.checkDocuments();
+    if (isLongBatch && timeoutCodes.includes(reply.code)) {
       const list = { [`${name}s`]: statements.slice(0, maxUnlimitedCount) };
       await this.runDataCommand({ name, fields: { ...fields, ...list } });
-    } else if (isDeepStrictEqual(digests.toSorted(), oldDigests.toSorted())) {
-      if (bulkWriteMs > hangTimeoutMs)
-        throw new Finding('hang', `an update changed no document in ${bulkWriteMs} ms`);
-      await this.runDataCommand({ name, fields }, 2 * bulkWriteMs);
+    } else if (isWatched && reply.code === interruptedCode) {
+      // The update is known to be slow, so this maxTimeMS is likely to expire partway.
+      await this.runDataCommand({ name, fields }, maxBulkWriteMs / 5);
     }
   }
 

@@ -1,6 +1,8 @@
 // One short run of the generator, and proof that each of its checks can fail.
 import assert from 'node:assert/strict';
+import { once } from 'node:events';
 import { appendFile } from 'node:fs/promises';
+import net from 'node:net';
 import os from 'node:os';
 import path from 'node:path';
 import { test } from 'node:test';
@@ -9,12 +11,37 @@ import { Random } from '../differential/random.js';
 import { startCluster } from '../harness/cluster.js';
 import { LogRetention } from '../harness/log_retention.js';
 import { waitUntil } from '../harness/process.js';
+import { encodeMessage, sendRawMessage } from '../harness/wire.js';
+import { runBulkUpdate } from './bulk_update.js';
 import { compareEvents } from './change_reader.js';
 import { checkReply } from './client.js';
 import { CollectionWorker, compareReplies } from './collection_worker.js';
 import { encodeValue } from './encoding.js';
 import { runGenerator } from './generator.js';
 import { NodeMonitor } from './node_monitor.js';
+import { makeArray } from './values.js';
+
+/**
+ * Returns the port of a proxy for the router at `routerPort`. It passes each message that contains
+ * `marker` to `handleMessage` instead, and replies with the result.
+ */
+async function startProxy(context, routerPort, marker, handleMessage) {
+  const server = net.createServer((socket) => {
+    let message = Buffer.alloc(0);
+    socket.on('error', () => {});
+    socket.on('data', async (chunk) => {
+      message = Buffer.concat([message, chunk]);
+      if (message.length < 4 || message.length < message.readInt32LE()) return;
+      const reply = message.includes(marker)
+        ? BSON.serialize(await handleMessage(message))
+        : await sendRawMessage(routerPort, message).catch(() => null);
+      socket.end(reply ? encodeMessage(reply) : '');
+    });
+  });
+  await once(server.listen(0, '127.0.0.1'), 'listening');
+  context.after(() => server.close());
+  return server.address().port;
+}
 
 test('a round of extreme commands and node faults has no finding', async () => {
   const outputDirectory = path.join(os.tmpdir(), 'waybill-findings');
@@ -54,6 +81,41 @@ test('a retry with another reply is a finding', () => {
   assert.doesNotThrow(compare({ operationTime: 1 }));
   assert.throws(compare({ n: 1 }), /wrong reply/);
   assert.throws(compare({ writeErrors: [{ index: 0, code: 9, errmsg: 'a' }] }), /wrong reply/);
+});
+
+test('a large update is killed while it writes, and a hang partway is a finding', async (context) => {
+  const cluster = await startCluster({ shards: 1, routers: 1, settings: { cache_bytes: '64MiB' } });
+  context.after(() => cluster.destroy());
+  const collection = (await cluster.connect()).db('test').collection('c');
+  const updateSomeDocuments = () => collection.updateMany({ _id: { $lt: 10 } }, { $inc: { n: 1 } });
+  // Like a router whose shard hangs, the proxy gives up at maxTimeMS, if the command has one.
+  const port = await startProxy(context, cluster.basePort, 'hanging_field', async (message) => {
+    await updateSomeDocuments();
+    return message.includes('maxTimeMS') ? { ok: 0, code: 50 } : new Promise(() => {});
+  });
+  const controller = new AbortController();
+  context.after(() => controller.abort());
+  const { signal } = controller;
+  const round = { routerPorts: [port], shards: ['shard0'], hasInvalidText: false, signal };
+  const worker = new CollectionWorker(new Random(1), 'test', round);
+  const { client } = worker;
+  const documents = makeArray(2000, (_id) => ({ _id }));
+  await worker.runDataCommand({ name: 'insert', fields: { documents } });
+
+  const input = { $range: [0, 100_000] };
+  const $set = { sum: { $reduce: { input, initialValue: '$_id', in: { $add: ['$$value', 1] } } } };
+  const u = [{ $set }, { $set: { n: { $add: [{ $ifNull: ['$n', 0] }, 1] } } }];
+  const command = { update: 'c', updates: makeArray(100, () => ({ q: {}, u, multi: true })) };
+  assert.equal((await runBulkUpdate(client, command, 100)).code, 11601);
+  await client.requireCommand({ drop: 'c' });
+  await collection.insertMany(documents);
+
+  client.history.length = 0;
+  client.hangTimeoutMs = 7000;
+  const updates = [{ q: {}, u: { $inc: { hanging_field: 1 } }, multi: true }];
+  await assert.rejects(worker.runDataCommand({ name: 'update', fields: { updates } }), /hang/);
+  assert.equal(await collection.countDocuments({ n: 1 }), 10);
+  assert.doesNotMatch(client.history.join(), /currentOp/);
 });
 
 test('lost, extra and changed documents, logged errors and exits are findings', async (context) => {
