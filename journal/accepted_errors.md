@@ -25,3 +25,8 @@ upserted ids beyond their limit (`oversized_reply_of_applied_write.md`).
 **Tests:** Seeds up to 307 catch the mutations `followers_history_ignored`, `archive_gap_after_any_failure`, `damage_reported_early` and
 `free_space_noticed_late`. A build that refuses some reads of changes fails `tests/promises` and `tests/hostile`, and one that records no
 failed or unmatched statement fails `tests/hostile`.
+
+**A second review** (a model) narrowed two of these checks. A position without `_history` could get code 286 at any time after a recovery
+with an outdated voter; it must now lie between the last surviving entry and that recovery. The roll-forwards had come to follow up to 30 s
+of archiving, and again follow 2 s. A router that refuses every such position fails 3 of 256 seeds, and an archiver whose every second
+start takes 3 s fails 3 of 40; the former checks accept those seeds.

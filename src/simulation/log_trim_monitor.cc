@@ -70,7 +70,11 @@ LogTrimMonitor::LogTrimMonitor(Cluster& cluster, const Recorder& recorder)
              .direction = MessageDirection::reply,
              .predicate =
                  [this](const Message& message) {
-                   if (message.is_error) sample_replica_set(cluster_.get_process(message.source));
+                   if (message.is_error) {
+                     sample_replica_set(cluster_.get_process(message.source));
+                   } else {
+                     record_recoveries(message);
+                   }
                    return false;
                  }},
             MessageAction::observe) {}
@@ -88,6 +92,24 @@ void LogTrimMonitor::sample_replica_set(Process& refusing_member) {
   }
   HybridTime& set_time = start_time_by_set_[refusing_member.get_set_name()];
   set_time = std::max(set_time, earliest_time.value_or(set_time));
+}
+
+void LogTrimMonitor::record_recoveries(const Message& reply) {
+  messages::ChangesReply changes;
+  if (!changes.ParseFromString(reply.body)) return;
+  for (const messages::Recovery& recovery : changes.recoveries()) {
+    if (!recovery.has_outdated_voter()) continue;
+    recovery_times_by_set_[cluster_.get_process(reply.source).get_set_name()].emplace(
+        HybridTime{recovery.previous_time()}, HybridTime{recovery.time()});
+  }
+}
+
+bool LogTrimMonitor::precedes_uncertain_recovery(const std::string& set_name,
+                                                 HybridTime time) const {
+  return recovery_times_by_set_.contains(set_name) &&
+         std::ranges::any_of(recovery_times_by_set_.at(set_name), [&](const auto& times) {
+           return times.first < time && time < times.second;
+         });
 }
 
 bool LogTrimMonitor::has_lost_history(const std::string& set_name, HybridTime time) const {

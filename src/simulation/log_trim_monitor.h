@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "simulation/cluster.h"
 #include "simulation/recorder.h"
@@ -17,17 +18,23 @@ class LogTrimMonitor {
   // True if every member's log has started after `time`, or if the set was emptied, or was removed
   // after `time` and then stopped.
   bool has_lost_history(const std::string& set_name, HybridTime time) const;
+  // True if the set has reported a recovery with an outdated voter, and `time` is between its last
+  // surviving entry and that recovery.
+  bool precedes_uncertain_recovery(const std::string& set_name, HybridTime time) const;
   // Returns one line per member with the latest start of its log.
   std::string describe_logs() const;
 
  private:
   void sample_replica_set(Process& refusing_member);
+  void record_recoveries(const Message& reply);
 
   Cluster& cluster_;
   const Recorder& recorder_;
   std::map<std::string, HybridTime> start_time_by_member_;
   // The earliest of the members' start times.
   std::map<std::string, HybridTime> start_time_by_set_;
+  // The times of the entries before and after each recovery with an outdated voter.
+  std::map<std::string, std::set<std::pair<HybridTime, HybridTime>>> recovery_times_by_set_;
   MessageRule rule_;
 };
 

@@ -71,9 +71,9 @@ Task<> RestoreWorkload::run_archivers() {
 Task<> RestoreWorkload::finish() {
   const std::vector<checker::StreamedChange>& changes = stream_.get_changes();
   if (!backup_) co_return;
-  co_await complete_archive();
-  if (changes.empty()) co_return;
-  for (int index = 0; index < restore_count; ++index) {
+  const HybridTime end_time = runtime_.get_hybrid_clock().get_time();
+  co_await run_archiver_briefly();
+  for (int index = 0; index < restore_count && !changes.empty(); ++index) {
     // Later changes of the same time may not have been streamed.
     const HybridTime time{to_underlying(random_.choose_element(changes).time) - 1};
     const Status status = check_time(time, fmt::format("/restore{}", index));
@@ -85,22 +85,24 @@ Task<> RestoreWorkload::finish() {
       recorder_.add_violation("restore", message + stream_.get_log_monitor().describe_logs());
     }
   }
+  co_await complete_archive(end_time);
+}
+
+Task<> RestoreWorkload::run_archiver_briefly() {
+  co_await run_with_deadline(runtime_, backup::run_archiver(get_access(), archive_directory),
+                             runtime_.get_deadline_after(2s));
 }
 
 // A gap must not keep the archiver from continuing.
-Task<> RestoreWorkload::complete_archive() {
-  const HybridTime time = runtime_.get_hybrid_clock().get_time();
-  const MonotonicTime deadline = runtime_.get_deadline_after(recovery_timeout);
+Task<> RestoreWorkload::complete_archive(HybridTime time) {
   // Each sync of a log takes a block, so such a window may lose an entry at every poll.
-  const bool is_window_too_small =
-      cluster_.get_settings().replication.log_window_bytes <= direct_io_alignment;
-  std::optional<std::string> incomplete_name;
-  do {
-    co_await run_with_deadline(runtime_, backup::run_archiver(get_access(), archive_directory),
-                               runtime_.get_deadline_after(2s));
-    if (is_window_too_small) co_return;
+  if (cluster_.get_settings().replication.log_window_bytes <= direct_io_alignment) co_return;
+  const MonotonicTime deadline = runtime_.get_deadline_after(recovery_timeout - 2s);
+  std::optional<std::string> incomplete_name = find_incomplete_set(time);
+  while (incomplete_name && runtime_.get_monotonic_time() < deadline) {
+    co_await run_archiver_briefly();
     incomplete_name = find_incomplete_set(time);
-  } while (incomplete_name && runtime_.get_monotonic_time() < deadline);
+  }
   if (!incomplete_name) co_return;
   recorder_.add_violation("restore", fmt::format("the archive of {} did not reach {}",
                                                  *incomplete_name, backup::format_time(time)));

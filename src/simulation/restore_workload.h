@@ -21,7 +21,8 @@ class RestoreWorkload {
  private:
   backup::ClusterAccess get_access() { return {runtime_, cluster_.get_rpc_client(), config_}; }
   Task<> run_archivers();
-  Task<> complete_archive();
+  Task<> run_archiver_briefly();
+  Task<> complete_archive(HybridTime time);
   // Returns the directory name of a set, other than a removed one, whose files end before `time`.
   std::optional<std::string> find_incomplete_set(HybridTime time);
   // True if a roll-forward's error names a gap whose start no member of that set held any more.

@@ -28,15 +28,6 @@ std::string_view get_position(const std::string& token) {
   return DocumentView(token).get("_data").as_string();
 }
 
-// True if a set has recovered with a voter whose log ended well before the others.
-bool has_outdated_voter(Cluster& cluster) {
-  return std::ranges::any_of(cluster.get_set_names(), [&](const std::string& name) {
-    return std::ranges::any_of(cluster.get_members(name), [](Process* member) {
-      return member->is_running() && member->get_status().replica_set().outdated_voter_term() != 0;
-    });
-  });
-}
-
 }  // namespace
 
 StreamWorkload::StreamWorkload(Cluster& cluster, Recorder& recorder, ParameterSource& source,
@@ -98,7 +89,8 @@ Task<> StreamWorkload::read_batch() {
 }
 
 void StreamWorkload::handle_history_error(const CommandResult& result) {
-  const HybridTime time = router::ResumeToken::parse(DocumentView(token_))->get_complete_time();
+  const router::ResumeToken token = router::ResumeToken::parse(DocumentView(token_)).value();
+  const HybridTime time = token.get_complete_time();
   is_history_lost_ = std::ranges::any_of(cluster_.get_set_names(), [&](const std::string& name) {
     return log_monitor_.has_lost_history(name, time);
   });
@@ -109,12 +101,18 @@ void StreamWorkload::handle_history_error(const CommandResult& result) {
   // A router cannot tell a removed shard that is cut off from one that has been stopped. The stream
   // must resume after the faults.
   const std::string_view message = result.get_reply().get("errmsg").as_string();
-  if (!have_faults_ended_ && !recorder_.get_removed_shards().empty() &&
-      message.find("has been removed") != std::string_view::npos) {
+  const auto reports_removal = [&](const std::string& name) {
+    return message.find(fmt::format("shard {} has been removed", name)) != std::string_view::npos;
+  };
+  if (!have_faults_ended_ && std::ranges::any_of(recorder_.get_removed_shards(), reports_removal)) {
     return;
   }
   // The whole token must then resume.
-  if (is_resumed_without_history_ && has_outdated_voter(cluster_) &&
+  const auto precedes_recovery = [&](const std::string& name) {
+    return log_monitor_.precedes_uncertain_recovery(name, token.time);
+  };
+  if (is_resumed_without_history_ &&
+      std::ranges::any_of(cluster_.get_set_names(), precedes_recovery) &&
       message.find("recovered from a lost majority") != std::string_view::npos) {
     return;
   }
