@@ -161,7 +161,8 @@ Task<Result<messages::ReadMarksReply>> SessionMarks::read_inherited_marks(
     const messages::ReadInheritedMarksRequest& request, MonotonicTime deadline) {
   CO_RETURN_IF_ERROR(context_.log.get_replica().check_primary());
   const std::string& name = request.name();
-  if (context_.catalog.find_collection(name, IncarnationId{request.incarnation()}) == nullptr) {
+  if (request.incarnation() != 0 &&
+      context_.catalog.find_collection(name, IncarnationId{request.incarnation()}) == nullptr) {
     co_return make_error(ErrorCode::namespace_not_found, "{} was dropped or renamed", name);
   }
   if (request.session().empty()) {

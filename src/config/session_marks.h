@@ -34,6 +34,7 @@ class SessionMarks {
   Task<Status> distribute_marks(std::string collection, IncarnationId incarnation,
                                 std::vector<ShardId> owners);
 
+  // A router that is about to create the collection names no incarnation.
   Task<Result<messages::ReadMarksReply>> read_inherited_marks(
       const messages::ReadInheritedMarksRequest& request, MonotonicTime deadline);
 

@@ -108,6 +108,10 @@ class WriteExecutor {
   Task<Status> run_alone(const CollectionView& view);
   Task<Status> agree_on_generated_values(const CollectionView& view);
   Task<Status> handle_absent_collection();
+  // Fails without a creation if the command may have been applied before a drop or a rename.
+  // Returns false if the outcome of the creation is unknown; the next attempt looks the collection
+  // up.
+  Task<Result<bool>> create_absent_collection();
   bool can_insert() const;
   Task<> report_no_matches();
   // Has the config service log that a driver's write matched nothing, unless another router's
@@ -413,8 +417,8 @@ Task<Status> WriteExecutor::handle_absent_collection() {
     co_return make_doubt_error();
   }
   if (can_insert()) {
-    CO_RETURN_IF_ERROR(co_await dispatcher_.wait_for_catalog(
-        CatalogWait::creation, create_collection(context_, context_.request.collection_name)));
+    CO_RETURN_IF_ERROR(
+        co_await dispatcher_.wait_for_catalog(CatalogWait::creation, create_absent_collection()));
     co_return {};
   }
   if (context_.request.transaction_number) {
@@ -423,6 +427,27 @@ Task<Status> WriteExecutor::handle_absent_collection() {
   }
   co_await report_no_matches();
   co_return {};
+}
+
+Task<Result<bool>> WriteExecutor::create_absent_collection() {
+  if (context_.request.transaction_number) {
+    messages::ReadInheritedMarksRequest request;
+    request.set_name(context_.request.collection_name);
+    request.set_session(command_.identity.session);
+    const Result<messages::ReadMarksReply> reply =
+        co_await call_config(context_, messages::config_methods::read_inherited_marks, request);
+    // A config primary at protocol version 2 requires an incarnation.
+    if (!reply.ok() && reply.error().code != ErrorCode::namespace_not_found)
+      co_return reply.error();
+    if (reply.ok() && !reply->marks().empty() &&
+        reply->marks(0).transaction_number() >= command_.identity.transaction_number) {
+      co_return make_doubt_error();
+    }
+  }
+  const Result<messages::CollectionChangeReply> change =
+      co_await create_collection(context_, context_.request.collection_name);
+  if (change.ok() || change.error().code == ErrorCode::exceeded_time_limit) co_return change.ok();
+  co_return change.error();
 }
 
 Task<Status> WriteExecutor::repeat_absent_reply(Error error) {
