@@ -10,7 +10,8 @@
 **Fix:** The update lists the values that such an operator wrote, also for `$currentDate`, which can repeat a millisecond. The write is then
 logged, and its description names them.
 
-The first version also counted the sort of an empty array, which MongoDB does not; a tester of this fix (a model) found that.
+The first version also counted the sort of an empty array, which MongoDB does not; a tester of this fix (a model) found that. It also missed that MongoDB counts an
+identical replacement, or result of a pipeline, that does not begin with `_id`; its event is `replace`. `count_identical_replacements` shows that.
 
 **Cost:** These updates write the document again.
 

@@ -16,3 +16,14 @@
   must cause no error.
 - Refusing only while nearly all client connections wait for one late shard would fail the same writes, and those of a client that uses only that shard. A
   router sees neither a pool's size nor what waits for it.
+
+**No rule can avoid that.** Take one client whose pool of 40 is full of slow updates, in two runs: in one a read of the healthy shard waits in the driver, and in the other nothing does. The
+router receives the same bytes in both, so it acts alike. To serve the read in time it must answer an update before the shard has, and the only true answer is an error. It then fails
+that update in the second run too, although the shard would have served it.
+
+| Way to free a connection | Why it fails |
+|---|---|
+| Acknowledge the write early | It is not yet on a majority |
+| Refuse it with a label that makes the driver retry | Drivers retry a bounded number of times, and some writes never, so the application sees errors |
+| Close the connection | The same, and drivers then clear the whole pool |
+| Advertise further addresses, each with its own pool | A driver does not discover routers, and selects among them without regard to the shard |

@@ -99,6 +99,7 @@ Result<std::string> transform_document(const UpdateProgram& program, DocumentVie
     ASSIGN_OR_RETURN(result, stage(DocumentView(result)));
   }
   if (document::has_leading_id(DocumentView(result))) return result;
+  application.has_moved_id = !DocumentView(result).empty();
   return document::move_id_first(DocumentView(result), original.get("_id"));
 }
 

@@ -38,6 +38,9 @@ struct UpdateApplication {
   std::uint64_t timestamp = 0;
   // Output.
   UpdateOffsets offsets;
+  // Output: a replacement or a pipeline gave fields that did not begin with `_id`. As in MongoDB,
+  // that replaces the document even with an identical one.
+  bool has_moved_id = false;
 };
 
 struct UpdateProgram;
@@ -48,7 +51,7 @@ class Update {
   static Result<Update> compile(const UpdateStatement& statement, const QueryContext& context = {});
 
   // Returns the updated form of `document`, which must match the filter. The document counts as
-  // modified if the bytes differ or UpdateOffsets::modified is not empty. Changing `_id` or a shard
+  // modified if the bytes differ or `application` says so. Changing `_id` or a shard
   // key value fails with immutable_field, so the document key never changes.
   Result<std::string> apply(DocumentView document, const document::ShardKeyPattern& pattern,
                             UpdateApplication& application) const;

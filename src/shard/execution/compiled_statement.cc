@@ -101,10 +101,13 @@ Result<CompiledStatement::Effect> CompiledStatement::apply_to_match(const Schema
   if (update_) {
     ASSIGN_OR_RETURN(std::string updated,
                      update_->apply(DocumentView(*document), schema.pattern, effect.application));
-    const bool is_modified = updated != *document || !effect.application.offsets.modified.empty();
+    const bool is_identical = updated == *document;
+    const bool has_moved_id = effect.application.has_moved_id;
+    const bool is_modified =
+        !is_identical || has_moved_id || !effect.application.offsets.modified.empty();
     effect.new_document = is_modified ? storage::make_value(std::move(updated)) : document;
     effect.result.set_modified_count(is_modified ? 1 : 0);
-    effect.is_replacement = update_->is_replacement();
+    effect.is_replacement = update_->is_replacement() || (is_identical && has_moved_id);
   }
   RETURN_IF_ERROR(return_document(document, effect));
   return effect;

@@ -240,6 +240,25 @@ def count_identical_results(collection):
     return repr(actual), repr([fields for _, _, fields in updates])
 
 
+def count_identical_replacements(collection):
+    """MongoDB counts a replacement that does not begin with `_id`, unless it is empty. Got:
+    nModified 0.
+    """
+    collection.insert_many([{"_id": 1, "a": 1}, {"_id": 2}])
+    replacements = [(1, {"_id": 1, "a": 1}), (2, {}), (1, {"a": 2 if IS_CONTROL else 1})]
+    return [
+        collection.replace_one({"_id": key}, replacement).modified_count
+        for key, replacement in replacements
+    ], [0, 0, 1]
+
+
+def project_before_skip(collection):
+    """MongoDB skips first. Got: code 2 from the document that is skipped."""
+    collection.insert_many([{"_id": index, "count": index + IS_CONTROL} for index in range(3)])
+    stages = [{"$sort": {"_id": 1}}, {"$project": {"share": {"$divide": [4, "$count"]}}}]
+    return get_error_code(lambda: list(collection.aggregate([*stages, {"$skip": 1}]))), None
+
+
 def get_error_code(operation):
     try:
         operation()
@@ -267,6 +286,8 @@ CASES = [
     update_with_guarded_constant,
     group_by_inclusion_style_key,
     count_identical_results,
+    count_identical_replacements,
+    project_before_skip,
 ]
 REFUSABLE_CASES = [delete_last_in_natural_order, delete_by_key_with_hint]
 
