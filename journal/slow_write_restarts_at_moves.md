@@ -12,4 +12,7 @@ step's keys and neither the name nor the shard key has changed. Each step reads 
 and those move with the key, so a range that left and returned does no harm. The `_id` index, the only unique one whose conflicts can be in
 another range, is checked in that step and not in the background. The same update now took 0.6 to 1.5 s.
 
-**Test:** `tests/regressions/clients/slow_write_restarts_at_moves.py`.
+**Still open:** The same update as `updateMany` fails as before, and no fix was built. Its batch does not observe the removal of a range, so under an adopted version it could
+[restore a deleted document](search_restores_deleted_document.md), and its counts are for the ranges that the shard owns at the router's version.
+
+**Test:** `tests/regressions/clients/slow_write_restarts_at_moves.py`; with `--many` it shows what is open.

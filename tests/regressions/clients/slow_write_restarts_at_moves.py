@@ -2,7 +2,7 @@
 
 Each move raises the shard's version, the write is refused as stale after its evaluation, and the
 router sends it again. Expected: each write completes, and is applied once.
-Arguments select writes by name. --control moves no range.
+Arguments select writes by name, and --many uses updateMany. --control moves no range.
 """
 
 import itertools
@@ -28,6 +28,7 @@ def check_writes():
     with Cluster(shard_count=2, router_count=1, balancer_enabled="false") as cluster:
         client = cluster.connect(retryWrites=False)
         parcels = client.tracking.parcels
+        update = parcels.update_many if "--many" in sys.argv else parcels.update_one
         client.admin.command("shardCollection", parcels.full_name, key={"depot": 1})
         client.admin.command("split", parcels.full_name, middle={"depot": 10})
         parcels.create_index([("depot", 1), ("codes", 1)], unique=True)
@@ -55,7 +56,7 @@ def check_writes():
                     values = [f"{name}-{index}" for index in range(INDEX_KEY_COUNT)]
                     start_time, move_count = time.monotonic(), len(move_times)
                     try:
-                        parcels.update_one(query, {"$set": {field: values}, "$inc": {"version": 1}})
+                        update(query, {"$set": {field: values}, "$inc": {"version": 1}})
                         if (count := parcels.find_one({}, ["version"])["version"] - version) != 1:
                             failures.append(f"{name} was applied {count} times")
                     except PyMongoError as error:
