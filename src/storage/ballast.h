@@ -67,6 +67,8 @@ class Ballast {
   // Like run_write for a `create` that adds a directory entry. Takes back what it did not use.
   template <typename Function>
   auto run_creation(Priority priority, Function create) {
+    // One creation needs nearly all of the election's part, but keeps little.
+    if (priority == Priority::election) priority = Priority::availability;
     auto result = run_write(creation_bytes, priority, std::move(create));
     restore_released_bytes();
     return result;

@@ -63,7 +63,10 @@ def measure_ballasts_kib(members):
 
 
 def is_update_refused(database, members):
-    update = {"q": {"_id": "updated"}, "u": {"label": os.urandom(100_000)}}
+    update = {
+        "q": {"_id": "updated"},
+        "u": {"label": os.urandom(100_000 if "--rolling" in sys.argv else 20_000)},
+    }
     reply = database.command("update", "parcels", updates=[update], maxTimeMS=400, check=False)
     if "--rolling" in sys.argv:
         return reply.get("writeErrors", [reply])[0].get("code") == 14031
