@@ -15,7 +15,7 @@ taken over fails at its next checkpoint.
 **Rejected:** Marking a collection as restored despite conflicts would leave the refused documents to the operator, and would not cover a killed
 command. The shards' high-water marks alone last 24 hours, and do not say which documents were refused.
 
-**Cost:** One catalog entry per batch. The catalog holds about 100,000 refused documents per collection; the load then stops early.
+**Cost:** One catalog entry per batch. On a busy host, 80 MB took 1.5, 1.6 and 2.1 s, against 1.3, 1.3 and 2.4 s before. The catalog holds about 100,000 refused documents per collection; the load then stops early.
 
 **Limits:** Retry records last 30 minutes. After that, one batch per file of a killed command is inserted again, with a notice for 24 hours.
 The same holds for the checkpoints that a lost config service had not yet copied to the shards. If the repetition of an interrupted load

@@ -3,10 +3,12 @@
 The command is killed several times during its load. Each time, a client deletes what has been
 loaded. A unique index refuses some documents until the last run.
 Expected: every document of the backup is inserted exactly once. --control kills no command.
+With --other-backup, the killed commands load a later backup than the others.
 """
 
 import signal
 import subprocess
+import sys
 import time
 
 from archive_support import take_backup
@@ -44,15 +46,18 @@ def case():
         parcels.insert_many(
             {"_id": key, "code": key, "padding": "x" * 500} for key in range(DOCUMENT_COUNT)
         )
-        arguments = [*deployment.target_arguments, "--input", take_backup(deployment)]
-        command = [WAYBILL, "restore", *arguments, "--shard", "shard0"]
+        prefix = [WAYBILL, "restore", *deployment.target_arguments, "--shard", "shard0", "--input"]
+        command = killed_command = [*prefix, take_backup(deployment)]
+        if "--other-backup" in sys.argv:
+            parcels.update_one({"_id": 0}, {"$set": {"is_delivered": True}})
+            killed_command = [*prefix, take_backup(deployment, "later")]
         reboot_set(deployment, "shard0", remove_data)
         deployment.run("reset-shard", "shard0", "--yes")
         parcels.insert_many({"_id": f"conflict{key}", "code": key} for key in REFUSED_KEYS)
 
         keys = []
         for _ in range(0 if IS_CONTROL else KILL_COUNT):
-            process = subprocess.Popen(command, stdin=subprocess.DEVNULL)
+            process = subprocess.Popen(killed_command, stdin=subprocess.DEVNULL)
             try:
                 kill_after_inserts(process, parcels)
             finally:
@@ -62,6 +67,8 @@ def case():
         assert subprocess.run(command, check=False).returncode == 1
         if not IS_CONTROL:
             keys += delete_restored(parcels)
+        if len(keys) != len(set(keys)):
+            return f"{len(keys) - len(set(keys))} deleted documents have returned"
         parcels.delete_many({"_id": {"$type": "string"}})
         assert subprocess.run(command, check=False).returncode == 0
         keys += delete_restored(parcels)
