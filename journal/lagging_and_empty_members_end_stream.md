@@ -24,7 +24,7 @@ it is a later one, its time is later. Either way the winner's log passes the tok
 Both seeds pass, but the new entries also change their traces, so the script is the evidence.
 
 The argument holds for the four voters of a replacement too, where a successor may lag. Seed 7200041 once failed with code 286 during a replacement on
-an intermediate build. It passes before and after this fix, so I cannot tell whether it had this cause or [another](unknown_member_holds_history.md).
+an intermediate build. It passes before and after this fix, so I cannot tell whether it had this cause or one of [two others](unknown_member_holds_history.md).
 
 **Cost.** While a voter is down and a stream's time advances, an idle set commits up to 20 empty entries a second instead of one, each a batch of 4 KiB, and a poll may wait 50 ms
 for the next. A healthy set may add as many, when a poll arrives before the slower follower's acknowledgement. Neither was benchmarked.

@@ -10,3 +10,10 @@
 archiver uses the same function. A member of protocol version 2 sends no membership, and a router of that version ignores it here.
 
 **Test:** `ChangeHistoryScenario.MemberThatTheReaderDoesNotKnowMayHoldTheChanges`.
+
+## While the addition is uncommitted
+
+**Found by** seed 87000730, in a sweep run by a model. The refusal carries only the committed members, so a learner that had been added 13 ms earlier was not asked. That one was still
+empty, but a learner pulls entries before its addition commits. A member whose log has a newer membership now answers with a resumable error. The check is unchanged.
+
+**Test:** `ChangeHistoryScenario.MemberWhoseAdditionIsUncommittedMayHoldTheChanges`.

@@ -225,6 +225,12 @@ Task<Result<ChangesReply>> read_changes(ChangeSource source, ChangeDecoder decod
                            "the log of {} no longer holds the changes to resume from; {}",
                            source.replica.get_replica_set().name(), cause);
   if (source.request.allows_follower()) {
+    // The refusal below names only the committed members.
+    if (source.replica.get_status().replica_set().version() >
+        source.replica.get_replica_set().version()) {
+      co_return make_error(ErrorCode::unavailable, "the members of {} are changing",
+                           source.replica.get_replica_set().name());
+    }
     // The routers of protocol version 2 try the next follower only after a role refusal.
     error.code = ErrorCode::follower_lagging;
     // The caller may not know yet a new member that holds the changes.

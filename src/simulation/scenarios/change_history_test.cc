@@ -2,6 +2,7 @@
 
 #include "messages/change_reader.h"
 #include "replication/methods.h"
+#include "replication/protocol.h"
 #include "simulation/scenarios/scenario.h"
 
 namespace waybill::simulation {
@@ -59,6 +60,27 @@ TEST_F(ChangeHistoryScenario, MemberThatTheReaderDoesNotKnowMayHoldTheChanges) {
   ASSERT_FALSE(reply.ok());
   EXPECT_EQ(reply.error().code, ErrorCode::unavailable) << reply.error().message;
   added.start();
+}
+
+TEST_F(ChangeHistoryScenario, MemberWhoseAdditionIsUncommittedMayHoldTheChanges) {
+  write_large_document();
+  replication::ReplicaSetClient& set = cluster_.get_set_client("shard0");
+  ASSERT_EQ(fetch_changes(set, 1).error().code, ErrorCode::change_stream_history_lost);
+  Process& added = cluster_.start_spare_member("shard0");
+  replication::ChangeMembersRequest request;
+  request.mutable_added()->set_name(added.get_name());
+  request.mutable_added()->set_address(added.get_address());
+  request.set_removed_name("shard0-2");
+  request.set_timeout_ms(20);
+  MessageRule entries(cluster_.get_message_tap(),
+                      {.method_id = replication::pull_method.id,
+                       .direction = MessageDirection::reply,
+                       .source = "shard0"},
+                      MessageAction::delay);
+  ASSERT_FALSE(send_request(replication::change_members_method, request, "shard0").ok());
+
+  EXPECT_EQ(fetch_changes(set, 1).error().code, ErrorCode::unavailable);
+  entries.release();
 }
 
 TEST_F(ChangeHistoryScenario, OneGapSkipsAWriteWhoseFragmentsAreTrimmed) {
