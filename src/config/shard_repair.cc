@@ -103,11 +103,12 @@ std::optional<Repair> plan_collection_repair(const Collection& collection, Shard
   if (expected.shard_version() > (part == nullptr ? 0 : part->shard_version())) {
     if (has_documents && part->metadata().shard_key() != metadata.shard_key()) {
       messages::RekeyCollectionRequest request;
-      // The shard repeats a failed re-keying only under a higher identifier, which the removal of
-      // an index must give it.
-      request.set_operation_id(std::max<std::uint64_t>(collection.record.operation_id(), 1) +
-                               metadata.index_version());
+      request.set_operation_id(std::max<std::uint64_t>(collection.record.operation_id(), 1));
       *request.mutable_metadata() = metadata;
+      // The documents of ranges that have since moved away may violate the indexes, so a later step
+      // builds them.
+      request.mutable_metadata()->clear_indexes();
+      request.mutable_metadata()->clear_index_version();
       request.set_shard_version(part->shard_version() + 1);
       request.set_is_repair(true);
       return Repair{"the shard key of " + collection.get_name(), std::move(request)};
@@ -247,11 +248,9 @@ Task<Status> send_step(const Context& context, ShardId shard, rpc::Method<Reques
 }
 
 // The shard may have lost the deletion of a duplicate. It could then never serve with that index.
-template <typename Request>
 Task<Status> repair_indexes(const Context& context, ShardId shard,
-                            rpc::Method<Request, messages::OperationProgress> method,
-                            const Request& request) {
-  Status status = co_await send_step(context, shard, method, request);
+                            const messages::SetIndexesRequest& request) {
+  Status status = co_await send_step(context, shard, shard_methods::set_indexes, request);
   if (status.ok() || status.error().code != ErrorCode::duplicate_key) co_return status;
   const routing::CollectionMetadata& metadata = request.metadata();
   CO_RETURN_IF_ERROR(co_await context.log.commit_plan(no_deadline, [&]() -> Plan {
@@ -277,9 +276,9 @@ Task<Status> send_repair(const Context& context, ShardId shard, const Repair& re
   if (const auto* request = std::get_if<messages::DropIncarnationRequest>(&repair.request))
     co_return co_await send_step(context, shard, shard_methods::drop_incarnation, *request);
   if (const auto* request = std::get_if<messages::RekeyCollectionRequest>(&repair.request))
-    co_return co_await repair_indexes(context, shard, shard_methods::rekey_collection, *request);
+    co_return co_await send_step(context, shard, shard_methods::rekey_collection, *request);
   if (const auto* request = std::get_if<messages::SetIndexesRequest>(&repair.request))
-    co_return co_await repair_indexes(context, shard, shard_methods::set_indexes, *request);
+    co_return co_await repair_indexes(context, shard, *request);
   const auto& creation = std::get<messages::CreateIncarnationRequest>(repair.request);
   if (!repair.lost_intervals.empty()) {
     CO_RETURN_IF_ERROR(
