@@ -17,3 +17,5 @@ have taken it by then. The longest claim then took 0.26 s with equalities and 2.
 A tester of this fix (a model) then starved consumers whose different values all matched an array: 113 claims failed with code 262. A statement
 whose match has an array in a field of its filter now waits in a queue without the values, and every statement yields to that queue
 (`tests/regressions/clients/queue_with_distinct_equalities_starves.py`).
+
+Filters with both an array field and different values of another field share that queue too, so they can wait for one lease, like those with bounds.

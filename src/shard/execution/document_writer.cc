@@ -196,8 +196,17 @@ class DeferredWrite final : public WriteBatch::Preparation {
     }
     WAYBILL_PROBE(runtime, "shard_write_prepared_in_background");
     if (get_work_class(runtime) == WorkClass::point) set_work_class(runtime, WorkClass::bulk);
-    // No write waits for the size lock while it holds a permit.
-    result_permit_.reset();
+    const CompiledStatement* statement = attempt_->input.statement.get();
+    if (statement != nullptr && statement->returns_document() && !result_permit_) {
+      // A router that reads no replies exhausts the budget, which must not stop other writes.
+      size_lock_.reset();
+      result_permit_ = co_await run_with_deadline(
+          runtime, state_.result_budget.acquire(work_sizes::batch_bytes), deadline);
+      if (!result_permit_) {
+        co_return make_error(ErrorCode::overloaded,
+                             "a write waited for earlier large results until its deadline");
+      }
+    }
     if (get_input_bytes(attempt_->input) > context_.options.slice_bytes) {
       // One such write at a time bounds their memory and their share of the log.
       // A client's write keeps its lock behind a fence, which a re-keying lifts only after its own.
@@ -205,14 +214,6 @@ class DeferredWrite final : public WriteBatch::Preparation {
       if (!size_lock_)
         size_lock_.emplace(state_.key_locks, concatenate_key(fragment_tag, is_copy ? "copy" : ""));
       CO_RETURN_IF_ERROR(co_await size_lock_->wait_until_granted(deadline));
-    }
-    if (attempt_->input.statement && attempt_->input.statement->returns_document()) {
-      result_permit_ = co_await run_with_deadline(
-          runtime, state_.result_budget.acquire(work_sizes::batch_bytes), deadline);
-      if (!result_permit_) {
-        co_return make_error(ErrorCode::overloaded,
-                             "a write waited for earlier large results until its deadline");
-      }
     }
     Result<PreparedWrite> write = co_await run_in_background(
         runtime, ThreadPool::compute,

@@ -128,18 +128,17 @@ Error OwnershipCheck::describe_refusal(Verdict verdict, const messages::RequestH
                                                         record.recent_changes());
     return error;
   }
-  if (verdict == Verdict::behind &&
-      catalog_.find_latest_collection(IncarnationId{incarnation}) == nullptr) {
-    Error error =
-        make_error(ErrorCode::shard_behind, "the shard does not know incarnation {}", incarnation);
-    // Any detail makes a router check, after a while, that the incarnation still exists.
-    error.detail = "unknown incarnation";
-    return error;
-  }
   if (verdict == Verdict::behind) {
-    return make_error(ErrorCode::shard_behind,
-                      "the shard has not reached version {} of incarnation {}",
-                      header.shard_version(), incarnation);
+    Error error = catalog_.find_latest_collection(IncarnationId{incarnation}) == nullptr
+                      ? make_error(ErrorCode::shard_behind,
+                                   "the shard does not know incarnation {}", incarnation)
+                      : make_error(ErrorCode::shard_behind,
+                                   "the shard has not reached version {} of incarnation {}",
+                                   header.shard_version(), incarnation);
+    // Any detail makes a router check its map after a while. The incarnation may have been dropped,
+    // or this shard may have lost a range that has since moved on.
+    error.detail = "behind";
+    return error;
   }
   if (verdict == Verdict::fenced) {
     return make_error(ErrorCode::unavailable, "a key of incarnation {} is fenced", incarnation);

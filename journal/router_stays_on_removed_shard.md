@@ -1,0 +1,14 @@
+# A router never left a removed shard that had lost an incoming move
+
+**Found by** a tester of the recent fixes (a model).
+
+**Symptom:** A shard lost its majority, and with it a move to it and its removal. Routers with a map from before the
+removal failed that range's requests with code 262 until they restarted.
+
+**Cause:** The shard answered that it had not reached the router's version. A router checks its map only after such an
+answer with a detail, which this one lacked.
+
+**Fix:** Every such answer has the detail, so a router that has stalled refreshes its map. Routers of commit 69cc460
+follow the same rule.
+
+**Tests:** `tests/regressions/operations/router_stays_on_removed_shard.py`.
