@@ -29,4 +29,4 @@ still win each race.
 
 A tester of this fix (a model) found that on XFS the ballast never took anything back, so one restart spent the election's part. XFS needs the
 whole range of an allocation free, also the part that a file already has. The ballast now allocates only what it adds, and leaves 32 KiB for
-metadata. `exhausted_xfs_restart_has_no_primary.py` shows it. A creation for an election may also borrow from the part for restarts. Its `--rolling` case failed in 5 of 6 runs, and is [still open](exhausted_shard_after_reboot.md).
+metadata, so `BallastTest` now lets 20 creations cost 1 MiB instead of 512 KiB. `exhausted_xfs_restart_has_no_primary.py` shows it. A creation for an election may also borrow from the part for restarts. Its `--rolling` case failed in 5 of 6 runs, and is [still open](exhausted_shard_after_reboot.md).

@@ -1,12 +1,13 @@
 """Writes without the shard key wait behind a losing write to other documents, and fail with 262.
 
-Usage: contended_queue_blocks_other_documents.py [indexed] [ranges] [--control]
+Usage: contended_queue_blocks_other_documents.py [indexed] [ranges | arrays] [--control]
 
 Consumers claim the oldest parcel of their hub with one sorted findOneAndUpdate. In hub "busy",
 another client keeps removing the oldest parcels. Hub "quiet" has one consumer and no other writer.
 Expected (Q1, T7): the quiet hub's claims succeed at once, because no write takes their matches.
 --control gives the quiet hub's filter its fields in another order, which selects another queue.
-With `ranges` the filters select their hub by bounds, and so share a queue.
+With `ranges` the filters select their hub by bounds, and so share a queue. With `arrays` they
+share one because both also have a condition on an array.
 """
 
 import itertools
@@ -21,12 +22,14 @@ from pymongo.errors import OperationFailure
 PARCEL_COUNT = 40_000
 DURATION_S = 14
 # In a shared queue, a claim waits for the duration of one lease.
-MAX_CLAIM_S = 9 if "ranges" in sys.argv else 3
+MAX_CLAIM_S = 9 if "ranges" in sys.argv else 1.5 if "arrays" in sys.argv else 3
 BUSY_CONSUMER_COUNT = 3
 REMOVER_COUNT = 8
 
 
 def make_query(hub):
+    if "arrays" in sys.argv:
+        return {"hub": hub, "state": "ready", "tags": "express"}
     return {"hub": {"$gte": hub, "$lte": hub} if "ranges" in sys.argv else hub, "state": "ready"}
 
 
@@ -62,6 +65,7 @@ def case():
                 "hub": "busy" if key < PARCEL_COUNT else "quiet",
                 "state": "ready",
                 "due": key,
+                **({"tags": ["express"]} if "arrays" in sys.argv else {}),
             }
             for key in range(4 * PARCEL_COUNT)
         )
