@@ -8,7 +8,8 @@ removal failed that range's requests with code 262 until they restarted.
 **Cause:** The shard answered that it had not reached the router's version. A router checks its map only after such an
 answer with a detail, which this one lacked.
 
-**Fix:** Every such answer has the detail, so a router that has stalled refreshes its map. Routers of commit 69cc460
-follow the same rule.
+**Fix:** A shard that awaits no migration's decision adds the detail, so a router that has stalled refreshes its map.
+Routers of commit 69cc460 follow the same rule. The first version always added it, and failed
+`RefreshScenario.Bug35RecipientIsBehindRouter`: a recipient that is only late must cause no refresh.
 
 **Tests:** `tests/regressions/operations/router_stays_on_removed_shard.py`.

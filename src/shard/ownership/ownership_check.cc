@@ -128,16 +128,20 @@ Error OwnershipCheck::describe_refusal(Verdict verdict, const messages::RequestH
                                                         record.recent_changes());
     return error;
   }
+  if (verdict == Verdict::behind &&
+      catalog_.find_latest_collection(IncarnationId{incarnation}) == nullptr) {
+    Error error =
+        make_error(ErrorCode::shard_behind, "the shard does not know incarnation {}", incarnation);
+    // Any detail makes a router check, after a while, that the incarnation still exists.
+    error.detail = "unknown incarnation";
+    return error;
+  }
   if (verdict == Verdict::behind) {
-    Error error = catalog_.find_latest_collection(IncarnationId{incarnation}) == nullptr
-                      ? make_error(ErrorCode::shard_behind,
-                                   "the shard does not know incarnation {}", incarnation)
-                      : make_error(ErrorCode::shard_behind,
-                                   "the shard has not reached version {} of incarnation {}",
-                                   header.shard_version(), incarnation);
-    // Any detail makes a router check its map after a while. The incarnation may have been dropped,
-    // or this shard may have lost a range that has since moved on.
-    error.detail = "behind";
+    Error error = make_error(ErrorCode::shard_behind,
+                             "the shard has not reached version {} of incarnation {}",
+                             header.shard_version(), incarnation);
+    // With no decision to await, the shard may have lost a range that has since moved on.
+    if (catalog_.get_migration().phase() == MigrationRecord::NONE) error.detail = "no migration";
     return error;
   }
   if (verdict == Verdict::fenced) {
