@@ -13,3 +13,6 @@ Routers of commit 69cc460 follow the same rule. The first version always added i
 `RefreshScenario.Bug35RecipientIsBehindRouter`: a recipient that is only late must cause no refresh.
 
 **Tests:** `tests/regressions/operations/router_stays_on_removed_shard.py`.
+
+**Open:** With the fix, the script failed in 1 of 14 runs, beside other tests. That run's output was not kept, so it is
+unknown whether the bug showed or the set-up failed.
