@@ -25,10 +25,6 @@ class ReclamationTest : public RocksDbStoreTest {
     ASSERT_TRUE(runtime_.run_task(store_->flush()).ok());
     initial_bytes_ = measure_files();
   }
-  void TearDown() override {
-    store_.reset();
-    RocksDbStoreTest::TearDown();
-  }
 
   static std::string make_key(int index) { return fmt::format("{}/{}", index % 10, index); }
 

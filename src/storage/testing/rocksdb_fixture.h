@@ -1,5 +1,6 @@
 #pragma once
 
+#include <filesystem>
 #include <vector>
 
 #include "runtime/real/real_runtime.h"
@@ -8,12 +9,23 @@
 
 namespace waybill::storage {
 
-// Opens RocksDB stores in a temporary directory.
-class RocksDbStoreTest : public testing::Test {
+// A base class, so that the directory outlives the members of derived fixtures. Detached jobs of a
+// destroyed Store create and remove files until their runtime is destroyed.
+class TemporaryDirectoryTest : public testing::Test {
  protected:
+  ~TemporaryDirectoryTest() override {
+    std::error_code error;
+    std::filesystem::remove_all(directory_, error);
+    EXPECT_FALSE(error) << error.message();
+  }
   void SetUp() override { ASSERT_NE(mkdtemp(directory_.data()), nullptr); }
-  void TearDown() override { EXPECT_TRUE(get_file_system().remove_path(directory_).ok()); }
 
+  std::string directory_ = testing::TempDir() + "waybill-store-XXXXXX";
+};
+
+// Opens RocksDB stores in a temporary directory.
+class RocksDbStoreTest : public TemporaryDirectoryTest {
+ protected:
   FileSystem& get_file_system() { return runtime_.get_file_system(); }
   std::unique_ptr<Store> open_store(const std::string& name, Options options = {}) {
     return open_store(name, options, make_rocksdb_engine_factory());
@@ -38,7 +50,6 @@ class RocksDbStoreTest : public testing::Test {
   }
 
   RealRuntime runtime_{{.log_level = LogLevel::off}};
-  std::string directory_ = testing::TempDir() + "waybill-store-XXXXXX";
 };
 
 }  // namespace waybill::storage
