@@ -8,8 +8,8 @@ the catalog, although no owned document violated it, and another shard then acce
 **Cause:** The repair's re-keying built the catalog's indexes over all of the shard's former documents, before the next
 step took the donated range away.
 
-**Fix:** The re-keying builds no unique index. The repair of indexes builds them, after that of the ranges.
+**Fix:** The re-keying builds no secondary index. The repair of indexes builds them, after that of the ranges.
 
 **Tests:** `tests/regressions/operations/repair_removes_index_for_moved_range.py`.
 
-The first version omitted every index. The repair in `backup_during_shard_repair.py` then once did not end within 90 s.
+The first version caused [another bug](repair_of_shard_key_never_ends.md).

@@ -12,7 +12,6 @@
 #include "config/rename_plans.h"
 #include "config/shard_registration.h"
 #include "messages/shard_methods.h"
-#include "query/index_specification.h"
 
 namespace waybill::config {
 namespace {
@@ -90,23 +89,6 @@ bool lacks_index(const Collection& collection, const ShardCatalog::Collection& p
   });
 }
 
-// For a re-keying. The documents of ranges that have since moved away may violate a unique index,
-// so a later step builds it.
-routing::CollectionMetadata omit_unique_indexes(const routing::CollectionMetadata& metadata) {
-  routing::CollectionMetadata result = metadata;
-  result.clear_indexes();
-  for (const routing::IndexDefinition& index : metadata.indexes()) {
-    const auto parsed =
-        query::IndexSpecification::parse(document::DocumentView(index.specification()));
-    if (parsed.ok() && parsed->is_unique) {
-      result.clear_index_version();
-    } else {
-      *result.add_indexes() = index;
-    }
-  }
-  return result;
-}
-
 // `part` is null if the shard does not know the incarnation. It includes the steps of a running
 // operation other than a rename, whose coordinator may have the shard's answer from before the
 // loss.
@@ -122,7 +104,11 @@ std::optional<Repair> plan_collection_repair(const Collection& collection, Shard
     if (has_documents && part->metadata().shard_key() != metadata.shard_key()) {
       messages::RekeyCollectionRequest request;
       request.set_operation_id(std::max<std::uint64_t>(collection.record.operation_id(), 1));
-      *request.mutable_metadata() = omit_unique_indexes(metadata);
+      *request.mutable_metadata() = metadata;
+      // An index may refuse a document that has since been deleted or has moved away, so a later
+      // step builds the indexes.
+      request.mutable_metadata()->clear_indexes();
+      request.mutable_metadata()->clear_index_version();
       request.set_shard_version(part->shard_version() + 1);
       request.set_is_repair(true);
       return Repair{"the shard key of " + collection.get_name(), std::move(request)};

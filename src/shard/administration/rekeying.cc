@@ -45,6 +45,8 @@ class Rekeying {
 
   Task<Status> execute() {
     CO_ASSIGN_OR_RETURN(new_schema_, Schema::compile(request_.metadata()));
+    // A repair is repeated until space returns, and must not use it up with log entries.
+    if (request_.is_repair()) CO_RETURN_IF_ERROR(context_.store.check_free_space());
     const WriteBatch::Step begin = [this] { return stage_start(); };
     CO_RETURN_IF_ERROR(co_await commit_required_step(write_batch_, begin));
     if (!old_schema_) co_return Status();
@@ -85,7 +87,7 @@ class Rekeying {
   Status stage_start() {
     ASSIGN_OR_RETURN(const Collection* collection, find_collection());
     const CollectionRecord& record = collection->record;
-    if (request_.operation_id() <= record.failed_rekey_id()) {
+    if (!request_.is_repair() && request_.operation_id() <= record.failed_rekey_id()) {
       const messages::WriteError& error = record.rekey_error();
       return Error{ErrorCode{error.code()}, error.message(), false, error.details()};
     }
@@ -94,7 +96,8 @@ class Rekeying {
       return make_error(ErrorCode::shard_behind, "this member does not own all of {}",
                         request_.metadata().name());
     }
-    if (request_.metadata().index_version() < record.metadata().index_version()) {
+    if (!request_.is_repair() &&
+        request_.metadata().index_version() < record.metadata().index_version()) {
       return make_error(ErrorCode::stale_routing, "index_version={} is below the current {}",
                         request_.metadata().index_version(), record.metadata().index_version());
     }

@@ -10,21 +10,21 @@ Task<Result<OperationProgress>> SchemaChanges::set_indexes(
     const messages::SetIndexesRequest& request) {
   const routing::CollectionMetadata& metadata = request.metadata();
   return poll_operation(index_builds_, IncarnationId{metadata.incarnation()},
-                        metadata.index_version() + 1, request.wait_ms(),
+                        metadata.index_version() + 1, request.wait_ms(), request.is_repair(),
                         build_indexes(context_, document_writer_, metadata));
 }
 
 Task<Result<OperationProgress>> SchemaChanges::rekey_collection(
     const messages::RekeyCollectionRequest& request) {
   return poll_operation(rekeyings_, IncarnationId{request.metadata().incarnation()},
-                        request.operation_id(), request.wait_ms(),
+                        request.operation_id(), request.wait_ms(), request.is_repair(),
                         rekey_documents(context_, document_writer_, backlogs_, request));
 }
 
 Task<Result<OperationProgress>> SchemaChanges::poll_operation(Runners& runners,
                                                               IncarnationId incarnation,
                                                               std::uint64_t id,
-                                                              std::uint32_t wait_ms,
+                                                              std::uint32_t wait_ms, bool is_repair,
                                                               Task<Status> operation) {
   CO_RETURN_IF_ERROR(context_.replica.check_primary());
   std::erase_if(runners, [&](const auto& entry) {
@@ -36,7 +36,12 @@ Task<Result<OperationProgress>> SchemaChanges::poll_operation(Runners& runners,
   if (!stored) stored = std::make_shared<OperationRunner>(context_);
   const std::shared_ptr<OperationRunner> runner = stored;
   if (id > runner->get_id()) runner->start_operation(id, std::move(operation));
-  co_return co_await runner->poll_operation(id, wait_ms);
+  CO_ASSIGN_OR_RETURN(OperationProgress progress, co_await runner->poll_operation(id, wait_ms));
+  if (is_repair && ErrorCode{progress.error().code()} == ErrorCode::out_of_disk_space &&
+      runner->get_id() == id) {
+    runner->stop_operation();
+  }
+  co_return progress;
 }
 
 void SchemaChanges::observe_commit(std::span<const Mutation> mutations) {

@@ -37,11 +37,12 @@ class SchemaChanges {
   // Polls share a runner, so that it can be erased while they wait.
   using Runners = std::map<IncarnationId, std::shared_ptr<OperationRunner>>;
 
-  // Starts `operation` unless operation `id` or a later one has started, and polls it.
+  // Starts `operation` unless operation `id` or a later one has started, and polls it. A repair
+  // that has run out of disk space starts again at the next poll, because no operation follows it.
   Task<Result<messages::OperationProgress>> poll_operation(Runners& runners,
                                                            IncarnationId incarnation,
                                                            std::uint64_t id, std::uint32_t wait_ms,
-                                                           Task<Status> operation);
+                                                           bool is_repair, Task<Status> operation);
 
   LogContext& context_;
   DocumentWriter& document_writer_;
