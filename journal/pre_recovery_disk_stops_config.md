@@ -8,7 +8,8 @@ then declared its own, current catalog outdated, for good.
 **Cause:** A shard that names another config service counted as proof that the caller had been replaced.
 
 **Fix:** `recover-config` records the identifiers that it replaces. A shard that names one of them, and may have lost
-entries, passes to the new service and is repaired. A disk from before two recoveries still stops the service, because
-the first one's record is lost with its catalog.
+entries, passes to the new service and is repaired. The shards log these identifiers with the list of shards, and the next
+recovery adds them to its own. Without that, a disk from before two recoveries still stopped the service, because the first
+one's record was lost with its catalog. It costs 8 bytes per recovery.
 
-**Tests:** `tests/regressions/operations/pre_recovery_disk_stops_config.py`.
+**Tests:** `tests/regressions/operations/pre_recovery_disk_stops_config.py`, also with `twice`.

@@ -229,9 +229,12 @@ Task<Result<std::vector<std::string>>> rebuild_catalog(
   CO_RETURN_IF_ERROR(co_await check_other_shards(context, *shards, discarded));
   CO_RETURN_IF_ERROR(co_await plan_on_primary(context, shards, discarded));
   std::set<std::uint64_t> former_ids;
-  // An interrupted attempt has replaced the identifier, but not the list.
-  for (const ShardCatalog& shard : *shards)
-    former_ids.insert({shard.config_set_id(), shard.shard_list().config_set_id()});
+  for (const ShardCatalog& shard : *shards) {
+    const messages::ShardList& list = shard.shard_list();
+    // An interrupted attempt has replaced the identifier, but not the list.
+    former_ids.insert({shard.config_set_id(), list.config_set_id()});
+    former_ids.insert(list.former_config_set_ids().begin(), list.former_config_set_ids().end());
+  }
   former_ids.erase(0);
   former_ids.erase(context.log.get_replica().get_replica_set().id());
 

@@ -35,6 +35,7 @@ bool is_lost_shard(const Status& status) {
 // Leaves the identifier and the version unset.
 messages::ShardList make_shard_list(const Catalog& catalog) {
   messages::ShardList list;
+  *list.mutable_former_config_set_ids() = catalog.cluster.former_config_set_ids();
   for (const auto& [id, record] : catalog.shards) *list.add_shards() = record;
   for (const auto& [name, collection] : catalog.collections) {
     for (const messages::LostRanges& ranges : collection.record.lost_ranges()) {

@@ -1,10 +1,14 @@
 """A shard on a disk from before `recover-config` stops the config service for good (T1, V2).
 
+Usage: pre_recovery_disk_stops_config.py [twice] [--control]
+
 A follower of shard0 is down during the recovery. Later the other two lose their disks, and all
 three start. Expected: shard0 is repaired, and the config service goes on serving.
+twice: the config service is lost and recovered twice while the follower is down.
 --control stops the follower after the recovery.
 """
 
+import sys
 import time
 
 from deployment import Deployment
@@ -21,11 +25,12 @@ def case():
         survivor = deployment.wait_for_members("shard0")[2]
         if not IS_CONTROL:
             survivor.stop()
-        reboot_set(deployment, "config", remove_data)
         arguments = [f"--shard={format_shard(deployment, name)}" for name in deployment.shard_names]
-        deployment.run("recover-config", "--yes", *arguments)
-        assert restart_router(deployment).shard1.parcels.find_one()
-        time.sleep(1)
+        for _ in range(2 if "twice" in sys.argv else 1):
+            reboot_set(deployment, "config", remove_data)
+            deployment.run("recover-config", "--yes", *arguments)
+            assert restart_router(deployment).shard1.parcels.find_one()
+            time.sleep(1)
         survivor.stop()
 
         reboot_set(deployment, "shard0", lambda member: member is survivor or remove_data(member))
