@@ -209,6 +209,8 @@ CatalogChange finish_index_change(const Collection& collection,
 CatalogChange remove_violated_index(const Catalog& catalog, const Collection& collection,
                                     const Error& violation) {
   const auto is_violated = [&](const routing::IndexDefinition& index) {
+    if (violation.code != ErrorCode::duplicate_key)
+      return violation.message.ends_with(", in the build of index " + index.name());
     return violation.message.find(fmt::format(" index: {} dup key", index.name())) !=
            std::string::npos;
   };

@@ -62,8 +62,8 @@ routing::CollectionMetadata get_built_metadata(const CollectionRecord& record);
 // Returns the collection's entry in a listing.
 messages::CollectionSummary summarize_collection(const Collection& collection);
 
-// Removes the unique index that the duplicate_key error `violation` names, also during another
-// operation. For a shard that must build a listed index again.
+// Removes the index, if any, that the build error `violation` names, also during another operation.
+// For a shard that must build a listed index again.
 CatalogChange remove_violated_index(const Catalog& catalog, const Collection& collection,
                                     const Error& violation);
 

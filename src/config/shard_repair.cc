@@ -247,11 +247,12 @@ Task<Status> send_step(const Context& context, ShardId shard, rpc::Method<Reques
   co_return Status();
 }
 
-// The shard may have lost the deletion of a duplicate. It could then never serve with that index.
+// The shard may have lost the deletion of a document that an index refuses. It could then never
+// serve with that index.
 Task<Status> repair_indexes(const Context& context, ShardId shard,
                             const messages::SetIndexesRequest& request) {
   Status status = co_await send_step(context, shard, shard_methods::set_indexes, request);
-  if (status.ok() || status.error().code != ErrorCode::duplicate_key) co_return status;
+  if (status.ok() || is_internal_code(status.error().code)) co_return status;
   const routing::CollectionMetadata& metadata = request.metadata();
   CO_RETURN_IF_ERROR(co_await context.log.commit_plan(no_deadline, [&]() -> Plan {
     const Collection* collection =
@@ -262,7 +263,7 @@ Task<Status> repair_indexes(const Context& context, ShardId shard,
     }
     CatalogChange change = remove_violated_index(context.catalog, *collection, status.error());
     if (!change.collections().empty()) {
-      WAYBILL_LOG(context.runtime, error, "unique_index_removed", "shard={} cause={}", shard,
+      WAYBILL_LOG(context.runtime, error, "index_removed", "shard={} cause={}", shard,
                   status.error().message);
     }
     return change;

@@ -105,9 +105,17 @@ class ChangePlanner {
     return KeyDifference{std::move(old_keys), std::move(new_keys), new_key_count, new_key_bytes};
   }
 
+  // The repair of a shard removes the index that this suffix names.
+  Error name_building_index(const Index& index, Error error) const {
+    if (std::ranges::count(rules_.index_ids, index.get_id()) > 0)
+      error.message += ", in the build of index " + index.get_specification().name;
+    return error;
+  }
+
   Status compare_keys(const Index& index) {
-    ASSIGN_OR_RETURN(KeyDifference difference, find_key_difference(index));
-    auto& [removed_keys, added_keys, new_key_count, new_key_bytes] = difference;
+    Result<KeyDifference> difference = find_key_difference(index);
+    if (!difference.ok()) return name_building_index(index, std::move(difference).error());
+    auto& [removed_keys, added_keys, new_key_count, new_key_bytes] = *difference;
     entry_bytes_ += get_entry_bytes(new_key_count, new_key_bytes);
     const bool is_selected =
         rules_.index_ids.empty() || std::ranges::count(rules_.index_ids, index.get_id()) > 0;
@@ -121,9 +129,14 @@ class ChangePlanner {
         entry_bytes_ <= max_entry_bytes_per_document) {
       return {};
     }
-    return make_error(ErrorCode::exceeded_memory_limit,
-                      "the document's index entries take at least {} bytes; the limit is {}",
-                      entry_bytes_, max_entry_bytes_per_document);
+    const auto largest = std::ranges::max_element(index_changes_, {}, [&](const auto& changed) {
+      return get_entry_bytes(changed.added_keys.size(), sum_sizes(changed.added_keys));
+    });
+    return name_building_index(
+        largest->index,
+        make_error(ErrorCode::exceeded_memory_limit,
+                   "the document's index entries take at least {} bytes; the limit is {}",
+                   entry_bytes_, max_entry_bytes_per_document));
   }
 
   std::string make_entry_key(const Index& index, std::string_view index_key) const {
