@@ -1,8 +1,11 @@
 #include <absl/container/inlined_vector.h>
 
 #include <algorithm>
+#include <numeric>
+#include <ranges>
 #include <set>
 #include <span>
+#include <vector>
 
 #include "document/compare.h"
 #include "document/json.h"
@@ -145,6 +148,27 @@ int compare_for_push_sort(ValueView sort, ValueView left, ValueView right) {
   return 0;
 }
 
+// MongoDB leaves equal elements in the order that std::sort gives them. That needs several times as
+// many comparisons on a nearly sorted array, so it compares ranks, which a merge sort computes.
+void sort_elements(ValueView sort, Elements& elements) {
+  const auto precedes = [&](std::size_t left, std::size_t right) {
+    // Past the limit all elements are equal, which ends the sort soon, and the update fails.
+    return --WorkBudget::get_remaining().match_steps >= 0 &&
+           compare_for_push_sort(sort, elements[left], elements[right]) < 0;
+  };
+  std::vector<std::size_t> order(elements.size());
+  std::iota(order.begin(), order.end(), 0);
+  std::ranges::stable_sort(order, precedes);
+  std::vector<std::pair<std::size_t, ValueView>> ranked(elements.size());
+  for (std::size_t index = 0, rank = 0; index < order.size(); ++index) {
+    if (index > 0 && precedes(order[index - 1], order[index])) ++rank;
+    ranked[order[index]] = {rank, elements[order[index]]};
+  }
+  if (WorkBudget::get_remaining().match_steps < 0) return;
+  std::ranges::sort(ranked, {}, &std::pair<std::size_t, ValueView>::first);
+  std::ranges::copy(std::views::values(ranked), elements.begin());
+}
+
 void apply_push(ValueView operand, Elements& elements) {
   const PushClauses clauses = get_push_clauses(operand);
   if (clauses.each.is_missing()) return elements.push_back(operand);
@@ -155,13 +179,7 @@ void apply_push(ValueView operand, Elements& elements) {
     std::rotate(elements.begin() + (position < 0 ? old_size + position : position),
                 elements.begin() + old_size, elements.end());
   }
-  if (!clauses.sort.is_missing()) {
-    std::ranges::stable_sort(elements, [&](ValueView left, ValueView right) {
-      // Past the limit all elements are equal, which ends the sort soon, and the update fails.
-      return --WorkBudget::get_remaining().match_steps >= 0 &&
-             compare_for_push_sort(clauses.sort, left, right) < 0;
-    });
-  }
+  if (!clauses.sort.is_missing()) sort_elements(clauses.sort, elements);
   if (clauses.slice.is_missing()) return;
   const std::ptrdiff_t size = std::ssize(elements);
   const std::int64_t slice = std::clamp(clauses.slice.to_int64(), -size, size);
