@@ -1,12 +1,15 @@
 # A stage fails on a document that a later `$skip` discards
 
-**Found by** a tester of queries (a model). **Open.**
+**Found by** a tester of queries (a model).
 
 **Symptom:** `[{$sort}, {$project: {share: {$divide: [4, "$count"]}}}, {$skip: 1}]` fails with code 2 if the first document has a count of zero. MongoDB 7.0.34 returns the others.
 
-**Cause:** MongoDB's optimizer moves `$skip` before `$project`. Waybill runs stages in their order.
+**Cause:** MongoDB's optimizer moves `$skip` before `$project`. Waybill ran stages in their order.
 
-**Why it is open:** No fix was built. Only the router can skip, so the same swap would move the projection of an unsorted pipeline from the shards to the router. The differential test
-also disables that optimizer, and would then see an error on one side only.
+**Fix:** A compiled pipeline runs `$skip` and `$limit` before the transformations that directly precede them. The division between shards and router is
+unchanged, so this covers every pipeline with a defined order.
 
-**Test:** `tests/regressions/clients/command_differences.py project_before_skip`.
+**Limits:** Without a sort, shards still transform every document. Which ones `$skip` discards is then undefined, so the failing one may as well be a result.
+Swapping there would send whole documents to the router.
+
+**Tests:** `tests/regressions/clients/command_differences.py project_before_skip`, `PipelineTest.TransformsOnlyTheDocumentsThatASkipKeeps`.

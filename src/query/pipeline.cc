@@ -4,6 +4,7 @@
 
 #include "query/aggregation/stage.h"
 #include "query/aggregation/stage_list.h"
+#include "query/aggregation/transformation.h"
 #include "query/expression/expression.h"
 #include "query/work_budget.h"
 
@@ -66,6 +67,24 @@ Result<StagePointer> parse_stage(std::span<const Field> stages, const QueryConte
   return make_unknown_stage_error(name);
 }
 
+// As in MongoDB, a transformation is not evaluated on the documents that a following $skip
+// discards, so it cannot fail on them. It has one result for each input, so the order changes
+// nothing else.
+void defer_transformations(std::span<const Field> fields, std::span<StagePointer> stages) {
+  // The transformations in [first, index) follow all $skip and $limit stages that have been seen.
+  std::size_t first = 0;
+  for (std::size_t index = 0; index < fields.size(); ++index) {
+    const std::string_view name = fields[index].name;
+    if (name == "$skip" || name == "$limit") {
+      const std::span moved = stages.subspan(first, index + 1 - first);
+      std::ranges::rotate(moved, moved.end() - 1);
+      ++first;
+    } else if (!is_transformation_stage(name)) {
+      first = index + 1;
+    }
+  }
+}
+
 }  // namespace
 
 Error make_unknown_stage_error(std::string_view stage_name) {
@@ -117,6 +136,7 @@ Result<Pipeline> Pipeline::compile(DocumentView stages, const QueryContext& cont
   for (std::span remaining(fields); !remaining.empty(); remaining = remaining.subspan(1)) {
     ASSIGN_OR_RETURN(parsed.emplace_back(), parse_stage(remaining, context, memory_limit_bytes));
   }
+  defer_transformations(fields, parsed);
   parsed.push_back(std::make_unique<OutputStage>(memory_limit_bytes));
   Pipeline pipeline(std::move(parsed));
   pipeline.compiled_bytes_ =

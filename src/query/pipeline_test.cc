@@ -109,6 +109,21 @@ TEST(PipelineTest, LimitsDoNotDependOnBatches) {
              "[{'n': 3}]");
 }
 
+TEST(PipelineTest, TransformsOnlyTheDocumentsThatASkipKeeps) {
+  const auto run_after_division = [](std::string_view later_stages) {
+    const std::string stages =
+        fmt::format("[{{'$set': {{'a': {{'$divide': [6, {{'$subtract': ['$_id', 1]}}]}}}}}}, {}]",
+                    later_stages);
+    return run_stages(Json(stages.c_str()), make_shipments());
+  };
+  const Result<Documents> output = run_after_division(
+      "{'$limit': 4}, {'$project': {'a': 1}}, {'$skip': 1}, {'$unset': '_id'}, {'$skip': 1}");
+  ASSERT_TRUE(output.ok()) << output.error().message;
+  EXPECT_EQ(*output, (Documents{document::make_document("{'a': 3.0}"),
+                                document::make_document("{'a': 2.0}")}));
+  EXPECT_FALSE(run_after_division("{'$match': {'a': 3}}, {'$skip': 1}").ok());
+}
+
 TEST(PipelineTest, PlansCountAndDistinct) {
   check_plan(plan_count({}), "[{'n': 5}]");
   EXPECT_FALSE(Pipeline::compile(DocumentView(plan_count({}).shard_stages))->reads_fields());

@@ -259,6 +259,16 @@ def project_before_skip(collection):
     return get_error_code(lambda: list(collection.aggregate([*stages, {"$skip": 1}]))), None
 
 
+def push_sorts_equal_elements(collection):
+    """MongoDB's sort reorders equal elements in an array of more than 16. Got: their old order."""
+    scans = [{"hour": index % 3, "id": index} for index in range(6 if IS_CONTROL else 20)]
+    collection.insert_one({"_id": 1, "scans": scans[:-1]})
+    collection.update_one({}, {"$push": {"scans": {"$each": scans[-1:], "$sort": {"hour": 1}}}})
+    expected = [18, 3, 15, 6, 12, 9, 0, 10, 19, 16, 13, 7, 4, 1, 11, 8, 14, 5, 17, 2]
+    actual = [scan["id"] for scan in collection.find_one()["scans"]]
+    return actual, [0, 3, 1, 4, 2, 5] if IS_CONTROL else expected
+
+
 def get_error_code(operation):
     try:
         operation()
@@ -288,6 +298,7 @@ CASES = [
     count_identical_results,
     count_identical_replacements,
     project_before_skip,
+    push_sorts_equal_elements,
 ]
 REFUSABLE_CASES = [delete_last_in_natural_order, delete_by_key_with_hint]
 
