@@ -148,15 +148,16 @@ export class Client {
   /**
    * Returns the first reply that a driver would not retry, or null if no message can hold `command`.
    * @param {Document} command
+   * @param {number} [timeoutMs] By default it grows with the number of updates.
    * @returns {Promise<Reply | null>}
    */
-  async runCommand(command) {
+  async runCommand(command, timeoutMs) {
     const message = encodeCommand({ ...command, $db: command.$db ?? this.database });
     if (!message) return null;
     const startMs = performance.now();
     const updateCount =
       Array.isArray(command.updates) && !command.maxTimeMS ? command.updates.length : 0;
-    const timeoutMs = this.hangTimeoutMs + updateTimeoutMs * updateCount;
+    timeoutMs ??= this.hangTimeoutMs + updateTimeoutMs * updateCount;
     this.history.push(`${new Date().toISOString()} ${describeValue(command).slice(0, 3000)}`);
     for (this.wasRepeated = false; ; this.wasRepeated = true) {
       this.signal.throwIfAborted();

@@ -24,7 +24,7 @@ const abandonedWriteMs = 10_000;
 /**
  * An update of every document can write gigabytes, and each statement without the shard key waits
  * for two commits. The update is killed at its first write after this time. A long batch gets it as
- * maxTimeMS, and must show progress if that expires.
+ * maxTimeMS, and a prefix of it must take as long to complete if that expires.
  */
 const maxBulkWriteMs = 5000;
 /** An update of up to this many documents, or a batch of as many statements, must complete. */
@@ -247,10 +247,37 @@ export class CollectionWorker {
     if (isLongBatch && timeoutCodes.includes(reply.code)) {
       const list = { [`${name}s`]: statements.slice(0, maxUnlimitedCount) };
       await this.runDataCommand({ name, fields: { ...fields, ...list } });
+      await this.#repeatPrefixes(command);
     } else if (isWatched && reply.code === interruptedCode) {
       // The update is known to be slow, so this maxTimeMS is likely to expire partway.
       await this.runDataCommand({ name, fields }, maxBulkWriteMs / 5);
     }
+  }
+
+  /**
+   * Repeats prefixes of doubling length of a batch that exceeded its maxTimeMS, without that limit,
+   * until one takes as long or is the whole batch. They cover each statement that the batch could
+   * have reached in its time, also those that write nothing.
+   * @param {Document} command
+   */
+  async #repeatPrefixes({ maxTimeMS, ...command }) {
+    const { client } = this;
+    const listName = `${Object.keys(command)[0]}s`;
+    const statements = command[listName];
+    const session = this.sessions.find(({ lsid }) => lsid === command.lsid);
+    let wasRepeated = false;
+    for (let count = 2 * maxUnlimitedCount; ; count *= 2) {
+      const prefix = { ...command, [listName]: statements.slice(0, count) };
+      if (session) Object.assign(prefix, this.#beginWrite(session));
+      // Its first half has just completed, so the timeout need not grow with its length.
+      await client.runCommand(prefix, client.hangTimeoutMs);
+      wasRepeated ||= client.wasRepeated;
+      const durationMs = performance.now() - client.attemptStartMs;
+      if (durationMs >= maxTimeMS || count >= statements.length) break;
+    }
+    if (wasRepeated) await sleep(abandonedWriteMs);
+    this.#expectedCount = undefined;
+    await this.checkDocuments();
   }
 
   /**

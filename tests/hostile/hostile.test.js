@@ -6,6 +6,7 @@ import net from 'node:net';
 import os from 'node:os';
 import path from 'node:path';
 import { test } from 'node:test';
+import { setTimeout as sleep } from 'node:timers/promises';
 import { BSON } from 'mongodb';
 import { Random } from '../differential/random.js';
 import { startCluster } from '../harness/cluster.js';
@@ -116,6 +117,35 @@ test('a large update is killed while it writes, and a hang partway is a finding'
   await assert.rejects(worker.runDataCommand({ name: 'update', fields: { updates } }), /hang/);
   assert.equal(await collection.countDocuments({ n: 1 }), 10);
   assert.doesNotMatch(client.history.join(), /currentOp/);
+});
+
+test('a hang late in a long batch is a finding, and a slow batch is not', async (context) => {
+  const cluster = await startCluster({ shards: 1, routers: 1, settings: { cache_bytes: '64MiB' } });
+  context.after(() => cluster.destroy());
+  const controller = new AbortController();
+  context.after(() => controller.abort());
+  const { signal } = controller;
+  // No statement matches a document. The proxy answers for batches that include the 200th.
+  const updates = makeArray(3000, (_id) => ({ q: { _id }, u: { $set: { n: 1 } } }));
+  updates[199].u = { $set: { delayed_field: 1 } };
+  const runBatch = async (database, getReply) => {
+    const port = await startProxy(context, cluster.basePort, 'delayed_field', (message) =>
+      message.includes('maxTimeMS') ? { ok: 0, code: 50 } : getReply(),
+    );
+    const round = { routerPorts: [port], shards: ['shard0'], hasInvalidText: false, signal };
+    const worker = new CollectionWorker(new Random(1), database, round);
+    worker.client.hangTimeoutMs = 9000;
+    await worker.runDataCommand({ name: 'update', fields: { updates } });
+  };
+  let slowReplyCount = 0;
+  await Promise.all([
+    assert.rejects(
+      runBatch('hanging', () => new Promise(() => {})),
+      /hang/,
+    ),
+    runBatch('slow', () => sleep(5100, { ok: 1, n: 0 }).finally(() => slowReplyCount++)),
+  ]);
+  assert.equal(slowReplyCount, 1);
 });
 
 test('lost, extra and changed documents, logged errors and exits are findings', async (context) => {
