@@ -12,7 +12,15 @@ step's keys and neither the name nor the shard key has changed. Each step reads 
 and those move with the key, so a range that left and returned does no harm. The `_id` index, the only unique one whose conflicts can be in
 another range, is checked in that step and not in the background. The same update now took 0.6 to 1.5 s.
 
-**Still open:** The same update as `updateMany` fails as before, and no fix was built. Its batch does not observe the removal of a range, so under an adopted version it could
+**`updateMany`** cannot simply adopt the version. Its batch does not observe the removal of a range, so it could
 [restore a deleted document](search_restores_deleted_document.md), and its counts are for the ranges that the shard owns at the router's version.
+Scanning again after each move was rejected without a trial, because a slow scan would never end. Instead, a request that is refused during a
+preparation writes that one document, if it is unchanged and the shard still owns the request's keys up to it, and replies with a resume key behind it. The
+keys below it already have records. The router sends the rest under its next map. The update now took 0.3 s.
 
-**Test:** `tests/regressions/clients/slow_write_restarts_at_moves.py`; with `--many` it shows what is open.
+It still begins again if that document or an earlier key of the request has left the shard. With a temporary probe, 55 of 800 simulator seeds that
+emphasize multi-document writes and moves completed such a write, and none failed. On real processes, 235 slow updates of 40 documents beside 899
+moves and killed primaries had exact counts and changed each document once.
+
+**Tests:** `tests/regressions/clients/slow_write_restarts_at_moves.py`, with and without `--many`, and `slow_update_many_during_moves.py`. A build that does
+not read the document again failed the latter in 3 of 3 runs. That needs a collection without an index: otherwise the removal of a range waits for the document's lock.

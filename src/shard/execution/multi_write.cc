@@ -36,12 +36,23 @@ class MultiWrite {
     const KeyAccess access{.intervals = requested,
                            .restrict_to_owned = statement_.restrict_to_owned(),
                            .is_write = true};
+    std::vector<KeyInterval> covered_intervals;
     const auto step = [&](const Collection& collection, WriteSession& session) {
-      return run_step(collection, session, get_covered_intervals(collection, access));
+      covered_intervals = get_covered_intervals(collection, access);
+      return run_step(collection, session, covered_intervals);
     };
     planning_status_ = co_await compile_statement(context_, compiled_);
     while (true) {
-      CO_RETURN_IF_ERROR(co_await command_.run_step(access, step));
+      Status status = co_await command_.run_step(access, step);
+      if (!status.ok()) {
+        if (status.error().code != ErrorCode::stale_routing || !interrupted_match_ ||
+            write_batch_.get_preparation() == nullptr) {
+          co_return std::move(status).error();
+        }
+        co_return co_await complete_interrupted_match(std::move(covered_intervals),
+                                                      std::move(status).error());
+      }
+      interrupted_match_.reset();
       if (cursor_.is_deferred()) {
         planning_status_ = co_await cursor_.open_in_background();
         continue;
@@ -64,6 +75,34 @@ class MultiWrite {
     return plan.index == nullptr && plan.direction == document::Direction::ascending;
   }
 
+  // After a move, writes the match that was being prepared and ends the request behind it. A
+  // preparation that began again after each move of any range might never end. `intervals` are the
+  // request's keys at the router's version; all of them below the match have records.
+  Task<Result<StatementResult>> complete_interrupted_match(std::vector<KeyInterval> intervals,
+                                                           Error stale_error) {
+    const MatchBatch::Matches matches{*interrupted_match_};
+    const std::string& key = matches.begin()->first;
+    const std::string end = get_next_key(key);
+    const KeyInterval prefix{std::string(), end};
+    intervals = document::intersect_interval_sets(intervals, {&prefix, 1});
+    StatementResult result;
+    const auto step = [&](const Collection& collection, WriteSession& session) -> Status {
+      if (!cursor_.is_open_for(collection)) return stale_error;
+      // The batch does not observe the removal of a range, which may have moved away and back.
+      ASSIGN_OR_RETURN(const storage::Value document,
+                       write_batch_.read(collection.schema->make_document_key(key)));
+      if (!document || *document != *matches.begin()->second) return stale_error;
+      ASSIGN_OR_RETURN(result, apply_batch(collection, session, intervals, matches));
+      // A failed result must count the records above `end` too. The next request finds its record.
+      return result.has_error() ? Status(stale_error) : Status();
+    };
+    command_.allow_moves_of_other_keys();
+    const KeyAccess access{.intervals = intervals, .is_write = true};
+    CO_RETURN_IF_ERROR(co_await command_.run_step(access, step));
+    if (result.resume_key().empty()) result.set_resume_key(end);
+    co_return result;
+  }
+
   Status run_step(const Collection& collection, WriteSession& session,
                   const std::vector<KeyInterval>& intervals) {
     const bool is_planned = cursor_.is_open_for(collection);
@@ -76,7 +115,8 @@ class MultiWrite {
       unrecorded_key_.clear();
       if (planning_status_.ok()) return {};
     }
-    ASSIGN_OR_RETURN(StatementResult result, apply_batch(collection, session, intervals));
+    ASSIGN_OR_RETURN(StatementResult result,
+                     apply_batch(collection, session, intervals, find_candidates()));
     // The next step finds this one's counts in its records.
     if (!is_batch_unfinished_) result_ = std::move(result);
     return {};
@@ -96,13 +136,13 @@ class MultiWrite {
   }
 
   Result<StatementResult> apply_batch(const Collection& collection, WriteSession& session,
-                                      const std::vector<KeyInterval>& intervals) {
+                                      const std::vector<KeyInterval>& intervals,
+                                      const Result<MatchBatch::Matches>& matches) {
     has_applied_match_ = false;
     const KeyInterval hull = get_hull(intervals);
     ASSIGN_OR_RETURN(const WriteSession::IntervalResults earlier,
                      session.find_interval_results(statement_.index(), hull));
     std::string end = earlier.complete_below;
-    const Result<MatchBatch::Matches> matches = find_candidates();
     if (matches.ok() && !cursor_->is_complete()) end = std::min(end, cursor_->get_position());
 
     StatementResult total;
@@ -169,6 +209,7 @@ class MultiWrite {
         piece.max = get_next_key(key);
       } else {
         piece.max = unrecorded_key_ = key;
+        interrupted_match_.emplace(key, document);
         return std::move(outcome).error();
       }
     }
@@ -195,6 +236,8 @@ class MultiWrite {
   bool is_batch_unfinished_ = false;
   // Earlier steps of this request have recorded the keys below it.
   std::string unrecorded_key_;
+  // The key and document at which the current step stopped, to be repeated after load_missing.
+  std::optional<std::pair<std::string, storage::Value>> interrupted_match_;
 };
 
 }  // namespace

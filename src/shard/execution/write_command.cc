@@ -37,7 +37,7 @@ void WriteCommand::record_progress() {
 }
 
 std::uint64_t WriteCommand::select_shard_version(const KeyAccess& access) const {
-  if (!key_version_) return header_.shard_version();
+  if (!allows_moves_ || !key_version_) return header_.shard_version();
   const Collection* collection =
       context_.catalog.find_latest_collection(IncarnationId{header_.incarnation()});
   const bool is_adopted =
@@ -69,7 +69,7 @@ Task<Status> WriteCommand::run_step(const KeyAccess& access, Step step, bool is_
       continue;
     }
     CO_ASSIGN_OR_RETURN(const Collection* collection, std::move(admitted));
-    if (allows_moves_) key_version_ = collection->schema->key_version;
+    key_version_ = collection->schema->key_version;
     Result<bool> has_run = run_session_step(*collection, step);
     if (has_run.ok() && !*has_run) {
       CO_ASSIGN_OR_RETURN(inherited_mark_,

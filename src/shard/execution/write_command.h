@@ -62,7 +62,7 @@ class WriteCommand {
   query::QueryContext query_context_;
   WriteBatch write_batch_;
   bool allows_moves_ = false;
-  // With allows_moves_: that of the first step, which a rename or a new shard key changes.
+  // That of the first step, which a rename or a new shard key changes.
   std::optional<std::uint64_t> key_version_;
   // The time that the request had left at its first step.
   std::optional<Duration> timeout_;
