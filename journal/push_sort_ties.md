@@ -1,6 +1,6 @@
 # `$push` with `$sort` ordered equal elements unlike MongoDB
 
-**Found by** a tester (a model), as a lead.
+**Found by** a model as an untested lead, and confirmed against MongoDB by a developer (a model).
 
 **Symptom:** In random arrays with ties, the result differed from MongoDB 7.0's in none of 120 with up to 16 elements, and in all 160 with 17 to 200.
 With `$slice`, other elements can survive.
