@@ -15,7 +15,8 @@ EARLIER_WRITE_COUNT = 10
 
 
 def case():
-    with Cluster(shard_count=2, router_count=1, balancer_enabled="false") as cluster:
+    settings = {"balancer_enabled": "false", "request_timeout_ms": 30_000}
+    with Cluster(shard_count=2, router_count=1, **settings) as cluster:
         client = cluster.connect(retryWrites=False)
         update = {"$set": {"tags": list(range(INDEX_KEY_COUNT))}, "$inc": {"version": 1}}
 
