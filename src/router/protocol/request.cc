@@ -1,6 +1,7 @@
 #include "router/protocol/request.h"
 
 #include <algorithm>
+#include <array>
 #include <limits>
 
 #include "document/json.h"
@@ -175,17 +176,18 @@ Status parse_field(const document::Field& field, Request& request) {
 // An OP_QUERY names its database in its namespace, and may wrap the command in $query.
 Result<DocumentView> unwrap_legacy_command(const wire::Message& message, Request& request) {
   constexpr std::string_view suffix = ".$cmd";
+  // Some drivers use OP_MSG only after they have logged in.
+  constexpr std::array<std::string_view, 7> allowed_names{
+      "hello", "isMaster", "ismaster", "buildInfo", "buildinfo", "saslStart", "saslContinue"};
   DocumentView body(message.body);
   const document::Field first = body.get_first_field();
   if (first.name == "$query" && first.value.is_document()) body = first.value.as_document();
   const std::string_view name = body.get_first_field().name;
-  if (!message.query_namespace.ends_with(suffix) ||
-      (name != "hello" && name != "isMaster" && name != "ismaster" && name != "buildInfo" &&
-       name != "buildinfo")) {
-    return make_error(
-        ErrorCode::unsupported_op_query_command,
-        "OP_QUERY is supported only for hello and buildInfo, not for '{}'; upgrade the driver",
-        name);
+  if (!message.query_namespace.ends_with(suffix) || std::ranges::count(allowed_names, name) == 0) {
+    return make_error(ErrorCode::unsupported_op_query_command,
+                      "OP_QUERY is supported only for hello, buildInfo and SASL, not for '{}'; "
+                      "upgrade the driver",
+                      name);
   }
   request.database = message.query_namespace;
   request.database.remove_suffix(suffix.size());
