@@ -19,3 +19,11 @@ assumed documents of the average size. A checkpoint is now also due after 8,192 
 An excess survives until its segment is measured again, so more than eight failovers that each follow such removals could exceed it; that was not tried.
 
 **Test:** `StatisticsTest.CheckpointBoundsTheRemovalsOfSmallDocuments`. The tester's script writes 1.3 GB, so it is not among the cases.
+
+## Ranges that return, and many failovers
+
+Another tester (a model) got 1,076,100 for 996,100 in two ways: with ten step-downs that each followed 8,000 removals, and with a range that left
+a shard, was emptied and returned just before a step-down. The checkpoint still had that range's former sizes. The entry that begins an incoming move
+now replaces the checkpoint. A checkpoint also counts the failovers that its oldest segment has survived, and the excess grows with each.
+
+**Tests:** `StatisticsTest.CheckpointForgetsARangeBeforeItReturns` and `StatisticsTest.EachFailoverAddsToThePossibleExcess`.

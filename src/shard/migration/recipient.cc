@@ -110,6 +110,7 @@ Status Recipient::stage_join(WriteBatch& write_batch, const MigrationDescription
   *joined.mutable_interval() = get_interval(migration);
   stage_migration(write_batch, joined);
   statistics_.discard_segments(incarnation, interval);
+  statistics_.stage_checkpoint(write_batch, incarnation);
   return {};
 }
 

@@ -111,7 +111,12 @@ Task<Status> Statistics::load_usage(IncarnationId incarnation, std::uint64_t key
   CO_ASSIGN_OR_RETURN(const auto statistics,
                       parse_record<messages::CollectionStatistics>(*checkpoint));
   // The bounds in a checkpoint from before a re-keying are not shard keys.
-  if (statistics.shard_version() >= key_version) usage.segments.import_segments(statistics);
+  if (statistics.shard_version() < key_version) co_return Status();
+  usage.segments.import_segments(statistics);
+  usage.failover_count = statistics.failover_count() + 1;
+  // Makes a checkpoint urgent, so that the next primary counts this failover too.
+  if (std::cmp_greater(usage.segments.get_total().bytes, context_.options.max_segment_bytes))
+    usage.unlogged_removal_count = max_unlogged_removals + 1;
   co_return Status();
 }
 
@@ -190,19 +195,32 @@ Task<Status> Statistics::log_checkpoint(IncarnationId incarnation) {
   const WriteBatch::Step step = [&]() -> Status {
     const Collection* collection = context_.catalog.find_collection(incarnation);
     if (collection == nullptr || !is_complete(*collection)) return {};
-    CollectionUsage& usage = usages_.at(incarnation);
-    if (!std::exchange(usage.needs_checkpoint, false)) return {};
-    usage.unlogged_bytes = usage.unlogged_removal_count = 0;
-    messages::CollectionStatistics checkpoint;
-    checkpoint.set_shard_version(collection->record.shard_version());
-    usage.segments.export_segments(checkpoint);
-    // Long shard keys could exceed a log entry. A successor then measures the segments again.
-    if (checkpoint.ByteSizeLong() > document::max_document_bytes) return {};
-    write_batch.put(make_key(segment_tag, incarnation), checkpoint.SerializeAsString(),
-                    MutationKind::put_uncached);
+    if (std::exchange(usages_.at(incarnation).needs_checkpoint, false))
+      stage_checkpoint(write_batch, incarnation);
     return {};
   };
   co_return co_await write_batch.run_step(step);
+}
+
+void Statistics::stage_checkpoint(WriteBatch& write_batch, IncarnationId incarnation) {
+  const Collection* collection = context_.catalog.find_collection(incarnation);
+  if (collection == nullptr) return;
+  std::string key = make_key(segment_tag, incarnation);
+  if (find_usage(*collection) != nullptr) {
+    CollectionUsage& usage = usages_.at(incarnation);
+    usage.unlogged_bytes = usage.unlogged_removal_count = 0;
+    messages::CollectionStatistics checkpoint;
+    checkpoint.set_shard_version(collection->record.shard_version());
+    if (usage.segments.has_inherited()) checkpoint.set_failover_count(usage.failover_count);
+    usage.segments.export_segments(checkpoint);
+    // Long shard keys could exceed a log entry.
+    if (checkpoint.ByteSizeLong() <= document::max_document_bytes) {
+      write_batch.put(std::move(key), checkpoint.SerializeAsString(), MutationKind::put_uncached);
+      return;
+    }
+  }
+  // A successor measures the segments again.
+  write_batch.remove(std::move(key));
 }
 
 const Statistics::CollectionUsage* Statistics::find_usage(const Collection& collection) const {

@@ -14,6 +14,7 @@
 namespace waybill::shard {
 
 class OwnershipCheck;
+class WriteBatch;
 
 // The primary's record of the size and load of its collections. Nothing that a client reads or
 // writes depends on it, so it lives in memory, and the log holds only checkpoints. A successor
@@ -34,6 +35,8 @@ class Statistics {
   void record_size_change(IncarnationId incarnation, std::string_view key, Size change);
   // For keys whose documents change without record_size_change.
   void discard_segments(IncarnationId incarnation, const KeyInterval& interval);
+  // Replaces the logged sizes with the current ones, so that a successor lacks discarded segments.
+  void stage_checkpoint(WriteBatch& write_batch, IncarnationId incarnation);
 
   // The primary's task that measures, divides and logs segments. It never returns.
   Task<> run_maintenance();
@@ -58,6 +61,8 @@ class Statistics {
     std::int64_t unlogged_bytes = 0;
     std::int64_t max_unlogged_bytes = std::numeric_limits<std::int64_t>::max();
     std::int64_t unlogged_removal_count = 0;
+    // How many primaries have inherited the oldest segment, including this one.
+    std::uint64_t failover_count = 0;
     // How much more of the checkpoint's segments this primary measures again.
     std::int64_t inherited_budget_bytes = 0;
     LoadSample current_load;

@@ -80,10 +80,11 @@ Task<Result<messages::CollectionSizeReply>> Statistics::get_collection_size(
     // A checkpoint lacks less than max_segment_bytes of changes, unless the collection is smaller.
     const std::uint64_t part_count =
         statistics.document_bytes() / context_.options.max_segment_bytes;
-    // The removed documents may be smaller than the average. Each failover can add an excess.
+    // The removed documents may be smaller than the average. Each failover can add an excess,
+    // and a checkpoint lags behind the removals that made it due.
     reply.set_max_excess_count(std::max<std::uint64_t>(
         statistics.document_count() / std::max<std::uint64_t>(part_count, 1),
-        8 * max_unlogged_removals));
+        (7 + usage->failover_count) * max_unlogged_removals));
   }
   if (request.includes_indexes()) {
     CO_ASSIGN_OR_RETURN(const auto sizes,

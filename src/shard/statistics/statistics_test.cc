@@ -13,6 +13,19 @@ class StatisticsTest : public ShardFixture {
         ->collections(0);
   }
 
+  messages::CollectionSizeReply get_size(int shard) {
+    messages::CollectionSizeRequest request;
+    *request.mutable_header() = make_header();
+    return call_shard(shard, methods::get_collection_size, request).value();
+  }
+
+  void remove_document(int shard, std::int32_t id) {
+    messages::Statement removal = make_insert(id);
+    removal.set_kind(messages::STATEMENT_KIND_DELETE);
+    removal.clear_document();
+    ASSERT_EQ(send_write(shard, make_write(removal))->count(), 1);
+  }
+
   const std::uint64_t document_bytes_ = make_insert(0).document().size();
 };
 
@@ -61,17 +74,42 @@ TEST_F(StatisticsTest, CheckpointBoundsTheRemovalsOfSmallDocuments) {
   world_.run_for(5s);
   ASSERT_EQ(get_statistics(0).document_count(), small_count + large_count);
 
-  for (std::int32_t id = 0; id < small_count; ++id) {
-    messages::Statement removal = make_insert(id);
-    removal.set_kind(messages::STATEMENT_KIND_DELETE);
-    removal.clear_document();
-    ASSERT_EQ(send_write(0, make_write(removal))->count(), 1);
-  }
+  for (std::int32_t id = 0; id < small_count; ++id) remove_document(0, id);
   world_.run_for(1s);
   // The successor measures nothing again.
   options_.max_segment_bytes = 0;
   restart_shard(0);
   EXPECT_LE(get_statistics(0).document_count(), large_count + 8192);
+}
+
+TEST_F(StatisticsTest, CheckpointForgetsARangeBeforeItReturns) {
+  options_.max_segment_bytes = 40 * document_bytes_;
+  options_.statistics_checkpoint_interval = 1h;
+  restart_shard(0);
+  insert_documents(800);
+  world_.run_for(5s);
+  move_range(0, {.max = make_id_key(100)});
+  for (std::int32_t id = 0; id < 100; ++id) remove_document(1, id);
+  world_.run_for(5s);
+  move_range(1, {.max = make_id_key(100)});
+  restart_shard(0);
+  world_.run_for(5s);
+  EXPECT_NEAR(get_size(0).document_count(), 700, 2);
+}
+
+TEST_F(StatisticsTest, EachFailoverAddsToThePossibleExcess) {
+  options_.max_segment_bytes = 4 * document_bytes_;
+  options_.statistics_checkpoint_interval = 1h;
+  restart_shard(0);
+  insert_documents(800);
+  world_.run_for(5s);
+  constexpr std::int32_t failover_count = 12;
+  for (std::int32_t id = 0; id < failover_count; ++id) {
+    remove_document(0, id);
+    restart_shard(0);
+    world_.run_for(1s);
+  }
+  EXPECT_GE(get_size(0).max_excess_count(), failover_count * 8192);
 }
 
 TEST_F(StatisticsTest, NewPrimaryReportsThatItsLoadIsUnknown) {
