@@ -17,8 +17,7 @@ Task<LoadBudget::Permit> LoadBudget::acquire(std::uint64_t byte_count) {
   const Mutex::Lock lock = co_await queue_.lock();
   const MonotonicTime start_time = runtime_.get_monotonic_time();
   while (true) {
-    const std::uint64_t used_bytes = count_used_bytes();
-    if (used_bytes == 0 || used_bytes + byte_count <= limit_bytes_) break;
+    if (std::optional<Permit> permit = try_acquire(byte_count)) co_return *std::move(permit);
     if (runtime_.get_monotonic_time() >= std::max(start_time, release_time_) + release_timeout) {
       tracked_values_.clear();
       break;
@@ -27,6 +26,13 @@ Task<LoadBudget::Permit> LoadBudget::acquire(std::uint64_t byte_count) {
   }
   permitted_bytes_ += byte_count;
   co_return Permit(this, {byte_count});
+}
+
+std::optional<LoadBudget::Permit> LoadBudget::try_acquire(std::uint64_t byte_count) {
+  const std::uint64_t used_bytes = count_used_bytes();
+  if (used_bytes != 0 && used_bytes + byte_count > limit_bytes_) return std::nullopt;
+  permitted_bytes_ += byte_count;
+  return Permit(this, {byte_count});
 }
 
 Value LoadBudget::track_value(Value value) {

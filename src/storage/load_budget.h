@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <memory>
+#include <optional>
 #include <vector>
 
 #include "runtime/condition.h"
@@ -27,6 +28,8 @@ class LoadBudget {
       : runtime_(runtime), limit_bytes_(limit_bytes), queue_(runtime) {}
 
   Task<Permit> acquire(std::uint64_t byte_count);
+  // Returns nullopt unless `byte_count` fits now. It ignores the order of admission.
+  std::optional<Permit> try_acquire(std::uint64_t byte_count);
   // Returns the same bytes, which count toward the budget until any thread destroys the result.
   Value track_value(Value value);
 

@@ -196,8 +196,13 @@ class DeferredWrite final : public WriteBatch::Preparation {
     }
     WAYBILL_PROBE(runtime, "shard_write_prepared_in_background");
     if (get_work_class(runtime) == WorkClass::point) set_work_class(runtime, WorkClass::bulk);
+    // A permit that is held in the queue of the size lock would delay smaller writes.
+    CO_RETURN_IF_ERROR(co_await acquire_size_lock(deadline));
     const CompiledStatement* statement = attempt_->input.statement.get();
-    if (statement != nullptr && statement->returns_document() && !result_permit_) {
+    const bool needs_permit = statement != nullptr && statement->returns_document();
+    if (needs_permit && !result_permit_)
+      result_permit_ = state_.result_budget.try_acquire(work_sizes::batch_bytes);
+    if (needs_permit && !result_permit_) {
       // A router that reads no replies exhausts the budget, which must not stop other writes.
       size_lock_.reset();
       result_permit_ = co_await run_with_deadline(
@@ -206,14 +211,7 @@ class DeferredWrite final : public WriteBatch::Preparation {
         co_return make_error(ErrorCode::overloaded,
                              "a write waited for earlier large results until its deadline");
       }
-    }
-    if (get_input_bytes(attempt_->input) > context_.options.slice_bytes) {
-      // One such write at a time bounds their memory and their share of the log.
-      // A client's write keeps its lock behind a fence, which a re-keying lifts only after its own.
-      const bool is_copy = attempt_->input.rules.put_kind == MutationKind::put_uncached;
-      if (!size_lock_)
-        size_lock_.emplace(state_.key_locks, concatenate_key(fragment_tag, is_copy ? "copy" : ""));
-      CO_RETURN_IF_ERROR(co_await size_lock_->wait_until_granted(deadline));
+      CO_RETURN_IF_ERROR(co_await acquire_size_lock(deadline));
     }
     Result<PreparedWrite> write = co_await run_in_background(
         runtime, ThreadPool::compute,
@@ -244,6 +242,16 @@ class DeferredWrite final : public WriteBatch::Preparation {
     BackgroundUniqueCheck unique_check;
     std::optional<LoggedFragments> fragments;
   };
+
+  // One large write at a time bounds their memory and their share of the log.
+  Task<Status> acquire_size_lock(MonotonicTime deadline) {
+    if (get_input_bytes(attempt_->input) <= context_.options.slice_bytes) co_return Status();
+    // A client's write keeps its lock behind a fence, which a re-keying lifts only after its own.
+    const bool is_copy = attempt_->input.rules.put_kind == MutationKind::put_uncached;
+    if (!size_lock_)
+      size_lock_.emplace(state_.key_locks, concatenate_key(fragment_tag, is_copy ? "copy" : ""));
+    co_return co_await size_lock_->wait_until_granted(deadline);
+  }
 
   Task<Status> complete_attempt(Attempt& attempt) {
     PreparedWrite& write = attempt.write;

@@ -1,0 +1,13 @@
+# Queued large writes held the budget for results
+
+**Found by** a tester of the recent fixes (a model).
+
+**Symptom:** 100 clients ran `findAndModify` on documents of 2 MB. Another client's `findAndModify` of 100 kB waited for
+a median of 83 of them, about 1.3 s. This was a regression of [another fix](paused_router_blocks_large_writes.md).
+
+**Cause:** Writes took their share of the budget before they queued for the size lock, so the queue held all of it.
+
+**Fix:** A write takes the size lock first. If the budget is then exhausted, it releases the lock while it waits.
+
+**Tests:** `tests/regressions/limits/large_writes_hold_result_budget.py`, which counts the large writes that precede a
+small one. The tester's script measured a latency instead.
