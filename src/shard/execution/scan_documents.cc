@@ -353,8 +353,10 @@ Task<Result<ScanOutput::Reply>> scan_documents(ReadContext& context,
   std::optional<storage::Snapshot> snapshot;
   storage::LoadBudget::Permit result_permit;
   TaskGroup extension_task(runtime);
+  Status status;
   while (true) {
-    CO_RETURN_IF_ERROR(co_await admit_scan(context, scan, access, deadline));
+    status = co_await admit_scan(context, scan, access, deadline);
+    if (!status.ok()) break;
     if (!result_permit && scan->may_build_large_results()) {
       extension_task.spawn_subrequest(extend_deadline_during_evaluation(context, scan));
       result_permit = co_await context.result_budget.acquire(result_permit_bytes);
@@ -364,17 +366,19 @@ Task<Result<ScanOutput::Reply>> scan_documents(ReadContext& context,
     snapshot = select_snapshot(context, *scan);
     operation_time =
         reads_current_state ? context.replica.get_applied_time() : snapshot->get_position().time;
-    Status status = co_await read_batch(context, scan, snapshot);
-    if (status.ok()) break;
-    if (!scan->cursor->was_visit_interrupted()) co_return std::move(status).error();
+    status = co_await read_batch(context, scan, snapshot);
+    if (status.ok() || !scan->cursor->was_visit_interrupted()) break;
     scan->is_slow = true;
     scan->cursor.reset();
   }
-  if (!scan->needs_snapshot()) snapshot.reset();
+  // An error for the client may result from outdated documents or indexes, so it is confirmed too.
+  if (!status.ok() && is_internal_code(status.error().code)) co_return std::move(status).error();
+  if (!status.ok() || !scan->needs_snapshot()) snapshot.reset();
   authority.set_deadline(context.ownership_check.get_deadline(scan->request.header()));
   // A cursor's batches follow one another, so a wait for the writers' batch limits its throughput.
   if (reads_current_state)
     CO_RETURN_IF_ERROR(co_await authority.confirm(replication::Urgency::immediate));
+  CO_RETURN_IF_ERROR(status);
   if (reads_current_state && !scan->first_key.empty()) {
     context.statistics.record_operation(scan->cursor->get_schema()->incarnation, scan->first_key);
   }
