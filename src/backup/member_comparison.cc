@@ -11,6 +11,8 @@ namespace {
 constexpr Duration digest_timeout = 6h;
 constexpr Duration status_timeout = 2s;
 constexpr Duration catch_up_timeout = 30s;
+constexpr Duration status_interval = 1s;
+constexpr Duration stall_timeout = 30s;
 
 Task<Result<replication::MemberStatus>> request_status(ClusterAccess cluster, rpc::Peer peer) {
   const replication::Empty request;
@@ -53,16 +55,35 @@ Task<Status> acquire_on_all_members(ClusterAccess cluster, ClusterSnapshot& snap
   }
 }
 
-Task<MemberDigest> request_digest(ClusterAccess cluster, std::string set_name, rpc::Peer peer,
-                                  HybridTime time) {
-  // A paused member would otherwise be awaited for digest_timeout.
-  const Result<replication::MemberStatus> status = co_await request_status(cluster, peer);
-  if (!status.ok()) co_return MemberDigest{std::move(set_name), peer.name, status.error()};
+Task<> store_digest(ClusterAccess cluster, rpc::Peer peer, HybridTime time,
+                    std::optional<Result<replication::DigestReply>>& reply, Condition& finished) {
   replication::DigestRequest request;
   request.set_time(to_underlying(time));
-  auto reply = co_await cluster.client.call(replication::compute_digest_method, peer, request,
-                                            cluster.runtime.get_deadline_after(digest_timeout));
-  co_return MemberDigest{std::move(set_name), peer.name, std::move(reply)};
+  reply = co_await cluster.client.call(replication::compute_digest_method, peer, request,
+                                       cluster.runtime.get_deadline_after(digest_timeout));
+  finished.notify_all();
+}
+
+// Fails once the member has been unreachable or stalled for stall_timeout.
+Task<MemberDigest> request_digest(ClusterAccess cluster, std::string set_name, rpc::Peer peer,
+                                  HybridTime time) {
+  Runtime& runtime = cluster.runtime;
+  Result<replication::MemberStatus> status = co_await request_status(cluster, peer);
+  if (!status.ok()) co_return MemberDigest{std::move(set_name), peer.name, status.error()};
+  std::optional<Result<replication::DigestReply>> reply;
+  Condition finished(runtime);
+  TaskGroup call(runtime);
+  call.spawn(store_digest(cluster, peer, time, reply, finished));
+  MonotonicTime deadline = runtime.get_deadline_after(stall_timeout);
+  while (!reply && !co_await finished.wait(runtime.get_deadline_after(status_interval))) {
+    status = co_await request_status(cluster, peer);
+    if (status.ok() && !status->is_late()) deadline = runtime.get_deadline_after(stall_timeout);
+    if (!reply && runtime.get_monotonic_time() >= deadline) {
+      reply = make_error(ErrorCode::timeout, "the member or its disk has not answered for {} s",
+                         to_seconds(stall_timeout));
+    }
+  }
+  co_return MemberDigest{std::move(set_name), peer.name, *std::move(reply)};
 }
 
 }  // namespace
