@@ -115,6 +115,14 @@ Task<Status> run_drop(Context& context) {
 Task<Status> run_drop_database(Context& context) {
   const std::string_view database = context.request.database;
   CO_RETURN_IF_ERROR(context.request.arguments.finish());
+  if (const auto argument = context.request.target;
+      !argument.is_number() || argument.to_int64() != 1) {
+    ErrorCode code = argument.is_number() ? ErrorCode{5255100} : ErrorCode::type_mismatch;
+    if (argument.is_nullish()) code = ErrorCode{40414};
+    co_return make_error(
+        code, "the value of dropDatabase must be 1; it drops the database that it is sent to, '{}'",
+        database);
+  }
   if (database == "admin" || database == "config") {
     co_return make_error(ErrorCode::illegal_operation, "Cannot drop the {} database", database);
   }
