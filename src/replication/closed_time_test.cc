@@ -82,6 +82,21 @@ TEST_F(ClosedTimeTest, SuccessorOfIsolatedPrimaryStartsAfterItsClosedTime) {
   EXPECT_GT(read_next_time(), add_ticks(1000));
 }
 
+TEST_F(ClosedTimeTest, RestartedSetStartsAfterTheTimeOfAConfirmedRead) {
+  const HybridTime read_time = add_ticks(std::uint64_t{3600} << 32);
+  simulated_runtime::SimulatedRuntime& runtime = set_.get_member(primary_).get_runtime();
+  runtime.get_hybrid_clock().observe_time(read_time);
+  ASSERT_TRUE(runtime
+                  .run_task(set_.get_replica(primary_).confirm_primary(
+                      last_.term, runtime.get_deadline_after(100ms)))
+                  .ok());
+  const std::vector<std::string> follower_names = set_.list_others(primary_);
+  set_.kill_member(primary_);
+  for (const std::string& name : follower_names) set_.kill_member(name);
+  for (const std::string& name : follower_names) set_.start_member(name);
+  EXPECT_GT(read_next_time(), read_time);
+}
+
 TEST_F(ClosedTimeTest, IsolatedPrimaryCannotCloseDistantTime) {
   set_.get_world().get_fabric().isolate_host(primary_);
   EXPECT_FALSE(close_time(add_ticks(1'000'000)).ok());

@@ -13,6 +13,8 @@ constexpr std::size_t own_field_count = 6;
 constexpr std::size_t body_bytes = 8 * (own_field_count + 2 * std::size_t{max_member_count});
 // A marker of release b21c06d ends after entry_term.
 constexpr std::size_t first_body_bytes = 32;
+// Of a second sealed record, reserved_time:8, which earlier releases neither read nor write.
+constexpr std::size_t time_record_offset = sealed_header_bytes + body_bytes;
 
 std::uint64_t hash_vote(const std::string& voted_name) {
   return voted_name.empty() ? 0 : compute_checksum(voted_name);
@@ -61,12 +63,35 @@ Result<DiskState> RestartMarker::open(const std::string& path, const HardState& 
     inherited_commit_index_ = disk.inherited_commit_index = disk.marker.commit_index();
     disk.is_recovering = false;
     disk.marker.Clear();
+    RETURN_IF_ERROR(restore_clock());
   }
   return disk;
 }
 
+Status RestartMarker::restore_clock() {
+  ASSIGN_OR_RETURN(const std::string bytes,
+                   file_->read_at(time_record_offset, sealed_header_bytes + sizeof(HybridTime)));
+  const Result<std::string_view> body = unseal_bytes(bytes);
+  if (body.ok() && body->size() == sizeof(HybridTime)) {
+    runtime_.get_hybrid_clock().observe_time(
+        HybridTime{load_little_endian<std::uint64_t>(body->data())});
+  }
+  return {};
+}
+
+// The reservation limits this to about one write per second.
+void RestartMarker::reserve_time() {
+  const HybridTime time = runtime_.get_hybrid_clock().get_time();
+  if (time <= reserved_time_) return;
+  reserved_time_ = get_reservation_end({.time = time});
+  std::string body;
+  append_little_endian(body, reserved_time_);
+  write_record(time_record_offset, body);
+}
+
 void RestartMarker::update(const HardState& durable_state, EntryId durable_entry,
                            LogIndex commit_index, const DiskState& disk) {
+  reserve_time();
   Contents contents{durable_state, durable_entry, disk.epoch, disk.witnessed_epochs};
   if (written_ == contents) return;
   if (written_ && written_->disk_epoch != disk.epoch) inherited_commit_index_ = 0;
@@ -83,7 +108,11 @@ void RestartMarker::update(const HardState& durable_state, EntryId durable_entry
     append_little_endian(body, witnessed.name_hash);
     append_little_endian(body, witnessed.disk_epoch);
   }
-  const Status written = file_->write_at(0, seal_bytes(body));
+  write_record(0, body);
+}
+
+void RestartMarker::write_record(std::uint64_t offset, std::string_view body) {
+  const Status written = file_->write_at(offset, seal_bytes(body));
   if (!written.ok()) {
     runtime_.stop_on_fatal_error("cannot write the restart marker: " + written.error().message);
   }

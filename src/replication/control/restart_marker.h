@@ -23,7 +23,8 @@ class RestartMarker {
   // `applied_index` need not be in `log`.
   Result<DiskState> open(const std::string& path, const HardState& hard_state, const TermIndex& log,
                          LogIndex applied_index);
-  // Writes the marker unless only `commit_index` has changed. A failed write stops the node.
+  // Writes the marker unless only `commit_index` has changed. Also records a time that the hybrid
+  // clock has not passed, from which `open` continues it. A failed write stops the node.
   void update(const HardState& durable_state, EntryId durable_entry, LogIndex commit_index,
               const DiskState& disk);
 
@@ -37,11 +38,17 @@ class RestartMarker {
     bool operator==(const Contents&) const = default;
   };
 
+  Status restore_clock();
+  void reserve_time();
+  void write_record(std::uint64_t offset, std::string_view body);
+
   Runtime& runtime_;
   std::unique_ptr<File> file_;
   std::optional<Contents> written_;
   // From a marker that validated the disk. It may exceed what this process knows to be committed.
   LogIndex inherited_commit_index_ = 0;
+  // A primary's read covers a time that is in no entry, but in the clocks of a quorum.
+  HybridTime reserved_time_{};
 };
 
 }  // namespace waybill::replication

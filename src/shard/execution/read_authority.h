@@ -33,7 +33,8 @@ class ReadAuthority {
   }
 
   // True on a primary whose pending entries may precede the session's time. The request has
-  // advanced this node's clock, so no later entry can.
+  // advanced this node's clock, and `confirm` those of a quorum and their restart markers, so no
+  // later entry can.
   bool is_behind_session() const {
     return !is_follower_ && replica_.get_applied_time() < HybridTime{options_.after_time()};
   }
