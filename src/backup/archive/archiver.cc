@@ -1,10 +1,12 @@
 #include "backup/archive/archiver.h"
 
 #include <map>
+#include <ranges>
 
 #include "backup/archive/archive_files.h"
 #include "messages/change_reader.h"
 #include "messages/config_methods.h"
+#include "messages/lost_migration.h"
 #include "messages/shard_record.h"
 #include "runtime/executor.h"
 
@@ -103,6 +105,8 @@ class Archiver {
     // The next frame starts at `position`, which is later than the last one's end after a gap.
     HybridTime position{};
     HybridTime written_time{};
+    // No frame may cover the history that ends here, because it held a migration.
+    HybridTime lost_history_end_time{};
     messages::ChangeCursor cursor;
     MonotonicTime last_fetch_time{};
     MonotonicTime next_fetch_time{};
@@ -262,7 +266,8 @@ class Archiver {
     source.unreadable_count = 0;
     messages::ChangesRequest request;
     // Even if the log continues from `position`, the frames before it may be of a lost history.
-    request.set_after_time(to_underlying(position) + 1);
+    request.set_after_time(
+        std::max(to_underlying(position) + 1, to_underlying(source.lost_history_end_time)));
     request.set_max_bytes(1);
     request.set_accepts_gap(true);
     const Result<messages::ChangesReply> reply = co_await fetch_changes(source, request);
@@ -292,6 +297,37 @@ class Archiver {
                                    runtime_.get_deadline_after(request_timeout / 4));
   }
 
+  // Ends `reply` before its first recovery that has given up a migration. Fails if that leaves
+  // nothing after `after_time`.
+  Task<Status> truncate_at_lost_migration(Source& source, HybridTime after_time,
+                                          messages::ChangesReply& reply) {
+    if (source.client.get_replica_set().id() == config_set_id_) co_return Status();
+    for (int index = 0; index < reply.recoveries_size(); ++index) {
+      const messages::Recovery recovery = reply.recoveries(index);
+      const auto shard_ids = source.periods | std::views::keys;
+      CO_ASSIGN_OR_RETURN(const bool is_lost,
+                          co_await messages::has_lost_migration(
+                              runtime_, cluster_.client, cluster_.config,
+                              std::vector(shard_ids.begin(), shard_ids.end()), recovery, after_time,
+                              runtime_.get_deadline_after(request_timeout / 4)));
+      if (!is_lost) continue;
+      if (HybridTime{recovery.previous_time()} <= after_time) {
+        // The frame after the gap lists the recovery.
+        source.lost_history_end_time = HybridTime{recovery.time() - 1};
+        co_return messages::make_recovery_error(source.client.get_replica_set().name());
+      }
+      while (!reply.changes().empty() &&
+             reply.changes().rbegin()->time() > recovery.previous_time())
+        reply.mutable_changes()->RemoveLast();
+      reply.mutable_recoveries()->DeleteSubrange(index, reply.recoveries_size() - index);
+      reply.set_complete_time(recovery.previous_time());
+      reply.clear_next_index();
+      reply.clear_last_entry_time();
+      reply.set_is_truncated(true);
+    }
+    co_return Status();
+  }
+
   // Appends the source's next changes to `frame`, and advances `cursor`. Returns their bytes.
   Task<Result<std::size_t>> extend_frame(Source& source, ArchiveFrame& frame,
                                          messages::ChangeCursor& cursor) {
@@ -314,6 +350,8 @@ class Archiver {
         })) {
       co_return messages::make_recovery_error(source.client.get_replica_set().name());
     }
+    CO_RETURN_IF_ERROR(
+        co_await truncate_at_lost_migration(source, HybridTime{frame.complete_time()}, reply));
     if (reply.complete_time() <= frame.complete_time()) co_return 0;
     const std::size_t byte_count = reply.ByteSizeLong();
     const auto pause =

@@ -4,6 +4,7 @@
 #include <ranges>
 #include <set>
 
+#include "messages/lost_migration.h"
 #include "messages/shard_record.h"
 #include "router/dispatch/config_calls.h"
 #include "runtime/backoff.h"
@@ -37,8 +38,20 @@ Task<Result<ChangesReply>> call_source(Services& services, std::uint32_t source_
     }
     client = shard->client.get();
   }
-  co_return co_await messages::fetch_changes(services.runtime, services.rpc_client, *client,
-                                             std::move(request), deadline);
+  const HybridTime after_time{request.after_time()};
+  CO_ASSIGN_OR_RETURN(ChangesReply reply,
+                      co_await messages::fetch_changes(services.runtime, services.rpc_client,
+                                                       *client, std::move(request), deadline));
+  if (source_id == config_source_id) co_return reply;
+  for (const messages::Recovery& recovery : reply.recoveries()) {
+    CO_ASSIGN_OR_RETURN(const bool is_lost,
+                        co_await messages::has_lost_migration(
+                            services.runtime, services.rpc_client, services.config_client,
+                            std::vector(1, source_id), recovery, after_time, deadline));
+    if (is_lost)
+      co_return messages::make_recovery_error(services.shards.get_shard_name(ShardId{source_id}));
+  }
+  co_return reply;
 }
 
 }  // namespace
