@@ -14,3 +14,7 @@ lose writes, since a rebooted member cannot know what was committed.
 
 **Tests:** `tests/regressions/storage/exhausted_shard_reboot_refuses_reads.py`, with and without `config`. Its `backlog`
 case is expected to fail.
+
+A reviewer (a model) found that the set-up took any failed update for exhaustion, so that some runs tested nothing. It now
+also requires two ballasts of at most 1 MiB. On a busy host the former set-up ended without a primary in 1 of 114 runs, as
+the open case does; that run's logs were not kept. The new one passed 114 of 114.

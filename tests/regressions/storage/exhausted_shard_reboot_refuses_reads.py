@@ -51,7 +51,11 @@ def check_reboot(deployment, disk_directory, finished):
         reply = client.full.command(
             "update", "parcels", updates=[update], maxTimeMS=1500, check=False
         )
-        return reply.get("code") == 14031 if "backlog" in sys.argv else not reply["ok"]
+        if "backlog" in sys.argv:
+            return reply.get("code") == 14031
+        # A deadline alone does not prove that a majority lacks space.
+        paths = [f"{member.data_directory}/store/ballast" for member in deployment.sets["shard1"]]
+        return not reply["ok"] and sorted(map(os.path.getsize, paths))[1] <= 1 << 20
 
     wait_until(is_exhausted, "shard1 to use up its ballast")
     if client.full.parcels.find_one({"_id": 1}) is None:
