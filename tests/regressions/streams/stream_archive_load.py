@@ -355,9 +355,7 @@ def apply_event(state, event):
     if kind == "drop":
         state.pop(name, None)
     elif kind == "rename":
-        assert not state.get(format_name(event["to"])), (
-            "a rename replaces a collection that has no drop event"
-        )
+        # As in MongoDB, a target that dropTarget drops has no drop event.
         state[format_name(event["to"])] = state.pop(name, {})
     elif kind == "dropDatabase":
         assert not any(
