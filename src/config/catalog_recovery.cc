@@ -54,9 +54,10 @@ Task<Result<ShardCatalog>> read_shard_catalog(const Context& context,
   co_return catalog;
 }
 
-// Reads the catalogs, and changes nothing on the shards.
+// Reads the catalogs, and changes nothing on the shards. Leaves out removed shards, with a notice.
 Task<Result<ShardCatalogs>> discover_shards(const Context& context,
-                                            const messages::RecoverCatalogRequest& request) {
+                                            const messages::RecoverCatalogRequest& request,
+                                            std::vector<std::string>& notices) {
   std::vector<ShardCatalog> shards;
   std::set<std::string> names(request.discarded_names().begin(), request.discarded_names().end());
   for (const messages::AddShardRequest& shard : request.shards()) {
@@ -72,6 +73,17 @@ Task<Result<ShardCatalogs>> discover_shards(const Context& context,
                            shard.name(), shards.back().shard().set_id());
     }
   }
+  std::set<std::string> removed_names;
+  for (const ShardCatalog& shard : shards) {
+    if (!is_removed_shard(shards, shard)) continue;
+    removed_names.insert(shard.shard().name());
+    notices.push_back(
+        fmt::format("{} is left out: it owns no range, and was not registered when the config "
+                    "service was lost.",
+                    shard.shard().name()));
+  }
+  std::erase_if(shards,
+                [&](const auto& shard) { return removed_names.contains(shard.shard().name()); });
   if (shards.empty()) co_return make_error(ErrorCode::invalid_options, "no shard is named");
   co_return std::make_shared<const std::vector<ShardCatalog>>(std::move(shards));
 }
@@ -224,7 +236,8 @@ Task<Result<std::vector<std::string>>> rebuild_catalog(
   CO_RETURN_IF_ERROR(require_no_shards(catalog));
   const std::vector<std::string> discarded(request.discarded_names().begin(),
                                            request.discarded_names().end());
-  CO_ASSIGN_OR_RETURN(ShardCatalogs shards, co_await discover_shards(context, request));
+  std::vector<std::string> notices;
+  CO_ASSIGN_OR_RETURN(ShardCatalogs shards, co_await discover_shards(context, request, notices));
   // A failure here leaves the shards to their former config service, whose disks may yet return.
   CO_RETURN_IF_ERROR(co_await check_other_shards(context, *shards, discarded));
   CO_RETURN_IF_ERROR(co_await plan_on_primary(context, shards, discarded));
@@ -269,7 +282,8 @@ Task<Result<std::vector<std::string>>> rebuild_catalog(
   }));
   WAYBILL_LOG(context.runtime, warning, "catalog_recovered", "shards={} collections={}",
               shards->size(), collection_count);
-  co_return plan.notices;
+  notices.insert(notices.end(), plan.notices.begin(), plan.notices.end());
+  co_return notices;
 }
 
 }  // namespace

@@ -89,6 +89,12 @@ std::map<std::uint64_t, const messages::ShardList*> find_latest_lists(
   return latest_lists;
 }
 
+bool owns_ranges(const ShardCatalog& shard) {
+  return std::ranges::any_of(shard.collections(), [](const ShardCatalog::Collection& collection) {
+    return !collection.owned_intervals().empty();
+  });
+}
+
 Error make_missing_shard_error(const messages::ShardRecord& shard) {
   std::vector<std::string> addresses;
   for (const messages::ShardMember& member : shard.members()) addresses.push_back(member.address());
@@ -339,6 +345,20 @@ std::vector<messages::ShardRecord> find_missing_shards(std::span<const ShardCata
     }
   }
   return missing;
+}
+
+bool is_removed_shard(std::span<const ShardCatalog> shards, const ShardCatalog& shard) {
+  if (shard.config_set_id() == 0 || owns_ranges(shard)) return false;
+  const auto latest_lists = find_latest_lists(shards);
+  return std::ranges::any_of(shards, [&](const ShardCatalog& other) {
+    // A shard without ranges may have been removed before an earlier recovery, and keep an old
+    // list.
+    if (&other != &shard && !owns_ranges(other)) return false;
+    const auto& listed_shards = latest_lists.at(other.shard_list().config_set_id())->shards();
+    return !listed_shards.empty() && std::ranges::none_of(listed_shards, [&](const auto& listed) {
+      return listed.name() == shard.shard().name();
+    });
+  });
 }
 
 void add_uncollected_marks(std::span<const ShardCatalog> shards, ClusterRecord& cluster) {

@@ -36,6 +36,10 @@ std::uint64_t choose_recovery_version(std::span<const messages::ShardCatalog> sh
 std::vector<messages::ShardRecord> find_missing_shards(
     std::span<const messages::ShardCatalog> shards);
 
+// True if `shard` owns no range, and the latest list of shards no longer names it.
+bool is_removed_shard(std::span<const messages::ShardCatalog> shards,
+                      const messages::ShardCatalog& shard);
+
 // Makes the catalog collect the marks of the writes that preceded drops and renames.
 void add_uncollected_marks(std::span<const messages::ShardCatalog> shards, ClusterRecord& cluster);
 

@@ -107,6 +107,24 @@ TEST_F(RecoveryPlanTest, DiscardKeepsAnIntactCollectionOfTheSameName) {
   EXPECT_EQ(recovery.shards[2].drops, std::vector{IncarnationId{6}});
 }
 
+TEST_F(RecoveryPlanTest, OnlyAnUnlistedShardWithoutRangesIsRemoved) {
+  for (std::size_t index = 0; index < shards_.size(); ++index) {
+    shards_[index].mutable_shard()->set_name(std::to_string(index));
+    shards_[index].set_config_set_id(1);
+  }
+  // Shards of protocol version 2 have logged no list.
+  EXPECT_FALSE(is_removed_shard(shards_, shards_[2]));
+  messages::ShardList& latest = *shards_[0].mutable_shard_list();
+  latest.set_config_set_id(1);
+  latest.add_shards()->set_name("0");
+  EXPECT_FALSE(is_removed_shard(shards_, shards_[1]));
+  // This list is from the config service before an earlier recovery.
+  shards_[2].mutable_shard_list()->add_shards()->set_name("2");
+  EXPECT_TRUE(is_removed_shard(shards_, shards_[2]));
+  latest.add_shards()->set_name("2");
+  EXPECT_FALSE(is_removed_shard(shards_, shards_[2]));
+}
+
 TEST_F(RecoveryPlanTest, LatestListOfShardsDecidesWhichIsMissing) {
   shards_[0].mutable_shard()->set_name("present");
   shards_[0].mutable_shard()->set_set_id(1);
