@@ -241,12 +241,14 @@ Status Administrator::wait_for_election(const replication::ReplicaSet& replica_s
       return report.status.ok() && !report.status->is_recovering();
     };
     const std::string problems = fmt::to_string(fmt::join(list_problems(reports), "\n  "));
-    if (!std::ranges::all_of(reports, is_running) &&
+    const bool is_expired = runtime_.get_monotonic_time() >= deadline;
+    // An election by every member needs no quorum that can vote, but may need the config service.
+    if ((is_expired || !std::ranges::all_of(reports, is_running)) &&
         2 * std::ranges::count_if(reports, can_vote) <= std::ssize(reports)) {
       fmt::print(stderr, "An election needs another member to start or be trusted: {}\n", problems);
       return {};
     }
-    if (runtime_.get_monotonic_time() >= deadline) {
+    if (is_expired) {
       return make_error(ErrorCode::timeout, "the disk is trusted, but {}", problems);
     }
     runtime_.run_task(pause_polling(runtime_));

@@ -4,11 +4,13 @@ Steps: stop the config members and shard0, reboot two of its members, and run tr
 cluster's and that shard's settings files.
 Expected (replication.md, "Membership"): the members stop waiting for the config service and vote.
 Got: the command fails, because it asks only the config service for the member's address.
---control leaves the config service running.
+--control leaves the config service running. With --all-members, the third member starts too, and
+the first command must exit with 0 although it waits in vain for an election by every member.
 """
 
 import json
 import os
+import sys
 
 from deployment import Deployment
 from harness import IS_CONTROL, run_case, wait_until
@@ -25,15 +27,18 @@ def case():
         for member in members:
             member.stop()
             member.remove_marker()
-        log_sizes = {member: len(member.read_log()) for member in members[:2]}
+        started_members = members if "--all-members" in sys.argv else members[:2]
+        log_sizes = {member: len(member.read_log()) for member in started_members}
 
         def count_events(event):
             logs = (member.read_log()[size:] for member, size in log_sizes.items())
             return sum(event in log for log in logs)
 
-        for member in members[:2]:
+        for member in started_members:
             member.start()
-        wait_until(lambda: count_events("recovery_started") == 2, "two members to start")
+        wait_until(
+            lambda: count_events("recovery_started") == len(started_members), "the members to start"
+        )
         for member in members[:2]:
             arguments = ("--settings", shard_file, member.name, "--yes")
             result = deployment.run("trust-disk", *arguments, check=False)
