@@ -17,8 +17,8 @@ command. The shards' high-water marks alone last 24 hours, and do not say which 
 
 **Cost:** One catalog entry per batch. On a busy host, 80 MB took 1.5, 1.6 and 2.1 s, against 1.3, 1.3 and 2.4 s before. The catalog holds about 100,000 refused documents per collection; the load then stops early.
 
-**Limits:** Retry records last 30 minutes. After that, one batch per file of a killed command is inserted again, with a notice for 24 hours.
-The same holds for the checkpoints that a lost config service had not yet copied to the shards. If the repetition of an interrupted load
-uses another backup, the positions do not apply: it inserts every absent document, says so and fails.
+**Limit:** A lost config service may not have copied its last checkpoints to the shards. The batches since are then inserted again, with a
+notice. This is from reading. [shard_restore_repeated_late_or_with_other_backup.md](shard_restore_repeated_late_or_with_other_backup.md)
+removes two further limits.
 
 **Tests:** `repeated_shard_restore_undoes_deletes.py` and `interrupted_shard_restore_undoes_deletes.py` in `tests/regressions/operations`.

@@ -11,7 +11,15 @@ the clock's second.
 **Fix:** The backup must share a replica set with the cluster: the config service, a registered shard, or a set that `reset-shard` has
 replaced, which each loss now records.
 
-**Limits:** A backup taken by b21c06d has no identifiers, so its incarnations and names still decide. A cluster's own backup is refused if the config
+**Second fix:** `--collection` discarded the backup's identifiers, so the command still accepted staging's backup with it. A model found this by
+reading. They are now kept. A backup taken by b21c06d has none. It is now refused if one of its incarnations is another collection in the cluster, or
+was created there after the backup.
+
+**Open:** Such a backup is still accepted if both clusters had created the same collections in the same order by its time. Nothing in it tells them apart.
+Refusing every backup of b21c06d was rejected: just after the upgrade it is the only one, and `--as` cannot select the lost ranges.
+
+**Limit:** A cluster's own backup is refused if the config
 service was lost and every shard of the backup removed since; `--collection` with `--as` still restores it.
 
-**Test:** `tests/regressions/operations/shard_restore_accepts_foreign_backup.py`.
+**Test:** `tests/regressions/operations/shard_restore_accepts_foreign_backup.py`, also with `--collection` and `--old-backup`.
+`--old-backup --late-backup` shows the open part.

@@ -93,10 +93,10 @@ Result<messages::Statement> CollectionLoader::make_statement(std::uint32_t index
 
 Task<Status> CollectionLoader::insert_statements(const Session& session,
                                                  std::span<const messages::Statement> statements,
-                                                 std::vector<Duplicate>* duplicates) {
+                                                 std::vector<Refusal>* refusals) {
   std::span<const messages::Statement> remaining = statements;
   while (!remaining.empty()) {
-    const Result<int> executed_count = co_await send_statements(session, remaining, duplicates);
+    const Result<int> executed_count = co_await send_statements(session, remaining, refusals);
     if (executed_count.ok()) {
       remaining = remaining.subspan(*executed_count);
     } else if (executed_count.error().code == ErrorCode::stale_routing) {
@@ -110,7 +110,7 @@ Task<Status> CollectionLoader::insert_statements(const Session& session,
 
 Task<Result<int>> CollectionLoader::send_statements(const Session& session,
                                                     std::span<const messages::Statement> statements,
-                                                    std::vector<Duplicate>* duplicates) {
+                                                    std::vector<Refusal>* refusals) {
   const ShardId owner = table_->find_owner(statements.front().key());
   const auto shard = shards_.find(owner);
   if (shard == shards_.end())
@@ -137,9 +137,8 @@ Task<Result<int>> CollectionLoader::send_statements(const Session& session,
     const messages::StatementResult& result = reply.results(index);
     if (!result.has_error()) {
       ++inserted_count_;
-    } else if (duplicates != nullptr &&
-               ErrorCode{result.error().code()} == ErrorCode::duplicate_key) {
-      duplicates->push_back({request.statements(index).index(), result.error()});
+    } else if (refusals != nullptr) {
+      refusals->push_back({request.statements(index).index(), result.error()});
     } else {
       co_return make_error(ErrorCode{result.error().code()}, "cannot insert into {}: {}", name_,
                            result.error().message());

@@ -41,18 +41,18 @@ class CollectionLoader {
     std::string id;
     std::int64_t transaction_number = 0;
   };
-  // A statement that failed with duplicate_key.
-  struct Duplicate {
+  // A statement that a shard has answered with an error, and not applied.
+  struct Refusal {
     std::uint32_t statement_index;
     messages::WriteError error;
   };
 
   Result<messages::Statement> make_statement(std::uint32_t index, std::string document) const;
-  // Fastest if the statements are in key order. A duplicate key fails it unless it has
-  // `duplicates`.
+  // Fastest if the statements are in key order. A statement's error fails it unless it has
+  // `refusals`.
   Task<Status> insert_statements(const Session& session,
                                  std::span<const messages::Statement> statements,
-                                 std::vector<Duplicate>* duplicates);
+                                 std::vector<Refusal>* refusals);
 
  private:
   Task<Status> load_file(const std::string& directory, const DocumentFile& file, Progress& progress,
@@ -62,7 +62,7 @@ class CollectionLoader {
   // Sends the leading statements that have one owner, and returns how many were executed.
   Task<Result<int>> send_statements(const Session& session,
                                     std::span<const messages::Statement> statements,
-                                    std::vector<Duplicate>* duplicates);
+                                    std::vector<Refusal>* refusals);
 
   ClusterAccess cluster_;
   std::string name_;

@@ -4,6 +4,8 @@
 
 #include "base/bytes.h"
 #include "messages/config_methods.h"
+#include "messages/shard_record.h"
+#include "messages/write_error.h"
 
 namespace waybill::backup {
 namespace {
@@ -12,13 +14,6 @@ namespace {
 constexpr std::size_t max_refused_count = 100'000;
 // The low bits of a transaction number, so that one batch never gets another's retry records.
 constexpr int batch_index_bits = 28;
-
-bool is_duplicate_id(const messages::WriteError& error) {
-  if (error.details().empty()) return false;
-  const document::ValueView pattern = document::DocumentView(error.details()).get("keyPattern");
-  return pattern.is_document() && pattern.as_document().count_fields() == 1 &&
-         !pattern.as_document().get("_id").is_missing();
-}
 
 bool contains_key(const messages::LostRanges& ranges, const std::string& key) {
   const auto interval =
@@ -39,7 +34,7 @@ class FileLoader {
                             checkpoint_.refused_indexes().end());
   }
 
-  // Begins with the batch that an interrupted command may have sent, while its records exist.
+  // Begins with the batch that an interrupted command may have sent.
   Task<Status> load_file() {
     const std::uint64_t first_index = is_refusal_limit_reached() ? 0 : checkpoint_.next_index();
     CO_RETURN_IF_ERROR(co_await load_batches(first_index, file_.document_count(), load_.progress));
@@ -99,10 +94,14 @@ class FileLoader {
         statements.push_back(*std::move(statement));
       }
     }
-    if (statements.empty() && refused_indexes.empty()) co_return Status();
-    CO_ASSIGN_OR_RETURN(const auto duplicates, co_await insert_batch(batch_index, statements));
-    for (const auto& [index, error] : duplicates) {
-      if (!is_duplicate_id(error)) add_refusal(index, error.message());
+    // Another loss's load may have taken over the keys of documents that were refused.
+    const bool had_refusals =
+        refused_indexes_.lower_bound(first_index) != refused_indexes_.lower_bound(end_index);
+    if (statements.empty() && refused_indexes.empty() && !had_refusals) co_return Status();
+    CO_ASSIGN_OR_RETURN(const auto refusals, co_await insert_batch(batch_index, statements));
+    // The retry records repeat every error, so only a later checkpoint can try the document again.
+    for (const auto& [index, error] : refusals) {
+      if (!messages::is_duplicate_id(error)) add_refusal(index, error.message());
     }
     refused_indexes_.erase(refused_indexes_.lower_bound(first_index),
                            refused_indexes_.lower_bound(end_index));
@@ -113,26 +112,24 @@ class FileLoader {
   }
 
   // Every command that has this checkpoint sends the batch under the same identity.
-  Task<Result<std::vector<CollectionLoader::Duplicate>>> insert_batch(
+  Task<Result<std::vector<CollectionLoader::Refusal>>> insert_batch(
       std::uint64_t batch_index, std::span<const messages::Statement> statements) {
     const std::string load_name = fmt::format("{}-{}-{}", load_.lost.successor_set_id(),
                                               load_.lost.reset_time(), file_.checksum());
     while (true) {
       const CollectionLoader::Session session{
-          fmt::format("restore-{:x}-{:x}", compute_checksum(load_name),
-                      checkpoint_.session_nonce()),
+          fmt::format("{}{:x}-{:x}", messages::shard_restore_session_prefix,
+                      compute_checksum(load_name), checkpoint_.session_nonce()),
           static_cast<std::int64_t>(((checkpoint_.sequence() + 1) << batch_index_bits) +
                                     batch_index)};
-      std::vector<CollectionLoader::Duplicate> duplicates;
-      const Status status =
-          co_await load_.loader.insert_statements(session, statements, &duplicates);
-      if (status.ok()) co_return duplicates;
+      std::vector<CollectionLoader::Refusal> refusals;
+      const Status status = co_await load_.loader.insert_statements(session, statements, &refusals);
+      if (status.ok()) co_return refusals;
       if (status.error().code != ErrorCode::transaction_too_old &&
           status.error().code != ErrorCode::incomplete_transaction_history) {
         co_return status.error();
       }
-      // This fails if another command has taken over. Otherwise the retry records have expired, or
-      // the catalog has lost checkpoints.
+      // This fails if another command has taken over. Otherwise the catalog has lost checkpoints.
       checkpoint_.set_session_nonce(load_.cluster.runtime.generate_random());
       CO_RETURN_IF_ERROR(co_await record_checkpoint());
       outcome_.uncertain_count += statements.size();

@@ -23,7 +23,7 @@ struct LostRangeLoad {
 };
 
 struct LoadOutcome {
-  // Of the documents that a unique index or the shard key refused. A repetition tries them again.
+  // Of the documents that a shard or the shard key refused. A repetition tries them again.
   std::uint64_t refused_count = 0;
   std::string first_refusal;
   // Documents were left untried, because the checkpoints could not hold further refusals.

@@ -60,12 +60,16 @@ std::vector<std::string> choose_part_bounds(const CollectionBackup& backup,
 class CollectionRestore {
  public:
   CollectionRestore(ClusterAccess cluster, const CollectionBackup& backup,
-                    document::ShardKeyPattern pattern, ExpiryPolicy expiry_policy)
+                    std::uint64_t backup_time, document::ShardKeyPattern pattern,
+                    ExpiryPolicy expiry_policy)
       : cluster_(cluster),
         expiry_policy_(expiry_policy),
         backup_(backup),
         metadata_(backup.metadata()),
-        loader_(cluster, metadata_.name(), std::move(pattern)) {}
+        loader_(cluster, metadata_.name(), std::move(pattern)) {
+    origin_.set_incarnation(metadata_.incarnation());
+    origin_.set_backup_time(backup_time);
+  }
 
   Task<Status> run_steps(const std::string& directory, Progress& progress) {
     progress.step = "creating " + metadata_.name();
@@ -90,10 +94,12 @@ class CollectionRestore {
     if (!metadata_.is_sharded()) {
       messages::CreateCollectionRequest request;
       request.set_name(metadata_.name());
+      *request.mutable_origin() = origin_;
       co_return co_await run_command(cluster_, methods::create_collection, request);
     }
     messages::ShardCollectionRequest request;
     request.set_name(metadata_.name());
+    *request.mutable_origin() = origin_;
     request.set_shard_key(metadata_.shard_key());
     request.set_is_unique(messages::enforces_unique_shard_key(metadata_));
     const auto pattern =
@@ -190,6 +196,7 @@ class CollectionRestore {
   ExpiryPolicy expiry_policy_;
   const CollectionBackup& backup_;
   routing::CollectionMetadata metadata_;
+  messages::BackupOrigin origin_;
   CollectionLoader loader_;
 };
 
@@ -236,6 +243,8 @@ Result<Manifest> select_collection(const Manifest& manifest, const std::string& 
     Manifest selection;
     selection.set_time(manifest.time());
     selection.set_shard_count(manifest.shard_count());
+    selection.set_config_set_id(manifest.config_set_id());
+    *selection.mutable_shards() = manifest.shards();
     CollectionBackup& selected = *selection.add_collections() = backup;
     if (!new_name.empty()) selected.mutable_metadata()->set_name(new_name);
     return selection;
@@ -256,7 +265,7 @@ Task<Status> restore_backup(ClusterAccess cluster, const std::string& directory,
   }
   for (const CollectionBackup& backup : manifest.collections()) {
     CO_ASSIGN_OR_RETURN(auto pattern, parse_shard_key(backup));
-    CollectionRestore restore(cluster, backup, std::move(pattern), expiry_policy);
+    CollectionRestore restore(cluster, backup, manifest.time(), std::move(pattern), expiry_policy);
     CO_RETURN_IF_ERROR(co_await restore.run_steps(directory, progress));
   }
   for (const messages::UserRecord& user : manifest.users())

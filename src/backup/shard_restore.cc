@@ -1,5 +1,6 @@
 #include "backup/shard_restore.h"
 
+#include <ranges>
 #include <set>
 
 #include "backup/archive/archive_files.h"
@@ -13,16 +14,57 @@ namespace {
 
 namespace methods = messages::config_methods;
 
-// Returns null if the collection was created after the backup.
+bool is_same_collection(const routing::CollectionMetadata& former,
+                        const routing::CollectionMetadata& current) {
+  // Incarnations of format 1 are small numbers, which another cluster's backup has too.
+  return former.incarnation() == current.incarnation() &&
+         (former.name() == current.name() || former.key_version() < current.key_version());
+}
+
+// Returns null if the collection was created after the backup, unless by a restore of it.
 const CollectionBackup* find_backup(const Manifest& manifest,
-                                    const routing::CollectionMetadata& current) {
+                                    const messages::CollectionSummary& current) {
   const auto found = std::ranges::find_if(manifest.collections(), [&](const auto& backup) {
-    const routing::CollectionMetadata& former = backup.metadata();
-    // Incarnations of format 1 are small numbers, which another cluster's backup has too.
-    return former.incarnation() == current.incarnation() &&
-           (former.name() == current.name() || former.key_version() < current.key_version());
+    return is_same_collection(backup.metadata(), current.metadata()) ||
+           (current.origin().backup_time() == manifest.time() &&
+            current.origin().incarnation() == backup.metadata().incarnation());
   });
   return found == manifest.collections().end() ? nullptr : &*found;
+}
+
+// Whether a restore of another backup has recreated one of the collections of `manifest`.
+bool is_restored_from_other_backup(const Manifest& manifest,
+                                   const messages::CollectionSummary& current) {
+  return current.has_origin() &&
+         std::ranges::any_of(manifest.collections(), [&](const CollectionBackup& backup) {
+           return backup.metadata().incarnation() == current.origin().incarnation() ||
+                  backup.metadata().name() == current.metadata().name();
+         });
+}
+
+// See LostRanges.files_checksum.
+std::uint64_t compute_files_checksum(const CollectionBackup& backup) {
+  std::uint64_t checksum = 0;
+  for (const DocumentFile& file : backup.files()) checksum += file.checksum();
+  return checksum;
+}
+
+// For a backup of format 1, which has no identifiers. True if it shares a collection with the
+// cluster, and none of its incarnations is a different collection there.
+bool has_consistent_collections(const Manifest& manifest,
+                                const messages::ListCollectionsReply& listed) {
+  bool has_common_collection = false;
+  for (const CollectionBackup& backup : manifest.collections()) {
+    for (const messages::CollectionSummary& current : listed.collections()) {
+      if (backup.metadata().incarnation() != current.metadata().incarnation()) continue;
+      if (!is_same_collection(backup.metadata(), current.metadata()) ||
+          current.creation_time() > manifest.time()) {
+        return false;
+      }
+      has_common_collection = true;
+    }
+  }
+  return has_common_collection;
 }
 
 // Incarnations are no evidence: clusters of format 1 count them from 1, and later ones take them
@@ -44,13 +86,9 @@ bool has_common_set(const Manifest& manifest, const messages::ListShardsReply& s
 
 Status check_same_cluster(const Manifest& manifest, const messages::ListShardsReply& shards,
                           const messages::ListCollectionsReply& listed) {
-  const bool is_same_cluster =
-      manifest.config_set_id() != 0
-          ? has_common_set(manifest, shards, listed)
-          // A backup of format 1 has no identifiers.
-          : std::ranges::any_of(listed.collections(), [&](const auto& collection) {
-              return find_backup(manifest, collection.metadata()) != nullptr;
-            });
+  const bool is_same_cluster = manifest.config_set_id() != 0
+                                   ? has_common_set(manifest, shards, listed)
+                                   : has_consistent_collections(manifest, listed);
   if (is_same_cluster) return {};
   return make_error(ErrorCode::invalid_options,
                     "the backup was taken from another cluster; to use its documents, restore "
@@ -161,7 +199,8 @@ Task<Result<bool>> load_lost_ranges(ShardRestore& restore, const CollectionBacku
   Progress& progress = restore.progress;
   progress.step = "loading " + current.name();
   // Until the collection was sharded, the fields of its shard key could still change.
-  if (backup.metadata().shard_key() != current.shard_key() && !covers_all_keys(lost)) {
+  if (backup.metadata().shard_key() != current.shard_key() && !lost.intervals().empty() &&
+      !covers_all_keys(lost)) {
     progress.notices.push_back(fmt::format(
         "{} was sharded after the backup, which cannot tell the lost documents from the others. "
         "Roll the backup forward, or restore it with --collection and --as.",
@@ -179,6 +218,7 @@ Task<Result<bool>> load_lost_ranges(ShardRestore& restore, const CollectionBacku
   }
   messages::FinishRestoreRequest request;
   request.set_backup_time(restore.backup_time);
+  request.set_files_checksum(compute_files_checksum(backup));
   messages::LoadReference& load = *request.mutable_load();
   load.set_incarnation(current.incarnation());
   load.set_successor_set_id(lost.successor_set_id());
@@ -199,7 +239,7 @@ Task<Result<bool>> load_lost_ranges(ShardRestore& restore, const CollectionBacku
   }
   if (outcome.refused_count > 0) {
     progress.notices.push_back(
-        fmt::format("{}: a unique index or the shard key refused {} documents, first with: {}. "
+        fmt::format("{}: {} documents were refused, first with: {}. "
                     "Remove the cause, and repeat the command.",
                     current.name(), outcome.refused_count, outcome.first_refusal));
   }
@@ -210,10 +250,10 @@ Task<Result<bool>> load_lost_ranges(ShardRestore& restore, const CollectionBacku
                     current.name()));
     co_return false;
   }
-  request.set_is_partial(outcome.refused_count > 0);
+  if (outcome.refused_count > 0) co_return false;
   CO_RETURN_IF_ERROR(co_await call_with_retries(restore.cluster.runtime, restore.cluster.config,
                                                 methods::finish_restore, request));
-  co_return !request.is_partial();
+  co_return true;
 }
 
 }  // namespace
@@ -237,58 +277,63 @@ Task<Status> restore_shard(ClusterAccess cluster, const std::string& directory,
   std::vector<std::string> incomplete_names;
   for (const messages::CollectionSummary& collection : listed.collections()) {
     const routing::CollectionMetadata& current = collection.metadata();
-    const CollectionBackup* backup = find_backup(manifest, current);
+    const CollectionBackup* backup = find_backup(manifest, collection);
     bool is_complete = true;
-    bool is_mixed = false;
     // After a further reset, the losses that have been restored are not what the operator repairs.
     const bool has_pending_loss =
         std::ranges::any_of(collection.lost_ranges(), [&](const messages::LostRanges& lost) {
           return lost.shard_name() == shard_name && lost.restored_time() == 0 &&
                  lost.reset_time() >= manifest.time();
         });
-    for (const messages::LostRanges& lost : collection.lost_ranges()) {
+    // The latest first, whose load also serves the earlier losses of the same keys.
+    for (const messages::LostRanges& lost : collection.lost_ranges() | std::views::reverse) {
       // recover-config may have found a loss in the lists of two config services.
       const auto first_copy = std::ranges::find_if(
           collection.lost_ranges(), [&](const auto& other) { return is_same_loss(other, lost); });
       if (&*first_copy != &lost) continue;
       if (lost.shard_name() != shard_name || (has_pending_loss && lost.restored_time() != 0))
         continue;
-      const std::uint64_t loaded_time =
-          lost.restored_time() != 0 ? lost.restored_time() : lost.partial_backup_time();
       if (lost.reset_time() < manifest.time()) {
         refusal = "was reset before this backup was taken; use an earlier one";
       } else if (lost.restored_time() >= manifest.time()) {
         refusal = "has been restored since its reset, from this backup or a later one";
+      } else if (backup == nullptr && lost.restored_time() == 0 &&
+                 is_restored_from_other_backup(manifest, collection)) {
+        has_loss = true;
+        is_complete = false;
+        progress.notices.push_back(fmt::format(
+            "{} was created from the backup of {}, and is left unchanged. Repeat the command with "
+            "that backup, or with one that was taken after that restore.",
+            current.name(), format_time(HybridTime{collection.origin().backup_time()})));
       } else if (backup == nullptr) {
         has_loss = true;
         progress.notices.push_back(describe_missing_backup(manifest, current.name(), shard_name));
-      } else if (loaded_time != 0 && loaded_time != manifest.time()) {
+      } else if (lost.restored_time() != 0) {
         // A document that exists may be the earlier backup's version or a client's later write.
         has_loss = true;
         is_complete = false;
         progress.notices.push_back(fmt::format(
             "{} was restored from the backup of {}, and is left unchanged. For this backup's "
             "documents, restore it with --collection and --as.",
-            current.name(), format_time(HybridTime{loaded_time})));
+            current.name(), format_time(HybridTime{lost.restored_time()})));
+      } else if (lost.first_backup_time() != 0 &&
+                 lost.files_checksum() != compute_files_checksum(*backup)) {
+        // An absent document may have been loaded from the other files, and deleted since.
+        has_loss = true;
+        is_complete = false;
+        progress.notices.push_back(fmt::format(
+            "{} is partly loaded from another backup, of {}, and is left unchanged. Repeat the "
+            "command with that backup. If it is lost, restore this one with --collection and --as, "
+            "and copy the missing documents.",
+            current.name(), format_time(HybridTime{lost.first_backup_time()})));
       } else {
         has_loss = true;
-        const std::uint64_t other_time = lost.first_backup_time() != manifest.time()
-                                             ? lost.first_backup_time()
-                                             : lost.other_backup_time();
-        if (other_time != 0) {
-          is_mixed = true;
-          progress.notices.push_back(fmt::format(
-              "{} keeps the documents that an unfinished restore loaded from the backup of {}, and "
-              "those deleted since may return. For this backup's versions, restore it with "
-              "--collection and --as.",
-              current.name(), format_time(HybridTime{other_time})));
-        }
         CO_ASSIGN_OR_RETURN(const bool is_loaded,
                             co_await load_lost_ranges(restore, *backup, current, lost));
         is_complete = is_complete && is_loaded;
       }
     }
-    if (!is_complete || is_mixed) incomplete_names.push_back(current.name());
+    if (!is_complete) incomplete_names.push_back(current.name());
   }
   if (!has_loss) {
     co_return make_error(ErrorCode::illegal_operation, "shard '{}' {}", shard_name, refusal);

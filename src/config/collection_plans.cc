@@ -203,6 +203,15 @@ Plan plan_sharding(const Catalog& catalog, const messages::ShardCollectionReques
   return change;
 }
 
+Plan add_origin(Plan plan, const messages::BackupOrigin& origin) {
+  if (!plan.ok() || origin.backup_time() == 0) return plan;
+  for (CollectionChange& collection : *plan->mutable_collections()) {
+    if (collection.record().state() == CollectionRecord::CREATING)
+      *collection.mutable_record()->mutable_origin() = origin;
+  }
+  return plan;
+}
+
 Plan plan_drop(const Catalog& catalog, const messages::DropCollectionRequest& request) {
   // The target that a rename replaces is listed until the rename is complete.
   for (const auto& [name, source] : catalog.collections) {

@@ -28,6 +28,9 @@ Plan plan_creation(const Catalog& catalog, const std::string& name, HybridTime n
 Plan plan_sharding(const Catalog& catalog, const messages::ShardCollectionRequest& request,
                    HybridTime now, std::uint64_t& operation_id);
 
+// Records `origin`, unless it is empty, in the collection that `plan` creates.
+Plan add_origin(Plan plan, const messages::BackupOrigin& origin);
+
 // Goal: the incarnation is gone.
 Plan plan_drop(const Catalog& catalog, const messages::DropCollectionRequest& request);
 

@@ -183,7 +183,9 @@ Task<Result<messages::ConfigAcknowledgement>> CommandService::drop_database(
 CommandService::ChangeReply CommandService::create_collection(
     const messages::CreateCollectionRequest& request) {
   const auto planner = [this, &request] {
-    return plan_creation(catalog_, request.name(), context_.runtime.generate_hybrid_time());
+    return add_origin(
+        plan_creation(catalog_, request.name(), context_.runtime.generate_hybrid_time()),
+        request.origin());
   };
   return change_collection(request.name(),
                            {.identity = find_identity(request),
@@ -204,7 +206,9 @@ CommandService::ChangeReply CommandService::shard_collection(
     co_await probe_available_shards(context_);
   }
   const auto planner = [this, &request, operation_id = std::uint64_t{0}]() mutable {
-    return plan_sharding(catalog_, request, context_.runtime.generate_hybrid_time(), operation_id);
+    return add_origin(
+        plan_sharding(catalog_, request, context_.runtime.generate_hybrid_time(), operation_id),
+        request.origin());
   };
   CommandRunner::Command command{find_identity(request), CommandKind::operation, planner};
   command.database = messages::get_database_part(request.name());

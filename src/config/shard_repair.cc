@@ -18,7 +18,6 @@ namespace {
 
 namespace shard_methods = messages::shard_methods;
 using messages::ShardCatalog;
-using Intervals = google::protobuf::RepeatedPtrField<messages::Interval>;
 
 constexpr std::size_t max_repair_count = 32;
 
@@ -32,21 +31,6 @@ struct Repair {
   // The keys that the shard gains without their documents.
   Intervals lost_intervals;
 };
-
-// Both are disjoint and in order.
-Intervals subtract_intervals(const Intervals& intervals, const Intervals& removed) {
-  Intervals remaining;
-  auto next = removed.begin();
-  for (messages::Interval interval : intervals) {
-    while (next != removed.end() && next->max() <= interval.min()) ++next;
-    for (auto other = next; other != removed.end() && other->min() < interval.max(); ++other) {
-      if (interval.min() < other->min()) (*remaining.Add() = interval).set_max(other->min());
-      interval.set_min(other->max());
-    }
-    if (interval.min() < interval.max()) *remaining.Add() = std::move(interval);
-  }
-  return remaining;
-}
 
 const ShardCatalog::Collection* find_part(const ShardCatalog& state, std::uint64_t incarnation) {
   const auto found = std::ranges::find(state.collections(), incarnation, [](const auto& part) {
@@ -211,8 +195,11 @@ Task<Status> record_lost_intervals(const Context& context, ShardId shard,
   lost.set_successor_set_id(state.shard().set_id());
   lost.set_reset_time(to_underlying(context.runtime.get_hybrid_clock().get_time()));
   *lost.mutable_intervals() = intervals;
+  lost.set_repaired_shard_version(creation.shard_version());
+  // Only an earlier attempt of this repair. An older loss may stay unrestored for good.
   const auto is_same_loss = [&](const messages::LostRanges& other) {
-    return other.successor_set_id() == lost.successor_set_id() && other.restored_time() == 0 &&
+    return other.successor_set_id() == lost.successor_set_id() && other.first_backup_time() == 0 &&
+           other.repaired_shard_version() == lost.repaired_shard_version() &&
            subtract_intervals(intervals, other.intervals()).empty();
   };
   co_return co_await context.log.commit_plan(no_deadline, [&]() -> Plan {
@@ -300,6 +287,20 @@ std::string find_unlisted_difference(const messages::ShardRecord* record,
 }
 
 }  // namespace
+
+Intervals subtract_intervals(const Intervals& intervals, const Intervals& removed) {
+  Intervals remaining;
+  auto next = removed.begin();
+  for (messages::Interval interval : intervals) {
+    while (next != removed.end() && next->max() <= interval.min()) ++next;
+    for (auto other = next; other != removed.end() && other->min() < interval.max(); ++other) {
+      if (interval.min() < other->min()) (*remaining.Add() = interval).set_max(other->min());
+      interval.set_min(other->max());
+    }
+    if (interval.min() < interval.max()) *remaining.Add() = std::move(interval);
+  }
+  return remaining;
+}
 
 Task<Result<messages::ConfirmShardReply>> confirm_shard(
     const Context& context, const messages::ConfirmShardRequest& request) {

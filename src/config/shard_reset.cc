@@ -6,6 +6,7 @@
 #include "config/range_plans.h"
 #include "config/rename_plans.h"
 #include "config/shard_registration.h"
+#include "config/shard_repair.h"
 #include "messages/shard_methods.h"
 #include "messages/shard_record.h"
 #include "replication/methods.h"
@@ -165,8 +166,20 @@ Task<> retire_set(const Context& context, ShardRecord lost) {
   });
 }
 
-// Applies `edit(LostRanges&)`, which returns false if another command has preceded this one, to the
-// loss that `load` names. Plans nothing if the collection has been dropped.
+// A key that was lost twice is loaded once, because a client may delete its document in between.
+void remove_loaded_intervals(const CollectionRecord& record, messages::LostRanges& ranges) {
+  for (const messages::LostRanges& other : record.lost_ranges()) {
+    if (other.reset_time() != ranges.reset_time() &&
+        other.preceding_reset_time() >= ranges.reset_time() &&
+        other.files_checksum() == ranges.files_checksum()) {
+      *ranges.mutable_intervals() = subtract_intervals(ranges.intervals(), other.intervals());
+    }
+  }
+}
+
+// Applies `edit(const CollectionRecord&, LostRanges&)`, which returns false if another command has
+// preceded this one, to the loss that `load` names. Plans nothing if the collection has been
+// dropped.
 template <typename Edit>
 Plan plan_load_step(const Catalog& catalog, const messages::LoadReference& load, Edit edit) {
   CatalogChange change;
@@ -174,14 +187,14 @@ Plan plan_load_step(const Catalog& catalog, const messages::LoadReference& load,
     if (!collection.is_visible() ||
         collection.get_incarnation() != IncarnationId{load.incarnation()})
       continue;
-    for (messages::LostRanges& ranges :
-         *edit_collection(collection, change).mutable_record()->mutable_lost_ranges()) {
+    CollectionRecord& record = *edit_collection(collection, change).mutable_record();
+    for (messages::LostRanges& ranges : *record.mutable_lost_ranges()) {
       if (ranges.successor_set_id() != load.successor_set_id() ||
           ranges.reset_time() != load.reset_time()) {
         continue;
       }
       if (ranges.restored_time() != 0 || ranges.load_number() > load.load_number() ||
-          !edit(ranges)) {
+          !edit(record, ranges)) {
         return make_error(ErrorCode::conflicting_operation_in_progress,
                           "another restore --shard has taken over the load of {}", name);
       }
@@ -232,34 +245,43 @@ Task<Result<ShardRecord>> reset_shard(const Context& context, CommandRunner& com
 Plan plan_restore_completion(const Catalog& catalog,
                              const messages::FinishRestoreRequest& request) {
   const std::uint64_t backup_time = request.backup_time();
-  return plan_load_step(catalog, request.load(), [&](messages::LostRanges& ranges) {
-    if (request.is_start()) {
-      if (ranges.load_number() == request.load().load_number()) return false;
-      ranges.set_load_number(request.load().load_number());
-      if (ranges.first_backup_time() == 0) ranges.set_first_backup_time(backup_time);
-      if (ranges.first_backup_time() != backup_time) ranges.set_other_backup_time(backup_time);
-    } else if (request.is_partial()) {
-      ranges.set_partial_backup_time(backup_time);
-    } else {
-      ranges.set_restored_time(backup_time);
-      ranges.clear_checkpoints();
-    }
-    return true;
-  });
+  return plan_load_step(catalog, request.load(),
+                        [&](const CollectionRecord& record, messages::LostRanges& ranges) {
+                          if (request.is_start()) {
+                            if (ranges.load_number() == request.load().load_number()) return false;
+                            if (ranges.first_backup_time() == 0) {
+                              ranges.set_first_backup_time(backup_time);
+                              ranges.set_files_checksum(request.files_checksum());
+                              ranges.set_preceding_reset_time(
+                                  std::ranges::max_element(record.lost_ranges(), {},
+                                                           &messages::LostRanges::reset_time)
+                                      ->reset_time());
+                            }
+                            if (ranges.files_checksum() != request.files_checksum()) return false;
+                            ranges.set_load_number(request.load().load_number());
+                            remove_loaded_intervals(record, ranges);
+                          } else {
+                            ranges.set_restored_time(backup_time);
+                            ranges.clear_checkpoints();
+                          }
+                          return true;
+                        });
 }
 
 Plan plan_checkpoint(const Catalog& catalog, const messages::RecordCheckpointRequest& request) {
-  return plan_load_step(catalog, request.load(), [&](messages::LostRanges& ranges) {
-    const messages::LoadCheckpoint& checkpoint = request.checkpoint();
-    const auto stored = std::ranges::find(*ranges.mutable_checkpoints(), checkpoint.file_checksum(),
-                                          &messages::LoadCheckpoint::file_checksum);
-    if (stored == ranges.mutable_checkpoints()->end()) {
-      *ranges.add_checkpoints() = checkpoint;
-    } else if (stored->sequence() < checkpoint.sequence()) {
-      *stored = checkpoint;
-    }
-    return true;
-  });
+  return plan_load_step(catalog, request.load(),
+                        [&](const CollectionRecord& /*record*/, messages::LostRanges& ranges) {
+                          const messages::LoadCheckpoint& checkpoint = request.checkpoint();
+                          const auto stored = std::ranges::find(
+                              *ranges.mutable_checkpoints(), checkpoint.file_checksum(),
+                              &messages::LoadCheckpoint::file_checksum);
+                          if (stored == ranges.mutable_checkpoints()->end()) {
+                            *ranges.add_checkpoints() = checkpoint;
+                          } else if (stored->sequence() < checkpoint.sequence()) {
+                            *stored = checkpoint;
+                          }
+                          return true;
+                        });
 }
 
 Task<Result<messages::ConfigAcknowledgement>> record_checkpoint(

@@ -17,6 +17,7 @@ class ShardResetTest : public CatalogFixture {
       messages::LostRanges& lost = *record.add_lost_ranges();
       lost.set_successor_set_id(set_id);
       lost.set_reset_time(reset_time);
+      lost.add_intervals()->set_max(reset_time == 100 ? "t" : "m");
     }
     commit_plan(change);
   }
@@ -30,11 +31,12 @@ class ShardResetTest : public CatalogFixture {
     return load;
   }
 
-  Plan plan_step(std::uint32_t load_number, bool is_start) const {
+  Plan plan_step(std::uint32_t load_number, bool is_start, std::uint64_t files_checksum = 1) const {
     messages::FinishRestoreRequest request;
     *request.mutable_load() = make_load(load_number);
     request.set_backup_time(150);
     request.set_is_start(is_start);
+    request.set_files_checksum(files_checksum);
     return plan_restore_completion(catalog_, request);
   }
 
@@ -70,6 +72,50 @@ TEST_F(ShardResetTest, ADelayedCheckpointReplacesNoLaterOne) {
   commit_plan(plan_step(2, false));
   EXPECT_FALSE(plan_sequence(2, 3).ok());
   EXPECT_TRUE(get_loss(1).checkpoints().empty());
+}
+
+TEST_F(ShardResetTest, OnlyALoadOfTheSameFilesTakesOver) {
+  commit_plan(plan_step(1, true));
+  EXPECT_FALSE(plan_step(2, true, /*files_checksum=*/2).ok());
+  EXPECT_TRUE(plan_step(2, true).ok());
+}
+
+TEST_F(ShardResetTest, KeysOfTwoLossesAreLoadedOnceFromTheSameFiles) {
+  commit_plan(plan_step(1, true));
+  messages::FinishRestoreRequest request;
+  *request.mutable_load() = make_load(1);
+  request.mutable_load()->set_reset_time(100);
+  request.set_backup_time(50);
+  request.set_is_start(true);
+  request.set_files_checksum(2);
+  const CatalogChange change = plan_restore_completion(catalog_, request).value();
+  EXPECT_EQ(change.collections(0).record().lost_ranges(0).intervals(0).min(), "");
+  request.set_files_checksum(1);
+  commit_plan(plan_restore_completion(catalog_, request));
+  EXPECT_EQ(get_loss(0).intervals(0).min(), "m");
+  commit_plan(plan_step(2, true));
+  EXPECT_EQ(get_loss(1).intervals(0).max(), "m");
+}
+
+TEST_F(ShardResetTest, ALoadBeforeALossDoesNotServeIt) {
+  commit_plan(plan_step(1, true));
+  CatalogChange change;
+  messages::LostRanges& lost =
+      *edit_collection(get_collection(), change).mutable_record()->add_lost_ranges();
+  lost.set_successor_set_id(set_id);
+  lost.set_reset_time(300);
+  lost.add_intervals()->set_max("m");
+  commit_plan(change);
+  messages::FinishRestoreRequest request;
+  *request.mutable_load() = make_load(2);
+  request.mutable_load()->set_reset_time(300);
+  request.set_backup_time(150);
+  request.set_is_start(true);
+  request.set_files_checksum(1);
+  commit_plan(plan_restore_completion(catalog_, request));
+  EXPECT_EQ(get_loss(2).intervals_size(), 1);
+  commit_plan(plan_step(2, true));
+  EXPECT_EQ(get_loss(1).intervals_size(), 0);
 }
 
 TEST_F(ShardResetTest, NoLoadBeginsAfterAnotherHasCompleted) {

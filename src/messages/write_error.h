@@ -5,6 +5,7 @@
 #include "base/bytes.h"
 #include "base/identifiers.h"
 #include "base/result.h"
+#include "document/bson.h"
 #include "messages/shard.pb.h"
 
 namespace waybill::messages {
@@ -26,6 +27,13 @@ inline StatementResult make_failed_result(Error error) {
   StatementResult result;
   *result.mutable_error() = encode_write_error(std::move(error));
   return result;
+}
+
+inline bool is_duplicate_id(const WriteError& error) {
+  if (ErrorCode{error.code()} != ErrorCode::duplicate_key || error.details().empty()) return false;
+  const document::ValueView pattern = document::DocumentView(error.details()).get("keyPattern");
+  return pattern.is_document() && pattern.as_document().count_fields() == 1 &&
+         !pattern.as_document().get("_id").is_missing();
 }
 
 // Bounds the total size of the errors of one command or request: the later ones keep only their

@@ -5,8 +5,8 @@ The first argument selects the check:
              document. Expected: none returns. Got: the first inserted them again.
   different  The second loads a later backup. Expected: a command exits with 0 only if every
              document has its backup's version. Got: the first exited with 0, with versions of both.
-  repeated   As `different`, but the second is killed during its load and the first command is
-             repeated, with the same expectation.
+  repeated   As `different`, but the first command is then killed and repeated. Expected: the
+             second fails, and the repetition exits with 0 and only its backup's versions.
 --control starts no second command.
 """
 
@@ -60,7 +60,8 @@ def case():
             if not IS_CONTROL:
                 processes.append(second := start_restore(deployment, second_backup))
                 if CHECK == "repeated":
-                    pause_restore(second, parcels, 2)
+                    if second.wait(60) == 0:
+                        return "the second restore exits with 0 after another backup's load began"
                     for process in processes:
                         process.kill()
                     processes.append(first := start_restore(deployment, first_backup))
@@ -77,8 +78,10 @@ def case():
         print(f"the first restore exits with {first.returncode}; counts by version: {counts}")
         if CHECK == "same" and not IS_CONTROL:
             return any(counts) and f"{counts[0]} deleted documents have returned"
-        assert sum(counts) == DOCUMENT_COUNT and (first.returncode == 0 or not IS_CONTROL)
-        if first.returncode == 0 and counts[1] > 0:
+        assert sum(counts) == DOCUMENT_COUNT
+        if first.returncode != 0:
+            return f"the first backup's load is refused; {counts[1]} documents are of the other"
+        if counts[1] > 0:
             return f"the restore exits with 0, but {counts[1]} documents are of the other backup"
     return None
 

@@ -3,7 +3,8 @@
 The command is killed several times during its load. Each time, a client deletes what has been
 loaded. A unique index refuses some documents until the last run.
 Expected: every document of the backup is inserted exactly once. --control kills no command.
-With --other-backup, the killed commands load a later backup than the others.
+With --other-backup, the killed commands load a later backup. An earlier one is then tried, which
+must fail and bring back nothing, and must still be restorable under another name.
 """
 
 import signal
@@ -13,7 +14,7 @@ import time
 
 from archive_support import take_backup
 from deployment import Deployment
-from harness import IS_CONTROL, WAYBILL, run_case
+from harness import IS_CONTROL, WAYBILL, run_case, run_waybill
 from recovery_support import reboot_set, remove_data
 
 DOCUMENT_COUNT = 20_000
@@ -47,23 +48,31 @@ def case():
             {"_id": key, "code": key, "padding": "x" * 500} for key in range(DOCUMENT_COUNT)
         )
         prefix = [WAYBILL, "restore", *deployment.target_arguments, "--shard", "shard0", "--input"]
-        command = killed_command = [*prefix, take_backup(deployment)]
+        first_backup = take_backup(deployment)
+        command = [*prefix, first_backup]
         if "--other-backup" in sys.argv:
             parcels.update_one({"_id": 0}, {"$set": {"is_delivered": True}})
-            killed_command = [*prefix, take_backup(deployment, "later")]
+            command = [*prefix, take_backup(deployment, "later")]
         reboot_set(deployment, "shard0", remove_data)
         deployment.run("reset-shard", "shard0", "--yes")
         parcels.insert_many({"_id": f"conflict{key}", "code": key} for key in REFUSED_KEYS)
 
         keys = []
         for _ in range(0 if IS_CONTROL else KILL_COUNT):
-            process = subprocess.Popen(killed_command, stdin=subprocess.DEVNULL)
+            process = subprocess.Popen(command, stdin=subprocess.DEVNULL)
             try:
                 kill_after_inserts(process, parcels)
             finally:
                 process.kill()
             keys += delete_restored(parcels)
             print(f"exit status {process.wait()}, {len(keys)} documents deleted")
+        if "--other-backup" in sys.argv and not IS_CONTROL:
+            assert subprocess.run([*prefix, first_backup], check=False).returncode == 1
+            if count := parcels.count_documents({"_id": {"$in": keys}}):
+                return f"{count} deleted documents have returned from the other backup"
+            arguments = ["--input", first_backup, "--collection", "app.parcels", "--as", "app.copy"]
+            run_waybill("restore", *deployment.target_arguments, *arguments)
+            assert parcels.database.copy.count_documents({}) == DOCUMENT_COUNT
         assert subprocess.run(command, check=False).returncode == 1
         if not IS_CONTROL:
             keys += delete_restored(parcels)
