@@ -13,6 +13,8 @@ namespace waybill::cluster {
 namespace {
 
 constexpr Duration operation_timeout = 30s;
+// Until a member whose process has just been started listens.
+constexpr Duration member_start_timeout = 10s;
 constexpr Duration progress_interval = 5s;
 constexpr Duration poll_interval = 100ms;
 
@@ -174,7 +176,16 @@ Status Administrator::register_shard(const replication::ReplicaSet& shard, bool 
   ASSIGN_OR_RETURN(const messages::ListShardsReply list, list_current_shards());
   messages::AddShardRequest request;
   request.set_accepts_data_loss(accepts_data_loss);
-  return send_registration(shard, list, std::move(request));
+  const MonotonicTime deadline = runtime_.get_deadline_after(member_start_timeout);
+  while (true) {
+    Status status = send_registration(shard, list, request);
+    // With operation_failed, the config service has reached no member and changed nothing.
+    if (status.ok() || !accepts_data_loss || status.error().code != ErrorCode::operation_failed ||
+        runtime_.get_monotonic_time() >= deadline) {
+      return status;
+    }
+    runtime_.run_task(pause_polling(runtime_));
+  }
 }
 
 Status Administrator::register_first_shard(const replication::ReplicaSet& shard) {
