@@ -88,14 +88,18 @@ Task<Result<LogIndex>> find_index_after(Replica& replica, const ChangesRequest& 
   co_return low + 1;
 }
 
+Task<Status> confirm_primary(const ChangeSource& source) {
+  CO_ASSIGN_OR_RETURN(const replication::Term term, source.replica.check_primary());
+  co_return co_await source.replica.confirm_primary(term, get_request_deadline(source.runtime));
+}
+
 // Fails if the reader's last entry is not in this log, because a recovery has given it up.
 Task<Status> check_same_history(const ChangeSource& source) {
   auto& [runtime, replica, request] = source;
   const LogIndex last_index = request.next_index() - 1;
   if (last_index > replica.get_last_position().index && replica.is_primary()) {
     // The log of a former primary may be shorter too.
-    CO_ASSIGN_OR_RETURN(const replication::Term term, replica.check_primary());
-    CO_RETURN_IF_ERROR(co_await replica.confirm_primary(term, get_request_deadline(runtime)));
+    CO_RETURN_IF_ERROR(co_await confirm_primary(source));
     co_return make_recovery_error(replica.get_replica_set().name());
   }
   if (request.last_entry_time() == 0 || last_index > replica.get_applied_index())
@@ -113,6 +117,9 @@ Task<Result<ChangesReply>> read_reply(const ChangeSource& source, ChangeDecoder 
   HybridTime closed_time{};
   if (replica.is_primary()) {
     closed_time = HybridTime{request.through_time()};
+    // A new stream starts at the reported time, which must cover a successor's writes.
+    if (request.max_bytes() == 0 && closed_time == HybridTime{})
+      CO_RETURN_IF_ERROR(co_await confirm_primary(source));
     CO_RETURN_IF_ERROR(co_await replica.close_time(closed_time, get_request_deadline(runtime)));
   } else if (!replica.is_serving() || !request.allows_follower()) {
     co_return replica.check_primary().error();
