@@ -118,7 +118,13 @@ void append_failure(Context& context, const Command* command, const Error& error
     return append_labels(context.reply, {"NonResumableChangeStreamError"});
   }
   if (context.request.name == "getMore" && is_resumable_code(error.code)) {
-    return append_labels(context.reply, {"ResumableChangeStreamError"});
+    // A driver may repeat only a getMore that has not begun, whose cursor is unchanged.
+    std::vector<std::string_view> labels;
+    if (error.code == ErrorCode::ingress_request_rate_limit_exceeded &&
+        context.operation_number == 0)
+      labels = select_error_labels(error, false, false);
+    labels.emplace_back("ResumableChangeStreamError");
+    return append_labels(context.reply, labels);
   }
   const bool is_write = command != nullptr && command->has_trait(CommandTrait::writes_documents);
   append_labels(context.reply, select_error_labels(error, is_write,
