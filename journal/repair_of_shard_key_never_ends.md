@@ -21,4 +21,7 @@ next poll.
 **Cost:** From the re-keying to the start of the index build, the shard lists no secondary index. A `recover-config` in that interval
 would omit them (by reading).
 
+With eight runs of `backup_during_shard_repair.py` at once and a load average of 80 on 32 cores, the repair took 20 to 27 s of the 90 s that
+the script allows. Its re-keying is now too short for a backup to meet it reliably, so `full-disk` takes a backup before the re-keying.
+
 **Tests:** `tests/regressions/operations/repair_repeats_sharding_with_indexes.py`, also with `full-disk`.

@@ -4,32 +4,26 @@ A follower is down during shardCollection. The other two then lose their disks, 
 service repeats the re-keying on the survivor's data.
 Expected: a backup waits, fails or holds every document.
 --control takes the backup once the shard serves again.
---violation does not depend on timing: the survivor holds a document that violates the shard key, so
-the repair never ends, and the manual says to drop the collection. It has no control.
 """
 
 import os
-import sys
 
 from archive_support import read_backup_documents
 from deployment import Deployment
 from harness import IS_CONTROL, run_case, run_waybill, wait_until
 from recovery_support import call_or_none, reboot_set, remove_data
 
-HAS_VIOLATION = "--violation" in sys.argv
-DOCUMENT_COUNT = 100 if HAS_VIOLATION else 12000
+DOCUMENT_COUNT = 12000
 
 
 def case():
     with Deployment(1, 1) as deployment:
         client = deployment.connect()
-        # The index prolongs the re-keying, as a large collection would.
+        # The index prolongs the repair, as a large collection would.
         client.app.parcels.create_index("tags")
         client.app.parcels.insert_many(
             {"_id": key, "hub": key, "tags": list(range(100))} for key in range(DOCUMENT_COUNT)
         )
-        if HAS_VIOLATION:
-            client.app.parcels.update_one({"_id": 0}, {"$set": {"hub": [0]}})
         primary, _, survivor = deployment.wait_for_members("shard0")
         last_index = deployment.get_status()[primary.name]["applied_index"]
         wait_until(
@@ -51,8 +45,7 @@ def case():
             "backup", *deployment.target_arguments, "--output", directory, check=False
         )
         print(f"backup exits with {result.returncode}: {result.stdout}")
-        if not HAS_VIOLATION:
-            assert wait_until(count_documents, "the repair") == DOCUMENT_COUNT
+        assert wait_until(count_documents, "the repair") == DOCUMENT_COUNT
         count = len(read_backup_documents(directory))
         if result.returncode == 0 and count != DOCUMENT_COUNT:
             return (

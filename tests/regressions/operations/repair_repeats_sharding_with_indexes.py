@@ -5,7 +5,7 @@ Usage: repair_repeats_sharding_with_indexes.py [full-disk] [--control]
 A follower is down during shardCollection of a collection that has a unique index and another one.
 The other two members then lose their disks, and all three start.
 full-disk: no unique index, but the survivor's disk is below its reserve until the repair has failed
-(a tmpfs in a private mount namespace; needs root).
+(a tmpfs in a private mount namespace; needs root). A backup meanwhile must not omit documents.
 
 Expected: the shard serves, and its indexes have every document.
 --control stops the follower after shardCollection.
@@ -16,10 +16,12 @@ import shutil
 import subprocess
 import sys
 import tempfile
+from concurrent.futures import ThreadPoolExecutor, wait
 from contextlib import ExitStack
 
+from archive_support import read_backup_documents
 from deployment import Deployment
-from harness import IS_CONTROL, run_case, wait_until
+from harness import IS_CONTROL, run_case, run_waybill, wait_until
 from pymongo.errors import DuplicateKeyError
 from recovery_support import call_or_none, lose_majority
 
@@ -44,7 +46,9 @@ def wait_for_replication(deployment, primary, follower):
 
 
 def repair_on_full_disk(deployment, survivor, cleanup):
-    """Frees the space once the repair has failed."""
+    """Frees the space after a failed repair. Returns the number of documents in a backup that
+    starts before that, or None if the backup fails.
+    """
     disk_directory = tempfile.mkdtemp(dir=deployment.root)
     subprocess.run(["mount", "-t", "tmpfs", "-o", "size=256m", "tmpfs", disk_directory], check=True)
     cleanup.callback(subprocess.run, ["umount", "--lazy", disk_directory], check=False)
@@ -53,6 +57,12 @@ def repair_on_full_disk(deployment, survivor, cleanup):
         os.posix_fallocate(filler.fileno(), 0, shutil.disk_usage(disk_directory).free - 32 * 2**20)
         lose_majority(deployment, survivor)
         wait_until(lambda: "app.parcels: the disk" in survivor.read_log(), "the repair to fail")
+        directory = os.path.join(deployment.root, "backup")
+        backup = cleanup.enter_context(ThreadPoolExecutor()).submit(
+            run_waybill, "backup", *deployment.target_arguments, "--output", directory, check=False
+        )
+        wait([backup], timeout=2)
+    return len(read_backup_documents(directory)) if backup.result().returncode == 0 else None
 
 
 def case():
@@ -72,7 +82,9 @@ def case():
         survivor.stop()
         client.admin.command("shardCollection", "app.parcels", key={"hub": 1})
         if IS_DISK_FULL and not IS_CONTROL:
-            repair_on_full_disk(deployment, survivor, cleanup)
+            count = repair_on_full_disk(deployment, survivor, cleanup)
+            if count not in (None, DOCUMENT_COUNT):
+                return f"the backup has {count} of {DOCUMENT_COUNT} documents"
         else:
             lose_majority(deployment, survivor)
         deployment.wait_for_members("shard0")
