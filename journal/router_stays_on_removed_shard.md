@@ -14,5 +14,6 @@ Routers of commit 69cc460 follow the same rule. The first version always added i
 
 **Tests:** `tests/regressions/operations/router_stays_on_removed_shard.py`.
 
-**Open:** With the fix, the script failed in 1 of 14 runs, beside other tests. That run's output was not kept, so it is
-unknown whether the bug showed or the set-up failed.
+**An unexplained failure:** With the fix, the script once failed in 1 of 14 runs beside other tests, and that output was not kept. It
+then passed 168 of 168 runs, most at a load average of 45 to 85 on 32 cores: 48 with four clusters pinned to one core, half of those with random
+pauses, and 20 with `added-again`. A port clash is suspected but not shown.
