@@ -1,8 +1,8 @@
-"""After a lost majority, a range that had moved away and back serves its former copy; the loss is not
-logged and cannot be restored (operations.md, "Recover from a lost majority").
+"""After a lost majority, a range that had moved away and back serves its former copy; the loss is
+not logged and cannot be restored (operations.md, "Recover from a lost majority").
 
-One follower of shard0 stops. The range moves to shard1, which acknowledges 100 inserts and a delete;
-a backup holds them. The range moves back, and shard0 recovers from that follower.
+One follower of shard0 stops. The range moves to shard1, which acknowledges 100 inserts and a
+delete; a backup holds them. The range moves back, and shard0 recovers from that follower.
 Expected: shard_ranges_lost is logged, and restore --shard loads the backup's documents.
 --control stops the follower after the first move.
 """
