@@ -3,6 +3,7 @@
 **Found by:** The author of [the checkpoints](repeated_shard_restore_undoes_deletes.md) (a model), as their limits.
 
 **Symptom:** A command was killed, and a client deleted what it had loaded. A repetition with another backup brought back all 11,681.
+One with the same backup, 33 minutes later, brought back all 3,000 and exited with 0. With the fix, that run brought back none and inserted the other 197,000.
 
 **Cause:** Checkpoints are positions in one backup's files. For the batch after the last checkpoint, the shards' retry records answer, and those
 expired after 30 minutes.

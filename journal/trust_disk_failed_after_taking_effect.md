@@ -1,6 +1,6 @@
 # trust-disk exited with 1 after 30 s, although it had taken effect
 
-**Found by:** A tester (a model), once. Random combinations of lost, old and rebooted members then showed it.
+**Found by:** A tester (a model), once. Random combinations of lost, old and rebooted members then showed it in 6 of 214 runs, all without the config service.
 
 **Symptom:** The config service was down, and all three members of a shard were recovering. The first of the two necessary commands failed after 30 s.
 
