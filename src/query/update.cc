@@ -86,7 +86,7 @@ Result<std::string> transform_document(const UpdateProgram& program, DocumentVie
     UpdateInput input{original,
                       is_insert,
                       std::nullopt,
-                      program.now_ms,
+                      std::max(program.now_ms, application.date_ms),
                       application.timestamp,
                       &application.offsets};
     if (program.tree.has_positional_operator && !is_insert) {

@@ -36,6 +36,8 @@ struct UpdateOffsets {
 struct UpdateApplication {
   // The value of $currentDate with $type "timestamp".
   std::uint64_t timestamp = 0;
+  // The date of $currentDate, unless QueryContext::now_ms is later.
+  std::int64_t date_ms = 0;
   // Output.
   UpdateOffsets offsets;
   // Output: a replacement or a pipeline gave fields that did not begin with `_id`. As in MongoDB,

@@ -67,9 +67,10 @@ Status CompiledStatement::compile() {
 
 Result<CompiledStatement::Effect> CompiledStatement::evaluate(const Schema& schema,
                                                               const storage::Value& document,
-                                                              HybridTime timestamp) {
+                                                              HybridTime timestamp,
+                                                              std::int64_t date_ms) {
   RETURN_IF_ERROR(compile());
-  Effect effect{.application = {.timestamp = to_underlying(timestamp)}};
+  Effect effect{.application = {.timestamp = to_underlying(timestamp), .date_ms = date_ms}};
   if (document) {
     if (input_ == Input::match) return apply_to_match(schema, document, std::move(effect));
     ASSIGN_OR_RETURN(const bool is_match, match_candidate(schema, DocumentView(*document)));

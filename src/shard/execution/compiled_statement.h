@@ -45,7 +45,7 @@ class CompiledStatement {
   // Of the BSON that `compile` reads.
   std::size_t get_byte_count() const;
   PlanRequest make_plan_request() const;
-  // False if `evaluate` does not use its `timestamp`.
+  // False if `evaluate` does not use its `timestamp` and `date_ms`.
   bool may_need_timestamp() const;
 
   // Does nothing after its first success.
@@ -54,9 +54,10 @@ class CompiledStatement {
   // Requires a successful `compile`.
   const query::Matcher& get_matcher() const { return matcher_; }
 
-  // `document` is null if there is none. Compiles first. `timestamp` is the value of $currentDate.
+  // `document` is null if there is none. Compiles first. `timestamp` and `date_ms` are the values
+  // of $currentDate.
   Result<Effect> evaluate(const Schema& schema, const storage::Value& document,
-                          HybridTime timestamp);
+                          HybridTime timestamp, std::int64_t date_ms);
 
  private:
   // Evaluates the filter and the hint.

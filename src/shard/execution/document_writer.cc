@@ -22,6 +22,7 @@ struct WriteInput {
   ChangeRules rules;
   // For the statement's $currentDate; no other write of this replica set has it.
   HybridTime timestamp{};
+  std::int64_t date_ms = 0;
 };
 
 struct PreparedWrite {
@@ -59,8 +60,9 @@ Result<std::optional<PreparedWrite>> prepare_write(const WriteInput& input,
                                                    const PlanLimits& limits) {
   PreparedWrite write;
   if (input.statement) {
-    ASSIGN_OR_RETURN(write.effect, input.statement->evaluate(
-                                       *input.schema, input.change.old_document, input.timestamp));
+    ASSIGN_OR_RETURN(write.effect,
+                     input.statement->evaluate(*input.schema, input.change.old_document,
+                                               input.timestamp, input.date_ms));
   } else {
     write.effect.new_document = input.change.new_document;
   }
@@ -298,6 +300,9 @@ Result<StatementResult> stage_write(DocumentWriter::State& state, WriteBatch& wr
   const std::string_view key = input.change.key;
   if (input.statement && input.statement->may_need_timestamp()) {
     input.timestamp = context.runtime.generate_hybrid_time();
+    // The request's own time precedes its search and its waits, and so other writes' dates.
+    if (context.runtime.get_agreed_clock().is_confirmed())
+      input.date_ms = to_milliseconds(context.runtime.get_wall_time().time_since_epoch());
   }
   // This file creates every Preparation.
   auto* deferred = static_cast<DeferredWrite*>(write_batch.get_preparation());
