@@ -117,7 +117,13 @@ Result<std::optional<FirstMatchSearch::Match>> FirstMatchSearch::evaluate(
     return std::nullopt;
   }
   if (!has_batch_) return std::nullopt;
-  RETURN_IF_ERROR(merge_matches());
+  if (Status merged = merge_matches(); !merged.ok()) {
+    if (!cursor_->get_plan().is_sorted || !std::exchange(reads_ahead_, false))
+      return std::move(merged).error();
+    // The failing document may follow the first match.
+    RETURN_IF_ERROR(restart_search(collection, access));
+    return std::nullopt;
+  }
   if (!undecided_.empty()) return std::nullopt;
   const bool is_found = !ranking_.matches.empty();
   if (!cursor_->is_complete() && !(is_found && cursor_->get_plan().is_sorted)) return std::nullopt;
@@ -148,9 +154,8 @@ Task<Status> FirstMatchSearch::advance() {
   earlier_ranking_ = std::exchange(ranking_, {});
   for (Match& match : earlier_ranking_.matches) match.document = nullptr;
   has_batch_ = true;
-  const std::size_t max_matches = cursor_->get_plan().is_sorted
-                                      ? sorted_batch_matches
-                                      : std::numeric_limits<std::size_t>::max();
+  std::size_t max_matches = std::numeric_limits<std::size_t>::max();
+  if (cursor_->get_plan().is_sorted) max_matches = reads_ahead_ ? sorted_batch_matches : 1;
   co_return co_await batch_.read_batch(context_, *cursor_, max_matches);
 }
 

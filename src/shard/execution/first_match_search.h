@@ -98,6 +98,8 @@ class FirstMatchSearch {
   Ranking ranking_;
   // How often concurrent writes have changed all matches of the ranking.
   int restart_count_ = 0;
+  // False once the filter has failed in a batch that may extend past the first match.
+  bool reads_ahead_ = true;
 };
 
 }  // namespace waybill::shard
