@@ -16,5 +16,8 @@ lose writes, since a rebooted member cannot know what was committed.
 case is expected to fail.
 
 A reviewer (a model) found that the set-up took any failed update for exhaustion, so that some runs tested nothing. It now
-also requires two ballasts of at most 1 MiB. On a busy host the former set-up ended without a primary in 1 of 114 runs, as
-the open case does; that run's logs were not kept. The new one passed 114 of 114.
+also requires two ballasts of at most 1 MiB.
+
+With updates of 200 kB, 3 of 414 runs then ended without a primary. In the two whose logs were read, the primary had handed over during the last
+update, and both followers had spent their 512 KiB on its successor's entries: the open bug. That form is the open case `large`. The case that must
+pass uses updates of 20 kB.

@@ -8,6 +8,8 @@ elect a primary, but it cannot log the config service's confirmation.
 commands then fail for every database, because shard1 cannot log the catalog's version.
 `backlog` updates until the primary's own ballast is used up, so that its log can be megabytes
 longer than the followers', which then cannot store the first entry of a new term.
+`large` stops at the first failed update, but with updates of 200 kB; in about 1 of 100 runs a
+hand-over then leaves such a backlog too.
 `--control` keeps the markers, as a restart without a reboot does.
 """
 
@@ -27,6 +29,7 @@ if os.environ.get("IS_IN_MOUNT_NAMESPACE") != "1":
     )
 
 REBOOTS_CONFIG = "config" in sys.argv
+UPDATE_BYTES = 200_000 if {"backlog", "large"} & set(sys.argv) else 20_000
 
 
 def fill_disk(directory, finished):
@@ -43,11 +46,11 @@ def check_reboot(deployment, disk_directory, finished):
     client = deployment.connect(retryReads=False, retryWrites=False)
     client.admin.command("enableSharding", "other", primaryShard="shard0")
     client.admin.command("enableSharding", "full", primaryShard="shard1")
-    client.full.parcels.insert_one({"_id": 1, "pad": bytes(200_000)})
+    client.full.parcels.insert_one({"_id": 1, "pad": bytes(UPDATE_BYTES)})
     threading.Thread(target=fill_disk, args=(disk_directory, finished), daemon=True).start()
 
     def is_exhausted():
-        update = {"q": {"_id": 1}, "u": {"$set": {"pad": os.urandom(200_000)}}}
+        update = {"q": {"_id": 1}, "u": {"$set": {"pad": os.urandom(UPDATE_BYTES)}}}
         reply = client.full.command(
             "update", "parcels", updates=[update], maxTimeMS=1500, check=False
         )
@@ -57,7 +60,7 @@ def check_reboot(deployment, disk_directory, finished):
         paths = [f"{member.data_directory}/store/ballast" for member in deployment.sets["shard1"]]
         return not reply["ok"] and sorted(map(os.path.getsize, paths))[1] <= 1 << 20
 
-    wait_until(is_exhausted, "shard1 to use up its ballast")
+    wait_until(lambda: any(is_exhausted() for _ in range(20)), "shard1 to use up its ballast")
     if client.full.parcels.find_one({"_id": 1}) is None:
         raise RuntimeError("the document is missing before the reboot")
     if REBOOTS_CONFIG:
