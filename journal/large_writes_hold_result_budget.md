@@ -11,3 +11,7 @@ a median of 83 of them, about 1.3 s. This was a regression of [another fix](paus
 
 **Tests:** `tests/regressions/limits/large_writes_hold_result_budget.py`, which counts the large writes that precede a
 small one. The tester's script measured a latency instead.
+
+A tester of this fix (a model) paused a router once for 2 s, after which the delay returned for as long as the load lasted: writes that had
+waited for the budget kept their share in the lock's queue. They now return it and try again once they have the lock
+(`tests/regressions/limits/result_budget_stays_exhausted.py`).

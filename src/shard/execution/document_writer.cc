@@ -198,14 +198,13 @@ class DeferredWrite final : public WriteBatch::Preparation {
     }
     WAYBILL_PROBE(runtime, "shard_write_prepared_in_background");
     if (get_work_class(runtime) == WorkClass::point) set_work_class(runtime, WorkClass::bulk);
-    // A permit that is held in the queue of the size lock would delay smaller writes.
     CO_RETURN_IF_ERROR(co_await acquire_size_lock(deadline));
     const CompiledStatement* statement = attempt_->input.statement.get();
-    const bool needs_permit = statement != nullptr && statement->returns_document();
-    if (needs_permit && !result_permit_)
+    while (statement != nullptr && statement->returns_document() && !result_permit_) {
       result_permit_ = state_.result_budget.try_acquire(work_sizes::batch_bytes);
-    if (needs_permit && !result_permit_) {
+      if (result_permit_) break;
       // A router that reads no replies exhausts the budget, which must not stop other writes.
+      const bool had_size_lock = size_lock_.has_value();
       size_lock_.reset();
       result_permit_ = co_await run_with_deadline(
           runtime, state_.result_budget.acquire(work_sizes::batch_bytes), deadline);
@@ -213,6 +212,8 @@ class DeferredWrite final : public WriteBatch::Preparation {
         co_return make_error(ErrorCode::overloaded,
                              "a write waited for earlier large results until its deadline");
       }
+      // A permit that is held in the queue of the size lock would delay smaller writes.
+      if (had_size_lock) result_permit_.reset();
       CO_RETURN_IF_ERROR(co_await acquire_size_lock(deadline));
     }
     Result<PreparedWrite> write = co_await run_in_background(
