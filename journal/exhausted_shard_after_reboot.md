@@ -21,3 +21,7 @@ also requires two ballasts of at most 1 MiB.
 With updates of 200 kB, 3 of 414 runs then ended without a primary. In the two whose logs were read, the primary had handed over during the last
 update, and both followers had spent their 512 KiB on its successor's entries: the open bug. That form is the open case `large`. The case that must
 pass uses updates of 20 kB.
+
+A second reviewer (a model) showed that the restart then often freed room for the confirmation's entry, so the binary from before the fix failed only
+1 of 7 runs. The set-up now also removes the spare segments and shrinks the ballasts, with which it failed 10 of 12. One set-up in 270 timed out on a busy
+host, for an unknown cause; it now also ends at a refusal with code 14031, and may take 180 s.

@@ -13,6 +13,7 @@ hand-over then leaves such a backlog too.
 `--control` keeps the markers, as a restart without a reboot does.
 """
 
+import glob
 import os
 import subprocess
 import sys
@@ -54,13 +55,14 @@ def check_reboot(deployment, disk_directory, finished):
         reply = client.full.command(
             "update", "parcels", updates=[update], maxTimeMS=1500, check=False
         )
-        if "backlog" in sys.argv:
-            return reply.get("code") == 14031
+        is_refused = reply.get("writeErrors", [reply])[0].get("code") == 14031
+        if is_refused or "backlog" in sys.argv:
+            return is_refused
         # A deadline alone does not prove that a majority lacks space.
         paths = [f"{member.data_directory}/store/ballast" for member in deployment.sets["shard1"]]
         return not reply["ok"] and sorted(map(os.path.getsize, paths))[1] <= 1 << 20
 
-    wait_until(lambda: any(is_exhausted() for _ in range(20)), "shard1 to use up its ballast")
+    wait_until(lambda: any(is_exhausted() for _ in range(20)), "shard1 to use up its ballast", 180)
     if client.full.parcels.find_one({"_id": 1}) is None:
         raise RuntimeError("the document is missing before the reboot")
     if REBOOTS_CONFIG:
@@ -68,6 +70,14 @@ def check_reboot(deployment, disk_directory, finished):
     set_name = "config" if REBOOTS_CONFIG else "shard1"
     for member in deployment.sets[set_name]:
         member.stop()
+    if not REBOOTS_CONFIG:
+        # A spare segment or a ballast above 1 MiB would hold the confirmation's entry.
+        for member in deployment.sets[set_name]:
+            for path in glob.glob(f"{member.data_directory}/**/spare", recursive=True):
+                os.remove(path)
+            path = f"{member.data_directory}/store/ballast"
+            os.truncate(path, min(os.path.getsize(path), 900 << 10))
+        wait_until(lambda: os.statvfs(disk_directory).f_bavail == 0, "the disk to fill")
     for member in deployment.sets[set_name]:
         if not IS_CONTROL:
             member.remove_marker()
