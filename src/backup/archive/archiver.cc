@@ -105,6 +105,8 @@ class Archiver {
     // The next frame starts at `position`, which is later than the last one's end after a gap.
     HybridTime position{};
     HybridTime written_time{};
+    // Of the last gap that this process has logged.
+    std::optional<HybridTime> gap_end_time{};
     // No frame may cover the history that ends here, because it held a migration.
     HybridTime lost_history_end_time{};
     messages::ChangeCursor cursor;
@@ -179,7 +181,9 @@ class Archiver {
 
   void add_finished_sets(ArchiveFrame& frame) const {
     for (const auto& [set_id, source] : sources_) {
-      if (source->find_unfinished_period() == nullptr && source->position == source->written_time)
+      if (source->find_unfinished_period() != nullptr) continue;
+      // No frame follows a gap that ends after the set's removal.
+      if (source->position == source->written_time || source->position == source->gap_end_time)
         (*frame.mutable_finished_set_times())[set_id] = to_underlying(source->position);
     }
   }
@@ -284,6 +288,7 @@ class Archiver {
                             reply.ok() ? HybridTime{reply->gap_end_time()} : cluster_time_));
     WAYBILL_LOG(runtime_, error, "archive_gap", "from={} to={}; take a new backup: {}",
                 format_time(position), format_time(source.position), cause.message);
+    source.gap_end_time = source.position;
     gap_seconds.set_value(get_seconds(source.position));
     // The log may be trimmed further at any moment.
     source.next_fetch_time = {};
