@@ -4,6 +4,7 @@
 #include <limits>
 
 #include "query/work_budget.h"
+#include "runtime/condition.h"
 
 namespace waybill::shard {
 namespace {
@@ -118,9 +119,11 @@ Result<std::optional<FirstMatchSearch::Match>> FirstMatchSearch::evaluate(
   }
   if (!has_batch_) return std::nullopt;
   if (Status merged = merge_matches(); !merged.ok()) {
-    if (!cursor_->get_plan().is_sorted || !std::exchange(reads_ahead_, false))
+    // An earlier statement of the request may have replaced the failing version.
+    needs_barrier_ = batch_.has_changes() && !std::exchange(has_failed_with_changes_, true);
+    // Otherwise, the failing document may follow the first match.
+    if (!needs_barrier_ && (!cursor_->get_plan().is_sorted || !std::exchange(reads_ahead_, false)))
       return std::move(merged).error();
-    // The failing document may follow the first match.
     RETURN_IF_ERROR(restart_search(collection, access));
     return std::nullopt;
   }
@@ -145,6 +148,11 @@ Task<Status> FirstMatchSearch::advance() {
   if (!undecided_.empty()) {
     co_await decide_in_background();
     co_return Status();
+  }
+  if (std::exchange(needs_barrier_, false)) {
+    CO_ASSIGN_OR_RETURN(const replication::Term term, context_.replica.check_primary());
+    co_return co_await context_.replica.wait_for_barrier(term,
+                                                         get_request_deadline(context_.runtime));
   }
   if (cursor_.is_deferred()) {
     planning_status_ = co_await cursor_.open_in_background();

@@ -32,8 +32,8 @@ class FirstMatchSearch {
   // Returns the outcome in the latest state, or nullopt if `advance` must run first.
   Result<std::optional<Match>> evaluate(WriteBatch& write_batch, const Collection& collection,
                                         const KeyAccess& access);
-  // Reads the next batch, or does the work that was too slow for the step. Must start with no
-  // suspension after `evaluate`.
+  // Reads the next batch, waits for pending writes, or does the work that was too slow for the
+  // step. Must start with no suspension after `evaluate`.
   Task<Status> advance();
   // For a search that continues after the shard has lost keys, whose documents and index entries
   // may then be deleted at any time. The outcome can still be one of them.
@@ -100,6 +100,9 @@ class FirstMatchSearch {
   int restart_count_ = 0;
   // False once the filter has failed in a batch that may extend past the first match.
   bool reads_ahead_ = true;
+  // A search that fails on a batch with changed documents waits for them to be applied, only once.
+  bool has_failed_with_changes_ = false;
+  bool needs_barrier_ = false;
 };
 
 }  // namespace waybill::shard

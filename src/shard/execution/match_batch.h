@@ -53,6 +53,8 @@ class MatchBatch {
   Result<Matches> get_latest_matches(std::string_view min_key, Filter filter) const;
   // True if the document may differ from the scanned one.
   bool is_changed(std::string_view key) const;
+  // True if is_changed holds for any key.
+  bool has_changes() const { return !watch_->get_changes().empty(); }
 
  private:
   Task<Status> collect_matches(LogContext& context, std::size_t max_matches);
