@@ -7,6 +7,7 @@ kill and pause nodes. --topology also adds and removes shards, replaces and rebu
 lets documents expire. The checks:
 - streams that resume at random, on any router and with any batch size, return the same events;
 - each acknowledged write has one event, in the order of its causally consistent session;
+- the target that a rename replaces has no drop event;
 - replaying the events gives the final documents, byte for byte;
 - `roll-forward --before T` gives the replay of the events before T, byte for byte, also from a
 rolled-forward backup.
@@ -416,6 +417,19 @@ def check_writes(events, acknowledged):
             )
 
 
+def check_renames(events):
+    drops = {
+        (format_name(event["ns"]), event["clusterTime"])
+        for event in events
+        if event["operationType"] == "drop"
+    }
+    for event in events:
+        if event["operationType"] != "rename":
+            continue
+        if (format_name(event["to"]), event["clusterTime"]) in drops:
+            violations.append(f"the target of a rename has a drop event at its time: {event}")
+
+
 def case():
     rng = random.Random(SEED)
     with (
@@ -491,6 +505,7 @@ def case():
                     f"consumer {index} has {len(sequences[index])} events, expected {len(expected)}"
                 )
         check_writes(events, acknowledged)
+        check_renames(events)
 
         cuts = []
         for directory in backups:
