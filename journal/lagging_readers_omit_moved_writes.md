@@ -21,4 +21,5 @@ lagging member, with a power cut between a fence and the logged decision, cause 
 **What remains.** Nothing is detected if old disks look like a power cut and the donor also failed between its fence and its confirmation, or while the config
 primary is of commit 69cc460. If the config log no longer holds the interval, only a lossy recovery counts.
 
-**Test.** `tests/regressions/streams/lagging_readers_omit_moved_writes.py`, also with `old-disks`.
+**Test.** `tests/regressions/streams/lagging_readers_omit_moved_writes.py`, also with `old-disks`. With `previous-config` it is an open case, which shows the loss under a config service of
+69cc460. No script shows the other two.

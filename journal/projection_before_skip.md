@@ -7,9 +7,10 @@
 **Cause:** MongoDB's optimizer moves `$skip` before `$project`. Waybill ran stages in their order.
 
 **Fix:** A compiled pipeline runs `$skip` and `$limit` before the transformations that directly precede them. The division between shards and router is
-unchanged, so this covers every pipeline with a defined order.
+unchanged, so this covers the pipelines with an earlier `$sort`.
 
-**Limits:** Without a sort, shards still transform every document. Which ones `$skip` discards is then undefined, so the failing one may as well be a result.
-Swapping there would send whole documents to the router.
+**Limits:** Without an earlier `$sort`, shards still transform every document. Swapping there would send whole documents to the router. Which ones `$skip`
+discards is then usually undefined, but not after `$unwind` of a single document, as a second tester (a model) found. That pipeline still fails;
+`tests/regressions/clients/skip_after_unwind_fails.py` is its open case.
 
 **Tests:** `tests/regressions/clients/command_differences.py project_before_skip`, `PipelineTest.TransformsOnlyTheDocumentsThatASkipKeeps`.
