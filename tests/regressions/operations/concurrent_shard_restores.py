@@ -24,9 +24,9 @@ CHECK = next((argument for argument in sys.argv[1:] if argument != "--control"),
 DOCUMENT_COUNT = 40_000
 
 
-def start_restore(deployment, backup):
+def start_restore(deployment, backup, **options):
     arguments = [*deployment.target_arguments, "--input", backup, "--shard", "shard0"]
-    return subprocess.Popen([WAYBILL, "restore", *arguments], stdin=subprocess.DEVNULL)
+    return subprocess.Popen([WAYBILL, "restore", *arguments], stdin=subprocess.DEVNULL, **options)
 
 
 def pause_restore(process, parcels, version):
@@ -58,14 +58,18 @@ def case():
         try:
             pause_restore(first, parcels, 1)
             if not IS_CONTROL:
-                processes.append(second := start_restore(deployment, second_backup))
+                options = {"stdout": subprocess.PIPE, "stderr": subprocess.STDOUT, "text": True}
+                processes.append(second := start_restore(deployment, second_backup, **options))
+                output = second.communicate(timeout=60)[0]
+                print(output)
+                assert second.returncode == 0 or "partly loaded" in output, output
                 if CHECK == "repeated":
-                    if second.wait(60) == 0:
+                    if second.returncode == 0:
                         return "the second restore exits with 0 after another backup's load began"
                     for process in processes:
                         process.kill()
                     processes.append(first := start_restore(deployment, first_backup))
-                elif second.wait(60) == 0:
+                elif second.returncode == 0:
                     assert parcels.delete_many({}).deleted_count == DOCUMENT_COUNT
                 else:
                     assert CHECK == "different", "the second restore has failed"

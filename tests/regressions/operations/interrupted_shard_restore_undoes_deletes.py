@@ -7,31 +7,19 @@ With --other-backup, the killed commands load a later backup. An earlier one is 
 must fail and bring back nothing, and must still be restorable under another name.
 """
 
-import signal
 import subprocess
 import sys
-import time
 
 from archive_support import take_backup
 from deployment import Deployment
 from harness import IS_CONTROL, WAYBILL, run_case, run_waybill
-from recovery_support import reboot_set, remove_data
+from recovery_support import pause_when, reboot_set, remove_data
 
 DOCUMENT_COUNT = 20_000
 KILL_COUNT = 4
 DOCUMENTS_PER_RUN = 2500
 REFUSED_KEYS = range(7, DOCUMENT_COUNT, 1000)
 RESTORED_FILTER = {"_id": {"$type": "int"}}
-
-
-def kill_after_inserts(process, parcels):
-    while process.poll() is None:
-        process.send_signal(signal.SIGSTOP)
-        if parcels.count_documents(RESTORED_FILTER) >= DOCUMENTS_PER_RUN:
-            process.kill()
-        else:
-            process.send_signal(signal.SIGCONT)
-            time.sleep(0.005)
 
 
 def delete_restored(parcels):
@@ -61,15 +49,20 @@ def case():
         for _ in range(0 if IS_CONTROL else KILL_COUNT):
             process = subprocess.Popen(command, stdin=subprocess.DEVNULL)
             try:
-                kill_after_inserts(process, parcels)
+                pause_when(
+                    process, lambda: parcels.count_documents(RESTORED_FILTER) >= DOCUMENTS_PER_RUN
+                )
             finally:
                 process.kill()
             keys += delete_restored(parcels)
             print(f"exit status {process.wait()}, {len(keys)} documents deleted")
         if "--other-backup" in sys.argv and not IS_CONTROL:
-            assert subprocess.run([*prefix, first_backup], check=False).returncode == 1
+            result = run_waybill(*prefix[1:], first_backup, check=False)
+            output = result.stdout + result.stderr
+            assert result.returncode == 1, output
             if count := parcels.count_documents({"_id": {"$in": keys}}):
                 return f"{count} deleted documents have returned from the other backup"
+            assert "partly loaded" in output, output
             arguments = ["--input", first_backup, "--collection", "app.parcels", "--as", "app.copy"]
             run_waybill("restore", *deployment.target_arguments, *arguments)
             assert parcels.database.copy.count_documents({}) == DOCUMENT_COUNT

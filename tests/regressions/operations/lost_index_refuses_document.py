@@ -12,14 +12,14 @@ Expected: the shard serves every document, and only the indexes that refuse one 
 
 import signal
 import sys
+from threading import Thread
 
 from deployment import Deployment
 from harness import IS_CONTROL, run_case, wait_until
 from pymongo import IndexModel
-from recovery_support import call_or_none, lose_majority
+from recovery_support import call_or_none, lose_majority, wait_for_replication, wait_until_serving
 
 IS_RENAME = "rename" in sys.argv
-ATTEMPT_COUNT = 10
 REFUSED_DOCUMENTS = [
     {"_id": 1, "code": 1, "tags": [0, 1], "labels": [0, 1]},
     {"_id": 2, "code": 2, "hub": [0]},
@@ -34,7 +34,7 @@ def signal_members(members, signal_number):
 
 
 def case():
-    with Deployment(2, 1, request_timeout_ms=2000, balancer_enabled=False) as deployment:
+    with Deployment(2, 1, balancer_enabled=False) as deployment:
         client = deployment.connect(retryReads=False)
         client.admin.command("enableSharding", "app", primaryShard="shard0")
         client.admin.command("enableSharding", "archive", primaryShard="shard1")
@@ -43,11 +43,7 @@ def case():
         parcels = client.app.parcels
         parcels.insert_many([{"_id": 0, "code": 0}, *([] if IS_CONTROL else REFUSED_DOCUMENTS)])
         primary, _, survivor = deployment.wait_for_members("shard0")
-        last_index = deployment.get_status()[primary.name]["applied_index"]
-        wait_until(
-            lambda: deployment.get_status()[survivor.name]["applied_index"] >= last_index,
-            "the survivor to hold every document",
-        )
+        wait_for_replication(deployment, primary, survivor)
         survivor.stop()
         parcels.delete_many({"_id": {"$gt": 0}})
         parcels.create_indexes(INDEXES)
@@ -58,11 +54,14 @@ def case():
                 "to": "archive.parcels",
                 "dropTarget": True,
             }
-            call_or_none("rename", lambda: client.admin.command(command))
+            arguments = ("rename", lambda: client.admin.command(command))
+            rename = Thread(target=call_or_none, args=arguments, daemon=True)
+            rename.start()
+            rename.join(timeout=2)
         lose_majority(deployment, survivor)
         signal_members(deployment.sets["shard1"], signal.SIGCONT)
         deployment.wait_for_members("shard0")
-        if not any(call_or_none("find", client.app.hubs.find_one) for _ in range(ATTEMPT_COUNT)):
+        if not wait_until_serving(client.app.hubs):
             return "the shard serves no collection"
         if IS_RENAME:
             wait_until(

@@ -12,7 +12,7 @@ from archive_support import take_backup
 from bson import MinKey
 from deployment import Deployment
 from harness import IS_CONTROL, run_case, run_waybill
-from recovery_support import lose_majority, reboot_set, remove_data
+from recovery_support import lose_majority, reboot_set, remove_data, wait_for_replication
 
 
 def case():
@@ -43,7 +43,8 @@ def case():
         move_range("shard1")
         parcels.insert_many({"_id": key} for key in range(100))
         second_backup_directory = take_backup(deployment, "second")
-        survivor = deployment.wait_for_members("shard0")[1]
+        primary, survivor, _ = deployment.wait_for_members("shard0")
+        wait_for_replication(deployment, primary, survivor)
         survivor.stop()
         move_range("shard0")
         lose_majority(deployment, survivor)

@@ -23,7 +23,7 @@ from archive_support import read_backup_documents
 from deployment import Deployment
 from harness import IS_CONTROL, run_case, run_waybill, wait_until
 from pymongo.errors import DuplicateKeyError
-from recovery_support import call_or_none, lose_majority
+from recovery_support import lose_majority, wait_for_replication, wait_until_serving
 
 IS_DISK_FULL = "full-disk" in sys.argv
 if IS_DISK_FULL and os.environ.get("IS_IN_MOUNT_NAMESPACE") != "1":
@@ -34,20 +34,11 @@ if IS_DISK_FULL and os.environ.get("IS_IN_MOUNT_NAMESPACE") != "1":
     )
 
 DOCUMENT_COUNT = 100
-ATTEMPT_COUNT = 10
-
-
-def wait_for_replication(deployment, primary, follower):
-    last_index = deployment.get_status()[primary.name]["applied_index"]
-    wait_until(
-        lambda: deployment.get_status()[follower.name]["applied_index"] >= last_index,
-        f"{follower.name} to apply entry {last_index}",
-    )
 
 
 def repair_on_full_disk(deployment, survivor, cleanup):
     """Frees the space after a failed repair. Returns the number of documents in a backup that
-    starts before that, or None if the backup fails.
+    starts before that, or None if the backup fails because of the repair.
     """
     disk_directory = tempfile.mkdtemp(dir=deployment.root)
     subprocess.run(["mount", "-t", "tmpfs", "-o", "size=256m", "tmpfs", disk_directory], check=True)
@@ -62,11 +53,15 @@ def repair_on_full_disk(deployment, survivor, cleanup):
             run_waybill, "backup", *deployment.target_arguments, "--output", directory, check=False
         )
         wait([backup], timeout=2)
-    return len(read_backup_documents(directory)) if backup.result().returncode == 0 else None
+    result = backup.result()
+    if result.returncode == 0:
+        return len(read_backup_documents(directory))
+    assert "awaits its repair" in result.stderr, result.stderr
+    return None
 
 
 def case():
-    with Deployment(1, 1, request_timeout_ms=2000) as deployment, ExitStack() as cleanup:
+    with Deployment(1, 1) as deployment, ExitStack() as cleanup:
         client = deployment.connect(retryReads=False)
         parcels = client.app.parcels
         index_names = [parcels.create_index("tags")]
@@ -88,7 +83,7 @@ def case():
         else:
             lose_majority(deployment, survivor)
         deployment.wait_for_members("shard0")
-        if not any(call_or_none("find", parcels.find_one) for _ in range(ATTEMPT_COUNT)):
+        if not wait_until_serving(parcels):
             return "the repair has not ended"
         for name in index_names:
             if (count := len(list(parcels.find(hint=name)))) != DOCUMENT_COUNT:
