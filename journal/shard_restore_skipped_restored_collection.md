@@ -11,6 +11,7 @@ a notice, loaded none of its 100 documents and exited with 0.
 collection makes the command fail and name the right one. Failing for every reused name was rejected: with a collection that an application
 recreates daily, the command would never succeed.
 
-**Limit:** A collection that commit 69cc460 restored has no such record, and `recover-config` forgets it. Both still get the notice and status 0.
+**Limit:** A collection that commit 69cc460 restored has no such record, and `recover-config` forgets it. Both still get the notice and status 0,
+because nothing tells them from a collection that clients have recreated. The open case `shard_restore_skips_collection_without_origin.py` shows the first.
 
 **Test:** `tests/regressions/operations/shard_restore_skips_restored_collection.py`.

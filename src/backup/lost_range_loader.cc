@@ -36,7 +36,10 @@ class FileLoader {
 
   // Begins with the batch that an interrupted command may have sent.
   Task<Status> load_file() {
-    const std::uint64_t first_index = is_refusal_limit_reached() ? 0 : checkpoint_.next_index();
+    // At the limit, the batches from end_index on are skipped, so the next one is a refused one.
+    const bool is_next_batch_skipped =
+        checkpoint_.next_index() >= checkpoint_.end_index() && is_refusal_limit_reached();
+    const std::uint64_t first_index = is_next_batch_skipped ? 0 : checkpoint_.next_index();
     CO_RETURN_IF_ERROR(co_await load_batches(first_index, file_.document_count(), load_.progress));
     if (!refused_indexes_.empty() && *refused_indexes_.begin() < first_index) {
       Progress ignored_progress;

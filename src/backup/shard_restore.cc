@@ -7,6 +7,7 @@
 #include "backup/backup.h"
 #include "backup/lost_range_loader.h"
 #include "messages/config_methods.h"
+#include "messages/lost_ranges.h"
 #include "messages/shard_record.h"
 
 namespace waybill::backup {
@@ -21,11 +22,13 @@ bool is_same_collection(const routing::CollectionMetadata& former,
          (former.name() == current.name() || former.key_version() < current.key_version());
 }
 
-// Returns null if the collection was created after the backup, unless by a restore of it.
+// Returns null if the collection was created after the backup, unless by a restore of it. Another
+// cluster's backup serves only the collections that a restore of it has created.
 const CollectionBackup* find_backup(const Manifest& manifest,
-                                    const messages::CollectionSummary& current) {
+                                    const messages::CollectionSummary& current,
+                                    bool is_same_cluster) {
   const auto found = std::ranges::find_if(manifest.collections(), [&](const auto& backup) {
-    return is_same_collection(backup.metadata(), current.metadata()) ||
+    return (is_same_cluster && is_same_collection(backup.metadata(), current.metadata())) ||
            (current.origin().backup_time() == manifest.time() &&
             current.origin().incarnation() == backup.metadata().incarnation());
   });
@@ -84,12 +87,17 @@ bool has_common_set(const Manifest& manifest, const messages::ListShardsReply& s
   });
 }
 
-Status check_same_cluster(const Manifest& manifest, const messages::ListShardsReply& shards,
-                          const messages::ListCollectionsReply& listed) {
+// Returns whether the backup is of this cluster. Fails if it can serve none of its collections.
+Result<bool> check_backup_source(const Manifest& manifest, const messages::ListShardsReply& shards,
+                                 const messages::ListCollectionsReply& listed) {
   const bool is_same_cluster = manifest.config_set_id() != 0
                                    ? has_common_set(manifest, shards, listed)
                                    : has_consistent_collections(manifest, listed);
-  if (is_same_cluster) return {};
+  const auto has_backup = [&](const messages::CollectionSummary& current) {
+    return find_backup(manifest, current, is_same_cluster) != nullptr;
+  };
+  if (is_same_cluster || std::ranges::any_of(listed.collections(), has_backup))
+    return is_same_cluster;
   return make_error(ErrorCode::invalid_options,
                     "the backup was taken from another cluster; to use its documents, restore "
                     "each collection with --collection and --as");
@@ -119,11 +127,15 @@ Task<Status> wait_for_repair(ClusterAccess cluster, const messages::ListShardsRe
       "{} awaits its repair; see shard_unconfirmed in its log, and repeat the command", shard_name);
 }
 
+bool has_collection_name(const Manifest& manifest, const std::string& name) {
+  return std::ranges::any_of(manifest.collections(), [&](const CollectionBackup& backup) {
+    return backup.metadata().name() == name;
+  });
+}
+
 std::string describe_missing_backup(const Manifest& manifest, const std::string& name,
                                     const std::string& shard_name) {
-  if (std::ranges::none_of(manifest.collections(), [&](const CollectionBackup& backup) {
-        return backup.metadata().name() == name;
-      })) {
+  if (!has_collection_name(manifest, name)) {
     return fmt::format("{} is not in the backup; its documents on {} stay lost.", name, shard_name);
   }
   return fmt::format(
@@ -270,14 +282,14 @@ Task<Status> restore_shard(ClusterAccess cluster, const std::string& directory,
   CO_ASSIGN_OR_RETURN(
       const messages::ListCollectionsReply listed,
       co_await call_with_retries(cluster.runtime, cluster.config, methods::list_collections, {}));
-  CO_RETURN_IF_ERROR(check_same_cluster(manifest, shards, listed));
+  CO_ASSIGN_OR_RETURN(const bool is_same_cluster, check_backup_source(manifest, shards, listed));
   ShardRestore restore{cluster, directory, manifest.time(), choose_load_number(listed), progress};
   std::string_view refusal = "has not been reset";
   bool has_loss = false;
   std::vector<std::string> incomplete_names;
   for (const messages::CollectionSummary& collection : listed.collections()) {
     const routing::CollectionMetadata& current = collection.metadata();
-    const CollectionBackup* backup = find_backup(manifest, collection);
+    const CollectionBackup* backup = find_backup(manifest, collection, is_same_cluster);
     bool is_complete = true;
     // After a further reset, the losses that have been restored are not what the operator repairs.
     const bool has_pending_loss =
@@ -305,6 +317,15 @@ Task<Status> restore_shard(ClusterAccess cluster, const std::string& directory,
             "{} was created from the backup of {}, and is left unchanged. Repeat the command with "
             "that backup, or with one that was taken after that restore.",
             current.name(), format_time(HybridTime{collection.origin().backup_time()})));
+      } else if (backup == nullptr && !is_same_cluster &&
+                 has_collection_name(manifest, current.name())) {
+        if (lost.restored_time() != 0) continue;
+        has_loss = true;
+        is_complete = false;
+        progress.notices.push_back(
+            fmt::format("{} was not created from this backup of another cluster, and is left "
+                        "unchanged. Repeat the command with a backup of this cluster.",
+                        current.name()));
       } else if (backup == nullptr) {
         has_loss = true;
         progress.notices.push_back(describe_missing_backup(manifest, current.name(), shard_name));
@@ -316,8 +337,9 @@ Task<Status> restore_shard(ClusterAccess cluster, const std::string& directory,
             "{} was restored from the backup of {}, and is left unchanged. For this backup's "
             "documents, restore it with --collection and --as.",
             current.name(), format_time(HybridTime{lost.restored_time()})));
-      } else if (lost.first_backup_time() != 0 &&
-                 lost.files_checksum() != compute_files_checksum(*backup)) {
+      } else if (const messages::LostRanges* other = messages::find_conflicting_load(
+                     collection.lost_ranges(), lost, manifest.time(),
+                     compute_files_checksum(*backup))) {
         // An absent document may have been loaded from the other files, and deleted since.
         has_loss = true;
         is_complete = false;
@@ -325,7 +347,7 @@ Task<Status> restore_shard(ClusterAccess cluster, const std::string& directory,
             "{} is partly loaded from another backup, of {}, and is left unchanged. Repeat the "
             "command with that backup. If it is lost, restore this one with --collection and --as, "
             "and copy the missing documents.",
-            current.name(), format_time(HybridTime{lost.first_backup_time()})));
+            current.name(), format_time(HybridTime{other->first_backup_time()})));
       } else {
         has_loss = true;
         CO_ASSIGN_OR_RETURN(const bool is_loaded,

@@ -7,6 +7,7 @@
 #include "config/rename_plans.h"
 #include "config/shard_registration.h"
 #include "config/shard_repair.h"
+#include "messages/lost_ranges.h"
 #include "messages/shard_methods.h"
 #include "messages/shard_record.h"
 #include "replication/methods.h"
@@ -245,27 +246,30 @@ Task<Result<ShardRecord>> reset_shard(const Context& context, CommandRunner& com
 Plan plan_restore_completion(const Catalog& catalog,
                              const messages::FinishRestoreRequest& request) {
   const std::uint64_t backup_time = request.backup_time();
-  return plan_load_step(catalog, request.load(),
-                        [&](const CollectionRecord& record, messages::LostRanges& ranges) {
-                          if (request.is_start()) {
-                            if (ranges.load_number() == request.load().load_number()) return false;
-                            if (ranges.first_backup_time() == 0) {
-                              ranges.set_first_backup_time(backup_time);
-                              ranges.set_files_checksum(request.files_checksum());
-                              ranges.set_preceding_reset_time(
-                                  std::ranges::max_element(record.lost_ranges(), {},
-                                                           &messages::LostRanges::reset_time)
-                                      ->reset_time());
-                            }
-                            if (ranges.files_checksum() != request.files_checksum()) return false;
-                            ranges.set_load_number(request.load().load_number());
-                            remove_loaded_intervals(record, ranges);
-                          } else {
-                            ranges.set_restored_time(backup_time);
-                            ranges.clear_checkpoints();
-                          }
-                          return true;
-                        });
+  return plan_load_step(
+      catalog, request.load(), [&](const CollectionRecord& record, messages::LostRanges& ranges) {
+        if (request.is_start()) {
+          if (ranges.load_number() == request.load().load_number()) return false;
+          if (messages::find_conflicting_load(record.lost_ranges(), ranges, backup_time,
+                                              request.files_checksum()) != nullptr) {
+            return false;
+          }
+          if (ranges.first_backup_time() == 0) {
+            ranges.set_first_backup_time(backup_time);
+            ranges.set_files_checksum(request.files_checksum());
+            ranges.set_preceding_reset_time(
+                std::ranges::max_element(record.lost_ranges(), {},
+                                         &messages::LostRanges::reset_time)
+                    ->reset_time());
+          }
+          ranges.set_load_number(request.load().load_number());
+          remove_loaded_intervals(record, ranges);
+        } else {
+          ranges.set_restored_time(backup_time);
+          ranges.clear_checkpoints();
+        }
+        return true;
+      });
 }
 
 Plan plan_checkpoint(const Catalog& catalog, const messages::RecordCheckpointRequest& request) {

@@ -97,6 +97,20 @@ TEST_F(ShardResetTest, KeysOfTwoLossesAreLoadedOnceFromTheSameFiles) {
   EXPECT_EQ(get_loss(1).intervals(0).max(), "m");
 }
 
+TEST_F(ShardResetTest, TwoBackupsFromBeforeTwoLossesDoNotLoadTheSameKeys) {
+  messages::FinishRestoreRequest request;
+  *request.mutable_load() = make_load(1);
+  request.set_backup_time(50);
+  request.set_is_start(true);
+  request.set_files_checksum(1);
+  commit_plan(plan_restore_completion(catalog_, request));
+  request.mutable_load()->set_reset_time(100);
+  EXPECT_TRUE(plan_restore_completion(catalog_, request).ok());
+  request.set_backup_time(40);
+  request.set_files_checksum(2);
+  EXPECT_FALSE(plan_restore_completion(catalog_, request).ok());
+}
+
 TEST_F(ShardResetTest, ALoadBeforeALossDoesNotServeIt) {
   commit_plan(plan_step(1, true));
   CatalogChange change;

@@ -19,7 +19,12 @@ OperationProgress describe_outcome(const Status& outcome) {
   OperationProgress progress;
   progress.set_state(outcome.ok() ? OperationProgress::STATE_SUCCEEDED
                                   : OperationProgress::STATE_FAILED);
-  if (!outcome.ok()) *progress.mutable_error() = messages::encode_write_error(outcome.error());
+  if (!outcome.ok()) {
+    // The repair of a shard needs an index's whole name, which can have almost 64 KiB.
+    constexpr std::size_t max_message_bytes = 72 * kibibyte;
+    *progress.mutable_error() = messages::encode_write_error(outcome.error());
+    progress.mutable_error()->set_message(outcome.error().message.substr(0, max_message_bytes));
+  }
   return progress;
 }
 
