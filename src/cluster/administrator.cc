@@ -146,11 +146,15 @@ Result<replication::ReplicaSet> Administrator::find_replica_set(const std::strin
   } else if (may_use_settings && !settings_.set_name.empty()) {
     replica_sets.emplace_back(settings_.members).set_name(settings_.set_name);
   }
-  node::adopt_reported_members(replica_sets, query_members(replica_sets));
-  for (replication::ReplicaSet& replica_set : replica_sets) {
-    if (replica_set.name() == name || replication::find_member(replica_set, name) != nullptr)
-      return replica_set;
-  }
+  const auto find_named_set = [&]() -> std::optional<replication::ReplicaSet> {
+    node::adopt_reported_members(replica_sets, query_members(replica_sets));
+    for (const replication::ReplicaSet& replica_set : replica_sets) {
+      if (replica_set.name() == name || replication::find_member(replica_set, name) != nullptr)
+        return replica_set;
+    }
+    return std::nullopt;
+  };
+  if (auto replica_set = find_named_set()) return *std::move(replica_set);
   if (!shards.ok() && may_use_settings) {
     return make_error(shards.error().code,
                       "{}; without the config service, pass a further --settings file with the "
@@ -158,6 +162,19 @@ Result<replication::ReplicaSet> Administrator::find_replica_set(const std::strin
                       shards.error().message, name);
   }
   RETURN_IF_ERROR(shards);
+  // The list may be from a follower that has not applied the shard's registration yet.
+  messages::ListShardsRequest request;
+  request.set_skips_verification(true);
+  request.set_is_linearizable(true);
+  const auto current = runtime_.run_task(observer_.get_config_client().call_primary_idempotent(
+      messages::config_methods::list_shards, request,
+      runtime_.get_deadline_after(3 * node::status_timeout)));
+  if (current.ok() && current->version() > shards->version()) {
+    replica_sets.clear();
+    std::ranges::transform(current->shards(), std::back_inserter(replica_sets),
+                           messages::make_replica_set);
+    if (auto replica_set = find_named_set()) return *std::move(replica_set);
+  }
   return make_error(ErrorCode::node_not_found, "the cluster has no replica set or member '{}'",
                     name);
 }
