@@ -23,5 +23,7 @@ update, and both followers had spent their 512 KiB on its successor's entries: t
 pass uses updates of 20 kB.
 
 A second reviewer (a model) showed that the restart then often freed room for the confirmation's entry, so the binary from before the fix failed only
-1 of 7 runs. The set-up now also removes the spare segments and shrinks the ballasts, with which it failed 10 of 12. One set-up in 270 timed out on a busy
+1 of 7 runs. With `config` it failed 6 of 7. The case `trimmed` also removes the spare segments and shrinks the ballasts, with which that binary failed 10 of 12.
+It is open, because 2 of 70 runs of the fixed binary ended without a primary; their logs were not read.
+One set-up in 270 timed out on a busy
 host, for an unknown cause; it now also ends at a refusal with code 14031, and may take 180 s.

@@ -10,6 +10,8 @@ commands then fail for every database, because shard1 cannot log the catalog's v
 longer than the followers', which then cannot store the first entry of a new term.
 `large` stops at the first failed update, but with updates of 200 kB; in about 1 of 100 runs a
 hand-over then leaves such a backlog too.
+`trimmed` also removes the spare segments and shrinks the ballasts, so that the restart frees no
+space. About 3 of 100 runs then end without a primary.
 `--control` keeps the markers, as a restart without a reboot does.
 """
 
@@ -70,7 +72,7 @@ def check_reboot(deployment, disk_directory, finished):
     set_name = "config" if REBOOTS_CONFIG else "shard1"
     for member in deployment.sets[set_name]:
         member.stop()
-    if not REBOOTS_CONFIG:
+    if "trimmed" in sys.argv:
         # A spare segment or a ballast above 1 MiB would hold the confirmation's entry.
         for member in deployment.sets[set_name]:
             for path in glob.glob(f"{member.data_directory}/**/spare", recursive=True):
