@@ -15,3 +15,7 @@ small one. The tester's script measured a latency instead.
 A tester of this fix (a model) paused a router once for 2 s, after which the delay returned for as long as the load lasted: writes that had
 waited for the budget kept their share in the lock's queue. They now return it and try again once they have the lock
 (`tests/regressions/limits/result_budget_stays_exhausted.py`).
+
+The next tester (a model) showed that a write could then alternate between the two queues until its deadline, while small writes kept the budget
+in use. Up to 8 of the 16 shares may now stay in the lock's queue (`tests/regressions/limits/large_find_and_modify_starves.py`). More than 8 such
+writes under that load still repeat their waits; that was not tried.

@@ -1,5 +1,7 @@
 #include "shard/execution/document_writer.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include "document/builder.h"
 #include "document/json.h"
 #include "query/work_budget.h"
@@ -24,6 +26,10 @@ struct WriteInput {
   HybridTime timestamp{};
   std::int64_t date_ms = 0;
 };
+
+// Half of the result budget. Permits in the queue of the size lock delay smaller writes, but a
+// write that returns its permit may find the budget taken again.
+constexpr int max_queued_permit_count = 8;
 
 struct PreparedWrite {
   DocumentChange get_change(const WriteInput& input) const {
@@ -212,8 +218,13 @@ class DeferredWrite final : public WriteBatch::Preparation {
         co_return make_error(ErrorCode::overloaded,
                              "a write waited for earlier large results until its deadline");
       }
-      // A permit that is held in the queue of the size lock would delay smaller writes.
-      if (had_size_lock) result_permit_.reset();
+      if (had_size_lock && state_.queued_permit_count >= max_queued_permit_count)
+        result_permit_.reset();
+      const int permit_count = result_permit_ ? 1 : 0;
+      state_.queued_permit_count += permit_count;
+      const absl::Cleanup leave_queue = [&state = state_, permit_count] {
+        state.queued_permit_count -= permit_count;
+      };
       CO_RETURN_IF_ERROR(co_await acquire_size_lock(deadline));
     }
     Result<PreparedWrite> write = co_await run_in_background(
