@@ -1,0 +1,12 @@
+# The archiver reports a removed shard as finished before it has recorded that (open)
+
+**Found by** a tester of the recent fixes (a model).
+
+**Symptom:** After a gap that ended a removed shard's history, the shard's metric became infinite. An archiver that was
+killed just then needed the removed shard again after its restart.
+
+**Cause:** The metric changes before the archive lists the shard as finished.
+
+**Fix:** None was attempted. No archived data is wrong.
+
+**Tests:** `tests/regressions/streams/final_gap_reported_before_recorded.py`, expected to fail.
