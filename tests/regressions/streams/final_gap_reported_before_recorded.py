@@ -1,7 +1,7 @@
 """The archiver reports +Inf for a removed shard before it records the shard's final gap (K12).
 
-As streams/removed_shard_gap_is_not_recorded.py, but the archiver is killed as soon as it reports +Inf
-for shard0, which is then stopped.
+As streams/removed_shard_gap_is_not_recorded.py, but the archiver is killed as soon as it reports
++Inf for shard0, which is then stopped.
 Expected: a restarted archiver reports +Inf for shard0 again. --control kills it 3 s later.
 """
 
